@@ -13,6 +13,8 @@ mod metrics;
 mod network;
 mod protocol;
 mod status;
+#[doc(hidden)]
+pub mod testing;
 mod transport;
 
 pub use bytes::Bytes;

@@ -7,6 +7,7 @@ use regraft_store::{Digest, Folder, Response};
 use tokio::time::{sleep, timeout};
 
 use super::*;
+use crate::testing::reserved_address;
 use crate::{Cluster, GroupSpec, parse_hosts};
 
 mod growth;
@@ -16,13 +17,16 @@ mod upkeep;
 
 /// Starts the only node of a new cluster, with the data in `dir`.
 fn start(dir: &Path) -> Host {
-    let port = std::net::TcpListener::bind("127.0.0.1:0")
-        .and_then(|listener| listener.local_addr())
-        .unwrap()
-        .port();
-    let hosts = parse_hosts(&format!("127.0.0.1:{port} name=node0")).unwrap();
+    let hosts = parse_hosts(&format!("{} name=node0", reserved_address())).unwrap();
     let cluster = Cluster::init(dir, hosts).unwrap();
     Host::start(&cluster, &"node0".parse().unwrap(), &dir.join("data")).unwrap()
+}
+
+/// A new cluster of the nodes `n0` and so on, each on a machine of its own.
+fn cluster_of(count: usize, dir: &Path) -> Cluster {
+    let line = |at| format!("{} name=n{at} machine=n{at}\n", reserved_address());
+    let hosts = parse_hosts(&String::from_iter((0..count).map(line))).unwrap();
+    Cluster::init(dir, hosts).unwrap()
 }
 
 async fn until(condition: impl Fn() -> bool) {

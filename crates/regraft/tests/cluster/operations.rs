@@ -111,10 +111,7 @@ fn a_node_serves_metrics_on_loopback_and_stops_on_request() {
     let group = cluster.create_pairs(2);
     group.store("save", &[], &group.cancellations(0..2));
     cluster.kill("node0");
-    let address = TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let address = regraft_node::testing::reserved_address();
     let mut command = cluster.command(&[
         "node",
         "--name",

@@ -63,11 +63,3 @@ fn items(array: &Value) -> &[Value] {
 fn copy(from: &Path, to: &Path) {
     succeed(Command::new("cp").arg("-a").arg(from).arg(to));
 }
-
-/// A port that is bound but not listened on, so that a node can take it and nothing else does.
-fn reserve_port() -> tokio::net::TcpSocket {
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.set_reuseaddr(true).unwrap();
-    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    socket
-}

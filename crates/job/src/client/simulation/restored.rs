@@ -99,9 +99,8 @@ async fn a_spare_that_a_restore_has_emptied_stands_in_for_nothing() {
 
 /// Starts the only node of the cluster in `dir`, on a new port, with the folder `data` there.
 async fn start(dir: &Path, data: &str) -> Host {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let hosts = parse_hosts(&format!("{} name=node0", listener.local_addr().unwrap()));
-    drop(listener);
+    let address = regraft_node::testing::reserved_address();
+    let hosts = parse_hosts(&format!("{address} name=node0"));
     let cluster = Cluster::init(dir, hosts.unwrap()).unwrap();
     let host = Host::start(&cluster, &"node0".parse().unwrap(), &dir.join(data)).unwrap();
     stand_in::serve(&host);

@@ -8,11 +8,8 @@ use crate::worker::fixture::Fixture;
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_threads_of_a_node_begin_far_apart() {
     let (dir, threads) = (tempfile::tempdir().unwrap(), 16);
-    // It keeps the port for the node, and does not listen.
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.set_reuseaddr(true).unwrap();
-    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let hosts = parse_hosts(&format!("{} name=a", socket.local_addr().unwrap())).unwrap();
+    let address = regraft_node::testing::reserved_address();
+    let hosts = parse_hosts(&format!("{address} name=a")).unwrap();
     let cluster = Cluster::init(dir.path(), hosts).unwrap();
     let host = Host::start(&cluster, &"a".parse().unwrap(), &dir.path().join("data")).unwrap();
     let pool = Fixture::new(&host, threads).pool;

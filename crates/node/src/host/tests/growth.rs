@@ -81,10 +81,7 @@ impl Service for Census {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_with_an_empty_disk_keeps_only_its_newest_circuits_awake() {
     let dir = tempfile::tempdir().unwrap();
-    let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
-    let lines = ports.map(|port| format!("127.0.0.1:{port} machine=m{port}\n"));
-    let cluster = Cluster::init(dir.path(), parse_hosts(&lines.concat()).unwrap()).unwrap();
+    let cluster = cluster_of(3, dir.path());
     let start =
         |name: &NodeName, folder: &str| Host::start(&cluster, name, &dir.path().join(folder));
     let names = cluster.catalogue_replicas();

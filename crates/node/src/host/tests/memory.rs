@@ -37,12 +37,7 @@ async fn a_node_near_its_ceiling_serves_what_is_saved_and_takes_no_search_until_
 #[should_panic(expected = "it grows with what its peers take")]
 async fn known_issue_a_node_that_is_short_of_memory_still_copies_its_peers() {
     let dir = tempfile::tempdir().unwrap();
-    let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let line = |(at, port): (usize, std::net::TcpListener)| {
-        format!("{} name=n{at} machine=n{at}\n", port.local_addr().unwrap())
-    };
-    let hosts = String::from_iter(listeners.into_iter().enumerate().map(line));
-    let cluster = Cluster::init(dir.path(), parse_hosts(&hosts).unwrap()).unwrap();
+    let cluster = cluster_of(3, dir.path());
     let start = |it: &Member| Host::start(&cluster, &it.name, &dir.path().join(it.name.as_str()));
     let hosts = Vec::from_iter(cluster.members().iter().map(|it| start(it).unwrap()));
     let spec = fill(&hosts[0], 1).await;

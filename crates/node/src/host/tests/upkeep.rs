@@ -80,10 +80,7 @@ async fn a_cluster_file_that_could_not_be_read_is_read_again() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stalled_replica_of_the_catalogue_sends_its_followers_away() {
     let dir = tempfile::tempdir().unwrap();
-    let listeners = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
-    let lines = ports.map(|port| format!("127.0.0.1:{port} machine=m{port}\n"));
-    let cluster = Cluster::init(dir.path(), parse_hosts(&lines.concat()).unwrap()).unwrap();
+    let cluster = cluster_of(4, dir.path());
     let start = |name: &NodeName| Host::start(&cluster, name, &dir.path().join(name.as_str()));
     let hosts = Vec::from_iter(cluster.catalogue_replicas().iter().flat_map(start));
     until(|| hosts.iter().all(|host| host.status().is_ready())).await;

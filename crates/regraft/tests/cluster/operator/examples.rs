@@ -71,9 +71,8 @@ fn the_slurm_scripts_first_machine_searches_if_it_is_left_alone() {
 fn run_slurm_script(count: usize) {
     let dir = tempfile::tempdir().unwrap();
     let path = |name| dir.path().join(name);
-    let sockets = Vec::from_iter((0..count).map(|_| super::reserve_port()));
-    let machines = sockets.iter().enumerate().map(|(number, socket)| {
-        let address = socket.local_addr().unwrap();
+    let machines = (0..count).map(|number| {
+        let address = regraft_node::testing::reserved_address();
         format!("echo NodeName=m{number} CPUTot=1 NodeAddr={address} State=ALLOCATED\n")
     });
     for folder in ["bin", "tmp"] {

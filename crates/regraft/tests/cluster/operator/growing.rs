@@ -1,29 +1,26 @@
 //! Adding and moving machines.
 
+use regraft_node::testing::reserved_address;
 use serde_json::json;
-use tokio::net::TcpSocket;
 
 use super::{expect_failure, expect_success, file_of, init, items, wait};
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
 
-/// Adds the nodes `new0` and so on, each on a machine of its own. The sockets keep their ports for
-/// them, and do not listen.
-fn add_unstarted(cluster: &Cluster, count: usize) -> Vec<TcpSocket> {
-    let sockets = Vec::from_iter((0..count).map(|_| super::reserve_port()));
+/// Adds the nodes `new0` and so on, each on a machine of its own.
+fn add_unstarted(cluster: &Cluster, count: usize) {
     expect_success(init(cluster, |nodes| {
-        for (number, socket) in sockets.iter().enumerate() {
-            let address = socket.local_addr().unwrap();
+        for number in 0..count {
+            let address = reserved_address();
             let line = format!("{address} name=new{number} machine=new{number}");
             nodes.extend(regraft_node::parse_hosts(&line).unwrap());
         }
     }));
-    sockets
 }
 
 #[test]
 fn nodes_that_have_not_started_are_passed_over() {
     let cluster = Cluster::new(5);
-    let _ports = add_unstarted(&cluster, 100);
+    add_unstarted(&cluster, 100);
     for _ in 0..4 {
         let group = cluster.create_pairs(1);
         let is_old = |node: &&str| node.starts_with("node");
@@ -55,9 +52,9 @@ fn init_keeps_an_address_that_was_edited_in_the_cluster_file() {
 fn the_first_init_of_an_earlier_releases_cluster_undoes_no_edit() {
     let cluster = Cluster::new(3);
     let before = file_of(&cluster).members().to_vec();
-    let former = super::reserve_port();
+    let former = reserved_address();
     let outdated = |nodes: &mut Vec<regraft_node::Member>| {
-        nodes[1].port = former.local_addr().unwrap().port();
+        nodes[1].port = former.port();
     };
     expect_failure(init(&cluster, outdated), 2, "runs at");
     assert_eq!(file_of(&cluster).members(), before);
@@ -102,7 +99,7 @@ fn a_cluster_of_three_that_gains_machines_outlives_two_of_the_three() {
     let group = cluster.create_pairs(5);
     let saved = group.save(&group.cancellations(0..5));
     std::fs::copy(cluster.path("cluster.toml"), cluster.path("old.toml")).unwrap();
-    let _ports = add_unstarted(&cluster, 2);
+    add_unstarted(&cluster, 2);
     cluster.create_pairs(1);
 
     let _new = ["new0", "new1"].map(|node| cluster.run(node));
@@ -206,10 +203,9 @@ fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved()
 
     nodes[2] = None;
     std::fs::remove_dir_all(cluster.path("node2")).unwrap();
-    let port = super::reserve_port();
     expect_success(init(&cluster, |nodes| {
         nodes[2].machine = Some("third".into());
-        nodes[2].port = port.local_addr().unwrap().port();
+        nodes[2].port = reserved_address().port();
     }));
     nodes[2] = Some(cluster.run("node2"));
     expect_success(wait(&cluster, "1m"));
@@ -223,7 +219,7 @@ fn a_node_that_has_missed_the_new_file_is_named_until_it_has_it() {
     let cluster = Cluster::new(5);
     let (file, own) = (cluster.path("cluster.toml"), cluster.path("own.toml"));
     std::fs::copy(&file, &own).unwrap();
-    let _ports = add_unstarted(&cluster, 1);
+    add_unstarted(&cluster, 1);
     let _new = cluster.run("new0");
     cluster.kill("node0");
     let mut outdated = regraft();
