@@ -94,24 +94,33 @@ fn no_other_command_panics_if_no_thread_can_start() {
     }
 }
 
+/// Adds `count` circuits of `thousands` thousand gates to the folder `in`, and optimises it.
+#[cfg(target_os = "linux")]
+fn run_short_of_memory(
+    desk: &Desk,
+    count: usize,
+    thousands: usize,
+    gigabytes: u8,
+    threads: u8,
+) -> std::process::Output {
+    let large = format!("OPENQASM 2.0; qreg q[1000]; {}", "h q;".repeat(thousands));
+    (0..count).for_each(|number| desk.write(&format!("in/{number}.qasm"), &large));
+    let mut command = Command::new("prlimit");
+    command.arg(format!("--data={gigabytes}000000000"));
+    command.args(["--core=0", env!("CARGO_BIN_EXE_regraft")]);
+    command.args(format!("optimize in --out out --time 1h --threads {threads}").split(' '));
+    command.current_dir(desk.path("")).output().unwrap()
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn circuits_that_would_not_fit_in_memory_fail_and_the_rest_are_written() {
     let desk = Desk::new();
-    let large = format!("OPENQASM 2.0; qreg q[1000]; {}", "h q;".repeat(3000));
-    (0..12).for_each(|number| desk.write(&format!("in/{number}.qasm"), &large));
     desk.write(
         "in/small.qasm",
         &format!("{HEADER}cx q[0],q[1]; cx q[0],q[1];\n"),
     );
-    let mut command = Command::new("prlimit");
-    command.args([
-        "--data=2000000000",
-        "--core=0",
-        env!("CARGO_BIN_EXE_regraft"),
-    ]);
-    command.args("optimize in --out out --time 1h --threads 2".split(' '));
-    let output = command.current_dir(desk.path("")).output().unwrap();
+    let output = run_short_of_memory(&desk, 12, 3000, 2, 2);
     let said = stderr(&output);
     assert_eq!(output.status.code(), Some(1), "{said}");
     assert_eq!(
@@ -125,13 +134,7 @@ fn circuits_that_would_not_fit_in_memory_fail_and_the_rest_are_written() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_batch_that_fits_in_memory_is_taken_whole_on_as_many_threads_as_fit() {
-    let desk = Desk::new();
-    let large = format!("OPENQASM 2.0; qreg q[1000]; {}", "h q;".repeat(1000));
-    (0..2).for_each(|number| desk.write(&format!("in/{number}.qasm"), &large));
-    let mut command = Command::new("prlimit");
-    command.args(["--data=3000000000", env!("CARGO_BIN_EXE_regraft")]);
-    command.args("optimize in --out out --time 1h --threads 32".split(' '));
-    let output = command.current_dir(desk.path("")).output().unwrap();
+    let output = run_short_of_memory(&Desk::new(), 2, 1000, 3, 32);
     let said = stderr(&output);
     assert!(output.status.success(), "{said}");
     assert!(said.contains("only 4 of 32 threads"), "{said}");
