@@ -11,7 +11,7 @@ use regraft_circuit::Cost;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::exchange::Exchange;
-use crate::pool::{DiffIx, GateIx, Holder, Pool};
+use crate::pool::{DiffIx, Fate, GateIx, Holder, Pool, Reader};
 use crate::set::Set;
 use crate::solve::{Cyclic, Problem};
 
@@ -29,8 +29,9 @@ pub(crate) struct Component {
 }
 
 /// A component being gathered.
-struct Gathering<'a> {
-    pool: &'a Pool,
+struct Gathering<'a, 'b> {
+    pool: &'a mut Pool,
+    reader: &'a mut Reader<'b>,
     members: Vec<DiffIx>,
     joined: FxHashSet<DiffIx>,
     invited: FxHashSet<DiffIx>,
@@ -41,23 +42,30 @@ struct Gathering<'a> {
     work: usize,
 }
 
-impl Gathering<'_> {
+impl Gathering<'_, '_> {
     /// Adds the diff and all that must come with it, or nothing.
     fn join(&mut self, diff: DiffIx) {
         let start = self.members.len();
         self.add(diff);
-        let mut next = start;
-        while let Some(&member) = self.members.get(next) {
-            next += 1;
-            if self.members.len() > Set::CAPACITY || !self.add_required(member) {
-                for member in self.members.drain(start..) {
-                    self.joined.remove(&member);
-                }
+        if self.complete(start).is_none() {
+            for member in self.members.drain(start..) {
+                self.joined.remove(&member);
             }
         }
         for place in start..self.members.len() {
             self.invite_around(self.members[place]);
         }
+    }
+
+    /// Adds what the members from `start` on require, and brings them all into the pool.
+    fn complete(&mut self, start: usize) -> Option<()> {
+        let mut next = start;
+        while let Some(&member) = self.members.get(next) {
+            next += 1;
+            (self.members.len() <= Set::CAPACITY).then_some(())?;
+            self.add_required(member)?;
+        }
+        (self.members[start..].iter()).try_for_each(|&diff| self.pool.recall(diff, self.reader))
     }
 
     fn add(&mut self, diff: DiffIx) {
@@ -66,64 +74,67 @@ impl Gathering<'_> {
         }
     }
 
-    /// Returns false for a diff that can never be chosen.
-    fn add_required(&mut self, diff: DiffIx) -> bool {
-        let (pool, entry) = (self.pool, self.pool.entry(diff));
-        self.work += entry.size();
-        if entry.is_chosen() {
-            pool.made(diff)
-                .filter_map(|gate| pool.spender(gate))
-                .for_each(|child| self.add(child));
-            return true;
+    /// Returns `None` for a diff that can never be chosen.
+    fn add_required(&mut self, diff: DiffIx) -> Option<()> {
+        let summary = self.pool.summary(diff)?;
+        self.work += summary.size as usize;
+        if summary.fate == Fate::Chosen {
+            for gate in self.pool.made(diff) {
+                if let Some(child) = self.pool.spender(gate) {
+                    self.add(child);
+                }
+            }
+            return Some(());
         }
-        for &gate in &entry.spent {
-            match pool.holder(gate) {
+        self.pool.recall(diff, self.reader)?;
+        for place in 0..self.pool.entry(diff).spent.len() {
+            let gate = self.pool.entry(diff).spent[place];
+            match self.pool.holder(gate) {
                 Holder::Live(_) => {}
                 Holder::Spent(rival) => self.add(rival),
-                Holder::Nobody if pool.is_open(gate.maker) => self.add(gate.maker),
-                Holder::Nobody => return false,
+                Holder::Nobody if self.pool.is_open(gate.maker) => self.add(gate.maker),
+                Holder::Nobody => return None,
             }
         }
-        true
+        Some(())
     }
 
     fn invite_around(&mut self, diff: DiffIx) {
-        let (pool, entry) = (self.pool, self.pool.entry(diff));
+        let (pool, entry) = (&*self.pool, self.pool.entry(diff));
+        let mut invite = |diff| {
+            let Some(summary) = pool.summary(diff) else {
+                return;
+            };
+            self.work += 1;
+            if self.invited.insert(diff) {
+                let distance = summary.arrival.abs_diff(self.seed_arrival);
+                self.neighbours.push(Reverse((distance, diff)));
+            }
+        };
         let near = entry.spent.iter().chain(&entry.watched).copied();
         // Neighbouring gates mostly have the same claims.
         let mut last_claims: &[DiffIx] = &[];
         for gate in near.chain(pool.made(diff)) {
             let claims = pool.claims.get(gate);
             if !claims.is_empty() && std::mem::replace(&mut last_claims, claims) != claims {
-                claims.iter().for_each(|&other| self.invite(other));
+                claims.iter().copied().for_each(&mut invite);
             }
             pool.watchers
                 .get(gate)
                 .iter()
-                .for_each(|&other| self.invite(other));
+                .copied()
+                .for_each(&mut invite);
         }
         for &gate in &entry.watched {
-            pool.spender(gate)
-                .into_iter()
-                .for_each(|spender| self.invite(spender));
-            if pool.get(gate.maker).is_some() {
-                self.invite(gate.maker);
-            }
+            pool.spender(gate).into_iter().for_each(&mut invite);
+            invite(gate.maker);
         }
         if self.members.len() < PARENTS_JOIN_BELOW {
             for parent in entry.spent.iter().map(|gate| gate.maker) {
-                if self.parents.back() != Some(&parent) && pool.get(parent).is_some() {
+                if self.parents.back() != Some(&parent) && pool.summary(parent).is_some() {
                     self.parents.push_back(parent);
                 }
             }
-        }
-    }
-
-    fn invite(&mut self, diff: DiffIx) {
-        self.work += 1;
-        if self.invited.insert(diff) {
-            let distance = self.pool.entry(diff).arrival.abs_diff(self.seed_arrival);
-            self.neighbours.push(Reverse((distance, diff)));
         }
     }
 
@@ -139,14 +150,20 @@ impl Gathering<'_> {
 impl Component {
     /// The component around `seed`, or as much of it as a [`Set`] holds, nearest first. Adds the
     /// gates looked at to `work`.
-    pub fn around(pool: &Pool, seed: DiffIx, work: &mut usize) -> Component {
+    pub fn around(
+        pool: &mut Pool,
+        seed: DiffIx,
+        work: &mut usize,
+        reader: &mut Reader,
+    ) -> Component {
         let mut gathering = Gathering {
+            seed_arrival: pool.entry(seed).arrival,
             pool,
+            reader,
             members: Vec::new(),
             joined: FxHashSet::default(),
             invited: FxHashSet::default(),
             neighbours: BinaryHeap::from([Reverse((0, seed))]),
-            seed_arrival: pool.entry(seed).arrival,
             parents: VecDeque::new(),
             work: 0,
         };

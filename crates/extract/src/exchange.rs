@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use regraft_circuit::Cost;
 use rustc_hash::FxHashSet;
 
-use crate::pool::{DiffIx, Holder, Pool};
+use crate::pool::{DiffIx, Holder, Pool, Reader};
 
 /// The most diffs that one exchange adds, and the most that it removes.
 pub(crate) const MAX_EXCHANGE: usize = 4096;
@@ -31,35 +31,43 @@ pub(crate) struct Reach {
 
 impl Exchange {
     /// The smallest change after which the unchosen `diff` is chosen. `None` if there is none within
-    /// reach. Conflicts among the added diffs themselves show only when it is applied.
-    pub fn to_take(pool: &Pool, diff: DiffIx, reach: Reach) -> Option<Exchange> {
+    /// reach. Conflicts among the added diffs themselves show only when it is applied. If it gains,
+    /// all its diffs are in the pool.
+    pub fn to_take(
+        pool: &mut Pool,
+        diff: DiffIx,
+        reach: Reach,
+        reader: &mut Reader,
+    ) -> Option<Exchange> {
         let mut exchange = Exchange {
             added: vec![diff],
             ..Exchange::default()
         };
         let mut seen = FxHashSet::default();
-        exchange.add_ancestors(pool, &mut seen, reach.added)?;
+        exchange.add_ancestors(pool, &mut seen, reach.added, reader)?;
         exchange.remove_descendants(pool, &mut seen, reach.removed_at_a_loss)?;
-        exchange
-            .added
-            .sort_unstable_by_key(|&diff| pool.entry(diff).arrival);
-        exchange
-            .removed
-            .sort_unstable_by_key(|&diff| Reverse(pool.entry(diff).arrival));
+        let arrival = |&diff: &DiffIx| pool.summary(diff).map(|it| it.arrival);
+        exchange.added.sort_unstable_by_key(arrival);
+        (exchange.removed).sort_unstable_by_key(|diff| Reverse(arrival(diff)));
+        if exchange.gain > Cost::ZERO {
+            (exchange.removed.iter()).try_for_each(|&diff| pool.recall(diff, reader))?;
+        }
         Some(exchange)
     }
 
     /// Closes `added` under unchosen parents, and puts their chosen rivals in `removed`.
     fn add_ancestors(
         &mut self,
-        pool: &Pool,
+        pool: &mut Pool,
         seen: &mut FxHashSet<DiffIx>,
         limit: usize,
+        reader: &mut Reader,
     ) -> Option<()> {
         for next in 0..limit {
             let Some(&diff) = self.added.get(next) else {
                 break;
             };
+            pool.recall(diff, reader)?;
             let entry = pool.entry(diff);
             self.gain += entry.effect.gain;
             for &gate in &entry.spent {
@@ -92,7 +100,7 @@ impl Exchange {
             if next >= patience && self.gain <= Cost::ZERO {
                 break;
             }
-            self.gain -= pool.entry(diff).effect.gain;
+            self.gain -= pool.summary(diff)?.gain;
             let children = pool.made(diff).filter_map(|gate| pool.spender(gate));
             self.removed
                 .extend(children.filter(|&child| seen.insert(child)));

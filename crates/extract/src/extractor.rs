@@ -13,7 +13,7 @@ use crate::best::{Best, Refusal, by_wire};
 use crate::changes::Changes;
 use crate::component::Component;
 use crate::exchange::{Exchange, MAX_EXCHANGE, Reach};
-use crate::pool::{DiffIx, Entry, Fate, GateIx, Pool};
+use crate::pool::{Archive, DiffIx, Entry, Fate, GateIx, Pool, Reader};
 use crate::set::Set;
 use crate::solve::{Cyclic, Solver};
 use crate::stats::Stats;
@@ -81,7 +81,8 @@ impl Extractor {
         seed: u64,
     ) -> Extractor {
         let Snapshot { circuit, ids } = snapshot;
-        let (pool, gates) = Pool::new(&ids);
+        let (mut pool, gates) = Pool::new(&ids);
+        pool.has_closed_choices = base.is_some();
         drop(ids);
         Self::start(library, pool, &circuit, gates.into_iter(), base, seed)
     }
@@ -133,6 +134,19 @@ impl Extractor {
         self
     }
 
+    /// Has old diffs shelved, and neither frozen nor forgotten. Through [`Self::offer_from`] it then
+    /// chooses just as if its pool had no bound. It keeps about 100 bytes for each diff, 4 for each gate
+    /// that one makes, and 50 for each gate that an unchosen one consumes.
+    pub fn with_shelf(mut self) -> Extractor {
+        self.pool.open_shelf();
+        self
+    }
+
+    /// Shelves no more diffs, so that its memory is bounded again.
+    pub fn close_shelf(&mut self) {
+        self.pool.close_shelf();
+    }
+
     /// The cost of the best graph, which may be ahead of the last selection.
     pub fn cost(&self) -> Cost {
         self.changes.cost()
@@ -157,6 +171,16 @@ impl Extractor {
     /// Weighs a saved diff. Parents must be offered first; a diff whose parents are unknown, or that
     /// was offered before, changes nothing.
     pub fn offer(&mut self, placed: Placed) {
+        self.reading(&mut |_| None, |this, reader| this.take_in(placed, reader));
+    }
+
+    fn reading(&mut self, archive: Archive, work: impl FnOnce(&mut Self, &mut Reader)) {
+        let library = Arc::clone(&self.library);
+        let gate_set = library.gate_set();
+        work(self, &mut Reader { archive, gate_set });
+    }
+
+    fn take_in(&mut self, placed: Placed, reader: &mut Reader) {
         if self.pool.find(placed.id).is_some() {
             self.stats.duplicates += 1;
             return;
@@ -174,9 +198,9 @@ impl Extractor {
             return;
         };
         self.allow_work(WORK_FOR_EACH_GATE * self.pool.entry(diff).size());
-        self.weigh(diff);
+        self.weigh(diff, reader);
         if self.unsettled.len() >= MAX_UNSETTLED {
-            self.settle();
+            self.settle(reader);
         }
         self.pool.shrink_to(self.max_pool_bytes);
     }
@@ -184,13 +208,28 @@ impl Extractor {
     /// [`Extractor::offer`] for each of `diffs` in turn, but quicker: the gates that a few dozen
     /// consume are first loaded together, so that their cache misses overlap.
     pub fn offer_all(&mut self, diffs: Vec<Placed>) {
+        self.reading(&mut |_| None, |this, reader| {
+            this.take_in_all(diffs, reader)
+        });
+    }
+
+    /// [`Self::offer_all`] and then [`Self::solve`], reading [shelved](Self::with_shelf) diffs from
+    /// `archive` where they bear on a choice.
+    pub fn offer_from(&mut self, diffs: Vec<Placed>, archive: Archive) {
+        self.reading(archive, |this, reader| {
+            this.take_in_all(diffs, reader);
+            this.solve_with(reader);
+        });
+    }
+
+    fn take_in_all(&mut self, diffs: Vec<Placed>, reader: &mut Reader) {
         let (mut diffs, mut gates) = (diffs.into_iter(), Vec::new());
         while diffs.len() > 0 {
             self.prefetch(diffs.as_slice(), &mut gates);
             diffs
                 .by_ref()
                 .take(PREFETCH_DIFFS)
-                .for_each(|placed| self.offer(placed));
+                .for_each(|placed| self.take_in(placed, reader));
         }
     }
 
@@ -222,8 +261,12 @@ impl Extractor {
 
     /// Does the weighing that [`Self::select`] would, and leaves the selections for later.
     pub fn solve(&mut self) {
+        self.reading(&mut |_| None, Self::solve_with);
+    }
+
+    fn solve_with(&mut self, reader: &mut Reader) {
         self.allow_work(WORK_FOR_EACH_SELECTION);
-        self.settle();
+        self.settle(reader);
     }
 
     /// The chosen diffs of an extractor that began on the bare root and has made no selection.
@@ -323,7 +366,7 @@ impl Extractor {
         self.work_allowed = (self.work_allowed + work as isize).min(MAX_WORK_SAVED as isize);
     }
 
-    fn weigh(&mut self, diff: DiffIx) {
+    fn weigh(&mut self, diff: DiffIx, reader: &mut Reader) {
         // A diff that gains nothing is of use only to a child, or to break a cycle. The child will
         // bring it along.
         let Entry { effect, spent, .. } = self.pool.entry(diff);
@@ -331,7 +374,7 @@ impl Extractor {
         if effect.gain <= Cost::ZERO && !spent.iter().any(is_watched) {
             return self.pool.claim(diff);
         }
-        let exchange = Exchange::to_take(&self.pool, diff, REACH);
+        let exchange = Exchange::to_take(&mut self.pool, diff, REACH, reader);
         self.stats.unreached += u64::from(exchange.is_none());
         if let Some(exchange) = exchange.filter(|exchange| exchange.gain > Cost::ZERO) {
             match self.make(&exchange) {
@@ -360,9 +403,11 @@ impl Extractor {
         let spare = spare.ok_or(Refusal::Rotations)?;
         self.best.open(&mut self.pool, exchange)?;
         self.best.commit();
+        self.stats.doubtful += u64::from(self.pool.has_forgotten_watchers);
         for diff in self.allowance.settle(spare) {
-            if self.pool.is_open(diff) {
-                self.unsettle(diff);
+            match self.pool.is_open(diff) {
+                true => self.unsettle(diff),
+                false => self.doubt(),
             }
         }
         self.sweep
@@ -406,41 +451,47 @@ impl Extractor {
         );
     }
 
+    fn doubt(&mut self) {
+        self.stats.doubtful += u64::from(self.pool.has_closed_choices);
+    }
+
     fn unsettle(&mut self, diff: DiffIx) {
-        if !std::mem::replace(&mut self.pool.entry_mut(diff).unsettled, true) {
+        self.doubt();
+        if !self.pool.set_unsettled(diff, true) {
             self.unsettled.push_back(diff);
         }
     }
 
     /// Solves the components of unsettled diffs, newest first, as far as the work is paid for. Under
     /// overload the oldest keep the outcome of having been weighed alone.
-    fn settle(&mut self) {
+    fn settle(&mut self, reader: &mut Reader) {
         while self.work_allowed > 0
             && let Some(diff) = self.unsettled.pop_back()
         {
-            if self.pool.get(diff).is_some_and(|entry| entry.unsettled) {
-                self.work_allowed -= self.solve_around(diff) as isize;
+            // Its component may have lost members since it began to wait.
+            self.doubt();
+            if self.pool.is_unsettled(diff) && self.pool.recall(diff, reader).is_some() {
+                self.work_allowed -= self.solve_around(diff, reader) as isize;
+                self.pool.shrink_to(self.max_pool_bytes);
             }
         }
         for diff in self
             .unsettled
             .drain(..self.unsettled.len().saturating_sub(MAX_UNSETTLED / 2))
         {
-            if self.pool.get(diff).is_some() {
-                self.pool.entry_mut(diff).unsettled = false;
-            }
+            self.pool.set_unsettled(diff, false);
         }
     }
 
     /// Improves the choice in the component around `seed`. Returns the work that it took.
-    fn solve_around(&mut self, seed: DiffIx) -> usize {
+    fn solve_around(&mut self, seed: DiffIx, reader: &mut Reader) -> usize {
         let (cost, visits) = (self.cost(), self.best.graph.visits());
         let mut work = 1;
-        let component = Component::around(&self.pool, seed, &mut work);
+        let component = Component::around(&mut self.pool, seed, &mut work, reader);
         let chosen = component.those(|diff| self.pool.entry(diff).is_chosen());
-        let starts = component.those(|diff| self.pool.entry(diff).unsettled);
+        let starts = component.those(|diff| self.pool.is_unsettled(diff));
         for &diff in component.members.iter().chain([&seed]) {
-            self.pool.entry_mut(diff).unsettled = false;
+            self.pool.set_unsettled(diff, false);
         }
         let problem = component.problem(&self.pool);
         let mut solver = Solver::new(&problem, chosen, |wanted| {

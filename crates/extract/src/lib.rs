@@ -3,7 +3,7 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `pool` | recent diffs, and who holds each gate; old diffs are frozen or forgotten |
+//! | `pool` | recent diffs, and who holds each gate; old diffs are frozen, forgotten or shelved |
 //! | `best` | the graph of the chosen diffs, changed one exchange at a time |
 //! | `exchange` | one diff with its unchosen ancestors, against what it would evict |
 //! | `component`, `solve` | the best choice among diffs that conflict with each other |
@@ -26,5 +26,6 @@ mod sweep;
 
 pub use extractor::Extractor;
 pub use partition::{cut_edges, partition, split};
+pub use pool::Archive;
 pub use stats::Stats;
 pub use sweep::LeaseId;

@@ -2,7 +2,10 @@
 //!
 //! Diffs leave the pool in order of arrival, so parents go first. A chosen one is frozen: it can no
 //! longer be evicted, and only its ID stays, for as long as one of its gates lives. An unchosen one
-//! is forgotten.
+//! is forgotten. While the [`shelf`] is open, both go there instead.
+
+mod gate_index;
+mod shelf;
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -14,10 +17,12 @@ use regraft_circuit::{Circuit, Cost, Gate, GateSet, NonClifford};
 use regraft_diff::graph::{Node, prefetch_range};
 use regraft_diff::{DiffId, GateId, Placed, Rewrite, RewriteId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use smallvec::SmallVec;
 
-/// The most diffs that a [`GateIndex`] lists for one gate. The oldest gives way.
-const MAX_LISTED: usize = 64;
+use self::gate_index::{GateIndex, Listed};
+pub use self::shelf::Archive;
+pub(crate) use self::shelf::Reader;
+use self::shelf::Shelf;
+
 /// The most gates that one refused diff watches.
 const MAX_WATCHED: usize = 256;
 
@@ -96,7 +101,7 @@ impl Effect {
 /// A diff in the pool.
 #[derive(Debug)]
 pub(crate) struct Entry {
-    /// Counts up with each diff admitted, so ancestors have lower numbers.
+    /// How many distinct diffs were offered before it, so ancestors have lower numbers.
     pub arrival: u64,
     pub effect: Arc<Effect>,
     /// The gate for each gate of `before`, then the placeholders between them.
@@ -105,8 +110,6 @@ pub(crate) struct Entry {
     /// once the diff has been applied.
     pub gaps: Box<[(u32, u32)]>,
     pub fate: Fate,
-    /// Whether the diff is waiting for its conflict component to be solved.
-    pub unsettled: bool,
     /// Gates on cycles that the diff closed. If one goes, the diff deserves another try.
     pub watched: Vec<GateIx>,
     claiming: bool,
@@ -123,7 +126,9 @@ impl Entry {
     }
 
     fn bytes(&self) -> usize {
-        size_of::<Self>() + size_of::<Maker>() + self.size() * size_of::<GateIx>()
+        let listed =
+            usize::from(self.claiming) * self.claim_bytes() + watch_bytes(self.watched.len());
+        size_of::<Self>() + size_of::<Maker>() + self.size() * size_of::<GateIx>() + listed
     }
 
     fn claim_bytes(&self) -> usize {
@@ -135,45 +140,11 @@ impl Entry {
 struct Maker {
     id: DiffId,
     holders: Box<[PackedHolder]>,
-    /// Gates not yet consumed for good, plus mentions by pooled diffs. Zero frees the number.
+    /// Gates not yet consumed for good, plus mentions by pooled diffs and the shelf. Zero frees the number.
     references: u32,
+    /// Whether the diff is waiting for its conflict component to be solved.
+    unsettled: bool,
     entry: Option<Box<Entry>>,
-}
-
-type Listed = SmallVec<[DiffIx; 4]>;
-
-/// Pooled diffs, listed by gate.
-#[derive(Debug, Default)]
-pub(crate) struct GateIndex(FxHashMap<GateIx, Listed>);
-
-impl GateIndex {
-    pub fn get(&self, gate: GateIx) -> &[DiffIx] {
-        self.0.get(&gate).map_or(&[], |listed| listed)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    fn insert(&mut self, gate: GateIx, diff: DiffIx) {
-        let listed = self.0.entry(gate).or_default();
-        if listed.len() == MAX_LISTED {
-            listed.remove(0);
-        }
-        listed.push(diff);
-    }
-
-    fn remove(&mut self, gates: &[GateIx], diff: DiffIx) {
-        for gate in gates {
-            let Some(listed) = self.0.get_mut(gate) else {
-                continue;
-            };
-            listed.retain(|other| *other != diff);
-            if listed.is_empty() {
-                self.0.remove(gate);
-            }
-        }
-    }
 }
 
 /// See the [module](self).
@@ -191,6 +162,11 @@ pub(crate) struct Pool {
     pub claims: GateIndex,
     /// For each gate, the diffs whose [`Entry::watched`] lists it.
     pub watchers: GateIndex,
+    shelf: Shelf,
+    /// Whether any diff is frozen or forgotten.
+    pub has_closed_choices: bool,
+    /// Whether any was forgotten that a cycle kept out, so that nothing tells when it would fit.
+    pub has_forgotten_watchers: bool,
 }
 
 impl Pool {
@@ -255,7 +231,7 @@ impl Pool {
         }
     }
 
-    /// The diff, unless it is frozen or forgotten.
+    /// The diff, unless it has left the pool.
     pub fn get(&self, diff: DiffIx) -> Option<&Entry> {
         self.maker(diff).entry.as_deref()
     }
@@ -272,9 +248,19 @@ impl Pool {
             .expect("the diff is in the pool")
     }
 
-    /// Whether the diff is in the pool and not chosen.
+    /// Whether the diff is in the pool or on the shelf, and not chosen.
     pub fn is_open(&self, diff: DiffIx) -> bool {
-        self.get(diff).is_some_and(|entry| !entry.is_chosen())
+        self.summary(diff).is_some_and(|it| it.fate != Fate::Chosen)
+    }
+
+    /// Whether the diff is waiting for its conflict component to be solved.
+    pub fn is_unsettled(&self, diff: DiffIx) -> bool {
+        self.maker(diff).unsettled
+    }
+
+    /// Returns whether it was until now.
+    pub fn set_unsettled(&mut self, diff: DiffIx, unsettled: bool) -> bool {
+        std::mem::replace(&mut self.maker_mut(diff).unsettled, unsettled)
     }
 
     /// Whether a diff in the pool removes non-Clifford rotations of either kind.
@@ -346,35 +332,48 @@ impl Pool {
 
     /// Adds a new diff, unchosen. Returns `None` if one of its gates is out of reach for good.
     pub fn admit(&mut self, placed: &Placed, gate_set: &GateSet) -> Option<DiffIx> {
+        let arrival = self.arrivals;
+        self.arrivals += 1;
         if placed.diff.consumed.len() != placed.rewrite.before().gates.len() {
             return None;
         }
-        let spent = self.resolve(placed)?;
+        let spent = self.local_names(placed)?;
+        if !spent.iter().all(|&gate| self.is_in_reach(gate)) {
+            return None;
+        }
         for gate in &spent {
             self.maker_mut(gate.maker).references += 1;
         }
-        self.arrivals += 1;
         let entry = Entry {
-            arrival: self.arrivals,
+            arrival,
             effect: self.effect(&placed.rewrite, gate_set),
             spent,
             gaps: Box::default(),
             fate: Fate::Passed,
-            unsettled: false,
             watched: Vec::new(),
             claiming: false,
         };
-        self.bytes += entry.bytes();
         let diff = self.add_maker(placed.id);
         let maker = self.maker_mut(diff);
         maker.holders = vec![PackedHolder::NOBODY; entry.effect.made.gates.len()].into();
         maker.references = maker.holders.len() as u32;
-        maker.entry = Some(Box::new(entry));
-        self.queue.push_back(diff);
+        self.enqueue(diff, entry);
         Some(diff)
     }
 
-    fn resolve(&self, placed: &Placed) -> Option<Box<[GateIx]>> {
+    fn enqueue(&mut self, diff: DiffIx, entry: Entry) {
+        self.bytes += entry.bytes();
+        self.maker_mut(diff).entry = Some(Box::new(entry));
+        self.queue.push_back(diff);
+    }
+
+    fn is_in_reach(&self, gate: GateIx) -> bool {
+        let exists = (gate.index as usize) < self.maker(gate.maker).holders.len();
+        self.holder(gate) != Holder::Nobody || (exists && self.is_open(gate.maker))
+    }
+
+    /// Of the gates that the diff consumes, if their makers are known.
+    fn local_names(&self, placed: &Placed) -> Option<Box<[GateIx]>> {
         let mut spent =
             Vec::with_capacity(placed.diff.consumed.len() + placed.diff.placeholders.len());
         let mut last = None;
@@ -383,15 +382,10 @@ impl Pool {
                 .filter(|&maker| self.id(maker) == id.diff)
                 .or_else(|| self.find(id.diff))?;
             last = Some(maker);
-            let gate = GateIx {
+            spent.push(GateIx {
                 maker,
                 index: id.index,
-            };
-            let exists = (id.index as usize) < self.maker(maker).holders.len();
-            if self.holder(gate) == Holder::Nobody && !(exists && self.is_open(maker)) {
-                return None;
-            }
-            spent.push(gate);
+            });
         }
         Some(spent.into())
     }
@@ -460,7 +454,7 @@ impl Pool {
         entry.watched.len() > known
     }
 
-    /// Freezes or forgets the oldest diffs until the rest fit in `max_bytes`.
+    /// Shelves, freezes or forgets the oldest diffs until the rest fit in `max_bytes`.
     pub fn shrink_to(&mut self, max_bytes: usize) {
         while self.bytes > max_bytes
             && let Some(diff) = self.queue.pop_front()
@@ -498,15 +492,20 @@ impl Pool {
             .entry
             .take()
             .expect("queued diffs are in the pool");
-        self.bytes -= entry.bytes() + watch_bytes(entry.watched.len());
-        self.watchers.remove(&entry.watched, diff);
-        if entry.claiming {
-            self.bytes -= entry.claim_bytes();
-            self.claims.remove(&entry.spent, diff);
-        }
+        self.bytes -= entry.bytes();
         if Arc::strong_count(&entry.effect) == 2 {
             self.bytes -= entry.effect.bytes();
             self.effects.remove(&entry.effect.id);
+        }
+        if self.shelf.is_open {
+            return self.shelve(diff, *entry);
+        }
+        self.has_closed_choices = true;
+        self.has_forgotten_watchers |= !entry.is_chosen() && !entry.watched.is_empty();
+        self.set_unsettled(diff, false);
+        self.watchers.remove(&entry.watched, diff);
+        if entry.claiming {
+            self.claims.remove(&entry.spent, diff);
         }
         for &gate in &entry.spent {
             if entry.is_chosen() {

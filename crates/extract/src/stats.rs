@@ -19,6 +19,8 @@ pub struct Stats {
     pub stale: u64,
     /// Diffs that were taken in, but whose ancestors or rivals went too far back to be weighed.
     pub unreached: u64,
+    /// Choices that were made while some diffs were frozen or forgotten, which might have tipped them.
+    pub doubtful: u64,
     /// Offered diffs that are now chosen.
     pub chosen: u64,
     /// Times that a chosen diff gave way to better ones.

@@ -268,9 +268,6 @@ impl Steward {
             (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
         } else if !is_quiet || extraction.saving || extraction.next_selection_ms().is_some() {
             self.review = Some(review);
-        } else if review.owes_lap() {
-            review.begin_lap(lender)?;
-            (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
         } else {
             self.review_due_ms = None;
             if extraction.conclude_review(lender, review)? {

@@ -2,5 +2,6 @@
 
 mod choice;
 mod rotations;
+mod shelf;
 mod tiles;
 mod world;

@@ -7,7 +7,7 @@ use regraft_search::repeats;
 use regraft_store::{Origin, better};
 
 use super::news::{Lender, Start};
-use super::review::{Review, turned_away};
+use super::review::{Review, doubts};
 use super::terms::Wants;
 use crate::pace::has_time_for_whole_pass;
 
@@ -37,8 +37,8 @@ pub(super) struct Extraction {
     /// That of the graph that it began with.
     first_cost: Cost,
     next_selection_ms: u64,
-    /// How many diffs the extractor had turned away as out of reach at the last review. `None` while
-    /// some were never offered to it.
+    /// The extractor's [`doubts`] at the last review. `None` while some diffs were
+    /// never offered to it.
     reviewed: Option<u64>,
 }
 
@@ -79,9 +79,9 @@ impl Extraction {
         }
     }
 
-    /// Whether a diff has been turned away unweighed since the last [review](super::review).
+    /// Whether diffs out of reach may have cost some gain since the last [review](super::review).
     pub fn needs_review(&self) -> bool {
-        self.reviewed < Some(turned_away(&self.extractor))
+        self.reviewed < Some(doubts(&self.extractor))
     }
 
     /// Goes on with the extractor of a review if that is cheaper, and tells whether it is.
@@ -97,9 +97,10 @@ impl Extraction {
             {
                 self.head = None;
             }
+            review.extractor.close_shelf();
             (self.extractor, self.is_first) = (review.extractor, false);
         }
-        self.reviewed = Some(turned_away(&self.extractor));
+        self.reviewed = Some(doubts(&self.extractor));
         Ok(is_cheaper)
     }
 

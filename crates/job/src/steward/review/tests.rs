@@ -1,10 +1,14 @@
-use regraft_circuit::{Angle, Circuit, Gate, Op};
-use regraft_diff::{Rewrite, Step};
-use regraft_rules::{RuleIx, sample};
-use regraft_store::{Batch, Input, Record, Replica, Request, Token};
+use std::sync::Arc;
+
+use regraft_circuit::{Angle, Circuit, Cost, Gate, Op};
+use regraft_diff::{GateId, Placed, Rewrite, Step};
+use regraft_rules::{Library, RuleIx, sample};
+use regraft_store::{Batch, Input, Origin, Record, Replica, Request, Token};
 
 use super::*;
 use crate::steward::{IDLE_MS, Steward};
+
+mod families;
 
 const RULES: &str = "\
 cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
@@ -64,6 +68,18 @@ impl Row {
         before: &[[u32; 2]],
         after: &[[u32; 2]],
     ) -> Vec<GateId> {
+        let placed = self.place(rule, &self.gates[at..][..before.len()], before, after);
+        save(&mut self.replica, Batch::of_diffs([&placed], |_| false));
+        placed.made().collect()
+    }
+
+    fn place(
+        &self,
+        rule: u32,
+        gates: &[GateId],
+        before: &[[u32; 2]],
+        after: &[[u32; 2]],
+    ) -> Placed {
         let wires = before.iter().map(|gate| gate[1] + 1).max().unwrap();
         let [old, new] = [before, after].map(|gates| circuit(&self.library, wires, gates));
         let step = Step {
@@ -71,13 +87,7 @@ impl Row {
             anchor: 0,
         };
         let rewrite = Rewrite::new(old, new, vec![step]).unwrap();
-        let placed = Placed::new(
-            rewrite.into(),
-            self.gates[at..][..before.len()].into(),
-            Vec::new(),
-        );
-        save(&mut self.replica, Batch::of_diffs([&placed], |_| false));
-        placed.made().collect()
+        Placed::new(rewrite.into(), gates.into(), Vec::new())
     }
 
     fn swap(&mut self, at: usize) {
@@ -189,7 +199,7 @@ fn neither_a_pause_nor_a_rest_cancels_a_review_that_is_owed() {
 }
 
 #[test]
-fn a_review_that_keeps_up_chooses_rivals_that_come_after_its_last_lap() {
+fn a_review_that_keeps_up_chooses_rivals_that_come_meanwhile() {
     const ROWS: usize = 4;
     let mut row = Row::new(2, &[[0, 1]; 4 * ROWS + 400]);
     (0..ROWS).for_each(|place| _ = row.apply(1, 4 * place, &[[0, 1]; 2], &[]));
@@ -214,7 +224,8 @@ fn a_review_that_keeps_up_chooses_rivals_that_come_after_its_last_lap() {
     for place in 0..ROWS {
         row.apply(2, 4 * place, &[[0, 1]; 4], &[]);
         (0..5).for_each(|step| turn(&mut successor, &mut row, 5 * place as u64 + step));
-        assert!(successor.review.as_ref().is_some_and(|it| it.known > 0));
+        let kept_up = |it: &Review| it.ids.len() == ROWS + 200 + place + 1;
+        assert!(successor.review.as_ref().is_some_and(kept_up));
     }
     successor.halt();
     let is_reviewed = |now_ms| {
@@ -285,14 +296,13 @@ fn cost_with_a_sequel(turn: u64) -> i64 {
 }
 
 #[test]
-fn a_review_that_is_no_cheaper_still_takes_the_lap_that_it_owes() {
+fn a_sequel_that_comes_during_a_review_is_chosen() {
     assert_eq!(cost_with_a_sequel(10), 1);
 }
 
 #[test]
-#[should_panic(expected = "the review lacks a gain")]
-fn known_issue_a_second_lap_loses_the_sequels_of_what_it_evicts() {
-    assert!(cost_with_a_sequel(0) == 1, "the review lacks a gain");
+fn a_sequel_of_a_diff_with_a_late_rival_is_chosen() {
+    assert_eq!(cost_with_a_sequel(0), 1);
 }
 
 #[test]
