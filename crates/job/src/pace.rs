@@ -24,12 +24,19 @@ const GRACE_MS_A_NODE: u64 = 12;
 const LONGEST_GRACE_MS: u64 = 6_000;
 /// What a brief first turn takes at most: for the circuit, and for each thousand gates.
 const FIRST_TURN: (Duration, Duration) = (Duration::from_millis(200), Duration::from_millis(70));
-/// What a lap of a review takes on a busy machine, for each gate of a root that has been searched.
-const REVIEW_LAP_A_GATE: Duration = Duration::from_nanos(2_500);
+/// What a review takes on a busy machine, for each diff and for each gate.
+const REVIEW_NS: (u64, u64) = (20_000, 300);
+/// The diffs that a search leaves, for each hundred gates of its root.
+const DIFFS_A_HUNDRED_GATES: u64 = 11;
 
-/// About how long one lap of a review takes in a group whose root has so many `gates`.
+/// About how long a review of so many `diffs` takes, on a circuit of so many `gates`.
+pub(crate) fn review_ms(diffs: u64, gates: usize) -> u64 {
+    (REVIEW_NS.0 * diffs + REVIEW_NS.1 * gates as u64) / 1_000_000
+}
+
+/// The same, for one who knows only the `gates` of the group's root.
 pub(crate) fn review_lap(gates: usize) -> Duration {
-    REVIEW_LAP_A_GATE.mul_f64(gates as f64)
+    Duration::from_millis(review_ms(gates as u64 * DIFFS_A_HUNDRED_GATES / 100, gates))
 }
 
 /// The time in which one worker gives so many `circuits`, of so many `gates` in all, their first passes.

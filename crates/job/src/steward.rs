@@ -3,10 +3,12 @@
 //! There is one beside each replica, and [one at a time](succession) works. Two at once waste a
 //! little time and break nothing. It has no clock and no socket, and nothing that it holds needs saving.
 
+mod accounts;
 mod arrivals;
 mod extraction;
 mod feed;
 mod flow;
+mod granting;
 mod handover;
 mod leases;
 mod news;
@@ -19,14 +21,13 @@ mod terms;
 use regraft_circuit::Cost;
 use regraft_diff::{Selection, SelectionId};
 use regraft_search::Effort;
-use regraft_store::{Batch, Record};
 
 use self::arrivals::Arrivals;
 use self::extraction::Extraction;
 use self::feed::Feed;
 use self::flow::Flow;
 use self::handover::Handover;
-use self::leases::{Decision, Lease, Leases};
+use self::leases::{Lease, Leases};
 pub use self::news::{Lender, News, Reading};
 use self::payoff::Payoff;
 pub(crate) use self::payoff::untouched_rate;
@@ -34,20 +35,12 @@ pub use self::requests::Reply;
 use self::requests::Requests;
 use self::review::{Finish, QUIET_MS, Review};
 pub use self::succession::{Finding, Probe, Succession};
-use self::terms::{MIN_TILE_GATES, Terms, Wants, feed_bytes};
-use crate::pace::turn_ms;
-use crate::protocol::{
-    Experience, FeedCursor, FeedPage, Grant, LeaseAsk, LeaseName, Offer, Progress, Quote, Tally,
-};
+use crate::protocol::Progress;
 
 /// An extractor that nobody has needed for this long gives its memory back.
 const IDLE_MS: u64 = 60_000;
 /// How often open leases are looked at, with nothing else to do.
 const LOOK_MS: u64 = 250;
-/// How often a review that a job's end waits for looks whether the last selection is saved.
-const HURRY_MS: u64 = 5;
-/// For how many turns room is kept for the workers that are expected.
-const GATHERING_TURNS: u64 = 2;
 
 /// Tells a steward's requests apart. Its caller chooses them.
 pub type Ticket = u64;
@@ -233,54 +226,6 @@ impl Steward {
         self.last_needed_ms = (self.last_needed_ms).max(now_ms.saturating_sub(QUIET_MS));
     }
 
-    /// Takes a review one step further, if one is called for and no worker is about. One that the end
-    /// of the search would have to wait for begins before that, and then keeps up with the new diffs.
-    pub fn review<L: Lender>(&mut self, lender: &mut L, now_ms: u64) -> Result<(), L::Error> {
-        let review = self.review.take();
-        self.review_due_ms = None;
-        let Some(extraction) = &mut self.extraction else {
-            return Ok(());
-        };
-        let (quiet_ms, look_ms) = match (self.is_halted, self.leases.is_empty()) {
-            (true, _) => (Some(0), HURRY_MS),
-            (false, is_left) => (is_left.then_some(self.last_needed_ms + QUIET_MS), LOOK_MS),
-        };
-        let is_quiet = quiet_ms.is_some_and(|quiet_ms| quiet_ms <= now_ms);
-        let size = (self.read_diffs, extraction.extractor.gate_count());
-        let is_early = !is_quiet && self.finish.is_some_and(|it| it.is_near(size, now_ms));
-        let may_be_owed = is_early && self.finish.is_some_and(|it| it.is_too_short(size.0));
-        if !extraction.needs_review() && !may_be_owed {
-            return Ok(());
-        }
-        self.review_due_ms = quiet_ms.map(|quiet_ms| quiet_ms.max(now_ms + look_ms));
-        if !is_quiet && !is_early {
-            return Ok(());
-        }
-        let review = match review {
-            None => Review::begin(lender, self.name)?,
-            review => review,
-        };
-        let Some(mut review) = review else {
-            return Ok(());
-        };
-        if !review.advance(lender, self.read_diffs)? {
-            self.stay_awake(now_ms);
-            (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
-        } else if !is_quiet || extraction.saving || extraction.next_selection_ms().is_some() {
-            self.review = Some(review);
-        } else {
-            self.review_due_ms = None;
-            if extraction.conclude_review(lender, review)? {
-                // Its counts are of all the diffs, and it has cut no tile.
-                self.earlier_undone = 0;
-                if self.is_halted {
-                    self.leases = Leases::default();
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Like [`Steward::propose`], but at once.
     pub fn select(&mut self, now_ms: u64) -> Option<Selection> {
         self.make_room(now_ms);
@@ -373,119 +318,6 @@ impl Steward {
         (self.flow, self.requests, self.read_diffs) = Default::default();
     }
 
-    /// What to tell a worker now, unless there is no extractor or the group has halted.
-    pub fn lease(&mut self, ask: &LeaseAsk, now_ms: u64) -> Option<Offer> {
-        let payoff = self.payoff.as_mut().filter(|_| !self.is_halted)?;
-        let extraction = self.extraction.as_mut()?;
-        self.finish = Some(Finish::of(ask, now_ms));
-        if let Some(experience) = ask.experience.as_ref().filter(|_| payoff.spent_s() == 0.0) {
-            payoff.inherit(experience.seconds_a_gate * self.cost.gates as f64);
-            self.effort = experience.effort.clone();
-        }
-        if ask.last_steward.is_some_and(|name| name != self.name) {
-            self.handover.begin();
-        }
-        // A crowd takes a while to arrive.
-        let expected = ask.expected_workers as usize;
-        let gathered_ms =
-            *self.first_asked_ms.get_or_insert(now_ms) + GATHERING_TURNS * turn_ms(expected);
-        let is_gathering = payoff.spent_s() == 0.0 || now_ms < gathered_ms;
-        let is_flooded = self.flow.backlog_ms() > 0;
-        let least = if is_gathering { expected } else { 0 };
-        let demand = self.leases.demand(ask.worker, least, is_flooded, now_ms);
-        self.leases.note_share(ask, &mut extraction.extractor);
-        let wants = match ask.experience {
-            Some(_) => Wants::default(),
-            None => extraction.wants(ask.job_ms),
-        };
-        let wants = Wants {
-            routing: self.effort.wants_large_tiles(),
-            ..wants
-        };
-        let exception = Terms::smallest(extraction.extractor.gate_count())
-            .filter(|_| extraction.wants_quick_gain() && self.handover.makes_exception(ask));
-        let (extractor, leases) = (&mut extraction.extractor, &mut self.leases);
-        let gates = extractor.gate_count();
-        let terms = Terms::new(gates, demand.workers, payoff.age_s(), ask.left_ms, wants);
-        let terms = exception.unwrap_or(terms).within(ask.max_gates);
-        let decision = match self.handover.is_waiting(ask, now_ms) {
-            _ if exception.is_some() => Decision::Cut,
-            true => leases.defer(ask, terms),
-            false => leases.decide(ask, (terms, demand), extractor),
-        };
-        let grant = match decision {
-            Decision::Cut => {
-                let lease = LeaseName {
-                    steward: self.name,
-                    number: self.granted,
-                };
-                self.granted += 1;
-                let (tile, terms) = leases.cut(lease, (ask, terms), extractor, now_ms);
-                let effort = self.effort.clone();
-                Grant::New {
-                    lease,
-                    tile,
-                    terms,
-                    effort,
-                }
-            }
-            Decision::Extend(search_ms) => {
-                leases.extend(ask, search_ms, now_ms);
-                Grant::Extend { search_ms }
-            }
-            Decision::Recall => {
-                leases.supersede(ask, now_ms);
-                leases.turn_away(ask.worker, now_ms);
-                Grant::Recall
-            }
-            Decision::Wait => {
-                leases.turn_away(ask.worker, now_ms);
-                match ask.wants_standby {
-                    true => Grant::Standby {
-                        tile: extractor.sample(MIN_TILE_GATES),
-                    },
-                    false => Grant::Wait,
-                }
-            }
-        };
-        self.last_needed_ms = now_ms;
-        let cursor = ask
-            .feed
-            .filter(|_| matches!(decision, Decision::Cut | Decision::Extend(_)));
-        let name = match (&grant, ask.held) {
-            (&Grant::New { lease, .. }, _) | (Grant::Extend { .. }, Some((lease, _))) => {
-                Some(lease)
-            }
-            _ => None,
-        };
-        let allows = |others| self.flow.allows_long_proofs(others, now_ms);
-        Some(Offer {
-            grant,
-            is_frugal: name.is_some_and(|name| self.leases.is_frugal(name, allows)),
-            feed: cursor.map(|cursor| self.feed_page(cursor, terms.lease_ms)),
-            quote: self.quote(now_ms)?,
-        })
-    }
-
-    /// What is new in the feed for a worker that asks once in `gap_ms`.
-    fn feed_page(&self, cursor: FeedCursor, gap_ms: u64) -> FeedPage {
-        let read = if cursor.steward == self.name {
-            cursor.position
-        } else {
-            0
-        };
-        let rewrites = self.feed.since(read, feed_bytes(self.leases.crowd, gap_ms));
-        FeedPage {
-            rewrites: Batch {
-                records: rewrites.into_iter().map(Record::Rewrite).collect(),
-            },
-            end: FeedCursor {
-                steward: self.name,
-                position: self.feed.end(),
-            },
-        }
-    }
-
     /// Takes a worker's report.
     pub fn progress(&mut self, mut progress: Progress, now_ms: u64) {
         if let Some(effort) = progress.effort.take() {
@@ -501,76 +333,6 @@ impl Steward {
             self.exhaustion.add(lease);
         }
         self.reports.push(progress);
-    }
-
-    /// How the circuit is doing, once an extractor has seen it.
-    pub fn quote(&self, now_ms: u64) -> Option<Quote> {
-        let is_flowing = self.arrivals.are_flowing(now_ms);
-        let backlog_ms = if is_flowing {
-            self.flow.backlog_ms()
-        } else {
-            0
-        };
-        let workers = self.leases.holders().count();
-        // Search that the store has no time for gains nothing yet, so it counts as time spent.
-        let unpaid_ms = self.leases.owed_ms() + backlog_ms * workers as u64;
-        Some(Quote {
-            steward: self.name,
-            rate: self.payoff.as_ref()?.rate(unpaid_ms as f64 / 1e3),
-            cost: self.cost,
-            workers: workers as u32,
-            crowd: self.leases.crowd as u32,
-            handovers: self.leases.handovers() as u32,
-            backlog_ms,
-            exhausted: self.exhaustion.tried_gates >= self.exhaustion.needed_gates,
-            is_searched: self.is_searched,
-            is_cut_off: self.is_cut_off,
-        })
-    }
-
-    /// Logs the figures that explain a slow or wasteful search.
-    pub fn log_course(&self, now_ms: u64) {
-        if let Some((quote, extraction)) = self.quote(now_ms).zip(self.extraction.as_ref()) {
-            let stats = extraction.extractor.stats();
-            tracing::debug!(
-                two_qubit = quote.cost.two_qubit,
-                gates = quote.cost.gates,
-                holders = quote.workers,
-                crowd = quote.crowd,
-                handovers = quote.handovers,
-                backlog_ms = quote.backlog_ms,
-                lavish = self.leases.lavish().count(),
-                tiles = stats.tiles,
-                shared = stats.shared_tiles,
-                diffs = stats.offered,
-                spent_s = self.payoff.as_ref().map_or(0.0, Payoff::spent_s) as u64,
-                saved = self.saved_gain,
-                redone = (stats.gain_redone + stats.gain_refused).two_qubit,
-                undone = self.undone_gain(),
-                "course"
-            );
-        }
-    }
-
-    /// Brings `tally` up to date. It must be the same one each time.
-    pub fn count(&mut self, tally: &mut Tally) {
-        for report in self.reports.drain(..) {
-            tally.count(&report);
-        }
-        tally.saved = tally.saved.max((self.read_diffs, self.saved_gain));
-        tally.undone = self.undone_gain();
-        tally.has_lost_first_pass |= self.leases.has_lost_first_pass();
-        let payoff = self.payoff.as_ref().filter(|_| self.is_searched);
-        tally.experience = payoff.map(|payoff| Experience {
-            effort: self.effort.clone(),
-            seconds_a_gate: payoff.age_s() / self.cost.gates.max(1) as f64,
-        });
-    }
-
-    /// The gain that this steward has chosen and then evicted.
-    fn undone_gain(&self) -> i64 {
-        let stats = self.extraction.as_ref().map(|it| it.extractor.stats());
-        self.earlier_undone + stats.unwrap_or_default().gain_undone.two_qubit
     }
 }
 

@@ -10,25 +10,23 @@
 use regraft_diff::{DiffId, MAX_SELECTION_DIFFS, Rank, Selection};
 use regraft_extract::Extractor;
 
+use super::leases::Leases;
 use super::news::{Lender, old_diffs};
+use super::{LOOK_MS, Steward};
+use crate::pace::review_ms;
 use crate::protocol::LeaseAsk;
 
 /// How long a circuit has had no diff and no worker before a review begins.
 pub(super) const QUIET_MS: u64 = 1_000;
+/// How often a review that a job's end waits for looks whether the last selection is saved.
+const HURRY_MS: u64 = 5;
 /// The most diffs that are weighed in one turn.
 const DIFFS_A_TURN: u32 = 4_096;
 
-/// What one lap takes on a busy machine, for each diff and for each gate.
-const LAP_NS: (u64, u64) = (20_000, 300);
-/// A review begins so many laps before the search ends.
-const HEAD_START_LAPS: u64 = 8;
-/// A job's end has time for a lap of one part in so many of the job's, or of this long.
+/// A review begins so many times its length before the search ends.
+const HEAD_START: u64 = 8;
+/// A job's end has time for a review of one part in so many of the job's, or of this long.
 const ENDING: (u64, u64) = (100, 500);
-
-/// How long a lap takes over so many diffs and gates.
-fn lap_ms((diffs, gates): (u32, usize)) -> u64 {
-    (LAP_NS.0 * u64::from(diffs) + LAP_NS.1 * gates as u64) / 1_000_000
-}
 
 /// The end of the search, as a worker has told it.
 #[derive(Clone, Copy)]
@@ -45,14 +43,14 @@ impl Finish {
         }
     }
 
-    /// Whether a review of this `size` must begin, to be done by then.
-    pub fn is_near(self, size: (u32, usize), now_ms: u64) -> bool {
-        self.at_ms <= now_ms + HEAD_START_LAPS * lap_ms(size)
+    /// Whether a review of this size must begin, to be done by then.
+    pub fn is_near(self, (diffs, gates): (u32, usize), now_ms: u64) -> bool {
+        self.at_ms <= now_ms + HEAD_START * review_ms(diffs.into(), gates)
     }
 
     /// Whether there would be no time for it, if only the last diffs called for it.
     pub fn is_too_short(self, diffs: u32) -> bool {
-        lap_ms((diffs, 0)) > (self.job_ms / ENDING.0).max(ENDING.1)
+        review_ms(diffs.into(), 0) > (self.job_ms / ENDING.0).max(ENDING.1)
     }
 }
 
@@ -126,6 +124,56 @@ impl Review {
             self.extractor.restate(change);
         }
         Ok(fits)
+    }
+}
+
+impl Steward {
+    /// Takes a review one step further, if one is called for and no worker is about. One that the end
+    /// of the search would have to wait for begins before that, and then keeps up with the new diffs.
+    pub fn review<L: Lender>(&mut self, lender: &mut L, now_ms: u64) -> Result<(), L::Error> {
+        let review = self.review.take();
+        self.review_due_ms = None;
+        let Some(extraction) = &mut self.extraction else {
+            return Ok(());
+        };
+        let (quiet_ms, look_ms) = match (self.is_halted, self.leases.is_empty()) {
+            (true, _) => (Some(0), HURRY_MS),
+            (false, is_left) => (is_left.then_some(self.last_needed_ms + QUIET_MS), LOOK_MS),
+        };
+        let is_quiet = quiet_ms.is_some_and(|quiet_ms| quiet_ms <= now_ms);
+        let size = (self.read_diffs, extraction.extractor.gate_count());
+        let is_early = !is_quiet && self.finish.is_some_and(|it| it.is_near(size, now_ms));
+        let may_be_owed = is_early && self.finish.is_some_and(|it| it.is_too_short(size.0));
+        if !extraction.needs_review() && !may_be_owed {
+            return Ok(());
+        }
+        self.review_due_ms = quiet_ms.map(|quiet_ms| quiet_ms.max(now_ms + look_ms));
+        if !is_quiet && !is_early {
+            return Ok(());
+        }
+        let review = match review {
+            None => Review::begin(lender, self.name)?,
+            review => review,
+        };
+        let Some(mut review) = review else {
+            return Ok(());
+        };
+        if !review.advance(lender, self.read_diffs)? {
+            self.stay_awake(now_ms);
+            (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
+        } else if !is_quiet || extraction.saving || extraction.next_selection_ms().is_some() {
+            self.review = Some(review);
+        } else {
+            self.review_due_ms = None;
+            if extraction.conclude_review(lender, review)? {
+                // Its counts are of all the diffs, and it has cut no tile.
+                self.earlier_undone = 0;
+                if self.is_halted {
+                    self.leases = Leases::default();
+                }
+            }
+        }
+        Ok(())
     }
 }
 

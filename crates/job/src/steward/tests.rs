@@ -4,8 +4,10 @@ use regraft_generate::{Family, Recipe, Shape};
 use regraft_rules::Library;
 use regraft_store::{Input, Replica, Request, Token};
 
+use super::terms::MIN_TILE_GATES;
 use super::*;
 use crate::protocol::{Call, Claim};
+use crate::protocol::{Grant, LeaseAsk};
 
 fn replica(gates: usize) -> Replica {
     let recipe = Recipe {

@@ -6,7 +6,7 @@ use regraft_rules::{Library, RuleIx, sample};
 use regraft_store::{Batch, Input, Origin, Record, Replica, Request, Token};
 
 use super::*;
-use crate::steward::{IDLE_MS, Steward};
+use crate::steward::IDLE_MS;
 
 mod families;
 
