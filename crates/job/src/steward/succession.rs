@@ -20,6 +20,11 @@ const UNFIT_MS: u64 = 30_000;
 const HEAD_START_MS: u64 = 400;
 /// How often a steward that owes a review is looked at.
 const REVIEW_MS: u64 = 3_000;
+/// If every machine is slow, each takeover makes the next less likely: it doubles a probe's patience,
+/// up to so many times,
+const MAX_DOUBLINGS: u64 = 6;
+/// and one doubling lapses with each such time in office.
+const DOUBLING_MS: u64 = 30_000;
 const RETRY_MS: u64 = 100;
 
 /// An order to find out how a steward is doing.
@@ -81,6 +86,8 @@ pub struct Succession {
     gates: u64,
     grace_ms: u64,
     term: Term,
+    /// When that was learnt, and how often a probe's patience was doubled then.
+    inauguration: (u64, u64),
     state: State,
     /// The replica's saved diffs and selections.
     counts: (u64, u64),
@@ -106,6 +113,7 @@ impl Succession {
             gates,
             grace_ms,
             term: Term::default(),
+            inauguration: (0, 0),
             state: State::Calm,
             counts: (0, 0),
             vouched: 0,
@@ -140,6 +148,7 @@ impl Succession {
     pub fn learn(&mut self, term: Term, now_ms: u64) -> bool {
         let is_later = term > self.term;
         if is_later {
+            self.inauguration = (now_ms, MAX_DOUBLINGS.min(self.doublings(now_ms) + 1));
             (self.term, self.state, self.has_yielded) = (term, State::Calm, false);
             self.trusted_until_ms = now_ms + self.patience_ms();
         }
@@ -195,8 +204,7 @@ impl Succession {
         Some(Probe {
             term: self.term,
             diffs: self.counts.0,
-            // If every machine is slow, each takeover makes the next less likely.
-            patience_ms: self.grace_ms + (self.patience_ms() << self.term.number.min(6)),
+            patience_ms: self.grace_ms + (self.patience_ms() << self.doublings(now_ms)),
         })
     }
 
@@ -249,6 +257,11 @@ impl Succession {
         if self.state == State::Claiming {
             self.state = State::Doubting(now_ms + self.patience_ms());
         }
+    }
+
+    fn doublings(&self, now_ms: u64) -> u64 {
+        let (since_ms, doublings) = self.inauguration;
+        doublings.saturating_sub(now_ms.saturating_sub(since_ms) / DOUBLING_MS)
     }
 
     fn patience_ms(&self) -> u64 {
@@ -310,6 +323,43 @@ mod tests {
             assert_eq!(takeover_ms.is_some(), is_replaced);
             assert_eq!(succession.reviewed(), if is_replaced { 0 } else { 7 });
         }
+    }
+
+    /// How long a steward that stops selecting at `from_ms` stays in office, if no probe is answered.
+    fn replacement_ms(succession: &mut Succession, from_ms: u64) -> u64 {
+        succession.observe(1, 0, from_ms);
+        let probed_ms = succession.due_ms().unwrap();
+        let now_ms = probed_ms + succession.probe(probed_ms).unwrap().patience_ms;
+        let slow = Finding::Slow { is_fit: true };
+        assert!(succession.conclude(slow, now_ms).is_some());
+        now_ms - from_ms
+    }
+
+    /// The next in line after six takeovers, with `gap_ms` before each.
+    fn after_takeovers(gap_ms: u64) -> Succession {
+        let mut succession = Succession::new(1, 5, 100_000, 0);
+        for number in 1..=6 {
+            succession.learn(Term { number, seat: 0 }, gap_ms * u64::from(number));
+        }
+        succession
+    }
+
+    #[test]
+    fn takeovers_of_long_ago_do_not_delay_the_next() {
+        assert!(replacement_ms(&mut after_takeovers(100_000), 700_000) < 1_000);
+        assert!(replacement_ms(&mut after_takeovers(1_000), 600_000) < 1_000);
+    }
+
+    #[test]
+    fn takeovers_in_a_row_make_the_next_wait_longer() {
+        assert!(replacement_ms(&mut after_takeovers(1_000), 7_000) > 20_000);
+    }
+
+    #[test]
+    #[should_panic(expected = "the takeover takes over 5 s")]
+    fn known_issue_a_slow_steward_of_a_huge_group_stays_for_over_5_s() {
+        let took_ms = replacement_ms(&mut Succession::new(1, 5, 2_500_000, 0), 0);
+        assert!(took_ms <= 5_000, "the takeover takes over 5 s");
     }
 
     #[test]

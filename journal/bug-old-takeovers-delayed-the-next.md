@@ -1,0 +1,15 @@
+# Takeovers of long ago delayed the next
+
+**Found by** a reading of the code against the promise that a slowed or silent extractor is replaced within 5 s.
+
+**Cause.** A probe's patience doubled with each takeover that the group had ever had, so that slow machines would not depose each other in turn. After four, even plain restarts spread over
+a long job, a paused steward kept its office for over 6 s. After six it was over 22 s.
+
+**Fix.** One doubling lapses with each 30 s in office.
+
+**Cost.** Where every steward is slow, a takeover may now come every 30 s.
+
+**Still open.** The bound does not hold within 30 s of four takeovers in a row, nor for a group of over about 2 million gates, whose steward has 1 s for each million to select and as long again to answer.
+Shorter waits would depose stewards that are building their graph. A cluster of hundreds of nodes adds its grace for the network.
+
+**Tests.** `takeovers_of_long_ago_do_not_delay_the_next`, `takeovers_in_a_row_make_the_next_wait_longer` and `known_issue_a_slow_steward_of_a_huge_group_stays_for_over_5_s` (job).
