@@ -14,6 +14,8 @@ const STANDBY_PATIENCE_MS: u64 = 2_500;
 const OVERTIME_MS: u64 = 2_000;
 /// How soon a worker that rests looks again.
 const REST_MS: u64 = 20;
+/// It searches again after this long, since it may be cut off.
+const LONGEST_REST_MS: u64 = 6_000;
 /// An opening goes on while each stretch of it removes more than one part in this many of the cost.
 const PAYING_PART: i64 = 100;
 
@@ -216,7 +218,11 @@ impl Cycle {
                 (Phase::Ending, Some(terms)) => {
                     return self.ask(now_ms + if terms.is_whole { PATIENCE_MS } else { 0 });
                 }
-                (Phase::Resting { due_ms }, _) if facts.is_clear || !facts.has_had_first_pass => {
+                (Phase::Resting { due_ms }, _)
+                    if facts.is_clear
+                        || !facts.has_had_first_pass
+                        || now_ms >= self.began_ms + LONGEST_REST_MS =>
+                {
                     Phase::Serving { due_ms }
                 }
                 (Phase::Idling { .. }, _) if may_publish => return Step::Publish,
@@ -276,6 +282,57 @@ impl Cycle {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The longest time without search in the minute after a worker's last answer.
+    fn longest_pause_ms(mut cycle: Cycle, facts: Facts) -> u64 {
+        let (mut now_ms, mut searched_ms, mut longest_ms) = (0, 0, 0);
+        while now_ms < 60_000 {
+            match cycle.next(facts, now_ms) {
+                Step::Search(ms) => (now_ms, searched_ms) = (now_ms + ms, now_ms + ms),
+                Step::Wait(ms) => now_ms += ms,
+                Step::Publish | Step::Release | Step::Ask => now_ms += 1,
+            }
+            longest_ms = longest_ms.max(now_ms - searched_ms);
+        }
+        longest_ms
+    }
+
+    #[test]
+    fn a_worker_that_is_cut_off_never_idles_for_10_s_whatever_it_was_last_told() {
+        const LONG_MS: u64 = 10_000;
+        let answers: [fn(&mut Cycle); 5] = [
+            |_| {},
+            |cycle| cycle.extend(LONG_MS, false, false, 0),
+            |cycle| cycle.extend(LONG_MS, true, false, 0),
+            Cycle::recall,
+            Cycle::revoke,
+        ];
+        for (place, answer) in answers.into_iter().enumerate() {
+            for case in 0..32 {
+                let [is_leased, is_whole, is_open, is_clear, has_had_first_pass] =
+                    [1, 2, 4, 8, 16].map(|bit| case & bit != 0);
+                let terms = LeaseTerms {
+                    search_ms: LONG_MS,
+                    is_whole,
+                    ..LeaseTerms::default()
+                };
+                let facts = Facts {
+                    is_open,
+                    awaits_round: true,
+                    is_clear,
+                    has_had_first_pass,
+                    ..Facts::default()
+                };
+                let mut cycle = Cycle::new(is_leased.then_some(terms), 0);
+                answer(&mut cycle);
+                let pause_ms = longest_pause_ms(cycle, facts);
+                assert!(
+                    pause_ms < 10_000,
+                    "{pause_ms} ms: answer {place}, case {case}"
+                );
+            }
+        }
+    }
 
     #[test]
     fn a_worker_whose_next_round_does_not_come_searches_on_and_publishes_nothing() {

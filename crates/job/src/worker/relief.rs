@@ -10,8 +10,7 @@ use super::circuit::OpenJob;
 use super::pool::WorkerPool;
 use super::thread;
 
-/// The most that one node has at once, and the most if it is short of memory. Each holds a tile.
-const MAX_RELIEFS: usize = 32;
+/// The most that a node has at once if it is short of memory. Each holds a tile.
 const SURE_RELIEFS: usize = 4;
 
 /// What a relief is for. Dropping it makes room for another.
@@ -24,7 +23,7 @@ pub(super) struct Relief {
 }
 
 /// The job that each of a node's reliefs works for.
-pub(super) type Reliefs = [Option<Arc<OpenJob>>; MAX_RELIEFS];
+pub(super) type Reliefs = Vec<Option<Arc<OpenJob>>>;
 
 impl Relief {
     /// Whether the node's own workers are choosing circuits again, and no ward of its job waits.
@@ -46,7 +45,13 @@ impl WorkerPool {
         let has_one = reliefs.iter().flatten().any(|it| Arc::ptr_eq(it, job));
         let has_room = |&seat: &usize| seat < SURE_RELIEFS || !self.host.is_short_of_memory();
         let free = reliefs.iter().position(Option::is_none);
-        let seat = free.filter(|_| !has_one).filter(has_room)?;
+        let seat = free
+            .or(Some(reliefs.len()))
+            .filter(|_| !has_one)
+            .filter(has_room)?;
+        if seat == reliefs.len() {
+            reliefs.push(None);
+        }
         reliefs[seat] = Some(job.clone());
         Some(Relief {
             pool: self.clone(),
@@ -81,7 +86,7 @@ mod tests {
     async fn each_of_many_new_jobs_gets_one_relief() {
         let pool = Fixture::new(&Host::in_process(), 1).pool;
         let job = |_| OpenJob::new("new".into(), &Part::default(), JobClock::start().into());
-        let jobs = Vec::from_iter((0..20).map(job).map(Arc::new));
+        let jobs = Vec::from_iter((0..100).map(job).map(Arc::new));
         let reliefs = Vec::from_iter(jobs.iter().filter_map(|job| pool.seat_relief(job)));
         assert_eq!(reliefs.len(), jobs.len());
         assert!(pool.seat_relief(&jobs[0]).is_none());
