@@ -26,4 +26,5 @@ Ctrl-C takes as long as the review, or up to 8 s more than before if a steward i
 On two cores, 750,000 gates kept about 7% more `cx` at `--time 15s`.
 A review keeps 16 bytes more for each diff. One that takes longer than its share still leaves the result stale.
 
-**Tests.** `a_reviews_outcome_is_one_change_to_the_last_selection`, `many_groups_have_time_to_be_closed` and `a_large_group_has_time_for_a_lap_of_its_review_after_its_last_diffs` (job). The wait at Ctrl-C was tried only on real processes.
+**Tests.** `a_reviews_outcome_is_one_change_to_the_last_selection`, `many_groups_have_time_to_be_closed` and `a_large_group_has_time_for_a_lap_of_its_review_after_its_last_diffs` (job).
+`ctrl_c_waits_for_the_review_of_a_large_group_but_not_for_ever` (job) has the wait at Ctrl-C, in simulated time.

@@ -14,8 +14,7 @@ but not its child. In the fourth, the rivals that the second lap weighed early f
 
 **Cost.** Most large circuits take a lap after the halt, for which time is kept.
 
-**Still open.** The third. The first lap takes the sequels. The second takes their parents' rivals early, and then turns the sequels away, which is not noted. Noting it would give ordinary searches
-laps with no known bound, and was not tried. Taking the better outcome in each conflict, and not in all at once, should remove the cause.
+The third was left open, and the laps were [later replaced](bug-review-lost-sequels.md).
 
-**Tests.** `a_review_that_is_no_cheaper_still_takes_the_lap_that_it_owes`, `a_late_rival_that_wins_only_with_its_child_is_chosen`,
-`rivals_that_come_as_the_first_diffs_are_being_frozen_are_all_chosen` and `known_issue_a_second_lap_loses_the_sequels_of_what_it_evicts` (job).
+**Tests.** `a_sequel_that_comes_during_a_review_is_chosen`, `a_late_rival_that_wins_only_with_its_child_is_chosen`,
+`rivals_that_come_as_the_first_diffs_are_being_frozen_are_all_chosen` and `a_sequel_of_a_diff_with_a_late_rival_is_chosen` (job).

@@ -17,5 +17,5 @@ its diffs as unread. A read does without the review only if the steward says tha
 
 **Cost.** A diff that is out of reach and comes in a job's last moments takes one more lap, and the result is stale if that does not fit.
 
-**Tests.** `a_review_that_keeps_up_chooses_rivals_that_come_after_its_last_lap`, `neither_a_pause_nor_a_rest_cancels_a_review_that_is_owed` and
+**Tests.** `a_review_that_keeps_up_chooses_rivals_that_come_meanwhile`, `neither_a_pause_nor_a_rest_cancels_a_review_that_is_owed` and
 `a_read_does_without_a_review_only_on_a_sign_of_search` (job).

@@ -32,8 +32,7 @@ use crate::regions::{
 
 /// What an interrupted job still spends on the latest selection.
 pub(super) const LAST_LOOK: Duration = Duration::from_secs(1);
-/// What it then spends on making that final, and what a circuit does that ends before its time.
-const INTERRUPTED_CLOSING: Duration = Duration::from_millis(1_500);
+/// What a circuit that ends before its time spends on making its result final.
 const CLOSING: Duration = Duration::from_secs(15);
 /// The pause after a round could not be followed.
 const RETRY: Duration = Duration::from_secs(2);
@@ -278,13 +277,7 @@ impl Pursuit<'_> {
     /// Waits for an interruption, and then for as long as a step towards a final result may take.
     fn interruption_and_grace(&self) -> impl Future<Output = ()> + use<> {
         let gates = self.following.subject.line().largest_root();
-        let grace = INTERRUPTED_CLOSING + self.timetable.interrupted_closing(gates);
-        let grace = grace * u32::from(self.site.local.is_none());
-        let standing = self.following.standing.clone();
-        async move {
-            standing.interruption().await;
-            sleep(grace).await;
-        }
+        (self.timetable).interruption_and_grace(self.following.standing.clone(), gates)
     }
 
     /// Makes the result final, if there is time. Following the rounds has taken so much `turning`.

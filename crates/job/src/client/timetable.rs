@@ -13,6 +13,7 @@ use tokio::time::sleep_until;
 use super::closing::Ticket;
 use super::faults::is_ample;
 use super::inputs::InputFile;
+use super::standing::Standing;
 use crate::files::Disk;
 use crate::pace::review_lap;
 
@@ -79,7 +80,9 @@ const CLOSING_A_GROUP: Duration = Duration::from_millis(6);
 const MOST_CLOSING_SHARE: f64 = 0.15;
 /// The most of the time between a circuit's search and its cutoff that is kept for both.
 const MOST_OF_DRAIN: f64 = 0.7;
-/// The most that an interrupted job waits for reviews and for many groups.
+/// What an interrupted job spends on making a result final,
+const INTERRUPTED_CLOSING: Duration = Duration::from_millis(1_500);
+/// and the most that it waits longer for reviews and for many groups.
 const MOST_INTERRUPTED: Duration = Duration::from_secs(8);
 /// The round trips of a job's start, first turn and end.
 const JOB_TRIPS: u32 = 40;
@@ -241,8 +244,22 @@ impl Timetable {
     }
 
     /// The same for a job that is interrupted, and so has begun no review and ended no circuit.
-    pub fn interrupted_closing(&self, gates: usize) -> Duration {
+    fn interrupted_closing(&self, gates: usize) -> Duration {
         MOST_INTERRUPTED.min(2 * review_lap(gates) + CLOSING_A_GROUP.mul_f64(self.circuits))
+    }
+
+    /// Waits for an interruption, and then for as long as a step towards a final result may take.
+    pub fn interruption_and_grace(
+        &self,
+        standing: Arc<Standing>,
+        gates: usize,
+    ) -> impl Future<Output = ()> + use<> {
+        let grace = INTERRUPTED_CLOSING + self.interrupted_closing(gates);
+        let grace = grace * u32::from(self.cluster_s > 0.0);
+        async move {
+            standing.interruption().await;
+            tokio::time::sleep(grace).await;
+        }
     }
 
     /// Until when the last diffs are waited for, between a circuit's `search_end` and its `cutoff`, if
@@ -395,6 +412,38 @@ mod tests {
         let settled_by = table.settled_by(search_end, cutoff, gates as usize);
         assert!(cutoff - settled_by >= review_lap(gates as usize));
         assert!(settled_by - search_end >= Duration::from_secs(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ctrl_c_waits_for_the_review_of_a_large_group_but_not_for_ever() {
+        let (time, ctrl_c) = (Duration::from_secs(1_200), Duration::from_secs(60));
+        for (gates, is_clustered, least_s, most_s) in [
+            (2_000_000, true, 5.0, 9.5),
+            (50_000_000, true, 5.0, 9.5),
+            (1_000, true, 1.0, 2.0),
+            (2_000_000, false, 0.0, 0.0),
+        ] {
+            let table = Timetable::new(
+                Instant::now(),
+                time,
+                &[input(gates)],
+                16,
+                is_clustered,
+                false,
+            );
+            let standing = Arc::new(Standing::new(Instant::now()));
+            let wait = table.interruption_and_grace(standing.clone(), gates as usize);
+            let (_, pressed) = tokio::join!(wait, async {
+                tokio::time::sleep(ctrl_c).await;
+                standing.interrupt();
+                tokio::time::Instant::now()
+            });
+            let waited_s = pressed.elapsed().as_secs_f64();
+            assert!(
+                (least_s..=most_s).contains(&waited_s),
+                "{gates} gates: {waited_s} s"
+            );
+        }
     }
 
     #[test]

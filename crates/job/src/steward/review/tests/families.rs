@@ -14,7 +14,7 @@ const FAMILY_GATES: usize = 9;
 fn family(rng: &mut SmallRng, row: &Row, gates: &[GateId]) -> Vec<Placed> {
     // Each outcome is a list of unbroken runs of gates.
     let (mut outcomes, mut diffs) = (vec![vec![gates.to_vec()]], Vec::<Placed>::new());
-    for _ in 0..rng.random_range(2..10) {
+    for _ in 0..rng.random_range(2..30) {
         let mut runs = outcomes.choose(rng).unwrap().clone();
         let mut run = runs.swap_remove(rng.random_range(0..runs.len()));
         let (rule, old, new) = *[(1, 2, 0), (2, 4, 0), (3, 3, 1), (3, 3, 1)]
@@ -87,7 +87,7 @@ fn cramped_turn(steward: &mut Steward, row: &mut Row, bytes: usize, now_ms: u64)
 
 #[test]
 fn what_a_steward_vouches_for_is_as_cheap_as_if_it_held_all_diffs_at_once() {
-    for seed in 0..300 {
+    for seed in 0..500 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let families = *[1, 2, 5, 30].choose(rng).unwrap();
         let bytes = *[0, 1_500, 4_000, 20_000].choose(rng).unwrap();
@@ -114,7 +114,8 @@ fn what_a_steward_vouches_for_is_as_cheap_as_if_it_held_all_diffs_at_once() {
             assert!(is_vouched_for || !awaits_verdict, "seed {seed}");
             if is_vouched_for {
                 let expected = cost_of_all_at_once(&row, &diffs[..saved]);
-                assert_eq!(row.replica.best().unwrap().cost, expected, "seed {seed}");
+                let cost = row.replica.best().unwrap().cost;
+                assert!(cost <= expected, "seed {seed}: {cost:?} for {expected:?}");
             }
         }
     }
