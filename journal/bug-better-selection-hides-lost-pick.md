@@ -8,6 +8,8 @@ counted, and its cost was given as fresh, with no proof.
 **Fix.** Unless the best is the pick itself, the replicas are asked for the pick (`Holding` in `job/src/regions/sources.rs`). It is lost if a majority that has caught up lacks it and no spare shows it. With too
 few answers the read is stale.
 
-**Cost.** `store best` wakes those left groups that gained after their pick. `status` asks no such question, so its `best_cost`, which is never marked fresh, can still count such a round.
+`status` at first asked no such question, and still counted the round. It now shares that code (`Lineage::losses`).
 
-**Test.** `a_better_selection_does_not_hide_that_a_pick_is_lost` (job).
+**Cost.** `store best` and `status` wake those left groups that gained after their pick, which only a move leaves.
+
+**Tests.** `a_better_selection_does_not_hide_that_a_pick_is_lost` and `a_better_selection_does_not_hide_a_lost_pick_from_status` (job).

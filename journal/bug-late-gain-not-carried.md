@@ -5,25 +5,26 @@ stayed in the old round, and was lost to the result as soon as the new round was
 
 **Cause.** A new region's gates have new IDs, so no old diff applied to them.
 
-**Fix.** The coordinator that made a round looks at the old regions for 30 s (`job/src/regions/late.rs`). A replica sends the diffs that its best has beyond the pick.
-Each gate is known on both sides by its wire and its place on that, so they are placed again in the new regions, checked there, and weighed like any other.
-With two of a region's replicas paused across a round's end, it carried 15 and 82 `cx` in two runs on 90,000 gates.
+**First fix.** Coordinators look at the old regions for 30 s (`job/src/regions/late.rs`). Each gate is known on both sides by its wire and its place on that, so late diffs are placed again in the new
+regions. That cannot carry a diff across a new seam, or one that evicts one of the pick's: no group has all the gates of the first, and the cut has dropped those of the second.
 
-**What lost.** Cutting again when a pick is beaten would double the pause in every crowd, whose stragglers are left behind on purpose. Closing a region before
-its cut would drop the late diffs outright.
+**Fix.** A coordinator [halts](bug-diff-saved-after-closing.md) a region, and reads its pick once every confirmed diff is weighed and reviewed (`job/src/regions/gather.rs`). A late diff is refused, never confirmed.
+A halt is for ever, which takes three precautions:
 
-At first only the round's maker did this, from memory, so nothing was carried if it died, or if the round was a move. Now the first coordinator that is alive does it too. If a region has late gain,
-it reads the picks' counts of gates and the new roots from the groups.
+- Workers go on in the old regions if no round comes. So nothing is halted until the catalogue has answered, the nodes have said that they have room, and the coordinator has claimed its own memory.
+- A region whose majority is away is not halted. One that is halted, and not weighed in time, is carried, and then moved to a new group (`Site::revive`).
+- A harvest that is late is now lost, so a large region's last diffs are waited for 5 s longer for each million gates.
 
-**Still open.** A late diff is not carried if it lies across a new seam, or evicts one of the pick's. No group has all the gates of the first, and the cut has dropped the gates that the second consumes.
-Three ways were worked through, and none was built:
+Carrying remains for moves, whose old group cannot be halted. A move now keeps its seams, so no late diff lies across one. The old group is looked at for as long as it is away, not just for 30 s.
+Every coordinator carries, 4 s after each live one before it, so one that is alive and silent holds up nothing. The maker's own shortcut is gone.
 
-- [Halting](bug-diff-saved-after-closing.md) a region before its pick leaves no late diff, but throws away the stragglers' gain that is carried today. A region that then has to be carried as it is could save nothing.
-- Cutting the two neighbours anew pauses their workers, makes late diffs of its own, and helps only if nobody has touched those gates meanwhile.
-- Undoing the evicted diff needs its steps backwards, and the placeholders that the cut drops.
+**What lost.** Cutting again when a pick is beaten would double the pause in every crowd. Cutting two neighbours anew makes late diffs of its own. Undoing an evicted diff needs its steps backwards.
 
-The diff stays saved, and counts towards its own round's best. In four jobs with a worker's node paused across a round's end, one such gain was left behind: 6 `cx` of 20,000.
+**Still open.** After a move, a late diff is not carried if it evicts one of the pick's, or if its group is back only after the next round. It stays saved, and counts towards its own round's best.
+The mover would need the majority that it lacks.
 
-**Cost.** The coordinator keeps 8 bytes a gate for 30 s, and reads each old region's best ten times. A carried diff is checked twice, and may meet a worker's on the same gates.
+**Cost.** The halt and the weighing add 10 to 90 ms to a round's pause on 50,000 to 400,000 gates, and a review if one is owed. Stragglers' last harvests must be found again: 0.01 to 0.08% of the gain on
+[42 machines](regions.md). If the catalogue or the room goes between the check and the new round, the circuit is not searched until that is saved.
 
-**Tests.** `gain_saved_after_a_rounds_pick_is_carried_on`, `late_gain_is_carried_on_though_the_rounds_maker_has_died` and `known_issue_a_late_diff_across_a_new_seam_is_not_carried_on` (job).
+**Tests.** `the_next_round_lacks_no_diff_that_was_confirmed`, `gain_saved_after_a_moves_pick_is_carried_on`, `late_gain_is_carried_on_though_an_earlier_coordinator_is_alive_and_does_nothing`,
+`a_region_that_is_not_weighed_in_time_is_carried_and_then_moved` and `known_issue_a_late_diff_that_evicts_is_not_carried_on_after_a_move` (job).

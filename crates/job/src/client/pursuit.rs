@@ -130,7 +130,10 @@ impl Following {
         if pick.is_none() && region.best().is_none() {
             return Ok(region);
         }
-        if !block_in_place(|| region.follower.read().can_reach(pick)) {
+        let way = (region.best(), pick);
+        if !block_in_place(|| region.follower.read().can_reach(pick))
+            || (self.sources.lack_start(&self.client, region.spec(), way)).await
+        {
             let (spec, root) = (region.spec().clone(), region.root.clone());
             region = Region::new(Some(spec), root, self.subject.original(), &self.desk);
         }
@@ -287,15 +290,24 @@ impl Pursuit<'_> {
         let end = self.ender.end(home.id, is_announced);
         let rounds = self.site.feed.course(home.id).rounds;
         let turn_by = (self.cutoff().checked_sub(2 * turning)).unwrap_or_else(Instant::now);
+        let following = self.following_spares();
         let early = (Instant::now() < self.search_end).then_some(CLOSING);
         tokio::select! {
             biased;
             () = self.timetable.cutoff_of(ticket) => {}
-            freshness = self.following.conclude((home, &rounds), end, turn_by) => return freshness,
+            freshness = following.conclude((home, &rounds), end, turn_by) => return freshness,
             () = self.interruption_and_grace() => {}
             () = sleep(early.unwrap_or_default()), if early.is_some() => {}
         }
         Freshness::default()
+    }
+
+    /// Nodes may have moved the circuit while this client was away.
+    fn following_spares(&self) -> Following {
+        Following {
+            sources: self.site.feed.sources().into(),
+            ..self.following.clone()
+        }
     }
 
     /// Brings the subject to the current round.
@@ -305,9 +317,7 @@ impl Pursuit<'_> {
             let path = rounds
                 .path(current)
                 .context("a round's parent is unknown")?;
-            // Nodes may have moved the circuit while this client was away.
-            let mut following = self.following.clone();
-            following.sources = self.site.feed.sources().into();
+            let following = self.following_spares();
             following.advance(home, &path, &self.known).await?;
             self.known.clear();
         }
@@ -393,10 +403,9 @@ impl Pursuit<'_> {
         let base = (line.round.as_ref())
             .map_or(self.home.clone(), |(_, round)| Base::Round(round.clone()));
         let now_ms = self.following.standing.elapsed().as_millis() as u64;
-        let times = (now_ms, base.end_ms(now_ms));
         let recut = block_in_place(|| {
             let outcomes = line.regions.iter().map(outcome).collect();
-            Recut::new(base, outcomes, self.site.library.gate_set(), times)
+            Recut::moved(base, outcomes, self.site.library.gate_set(), now_ms)
         });
         let name = &self.following.subject.name;
         tracing::warn!("a group of {name} is out of reach; it goes on from its checked best");
@@ -411,20 +420,9 @@ pub(super) async fn found_regions(
     recut: Recut,
     known: &mut KnownRoots,
 ) -> Result<Round, Error> {
-    let (mut round, mut founding) = (recut.round, JoinSet::new());
-    for (place, root) in recut.roots {
-        let name = round.part.circuits[place].name.clone();
-        let found = site.clone().found_region(name, root.clone());
-        founding.spawn(async move { (place, found.await, root) });
-    }
-    let founded = founding.join_all().await;
-    if founded.iter().any(|(_, spec, _)| spec.is_err()) {
-        site.abandon(founded.iter().filter_map(|it| it.1.clone().ok()));
-    }
-    for (place, spec, root) in founded {
-        let spec = spec?;
-        known.insert(spec.id, root);
-        round.part.circuits[place].spec = spec;
-    }
+    let roots = recut.roots.clone();
+    let round = site.found_regions(recut).await?;
+    let group = |place: usize| round.part.circuits[place].spec.id;
+    known.extend(roots.into_iter().map(|(place, root)| (group(place), root)));
     Ok(round)
 }

@@ -2,6 +2,7 @@
 //! old views of the catalogue, and get old or no answers from regions, while workers go on saving
 //! in any region, and after the client's end. The store, the client and `fetch` are the real ones.
 
+mod coordinating;
 mod crowding;
 mod late;
 mod misread;
@@ -22,8 +23,8 @@ use regraft_check::{Checker, verify};
 use regraft_circuit::{Circuit, Cost, Program, read_qasm};
 use regraft_diff::{GateId, Placed, Selection, Step, fold_steps, root_id};
 use regraft_node::{GroupSpec, Host};
-use regraft_rules::{RuleIx, sample};
-use regraft_store::{Batch, GroupId, Record};
+use regraft_rules::{Library, RuleIx, sample};
+use regraft_store::{Batch, GroupId, Record, Refusal};
 use tokio::sync::Semaphore;
 
 use super::desk::Desk;
@@ -49,6 +50,21 @@ struct Group {
     selections: Vec<(Selection, HashSet<u32>)>,
 }
 
+impl Group {
+    /// The diff that cancels the root's gate at `anchor` with the next, if it can.
+    fn cancellation(&self, library: &Library, anchor: u32) -> Option<Placed> {
+        let rule = RuleIx(0);
+        let wins = fold_steps(library, &self.root, &[Step { rule, anchor }]);
+        let (win, diff) = (wins.ok()?.pop()?, root_id(&self.root, library.id()));
+        let consumed = win.consumed.iter().map(|&index| GateId { diff, index });
+        Some(Placed::new(
+            Arc::new(win.rewrite),
+            consumed.collect(),
+            Vec::new(),
+        ))
+    }
+}
+
 /// A coordinator, what it has heard, and what it has yet to do.
 struct Actor(Coordinator, Vec<Errand>);
 
@@ -59,6 +75,8 @@ struct World {
     groups: BTreeMap<(String, usize), Group>,
     /// Whether the client has its result.
     has_ended: bool,
+    /// Whether a coordinator has halted some region.
+    has_halts: bool,
     /// Whether a diff is followed by its selection.
     has_extractors: bool,
     rng: StdRng,
@@ -118,23 +136,20 @@ impl World {
         };
         let mut gone = parent.map_or_else(HashSet::new, |(_, gone)| gone.clone());
         let win = |anchor| {
-            let step = Step {
-                rule: RuleIx(0),
-                anchor,
-            };
-            let win = fold_steps(library, &group.root, &[step]).ok()?.pop()?;
-            (win.consumed.iter().all(|gate| !gone.contains(gate))).then_some(win)
+            let win = group.cancellation(library, anchor)?;
+            (win.diff
+                .consumed
+                .iter()
+                .all(|gate| !gone.contains(&gate.index)))
+            .then_some(win)
         };
-        let Some(win) = (0..group.root.gates.len() as u32)
+        let Some(placed) = (0..group.root.gates.len() as u32)
             .filter_map(win)
             .choose(rng)
         else {
             return;
         };
-        gone.extend(&win.consumed);
-        let diff = root_id(&group.root, library.id());
-        let consumed = win.consumed.iter().map(|&index| GateId { diff, index });
-        let placed = Placed::new(Arc::new(win.rewrite), consumed.collect(), Vec::new());
+        gone.extend(placed.diff.consumed.iter().map(|gate| gate.index));
         let cost = library.gate_set().cost_of(&group.root)
             - Cost::new(gone.len() as i64, gone.len() as i64);
         let parent = parent.map(|(parent, _)| (parent.id(), parent.number));
@@ -146,12 +161,24 @@ impl World {
         );
         for batch in batches {
             if let Err(cause) = self.site.client.save(&group.spec, batch).await {
-                return assert!(self.has_ended, "{cause}");
+                let is_halted = self.has_halts && cause == Refusal::Halted.into();
+                return assert!(self.has_ended || is_halted, "{cause}");
             }
         }
         group
             .selections
             .extend(self.has_extractors.then_some((selection, gone)));
+    }
+
+    /// Lets the client check the way to the current round, and the best of each of its regions.
+    async fn follow(&self, following: &Following) {
+        let (rounds, known) = (self.rounds(), KnownRoots::new());
+        let path = rounds.path(rounds.current_id().unwrap()).unwrap();
+        following.advance(&self.home, &path, &known).await.unwrap();
+        for region in &following.subject.line().regions {
+            let mut track = Track::new(following.clone(), region.clone());
+            track.look().await.unwrap();
+        }
     }
 
     /// Any state that a replica of the region could show, unless it `is_level`.
@@ -199,10 +226,10 @@ impl World {
                 coordinator.report(Report::Founded(place, spec));
             }
             // Two coordinators may both have looked before either announces.
-            Errand::Announce(round, _) if !self.has_ended && self.rng.random_bool(0.8) => {
+            Errand::Announce(round) if !self.has_ended && self.rng.random_bool(0.8) => {
                 self.site.announce(*round).await.unwrap();
             }
-            Errand::Announce(round, _) => {
+            Errand::Announce(round) => {
                 let (before, number) = (self.rounds().current().unwrap().clone(), round.number());
                 self.site.propose(*round).await.unwrap();
                 let is_late = self.has_ended || number <= before.number();
@@ -262,6 +289,7 @@ async fn begin(seed: u64, host: &Host, folder: &Path) -> (World, Following, Prog
         home,
         groups: BTreeMap::new(),
         has_ended: false,
+        has_halts: false,
         has_extractors: true,
         rng,
     };
@@ -303,20 +331,7 @@ async fn run(seed: u64) -> usize {
     for step in 0..steps {
         match world.rng.random_range(0..100) {
             ..3 => actors[world.rng.random_range(0..2)] = newcomer(),
-            3..8 => {
-                let rounds = world.rounds();
-                let path = rounds.path(rounds.current_id().unwrap()).unwrap();
-                following
-                    .advance(&world.home, &path, &KnownRoots::new())
-                    .await
-                    .unwrap();
-                for region in &subject.line().regions {
-                    Track::new(following.clone(), region.clone())
-                        .look()
-                        .await
-                        .unwrap();
-                }
-            }
+            3..8 => world.follow(&following).await,
             8..30 => world.search().await,
             turn => {
                 world

@@ -70,6 +70,8 @@ struct Lines {
     cheaper: Option<Arc<Line>>,
     /// The two-qubit cost that has been shown.
     shown: i64,
+    /// The number of the latest round that has been followed.
+    rounds: u32,
 }
 
 impl Lines {
@@ -106,6 +108,7 @@ impl Subject {
             followed,
             cheaper: None,
             shown: input_cost.two_qubit,
+            rounds: 0,
         };
         Self {
             name,
@@ -160,6 +163,8 @@ impl Subject {
     pub fn adopt(&self, line: Arc<Line>) {
         let mut lines = self.lines.lock();
         lines.cheaper = Some(lines.best()).filter(|best| best.cost() < line.cost());
+        let number = line.round.as_ref().map_or(0, |(_, round)| round.number());
+        lines.rounds = lines.rounds.max(number);
         lines.followed = line;
     }
 
@@ -378,7 +383,7 @@ impl Subject {
             proof,
             search_seconds: None,
             stages: Default::default(),
-            rounds: line.round.as_ref().map_or(0, |(_, round)| round.number()),
+            rounds: self.lines.lock().rounds,
             regions: line.regions.len() as u32,
             stopped,
             stale: freshness.is_stale() || self.has_forgone_a_gain(),

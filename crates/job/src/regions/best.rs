@@ -15,7 +15,7 @@ use regraft_diff::Rank;
 use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, Listing};
 use regraft_store::GroupId;
 
-use super::sources::Holding;
+use super::sources::{Holding, Losses};
 use super::weighing::{Root, Shown, read_weighed_best};
 use super::{Round, Rounds, Sources, is_region};
 use crate::announcement::Announcement;
@@ -139,35 +139,22 @@ impl Atlas {
 }
 
 /// The rounds that count for the best of each circuit that has had any, by its own group.
-/// `statuses` gives those of a group's replicas that have answered.
-pub fn provable_rounds(
-    catalogue: &Catalogue,
+/// `statuses` gives those of a group's replicas that have answered. `client` asks only what they leave open.
+pub async fn provable_rounds(
+    client: &Client,
     statuses: impl Fn(&GroupSpec) -> Vec<GroupStatus>,
 ) -> HashMap<GroupId, Rounds> {
-    let mut atlas = Atlas::of(catalogue, None);
+    let mut atlas = Atlas::of(&client.catalogue().borrow(), None);
     let home = |rounds: &Rounds| Some(rounds.current()?.home.spec.clone());
     let homes = Vec::from_iter(atlas.rounds.values().filter_map(home));
-    let sift = |home: GroupSpec| {
-        let lineage = atlas.lineage(home);
-        let (groups, sources) = (lineage.rounds.groups(&lineage.home), &lineage.sources);
-        let spares = groups.iter().flat_map(|group| sources.spares_of(group.id));
-        let groups = groups
-            .iter()
-            .copied()
-            .chain(spares.map(|spare| &spare.spec));
-        let shown = groups.map(|group| (group.id, Shown::by(group, &statuses(group))));
-        let shown = HashMap::<_, _>::from_iter(shown);
-        let lacks = |group, pick| {
-            shown[&group]
-                .holding(pick)
-                .is_some_and(|it| it != Holding::Held)
-        };
-        let provable = lineage.provable(|group, pick| {
-            lacks(group, pick) && sources.spares_of(group).all(|it| lacks(it.spec.id, pick))
-        });
+    let sift = async |lineage: Lineage| {
+        let known = |group: &GroupSpec, pick| Shown::by(group, &statuses(group)).holding(pick);
+        let losses = lineage.losses(client, known).await;
+        let provable = lineage.provable(|group, pick| losses.has(group, pick));
         (lineage.home.id, provable.unwrap_or(lineage.rounds))
     };
-    homes.into_iter().map(sift).collect()
+    let sifted = join_all(homes.into_iter().map(|home| sift(atlas.lineage(home))));
+    sifted.await.into_iter().collect()
 }
 
 /// The groups that can hold gain for one circuit.
@@ -194,6 +181,20 @@ impl Lineage {
         (has_gates && !is_lost(self.home.id, None)).then_some(rounds)
     }
 
+    /// What its proofs need and cannot be had. A group is asked unless its holding is `known`.
+    async fn losses(
+        &self,
+        client: &Client,
+        known: impl Fn(&GroupSpec, Option<Rank>) -> Option<Holding>,
+    ) -> Losses {
+        let needs = self.rounds.needs(&self.home).into_iter();
+        let needs = Vec::from_iter(needs.map(|(group, pick)| {
+            let known = known(&group, pick);
+            (group, pick, known)
+        }));
+        self.sources.losses(client, needs).await
+    }
+
     /// Reads every group. The result is never worse than the selections that have been `seen`.
     /// Extraction is waited for with so much `patience`.
     pub async fn best(
@@ -213,17 +214,11 @@ impl Lineage {
             seen.extend(read.iter().filter_map(|it| Some((spec.id, it.best.rank?))));
             shown.extend(read.iter().map(|&it| (spec.id, it)));
         }
-        let needs = self
-            .rounds
-            .needs(&self.home)
-            .into_iter()
-            .map(|(group, pick)| {
-                // The answer is stale without this group's word.
-                let known =
-                    (shown.get(&group.id)).map_or(Some(Holding::Held), |it| it.holding(pick));
-                (group, pick, known)
-            });
-        let losses = self.sources.losses(client, needs.collect()).await;
+        // The answer is stale without a group's word.
+        let known = |group: &GroupSpec, pick| {
+            (shown.get(&group.id)).map_or(Some(Holding::Held), |it| it.holding(pick))
+        };
+        let losses = self.losses(client, known).await;
         let provable = self.provable(|group, pick| losses.has(group, pick));
         let are_losses_known = !(losses.may_be_fewer || losses.may_be_more);
         let rounds = provable.as_ref().unwrap_or(&self.rounds);

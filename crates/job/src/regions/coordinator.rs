@@ -11,7 +11,6 @@ use regraft_circuit::Circuit;
 use regraft_node::GroupSpec;
 use regraft_rules::Library;
 
-use super::late::Cutting;
 use super::{Base, Outcome, Recut, Round, RoundId, Rounds};
 use crate::announcement::Entry;
 use crate::protocol::Experience;
@@ -25,13 +24,12 @@ impl Wire for Experience {}
 
 /// Something to do. Those that are given together may be done at once, in any order.
 pub(crate) enum Errand {
-    /// Let the region at this place settle, and fetch its best. Report by [`Report::Gathered`].
+    /// Let the region at this place settle, halt it, and fetch its best. Report by [`Report::Gathered`].
     Gather(usize, Entry),
     /// Save this root, under this name, in a new group. Report by [`Report::Founded`].
     Found(usize, String, Arc<Circuit>),
-    /// Save the round in the catalogue, and report nothing: it comes back among the rounds. Then
-    /// [carry late gain](super::late) into it.
-    Announce(Box<Round>, Cutting),
+    /// Save the round in the catalogue, and report nothing: it comes back among the rounds.
+    Announce(Box<Round>),
 }
 
 /// What came of an errand.
@@ -44,7 +42,7 @@ pub(crate) enum Report {
 enum Stage {
     Waiting,
     Gathering(Vec<Option<Outcome>>, Vec<Experience>),
-    Founding(Box<Round>, Cutting),
+    Founding(Box<Round>),
     Announcing,
 }
 
@@ -88,6 +86,11 @@ impl Coordinator {
         (matches!(self.stage, Stage::Waiting) && !parent.is_last()).then_some(due_ms)
     }
 
+    /// Whether it has yet to cut what it is fetching.
+    pub fn is_gathering(&self) -> bool {
+        matches!(self.stage, Stage::Gathering(..))
+    }
+
     /// Takes the report of one errand.
     pub fn report(&mut self, report: Report) {
         match (report, &mut self.stage) {
@@ -95,7 +98,7 @@ impl Coordinator {
                 outcomes[place] = outcome;
                 experience.extend(more.map(|more| *more));
             }
-            (Report::Founded(place, spec), Stage::Founding(round, _)) => {
+            (Report::Founded(place, spec), Stage::Founding(round)) => {
                 round.part.circuits[place].spec = spec;
             }
             _ => unreachable!("errands are dropped with their stage"),
@@ -128,19 +131,17 @@ impl Coordinator {
                     all
                 };
                 let experience = experience.into_iter().reduce(merge).filter(|_| is_general);
-                let mut cutting = Cutting::of(&outcomes);
                 let Recut {
                     mut round, roots, ..
                 } = Recut::new(Base::Round(parent), outcomes, gate_set, times);
                 round.experience = experience.map_or(round.experience, |it| it.to_bytes());
                 let name = |place: usize| round.part.circuits[place].name.clone();
                 let found = |(place, root)| Errand::Found(place, name(place), root);
-                cutting.roots.clone_from(&roots);
                 let errands = roots.into_iter().map(found).collect();
-                self.stage = Stage::Founding(Box::new(round), cutting);
+                self.stage = Stage::Founding(Box::new(round));
                 errands
             }
-            Stage::Founding(round, cutting) => return vec![Errand::Announce(round, cutting)],
+            Stage::Founding(round) => return vec![Errand::Announce(round)],
             idle => {
                 self.stage = idle;
                 return Vec::new();

@@ -1,50 +1,29 @@
 //! Does what a [`Coordinator`] asks for, on a node or in a client.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
-use regraft_circuit::{Circuit, Cost, Coupling};
-use regraft_diff::Rank;
-use regraft_node::{Bytes, Client, Error, GroupSpec, NodeName};
+use regraft_circuit::{Circuit, Coupling};
+use regraft_node::{Bytes, Client, Error, GroupSpec, GroupStatus, NodeName};
 use regraft_rules::Library;
-use regraft_store::{Input, Libraries, Root, Wire, better};
+use regraft_store::{Input, Libraries, Root, Wire};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, block_in_place, spawn_blocking};
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::sleep;
 
 use super::coordinator::{Coordinator, Errand, Report};
-use super::late::Carrier;
-use super::service::ask_outcome;
-use super::{JobFeed, Outcome, Round};
-use crate::announcement::{Announcement, Entry};
+use super::{JobFeed, Round};
+use crate::announcement::Announcement;
 use crate::blocking::work_on;
-use crate::link::StewardLink;
-use crate::protocol::{Answer, Ask, Experience};
 
-/// How long a region's last diffs are waited for. Later ones are [carried on](super::late).
-const SETTLING: Duration = Duration::from_secs(3);
-/// A store that is still working off a flood has this long, while no gap between its gains is longer than that.
-const DRAINING: (Duration, Duration) = (Duration::from_secs(7), Duration::from_secs(1));
-/// Everyone waits meanwhile. So after this long, one tile in so many of a crowd's is not waited for.
-const STRAGGLING: Duration = Duration::from_millis(500);
-const STRAGGLER_PART: u32 = 4;
-const SETTLING_POLL: Duration = Duration::from_millis(30);
-/// After this long, a region is carried into the next round as it is.
-const GATHERING: Duration = Duration::from_secs(8);
-/// How long a majority has to tell its best, and a replica that has that to send it.
-const VOUCHING: Duration = Duration::from_secs(3);
-/// How long one replica has to send a region before the next is asked too.
-const HEDGE: Duration = Duration::from_millis(700);
 /// How long a node has to show that it is there, or to tell something that is only a hint.
-const PROBE: Duration = Duration::from_secs(1);
+pub(super) const PROBE: Duration = Duration::from_secs(1);
 /// A new group that takes longer has a slow replica, and another is tried.
 const FOUNDING: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(250);
 /// How many regions are moved at once.
-static TRANSFERS: Semaphore = Semaphore::const_new(32);
+pub(super) static TRANSFERS: Semaphore = Semaphore::const_new(32);
 
 /// Where the groups of one circuit are saved, and what they have in common.
 #[derive(Clone)]
@@ -56,6 +35,33 @@ pub(crate) struct Site {
     pub coupling: Option<Arc<Coupling>>,
     /// The cache of the replicas, if they are in this process.
     pub local: Option<Arc<Libraries>>,
+}
+
+/// New groups that no round lists yet. Dropping this closes them, so that they give way on a node that
+/// is short of memory.
+pub(super) struct Unlisted<'a>(pub &'a Client, pub Vec<GroupSpec>);
+
+impl Unlisted<'_> {
+    fn abandon(&mut self) {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
+            return;
+        };
+        for spec in self.1.drain(..) {
+            let client = self.0.clone();
+            runtime.spawn(async move { client.begin_closing(&spec).await });
+        }
+    }
+
+    /// Leaves them open, for a round that is about to list them.
+    pub fn keep(&mut self) {
+        self.1.clear();
+    }
+}
+
+impl Drop for Unlisted<'_> {
+    fn drop(&mut self) {
+        self.abandon();
+    }
 }
 
 impl Site {
@@ -92,14 +98,6 @@ impl Site {
         insist(&format!("save {name}"), found).await
     }
 
-    /// Closes `groups` that no round will name, so that they give way on a node that is short of memory.
-    pub fn abandon(&self, groups: impl IntoIterator<Item = GroupSpec>) {
-        for spec in groups {
-            let client = self.client.clone();
-            tokio::spawn(async move { client.begin_closing(&spec).await });
-        }
-    }
-
     /// Saves a circuit's first round, likewise. Only its client may, before it follows the circuit.
     pub async fn announce(&self, round: Round) -> Result<(), Error> {
         let (name, number) = (round.home.name.clone(), round.number);
@@ -122,23 +120,28 @@ impl Site {
         let course = self.feed.course(home);
         let is_late = (course.rounds.current()).is_some_and(|it| it.number >= round.number);
         // A stale catalogue may have lost the circuit's end, which its groups then show.
-        let searched = match course.rounds.current() {
+        let searched: Vec<_> = match course.rounds.current() {
             Some(current) => current.regions().map(|(spec, _)| spec).collect(),
             None => vec![&round.home.spec],
         };
-        match course.has_ended || is_late || (is_stale && self.is_any_closing(searched).await) {
-            true => Ok(()),
-            false => self.announce(round).await,
+        let is_closing = async || {
+            let statuses = join_all(Vec::from_iter(searched.iter().map(|it| self.statuses(it))));
+            (statuses.await.iter().flatten()).any(|status| status.stats.is_closing)
+        };
+        if !(course.has_ended || is_late || (is_stale && is_closing().await)) {
+            return self.announce(round).await;
         }
+        let listed = course.rounds.groups(&round.home.spec);
+        let new = round.regions().filter(|(spec, _)| !listed.contains(spec));
+        Unlisted(&self.client, new.map(|(spec, _)| spec.clone()).collect()).abandon();
+        Ok(())
     }
 
-    async fn is_any_closing(&self, groups: Vec<&GroupSpec>) -> bool {
-        let (client, mut statuses) = (self.client.with_patience(PROBE), Vec::new());
-        for group in groups {
-            statuses
-                .extend((group.replicas.iter()).map(|node| client.group_status(node, group.id)));
-        }
-        (join_all(statuses).await.iter().flatten()).any(|status| status.stats.is_closing)
+    /// Those of the replicas of `group` that answer at once.
+    pub(super) async fn statuses(&self, group: &GroupSpec) -> Vec<GroupStatus> {
+        let client = self.client.with_patience(PROBE);
+        let calls = (group.replicas.iter()).map(|node| client.group_status(node, group.id));
+        join_all(calls).await.into_iter().flatten().collect()
     }
 
     async fn save_note(&self, name: &str, note: Announcement) -> Result<(), Error> {
@@ -149,96 +152,12 @@ impl Site {
 
     pub(crate) async fn run(self, errand: Errand) -> Option<Report> {
         match errand {
-            Errand::Gather(place, Entry { spec, cost, .. }) => {
-                let began = Instant::now();
-                let link = StewardLink::new(&self.client, &spec);
-                let _late = timeout(DRAINING.0, self.settle(&spec, cost, &link)).await;
-                tracing::debug!(place, took = ?began.elapsed(), "a region has settled");
-                let (outcome, experience) = tokio::join!(
-                    timeout(GATHERING, self.vouched_outcome(&spec)),
-                    timeout(PROBE, experience(&link))
-                );
-                Some(Report::Gathered(
-                    place,
-                    outcome.ok().flatten(),
-                    experience.ok().flatten().map(Box::new),
-                ))
-            }
+            Errand::Gather(place, region) => Some(self.gather(place, &region).await),
             Errand::Found(place, name, root) => {
                 let founded = self.found_region(name, root).await;
                 Some(Report::Founded(place, founded.ok()?))
             }
-            Errand::Announce(round, cutting) => {
-                // The news of the round ends this errand, perhaps before its saving has returned.
-                tokio::spawn(
-                    self.clone()
-                        .carry_late_gain(Round::clone(&round), Carrier::Maker(cutting)),
-                );
-                self.propose(*round).await.ok().and(None)
-            }
-        }
-    }
-
-    /// Returns once a region's workers have gone, and all that they found is in its best.
-    async fn settle(&self, spec: &GroupSpec, root_cost: Cost, link: &StewardLink) {
-        let (began, mut cost) = (Instant::now(), root_cost);
-        let mut until = began + SETTLING;
-        while Instant::now() < until
-            && let Ok(Some(Answer::Quote(Some(quote)))) =
-                timeout_at(until.into(), link.ask(&Ask::Quote)).await
-        {
-            if std::mem::replace(&mut cost, quote.cost) != quote.cost {
-                until = until.max(Instant::now() + DRAINING.1);
-            }
-            let stragglers = match began.elapsed() >= STRAGGLING && quote.backlog_ms == 0 {
-                true => quote.crowd / STRAGGLER_PART,
-                false => 0,
-            };
-            if quote.workers + quote.handovers <= stragglers
-                && let Ok(best) = self.client.read_best(spec, None).await
-                && (best.rank).map_or(root_cost, |rank| rank.cost) <= quote.cost
-            {
-                return;
-            }
-            sleep(SETTLING_POLL).await;
-        }
-    }
-
-    /// A region's best. Without its majority there is none, since that may be saving more.
-    async fn vouched_outcome(&self, spec: &GroupSpec) -> Option<Outcome> {
-        let read = self
-            .client
-            .with_patience(VOUCHING)
-            .read_best(spec, None)
-            .await;
-        let best = read.ok().filter(|best| !best.stale)?;
-        let outcome = self.outcome_at(spec, best.rank).await;
-        outcome.filter(|it| better(best.rank, it.pick) == it.pick)
-    }
-
-    /// A region's best, or failing that the best of any replica that answers.
-    pub(super) async fn outcome(&self, spec: &GroupSpec) -> Option<Outcome> {
-        let best = self.client.with_patience(PROBE).read_best(spec, None).await;
-        self.outcome_at(spec, best.ok().and_then(|best| best.rank))
-            .await
-    }
-
-    /// The first answer that is as good as `wanted`, or else any.
-    async fn outcome_at(&self, spec: &GroupSpec, wanted: Option<Rank>) -> Option<Outcome> {
-        let _turn = TRANSFERS.acquire().await;
-        let (mut nodes, mut asked) = (spec.replicas.iter(), FuturesUnordered::new());
-        let (began, mut found) = (Instant::now(), None::<Outcome>);
-        loop {
-            asked.extend((nodes.next()).map(|node| ask_outcome(&self.client, node, spec.id)));
-            match timeout(HEDGE, asked.next()).await {
-                Ok(None) => return found,
-                Ok(Some(Some(one))) if better(wanted, one.pick) == one.pick => return Some(one),
-                Ok(Some(one)) => found = found.or(one),
-                Err(_) if found.is_some() && nodes.len() == 0 && began.elapsed() >= VOUCHING => {
-                    return found;
-                }
-                Err(_) => {}
-            }
+            Errand::Announce(round) => self.propose(*round).await.ok().and(None),
         }
     }
 
@@ -275,30 +194,20 @@ where
     }
 }
 
-async fn experience(link: &StewardLink) -> Option<Experience> {
-    match link.ask(&Ask::Tally).await? {
-        Answer::Tally(tally) => tally.experience,
-        _ => None,
-    }
-}
-
 /// Coordinates the circuit whose own group is `home` until its last round, after the coordinators of
 /// that group's first `seniors` nodes. Something else must keep the client's catalogue up to date.
 pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
     let (feed, mut errands) = (&site.feed, JoinSet::new());
     let mut news = feed.watch(home.id);
-    let (mut coordinator, mut made) = (Coordinator::new(site.library.clone()), None);
-    // The groups of a round that has yet to be proposed.
-    let mut founded = Vec::new();
+    let (mut coordinator, mut room) = (Coordinator::new(site.library.clone()), None);
+    let mut founded = Unlisted(&site.client, Vec::new());
     loop {
         let course = news.borrow_and_update().clone();
         if coordinator.hear(&course.rounds) {
             errands = JoinSet::new();
-            site.abandon(founded.drain(..));
-            let is_anothers = |it: &&Arc<Round>| made != Some(it.id()) && it.may_leave_gain();
-            if let Some(round) = course.rounds.current().filter(is_anothers) {
-                let carrier = Carrier::After(seniors);
-                tokio::spawn(site.clone().carry_late_gain(Round::clone(round), carrier));
+            founded.abandon();
+            if let Some(round) = course.rounds.current().filter(|it| it.may_leave_gain()) {
+                tokio::spawn(site.clone().carry_late_gain(Round::clone(round), seniors));
             }
         }
         let is_over =
@@ -312,27 +221,31 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
             }
             _ => seniors,
         };
-        // A coordinator holds the whole circuit, so one that lacks the memory leaves it to the next.
-        let regions = course
-            .rounds
-            .current()
-            .into_iter()
-            .flat_map(|it| it.regions());
-        let gates = regions.map(|(_, cost)| cost.gates as u64).sum();
-        let has_begun = coordinator.due_ms(0).is_none();
-        let due = match has_begun || site.client.can_hold(gates) {
+        let now_ms = feed.clock.now_ms();
+        let mut is_ready = coordinator.due_ms(0).is_none();
+        if let Some(round) = course.rounds.current()
+            && coordinator.due_ms(alive).is_some_and(|it| it <= now_ms)
+        {
+            // One that lacks the memory for the whole circuit leaves it to the next.
+            room = (site.prepare_cut(&round.part.circuits).await)
+                .inspect_err(|cause| tracing::debug!("cannot cut {} yet: {cause:#}", home.id))
+                .ok();
+            is_ready = room.is_some() && !news.has_changed().unwrap_or(false);
+        }
+        let due = match is_ready {
             true => block_in_place(|| coordinator.poll(feed.clock.now_ms(), alive)),
             false => Vec::new(),
         };
+        // What the cut has left in memory is measured.
+        room.take_if(|_| !coordinator.is_gathering());
         for errand in due {
-            if let Errand::Announce(round, _) = &errand {
-                made = Some(round.id());
-                founded.clear();
+            if let Errand::Announce(_) = &errand {
+                founded.keep();
             }
             errands.spawn(site.clone().run(errand));
         }
         if errands.is_empty() {
-            site.abandon(founded.drain(..));
+            founded.abandon();
         }
         let due_ms = coordinator.due_ms(0).unwrap_or(0);
         let wait = due_ms.checked_sub(feed.clock.now_ms());
@@ -343,7 +256,7 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
             Some(done) = errands.join_next() => match done {
                 Ok(report) => {
                     if let Some(Report::Founded(_, spec)) = &report {
-                        founded.push(spec.clone());
+                        founded.1.push(spec.clone());
                     }
                     report.into_iter().for_each(|it| coordinator.report(it));
                 }

@@ -1,15 +1,16 @@
-//! Carries gain that a region saves after a round was cut from it into that round's regions.
+//! Carries gain that a group has saved beyond its pick into the round that has left it.
+//!
+//! A coordinator [halts](super::gather) a region before its pick, so this is for moves: a group that is
+//! out of reach cannot be halted, and may come back with more than its mover has seen.
 //!
 //! The new regions have the gates of the picks under other IDs. But on each wire they keep their order,
 //! so a gate is known on both sides by its first wire and its number among such gates. A late diff
-//! whose gates all went to one new region is placed there again, and weighed like any other.
-//!
-//! The coordinator that made the round does this with what it has at hand. So does the first one that is
-//! alive, from the groups alone, in case the maker has died or has moved the circuit.
+//! is placed again in the region that has its gates, and weighed like any other. Every coordinator
+//! does this in its turn, from the groups alone, and all come to the same diffs.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -17,17 +18,21 @@ use regraft_circuit::{Circuit, Gate, Kind};
 use regraft_diff::{DiffId, GateId, Placed, Rank, root_id};
 use regraft_node::{GroupHandle, GroupSpec};
 use regraft_rules::Library;
-use regraft_store::{Batch, Record, Wire, better};
+use regraft_store::{Batch, Best, Record, Wire, better};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::service::ask_late_gain;
-use super::{Outcome, Round, Site, fetch_root};
+use super::{Round, Site, fetch_root};
 
 /// The old regions are looked at after each of these pauses. Workers save for 30 s after a round.
 const PAUSES_MS: [u64; 10] = [50, 200, 250, 500, 1_000, 2_000, 4_000, 8_000, 8_000, 8_000];
+/// One that is out of reach meanwhile is looked at until it has answered so many times in a row.
+const LOOKS_AFTER_ABSENCE: u32 = 4;
+/// What each live coordinator that comes earlier is given.
+const SENIORS_TURN: Duration = Duration::from_secs(4);
 const REGIONS_AT_ONCE: usize = 8;
 /// The most of one region's late gain that is carried.
 const MAX_DIFFS: usize = 200_000;
@@ -95,24 +100,15 @@ impl LateGain {
 }
 
 /// What went into a cut, and what came out.
-#[derive(Default)]
-pub(crate) struct Cutting {
+struct Cutting {
     /// For each old region that was cut: how many gates the earlier ones have on each of its wires.
     offsets: Vec<Option<HashMap<u32, u32>>>,
     /// The root of each new region, with its place in the round.
-    pub roots: Vec<(usize, Arc<Circuit>)>,
+    roots: Vec<(usize, Arc<Circuit>)>,
 }
 
 impl Cutting {
     /// It has no roots yet.
-    pub fn of(outcomes: &[Option<Outcome>]) -> Self {
-        Self::of_counts(
-            outcomes
-                .iter()
-                .map(|it| Some(counts_of(&it.as_ref()?.circuit))),
-        )
-    }
-
     fn of_counts(regions: impl Iterator<Item = Option<Counts>>) -> Self {
         let mut totals = HashMap::<u32, u32>::new();
         let mut offset = |(wire, count)| {
@@ -206,14 +202,6 @@ impl Whereabouts {
     }
 }
 
-/// Who carries late gain.
-pub(super) enum Carrier {
-    /// The coordinator that made the round.
-    Maker(Cutting),
-    /// Another, which does so only while so many coordinators before it are all dead.
-    After(usize),
-}
-
 /// A region that a round has left.
 struct Left {
     place: usize,
@@ -222,11 +210,14 @@ struct Left {
     /// The best whose gain has been carried, and the new diffs that have been saved for that.
     carried: Option<Rank>,
     sent: HashSet<DiffId>,
+    /// How many looks it is owed for having been away.
+    owed_looks: u32,
 }
 
 impl Site {
     /// Carries late gain into `round` for a while, unless that is no longer the one that is searched.
-    pub(super) async fn carry_late_gain(self, round: Round, carrier: Carrier) {
+    /// The coordinators of the first `seniors` nodes of the circuit's own group come first.
+    pub async fn carry_late_gain(self, round: Round, seniors: usize) {
         let (client, home) = (self.client.with_patience(PATIENCE), round.home.spec.id);
         let (site, id) = (Self { client, ..self }, round.id());
         let Some(old) = site.feed.course(home).rounds.before(&round) else {
@@ -241,33 +232,35 @@ impl Site {
             pick,
             carried: pick,
             sent: HashSet::new(),
+            owed_looks: 0,
         }));
         let locate = |cutting| block_in_place(|| Whereabouts::new(cutting, &site.library));
-        let (whereabouts, seniors) = match carrier {
-            Carrier::Maker(cutting) => (OnceCell::from(locate(cutting)), 0),
-            Carrier::After(seniors) => (OnceCell::new(), seniors),
-        };
+        let whereabouts = OnceCell::new();
         let retrace = async || anyhow::Ok(locate(site.retrace(&old, &round).await?));
         let whereabouts = || whereabouts.get_or_try_init(&retrace);
         let seniors = &round.home.spec.replicas[..seniors];
-        for pause_ms in PAUSES_MS {
+        let (began, mut pauses) = (Instant::now(), PAUSES_MS.into_iter());
+        while !regions.is_empty() {
+            let pause_ms = pauses.next().unwrap_or(PAUSES_MS[PAUSES_MS.len() - 1]);
             sleep(Duration::from_millis(pause_ms)).await;
             let course = site.feed.course(home);
-            let current = course.rounds.current_id();
-            if course.has_ended || (current != Some(id) && current != round.parent) {
+            let is_over = site.feed.clock.now_ms() >= round.plan.end_ms();
+            if course.has_ended || course.rounds.current_id() != Some(id) {
                 return;
-            } else if current != Some(id) {
-                // Gain in a round that is never announced would make the job's result stale.
-                continue;
-            } else if site.count_alive(seniors, &round.home.spec).await > 0 {
+            }
+            let alive = site.count_alive(seniors, &round.home.spec).await;
+            if began.elapsed() < SENIORS_TURN * alive as u32 {
                 continue;
             }
             let carrying = stream::iter(&mut regions).for_each_concurrent(REGIONS_AT_ONCE, async |left| {
+                left.owed_looks = left.owed_looks.saturating_sub(1);
                 if let Err(cause) = site.carry(left, &round, whereabouts()).await {
                     tracing::debug!(%cause, "cannot carry the late gain of {} yet", left.spec.id);
+                    left.owed_looks = LOOKS_AFTER_ABSENCE;
                 }
             });
             carrying.await;
+            regions.retain(|left| pauses.len() > 0 || (left.owed_looks > 0 && !is_over));
         }
     }
 
@@ -292,6 +285,8 @@ impl Site {
             .buffered(REGIONS_AT_ONCE)
             .try_collect()
             .await?;
+        let fresh = round.regions().filter(|(spec, _)| !old.contains(spec));
+        let _room = self.borrow(fresh.map(|(_, cost)| cost.gates as u64).sum())?;
         let new = round.regions().map(|(spec, _)| spec.clone()).enumerate();
         let roots = Vec::from_iter(new.filter(|(_, spec)| !old.contains(spec)).map(
             |(place, spec)| fetch_root(self.client.clone(), spec).map_ok(move |root| (place, root)),
@@ -312,7 +307,10 @@ impl Site {
         round: &Round,
         whereabouts: impl Future<Output = anyhow::Result<&Whereabouts>>,
     ) -> anyhow::Result<()> {
-        let best = self.client.read_best(&left.spec, left.carried).await?.rank;
+        let Best { rank: best, stale } = self.client.read_best(&left.spec, left.carried).await?;
+        if stale {
+            left.owed_looks = LOOKS_AFTER_ABSENCE;
+        }
         if best == left.carried {
             return Ok(());
         }

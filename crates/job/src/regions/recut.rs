@@ -34,6 +34,13 @@ impl Base {
         }
     }
 
+    fn next_number(&self) -> u32 {
+        match self {
+            Self::Home(..) => 1,
+            Self::Round(parent) => parent.number.saturating_add(1),
+        }
+    }
+
     /// When a round ends that is made at `now_ms`, and not because the last has ended.
     pub fn end_ms(&self, now_ms: u64) -> u64 {
         match self {
@@ -48,6 +55,14 @@ impl Base {
 pub(crate) struct Outcome {
     pub pick: Option<Rank>,
     pub circuit: Arc<Circuit>,
+}
+
+/// What becomes of the seams between regions that are replaced together.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Seams {
+    Shifted,
+    /// Each new region stands for one old one, so that none of its [late diffs](super::late) is cut.
+    Kept,
 }
 
 /// A round whose new regions have no groups yet.
@@ -67,16 +82,24 @@ impl Recut {
         gate_set: &GateSet,
         times_ms: (u64, u64),
     ) -> Self {
-        let number = match &base {
-            Base::Round(parent) => parent.number.saturating_add(1),
-            Base::Home(..) => 1,
-        };
-        Self::numbered((base, number), outcomes, gate_set, times_ms)
+        let number = base.next_number();
+        Self::numbered((base, number, Seams::Shifted), outcomes, gate_set, times_ms)
     }
 
-    /// The same, for a round with this `number`, which may pass over some that are lost.
+    /// Gives each region that has an outcome a new group, at `now_ms`, before its round has ended.
+    pub fn moved(
+        base: Base,
+        outcomes: Vec<Option<Outcome>>,
+        gate_set: &GateSet,
+        now_ms: u64,
+    ) -> Self {
+        let (number, times_ms) = (base.next_number(), (now_ms, base.end_ms(now_ms)));
+        Self::numbered((base, number, Seams::Kept), outcomes, gate_set, times_ms)
+    }
+
+    /// Either, for a round with this `number`, which may pass over some that are lost.
     pub fn numbered(
-        (base, number): (Base, u32),
+        (base, number, seams): (Base, u32, Seams),
         outcomes: Vec<Option<Outcome>>,
         gate_set: &GateSet,
         (now_ms, end_ms): (u64, u64),
@@ -119,6 +142,7 @@ impl Recut {
         );
         for (entry, outcome) in old.into_iter().zip(outcomes) {
             match (outcome, &mut span) {
+                (Some(only), _) if seams == Seams::Kept => recut.push(only.circuit, gate_set),
                 (Some(next), Some(span)) => {
                     let joined = &mut Arc::make_mut(span).gates;
                     joined.reserve_exact(gates - joined.len());
@@ -137,6 +161,15 @@ impl Recut {
         let gates: i64 = part.circuits.iter().map(|entry| entry.cost.gates).sum();
         part.job_gates = (gates as f64 / plan.share) as u64;
         recut
+    }
+
+    /// Appends a new region.
+    fn push(&mut self, root: Arc<Circuit>, gate_set: &GateSet) {
+        let (round, cost) = (&mut self.round, gate_set.cost_of(&root));
+        let place = round.part.circuits.len();
+        let name = format!("{}/{}.{place}", round.home.name, round.number);
+        round.part.circuits.push(Entry::unsaved(name, cost));
+        self.roots.push((place, root));
     }
 
     /// Appends the regions of one span of a circuit that has `all_gates`.
@@ -163,10 +196,7 @@ impl Recut {
             count = 1;
         }
         for root in split(&span, &labels, count) {
-            let place = round.part.circuits.len();
-            let name = format!("{}/{number}.{place}", round.home.name);
-            (round.part.circuits).push(Entry::unsaved(name, gate_set.cost_of(&root)));
-            self.roots.push((place, Arc::new(root)));
+            self.push(Arc::new(root), gate_set);
         }
         if self.labels.is_empty() {
             self.labels = labels;

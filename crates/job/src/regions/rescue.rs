@@ -9,8 +9,9 @@ use futures_util::{StreamExt, stream};
 use regraft_diff::Rank;
 use regraft_node::{Client, Error, GroupSpec, NodeName};
 use regraft_store::{GroupId, quorum};
-use tokio::task::block_in_place;
+use tokio::task::{JoinSet, block_in_place};
 
+use super::errands::Unlisted;
 use super::{Base, Outcome, Plan, Recut, Round, Rounds, Site, warn_of_no_spare};
 use crate::announcement::{Announcement, Entry, Part};
 use crate::clock::JobClock;
@@ -77,9 +78,12 @@ impl Site {
     pub async fn rescue(&self, lost: &[GroupSpec], clock: &JobClock) -> anyhow::Result<()> {
         self.client.read_catalogue_even_if_stale().await?;
         let find_base = || self.base_of(lost.first()?.id);
-        let Some((base, _)) = find_base() else {
+        let Some((base, regions)) = find_base() else {
             return Ok(());
         };
+        // This node may be the only one that can move them.
+        let moved = regions.iter().filter(|it| lost.contains(&it.spec));
+        let room = (self.client).borrow(moved.map(|it| it.cost.gates as u64).sum());
         let home = base.home();
         let spares = Vec::from_iter(lost.iter().map(|it| self.spared_outcome(&home.name, it)));
         let spares = stream::iter(spares).buffered(AT_ONCE).collect::<Vec<_>>();
@@ -99,30 +103,37 @@ impl Site {
         let Some((base, regions)) = find_base().filter(|(_, all)| all.iter().any(is_moved)) else {
             return Ok(());
         };
-        let now_ms = clock.now_ms();
         let of = |region: &Entry| outcomes.remove(&region.spec.id);
-        let (outcomes, times) = (regions.iter().map(of), (now_ms, base.end_ms(now_ms)));
-        let cut = || Recut::new(base, outcomes.collect(), self.library.gate_set(), times);
-        let round = self.found_regions(block_in_place(cut)).await?;
+        let (outcomes, gate_set) = (regions.iter().map(of), self.library.gate_set());
+        let cut = || Recut::moved(base, outcomes.collect(), gate_set, clock.now_ms());
+        let recut = block_in_place(cut);
+        drop(room);
+        let round = self.found_regions(recut).await?;
         let name = &round.home.name;
         tracing::warn!("a group of {name} is out of reach; it goes on from a replica's best");
         Ok(self.propose(round).await?)
     }
 
     /// Saves the new regions of `recut`, and returns its round.
-    pub(super) async fn found_regions(&self, recut: Recut) -> Result<Round, Error> {
-        let (mut round, roots) = (recut.round, recut.roots);
-        let found = |(place, root): (usize, _)| {
+    pub async fn found_regions(&self, recut: Recut) -> Result<Round, Error> {
+        let (mut round, mut founding) = (recut.round, JoinSet::new());
+        for (place, root) in recut.roots {
             let name = round.part.circuits[place].name.clone();
-            async move { (place, self.clone().found_region(name, root).await) }
-        };
-        let founded = join_all(Vec::from_iter(roots.into_iter().map(found))).await;
-        if founded.iter().any(|(_, spec)| spec.is_err()) {
-            self.abandon(founded.iter().filter_map(|(_, spec)| spec.clone().ok()));
+            let found = self.clone().found_region(name, root);
+            founding.spawn(async move { (place, found.await) });
         }
-        for (place, spec) in founded {
-            round.part.circuits[place].spec = spec?;
+        let (mut founded, mut outcome) = (Unlisted(&self.client, Vec::new()), Ok(()));
+        while let Some(done) = founding.join_next().await {
+            match done.expect("founding does not panic") {
+                (place, Ok(spec)) => {
+                    founded.1.push(spec.clone());
+                    round.part.circuits[place].spec = spec;
+                }
+                (_, Err(cause)) => outcome = outcome.and(Err(cause)),
+            }
         }
+        outcome?;
+        founded.keep();
         Ok(round)
     }
 

@@ -12,7 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use regraft_circuit::Circuit;
 use regraft_diff::{Rank, SelectionId};
 use regraft_node::{Client, Error, GroupSpec, NodeName};
-use regraft_store::{Follow, GroupId, Refusal, Request, quorum};
+use regraft_store::{Follow, GroupId, Refusal, Request, better, quorum};
 use tokio::time::{sleep, timeout};
 
 use super::fetch_root;
@@ -145,6 +145,21 @@ impl Sources {
             group
         };
         (timeout(client.patience(), search).await.unwrap_or(group)).clone()
+    }
+
+    /// Whether the way `from` one selection of `group` `to` a better one may not be had, because whoever
+    /// shows that lacks its start. A spare holds only the way from the root.
+    pub async fn lack_start(
+        &self,
+        client: &Client,
+        group: &GroupSpec,
+        (from, to): (Option<Rank>, Option<Rank>),
+    ) -> bool {
+        let is_ahead = from.is_some() && better(from, to) != from;
+        is_ahead && self.spares_of(group.id).next().is_some() && {
+            let source = self.of(client, group, to.map(|it| it.id).as_slice()).await;
+            Holding::of(client, &source, from).await != Holding::Held
+        }
     }
 
     /// The root of `group`, from wherever it is to be had.

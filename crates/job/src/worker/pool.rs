@@ -174,7 +174,8 @@ impl WorkerPool {
             size(it) > SURE_TILE_GATES && !Arc::ptr_eq(it, circuit) && it.has_arrivals()
         });
         let coming: usize = asked.map(|it| size(it)).sum();
-        let room = (self.host.spare_bytes() / BYTES_A_TILE_GATE) as usize;
+        let spare = (self.host.spare_bytes()).saturating_sub(self.client.borrowed_bytes());
+        let room = (spare / BYTES_A_TILE_GATE) as usize;
         let max_gates = room.saturating_sub(held + coming).max(SURE_TILE_GATES);
         (max_gates < size(circuit)).then_some(max_gates)
     }

@@ -1,17 +1,19 @@
-//! The memory that a founder has [claimed](crate::host::room) for a new group.
+//! The memory that a founder has [claimed](crate::host::room) for a new group, or a coordinator for a cut.
 
 use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use regraft_circuit::Circuit;
 use regraft_store::{GroupId, MAX_REPLICAS};
 
-use super::Client;
 use super::jobs::without_stragglers;
+use super::{Client, Connections};
 use crate::cluster::Fitness;
 use crate::host::room::{plain_replica_bytes, replica_bytes};
 use crate::protocol::Call;
-use crate::{Error, NodeName};
+use crate::{Error, Host, NodeName};
 
 /// Dropping it gives back what the nodes have not been left with.
 pub(super) struct Claims {
@@ -58,21 +60,52 @@ impl Drop for Claims {
     }
 }
 
+/// Memory that a node has set aside for work on a circuit, until this is dropped.
+pub struct Borrowed(Arc<Connections>, u64);
+
+impl Drop for Borrowed {
+    fn drop(&mut self) {
+        self.0.borrowed.fetch_sub(self.1, Relaxed);
+    }
+}
+
 impl Client {
-    /// Whether this process has the memory to hold a circuit of so many `gates` for a while. One that is
-    /// no node is taken to.
-    pub fn can_hold(&self, gates: u64) -> bool {
-        (self.host.as_ref()).is_none_or(|host| host.spare_bytes() >= plain_replica_bytes(gates))
+    /// Sets aside the memory for a circuit of so many `gates`, whether or not there is that much.
+    pub fn borrow(&self, gates: u64) -> Borrowed {
+        let bytes = plain_replica_bytes(gates);
+        self.shared.borrowed.fetch_add(bytes, Relaxed);
+        Borrowed(self.shared.clone(), bytes)
+    }
+
+    /// The same, if this process can spare it. One that is no node is taken to.
+    pub fn try_borrow(&self, gates: u64) -> Option<Borrowed> {
+        let borrowed = self.borrow(gates);
+        let fits = |host: &Host| self.borrowed_bytes() <= host.spare_bytes();
+        self.host.as_ref().is_none_or(fits).then_some(borrowed)
+    }
+
+    /// How much of [`Host::spare_bytes`] is set aside.
+    pub fn borrowed_bytes(&self) -> u64 {
+        self.shared.borrowed.load(Relaxed)
     }
 
     /// Fails if the storing nodes lack the memory for an even share of the regions of `circuit`. The first
     /// of those would otherwise take the room of other circuits, in vain.
     pub async fn check_room_for(&self, circuit: &Circuit) -> Result<(), Error> {
+        self.check_room(replica_bytes(circuit)).await
+    }
+
+    /// The same, for a circuit of which only the number of `gates` is known.
+    pub async fn check_room_for_gates(&self, gates: u64) -> Result<(), Error> {
+        self.check_room(plain_replica_bytes(gates)).await
+    }
+
+    async fn check_room(&self, bytes: u64) -> Result<(), Error> {
         let Some(cluster) = self.cluster() else {
             return Ok(());
         };
         let stores = cluster.members().iter().filter(|it| it.store).count();
-        let share = replica_bytes(circuit) * MAX_REPLICAS as u64 / stores.max(MAX_REPLICAS) as u64;
+        let share = bytes * MAX_REPLICAS as u64 / stores.max(MAX_REPLICAS) as u64;
         let sample = cluster.replicas(&rand::random::<[u8; 16]>(), |_| Fitness::Prompt);
         let calls = (sample.iter()).map(|node| self.call(node, Call::Afford(share)));
         let answers = without_stragglers(calls, 1).await;

@@ -10,6 +10,7 @@ mod notes;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +23,7 @@ use regraft_store::{
 };
 use tokio::sync::watch;
 
+pub use self::claims::Borrowed;
 use self::greeting::Acquaintance;
 use crate::cluster::Role;
 use crate::network::Network;
@@ -46,6 +48,8 @@ pub(crate) struct Connections {
     /// For each group lately used, the seat that answered last.
     favourites: Mutex<HashMap<GroupId, usize>>,
     nodes: Mutex<HashMap<NodeName, Acquaintance>>,
+    /// The bytes of all that is [`Borrowed`].
+    borrowed: AtomicU64,
 }
 
 impl Connections {
@@ -57,6 +61,7 @@ impl Connections {
             replica_cursors: Mutex::default(),
             favourites: Mutex::default(),
             nodes: Mutex::default(),
+            borrowed: AtomicU64::new(0),
         })
     }
 }

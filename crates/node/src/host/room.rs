@@ -145,9 +145,10 @@ impl Room {
         resident.get_or_insert_with(measure).0
     }
 
-    /// What is resident, or claimed by groups that have yet to come, if that is more than the node can bear.
-    fn excess(&self) -> Option<u64> {
-        let (resident, ledger) = (self.resident(), self.ledger.lock());
+    /// What is resident, `borrowed`, or claimed by groups that have yet to come, if that is more than the
+    /// node can bear.
+    fn excess(&self, borrowed: u64) -> Option<u64> {
+        let (resident, ledger) = (self.resident() + borrowed, self.ledger.lock());
         let is_over = |more: u64| resident + more > self.brim();
         let coming = || {
             let claims = (ledger.groups.values()).filter(|(_, claimed)| claimed.is_some());
@@ -231,7 +232,7 @@ impl Host {
             return Ok(());
         }
         (self.admit((bytes, bytes), |room| room.claim(group, bytes))).await?;
-        let Some(taken) = room.excess() else {
+        let Some(taken) = room.excess(self.client().borrowed_bytes()) else {
             return Ok(());
         };
         room.claim(group, 0);

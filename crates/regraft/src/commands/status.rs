@@ -254,7 +254,12 @@ async fn survey(client: &Client) -> anyhow::Result<Overview> {
         .zip(&samples)
         .filter_map(|(member, samples)| Some((&member.name, samples.as_ref().ok()?)));
     let by_name: HashMap<_, _> = answered.collect();
-    let mut circuits = circuit_rows(&client.catalogue().borrow(), &by_name);
+    let statuses = |group: &GroupSpec| {
+        let replica = |name| by_name.get(name)?.after.group(group.id).copied();
+        group.replicas.iter().filter_map(replica).collect()
+    };
+    let provable = provable_rounds(&reader, statuses).await;
+    let mut circuits = circuit_rows(&client.catalogue().borrow(), &provable, &by_name);
     circuits.sort_by(|a, b| (&a.job, &a.name).cmp(&(&b.job, &b.name)));
     let listings = Vec::from_iter(client.catalogue().borrow().circuits().cloned());
     let mut held = holdings(&listings);
@@ -315,7 +320,11 @@ fn node_row(
 }
 
 /// One row for each circuit, which sums up its regions if it has any.
-fn circuit_rows(catalogue: &Catalogue, nodes: &HashMap<&NodeName, &Samples>) -> Vec<CircuitRow> {
+fn circuit_rows(
+    catalogue: &Catalogue,
+    provable: &HashMap<GroupId, Rounds>,
+    nodes: &HashMap<&NodeName, &Samples>,
+) -> Vec<CircuitRow> {
     let row = |listing: &Listing| (listing.spec.id, circuit_row(listing, nodes));
     let (regions, circuits): (Vec<_>, Vec<_>) = catalogue.circuits().partition(|it| is_region(it));
     let regions: HashMap<_, _> = regions.into_iter().map(row).collect();
@@ -327,15 +336,12 @@ fn circuit_rows(catalogue: &Catalogue, nodes: &HashMap<&NodeName, &Samples>) -> 
         }
     }
     let cut = Rounds::of_all(catalogue);
-    let provable = provable_rounds(catalogue, |group| {
-        let replica = |name| nodes.get(name)?.after.group(group.id).copied();
-        group.replicas.iter().filter_map(replica).collect()
-    });
     let sum_up = |(id, mut row): (GroupId, CircuitRow)| {
         if let Some(rounds) = cut.get(&id)
             && let Some(current) = rounds.current()
         {
-            let best = provable[&id].best(|spec| regions.get(&spec.id)?.best_cost);
+            let best =
+                (provable.get(&id)).and_then(|it| it.best(|spec| regions.get(&spec.id)?.best_cost));
             let at_home = (row.best_cost).filter(|_| row.diffs_saved > 0 || best.is_none());
             row.best_cost = best.map(|(_, cost)| cost).into_iter().chain(at_home).min();
             (row.input_cost, row.round) = (Some(current.input_cost()), current.number());

@@ -1,83 +1,140 @@
-//! Gain that regions save after the next round has been cut from them.
+//! Gain that regions save after their picks.
+
+use regraft_circuit::Gate;
 
 use super::*;
+use crate::regions::Round;
 
-/// The costs of the first round in the end, and of the second at its start and once it is as cheap,
-/// which is waited for with so much `patience`. A maker that `dies` does so once it has saved the round.
-async fn costs(seed: u64, patience: Duration, dies: bool) -> [Cost; 3] {
-    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
-    let (mut world, Following { client, .. }, _) = begin(seed, &host, folder.path()).await;
-    for _ in 0..3 {
-        world.search().await;
-    }
-    let mut actor = Actor(Coordinator::new(world.site.library.clone()), Vec::new());
-    let first = world.rounds().current().unwrap().clone();
-    let now_ms = first.part.end_ms() + 1_000;
-    let announce = loop {
-        actor.0.hear(&world.rounds());
-        actor.1.extend(actor.0.poll(now_ms, 0));
-        match actor.1.pop().unwrap() {
-            Errand::Gather(place, Entry { spec, .. }) => {
-                let outcome = world.outcome(spec.id, true);
-                (actor.0).report(Report::Gathered(place, Some(outcome), None));
-            }
-            announce @ Errand::Announce(..) => break announce,
-            other => {
-                actor.1.push(other);
-                world.act(&mut actor, now_ms, false).await;
-            }
-        }
-    };
-    let _extractors = crate::serve(&host, 0).unwrap();
-    world.has_extractors = false;
-    for _ in 0..20 {
-        world.search().await;
-    }
-    let mut reader = BestReader::new(&client, &world.home, Duration::MAX);
-    let late = reader.read().await.cost.unwrap();
-    match announce {
-        Errand::Announce(round, _) if dies => world.site.propose(*round).await.unwrap(),
-        announce => _ = world.site.clone().run(announce).await,
-    }
-    let second = world.rounds().current().unwrap().clone();
-    let (began, mut now) = (Instant::now(), None);
-    while now.is_none_or(|now| now > late) && began.elapsed() < patience {
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The cost of the round `first` once its diffs are weighed, and that of the second at its start and once
+/// it is as cheap, which is waited for with so much `patience`.
+async fn costs(world: &World, first: &Round, patience: Duration) -> [Cost; 3] {
+    let mut reader = BestReader::new(&world.site.client, &world.home, Duration::MAX);
+    let (second, began) = (world.rounds().current().unwrap().clone(), Instant::now());
+    assert_eq!(second.number(), 2);
+    loop {
         let best = reader.read().await;
         let cost = |(spec, root): (&GroupSpec, Cost)| {
             best.regions.get(&spec.id).map_or(root, |it| it.cost)
         };
-        now = Some(second.regions().map(cost).sum::<Cost>());
+        let [late, now] = [first, &second].map(|it| it.regions().map(cost).sum::<Cost>());
+        if now <= late || began.elapsed() >= patience {
+            return [late, second.regions().map(|(_, root)| root).sum(), now];
+        }
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    let fetched = fetch(&client, "job", folder.path(), true).await.unwrap();
+}
+
+/// A circuit that has gained a little, and its first round.
+async fn searched(seed: u64, host: &Host, folder: &Path) -> (World, Arc<Round>) {
+    let (mut world, ..) = begin(seed, host, folder).await;
+    for _ in 0..3 {
+        world.search().await;
+    }
+    let first = world.rounds().current().unwrap().clone();
+    (world, first)
+}
+
+/// Moves all regions of `round`, as if they were out of reach.
+async fn move_all(site: &Site, round: &Round) {
+    let lost = Vec::from_iter(round.regions().map(|(spec, _)| spec.clone()));
+    site.rescue(&lost, &site.feed.clock).await.unwrap();
+}
+
+async fn end_fresh(host: &Host, folder: &Path) {
+    let fetched = fetch(&host.client(), "job", folder, true).await.unwrap();
     host.shut_down();
-    assert!(second.number() == 2 && fetched.failures.is_empty() && !fetched.circuits[0].stale);
-    [
-        late,
-        second.regions().map(|(_, root)| root).sum(),
-        now.unwrap(),
-    ]
+    assert!(fetched.failures.is_empty() && !fetched.circuits[0].stale);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn gain_saved_after_a_rounds_pick_is_carried_on() {
-    for seed in 1..5 {
-        let [late, start, now] = costs(seed, Duration::from_secs(60), false).await;
-        assert!(late < start && now <= late, "seed {seed}");
+async fn the_next_round_lacks_no_diff_that_was_confirmed() {
+    for seed in 0..5 {
+        let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+        let (mut world, first) = searched(seed, &host, folder.path()).await;
+        let _extractors = crate::serve(&host, 0).unwrap();
+        (world.has_extractors, world.has_halts) = (false, true);
+        let mut coordinator = Coordinator::new(world.site.library.clone());
+        coordinator.hear(&world.rounds());
+        while world.rounds().iter().count() == 1 {
+            for errand in coordinator.poll(first.part.end_ms() + 1_000, 0) {
+                for _ in 0..5 {
+                    world.search().await;
+                }
+                let report = world.site.clone().run(errand).await;
+                report.into_iter().for_each(|it| coordinator.report(it));
+            }
+        }
+        let [late, start, _] = costs(&world, &first, Duration::ZERO).await;
+        assert!(
+            start <= late,
+            "seed {seed}: the next round lacks a late diff"
+        );
+        end_fresh(&host, folder.path()).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn late_gain_is_carried_on_though_the_rounds_maker_has_died() {
-    for seed in 1..5 {
-        let [late, start, now] = costs(seed, Duration::from_secs(60), true).await;
+async fn gain_saved_after_a_moves_pick_is_carried_on() {
+    for seed in 0..5 {
+        let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+        let (mut world, first) = searched(seed, &host, folder.path()).await;
+        move_all(&world.site, &first).await;
+        let _extractors = crate::serve(&host, 0).unwrap();
+        world.has_extractors = false;
+        for _ in 0..20 {
+            world.search().await;
+        }
+        let [late, start, now] = costs(&world, &first, PATIENCE).await;
         assert!(late < start && now <= late, "seed {seed}");
+        end_fresh(&host, folder.path()).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the next round lacks a late diff")]
-async fn known_issue_a_late_diff_across_a_new_seam_is_not_carried_on() {
-    let [late, _, now] = costs(0, Duration::from_secs(2), false).await;
-    assert!(now <= late, "the next round lacks a late diff");
+async fn late_gain_is_carried_on_though_an_earlier_coordinator_is_alive_and_does_nothing() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, first) = searched(1, &host, folder.path()).await;
+    move_all(&world.site, &first).await;
+    for _ in 0..20 {
+        world.search().await;
+    }
+    let second = Round::clone(world.rounds().current().unwrap());
+    let new = Vec::from_iter(second.regions().map(|(spec, _)| spec.id));
+    let carrying = tokio::spawn(world.site.clone().carry_late_gain(second, 1));
+    while (new.iter()).all(|&id| host.status().group(id).unwrap().stats.held == 0) {
+        assert!(!carrying.is_finished(), "nothing is carried");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    host.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the moved region lacks a late diff")]
+async fn known_issue_a_late_diff_that_evicts_is_not_carried_on_after_a_move() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (world, ..) = begin(0, &host, folder.path()).await;
+    let _extractors = crate::serve(&host, 0).unwrap();
+    let (site, first) = (&world.site, world.rounds().current().unwrap().clone());
+    let is_run = |four: &[Gate]| four.iter().all(|it| *it == four[0] && it.arity() == 2);
+    let mut runs = (world.groups.values())
+        .filter_map(|it| Some((it, it.root.gates.windows(4).position(is_run)? as u32)));
+    let (group, at) = runs.next().unwrap();
+    let cancel = async |anchor| {
+        let placed = group.cancellation(&site.library, anchor).unwrap();
+        for batch in Batch::of_diffs(&[placed], |_| false) {
+            site.client.save(&group.spec, batch).await.unwrap();
+        }
+        let mut reader = BestReader::new(&site.client, &world.home, Duration::MAX);
+        reader.read().await;
+    };
+    // Of four equal gates, the pick cancels the middle pair, and late diffs the outer two.
+    cancel(at + 1).await;
+    move_all(site, &first).await;
+    cancel(at).await;
+    cancel(at + 2).await;
+    let [late, _, now] = costs(&world, &first, Duration::from_secs(2)).await;
+    host.shut_down();
+    assert!(now <= late, "the moved region lacks a late diff");
 }

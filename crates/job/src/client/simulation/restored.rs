@@ -70,7 +70,7 @@ async fn pass_over_a_round(lacks_root: bool, has_empty_spare: bool) -> bool {
         }
     };
     let statuses = |group: &GroupSpec| Vec::from_iter(sampled.group(group.id).copied());
-    let rounds = provable_rounds(&client.catalogue().borrow(), statuses);
+    let rounds = provable_rounds(&client, statuses).await;
     assert_eq!(rounds[&home.id].iter().count(), 1, "status counts both");
     let fetched = fetch(&client, "job", folder.path(), true).await.unwrap();
     host.shut_down();

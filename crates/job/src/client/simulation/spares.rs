@@ -6,7 +6,7 @@ use regraft_store::Wire;
 use super::*;
 use crate::announcement::{Announcement, Spare};
 use crate::client::pursuit::spare::copy_kept;
-use crate::regions::{Recut, provable_rounds};
+use crate::regions::{NewSpare, Recut, provable_rounds};
 
 /// A circuit whose first region has gained.
 async fn searched(host: &Host, folder: &Path) -> World {
@@ -109,6 +109,83 @@ async fn a_move_does_not_rely_on_a_spare_that_is_empty() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_client_follows_a_spare_that_lacks_the_selection_which_it_has_checked() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, mut following, _) = begin(0, &host, folder.path()).await;
+    while world.groups.values().next().unwrap().selections.is_empty() {
+        world.search().await;
+    }
+    world.follow(&following).await;
+    // The mover has seen a better branch, which only its spare still has.
+    let (first, site) = (
+        world.rounds().current().unwrap().clone(),
+        world.site.clone(),
+    );
+    let (lost, gate_set) = (
+        world.groups.values_mut().next().unwrap(),
+        site.library.gate_set(),
+    );
+    let all =
+        (0..lost.root.gates.len() as u32).filter_map(|at| lost.cancellation(&site.library, at));
+    let (mut diffs, mut gone) = (Vec::from_iter(all), HashSet::new());
+    diffs.retain(|it| {
+        let gates = || it.diff.consumed.iter().map(|gate| gate.index);
+        gates().all(|at| !gone.contains(&at)) && gates().all(|at| gone.insert(at))
+    });
+    let cost = gate_set.cost_of(&lost.root) - Cost::new(gone.len() as i64, gone.len() as i64);
+    assert!(lost.selections.iter().all(|(it, _)| cost < it.cost));
+    let pick = Selection::adding(None, diffs.iter().map(|it| it.id).collect(), cost);
+    let mut batches = Batch::of_diffs(&diffs, |_| false);
+    batches.push(Record::from(pick.clone()).into());
+    let spare = NewSpare::found(&site, "a.qasm", (&lost.root, &[]))
+        .await
+        .unwrap();
+    spare.save(batches).await.unwrap();
+    spare
+        .announce(lost.spec.id, Some(pick.rank()))
+        .await
+        .unwrap();
+    lost.selections.push((pick, gone));
+    let lost = lost.spec.id;
+    let outcome = |(spec, _): (&GroupSpec, _)| (spec.id == lost).then(|| world.outcome(lost, true));
+    let outcomes = Vec::from_iter(first.regions().map(outcome));
+    let moved = site.found_regions(Recut::moved(Base::Round(first), outcomes, gate_set, 1));
+    site.propose(moved.await.unwrap()).await.unwrap();
+
+    following.client = following.client.with_patience(Duration::from_secs(10));
+    following.sources = site.feed.sources().into();
+    world.follow(&following).await;
+    host.shut_down();
+    assert_eq!(
+        following.subject.line().round_id(),
+        world.rounds().current_id()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_is_reported_though_the_groups_that_it_has_left_are_best() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, following, _) = begin(0, &host, folder.path()).await;
+    let (site, subject) = (world.site.clone(), &following.subject);
+    let lost = Vec::from_iter(world.groups.values().map(|it| it.spec.clone()));
+    site.rescue(&lost, &site.feed.clock).await.unwrap();
+    world.follow(&following).await;
+    // The old groups are back, and their workers deliver.
+    world.search().await;
+    let job = ("job".into(), site.feed.clone());
+    let (ender, ending) = Ender::new(site.client.clone(), job, Duration::default);
+    tokio::spawn(ending);
+    let (end, rounds) = (ender.end(world.home.id, false), world.rounds());
+    let turn_by = Instant::now() + Duration::from_secs(3_600);
+    let freshness = (following.conclude((&world.home, &rounds), end, turn_by)).await;
+    host.shut_down();
+    let report = subject.publish(subject.stage().unwrap(), StopReason::Deadline, freshness);
+    let report = report.unwrap();
+    assert!(!report.stale && report.after.two_qubit < report.before.two_qubit);
+    assert_eq!(report.rounds, 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_client_can_save_a_spare_of_each_group_that_it_has_left() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (mut world, following, _) = begin(0, &host, folder.path()).await;
@@ -148,15 +225,14 @@ async fn the_client_can_save_a_spare_of_each_group_that_it_has_left() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "status counts a round that has no proof")]
-async fn known_issue_a_better_selection_hides_a_lost_pick_from_status() {
+async fn a_better_selection_does_not_hide_a_lost_pick_from_status() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let mut world = searched(&host, folder.path()).await;
     announce_from_a_lost_pick(&mut world).await;
     let (client, sampled) = (&world.site.client, host.status());
-    host.shut_down();
     let statuses = |group: &GroupSpec| Vec::from_iter(sampled.group(group.id).copied());
-    let rounds = provable_rounds(&client.catalogue().borrow(), statuses);
+    let rounds = provable_rounds(client, statuses).await;
+    host.shut_down();
     let counted = rounds[&world.home.id].iter().count();
     assert_eq!(counted, 1, "status counts a round that has no proof");
 }

@@ -1,4 +1,5 @@
 //! Stands in for the stewards, whose selections the simulation makes itself: one for each diff.
+//! Replicas tell what they have become, but nobody coordinates.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,24 +9,35 @@ use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service};
 use regraft_store::{GroupId, Wire};
 
 use crate::protocol::{Answer, Ask, Term, Weighing};
+use crate::regions::RegionService;
 
-struct StandIn(Mutex<HashMap<GroupId, GroupHandle>>, bool);
+struct StandIn(Mutex<HashMap<GroupId, GroupHandle>>, bool, RegionService);
 
 pub fn serve(host: &Host) {
-    host.set_service(Arc::new(StandIn(Mutex::default(), false)));
+    host.set_service(Arc::new(StandIn(
+        Mutex::default(),
+        false,
+        RegionService::default(),
+    )));
 }
 
 /// The same, but a review of each group is always due.
 pub fn serve_refining(host: &Host) {
-    host.set_service(Arc::new(StandIn(Mutex::default(), true)));
+    host.set_service(Arc::new(StandIn(
+        Mutex::default(),
+        true,
+        RegionService::default(),
+    )));
 }
 
 impl Service for StandIn {
     fn group_ready(&self, group: GroupHandle) {
+        self.2.add(&group);
         self.0.lock().insert(group.id(), group);
     }
 
     fn group_deleted(&self, group: GroupId) {
+        self.2.remove(group);
         self.0.lock().remove(&group);
     }
 
@@ -43,7 +55,10 @@ impl Service for StandIn {
             }),
             _ => Answer::Elsewhere(Term::default()),
         };
-        Box::pin(async move { answer.to_bytes().into() })
+        Box::pin(async move {
+            let own = self.2.answer(group, &request).await;
+            own.unwrap_or_else(|| answer.to_bytes()).into()
+        })
     }
 
     fn readings(&self) -> Vec<Reading> {
