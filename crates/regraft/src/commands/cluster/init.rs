@@ -20,11 +20,20 @@ pub fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<(
     let name = || hosts.display().to_string();
     let text = std::fs::read_to_string(hosts).with_context(name)?;
     let mut members = parse_hosts(&text).with_context(name)?;
+    let listed_machines = storing_machines(&members);
     let old = Cluster::in_folder(dir)?;
     if let Some(old) = &old {
         edits::keep(dir, old, &mut members)?;
     }
     let machines = storing_machines(&members);
+    ensure!(
+        allow_few_hosts || machines >= SAVED_COPIES || listed_machines < SAVED_COPIES,
+        "{} gives storing nodes on {listed_machines} machines, but {} keeps settings that leave \
+         {machines}, and a save needs {SAVED_COPIES}. Edit that file for the nodes noted above, \
+         and run this again",
+        name(),
+        Cluster::file_in(dir).display()
+    );
     ensure!(
         allow_few_hosts || machines >= SAVED_COPIES,
         "{}: the storing nodes are on {machines} machine(s), and a save needs {SAVED_COPIES} so that \
