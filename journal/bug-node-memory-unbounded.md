@@ -22,8 +22,7 @@ A control group's limit was not tried on real nodes.
 
 **Cost.** One more small call to each node of a new group, in the same round trip. A batch that a short search would just have survived may now lose circuits. The protocol has two new calls.
 
-**Left.** A node copies whatever its peers take, and serves every read, so one that is much smaller than its peers can be outgrown
-(`known_issue_a_node_that_is_short_of_memory_still_copies_its_peers`). What a coordinator holds while it cuts a circuit anew is [looked at](bug-refused-round-leaked-groups.md), but not claimed.
+**Left.** A node that was much smaller than its peers could [still be outgrown](bug-small-node-outgrown.md). What a coordinator holds while it cuts a circuit anew is [looked at](bug-refused-round-leaked-groups.md), but not claimed.
 
 **Tests.** `a_node_refuses_new_circuits_that_it_lacks_the_memory_for_and_serves_those_that_it_has` and `a_circuit_that_the_nodes_lack_the_memory_for_fails_alone_and_finished_jobs_give_way` (regraft);
 `a_node_near_its_ceiling_serves_what_is_saved_and_takes_no_search_until_it_has_room` and those of `host/room.rs` (node).

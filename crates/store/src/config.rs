@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{ClusterTag, GroupId, Libraries, Machines, Seat, StartId};
+use crate::{Allowance, ClusterTag, GroupId, Libraries, Machines, Seat, StartId};
 
 /// Who a replica is.
 #[derive(Clone)]
@@ -56,6 +56,8 @@ pub struct Limits {
     pub heartbeat_ms: u64,
     /// How long the history is unused before the replica [sleeps](crate::Replica::sleep), if ever.
     pub sleep_ms: Option<u64>,
+    /// What it asks before it takes much more memory.
+    pub memory: Allowance,
 }
 
 impl Default for Limits {
@@ -72,6 +74,7 @@ impl Default for Limits {
             absence_ms: 3_000,
             heartbeat_ms: 120_000,
             sleep_ms: None,
+            memory: Allowance::default(),
         }
     }
 }

@@ -31,6 +31,11 @@ pub enum Record {
 }
 
 impl Record {
+    /// Whether it is a diff or a rewrite, of which search makes ever more.
+    pub fn is_search(&self) -> bool {
+        matches!(self, Self::Diff(_) | Self::Rewrite(_))
+    }
+
     /// The diff, if the record is one.
     pub fn as_diff(&self) -> Option<&Diff> {
         match self {

@@ -53,6 +53,13 @@ impl Root {
         reader.finish().map(|()| circuit)
     }
 
+    /// How many gates that circuit says it has. Each takes two bytes at least.
+    pub(crate) fn count_gates(bytes: &[u8]) -> Result<usize, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        reader.u32()?;
+        reader.count(bytes.len() / 2)
+    }
+
     /// Decodes the joined blobs of [`Root::coupling`].
     pub fn decode_coupling(bytes: &[u8]) -> Result<Option<Coupling>, DecodeError> {
         let mut reader = Reader::new(bytes);

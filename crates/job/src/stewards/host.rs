@@ -30,6 +30,8 @@ const ANSWERING: Duration = Duration::from_millis(40);
 const LOAN: Duration = Duration::from_millis(25);
 /// The graph of a new circuit of so many gates is built before a worker asks for it.
 const EAGER_GATES: i64 = 50_000;
+/// What a new extractor takes for each gate of the input.
+const EXTRACTOR_BYTES_A_GATE: u64 = 72;
 /// How often a steward with workers makes sure of its group.
 const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
 const LOGGING: Duration = Duration::from_secs(1);
@@ -342,6 +344,10 @@ impl StewardHost {
                 self.read = Some((stats.saved, stats.selections));
             }
             if let Some(news) = news {
+                let gates = status.input_cost.unwrap_or_default().gates as u64;
+                let is_new = !self.steward.is_working();
+                let reserve = || self.group.reserve(gates * EXTRACTOR_BYTES_A_GATE);
+                let _room = is_new.then(reserve).transpose()?;
                 self.steward.absorb(news, self.now_ms());
             }
         }

@@ -1,10 +1,13 @@
 //! The client's work on the catalogue: founding groups, and announcing, reading and deleting jobs.
 
 use std::collections::HashMap;
+use std::iter::zip;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_circuit::Circuit;
 use regraft_store::{GroupId, MAX_REPLICAS, Refusal, SAVED_COPIES, StartId, Wire, quorum};
@@ -25,6 +28,8 @@ use crate::{Catalogue, Cluster, Error, GroupSpec, Listing, NodeName};
 const MOST_SWAPS: usize = MAX_REPLICAS - SAVED_COPIES;
 /// The least time for which a new group waits for a node that is slower than its majority.
 const LEAST_GRACE: Duration = Duration::from_millis(150);
+/// How much longer it waits for one that is making room.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Places the new group `id` on live storing nodes, lists it in the catalogue as the circuit
@@ -155,11 +160,7 @@ impl Client {
             }
             let live = asked.iter().filter(|node| starts[**node].is_ok()).count();
             let needed = quorum(replicas.len()).saturating_sub(live);
-            let questions = unasked.iter().map(async |node| {
-                let (start, claim) = tokio::join!(self.start_of(node), claims.make(node, bytes));
-                claim.and(start)
-            });
-            let answers = without_stragglers(questions, needed).await;
+            let answers = self.enlist(&unasked, needed, claims, bytes).await;
             for (node, answer) in unasked.into_iter().zip(answers) {
                 self.judge(node, &answer);
                 starts.insert(node.clone(), answer);
@@ -175,6 +176,36 @@ impl Client {
         let live = majority(answers);
         let live = live.map_err(|error| error.blaming(self.absent(&spec)))?;
         Ok((spec, live))
+    }
+
+    /// The start IDs of `nodes`, of which so many are `needed`, unless they refuse a claim of `bytes`.
+    async fn enlist(
+        &self,
+        nodes: &[&NodeName],
+        needed: usize,
+        claims: &Claims,
+        bytes: u64,
+    ) -> Vec<Result<StartId, Error>> {
+        let greeted = Vec::from_iter(nodes.iter().map(|_| OnceLock::new()));
+        let questions = zip(nodes, &greeted).map(async |(node, greeted)| {
+            let start = async {
+                self.start_of(node)
+                    .await
+                    .map(|it| *greeted.get_or_init(|| it))
+            };
+            let (start, claim) = tokio::join!(start, claims.make(node, bytes));
+            claim.and(start)
+        });
+        let answers = without_stragglers(questions, needed).await;
+        // A node that is late with the claim alone is trying to make room, and may well refuse.
+        let outcomes = zip(nodes, zip(answers, &greeted)).map(async |(node, (answer, greeted))| {
+            let (Err(Error::TimedOut), Some(&start)) = (&answer, greeted.get()) else {
+                return answer;
+            };
+            let claim = timeout(CLAIM_PATIENCE, claims.make(node, bytes)).await;
+            claim.map_or(answer, |claim| claim.map(|()| start))
+        });
+        join_all(outcomes).await
     }
 
     /// How each storing node answers.

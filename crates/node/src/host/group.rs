@@ -139,10 +139,11 @@ impl GroupHandle {
         self.0.seat
     }
 
-    /// The replica's status after its last round, but not ready while its disk stalls. It never waits.
+    /// The replica's status after its last round, but not ready while its disk stalls or it is held
+    /// back. It never waits.
     pub fn status(&self) -> GroupStatus {
         let mut status = *self.0.status.borrow();
-        status.ready &= !self.has_stalled();
+        status.ready &= !self.has_stalled() && !status.stats.is_held_back;
         status
     }
 
@@ -351,7 +352,7 @@ pub(super) struct Driver {
     epoch: Instant,
     introduced: bool,
     /// Whether the replica is to sleep as soon as it has copied all that there is.
-    is_to_sleep: bool,
+    pub is_to_sleep: bool,
     opening: Opening,
     /// When the replica's timers must next run, if ever.
     due: Option<Instant>,

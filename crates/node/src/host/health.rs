@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use regraft_store::{GroupId, Stop};
 
-use super::{DataFolder, GroupHandle, Host, stall};
-use crate::{Cluster, NodeName, NodeStatus};
+use super::{DataFolder, GroupHandle, Host, holding, stall};
+use crate::{Cluster, GroupStatus, NodeName, NodeStatus};
 
 impl Host {
     /// The node's figures now. A replica whose log is gone is not ready, and is opened again.
@@ -18,6 +18,12 @@ impl Host {
         let groups = self.0.groups.lock();
         let open = Vec::from_iter(groups.open.values().cloned());
         status.stopped = groups.stopped.clone().into_iter().collect();
+        for (&id, since) in &groups.held_back {
+            if since.elapsed() < holding::GRACE {
+                status.stopped.remove(&id);
+                status.groups.push(GroupStatus::opening(id));
+            }
+        }
         drop(groups);
         let catalogue = open.iter().find(|group| group.id() == GroupId::CATALOGUE);
         status.catalogue_seats = catalogue.map_or(0, |group| group.spec().replicas.len());
@@ -28,6 +34,7 @@ impl Host {
             let cause = match (&folder, &libraries) {
                 _ if handle.has_stalled() => stall::CAUSE.into(),
                 (Err(cause), _) => cause.to_string(),
+                _ if group.stats.is_held_back => holding::CAUSE.into(),
                 _ if group.stats.has_lost_saved => {
                     "saved records are gone from its folder, and no peer has them. Put the folders \
                      back, or restart the nodes to go on without those records"

@@ -6,6 +6,7 @@ mod data;
 mod full;
 mod group;
 mod health;
+mod holding;
 mod inbox;
 mod owner;
 mod pool;
@@ -92,6 +93,8 @@ struct Groups {
     deleted: HashSet<GroupId>,
     /// The replicas that have stopped, and why.
     stopped: HashMap<GroupId, String>,
+    /// Those of them that wait for memory, and since when.
+    held_back: HashMap<GroupId, Instant>,
     /// What those that have ever stopped had known to be saved by then.
     saved: HashMap<GroupId, Vector>,
     /// For each job of the catalogue: how many of its circuits have been seen, and if deleted.
@@ -246,14 +249,18 @@ impl Host {
 
     /// Carries out a client's call, from this process or another.
     pub(crate) async fn carry_out(&self, call: Call) -> Result<Answer, Error> {
+        let fits = |outcome: Result<(), Error>| match outcome {
+            Ok(()) => Ok(Answer::Fits),
+            Err(refusal) => Err(self.excuse(refusal)),
+        };
         let outcome = match call {
             Call::Start => Ok(Answer::Start(self.start_for_founder().await?)),
             Call::Greet(_) => {
                 let start = self.start_for_founder().await?;
                 Ok(Answer::Greeting(start, self.0.libraries.at_hand()))
             }
-            Call::Claim(group, bytes) => self.claim(group, bytes).await.map(|()| Answer::Fits),
-            Call::Afford(bytes) => self.afford(bytes).await.map(|()| Answer::Fits),
+            Call::Claim(group, bytes) => fits(self.claim(group, bytes).await),
+            Call::Afford(bytes) => fits(self.afford(bytes).await),
             Call::Found(..) if !self.has_joined() => Err(Refusal::Unknown.into()),
             Call::Found(listing, starts) => {
                 self.open(&listing, Opening::Awake);
@@ -411,7 +418,8 @@ impl Host {
         } else if groups.stopped.contains_key(&id) {
             return;
         }
-        let (group, driver) = GroupHandle::new(self.clone(), listing.clone(), seat, opening);
+        let (group, mut driver) = GroupHandle::new(self.clone(), listing.clone(), seat, opening);
+        driver.is_to_sleep |= groups.held_back.remove(&id).is_some();
         groups.open.insert(id, group);
         self.watch_peers(&mut groups, &listing.spec.replicas);
         drop(groups);
@@ -447,6 +455,7 @@ impl Host {
                 return;
             }
             groups.stopped.remove(&id);
+            groups.held_back.remove(&id);
             groups.saved.remove(&id);
             groups.open.remove(&id)
         };

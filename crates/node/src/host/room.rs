@@ -1,18 +1,20 @@
 //! What a node's circuits may take of its memory.
 //!
-//! A new group claims its memory on each of its nodes before it is listed. Nothing that has been
-//! listed is ever refused: it only counts against new claims while its replica is awake.
+//! A new group claims its memory on each of its nodes before it is listed. What has been
+//! listed counts against new claims while its replica is awake, and is [held back](super::holding)
+//! only if it is measured not to fit.
 //!
 //! Search adds to that by more than can be foreseen. So a node that is measured to be near its ceiling
 //! also takes no further diffs from workers, until it has room again.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use regraft_circuit::Circuit;
-use regraft_store::{Batch, GroupId, MAX_REPLICAS, Record};
+use regraft_store::{Batch, GroupId, MAX_REPLICAS, Record, Reservation};
 use tokio::task::spawn_blocking;
 
 use super::{GroupHandle, Host};
@@ -30,9 +32,13 @@ const BYTES_A_GROUP: u64 = 48 << 10;
 const SLACK_PART: u64 = 4;
 /// A node is short of memory when less than one part in this many of its ceiling is left.
 const LAST_PART: u64 = 5;
+/// Its replicas never take the last part in this many.
+const SAFETY_PART: u64 = 16;
 /// How long a measurement of its memory holds, and how often it then looks for replicas that can sleep.
 const MEASUREMENT_LIFE: Duration = Duration::from_millis(20);
 const SWEEP_GAP: Duration = Duration::from_secs(2);
+/// Taking more than this outdates a measurement.
+const UNNOTICED_BYTES: u64 = 1 << 20;
 /// How long a claim stands if its group does not come.
 const CLAIM_LIFE: Duration = Duration::from_secs(60);
 /// A closed replica that has been read so lately does not sleep for one that is being read too.
@@ -71,6 +77,10 @@ pub(super) struct Room {
     usable: u64,
     ledger: Mutex<Ledger>,
     resident: Mutex<Option<(u64, Instant)>>,
+    /// What is about to be taken, and may not be resident yet.
+    reserved: AtomicU64,
+    /// When it last refused that.
+    refused: Mutex<Option<Instant>>,
     /// When it was last found short.
     swept: Mutex<Option<Instant>>,
     /// The jobs whose search has ended.
@@ -121,6 +131,8 @@ impl Room {
             usable: ceiling.saturating_sub(BASE_BYTES).max(ceiling / 16),
             ledger: Mutex::default(),
             resident: Mutex::default(),
+            reserved: AtomicU64::new(0),
+            refused: Mutex::default(),
             swept: Mutex::default(),
             ended: Mutex::default(),
         }
@@ -131,11 +143,17 @@ impl Room {
         self.ceiling - self.ceiling / LAST_PART
     }
 
-    /// Takes the node to be so, for the next hour.
+    /// Takes the node to be at its ceiling or to use nothing, for the next hour.
     #[cfg(test)]
     pub fn pretend(&self, is_short: bool) {
         let until = Instant::now() + Duration::from_secs(3_600);
         *self.resident.lock() = Some((self.ceiling * u64::from(is_short), until));
+    }
+
+    /// Keeps the node from making room, until this is dropped.
+    #[cfg(test)]
+    pub fn hold_up(&self) -> impl Sized {
+        self.ended.lock()
     }
 
     fn resident(&self) -> u64 {
@@ -190,7 +208,40 @@ impl Room {
     }
 }
 
+/// So many bytes of a node's [`Room::reserved`].
+struct SetAside(Host, u64);
+
+impl Drop for SetAside {
+    fn drop(&mut self) {
+        let room = &self.0.0.room;
+        if self.1 > UNNOTICED_BYTES {
+            (room.resident.lock()).take_if(|(_, at)| *at <= Instant::now());
+        }
+        room.reserved.fetch_sub(self.1, Relaxed);
+    }
+}
+
 impl Host {
+    /// Keeps `bytes` for a replica that is about to take them, if they fit. If not, it frees what it
+    /// can, in the background.
+    pub(super) fn set_aside(&self, bytes: u64) -> Option<Reservation> {
+        let (room, now) = (&self.0.room, Instant::now());
+        if self.0.data.is_none() {
+            return Some(Box::new(()));
+        }
+        let (resident, most) = (room.resident(), room.ceiling - room.ceiling / SAFETY_PART);
+        let add = |all: u64| Some(all + bytes).filter(|all| resident + all <= most);
+        if room.reserved.fetch_update(Relaxed, Relaxed, add).is_ok() {
+            return Some(Box::new(SetAside(self.clone(), bytes)));
+        }
+        let mut refused = room.refused.lock();
+        if refused.is_none_or(|at| now >= at + READING / 4) {
+            *refused = Some(now);
+            self.make_room_soon(UNCALLED.0);
+        }
+        None
+    }
+
     /// Tells the node all the `jobs` whose search has ended. Their groups give way to others.
     pub fn set_ended_jobs(&self, jobs: HashSet<Arc<str>>) {
         *self.0.room.ended.lock() = jobs;
@@ -220,8 +271,9 @@ impl Host {
 
     /// Whether `batch` is mere search, which the node has no memory for now.
     pub(super) fn must_refuse(&self, batch: &Batch) -> bool {
-        let is_search = |record: &Record| matches!(record, Record::Diff(_) | Record::Rewrite(_));
-        self.0.data.is_some() && batch.records.iter().all(is_search) && self.is_short_of_memory()
+        self.0.data.is_some()
+            && batch.records.iter().all(Record::is_search)
+            && self.is_short_of_memory()
     }
 
     /// Keeps `bytes` for `group`, in place of any earlier claim of it.

@@ -1,9 +1,10 @@
 //! A replica's life on its node: opened, driven whenever it has input, and opened again after damage.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use regraft_store::{Config, GroupId, Limits, Machines, Replica, StartId, Stop};
+use regraft_store::{Allowance, Config, GroupId, Limits, Machines, Replica, StartId, Stop};
 
 use super::data::no_room;
 use super::group::{Driver, Pause};
@@ -56,6 +57,7 @@ impl Host {
             return Ok(Replica::in_memory(group.id(), libraries));
         };
         let folder = group.stopwatch().time(|| data.folder(group.listing()))?;
+        let is_circuit = group.id() != GroupId::CATALOGUE;
         let config = Config {
             group: group.id(),
             seat: group.seat(),
@@ -67,6 +69,7 @@ impl Host {
             libraries,
             limits: Limits {
                 sleep_ms: Some(SLEEP_AFTER.as_millis() as u64),
+                memory: Allowance(is_circuit.then(|| Arc::new(self.clone()) as _)),
                 ..Limits::default()
             },
         };
@@ -109,7 +112,11 @@ impl Host {
         }
         let lacks_room = stop.as_ref().is_some_and(Stop::lacks_room);
         let stop = stop.map(|stop| if lacks_room { no_room().into() } else { stop });
-        let cause = stop.as_ref().map_or("it panicked".into(), Stop::to_string);
+        let lack = stop.as_ref().and_then(Stop::lacks_memory);
+        let cause = match lack {
+            Some(lack) => lack.to_string(),
+            None => stop.as_ref().map_or("it panicked".into(), Stop::to_string),
+        };
         let saved = driver.group().saved_entries();
         let mut groups = self.0.groups.lock();
         // The lines could fill the very disk that is short of room.
@@ -118,6 +125,7 @@ impl Host {
         if groups.open.remove(&id).is_some() {
             groups.saved.extend(saved.map(|saved| (id, saved)));
             groups.stopped.insert(id, cause.clone());
+            groups.held_back.extend(lack.map(|_| (id, Instant::now())));
         }
         drop((groups, driver));
         self.withdraw(id);
@@ -126,12 +134,14 @@ impl Host {
         }
         if self.0.data.is_some() {
             let (host, wait) = (self.clone(), (2 * waited).clamp(FIRST_RETRY, LAST_RETRY));
+            let bytes = lack.map_or(0, |lack| lack.0);
             pool::set_alarm(Instant::now() + wait, move || {
-                host.open(&listing, Opening::Again(wait));
+                host.open_with_room(listing, Opening::Again(wait), bytes);
             });
         }
         // Last, so that a log that cannot be written keeps nothing from being done.
         match is_news {
+            true if lack.is_some() => tracing::warn!(group = %id, %cause, "a replica must wait"),
             true => tracing::error!(group = %id, %cause, "a replica has stopped"),
             false => tracing::debug!(group = %id, %cause, "a replica has stopped"),
         }

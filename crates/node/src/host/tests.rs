@@ -11,6 +11,7 @@ use crate::testing::reserved_address;
 use crate::{Cluster, GroupSpec, parse_hosts};
 
 mod growth;
+mod holding;
 mod identity;
 mod memory;
 mod upkeep;

@@ -20,10 +20,11 @@ use regraft_rules::Library;
 pub(crate) use merges::MergeScan;
 pub(crate) use selections::Selections;
 
+use crate::memory::INPUT_BYTES_A_GATE;
 use crate::shelf::{DiskShelf, Scratch, Stack};
 use crate::{
-    Batch, BlobId, Closure, Config, Digest, Disk, Halt, MAX_BLOB_BYTES, Prover, Record, RecordId,
-    Root, better,
+    Allowance, Batch, BlobId, Closure, Config, Digest, Disk, Halt, MAX_BLOB_BYTES, Prover, Record,
+    RecordId, Root, better,
 };
 
 /// The most blobs that one root names.
@@ -283,9 +284,7 @@ impl History {
         }
         let circuit = match self.config.libraries.lent(&root.circuit) {
             Some(circuit) => circuit,
-            None => {
-                Arc::new(Root::decode_circuit(&self.join(&root.circuit)?).map_err(Fault::invalid)?)
-            }
+            None => Arc::new(self.decode_circuit(&root.circuit)?),
         };
         if !circuit
             .gates
@@ -304,8 +303,9 @@ impl History {
         let shelf = DiskShelf::new(diffs, Stack::new(&self.scratch, cache_bytes));
         self.prover.begin(&checker);
         let ledger = Ledger::new(checker, circuit.clone(), coupling.clone(), shelf);
+        let changes = Stack::new(&self.scratch, cache_bytes / 8);
         self.rooted = Some(Box::new(Rooted {
-            selections: Selections::new(&ledger, Stack::new(&self.scratch, cache_bytes / 8)),
+            selections: Selections::new(&ledger, changes, self.memory().clone()),
             origin: Origin {
                 root: root.clone(),
                 library,
@@ -317,6 +317,23 @@ impl History {
         }));
         self.mark.input_cost = self.rooted.as_ref().map(|at| at.selections.root_cost);
         Ok(Outcome::New(Some(RecordId::Root)))
+    }
+
+    fn decode_circuit(&self, blobs: &[BlobId]) -> Result<Circuit, Fault> {
+        let memory = self.memory();
+        let most_bytes = (blobs.len().saturating_sub(1) * MAX_BLOB_BYTES) as u64;
+        let bytes = memory
+            .reserve(0, most_bytes)
+            .map(|_room| self.join(blobs))??;
+        let gates = Root::count_gates(&bytes).map_err(Fault::invalid)? as u64;
+        let encoded = bytes.len() as u64;
+        let _room = memory.reserve(encoded, gates * INPUT_BYTES_A_GATE + encoded)?;
+        Root::decode_circuit(&bytes).map_err(Fault::invalid)
+    }
+
+    /// What it asks before it takes much more memory.
+    pub fn memory(&self) -> &Allowance {
+        &self.config.limits.memory
     }
 
     fn checker(&self, ids: &[BlobId]) -> Result<Arc<Checker>, Fault> {

@@ -9,9 +9,10 @@ use regraft_circuit::{Cost, NonClifford};
 use regraft_diff::{DiffId, Rank, Selection, SelectionId};
 
 use super::{Fault, Ledger};
-use crate::RecordId;
+use crate::memory::{GRAPH_BYTES_A_GATE, INPUT_BYTES_A_GATE};
 use crate::planted::Bug;
 use crate::shelf::Stack;
+use crate::{Allowance, RecordId};
 
 /// A selection by its order of arrival, or `None` for the bare root.
 pub(crate) type Place = Option<u32>;
@@ -75,10 +76,11 @@ pub(crate) struct Selections {
     rotations: Vec<NonClifford>,
     /// The rewrites that one selection and its ancestors use, moved likewise.
     used: (Place, HashSet<u32>),
+    memory: Allowance,
 }
 
 impl Selections {
-    pub fn new(ledger: &Ledger, changes: Stack) -> Self {
+    pub fn new(ledger: &Ledger, changes: Stack, memory: Allowance) -> Self {
         Self {
             root_cost: ledger.library().gate_set().cost_of(ledger.root()),
             tree: Vec::new(),
@@ -86,6 +88,7 @@ impl Selections {
             live: None,
             rotations: Vec::new(),
             used: Default::default(),
+            memory,
         }
     }
 
@@ -194,6 +197,9 @@ impl Selections {
                 .collect()
         };
         let (back, forward) = (load(&path.back)?, load(&path.forward)?);
+        let gates = ledger.root().gates.len() as u64 * u64::from(self.live.is_none());
+        let room = (self.memory).reserve(gates * INPUT_BYTES_A_GATE, gates * GRAPH_BYTES_A_GATE);
+        let _room = room.map_err(CheckError::Shelf)?;
         let (at, chosen) = self.live.get_or_insert_with(|| (None, Chosen::new(ledger)));
         chosen.switch(
             ledger,

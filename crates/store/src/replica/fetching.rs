@@ -201,7 +201,7 @@ impl Replica {
             patience_ms: self.limits.max_retry_ms.min(2 * lack.patience_ms),
             page_due_ms: lack.page_due_ms,
         });
-        if self.now_ms < lack.page_due_ms || self.library.is_wanting() {
+        if self.now_ms < lack.page_due_ms || self.library.is_wanting() || self.counts.is_held_back {
             return;
         }
         let Fetching {

@@ -33,7 +33,7 @@ use crate::roster::Roster;
 use crate::vector::{EntryId, Stream, Vector};
 use crate::{
     Batch, ClusterTag, Config, Disk, GroupId, Halt, Libraries, Limits, Machines, MemoryDisk,
-    Message, Prover, RecordId, Refusal, Request, Response, Seat, StartId, Token,
+    Message, NoMemory, Prover, RecordId, Refusal, Request, Response, Seat, StartId, Token,
 };
 
 /// Something for the caller to send.
@@ -76,6 +76,14 @@ impl Stop {
     /// Whether it is for want of room on the disk. Nothing that has been synced is then in doubt.
     pub fn lacks_room(&self) -> bool {
         matches!(self, Self::Disk(error) if is_full(error) || error.kind() == io::ErrorKind::WouldBlock)
+    }
+
+    /// What it lacks, if it is for want of memory. Its disk is then as it was.
+    pub fn lacks_memory(&self) -> Option<&NoMemory> {
+        match self {
+            Self::Disk(error) => error.get_ref()?.downcast_ref(),
+            Self::Disagreement(_) => None,
+        }
     }
 }
 
@@ -142,6 +150,8 @@ pub struct Stats {
     pub has_lost_saved: bool,
     /// The blobs of its rule library that it lacks. It is silent until a peer has sent them.
     pub lacking_blobs: u64,
+    /// Whether it has left out a peer's diffs for want of memory, and copies nothing until there is some.
+    pub is_held_back: bool,
     /// The peers that have sent an invalid record, from which it copies nothing until they restart.
     pub faulty_peers: u64,
     /// The diffs that this start took from the last one's index, without checking them again.
@@ -301,6 +311,7 @@ impl Replica {
             if replica.library.is_blocking() {
                 return Ok(());
             }
+            replica.resume_if_room();
             replica.expire_admissions();
             replica.expire_waiters();
             replica.stop_waiting_if_due();

@@ -11,7 +11,7 @@ use crate::log::Event;
 use crate::message::{Body, Entry, Status};
 use crate::room::{Party, Room};
 use crate::vector::{EntryId, Stream};
-use crate::{Limits, Message, Neighbours, Refusal, Seat};
+use crate::{Limits, Message, Neighbours, Record, Refusal, Seat};
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -219,11 +219,16 @@ impl Replica {
     pub(super) fn accept(&mut self, sender: Option<Seat>, entry: Arc<Entry>) -> Result<(), Stop> {
         let mut ready = vec![(sender, entry)];
         while let Some((sender, entry)) = ready.pop() {
-            if self.roster.held().holds(entry.id) {
+            let is_unwanted = sender.is_some() && self.counts.is_held_back;
+            if is_unwanted || self.roster.held().holds(entry.id) {
                 continue;
             }
             if let Some(need) = entry.lacks(self.roster.held()) {
                 self.park(need, sender, entry);
+                continue;
+            }
+            if sender.is_some() && self.lacks_memory_for(&entry) {
+                self.counts.is_held_back = true;
                 continue;
             }
             self.rouse()?;
@@ -244,6 +249,19 @@ impl Replica {
             self.append(&Event::Entry(entry));
         }
         self.wake_records()
+    }
+
+    /// Whether `entry` brings search that there is no memory for. Leaving it out is like losing it on the way.
+    fn lacks_memory_for(&self, entry: &Entry) -> bool {
+        self.history.memory().is_used_up()
+            && decode(entry).is_ok_and(|batch| batch.records.iter().any(Record::is_search))
+    }
+
+    pub(super) fn resume_if_room(&mut self) {
+        if self.counts.is_held_back && !self.history.memory().is_used_up() {
+            self.counts.is_held_back = false;
+            self.fetching.hurry(self.now_ms);
+        }
     }
 
     /// Checks the records of `entry` and adds them, unless the library must come first. If one is

@@ -10,6 +10,7 @@ use crate::Record;
 use crate::frame::invalid;
 use crate::history::History;
 use crate::log::Log;
+use crate::memory::{INPUT_BYTES_A_GATE, STEP_BYTES};
 
 /// Fills an empty `history` from `log`. Returns how many diffs were proposed in all, and how many
 /// were taken from the index without a check. `last` is left at the offset of the last entry tried.
@@ -22,8 +23,14 @@ pub(super) fn replay(
 ) -> Result<(u64, u64), Stop> {
     let indexed = history.resume(log)?;
     let (mut proposed, resumed) = (0, history.mark.digest.diffs);
+    let mut granted = STEP_BYTES;
     for entry in log.entries() {
         let (entry, offset, end) = entry?;
+        if end.offset > granted {
+            let gates = history.mark.input_cost.unwrap_or_default().gates as u64;
+            (history.memory()).reserve(gates * INPUT_BYTES_A_GATE, STEP_BYTES)?;
+            granted = end.offset + STEP_BYTES;
+        }
         *last = offset;
         let mut batch = decode(&entry)?;
         if end.offset <= indexed {

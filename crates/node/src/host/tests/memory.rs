@@ -37,22 +37,3 @@ async fn a_node_near_its_ceiling_serves_what_is_saved_and_takes_no_search_until_
     host.claim(GroupId([9; 16]), 1).await.unwrap();
     host.shut_down();
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it grows with what its peers take")]
-async fn known_issue_a_node_that_is_short_of_memory_still_copies_its_peers() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = cluster_of(3, dir.path());
-    let start = |it: &Member| Host::start(&cluster, &it.name, &dir.path().join(it.name.as_str()));
-    let hosts = Vec::from_iter(cluster.members().iter().map(|it| start(it).unwrap()));
-    let spec = fill(&hosts[0], 1).await;
-    let held = || hosts[2].group(spec.id).unwrap().status().stats.held;
-    until(|| held() == 100).await;
-
-    hosts[2].0.room.pretend(true);
-    let more = load().writer(0).batch(150);
-    let _may_wait = hosts[0].client().save(&spec, more).await;
-    let is_grown = timeout(Duration::from_secs(20), until(|| held() > 100)).await;
-    hosts.iter().for_each(Host::shut_down);
-    assert!(is_grown.is_err(), "it grows with what its peers take");
-}

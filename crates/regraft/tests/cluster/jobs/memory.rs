@@ -146,3 +146,37 @@ fn a_job_whose_client_was_killed_gives_way_once_its_time_is_over() {
     std::thread::sleep(std::time::Duration::from_secs(25));
     eventually("there is room again", || create()["group"].is_string());
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_node_that_is_smaller_than_its_peers_holds_back_what_does_not_fit_and_stays_up() {
+    let cluster = Cluster::new(5);
+    let (small, file) = (cluster.create_pairs(10), cluster.path("large.qasm"));
+    write_circuit(&file, 8_000);
+    let mut create = cluster.command(&["store", "create", "--timeout=2m"]);
+    let large = exchange(create.arg(&file), &[]).remove(0);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    cluster.kill("node0");
+
+    // With its disk, and then as a replacement.
+    for pair in 0..2 {
+        let (node, mut capped) = (cluster.node_command("node0"), Command::new("sh"));
+        capped.args(["-c", "ulimit -d 500000 && exec \"$0\" \"$@\""]);
+        let mut node = Node::spawn(capped.arg(node.get_program()).args(node.get_args()));
+        eventually("status says what it lacks", || {
+            assert!(node.0.try_wait().unwrap().is_none(), "the node has died");
+            let status = cluster.status();
+            status["nodes"][0]["error"]
+                .to_string()
+                .contains("lacks the memory")
+        });
+        small.expect_contents(&["node0"], &small.save(&small.cancellations(0..pair + 1)));
+        if pair == 0 {
+            drop(node);
+            std::fs::remove_dir_all(cluster.path("node0/data")).unwrap();
+        } else {
+            succeed(&mut cluster.command(&["cluster", "delete", large["job"].as_str().unwrap()]));
+            succeed(&mut cluster.command(&["status", "--wait=1m"]));
+        }
+    }
+}

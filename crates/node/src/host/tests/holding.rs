@@ -1,0 +1,119 @@
+//! A node that lacks the memory for what its peers hold.
+
+use std::sync::mpsc;
+
+use regraft_store::Batch;
+
+use super::*;
+
+/// Five nodes that have read the catalogue.
+async fn five(dir: &Path) -> Vec<Host> {
+    let cluster = cluster_of(5, dir);
+    let start = |it: &Member| Host::start(&cluster, &it.name, &dir.join(it.name.as_str())).unwrap();
+    let hosts = Vec::from_iter(cluster.members().iter().map(start));
+    until(|| hosts.iter().all(|it| it.status().is_ready())).await;
+    hosts
+}
+
+/// Its circuit takes some MiB.
+fn large() -> Arc<Load> {
+    Load::new(Shape {
+        writers: 1,
+        ..Shape::default()
+    })
+}
+
+fn waits_for_memory(host: &Host, group: GroupId) -> bool {
+    let status = host.status();
+    let is_named = |cause: &String| cause.contains("lacks the memory");
+    status.stopped.get(&group).is_some_and(is_named) && !status.is_ready()
+}
+
+async fn save_without(absent: &Host, hosts: &[Host], spec: &GroupSpec, batch: Batch) {
+    let receipt = hosts[0].client().save(spec, batch).await.unwrap();
+    assert!(
+        !receipt
+            .holders
+            .contains(&spec.seat_of(absent.name()).unwrap())
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_copies_no_diffs_while_it_lacks_the_memory_and_says_so() {
+    let dir = tempfile::tempdir().unwrap();
+    let hosts = five(dir.path()).await;
+    let (spec, small) = (fill(&hosts[0], 1).await, &hosts[2]);
+    let held = || small.group(spec.id).map_or(0, |it| it.status().stats.held);
+    until(|| held() == 100).await;
+
+    small.0.room.pretend(true);
+    save_without(small, &hosts, &spec, load().writer(0).batch(150)).await;
+    until(|| waits_for_memory(small, spec.id) || held() > 100).await;
+    assert_eq!(held(), 100, "it grows with what its peers take");
+    // It keeps no new circuit from the cluster.
+    hosts[0]
+        .client()
+        .found("job", "next", GroupId([9; 16]))
+        .await
+        .unwrap();
+
+    small.0.room.pretend(false);
+    until(|| held() == 150 && small.status().is_ready()).await;
+    hosts.iter().for_each(Host::shut_down);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_circuit_that_does_not_fit_is_copied_or_woken_only_once_there_is_room() {
+    let dir = tempfile::tempdir().unwrap();
+    let (hosts, load) = (five(dir.path()).await, large());
+    let (id, batches) = load.pack([1; 16]);
+    let (client, small) = (hosts[0].client(), &hosts[2]);
+    let spec = client.found("job", "large", id).await.unwrap();
+    small.0.room.pretend(true);
+    for batch in batches {
+        client.save(&spec, batch).await.unwrap();
+    }
+    until(|| waits_for_memory(small, id)).await;
+    save_without(small, &hosts, &spec, load.writer(0).batch(100)).await;
+
+    let is_whole = || (small.group(id)).is_ok_and(|it| it.status().stats.saved == 100);
+    small.0.room.pretend(false);
+    until(|| is_whole() && small.status().is_ready()).await;
+
+    until(|| small.group(id).unwrap().is_dormant()).await;
+    small.0.room.pretend(true);
+    assert!(client.ask(small.name(), id, Request::Root).await.is_err());
+    until(|| waits_for_memory(small, id)).await;
+    // What it has acknowledged is still on its disk.
+    let others = hosts.iter().filter(|it| it.name() != small.name());
+    others.for_each(Host::shut_down);
+    small.0.room.pretend(false);
+    until(|| (small.group(id)).is_ok_and(|it| it.status().stats.held == 100)).await;
+    small.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_counts_though_the_node_is_slow_to_give_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let hosts = five(dir.path()).await;
+    let (spec, full) = (fill(&hosts[0], 1).await, hosts[2].clone());
+    until(|| {
+        full.group(spec.id)
+            .is_ok_and(|it| it.is_dormant() && it.status().is_serving())
+    })
+    .await;
+
+    let (began, has_begun) = mpsc::channel();
+    let making_room = std::thread::spawn(move || {
+        let _busy = full.0.room.hold_up();
+        full.note_gates(spec.id, Some(1 << 40));
+        began.send(()).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+    });
+    has_begun.recv().unwrap();
+    let client = hosts[0].client();
+    let outcome = client.found("job", "next", GroupId([9; 16])).await;
+    making_room.join().unwrap();
+    hosts.iter().for_each(Host::shut_down);
+    assert!(matches!(outcome, Err(Error::NoRoom { .. })), "{outcome:?}");
+}
