@@ -8,6 +8,6 @@
 
 **Fix.** A node reports the peers that its file lacks. If the client's file has one, that replica does not count as ready, and `status` says to copy the file.
 
-**Cost.** None. An outdated *address* is not noticed so, since machines may rightly know a node by different ones.
+**Cost.** None. An outdated *address* took [another fix](bug-outdated-address-looked-ready.md).
 
 **Test.** `a_node_that_has_missed_the_new_file_is_named_until_it_has_it`, seen to fail.

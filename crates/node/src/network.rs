@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 
 use crate::cluster::{Keys, Role};
 use crate::transport::{Health, Link, Traffic};
-use crate::{Cluster, ClusterError, NodeName};
+use crate::{Cluster, ClusterError, Member, NodeName};
 
 pub(crate) struct Network {
     pub keys: Keys,
@@ -136,7 +136,7 @@ impl Network {
 }
 
 fn address(cluster: &Cluster, node: &NodeName) -> Option<(String, u16)> {
-    (cluster.member(node)).map(|member| (member.host.clone(), member.port))
+    cluster.member(node).map(Member::address)
 }
 
 /// The usual soft limit of 1,024 is less than a large cluster's connections and replicas need.

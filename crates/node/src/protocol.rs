@@ -6,7 +6,7 @@ use regraft_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupStatus, Listing, NodeName, NodeStatus};
+use crate::{GroupStatus, Listing, Member, NodeName, NodeStatus};
 
 /// Why a client's request was not carried out, or is not known to have been.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -132,6 +132,10 @@ pub(crate) enum Call {
     Claim(GroupId, u64),
     /// Asks whether small groups of so many bytes in all would fit, and keeps none. Answered likewise.
     Afford(u64),
+    /// As [`Call::Store`], for the catalogue, which the caller knows to have so many seats.
+    Catalogue(usize, Request),
+    /// Asks which of these nodes it seeks elsewhere, in vain. Answered by [`Answer::Misplaced`].
+    Misplaced(Vec<Member>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -146,6 +150,7 @@ pub(crate) enum Answer {
     Greeting(StartId, Vec<BlobId>),
     Listing(Listing),
     Fits,
+    Misplaced(Vec<Member>),
 }
 
 /// The body of a reply.

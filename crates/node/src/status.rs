@@ -39,6 +39,8 @@ pub struct NodeStatus {
     pub stopped: BTreeMap<GroupId, String>,
     /// For each of its groups that has any, the replicas that its cluster file does not list.
     pub strangers: BTreeMap<GroupId, Vec<NodeName>>,
+    /// A hash of the names and addresses in its cluster file.
+    pub addresses_digest: [u8; 32],
     /// What its [`Service`](crate::Service) adds.
     pub readings: Vec<Reading>,
 }

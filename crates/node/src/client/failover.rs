@@ -52,7 +52,7 @@ impl Errand<'_> {
     fn is_small(&self) -> bool {
         match &self.call {
             Call::Store(_, Request::Root) => true,
-            Call::Store(_, Request::Save(batch)) => {
+            Call::Store(_, Request::Save(batch)) | Call::Catalogue(_, Request::Save(batch)) => {
                 matches!(&batch.records[..], [Record::Note(note)] if note.len() <= SMALL_NOTE_BYTES)
             }
             _ => false,
@@ -66,7 +66,8 @@ impl Client {
         group: &GroupSpec,
         request: Request,
     ) -> Result<Response, Error> {
-        self.call_any(group, Call::Store(group.id, request)).await
+        self.call_any(group, self.store_call(group.id, request))
+            .await
     }
 
     /// `call` must be one that the store answers.

@@ -30,7 +30,8 @@ use crate::network::Network;
 use crate::protocol::{Answer, Call, Outcome};
 use crate::transport::{Arrivals, Health, LinkError};
 use crate::{
-    Catalogue, Cluster, ClusterError, Error, GroupSpec, GroupStatus, Host, NodeName, NodeStatus,
+    Catalogue, Cluster, ClusterError, Error, GroupSpec, GroupStatus, Host, Member, NodeName,
+    NodeStatus,
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
@@ -204,9 +205,16 @@ impl Client {
         group: GroupId,
         request: Request,
     ) -> Result<Response, Error> {
-        self.call(node, Call::Store(group, request))
+        self.call(node, self.store_call(group, request))
             .await
             .and_then(store_response)
+    }
+
+    fn store_call(&self, group: GroupId, request: Request) -> Call {
+        match group {
+            GroupId::CATALOGUE => Call::Catalogue(self.catalogue_spec().replicas.len(), request),
+            _ => Call::Store(group, request),
+        }
     }
 
     /// Passes `request` to the [`Service`](crate::Service) of `node`.
@@ -226,6 +234,26 @@ impl Client {
     pub async fn status(&self, node: &NodeName) -> Result<NodeStatus, Error> {
         match self.call(node, Call::Status).await? {
             Answer::Status(status) => Ok(status),
+            _ => Err(Error::wrong_answer()),
+        }
+    }
+
+    /// The nodes that `node`, of this `status`, cannot reach where its cluster file has them, while
+    /// this client's has them elsewhere.
+    pub async fn misplaced(
+        &self,
+        node: &NodeName,
+        status: &NodeStatus,
+    ) -> Result<Vec<Member>, Error> {
+        let differs = |it: &Arc<Cluster>| it.addresses_digest() != status.addresses_digest;
+        let Some(cluster) = self.cluster().filter(differs) else {
+            return Ok(Vec::new());
+        };
+        match self
+            .call(node, Call::Misplaced(cluster.members().to_vec()))
+            .await?
+        {
+            Answer::Misplaced(members) => Ok(members),
             _ => Err(Error::wrong_answer()),
         }
     }

@@ -144,6 +144,11 @@ impl Member {
         }
     }
 
+    /// Where the others reach it.
+    pub fn address(&self) -> (String, u16) {
+        (self.host.clone(), self.port)
+    }
+
     /// Whether only its own machine can reach it.
     pub fn is_on_loopback(&self) -> bool {
         self.host == "localhost" || self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
@@ -307,6 +312,12 @@ impl Cluster {
     /// Every node, in the file's order.
     pub fn members(&self) -> &[Member] {
         &self.contents.members
+    }
+
+    /// The same for two files that give the same nodes the same addresses.
+    pub(crate) fn addresses_digest(&self) -> [u8; 32] {
+        let line = |it: &Member| format!("{} {} {}\n", it.name, it.host, it.port);
+        blake3::hash(String::from_iter(self.members().iter().map(line)).as_bytes()).into()
     }
 
     /// The node of that name.

@@ -62,6 +62,7 @@ impl Host {
             .unwrap_or_default();
         if let Some(network) = self.network() {
             status.strangers = strangers(&network.cluster(), &open);
+            status.addresses_digest = network.cluster().addresses_digest();
             status.connections = network.traffic.open_connections.load(Relaxed);
             status.sent_bytes = network.traffic.sent_bytes.load(Relaxed);
             status.received_bytes = network.traffic.received_bytes.load(Relaxed);

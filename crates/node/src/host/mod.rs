@@ -8,6 +8,7 @@ mod group;
 mod health;
 mod holding;
 mod inbox;
+mod outdated;
 mod owner;
 mod pool;
 pub(crate) mod room;
@@ -267,6 +268,10 @@ impl Host {
                 self.request(listing.spec.id, Request::Found(starts)).await
             }
             Call::Store(group, request) => self.request(group, request).await,
+            Call::Catalogue(seats, request) => match self.check_seats(seats) {
+                Ok(()) => self.request(GroupId::CATALOGUE, request).await,
+                Err(error) => Err(error),
+            },
             Call::AwaitCatalogue(cursor) => {
                 self.catalogue_passes(cursor).await?;
                 self.request(GroupId::CATALOGUE, Request::Notes(cursor))
@@ -283,6 +288,7 @@ impl Host {
             }
             Call::GroupStatus(group) => Ok(Answer::GroupStatus(self.group(group)?.inspect())),
             Call::Listing(group) => Ok(Answer::Listing(self.group(group)?.listing().clone())),
+            Call::Misplaced(members) => Ok(Answer::Misplaced(self.misplaced(&members).await)),
             Call::Status => Ok(Answer::Status(self.status())),
         };
         outcome.map_err(|error| match self.0.stopped.borrow().clone() {

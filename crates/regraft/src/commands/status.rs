@@ -130,13 +130,17 @@ struct GroupRow {
 struct Samples {
     before: NodeStatus,
     after: NodeStatus,
+    /// See [`Client::misplaced`].
+    misplaced: Vec<Member>,
 }
 
 impl Samples {
     async fn take(client: &Client, cluster: &Cluster, node: &NodeName) -> Result<Self, Error> {
         let before = client.status(node).await?;
-        tokio::time::sleep(SAMPLE_GAP).await;
+        let gap = tokio::time::sleep(SAMPLE_GAP);
+        let (misplaced, ()) = tokio::join!(client.misplaced(node, &before), gap);
         Ok(Self {
+            misplaced: misplaced?,
             before,
             after: readiness::discount_outdated(client.status(node).await?, cluster),
         })
@@ -248,7 +252,13 @@ async fn survey(client: &Client) -> anyhow::Result<Overview> {
             .map(|member| Samples::take(client, &cluster, &member.name)),
     );
     let reader = client.with_patience(CATALOGUE_PATIENCE);
-    let (samples, catalogue) = tokio::join!(sampling, reader.read_catalogue());
+    let (mut samples, catalogue) = tokio::join!(sampling, reader.read_catalogue());
+    // Of a node that is down, nobody can tell which address is right.
+    let running = members.iter().zip(&samples).filter(|(_, it)| it.is_ok());
+    let running = BTreeSet::from_iter(running.map(|(member, _)| &member.name));
+    for samples in samples.iter_mut().flatten() {
+        samples.misplaced.retain(|it| running.contains(&it.name));
+    }
     let answered = members
         .iter()
         .zip(&samples)
@@ -276,8 +286,17 @@ async fn survey(client: &Client) -> anyhow::Result<Overview> {
     let latest = by_name
         .iter()
         .map(|(&name, samples)| (name, &samples.after));
+    let misled = members.iter().filter_map(|it| {
+        let cause = readiness::misdirection(by_name.get(&it.name)?.misplaced.first()?);
+        Some(format!(
+            "copy this cluster file to {}, or mend its link: {cause}",
+            it.name
+        ))
+    });
     Ok(Overview {
-        advice: advice(&cluster, &groups, &latest.collect()),
+        advice: misled
+            .chain(advice(&cluster, &groups, &latest.collect()))
+            .collect(),
         catalogue_error: catalogue.err().map(|error| error.to_string()),
         nodes,
         circuits,
@@ -306,6 +325,10 @@ fn node_row(
     let catalogue = seats.contains(&member.name).then_some(GroupId::CATALOGUE);
     let groups = held.iter().map(|listing| listing.spec.id).chain(catalogue);
     let (state, error) = match samples {
+        Ok(Samples { misplaced, .. }) if !misplaced.is_empty() => (
+            State::Recovering,
+            Some(readiness::misdirection(&misplaced[0])),
+        ),
         Ok(samples) => readiness::judge(&samples.after, groups, seats.len()),
         Err(error) => (State::Down, Some(error.to_string())),
     };

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use regraft_node::{Cluster, NodeStatus};
+use regraft_node::{Cluster, Member, NodeStatus};
 use regraft_store::GroupId;
 use serde_with::SerializeDisplay;
 
@@ -65,6 +65,15 @@ pub fn judge(
     } else {
         (State::Ready, None)
     }
+}
+
+/// Why a node is not ready whose cluster file has `peer` at an address that does not answer.
+pub fn misdirection(
+    Member {
+        name, host, port, ..
+    }: &Member,
+) -> String {
+    format!("its cluster file has {name} at {host}:{port}, where it cannot reach it")
 }
 
 fn replica(id: GroupId) -> String {

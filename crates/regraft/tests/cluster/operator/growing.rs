@@ -1,6 +1,9 @@
 //! Adding and moving machines.
 
+use std::path::Path;
+
 use regraft_node::testing::reserved_address;
+use regraft_store::{GroupId, Request};
 use serde_json::json;
 
 use super::{expect_failure, expect_success, file_of, init, items, wait};
@@ -15,6 +18,14 @@ fn add_unstarted(cluster: &Cluster, count: usize) {
             nodes.extend(regraft_node::parse_hosts(&line).unwrap());
         }
     }));
+}
+
+/// Starts `node`, which is down, with a cluster `file` of its own.
+fn run_with(cluster: &Cluster, node: &str, file: &Path) -> Node {
+    let mut command = regraft();
+    command.args(["node", "--threads=0", "--name", node, "--cluster"]);
+    let data = cluster.path(node).join("data");
+    Node::spawn(command.arg(file).arg("--data").arg(data))
 }
 
 #[test]
@@ -222,10 +233,7 @@ fn a_node_that_has_missed_the_new_file_is_named_until_it_has_it() {
     add_unstarted(&cluster, 1);
     let _new = cluster.run("new0");
     cluster.kill("node0");
-    let mut outdated = regraft();
-    outdated.args(["node", "--threads=0", "--name=node0", "--cluster"]);
-    let data = cluster.path("node0/data");
-    let _outdated = Node::spawn(outdated.arg(&own).arg("--data").arg(data));
+    let _outdated = run_with(&cluster, "node0", &own);
     expect_success(wait(&cluster, "1m"));
 
     eventually("a circuit is placed on both", || {
@@ -241,4 +249,86 @@ fn a_node_that_has_missed_the_new_file_is_named_until_it_has_it() {
     expect_failure(wait(&cluster, "1s"), 1, "its cluster file lacks new0");
     std::fs::copy(&file, &own).unwrap();
     expect_success(wait(&cluster, "1m"));
+}
+
+#[test]
+fn a_node_that_seeks_a_peer_at_its_former_address_is_named_until_it_has_the_new_file() {
+    let cluster = Cluster::new(3);
+    let (file, own) = (cluster.path("cluster.toml"), cluster.path("own.toml"));
+    let text = std::fs::read_to_string(&file).unwrap();
+    let port = |port| format!("port = {port}\n");
+    let (former, current) = (reserved_address(), file_of(&cluster).members()[1].port);
+    // Another name for the same host will do.
+    std::fs::write(&own, text.replace("127.0.0.1", "localhost")).unwrap();
+    cluster.kill("node0");
+    let _node = run_with(&cluster, "node0", &own);
+    expect_success(wait(&cluster, "1m"));
+
+    let former = port(former.port());
+    std::fs::write(&own, text.replace(&port(current), &former)).unwrap();
+    eventually("status names the node", || {
+        let advice = cluster.status()["advice"].to_string();
+        advice.contains("copy this cluster file to node0")
+    });
+    expect_failure(wait(&cluster, "1s"), 1, "its cluster file has node1 at");
+    std::fs::copy(&file, &own).unwrap();
+    expect_success(wait(&cluster, "1m"));
+}
+
+#[test]
+fn a_node_restored_with_the_file_of_a_catalogue_of_one_confirms_nothing_alone() {
+    let cluster = Cluster::new(1);
+    let (data, backup) = (cluster.path("node0/data"), cluster.path("backup"));
+    let own = cluster.path("own.toml");
+    cluster.kill("node0");
+    super::copy(&data, &backup);
+    super::copy(&cluster.path("cluster.toml"), &own);
+    cluster.up(5);
+    let job = cluster.create_pairs(1).field("job").to_owned();
+
+    cluster.down();
+    std::fs::remove_dir_all(&data).unwrap();
+    super::copy(&backup, &data);
+    let _node = run_with(&cluster, "node0", &own);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let client = regraft_node::Client::connect(&file_of(&cluster)).unwrap();
+    let name = "node0".parse().unwrap();
+    eventually("it takes itself for caught up", || {
+        (runtime.block_on(client.status(&name))).is_ok_and(|it| it.is_ready())
+    });
+    let client = client.with_patience(std::time::Duration::from_secs(2));
+    assert!(runtime.block_on(client.delete_job(&job)).is_err());
+    let read = client.ask(&name, GroupId::CATALOGUE, Request::Notes(None));
+    let refusal = runtime.block_on(read).unwrap_err().to_string();
+    assert!(refusal.contains("out of date"), "{refusal}");
+}
+
+#[test]
+fn an_init_with_no_record_that_swaps_the_storing_nodes_says_which_file_to_edit() {
+    let cluster = Cluster::unstarted();
+    let init = |first: &str, second: &str| {
+        let line = |at| {
+            format!(
+                "{at}.invalid store={}\n",
+                if at < 3 { first } else { second }
+            )
+        };
+        std::fs::write(cluster.path("hosts"), String::from_iter((0..6).map(line))).unwrap();
+        let words = ["cluster", "init", "--hosts", "hosts", "--dir", "."];
+        let output = regraft().current_dir(cluster.path("")).args(words).output();
+        output.unwrap()
+    };
+    expect_success(init("yes", "no"));
+    std::fs::remove_file(cluster.path("last-hosts")).unwrap();
+    let refused = init("no", "yes");
+    assert!(!String::from_utf8_lossy(&refused.stderr).contains("--allow-few-hosts"));
+    expect_failure(refused, 2, "cluster.toml keeps settings");
+
+    let file = cluster.path("cluster.toml");
+    let text = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(&file, text.replace("store = false", "store = true")).unwrap();
+    expect_success(init("no", "yes"));
+    let stores = Vec::from_iter(file_of(&cluster).members().iter().map(|it| it.store));
+    assert_eq!(stores, [false, false, false, true, true, true]);
 }

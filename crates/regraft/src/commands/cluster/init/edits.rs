@@ -40,7 +40,7 @@ pub fn keep(dir: &Path, old: &Cluster, members: &mut [Member]) -> anyhow::Result
         match last.get(name) {
             Some(last) => merge(new, last, edited),
             None => {
-                in_doubt.extend((address(new) != address(edited)).then_some(edited));
+                in_doubt.extend((new.address() != edited.address()).then_some(edited));
                 merge_unrecorded(new, edited);
             }
         }
@@ -56,7 +56,7 @@ pub fn keep(dir: &Path, old: &Cluster, members: &mut [Member]) -> anyhow::Result
                 settings(new)
             ));
         }
-        if address(new) != address(edited) {
+        if new.address() != edited.address() {
             note(format_args!(
                 "note: {name} moves from {}:{} to {}:{}",
                 edited.host, edited.port, new.host, new.port
@@ -96,17 +96,13 @@ fn settings(member: &Member) -> String {
     format!("`store={store} search={search}{threads}`")
 }
 
-fn address(member: &Member) -> (String, u16) {
-    (member.host.clone(), member.port)
-}
-
 fn merge(new: &mut Member, last: &Member, edited: &Member) {
     fn pick<T: PartialEq>(versions: [&Member; 3], setting: fn(&Member) -> T) -> T {
         let [new, last, edited] = versions.map(setting);
         if new == last { edited } else { new }
     }
     let versions = [&new.clone(), last, edited];
-    (new.host, new.port) = pick(versions, address);
+    (new.host, new.port) = pick(versions, Member::address);
     new.machine = pick(versions, |it| it.machine.clone());
     new.store = pick(versions, |it| it.store);
     new.search = pick(versions, |it| it.search);
@@ -119,7 +115,7 @@ fn merge_unrecorded(new: &mut Member, edited: &Member) {
     new.store &= edited.store;
     new.search &= edited.search;
     new.threads = edited.threads.or(new.threads);
-    if address(new) == address(edited) {
+    if new.address() == edited.address() {
         // Without it, two nodes of one machine would count as two machines.
         new.machine = new.machine.take().or_else(|| edited.machine.clone());
     }
