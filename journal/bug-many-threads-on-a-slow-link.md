@@ -15,5 +15,5 @@ Those that have a tile search on, and ask for no other until the first passes ar
 **Cost.** A worker waits for as long as its tile takes to come. The first passes still share the link, and so all come late.
 
 **Tests.** `a_peer_is_not_down_while_a_chunk_of_its_answer_trickles_in` and `patience_does_not_end_while_an_answer_is_arriving` (node), and
-`a_first_pass_that_came_late_is_left_to_the_worker_that_has_it` (job). Each fails with its rule taken out. The rules that workers keep off a first pass while it arrives,
-and that those with a tile ask for no other, have no test.
+`a_first_pass_that_came_late_is_left_to_the_worker_that_has_it` (job). Each fails with its rule taken out. So do
+`a_first_pass_that_is_arriving_is_left_to_the_worker_that_asked` and `a_worker_with_a_tile_asks_for_no_other_while_a_first_pass_is_arriving` (job).

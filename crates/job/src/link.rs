@@ -57,6 +57,9 @@ pub(crate) struct StewardLink {
     client: Client,
     spec: GroupSpec,
     term: Mutex<Term>,
+    /// Stands in for a slow link, which one process lacks.
+    #[cfg(test)]
+    pub is_slow: std::sync::atomic::AtomicBool,
 }
 
 impl StewardLink {
@@ -65,6 +68,8 @@ impl StewardLink {
             client: client.apart(),
             spec: spec.clone(),
             term: Mutex::default(),
+            #[cfg(test)]
+            is_slow: false.into(),
         }
     }
 
@@ -75,6 +80,10 @@ impl StewardLink {
 
     /// Whether a long answer of the steward is arriving.
     pub fn is_answering(&self) -> bool {
+        #[cfg(test)]
+        if self.is_slow.load(std::sync::atomic::Ordering::Relaxed) {
+            return true;
+        }
         self.client.is_being_answered()
     }
 

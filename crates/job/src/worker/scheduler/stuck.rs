@@ -1,5 +1,7 @@
 //! A worker among stewards that are stuck, on a node that is well.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use regraft_node::{BoxFuture, Bytes, GroupHandle, GroupSpec, Host, NodeName, Reading, Service};
 use regraft_rules::Library;
 use regraft_search::Memory;
@@ -160,4 +162,44 @@ async fn a_first_pass_that_came_late_is_left_to_the_worker_that_has_it() {
     assert!(tokio::join!(asking, answer).0.is_some());
     assert!(circuit.prospect(1, false).is_none(), "another asks for it");
     assert!(circuit.prospect(0, true).is_some());
+}
+
+#[tokio::test]
+async fn a_first_pass_that_is_arriving_is_left_to_the_worker_that_asked() {
+    let pool = pool(&Host::in_process()).await;
+    let circuit = pool.circuits()[0].clone();
+    circuit.link.is_slow.store(true, Relaxed);
+    assert!(circuit.prospect(1, false).is_none(), "another asks for it");
+    circuit.link.is_slow.store(false, Relaxed);
+    assert!(circuit.prospect(1, false).is_some());
+}
+
+#[tokio::test]
+async fn a_worker_with_a_tile_asks_for_no_other_while_a_first_pass_is_arriving() {
+    let (host, (_flag, is_free)) = (Host::in_process(), watch::channel(true));
+    host.set_service(Arc::new(Stuck(is_free)));
+    let pool = pool(&host).await;
+    let [own, arriving] = [0, 1].map(|at| pool.circuits()[at].clone());
+    tokio::time::pause();
+    arriving.link.is_slow.store(true, Relaxed);
+    let asker = Asker {
+        worker: 0,
+        only: None,
+        core_share: None,
+        has_peers: true,
+        is_downloading: |_| true,
+        asks: Arc::default(),
+    };
+    let (worker, lease) = ((0, Arc::default()), Default::default());
+    let held = Held {
+        holding: Holding::start(&pool.runtime, worker, own, lease, Vec::new()),
+        cost: Cost::ZERO,
+        published: None,
+    };
+    let mut leased = std::pin::pin!(pool.next_lease(asker, Standpoint::Holding(held)));
+    let early = timeout(Duration::from_secs(5), &mut leased).await;
+    assert!(early.is_err(), "it has taken a share of the link");
+    arriving.link.is_slow.store(false, Relaxed);
+    let late = timeout(Duration::from_secs(5), leased).await;
+    assert!(late.is_ok_and(|it| it.is_some()));
 }
