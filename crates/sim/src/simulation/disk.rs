@@ -36,12 +36,16 @@ struct State {
     /// A failure, and how many writes and syncs succeed before it.
     failure: Option<(Failure, u32)>,
     failed: Option<Failure>,
+    lacks_room: bool,
     /// The log gives read errors from this offset on, up to where it ended then.
     unreadable: Range<usize>,
 }
 
 impl State {
     fn step(&mut self, is_sync: bool) -> io::Result<()> {
+        if self.lacks_room && !is_sync {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         match &mut self.failure {
             Some((_, left @ 1..)) => *left -= 1,
             Some((Failure::Full, _)) if is_sync => {}
@@ -91,6 +95,11 @@ impl SimDisk {
     /// Sets the failure that strikes after some more writes and syncs, or clears it.
     pub fn arm(&self, failure: Option<(Failure, u32)>) {
         self.state().failure = failure;
+    }
+
+    /// Has each write say that there is no room, or succeed again. A [`Failure`] gives no cause.
+    pub fn lack_room(&self, lacks_room: bool) {
+        self.state().lacks_room = lacks_room;
     }
 
     /// The failure that has struck since this was last asked.

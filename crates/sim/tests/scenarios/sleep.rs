@@ -88,3 +88,19 @@ fn a_log_that_was_cut_during_sleep_stops_its_replica() {
     assert!(matches!(group.replica(0).wake(), Err(Stop::Disk(_))));
     assert!(!group.replica(0).is_ready());
 }
+
+#[test]
+fn a_sleeper_that_wakes_on_a_full_disk_stops_alone_and_loses_nothing() {
+    let mut group = asleep();
+    let (digest, before) = (group.agreed(), group.disks[0].image()["log"].clone());
+    group.disks[0].lack_room(true);
+    let stop = group.replica(0).wake().unwrap_err();
+    // A node that exited would meet the same at its next start.
+    assert!(stop.lacks_room() && stop.calls_for_a_restart(), "{stop}");
+    assert!(!group.replica(0).is_ready());
+    assert_eq!(group.disks[0].image()["log"], before);
+
+    group.disks[0].lack_room(false);
+    group.start(0);
+    assert_eq!(group.agreed(), digest);
+}
