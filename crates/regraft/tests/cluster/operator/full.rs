@@ -8,7 +8,24 @@ use super::expect_success;
 
 const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=24m,nr_inodes=1000 small small";
 
-/// Runs a shell `script`, in which `$0` is the program and `small` is a file system of its own.
+/// The steps that the scripts share. The cluster is in `$D`.
+const STEPS: &str = r#"
+    D=D
+    trap 'kill $alone 2> /dev/null || true; "$0" cluster down --dir $D' EXIT
+    up() { "$0" cluster up --nodes "$1" --threads 0 --dir $D; }
+    ask() { "$0" "$@" --cluster $D/cluster.toml; }
+    create() { ask store create "$@" | grep -o 'store-[0-9a-f]*'; }
+    # The node $1 keeps its data in the folder $2.
+    place() { mkdir -p "D/$1" "$2" && ln -s "../../$2" "D/$1/data"; }
+    crash() { kill -9 "$(cat "D/$1/pid")" && flock "D/$1/pid" true; }
+    start_alone() { "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small & alone=$!; }
+    newest_group() { ls -d small/groups/* | tail -n 1; }
+    fill() { cat /dev/zero > "$1" || true; }
+    fill_but() { fill small/filler && truncate -s "-$1" small/filler; }
+    await_no_space() { until ask status --json | grep -q 'no space'; do kill -0 $alone; done; }
+"#;
+
+/// Runs a shell `script` of those, in which `$0` is the program and `small` is a file system of its own.
 fn run(script: &str) {
     let dir = tempfile::tempdir().unwrap();
     let circuit = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; cx q[0],q[1];";
@@ -20,7 +37,7 @@ fn run(script: &str) {
     };
     let cause = match shell(MOUNT) {
         Ok(output) if output.status.success() => {
-            return expect_success(shell(&format!("{MOUNT}\n{script}")).unwrap());
+            return expect_success(shell(&format!("{MOUNT}\n{STEPS}\n{script}")).unwrap());
         }
         Ok(output) => String::from_utf8_lossy(&output.stderr).trim().to_owned(),
         Err(cause) => cause.to_string(),
@@ -34,15 +51,14 @@ fn run(script: &str) {
 #[test]
 fn up_starts_the_nodes_of_a_full_disk_so_that_a_job_can_be_deleted() {
     run(r#"
-        up() { "$0" cluster up --nodes 3 --threads 0 --dir small; }
-        trap '"$0" cluster down --dir small' EXIT
-        up
-        job=$("$0" store create in.qasm --cluster small/cluster.toml | grep -o 'store-[0-9a-f]*')
+        D=small
+        up 3
+        job=$(create in.qasm)
         "$0" cluster down --dir small
-        cat /dev/zero > small/filler || true
-        up || true
-        "$0" cluster delete "$job" --cluster small/cluster.toml --timeout 1m
-        up
+        fill small/filler
+        up 3 || true
+        ask cluster delete "$job" --timeout 1m
+        up 3
         test -s small/node0/pid
     "#);
 }
@@ -50,59 +66,52 @@ fn up_starts_the_nodes_of_a_full_disk_so_that_a_job_can_be_deleted() {
 #[test]
 fn a_node_that_has_used_up_its_reserve_removes_deleted_jobs_and_comes_back() {
     run(r#"
-        up() { "$0" cluster up --nodes 5 --threads 0 --dir D; }
-        trap '"$0" cluster down --dir D' EXIT
-        mkdir -p D/node0 && ln -s ../../small D/node0/data
-        up
-        job=$("$0" store create in.qasm --cluster D/cluster.toml | grep -o 'store-[0-9a-f]*')
-        "$0" status --wait 1m --cluster D/cluster.toml
-        kill -9 "$(cat D/node0/pid)" && flock D/node0/pid true
+        place node0 small
+        up 5
+        job=$(create in.qasm)
+        ask status --wait 1m
+        crash node0
 
         # The job takes all the room, and the catalogue has to grow at its first write.
         rm small/reserve small/groups/00000000000000000000000000000000/log
-        cat /dev/zero > "$(ls -d small/groups/* | tail -n 1)/filler" || true
-        "$0" cluster delete "$job" --cluster D/cluster.toml
+        fill "$(newest_group)/filler"
+        ask cluster delete "$job"
 
-        "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small &
-        trap 'kill $! || true; "$0" cluster down --dir D' EXIT
-        "$0" status --wait 2m --cluster D/cluster.toml
+        start_alone
+        ask status --wait 2m
     "#);
 }
 
 #[test]
 fn a_node_with_no_inode_left_stays_up_and_comes_back_when_a_job_is_deleted() {
     run(r#"
-        trap '"$0" cluster down --dir D' EXIT
-        mkdir -p D/node0 && ln -s ../../small D/node0/data
-        "$0" cluster up --nodes 5 --threads 0 --dir D
-        job=$("$0" store create in.qasm --cluster D/cluster.toml | grep -o 'store-[0-9a-f]*')
-        "$0" status --wait 1m --cluster D/cluster.toml
-        kill -9 "$(cat D/node0/pid)" && flock D/node0/pid true
+        place node0 small
+        up 5
+        job=$(create in.qasm)
+        ask status --wait 1m
+        crash node0
 
-        (cd "$(ls -d small/groups/* | tail -n 1)" && touch $(seq 1000) 2> /dev/null) || true
-        "$0" store create in.qasm --cluster D/cluster.toml
-        "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small &
-        trap 'kill $! || true; "$0" cluster down --dir D' EXIT
-        until "$0" status --json --cluster D/cluster.toml | grep -q 'no space'; do kill -0 $!; done
-        "$0" cluster delete "$job" --cluster D/cluster.toml
-        "$0" status --wait 2m --cluster D/cluster.toml
+        (cd "$(newest_group)" && touch $(seq 1000) 2> /dev/null) || true
+        ask store create in.qasm
+        start_alone
+        await_no_space
+        ask cluster delete "$job"
+        ask status --wait 2m
     "#);
 }
 
 #[test]
 fn a_full_disk_of_an_earlier_release_is_upgraded() {
     run(r#"
-        trap '"$0" cluster down --dir D' EXIT
-        mkdir -p D/node0 && ln -s ../../small D/node0/data
-        "$0" cluster up --nodes 5 --threads 0 --dir D
-        kill -9 "$(cat D/node0/pid)" && flock D/node0/pid true
+        place node0 small
+        up 5
+        crash node0
         sed -i 's/format 3/format 2/' small/owner
         rm -f small/reserve
-        cat /dev/zero > small/filler || true
+        fill small/filler
 
-        "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small &
-        trap 'kill $! || true; "$0" cluster down --dir D' EXIT
-        "$0" status --wait 2m --cluster D/cluster.toml
+        start_alone
+        ask status --wait 2m
         grep 'format 3' small/owner
     "#);
 }
@@ -110,36 +119,34 @@ fn a_full_disk_of_an_earlier_release_is_upgraded() {
 #[test]
 fn a_node_catches_up_though_two_of_its_peers_are_nearly_full() {
     run(r#"
-        trap '"$0" cluster down --dir D' EXIT
         for node in node0 node1; do
-            mkdir -p D/$node small/$node && ln -s ../../small/$node D/$node/data
+            place $node small/$node
         done
-        "$0" cluster up --nodes 5 --threads 0 --dir D
+        up 5
         for node in node0 node1; do
-            kill -9 "$(cat D/$node/pid)" && flock D/$node/pid rm -f small/$node/reserve
+            crash $node
+            rm -f small/$node/reserve
         done
-        cat /dev/zero > small/filler || true
-        truncate -s -200K small/filler
-        "$0" cluster up --nodes 5 --threads 0 --dir D || true
+        fill_but 200K
+        up 5 || true
 
-        kill -9 "$(cat D/node2/pid)" && flock D/node2/pid true
-        "$0" cluster up --nodes 5 --threads 0 --dir D || true
-        "$0" status --wait 1m --cluster D/cluster.toml
+        crash node2
+        up 5 || true
+        ask status --wait 1m
     "#);
 }
 
 #[test]
 fn a_job_is_deleted_though_one_of_three_machines_is_nearly_full() {
     run(r#"
-        trap '"$0" cluster down --dir D' EXIT
-        mkdir -p D/node0 && ln -s ../../small D/node0/data
-        "$0" cluster up --nodes 3 --threads 0 --dir D
-        job=$("$0" store create in.qasm --cluster D/cluster.toml | grep -o 'store-[0-9a-f]*')
-        kill -9 "$(cat D/node0/pid)" && flock D/node0/pid rm small/reserve
-        cat /dev/zero > small/filler || true
-        truncate -s -100K small/filler
-        "$0" cluster up --nodes 3 --threads 0 --dir D || true
-        "$0" cluster delete "$job" --cluster D/cluster.toml --timeout 1m
+        place node0 small
+        up 3
+        job=$(create in.qasm)
+        crash node0
+        rm small/reserve
+        fill_but 100K
+        up 3 || true
+        ask cluster delete "$job" --timeout 1m
     "#);
 }
 
@@ -147,20 +154,18 @@ fn a_job_is_deleted_though_one_of_three_machines_is_nearly_full() {
 #[test]
 fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
     run(r#"
-        trap '"$0" cluster down --dir D' EXIT
-        mkdir -p D/node0 && ln -s ../../small D/node0/data
+        place node0 small
         "$0" generate --gates 2M --shape non-repeating --out large.qasm
-        "$0" cluster up --nodes 3 --threads 0 --dir D
-        job=$("$0" store create large.qasm --cluster D/cluster.toml --timeout 2m | grep -o 'store-[0-9a-f]*')
-        kill -9 "$(cat D/node0/pid)" && flock D/node0/pid rm "$(ls -d small/groups/* | tail -n 1)/log"
-        cat /dev/zero > small/filler || true
-        truncate -s -1200K small/filler
+        up 3
+        job=$(create large.qasm --timeout 2m)
+        crash node0
+        rm "$(newest_group)/log"
+        fill_but 1200K
 
-        "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small 2> said &
-        trap 'kill $! || true; "$0" cluster down --dir D' EXIT
-        until "$0" status --json --cluster D/cluster.toml | grep -q 'no space'; do kill -0 $!; done
-        "$0" cluster delete "$job" --cluster D/cluster.toml --timeout 1m
-        "$0" status --wait 2m --cluster D/cluster.toml
+        start_alone 2> said
+        await_no_space
+        ask cluster delete "$job" --timeout 1m
+        ask status --wait 2m
         if grep damaged said; then exit 1; fi
     "#);
 }
