@@ -12,6 +12,7 @@
   If it would pass fifteen sixteenths of the ceiling, the replica stops with its log intact, finished ones sleep, and it opens again once it fits (`host/holding.rs`).
 - At that mark a replica leaves out its peers' diffs, as if they were lost on the way, and is not ready until it has room. Selections still pass, so that equal nodes can end a job.
 - A node that holds something back counts as down for a new group that it cannot take. Otherwise it would fail every new circuit of five machines, which a dead node does not.
+- While replicas are still being read after a start, or wait for memory, workers size their tiles by an eighth of what is free. A first pass that had been sized by all of it aborted a node of 600 MiB.
 - A founder waits 3 s more for the claim of a node that has answered its greeting.
 
 **What lost.** Judging by the claims' estimate of 240 bytes a gate. A replica alone takes 48, so jobs that open today would have been refused for good.

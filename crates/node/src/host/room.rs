@@ -34,6 +34,10 @@ const SLACK_PART: u64 = 4;
 const LAST_PART: u64 = 5;
 /// Its replicas never take the last part in this many.
 const SAFETY_PART: u64 = 16;
+/// Search gets one part in this many of what is free while replicas may still take it, which after a
+/// start is for so long at most.
+const FILLING_PART: u64 = 8;
+const START_LIFE: Duration = Duration::from_secs(30);
 /// How long a measurement of its memory holds, and how often it then looks for replicas that can sleep.
 const MEASUREMENT_LIFE: Duration = Duration::from_millis(20);
 const SWEEP_GAP: Duration = Duration::from_secs(2);
@@ -247,11 +251,21 @@ impl Host {
         *self.0.room.ended.lock() = jobs;
     }
 
-    /// The memory that this node's replicas leave to its search.
+    /// The memory that this node's replicas leave to its search. While some have yet to be read or
+    /// copied, or wait for memory, they may take most of what is free.
     pub fn spare_bytes(&self) -> u64 {
         let room = &self.0.room;
         let unclaimed = room.usable.saturating_sub(room.ledger.lock().total);
-        unclaimed.min(room.brim().saturating_sub(room.resident()))
+        let free = room.brim().saturating_sub(room.resident());
+        unclaimed.min(free / if self.is_filling() { FILLING_PART } else { 1 })
+    }
+
+    fn is_filling(&self) -> bool {
+        let groups = self.0.groups.lock();
+        let is_unread = |it: &GroupHandle| !it.may_be_founded() && !it.status().ready;
+        let is_starting = self.0.started.elapsed() < START_LIFE
+            && (!self.has_joined() || groups.open.values().any(is_unread));
+        is_starting || !groups.held_back.is_empty()
     }
 
     /// Whether the node is near its ceiling. It then frees what it can, in the background.

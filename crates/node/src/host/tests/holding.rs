@@ -117,3 +117,16 @@ async fn a_refusal_counts_though_the_node_is_slow_to_give_it() {
     hosts.iter().for_each(Host::shut_down);
     assert!(matches!(outcome, Err(Error::NoRoom { .. })), "{outcome:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn search_leaves_most_memory_to_the_replicas_that_a_start_has_yet_to_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = cluster_of(3, dir.path());
+    let start = |it: &Member| Host::start(&cluster, &it.name, &dir.path().join(it.name.as_str()));
+    let first = start(&cluster.members()[0]).unwrap();
+    first.0.room.pretend(false);
+    let at_start = first.spare_bytes();
+    let others = Vec::from_iter(cluster.members()[1..].iter().map(|it| start(it).unwrap()));
+    until(|| first.spare_bytes() > 2 * at_start).await;
+    others.iter().chain([&first]).for_each(Host::shut_down);
+}
