@@ -1,5 +1,6 @@
 """Whatever a file calls its things, its result does what it does in Braket's simulator."""
 
+import contextlib
 import random
 import re
 from pathlib import Path
@@ -75,6 +76,45 @@ def test_a_file_with_built_in_names_is_refused_or_keeps_its_meaning(
         assert np.isclose(abs(np.vdot(before, after)), 1, rtol=0, atol=1e-9), source
         compared += 1
     assert compared > 100
+
+
+def program_with_integers(rng: random.Random) -> str:
+    def number() -> str:
+        return rng.choice(["3", "3.0", "4", "5", "N", "0.5"])
+
+    def argument(name: str) -> str:
+        return (
+            rng.choice(["#", "#/@", "@*#", "#+@", "#**2", "#%2"])
+            .replace("#", name)
+            .replace("@", number())
+        )
+
+    call = rng.choice(["#", "if (N > 0) #", "for int i in [1:3] { # }"])
+    head = f"{rng.choice(['inner', 'outer'])}({argument('i') if 'for' in call else number()})"
+    return f"""OPENQASM 3.0;
+const int N = 3;
+gate inner(t) a {{ rx({argument("t")}) a; ry({argument("t")}) a; }}
+gate outer(t) a {{ inner({argument("t")}) a; rz({argument("t")}) a; }}
+qubit q;
+h q; t q;
+{call.replace("#", f"{head} q;")}
+#pragma braket result state_vector
+"""
+
+
+def test_an_argument_stays_an_integer_or_a_float(tmp_path: Path) -> None:
+    rng, folder, before = random.Random(1), tmp_path / "in", {}
+    folder.mkdir()
+    for number in range(150):
+        source = program_with_integers(rng)
+        with contextlib.suppress(TypeError):  # Braket takes no remainder of a float.
+            before[f"{number}.qasm"] = state(source)
+            (folder / f"{number}.qasm").write_text(source, encoding="utf-8")
+    assert len(before) > 100
+    for result in regraft.optimize(folder, tmp_path / "out", tries=10).circuits:
+        text = result.output.read_text(encoding="utf-8")
+        overlap = np.vdot(before[result.output.name], state(text))
+        assert np.isclose(abs(overlap), 1, rtol=0, atol=1e-9), text
 
 
 def program_with_kept_gates(rng: random.Random) -> str:

@@ -387,46 +387,6 @@ fn a_kept_definition_has_no_name_that_its_file_has() {
 }
 
 #[test]
-fn a_kept_definition_divides_no_integer_that_braket_passes_it() {
-    let with = |definition: &str| {
-        read(&format!(
-            "{BARE}{definition} for int i in [1:3] {{ g(i,2) $0; }}"
-        ))
-        .unwrap()
-    };
-    let input = with("gate g(a,b) w { rx(0.5*a) w; ry(1.0*a/b) w; rz(2*b) w; }");
-    let text = written(&input, &GateSet::nam());
-    let parts = ["rx(1.0*angle_0/2)", "(1.0*angle_0)/", "rz(2*angle_1)"];
-    assert!(parts.iter().all(|part| text.contains(part)), "{text}");
-    assert!(input.frame.is_written_like(&read(&text).unwrap().frame));
-    let released = read(&text.replace("1.0*", "")).unwrap().frame;
-    assert!(input.frame.matches(&released) && !input.frame.is_written_like(&released));
-}
-
-#[test]
-fn a_kept_definition_passes_floats_to_a_copied_one_unless_that_takes_a_remainder() {
-    for (body, call) in [
-        ("rx(t/2) a; pow(t) @ z a;", "inner(3*1.0*angle_0)"),
-        ("rx(t%2) a;", "inner(3*angle_0)"),
-    ] {
-        let gates = format!("gate inner(t) a {{ {body} }} gate outer(t) a {{ inner(3*t) a; }}");
-        let input = format!("{BARE}{gates} for int i in [1:3] {{ outer(i) $0; }}");
-        let input = read(&input).unwrap();
-        let text = written(&input, &GateSet::nam());
-        assert!(text.contains(call), "{text}");
-        assert!(input.frame.is_written_like(&read(&text).unwrap().frame));
-    }
-}
-
-#[test]
-#[should_panic(expected = "the integer is lost")]
-fn known_issue_a_copied_gate_gets_a_float_for_an_integer() {
-    let input = format!("{BARE}gate g(n) a {{ rx(pi*(n%2)/3) a; }} g(3) $0;");
-    let text = written(&read(&input).unwrap(), &GateSet::nam());
-    assert!(text.contains("g(3)"), "the integer is lost");
-}
-
-#[test]
 #[should_panic(expected = "the result does not read back")]
 fn known_issue_fences_with_two_kinds_of_renamed_gate_sort_otherwise() {
     let body = "box { rz(pi/2) $0; } gate rz(w) a { p(w) a; } box { rz(1.1) $0; } \

@@ -12,7 +12,7 @@ pub(super) fn declare_alike(ours: &[String], theirs: &[String]) -> bool {
     ours == theirs || unordered(ours).is_some_and(|it| Some(it) == unordered(theirs))
 }
 
-fn after_annotations(declaration: &str) -> Cursor<'_> {
+pub(super) fn after_annotations(declaration: &str) -> Cursor<'_> {
     let mut cursor = Cursor::new(declaration);
     while cursor.peek() == Token::At {
         cursor.take_line();

@@ -70,6 +70,9 @@ impl<'a> Reader<'a> {
         let (name, mut definition) = self.scope.definition(cursor, &constant)?;
         definition.annotations = annotations.to_owned();
         let source = cursor.taken_since(start);
+        if version == Version::Three {
+            self.integers.define(source, &definition);
+        }
         definition.is_plain = source.contains("qubit_0")
             && (definition.text(version, Wording::Own)).is_ok_and(|text| text == source);
         if self.namespace.is_subroutine(name) {

@@ -2,9 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
-use super::formals::Formals;
+use super::formals::{Formals, Spelt};
 use super::modifier::Modifier;
 use super::pairs::Pairs;
+use super::spelling::Spelling;
 use super::standard::is_included;
 use super::{Version, comma_list};
 use crate::real::{Real, RealError};
@@ -32,8 +33,8 @@ pub(super) struct Definition {
     pub has_wide_gate: bool,
     /// Whether its file has it just as [`Definition::text`] would write it. It then stays so.
     pub is_plain: bool,
-    /// Whether it or a gate that it calls has `%`, which Braket takes of integers only.
-    has_remainder: bool,
+    /// Whether it is copied, or calls a gate that is.
+    pub has_copied_part: bool,
     /// The lines that its file has before it.
     pub annotations: String,
     pairs: OnceLock<Pairs>,
@@ -88,6 +89,8 @@ pub(super) struct Call {
     pub target: Arc<Definition>,
     /// In terms of the parameters of the enclosing definition.
     pub arguments: Vec<Real>,
+    /// The same as an OpenQASM 3 file wrote them.
+    pub spelling: Spelling,
     /// Positions among the qubits of the enclosing definition.
     pub qubits: Vec<u32>,
 }
@@ -160,8 +163,8 @@ impl Definition {
             Body::Alias { written, .. } => written.calls_if_modified.max(calls),
             _ => calls,
         };
-        let has_remainder = matches!(&body, Body::Copied(text, _) if text.contains('%'))
-            || any_part(|part| part.has_remainder);
+        let has_copied_part =
+            matches!(body, Body::Copied(..)) || any_part(|part| part.has_copied_part);
         Definition {
             name: name.to_owned(),
             parameters,
@@ -175,7 +178,7 @@ impl Definition {
             depth,
             has_wide_gate,
             is_plain: false,
-            has_remainder,
+            has_copied_part,
             annotations: String::new(),
             pairs: OnceLock::new(),
         }
@@ -268,11 +271,15 @@ impl Definition {
 
     /// A call as a statement.
     pub fn call_text(&self, arguments: &[Real], operands: &str, version: Version) -> String {
-        let space = if operands.is_empty() { "" } else { " " };
         match comma_list(arguments.iter().map(|argument| argument.text(version))) {
-            arguments if arguments.is_empty() => format!("{}{space}{operands};", self.name),
-            arguments => format!("{}({arguments}){space}{operands};", self.name),
+            arguments if arguments.is_empty() => self.spelt_call("", operands),
+            arguments => self.spelt_call(&format!("({arguments})"), operands),
         }
+    }
+
+    fn spelt_call(&self, in_brackets: &str, operands: &str) -> String {
+        let space = if operands.is_empty() { "" } else { " " };
+        format!("{}{in_brackets}{space}{operands};", self.name)
     }
 
     /// The statement that defines the gate. That of a standard gate uses included gates only.
@@ -298,27 +305,20 @@ impl Definition {
             Wording::Own => self.parameters.saturating_sub(1).to_string().len(),
             Wording::Standard => 1,
         };
-        let parameters = formals.angles(self.parameters, digits, "");
+        let parameters = formals.angles(self.parameters, digits);
         let qubits: Vec<u32> = (0..self.qubits as u32).collect();
         let signature = self.call_text(&parameters, &formals.qubits(&qubits), version);
         if let Body::Opaque = self.body {
             return Ok(format!("opaque {signature}"));
         }
-        let floats = (formals.forces_floats && self.origin == Origin::File)
-            .then(|| formals.angles(self.parameters, digits, "1.0*"));
         let mut text = format!("gate {} {{ ", signature.trim_end_matches(';'));
-        let (arguments, style) = (
-            (&parameters[..], floats.as_deref()),
-            (version, wording, formals),
-        );
-        self.write_body(arguments, &qubits, style, &mut text)?;
+        self.write_body(&parameters, &qubits, (version, wording, formals), &mut text)?;
         Ok(text + "}")
     }
 
-    /// A call that may divide gets the `floats` in place of the `arguments`, if there are any.
     fn write_body(
         &self,
-        (arguments, floats): (&[Real], Option<&[Real]>),
+        parameters: &[Real],
         qubits: &[u32],
         style @ (version, wording, formals): (Version, Wording, Formals),
         text: &mut String,
@@ -328,20 +328,24 @@ impl Definition {
         };
         for call in calls {
             let target = call.target.worded(wording);
-            let arguments = call.bound_arguments(arguments)?;
+            let arguments = call.bound_arguments(parameters)?;
             let qubits: Vec<u32> = call.bound_qubits(qubits);
             if self.standard().is_some() && !target.is_included(version) {
-                target.write_body((&arguments, None), &qubits, style, text)?;
+                target.write_body(&arguments, &qubits, style, text)?;
             } else if version == Version::Three || !matches!(target.body, Body::GlobalPhase) {
                 let qubits = formals.qubits(&qubits);
-                let mut line = target.call_text(&arguments, &qubits, version);
-                let called = target.without_modifiers();
-                let may_divide = line.contains('/')
-                    || line.contains("**")
-                    || matches!(called.body, Body::Copied(..)) && !called.has_remainder;
-                if let Some(floats) = floats.filter(|_| may_divide) {
-                    line = target.call_text(&call.bound_arguments(floats)?, &qubits, version);
-                }
+                let is_spelt = match formals.spelt {
+                    Spelt::None => false,
+                    Spelt::ToCopies => target.has_copied_part,
+                    Spelt::ForBraket => {
+                        call.spelling.has_parameter()
+                            || target.without_modifiers().origin == Origin::File
+                    }
+                };
+                let line = match is_spelt && self.origin == Origin::File {
+                    true => target.spelt_call(&call.spelling.text(parameters), &qubits),
+                    false => target.call_text(&arguments, &qubits, version),
+                };
                 text.extend([&line, " "]);
             }
         }

@@ -1,20 +1,30 @@
 //! How a result names the parameters and qubits of its definitions.
 //!
 //! By the specification any names will do. But Braket binds a call's operands by name, one after another,
-//! and passes an integer on as an integer, and Qiskit refuses a parameter with the name of an `input`.
+//! and Qiskit refuses a parameter with the name of an `input`.
 
 use rustc_hash::FxHashSet;
 
 use super::{comma_list, words};
 use crate::real::{Atom, Real};
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Spelt {
+    #[default]
+    None,
+    /// Those that lead to a copied gate.
+    ToCopies,
+    /// Those of the file's own gates, and all that have a parameter.
+    ForBraket,
+}
+
 /// The default gives `angle_0` and `qubit_0`, as every release has.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Formals {
     /// How many more underscores the names have.
     padding: usize,
-    /// Whether a parameter is made a float where it may be divided.
-    pub forces_floats: bool,
+    /// Which calls have their arguments as the file wrote them, and so keep integers and floats apart.
+    pub spelt: Spelt,
 }
 
 impl Formals {
@@ -32,7 +42,7 @@ impl Formals {
         let taken = FxHashSet::from_iter(suspects.flat_map(words).filter_map(padding_of));
         Self {
             padding: (0..).find(|it| !taken.contains(it)).expect("few are taken"),
-            forces_floats: false,
+            spelt: Spelt::None,
         }
     }
 
@@ -41,11 +51,11 @@ impl Formals {
         format!("angle_{}{position:0digits$}", "_".repeat(self.padding))
     }
 
-    /// So many parameters, each with this text `before` it.
-    pub fn angles(self, count: usize, digits: usize, before: &str) -> Vec<Real> {
-        let atom = |position: usize| match (self.padding, digits, before) {
-            (0, 1, "") => Atom::Parameter(position as u32),
-            _ => Atom::Symbol(format!("{before}{}", self.angle(position, digits)).into()),
+    /// So many parameters.
+    pub fn angles(self, count: usize, digits: usize) -> Vec<Real> {
+        let atom = |position: usize| match (self.padding, digits) {
+            (0, 1) => Atom::Parameter(position as u32),
+            _ => Atom::Symbol(self.angle(position, digits).into()),
         };
         (0..count).map(|position| atom(position).into()).collect()
     }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alike::{declare_alike, defined_gate};
 use super::dialect::Dialect;
+use super::integers::compute_alike;
 use super::pairs::Pairs;
 use super::registers::{Form, Holds, Register};
 use super::{Version, words};
@@ -72,6 +73,9 @@ pub(super) struct Findings {
     pub has_own_phases: bool,
     /// Whether the file runs a standard gate on three qubits or more, outside of its fences.
     pub has_wide_gate: bool,
+    /// Whether it keeps gates for Braket with their arguments as written, and with names that capture
+    /// none of the file's. An earlier release's frame may do neither.
+    pub is_spelt: bool,
     /// The pairs of the two-qubit gates in its fences.
     pub pairs: Pairs,
 }
@@ -89,10 +93,12 @@ pub(super) struct Manner {
 }
 
 /// The format of a frame with the default manner and findings. The second format has the manner at
-/// its end, and the third the manner and the findings.
+/// its end, and the third the manner and the findings. The fourth is the third for one that
+/// [is spelt](Findings::is_spelt).
 const PLAIN_FORMAT: u8 = 1;
 const MANNERED_FORMAT: u8 = 2;
 const FULL_FORMAT: u8 = 3;
+const SPELT_FORMAT: u8 = 4;
 
 impl Frame {
     /// The frame of an OpenQASM 2 file with one register, `q`, and no fences. Only suits a gate set
@@ -161,7 +167,8 @@ impl Frame {
             && annotations(self) == annotations(result)
             && (self.texts.agree_with(&result.texts)
                 || self.standard_texts().agree_with(result.standard_texts())
-                    && (result.capturing()).all(|it| self.texts.declarations.contains(it)))
+                    && (result.capturing()).all(|it| self.texts.declarations.contains(it))
+                    && compute_alike([self, result]))
     }
 
     /// The written definitions in which Braket would take a register for a qubit or a parameter with
@@ -216,7 +223,9 @@ impl Frame {
 
     /// The oldest format that can hold the frame.
     fn format(&self) -> u8 {
-        if self.findings != Findings::default() {
+        if self.findings.is_spelt {
+            SPELT_FORMAT
+        } else if self.findings != Findings::default() {
             FULL_FORMAT
         } else if self.manner != Manner::default() {
             MANNERED_FORMAT
@@ -246,7 +255,7 @@ impl Frame {
         if format >= MANNERED_FORMAT {
             self.manner.encode(out);
         }
-        if format == FULL_FORMAT {
+        if format >= FULL_FORMAT {
             self.findings.encode(out);
         }
     }
@@ -254,7 +263,7 @@ impl Frame {
     /// Reads what [`Frame::encode`] wrote.
     pub fn decode(reader: &mut Reader) -> Result<Frame, DecodeError> {
         let format = reader.byte()?;
-        if !(PLAIN_FORMAT..=FULL_FORMAT).contains(&format) {
+        if !(PLAIN_FORMAT..=SPELT_FORMAT).contains(&format) {
             return Err(DecodeError::Invalid("a frame of an unknown version"));
         }
         let version = one_of(reader, [Version::Two, Version::Three])?;
@@ -285,7 +294,7 @@ impl Frame {
             _ => Manner::decode(reader)?,
         };
         let findings = match format {
-            FULL_FORMAT => Findings::decode(reader)?,
+            FULL_FORMAT.. => Findings::decode(reader, format == SPELT_FORMAT)?,
             _ => Findings::default(),
         };
         let frame = Frame {
@@ -333,7 +342,7 @@ impl Findings {
         Coupling::listing(self.pairs.known.iter().map(|&(a, b)| [a, b]).collect()).encode(out);
     }
 
-    fn decode(reader: &mut Reader) -> Result<Findings, DecodeError> {
+    fn decode(reader: &mut Reader, is_spelt: bool) -> Result<Findings, DecodeError> {
         let minor_version = one_of(reader, [0, 1])?;
         let mut flag = || one_of(reader, [false, true]);
         let (has_own_phases, has_wide_gate, has_unknown) = (flag()?, flag()?, flag()?);
@@ -349,6 +358,7 @@ impl Findings {
             standard_texts,
             has_own_phases,
             has_wide_gate,
+            is_spelt,
             pairs: Pairs { known, has_unknown },
         })
     }

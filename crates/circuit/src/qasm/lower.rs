@@ -159,6 +159,7 @@ impl Template {
             Body::Opaque | Body::Copied(..) | Body::Barrier => self.push_fence(Call {
                 target: gate.clone(),
                 arguments: arguments.to_vec(),
+                spelling: Default::default(),
                 qubits: wires.to_vec(),
             }),
         }

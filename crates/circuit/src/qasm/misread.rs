@@ -1,4 +1,4 @@
-//! The marks that a program bears if releases up to `e74ece1` may have misread its file.
+//! The marks that a program bears if an earlier release may have misread its file.
 
 use rustc_hash::FxHashSet;
 
@@ -7,13 +7,14 @@ use super::declarations::OWN_SUFFIX;
 use super::dialect::Dialect;
 use super::fences::statement_number;
 use super::frame::Program;
+use super::integers::gate_in_doubt;
 use super::registers::Holds;
 use super::verbatim::is_built_in;
 use super::words;
 use crate::Gate;
 
 impl Program {
-    /// What such a release may have taken for something else, if it made this program.
+    /// What a release up to `e74ece1` may have taken for something else, if it made this program.
     pub fn once_misread(&self) -> Option<String> {
         let texts = &self.frame.texts;
         let mut all = texts.declarations.iter().chain(&texts.statements);
@@ -23,11 +24,22 @@ impl Program {
         if let Some(name) = self.gate_that_may_be_two() {
             return Some(format!("the gate `{name}`"));
         }
+        let pause = || "a `barrier` or `delay` with no qubits".to_owned();
+        (self.doubt_in_braket()).or_else(|| self.may_have_a_bare_pause().then(pause))
+    }
+
+    /// The same for a program whose frame shows that an earlier release made it, whichever that was.
+    pub fn once_misspelt(&self) -> Option<String> {
+        (!self.frame.findings.is_spelt).then(|| self.doubt_in_braket())?
+    }
+
+    /// What Braket may take otherwise than in the file, if kept gates were written from their values.
+    fn doubt_in_braket(&self) -> Option<String> {
         if self.frame.capturing().next().is_some() {
             return Some("a register with the name of a definition's qubit or parameter".into());
         }
-        let pause = || "a `barrier` or `delay` with no qubits".to_owned();
-        self.may_have_a_bare_pause().then(pause)
+        gate_in_doubt(&self.frame)
+            .map(|name| format!("which numbers of the gate `{name}` are integers"))
     }
 
     /// The statement that is written at `gate`, with its number.

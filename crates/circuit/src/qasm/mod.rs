@@ -4,7 +4,8 @@
 //! only library gates are left; whatever cannot be expanded is a `statement` that `fences` keeps as
 //! text in the `frame`. Loops and classical code are copied `verbatim`, and kept likewise. `writer` puts
 //! frame and circuit together again, in the input's `dialect`. The `namespace` says what a name stands
-//! for, and `clashes` whether a result can keep it.
+//! for, and `clashes` whether a result can keep it. `integers` finds the calls whose arguments must keep
+//! their types.
 
 mod alike;
 mod clashes;
@@ -16,6 +17,7 @@ mod expression;
 mod fences;
 mod formals;
 mod frame;
+mod integers;
 mod lexer;
 pub mod limits;
 mod lower;
@@ -28,6 +30,7 @@ mod reader;
 mod registers;
 mod routes;
 mod scope;
+mod spelling;
 mod standard;
 mod statement;
 mod subscript;

@@ -232,6 +232,7 @@ impl Modified<'_> {
         template.push_fence(Call {
             target,
             arguments: self.arguments.to_vec(),
+            spelling: Default::default(),
             qubits: self.all_wires(),
         })
     }

@@ -1,6 +1,7 @@
 //! Reads a file, statement by statement, into a lowered circuit and its frame.
 
 mod finish;
+mod integers;
 mod pieces;
 
 use std::hash::BuildHasher;
@@ -8,6 +9,8 @@ use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use smallvec::SmallVec;
+
+use integers::Integers;
 
 use super::declarations::Aliasing;
 use super::definition::{Body, Definition};
@@ -90,17 +93,21 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose) -> Result<Reading> 
             true => Aliasing::WithPhases,
             false => Aliasing::WithRenamed,
         };
+        let mut may_be_brakets = true;
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
             let mut reader = Reader::new(source, version, gate_set, tracks_phase);
             (reader.registers, reader.aliasing) = (registers, aliasing);
+            reader.integers = Integers::new(may_be_brakets, is_released);
             reader.limit_long_angles(most_long_angle_bytes);
             reader.read_all(text, &mut cursor)?;
             // A result declares its registers first, and must be read just as its input is.
             let has_missed_a_register =
                 reader.registers.has_outgrown_everything() || reader.has_hidden_register;
-            if reader.registers.is_complete || !has_missed_a_register {
+            if reader.has_wrongly_copied_for_braket() {
+                (registers, may_be_brakets) = (Registers::default(), false);
+            } else if reader.registers.is_complete || !has_missed_a_register {
                 let stricter = reader.stricter_aliasing();
                 match (reader.finish(&cursor, minor_version), stricter) {
                     // Such a gate cannot stand for a standard one under a modifier, but it can be kept.
@@ -190,6 +197,7 @@ pub(super) struct Reader<'a> {
     /// The names that those have in a result.
     pub written_names: FxHashSet<String>,
     pub aliasing: Aliasing,
+    pub integers: Integers<'a>,
     /// Whether a gate such as `rz_custom` has been taken for a standard one.
     pub has_undone_a_renaming: bool,
     /// The first name in a definition that Braket resolves in its own way, and its offset.
@@ -237,6 +245,7 @@ impl<'a> Reader<'a> {
             own_gates: Vec::new(),
             written_names: FxHashSet::default(),
             aliasing: Aliasing::WithRenamed,
+            integers: Integers::new(true, false),
             has_undone_a_renaming: false,
             disputed_name: None,
             has_bits_named_as_a_gate: false,
@@ -361,6 +370,9 @@ impl<'a> Reader<'a> {
         let (gate, arguments) = self
             .scope
             .head(cursor, &|name| self.namespace.meaning(name))?;
+        if gate.without_modifiers().standard().is_none() {
+            self.refuse_to_lose_integers(cursor, start)?;
+        }
         if gate.calls > self.most_calls_in_gate {
             return Err(cursor.error("a gate is too large for a piece"));
         }
@@ -435,6 +447,7 @@ impl<'a> Reader<'a> {
 
     /// Reads a statement that becomes fences.
     fn keep(&mut self, cursor: &mut Cursor) -> Result<()> {
+        let start = cursor.start();
         let symbols = &|name: &str| self.namespace.meaning(name);
         let mut reader = StatementReader {
             registers: &mut self.registers,
@@ -444,6 +457,7 @@ impl<'a> Reader<'a> {
         };
         let Some(action) = reader.action(cursor)? else {
             let statement = reader.statement(cursor)?;
+            self.refuse_to_lose_integers(cursor, start)?;
             return self.push_fence(cursor, statement);
         };
         (0..rounds(cursor, &action.operands())?).try_for_each(|round| {

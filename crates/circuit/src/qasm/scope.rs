@@ -10,6 +10,7 @@ use super::expression::{Meaning, Names, arguments};
 use super::lexer::{Cursor, Token};
 use super::limits::MAX_NESTING;
 use super::modifier::Modifier;
+use super::spelling::{Positions, Spelling};
 use super::verbatim::is_built_in;
 use super::{Result, Version, is_among};
 use crate::real::{Atom, Real};
@@ -207,7 +208,12 @@ impl<'a> Scope<'a> {
         cursor.expect(Token::OpenCurly, "`{`")?;
         let mut calls = Vec::new();
         while !cursor.accept(Token::CloseCurly) {
+            let start = cursor.start();
             let (target, arguments) = self.head(cursor, &parameter)?;
+            let spelling = match cursor.version {
+                Version::Two => Spelling::default(),
+                Version::Three => Spelling::of_call(cursor.taken_since(start), parameters),
+            };
             let mut qubits = match cursor.peek() {
                 Token::Semicolon if !matches!(target.body, Body::Barrier) => Vec::new(),
                 _ => cursor.list(qubit)?,
@@ -222,6 +228,7 @@ impl<'a> Scope<'a> {
             calls.push(Call {
                 target,
                 arguments,
+                spelling,
                 qubits,
             });
         }
@@ -271,8 +278,6 @@ impl<'a> Scope<'a> {
         }
     }
 }
-
-type Positions<'a> = FxHashMap<&'a str, u32>;
 
 fn positions<'a>(cursor: &Cursor, names: Vec<&'a str>) -> Result<Positions<'a>> {
     let mut positions = Positions::default();

@@ -252,9 +252,10 @@ async fn subject_of(
         client.catalogue().borrow().circuits().any(is_it)
     };
     block_in_place(|| {
-        if let Some(part) = program.once_misread().filter(|_| !desk.force) {
+        let misread = program.once_misread().filter(|_| is_earlier());
+        if let Some(part) = misread.or_else(|| program.once_misspelt()) {
             ensure!(
-                !is_earlier(),
+                desk.force,
                 "an earlier release read its input, and may have misread {part}: optimise it again, \
                  or fetch it with --force and verify it against the input"
             );

@@ -8,7 +8,7 @@ use super::{
 use crate::Circuit;
 use crate::qasm::definition::{Body, Wording};
 use crate::qasm::fences::Fences;
-use crate::qasm::formals::Formals;
+use crate::qasm::formals::{Formals, Spelt};
 use crate::qasm::frame::{Findings, Frame, Manner, Texts};
 use crate::qasm::limits::MAX_WIRES;
 use crate::qasm::needed::Needed;
@@ -28,10 +28,7 @@ impl Reader<'_> {
             long_angle_bytes: _,
         } = std::mem::take(&mut self.lowered);
         let version = cursor.version;
-        let dialect = match self.dialect {
-            Dialect::Braket if !self.is_brakets(&fences) => Dialect::Standard,
-            dialect => dialect,
-        };
+        let dialect = self.final_dialect(&fences);
         let disputed = self.disputed_name.or(self.namespace.first_loose_hiding());
         if let Some((offset, name)) = disputed.filter(|_| dialect == Dialect::Braket) {
             let cause = format!(
@@ -91,6 +88,9 @@ impl Reader<'_> {
             standard_texts: (standard_texts != texts).then_some(standard_texts),
             has_own_phases,
             has_wide_gate,
+            is_spelt: dialect == Dialect::Braket
+                && !cursor.copies_namesakes_of_bits
+                && own.iter().any(|gate| !dialect.knows(gate)),
             pairs,
         };
 
@@ -142,8 +142,18 @@ impl Reader<'_> {
             .chain(fences.texts());
         let mut own =
             Formals::avoiding(registers().map(|it| &*it.name).chain(texts).chain(of_gates));
-        own.forces_floats = dialect == Dialect::Braket;
+        own.spelt = match dialect {
+            Dialect::Braket => Spelt::ForBraket,
+            _ => Spelt::ToCopies,
+        };
         own
+    }
+
+    pub(super) fn final_dialect(&self, fences: &Fences) -> Dialect {
+        match self.dialect {
+            Dialect::Braket if !self.is_brakets(fences) => Dialect::Standard,
+            dialect => dialect,
+        }
     }
 
     /// Whether a file with no include is Braket's.

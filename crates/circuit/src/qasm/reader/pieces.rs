@@ -86,6 +86,7 @@ impl<'a> Reader<'a> {
         let (source, mut cursor) = (&text.as_bytes()[start..end], first.clone());
         let mut reader = Reader::new(source, first.version, self.gate_set, false);
         reader.aliasing = self.aliasing;
+        reader.integers = self.integers.for_another_reading();
         if self.registers.is_complete {
             reader.registers = self.registers.for_another_reading();
         }

@@ -198,18 +198,34 @@ async fn an_earlier_job_in_another_wording_is_fetched_again_and_again() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "Braket divides an integer")]
-async fn known_issue_an_earlier_jobs_kept_gate_divides_integers() {
-    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
-    let (job, library) = ("2026-01-02T030405-ab12", sample::library(""));
-    // What an earlier release made of `rx(0.5*t)`.
-    let text = b"OPENQASM 3.0; gate g(angle_0) qubit_0 { rx(angle_0/2) qubit_0; } \
-                 for int i in [1:3] { g(i) $0; }";
-    let program = read_qasm(text, library.gate_set()).unwrap();
-    let (client, _) = save_program(&host, job, (&library, &program), None).await;
-    fetch(&client, job, folder.path(), false).await.unwrap();
-    let result = std::fs::read_to_string(folder.path().join("a.qasm")).unwrap_or_default();
-    assert!(!result.contains("(angle_0/2)"), "Braket divides an integer");
+async fn an_earlier_job_that_braket_may_compute_otherwise_is_not_returned() {
+    let library = sample::library("");
+    // What earlier releases made of `rx(0.5*t)`, of `g(3)`, and of a gate on `a`.
+    let kept = "gate g(angle_0) qubit_0 { rx(angle_0/2) qubit_0; }";
+    for (body, part) in [
+        (format!("{kept} for int i in [1:3] {{ g(i) $0; }}"), "`g`"),
+        ("gate g(n) a { rx(n%2) a; } g(3.0) $0;".into(), "`g`"),
+        (
+            format!("{kept} qubit qubit_0; box {{ g(pi) qubit_0; }}"),
+            "register",
+        ),
+    ] {
+        let text = format!("OPENQASM 3.0; {body}");
+        let (earlier, _) = read_qasm_as_released(text.as_bytes(), library.gate_set()).unwrap();
+        let own = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+        let long_id = "2026-01-02T030405-0123456789abcdef01234567";
+        for (job, program, is_refused) in [
+            ("2026-01-02T030405-ab12", &earlier, true),
+            (long_id, &earlier, true),
+            (long_id, &own, false),
+        ] {
+            let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+            let (client, _) = save_program(&host, job, (&library, program), None).await;
+            let report = fetch(&client, job, folder.path(), false).await.unwrap();
+            assert_eq!(folder.path().join("a.qasm").exists(), !is_refused, "{body}");
+            assert!(report.failures.iter().all(|it| it.error.contains(part)));
+        }
+    }
 }
 
 #[test]

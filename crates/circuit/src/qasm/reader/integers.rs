@@ -1,0 +1,72 @@
+//! Has a call copied, and not lowered, if its integers would do something else as floats.
+
+use super::{Cursor, Definition, Dialect, Reader, Result};
+use crate::qasm::definition::Body;
+use crate::qasm::integers::{OwnGates, Suspects, type_of};
+
+/// What a reader knows of integers.
+pub(in crate::qasm) struct Integers<'a> {
+    gates: OwnGates<'a>,
+    /// Whether a file with no include is taken for Braket's, whose every gate keeps them.
+    may_be_brakets: bool,
+    /// Whether a copied gate of any other file gets floats, as it did in earlier releases. The
+    /// specification makes no difference.
+    is_released: bool,
+    has_copied_gate: bool,
+    has_copied_for_braket: bool,
+}
+
+impl<'a> Integers<'a> {
+    pub fn new(may_be_brakets: bool, is_released: bool) -> Self {
+        Self {
+            gates: OwnGates::default(),
+            may_be_brakets,
+            is_released,
+            has_copied_gate: false,
+            has_copied_for_braket: false,
+        }
+    }
+
+    pub fn for_another_reading(&self) -> Self {
+        Self::new(self.may_be_brakets, self.is_released)
+    }
+
+    /// Adds the `gate` that has been read from `source`.
+    pub fn define(&mut self, source: &'a str, gate: &Definition) {
+        let (mut cursor, is_copied) = (Cursor::new(source), matches!(gate.body, Body::Copied(..)));
+        cursor.take();
+        self.gates.define(cursor, is_copied);
+        self.has_copied_gate |= is_copied;
+    }
+}
+
+impl Reader<'_> {
+    /// Says that what has been taken since `start` is not flat, if that needs an argument to be an integer.
+    pub(super) fn refuse_to_lose_integers(
+        &mut self,
+        cursor: &mut Cursor,
+        start: usize,
+    ) -> Result<()> {
+        let integers = &mut self.integers;
+        let is_brakets = integers.may_be_brakets && self.dialect == Dialect::Braket;
+        let suspects = if is_brakets {
+            Suspects::Lowered
+        } else if integers.has_copied_gate && !integers.is_released {
+            Suspects::LoweredIntoCopies
+        } else {
+            return Ok(());
+        };
+        let types = &|name: &str| type_of(self.namespace.meaning(name));
+        if !(integers.gates).has_operation(cursor.taken_since(start), suspects, types) {
+            return Ok(());
+        }
+        integers.has_copied_for_braket |= is_brakets;
+        Err(cursor.not_flat("a gate computes with an integer argument"))
+    }
+
+    /// Whether a call was copied for Braket's sake, and the file has turned out to be no file of Braket.
+    pub(super) fn has_wrongly_copied_for_braket(&self) -> bool {
+        self.integers.has_copied_for_braket
+            && self.final_dialect(&self.lowered.fences) != Dialect::Braket
+    }
+}
