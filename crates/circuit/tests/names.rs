@@ -387,8 +387,7 @@ fn a_kept_definition_has_no_name_that_its_file_has() {
 }
 
 #[test]
-#[should_panic(expected = "the result does not read back")]
-fn known_issue_fences_with_two_kinds_of_renamed_gate_sort_otherwise() {
+fn fences_with_two_kinds_of_renamed_gate_sort_alike() {
     let body = "box { rz(pi/2) $0; } gate rz(w) a { p(w) a; } box { rz(1.1) $0; } \
                 gate h_custom a { ry(pi/2) a; rx(pi) a; } pow(0.5) @ h_custom $1;";
     let read = |text: &str| read_input(text.as_bytes(), &GateSet::nam()).unwrap();

@@ -107,8 +107,36 @@ impl Reader<'_> {
             };
             Some((*offset, cause))
         });
-        values.chain(gates).min()
+        let hiding = (self.namespace.loose_hidings().next())
+            .filter(|_| dialect == Dialect::Braket)
+            .map(|it| disputed(it.offset, it.name));
+        values.chain(gates).chain(hiding).min()
     }
+
+    /// The first name for which Braket gives the file of `cursor` another meaning than other readers.
+    pub(super) fn first_dispute(&self, cursor: &Cursor) -> Option<Clash> {
+        let mut hidings = self.namespace.loose_hidings().peekable();
+        let mut last_uses = rustc_hash::FxHashMap::default();
+        let mut cursor = cursor.clone();
+        if let Some(first) = hidings.peek() {
+            cursor.go_back_to(first.offset);
+        }
+        while cursor.peek() != Token::End {
+            let offset = cursor.start();
+            last_uses.insert(cursor.take(), offset);
+        }
+        let hiding = hidings.find(|it| last_uses.get(it.name) >= Some(&it.statement_end));
+        let first = self.disputed_name.or(hiding.map(|it| (it.offset, it.name)));
+        first.map(|(offset, name)| disputed(offset, name))
+    }
+}
+
+fn disputed(offset: usize, name: &str) -> Clash {
+    let cause = format!(
+        "`{name}` hides another `{name}`, and Braket differs from other readers on which is meant: \
+         give it another name"
+    );
+    (offset, cause)
 }
 
 /// Whether `is_it` holds for any token before `offset` in the file of `cursor`, and what follows it.
@@ -120,6 +148,11 @@ fn has_token(mut cursor: Cursor, offset: usize, is_it: impl Fn(&str, &Cursor) ->
         }
     }
     false
+}
+
+/// Whether the file of `cursor` has `word` from there on.
+pub(super) fn has_word(mut cursor: Cursor, word: &str) -> bool {
+    std::iter::from_fn(|| (cursor.peek() != Token::End).then(|| cursor.take())).any(|it| it == word)
 }
 
 /// Whether the file of `cursor` has `name` and a bracket anywhere before `offset`.

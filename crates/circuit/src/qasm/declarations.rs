@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::clashes::has_word;
 use super::definition::{Body, Definition, Wording};
 use super::dialect::Dialect;
 use super::equivalence::phase_over;
@@ -25,7 +26,9 @@ const LATER_SUFFIX: &str = "_redefined";
 pub(super) enum Aliasing {
     /// Those with its name and its phase.
     Exact,
-    /// Also those with another phase.
+    /// Also those with another phase that keep their names in a result.
+    Unrenamed,
+    /// Also all others with another phase.
     WithPhases,
     /// Also those such as `rz_custom`, which a result may have renamed.
     WithRenamed,
@@ -36,7 +39,8 @@ impl<'a> Reader<'a> {
     pub fn stricter_aliasing(&self) -> Option<Aliasing> {
         let hides_a_phase = self.own_gates.iter().any(|(.., gate)| gate.hides_a_phase);
         match self.aliasing {
-            Aliasing::WithRenamed if self.has_undone_a_renaming => Some(Aliasing::WithPhases),
+            // If a result's renamed gates will not be taken so, those of its input must not be.
+            Aliasing::WithRenamed if self.has_undone_a_renaming => Some(Aliasing::Unrenamed),
             Aliasing::Exact => None,
             _ => hides_a_phase.then_some(Aliasing::Exact),
         }
@@ -126,9 +130,14 @@ impl<'a> Reader<'a> {
         } else if would_change_earlier_calls {
             own_name.push_str(LATER_SUFFIX);
         }
-        while !self.written_names.insert(own_name.clone()) {
+        // The releases up to `e74ece1` never wrote an alias, so it took no other gate's name.
+        let must_yield = cursor.is_released && phase.is_some() && own_name != name;
+        while must_yield && has_word(cursor.clone(), own_name)
+            || !self.written_names.insert(own_name.clone())
+        {
             own_name.push_str(OWN_SUFFIX);
         }
+        let phase = phase.filter(|_| self.aliasing != Aliasing::Unrenamed || own_name == name);
         let gate = match standard.zip(phase) {
             Some((standard, phase)) => Arc::new(Definition::alias(standard, phase, &written)),
             None => written,

@@ -36,6 +36,14 @@ pub(super) enum Reach {
     Everything,
 }
 
+/// A declaration in a block to which Braket gives no scope.
+pub(super) struct Loose<'a> {
+    pub name: &'a str,
+    pub offset: usize,
+    /// Where the outermost statement around it ends, once that is known.
+    pub statement_end: usize,
+}
+
 /// The names declared so far.
 #[derive(Default)]
 pub(super) struct Namespace<'a> {
@@ -45,8 +53,8 @@ pub(super) struct Namespace<'a> {
     blocks: Vec<Vec<&'a str>>,
     /// How many of them belong to a loop or a subroutine. Braket gives no other block a scope.
     pub firm_blocks: u32,
-    /// The names declared in a block outside of those, with their offsets.
-    loose: Vec<(usize, &'a str)>,
+    /// The names declared in a block outside of those.
+    loose: Vec<Loose<'a>>,
     /// For each name that any block has declared, or has used as built in, how many of the open ones do.
     local: FxHashMap<&'a str, u32>,
     /// The widest reach that each name of a copied declaration has had, in any scope.
@@ -81,7 +89,11 @@ impl<'a> Namespace<'a> {
         {
             block.push(name);
             if self.firm_blocks == 0 {
-                self.loose.push((cursor.start(), name));
+                self.loose.push(Loose {
+                    name,
+                    offset: cursor.start(),
+                    statement_end: 0,
+                });
             }
             *self.local.entry(name).or_default() += 1;
             return Ok(());
@@ -157,11 +169,16 @@ impl<'a> Namespace<'a> {
         self.reach.get(name).copied()
     }
 
-    /// The first name of an `if` or a `box` that is also a global one whose uses may be moved, and its
-    /// offset.
-    pub fn first_loose_hiding(&self) -> Option<(usize, &'a str)> {
+    /// Notes that a statement outside of all blocks ends at `offset`.
+    pub fn end_statement(&mut self, offset: usize) {
+        let open = (self.loose.iter_mut().rev()).take_while(|it| it.statement_end == 0);
+        open.for_each(|it| it.statement_end = offset);
+    }
+
+    /// The names of an `if` or a `box` that are also global ones whose uses may be moved.
+    pub fn loose_hidings(&self) -> impl Iterator<Item = &Loose<'a>> {
         let hides = |name: &str| !matches!(self.global.get(name), None | Some((Role::Variable, _)));
-        self.loose.iter().copied().find(|(_, name)| hides(name))
+        self.loose.iter().filter(move |it| hides(it.name))
     }
 
     /// Each global name with its role and the offset of its declaration, in no order.

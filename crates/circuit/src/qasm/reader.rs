@@ -50,7 +50,8 @@ pub fn read_qasm_with_phase(source: &[u8], gate_set: &GateSet) -> Result<(Progra
 }
 
 /// As [`read_qasm_with_phase`], but into the gates that releases up to `e74ece1` gave where those were
-/// also right: a gate with the name of some bits is a fence, and one such as `h_custom` is the file's own.
+/// also right: a gate with the name of some bits is a fence, one such as `h_custom` is the file's own,
+/// and a file whose names Braket resolves in its own way is a standard one.
 pub fn read_qasm_as_released(source: &[u8], gate_set: &GateSet) -> Result<(Program, Angle)> {
     read(source, gate_set, Purpose::Released).map(|reading| (reading.program, reading.phase))
 }
@@ -85,7 +86,7 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose) -> Result<Reading> 
     refuse_ambiguous_comments(text)?;
     let text = text.trim_start_matches('\u{feff}');
     let mut cursor = Cursor::new(text);
-    cursor.copies_namesakes_of_bits = is_released;
+    cursor.is_released = is_released;
     let (stated, minor_version) = header(&mut cursor)?;
     let read_as = |version| {
         let mut registers = Registers::default();
@@ -481,6 +482,7 @@ impl<'a> Reader<'a> {
         let pairs = &mut self.lowered.fences.pairs;
         let copier = Copier::new(&mut self.registers, &self.scope, &mut self.namespace, pairs);
         let copy = copier.read(cursor).map_err(|error| cursor.locate(error))?;
+        self.namespace.end_statement(cursor.taken());
         if let Some(name) = copy.declared {
             self.forget_calls_with(name);
         }

@@ -350,7 +350,7 @@ impl StatementReader<'_, '_> {
 pub(super) fn begins_with_bits(cursor: &Cursor, registers: &Registers) -> bool {
     cursor.version == Version::Three
         && registers.holds(cursor.text()) == Some(Holds::Bits)
-        && (cursor.copies_namesakes_of_bits
+        && (cursor.is_released
             || !matches!(
                 cursor.peek_second(),
                 Token::Name | Token::HardwareQubit | Token::OpenRound

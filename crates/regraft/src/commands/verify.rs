@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use regraft_check::{Lowered, ProofError, Verified, judge};
+use regraft_check::{Lowered, ProofError, Verified, judge, proof_count};
 use regraft_circuit::Angle;
 use regraft_job::CouplingChoice;
 use regraft_rules::Library;
@@ -68,17 +68,37 @@ pub fn verdict(
         })
     };
     let result = read_file(output)?;
-    let judge_by = |read| {
-        let read_output = |gates: &_| lower(read, output, &result, gates);
-        judge(library, &file, |it| read_input(read, it), read_output)
+    let [own, released] = READINGS;
+    let read_output = |read, gates: &_| lower(read, output, &result, gates);
+    let verdict = judge(
+        library,
+        &file,
+        |it| read_input(own, it),
+        |it| read_output(own, it),
+    );
+    // A result in which Braket resolves a name in its own way gets no verdict by any reading.
+    let as_released = || {
+        let read_output = |it: &_| read_output(own, it).and_then(|_| read_output(released, it));
+        judge(library, &file, |it| read_input(released, it), read_output)
     };
-    let mut verdict = judge_by(READINGS[0])?;
-    if verdict.as_ref().is_err_and(|it| it.is_for_another_input)
-        && let Ok(released) = judge_by(READINGS[1])
-        && !released.as_ref().is_err_and(|it| it.is_for_another_input)
-    {
-        verdict = released;
-    }
+    let may_be_released = match &verdict {
+        Ok(Ok(_)) => false,
+        Ok(Err(refused)) => {
+            refused.is_for_another_input
+                || matches!(refused.error, ProofError::Frame)
+                || proof_count(&file) > 1
+        }
+        Err(_) => true,
+    };
+    let verdict = match (may_be_released.then(as_released), verdict) {
+        (Some(Ok(Ok(accepted))), _) => Ok(accepted),
+        (Some(Ok(Err(second))), Ok(Err(first)))
+            if first.is_for_another_input && !second.is_for_another_input =>
+        {
+            Err(second)
+        }
+        (_, verdict) => verdict?,
+    };
     Ok(verdict
         .map(|it| (it.verified, it.has_phase))
         .map_err(|it| it.error))

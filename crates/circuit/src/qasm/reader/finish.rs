@@ -28,14 +28,14 @@ impl Reader<'_> {
             long_angle_bytes: _,
         } = std::mem::take(&mut self.lowered);
         let version = cursor.version;
-        let dialect = self.final_dialect(&fences);
-        let disputed = self.disputed_name.or(self.namespace.first_loose_hiding());
-        if let Some((offset, name)) = disputed.filter(|_| dialect == Dialect::Braket) {
-            let cause = format!(
-                "`{name}` hides another `{name}`, and Braket differs from other readers on which is \
-                 meant: give it another name"
-            );
-            return Err(cursor.error_at(offset, cause));
+        let mut dialect = self.final_dialect(&fences);
+        if dialect == Dialect::Braket
+            && let Some((offset, cause)) = self.first_dispute(cursor)
+        {
+            if !cursor.is_released {
+                return Err(cursor.error_at(offset, cause));
+            }
+            dialect = Dialect::Standard;
         }
         let totals = self.registers.totals();
         let wires = totals[0] + totals[1] + u32::from(fences.has_variables);
@@ -89,7 +89,7 @@ impl Reader<'_> {
             has_own_phases,
             has_wide_gate,
             is_spelt: dialect == Dialect::Braket
-                && !cursor.copies_namesakes_of_bits
+                && !cursor.is_released
                 && own.iter().any(|gate| !dialect.knows(gate)),
             pairs,
         };

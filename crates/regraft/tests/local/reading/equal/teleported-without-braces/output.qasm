@@ -1,0 +1,8 @@
+OPENQASM 3.0;
+include "stdgates.inc";
+qubit[2] q;
+bit z;
+bit c;
+z q[0];
+z = measure q[0];
+if (z) { x q[1]; }
