@@ -8,7 +8,7 @@
 
 **Fix.** Every object of `report.json` may have only the keys that some release writes. The page carries a hash of itself in a comment, which line ends do not change.
 
-**Cost.** A page that a formatter has rewritten needs `--force`. An earlier release's page has no hash, so text inside it is still not noticed; nothing in it says what it held.
+**Cost.** A page that a formatter has rewritten needs `--force`. An earlier release's page has no hash, so it is [copied](bug-earlier-folder-overwritten.md).
 
 **What lost.** A hash in `report.json` too. It would change that format, and refuse a report that `jq` had only indented.
 

@@ -382,15 +382,16 @@ impl Destination {
                     return Ok(Prepared::Kept(Figures::clone(figures)));
                 }
             }
-            Earlier::InOtherWords(figures) if cost(&figures.after) < own => {
-                let file = earlier::reworded(&self.original, &self.circuit);
+            Earlier::InOtherWords(figures, released) if cost(&figures.after) < own => {
+                let original = released.as_deref().unwrap_or(&self.original);
+                let file = earlier::reworded(original, &self.circuit);
                 let name = self.circuit.display();
                 let cause = || format!("the earlier {name} is cheaper, and cannot be written anew");
                 Synced::new(vec![file.with_context(cause)?])?.name()?;
                 let _costs_at_most_a_copy = seal::put(&self.proof, &self.circuit);
                 return Ok(Prepared::Kept(Figures::clone(figures)));
             }
-            Earlier::InOtherWords(_) => {
+            Earlier::InOtherWords(..) => {
                 self.set_aside("is written in another dialect, or with other definitions")?;
             }
             Earlier::OfUseIfCheaper(_)

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
 use regraft_check::{Lowered, ProofError, Summary, judge};
-use regraft_circuit::{Angle, GateSet, Program, read_qasm};
+use regraft_circuit::{Angle, GateSet, Program, read_qasm, read_qasm_as_released};
 use regraft_rules::Library;
 
 use super::destination::Figures;
@@ -24,8 +24,9 @@ pub(super) enum Earlier {
     /// A result for this input that verifies. If its file is a bridge, also the offset and the length
     /// of the proof that holds.
     Valid(Box<Figures>, Option<(u64, u64)>),
-    /// A result that verifies, but that the tool which reads the input may not take.
-    InOtherWords(Box<Figures>),
+    /// A result that verifies, but that the tool which reads the input may not take. Also the input as
+    /// an earlier release read it, if it is a result of that.
+    InOtherWords(Box<Figures>, Option<Arc<Original>>),
     /// A pair that does not verify or will not do, for this reason. Somebody may need it.
     Unproved(String),
     /// A pair on which there is no verdict, for this reason. It may well be valid.
@@ -46,6 +47,40 @@ pub(super) fn count(original: &Original, circuit: &Path) -> Option<Counts> {
 
 /// Gives the verdict of `verify` on a pair. `claimed` gets the circuit's counts as soon as it is read.
 pub(super) fn examine(
+    original: &Original,
+    paths: [&Path; 2],
+    claimed: &OnceLock<Counts>,
+) -> anyhow::Result<Earlier> {
+    let verdict = examine_as_read(original, paths, claimed)?;
+    if matches!(verdict, Earlier::Valid(..) | Earlier::InOtherWords(..)) {
+        return Ok(verdict);
+    }
+    let Some(released) = as_released(original) else {
+        return Ok(verdict);
+    };
+    Ok(match examine_as_read(&released, paths, claimed)? {
+        valid @ Earlier::Valid(..) => valid,
+        Earlier::InOtherWords(figures, _) => Earlier::InOtherWords(figures, Some(released.into())),
+        _ => verdict,
+    })
+}
+
+/// The input as an earlier release read its file, if that is at hand and gives another program.
+fn as_released(original: &Original) -> Option<Original> {
+    let path = original.source.as_deref().filter(|path| path.is_file())?;
+    let (text, library) = (files::read(path).ok()?, original.checker.library());
+    let (released, _) = read_qasm_as_released(&text, library.gate_set()).ok()?;
+    let is_own = |it: &Program| it.frame == original.frame && it.circuit == *original.circuit();
+    if is_own(&released) || !is_own(&read_qasm(&text, library.gate_set()).ok()?) {
+        return None;
+    }
+    let (checker, coupling) = (original.checker.clone(), original.coupling.clone());
+    let mut released = Original::new(released, checker, coupling);
+    (released.source, released.is_read_as_released) = (Some(path.into()), true);
+    Some(released)
+}
+
+fn examine_as_read(
     original: &Original,
     [circuit, proof]: [&Path; 2],
     claimed: &OnceLock<Counts>,
@@ -92,7 +127,7 @@ pub(super) fn examine(
             let part = (offset > 0).then_some((offset, part.len() as u64));
             match accepted.is_written_alike {
                 true => Earlier::Valid(Box::new(figures), part),
-                false => Earlier::InOtherWords(Box::new(figures)),
+                false => Earlier::InOtherWords(Box::new(figures), None),
             }
         }
         Ok(Err(refused)) => match refused.error {
@@ -151,7 +186,11 @@ fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
     let path = original.source.as_deref().filter(|path| path.is_file());
     let path = path.context("its proof starts from other gates, and the input is not at hand")?;
     let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let is_same = read_qasm(&text, own.gate_set()).is_ok_and(|again| again == program);
+    let read = |gates| match original.is_read_as_released {
+        true => read_qasm_as_released(&text, gates).map(|(program, _)| program),
+        false => read_qasm(&text, gates),
+    };
+    let is_same = read(own.gate_set()).is_ok_and(|again| again == program);
     ensure!(is_same, "{} has changed", path.display());
-    read_qasm(&text, lowering.gate_set()).map_err(|error| anyhow!("{}: {error}", path.display()))
+    read(lowering.gate_set()).map_err(|error| anyhow!("{}: {error}", path.display()))
 }

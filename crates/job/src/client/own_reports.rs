@@ -66,6 +66,7 @@ outlines! {
 
 const PAGE_START: &str = "<!DOCTYPE html><html lang=\"en\"><head><meta charset=\"utf-8\">";
 const PAGE_END: &str = "The figures behind this page are in report.json.</footer></body></html>";
+const COPY: &str = "earlier";
 const SEAL_START: &str = "<!--blake3:";
 
 fn is_json_report(bytes: &[u8]) -> bool {
@@ -97,7 +98,30 @@ fn is_html_report(bytes: &[u8]) -> bool {
     page.ends_with(PAGE_END) && page.strip_prefix(PAGE_START).is_some_and(is_intact)
 }
 
-/// Fails if a report would replace a file in `out` that is none. An empty file holds nothing to lose.
+/// Keeps a copy of the page in `out` if it has no seal, since nothing shows whether it was added to.
+fn copy_unsealed_page(out: &Path) -> anyhow::Result<()> {
+    let page = out.join("report.html");
+    let start = head(&page)?;
+    let rest = start.strip_prefix(PAGE_START.as_bytes());
+    if rest.is_some_and(|rest| !rest.starts_with(SEAL_START.as_bytes())) && !has_copy(&page) {
+        let [copy] = files::set_aside([&page], COPY)?;
+        let [page, copy] = [&page, &copy].map(|it| it.display());
+        tracing::warn!(
+            "{page} is an earlier release's, and may have been added to; it is kept as {copy}"
+        );
+    }
+    Ok(())
+}
+
+/// Whether a run that wrote no report has copied `page` already.
+fn has_copy(page: &Path) -> bool {
+    let name = |number| page.with_added_extension(format!("{COPY}-{number}"));
+    let mut copies = (1..).map_while(|number: u32| files::read(&name(number)).ok());
+    files::read(page).is_ok_and(|bytes| copies.any(|copy| copy == bytes))
+}
+
+/// Fails if a report would replace a file in `out` that is none, and copies one that may be more. An
+/// empty file holds nothing to lose.
 pub(super) fn refuse_others(out: &Path) -> anyhow::Result<()> {
     let refuse = |name, is_report: fn(&[u8]) -> bool| {
         let path = out.join(name);
@@ -108,7 +132,9 @@ pub(super) fn refuse_others(out: &Path) -> anyhow::Result<()> {
         }
         Ok(())
     };
-    refuse("report.json", is_json_report).and_then(|()| refuse("report.html", is_html_report))
+    refuse("report.json", is_json_report)?;
+    refuse("report.html", is_html_report)?;
+    copy_unsealed_page(out)
 }
 
 #[cfg(test)]

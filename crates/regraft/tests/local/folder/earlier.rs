@@ -102,6 +102,48 @@ fn a_report_with_the_users_notes_inside_stays() {
 }
 
 #[test]
+fn an_earlier_releases_page_is_copied_once() {
+    let desk = desk();
+    desk.succeed("optimize in --out out --tries 1");
+    let page = desk.read("out/report.html");
+    let (start, sealed) = page.split_once("<!--blake3:").unwrap();
+    let rest = sealed.split_once("-->").unwrap().1;
+    let page = format!("{start}{}", rest.replace("</h1>", "</h1><p>Mine</p>"));
+    for _ in 0..2 {
+        desk.write("out/report.html", &page);
+        assert!(desk.run("optimize in --out out --tries 1").status.success());
+        assert_eq!(desk.read("out/report.html.earlier-1"), page);
+        assert_eq!(names(&desk, "out").len(), PLAIN.len() + 1);
+    }
+}
+
+#[test]
+fn a_cheaper_result_of_the_input_as_an_earlier_release_read_it_is_kept() {
+    let cases = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/local/reading/equal");
+    for case in ["teleported", "teleported-without-braces"] {
+        let desk = Desk::new();
+        desk.write("out/a.qasm", "");
+        for (from, to) in [
+            ("input.qasm", "a.qasm"),
+            ("output.qasm", "out/a.qasm"),
+            ("output.proof", "out/a.proof"),
+        ] {
+            fs::copy(cases.join(case).join(from), desk.path(to)).unwrap();
+        }
+        for _ in 0..2 {
+            assert!(
+                desk.run("optimize a.qasm --out out --tries 0")
+                    .status
+                    .success()
+            );
+            assert_eq!(desk.report("out")["circuits"][0]["kept"], true, "{case}");
+            assert_eq!(names(&desk, "out"), PLAIN);
+            desk.succeed("verify a.qasm out/a.qasm out/a.proof");
+        }
+    }
+}
+
+#[test]
 fn a_bridge_of_too_many_proofs_is_refused() {
     let desk = desk();
     desk.succeed("optimize in --out out --tries 1");
