@@ -3,80 +3,32 @@
 //! Nothing here knows what such a statement does. It only finds where the statement ends, which gates
 //! it names, and every wire that it could touch. All classical variables count as one more wire, so
 //! these statements keep their order.
+//!
+//! This file has the grammar of statements. Their `calls`, `names` and other `tokens` are copied apart.
 
+mod calls;
 mod loops;
+mod names;
 mod placing;
+mod tokens;
+mod vocabulary;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use loops::Loops;
 use placing::Parameters;
+use tokens::has_operands;
+pub(super) use vocabulary::is_built_in;
+use vocabulary::{QUALIFIERS, TYPES, VERBS};
 
-use super::definition::Definition;
-use super::expression::Meaning;
 use super::lexer::{Cursor, Token};
-use super::modifier::Modifier;
-use super::namespace::{Namespace, Reach, Role};
+use super::namespace::{Namespace, Role};
 use super::pairs::PairFinder;
-use super::registers::{Holds, Operand, Registers, VARIABLES};
+use super::registers::{Operand, Registers, VARIABLES};
 use super::scope::Scope;
-use super::statement::{Statement, StatementReader};
+use super::statement::Statement;
 use super::{Result, Version, is_among};
-use crate::real::Function;
-
-const TYPES: &str = "bit creg qubit qreg bool int uint float angle complex array duration stretch";
-const QUALIFIERS: &str = "const input output readonly mutable extern";
-/// The words that may begin a statement that ends at a semicolon.
-const VERBS: &str = "measure reset barrier delay nop break continue return end";
-/// The words that may follow a number.
-const UNITS: &str = "im dt ns us µs μs ms s";
-const VALUES: &str = "true false pi π tau τ euler ℇ dim JOB_shotnum";
-/// The functions that no angle can hold.
-const FUNCTIONS: &str =
-    "durationof sizeof ceiling floor mod pow popcount rotl rotr real imag sign conj";
-
-fn is_function(name: &str) -> bool {
-    Function::named(name).is_some() || is_among(FUNCTIONS, name)
-}
-
-/// Whether `name` is a constant, a function, a unit or a type of the language.
-pub(super) fn is_built_in(name: &str) -> bool {
-    is_function(name)
-        || [TYPES, UNITS, VALUES]
-            .iter()
-            .any(|words| is_among(words, name))
-}
-
-/// What `name` means if no constant's value is relied on.
-fn without_values(namespace: &Namespace, name: &str) -> Meaning {
-    match namespace.meaning(name) {
-        Meaning::Number(_) => Meaning::Other,
-        meaning => meaning,
-    }
-}
-
-/// Takes a pair of round brackets and all between them, if one is next.
-fn skip_brackets(cursor: &mut Cursor) -> Option<()> {
-    let mut depth = u32::from(cursor.accept(Token::OpenRound));
-    while depth > 0 {
-        match cursor.peek() {
-            Token::OpenRound => depth += 1,
-            Token::CloseRound => depth -= 1,
-            Token::Semicolon | Token::End => return None,
-            _ => {}
-        }
-        cursor.take();
-    }
-    Some(())
-}
-
-/// Whether qubits follow the name at `cursor` and its arguments.
-fn has_operands(mut cursor: Cursor) -> bool {
-    cursor.take();
-    skip_brackets(&mut cursor);
-    matches!(cursor.peek(), Token::Name | Token::HardwareQubit)
-}
 
 /// A statement as it was written.
 pub(super) struct Copy<'a> {
@@ -146,11 +98,6 @@ impl<'r, 'a> Copier<'r, 'a> {
         let outcome = self.scoped(inner);
         self.namespace.firm_blocks -= 1;
         outcome
-    }
-
-    /// The gate called `name`, unless a subroutine hides it.
-    fn gate_named(&self, name: &str) -> Option<&'r Arc<Definition>> {
-        (self.scope.get(name)).filter(|_| !self.namespace.is_subroutine(name))
     }
 
     fn statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
@@ -235,21 +182,6 @@ impl<'r, 'a> Copier<'r, 'a> {
         false
     }
 
-    /// Whether the name at `cursor` begins an assignment, or a call of a subroutine.
-    fn is_classical(&self, cursor: &Cursor<'a>) -> bool {
-        let name = cursor.text();
-        self.namespace.is_subroutine(name)
-            || self.is_declared(name) && !has_operands(cursor.clone())
-            || self.is_foreign_call(cursor)
-    }
-
-    /// Quantinuum's files call classical functions that they do not declare.
-    fn is_foreign_call(&self, cursor: &Cursor<'a>) -> bool {
-        cursor.version == Version::Two
-            && cursor.peek_second() == Token::OpenRound
-            && !has_operands(cursor.clone())
-    }
-
     fn pause(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         self.take(cursor)?;
         if cursor.peek() == Token::OpenSquare {
@@ -259,57 +191,6 @@ impl<'r, 'a> Copier<'r, 'a> {
             self.touch_everything();
         }
         self.rest(cursor)
-    }
-
-    fn call(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        if self.parameters.is_none() {
-            self.check_call(cursor.clone())?;
-        }
-        self.place_gate(cursor.clone());
-        let mut is_modified = false;
-        while cursor.peek() == Token::Name && self.gate_named(cursor.text()).is_none() {
-            if !is_among("ctrl negctrl inv pow", cursor.text()) {
-                return Err(cursor.refuse(format!("unknown gate `{}`", cursor.text())));
-            }
-            is_modified = true;
-            self.take(cursor)?;
-            self.until(cursor, Token::At, "`@`")?;
-            self.take(cursor)?;
-        }
-        self.gate(cursor, is_modified)?;
-        self.rest(cursor)
-    }
-
-    /// Finds the mistakes in a call that do not depend on a variable, or on a name that hides a register.
-    fn check_call(&mut self, mut cursor: Cursor<'a>) -> Result<()> {
-        let mut ahead = cursor.clone();
-        while !matches!(ahead.peek(), Token::Semicolon | Token::End) {
-            let name = ahead.take();
-            if self.namespace.is_local(name) && self.registers.holds(name).is_some() {
-                return Ok(());
-            }
-        }
-        let mut reader = StatementReader {
-            registers: self.registers,
-            scope: self.scope,
-            symbols: &|name| without_values(self.namespace, name),
-            pairs: &mut PairFinder::default(),
-        };
-        match reader.call(&mut cursor) {
-            Err(error) if !cursor.was_not_flat() => Err(error),
-            _ => Ok(()),
-        }
-    }
-
-    fn gate(&mut self, cursor: &mut Cursor<'a>, is_modified: bool) -> Result<()> {
-        let gate = self.scope.used(cursor.text());
-        let gate = gate.ok_or_else(|| cursor.unexpected("a gate"))?;
-        self.space(cursor);
-        cursor.take();
-        self.needs_its_place |= !gate.is_included(cursor.version);
-        self.copy.push_name(gate);
-        self.copy.gates.push(Modifier::mark(gate, is_modified));
-        Ok(())
     }
 
     fn branches(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
@@ -440,163 +321,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         }
     }
 
-    fn line(&mut self, cursor: &mut Cursor<'a>) -> &'a str {
-        if !self.copy.text.is_empty() && !self.copy.text.ends_with('\n') {
-            self.copy.text.push('\n');
-        }
-        let line = cursor.take_line();
-        self.copy.text.extend([line, "\n"]);
-        line
-    }
-
-    /// A type, and the name that it declares.
-    fn typed_name(&mut self, cursor: &mut Cursor<'a>) -> Result<&'a str> {
-        while is_among(TYPES, cursor.text())
-            || is_among(QUALIFIERS, cursor.text())
-            || cursor.peek() == Token::OpenSquare
-        {
-            self.item(cursor)?;
-        }
-        let name = cursor.text();
-        self.declare(cursor, Role::Variable).map(|()| name)
-    }
-
-    fn declare(&mut self, cursor: &mut Cursor<'a>, role: Role) -> Result<()> {
-        let name = cursor.text();
-        if cursor.peek() != Token::Name {
-            return Err(cursor.unexpected("a name"));
-        } else if matches!(role, Role::Subroutine) && self.scope.defines(name) {
-            return Err(cursor.refuse(format!("the name `{name}` is declared twice")));
-        }
-        let hides_qubits =
-            (self.parameters.as_ref()).is_some_and(|it| it.qubits.holds(name).is_some());
-        self.pairs.pairs.has_unknown |= self.loops.has(name) || hides_qubits;
-        self.namespace.declare(cursor, role)?;
-        self.declared.get_or_insert(name);
-        self.take(cursor)
-    }
-
-    fn rest(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        self.until(cursor, Token::Semicolon, "`;`")?;
-        self.take(cursor)
-    }
-
-    fn until(&mut self, cursor: &mut Cursor<'a>, end: Token, wanted: &str) -> Result<()> {
-        use Token::*;
-        while cursor.peek() != end {
-            match cursor.peek() {
-                Semicolon | CloseRound | CloseSquare | CloseCurly | End | Unknown => {
-                    return Err(cursor.unexpected(wanted));
-                }
-                _ => self.item(cursor)?,
-            }
-        }
-        Ok(())
-    }
-
-    /// One token, or one operand, or a pair of brackets with all between them.
-    fn item(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        let (close, wanted) = match cursor.peek() {
-            Token::OpenRound => (Token::CloseRound, "`)`"),
-            Token::OpenSquare => (Token::CloseSquare, "`]`"),
-            Token::OpenCurly => (Token::CloseCurly, "`}`"),
-            Token::Name => return self.name(cursor),
-            _ => return self.take(cursor),
-        };
-        self.take(cursor)?;
-        cursor.nested(|cursor| self.until(cursor, close, wanted))?;
-        self.take(cursor)
-    }
-
-    fn name(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        let name = cursor.text();
-        if self.namespace.reach(name) == Some(Reach::Everything) {
-            self.touch_everything();
-        }
-        if self.namespace.is_subroutine(name) {
-            self.place_subroutine(cursor.clone());
-        }
-        let is_measured_into = self.copy.text.trim_end().ends_with("->");
-        self.pairs.pairs.has_unknown |= is_measured_into && self.loops.has(name);
-        let is_number = |last: char| last.is_ascii_digit() || last == '.';
-        let is_out_of_place = is_function(name) && cursor.peek_second() != Token::OpenRound
-            || is_among(UNITS, name) && !self.copy.text.trim_end().ends_with(is_number);
-        let is_own = self.is_declared(name) || self.namespace.role(name).is_some();
-        if is_out_of_place && !is_own {
-            return Err(cursor.refuse(format!("unknown name `{name}`")));
-        }
-        self.namespace.note_use(
-            cursor,
-            is_built_in(name) && !is_out_of_place || is_among(VERBS, name),
-        );
-        let role = self.namespace.role(name);
-        self.needs_its_place |= !self.namespace.is_local(name)
-            && !matches!(role, None | Some(Role::Number(_) | Role::Hoisted { .. }));
-        if name == "durationof" {
-            self.take(cursor)?;
-            self.take(cursor)?;
-            cursor.nested(|cursor| self.block(cursor))?;
-            return self.take(cursor);
-        }
-        if let Some(holds) = self
-            .registers
-            .holds(name)
-            .filter(|_| self.parameters.is_none())
-        {
-            // The register is fenced even where a local name hides it, as not all readers have scopes.
-            let operand = match self.widest_operand(cursor, holds) {
-                Err(_) if self.namespace.is_local(name) => self.registers.whole(cursor.clone()),
-                operand => operand,
-            };
-            self.copy.operands.push(operand?);
-        } else if !self.is_known(name) && !self.is_foreign_call(cursor) {
-            return Err(cursor.refuse(format!("unknown name `{name}`")));
-        }
-        self.take(cursor)
-    }
-
-    fn widest_operand(&mut self, cursor: &Cursor<'a>, holds: Holds) -> Result<Operand> {
-        let names = &|name: &str| without_values(self.namespace, name);
-        (self.registers).widest_operand(cursor.clone(), holds, names)
-    }
-
-    fn is_declared(&self, name: &str) -> bool {
-        self.namespace.reach(name).is_some() || self.registers.holds(name).is_some()
-    }
-
-    fn is_known(&self, name: &str) -> bool {
-        self.is_declared(name)
-            || self.namespace.role(name).is_some()
-            || is_built_in(name)
-            || is_among(QUALIFIERS, name)
-            || is_among(VERBS, name)
-    }
-
     fn touch_everything(&mut self) {
         self.copy.operands.extend(self.registers.everything());
-    }
-
-    fn take(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        match cursor.peek() {
-            Token::End | Token::Unknown => {
-                return Err(cursor.unexpected("the rest of the statement"));
-            }
-            Token::HardwareQubit => {
-                let operand = self.widest_operand(cursor, Holds::Qubits)?;
-                self.copy.operands.push(operand);
-            }
-            _ => {}
-        }
-        self.space(cursor);
-        self.copy.text.push_str(cursor.take());
-        Ok(())
-    }
-
-    /// One space, where the file has anything between the last token and the next.
-    fn space(&mut self, cursor: &Cursor) {
-        let text = &mut self.copy.text;
-        if cursor.start() > cursor.taken() && !text.is_empty() && !text.ends_with('\n') {
-            text.push(' ');
-        }
     }
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use super::{Copier, skip_brackets};
+use super::Copier;
+use super::tokens::skip_brackets;
 use crate::qasm::definition::Definition;
 use crate::qasm::expression::{Names, whole_number};
 use crate::qasm::lexer::{Cursor, Token};
