@@ -129,7 +129,8 @@ impl Site {
             (statuses.await.iter().flatten()).any(|status| status.stats.is_closing)
         };
         if !(course.has_ended || is_late || (is_stale && is_closing().await)) {
-            return self.announce(round).await;
+            let made_ms = round.made_ms.max(self.feed.clock.now_ms());
+            return self.announce(Round { made_ms, ..round }).await;
         }
         let listed = course.rounds.groups(&round.home.spec);
         let new = round.regions().filter(|(spec, _)| !listed.contains(spec));

@@ -83,6 +83,13 @@ impl Site {
     /// Replaces the current one of `rounds` if it is known to have no proof. Tells whether it has one.
     pub(crate) async fn mend(&self, home: &GroupSpec, rounds: &Rounds) -> anyhow::Result<bool> {
         let current = rounds.current().context("it has no round")?;
+        if rounds.path(current.id()).is_none() {
+            // Its parent may only be on its way.
+            self.client.read_catalogue().await?;
+            if (self.feed.course(home.id).rounds.path(current.id())).is_some() {
+                return Ok(false);
+            }
+        }
         let needs = rounds.needs(home).into_iter();
         let needs = Vec::from_iter(needs.map(|(group, pick)| (group, pick, None)));
         let (client, sources) = (

@@ -24,7 +24,7 @@ pub struct Round {
     pub(crate) parent: Option<RoundId>,
     /// From 1.
     pub(crate) number: u32,
-    /// When it was made, in the job's time.
+    /// When it was made, in the job's time: after its maker's last look for another of its number.
     pub(crate) made_ms: u64,
     /// For each region of the parent, the selection that it ends at, or `None` for its bare root.
     /// A region that this round also lists is *carried*: it goes on, and its pick means nothing.
@@ -138,11 +138,12 @@ impl Rounds {
     }
 
     pub(crate) fn current_id(&self) -> Option<RoundId> {
-        let rank = |(&id, round): (&RoundId, &Arc<Round>)| (!round.number, round.made_ms, id);
+        let rank = |(&id, round): (&RoundId, &Arc<Round>)| (!round.number, !round.made_ms, id);
         self.0.iter().map(rank).min().map(|(.., id)| id)
     }
 
-    /// The one that workers search: the latest, and of two that follow one parent the earlier.
+    /// The one that workers search: the latest. Of two with one number that is the later made, since a
+    /// round that is long on its way was made before the one that has taken its place.
     pub fn current(&self) -> Option<&Arc<Round>> {
         self.0.get(&self.current_id()?)
     }
@@ -208,7 +209,7 @@ impl Rounds {
     }
 
     /// Those that a proof can be made for. `is_lost` tells whether a group is known to lack its root,
-    /// or the selection that is given.
+    /// or the selection that is given. A client that outlives a restore can save a round whose parent is gone.
     pub(crate) fn provable(&self, is_lost: impl Fn(GroupId, Option<Rank>) -> bool) -> Self {
         let is_whole = |round| !(self.needs_of(round)).any(|(group, pick)| is_lost(group.id, pick));
         let broken = HashSet::<RoundId>::from_iter(
@@ -218,7 +219,7 @@ impl Rounds {
         );
         let mut all = self.clone();
         all.0.retain(|&id, _| {
-            !(self.path(id).iter().flatten()).any(|(step, _)| broken.contains(step))
+            (self.path(id)).is_some_and(|path| path.iter().all(|(step, _)| !broken.contains(step)))
         });
         all
     }

@@ -274,3 +274,34 @@ fn a_cut_circuit_that_moves_gets_a_spare_of_its_own_group_though_that_is_silent(
     let written = job.verified()["after"]["two_qubit"].as_i64();
     assert!(job.fetch(&circuit, "10s")["after"]["two_qubit"].as_i64() <= written);
 }
+
+#[test]
+#[should_panic(expected = "the moved circuit cannot be fetched")]
+fn known_issue_without_a_client_a_silent_earlier_group_gets_no_spare() {
+    let cluster = Cluster::searching(8);
+    let mut job = Job::start_with(&cluster, &["--time=150s", "--regions=8"]);
+    let circuit = job.improves_on(i64::MAX);
+    job.client.kill().unwrap();
+    let (mut silent, others) = catalogue_and_others(&cluster);
+    silent.retain(|node| strings(&circuit["replicas"]).contains(&node.as_str()));
+    others.iter().for_each(|node| cluster.kill(node));
+    let _running = restart(&cluster, &silent);
+    let holds_none = |region: &Value| {
+        let replicas = strings(&region["replicas"]);
+        others.iter().all(|node| !replicas.contains(&node.as_str()))
+    };
+    eventually("a region moves", || {
+        let moved = cluster.status()["circuits"][0].take();
+        (moved["regions"].as_array()).is_some_and(|it| it.iter().any(holds_none))
+    });
+    let mut fetch = cluster.command(&["fetch", circuit["job"].as_str().unwrap(), "--timeout=5s"]);
+    let fetched = fetch
+        .arg("--out")
+        .arg(cluster.path("fetched"))
+        .output()
+        .unwrap();
+    assert!(
+        fetched.status.success(),
+        "the moved circuit cannot be fetched"
+    );
+}

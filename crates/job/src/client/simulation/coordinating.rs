@@ -4,7 +4,7 @@ use regraft_node::GroupStatus;
 use tokio::time::sleep;
 
 use super::*;
-use crate::regions::{Recut, coordinate};
+use crate::regions::{Recut, Round, coordinate};
 
 async fn until(what: &str, is_so: impl Fn() -> bool) {
     let end = Instant::now() + Duration::from_secs(60);
@@ -46,6 +46,7 @@ async fn a_coordinator_halts_nothing_until_it_has_the_memory_for_the_cut() {
     start_coordinator(&world);
     sleep(Duration::from_secs(2)).await;
     assert!(host.status().groups.iter().all(|it| !it.stats.is_halting));
+    assert_eq!(world.rounds().iter().count(), 1);
     drop(nearly_all);
     until("it cuts", || world.rounds().iter().count() == 2).await;
     host.shut_down();
@@ -93,6 +94,29 @@ async fn a_round_that_has_a_region_refused_closes_the_others() {
             .filter(|it| it.stats.is_closing)
     };
     until("they are closed", || closed().count() == others).await;
+    host.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_round_that_was_held_up_on_its_way_does_not_displace_the_one_that_is_searched() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, ..) = begin(0, &host, folder.path()).await;
+    let (slow, first, second) = (recut(&mut world), recut(&mut world), recut(&mut world));
+    let site = &world.site;
+    // These pass their last look, one cut before the slow one and one after it.
+    let mut held_up = Vec::new();
+    for (recut, made_ms) in [(first, 0), (second, 5_000)] {
+        let round = site.found_regions(recut).await.unwrap();
+        held_up.push(Round { made_ms, ..round });
+    }
+    site.feed.clock.hear(10_000);
+    let slow = site.found_regions(slow).await.unwrap();
+    site.propose(slow).await.unwrap();
+    let searched = world.rounds().current_id();
+    for round in held_up {
+        site.announce(round).await.unwrap();
+        assert_eq!(world.rounds().current_id(), searched);
+    }
     host.shut_down();
 }
 

@@ -6,7 +6,7 @@ use regraft_store::Wire;
 use super::*;
 use crate::announcement::{Announcement, Spare};
 use crate::client::pursuit::spare::copy_kept;
-use crate::regions::{NewSpare, Recut, provable_rounds};
+use crate::regions::{NewSpare, Recut, Round, provable_rounds};
 
 /// A circuit whose first region has gained.
 async fn searched(host: &Host, folder: &Path) -> World {
@@ -17,22 +17,28 @@ async fn searched(host: &Host, folder: &Path) -> World {
     world
 }
 
-/// Announces a cheaper last round, from a pick that is lost. Its group has a better one.
-async fn announce_from_a_lost_pick(world: &mut World) {
+/// A last round that is cheaper than any can be, and yet to be announced.
+async fn cheaper_round(world: &mut World) -> Round {
     let first = world.rounds().current().unwrap().clone();
     let outcome = |(spec, _): (&GroupSpec, _)| Some(world.outcome(spec.id, true));
     let (outcomes, site) = (Vec::from_iter(first.regions().map(outcome)), &world.site);
-    let root_cost = first.part.circuits[0].cost;
     let gate_set = site.library.gate_set();
     let mut recut = Recut::new(Base::Round(first), outcomes, gate_set, (1, END_MS));
-    recut.round.picks[0] = Some(Selection::adding(None, Vec::new(), root_cost).rank());
     for (place, mut root) in recut.roots {
         Arc::make_mut(&mut root).gates.retain(|it| it.arity() == 1);
         let entry = &mut recut.round.part.circuits[place];
         entry.cost = gate_set.cost_of(&root);
         entry.spec = site.found(&entry.name, &root, &[]).await.unwrap();
     }
-    site.announce(recut.round).await.unwrap();
+    recut.round
+}
+
+/// Announces one, from a pick that is lost. Its group has a better one.
+async fn announce_from_a_lost_pick(world: &mut World) {
+    let root_cost = world.rounds().current().unwrap().part.circuits[0].cost;
+    let mut round = cheaper_round(world).await;
+    round.picks[0] = Some(Selection::adding(None, Vec::new(), root_cost).rank());
+    world.site.announce(round).await.unwrap();
 }
 
 async fn fresh_best(world: &World) -> Cost {
@@ -82,6 +88,24 @@ async fn a_node_cuts_a_circuit_anew_whose_round_has_no_proof() {
     host.shut_down();
     let fetched = &fetched.unwrap().circuits[0];
     assert!(!fetched.stale && fetched.after.two_qubit < saved.two_qubit);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_round_whose_parent_a_restore_has_undone_does_not_count_and_is_replaced() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let mut world = searched(&host, folder.path()).await;
+    let (saved, first) = (fresh_best(&world).await, world.rounds().current_id());
+    let mut orphan = cheaper_round(&mut world).await;
+    (orphan.number, orphan.parent) = (3, Some(orphan.id()));
+    world.site.announce(orphan).await.unwrap();
+    assert_eq!(fresh_best(&world).await, saved);
+    let fetched = fetch(&world.site.client, "job", folder.path(), true).await;
+    let fetched = &fetched.unwrap().circuits[0];
+    assert!(!fetched.stale && fetched.after.two_qubit == saved.two_qubit);
+
+    world.site.mend(&world.home, &world.rounds()).await.unwrap();
+    host.shut_down();
+    assert_eq!(world.rounds().current().unwrap().parent, first);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
