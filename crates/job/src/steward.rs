@@ -69,6 +69,8 @@ pub struct Steward {
     extraction: Option<Extraction>,
     review: Option<Review>,
     review_due_ms: Option<u64>,
+    /// No review begins before this, since the last found no memory.
+    crowded_until_ms: u64,
     finish: Option<Finish>,
     /// Without an extractor, it counts only diffs that one was [done](Steward::is_done) with.
     read_diffs: u32,

@@ -21,6 +21,7 @@ pub(super) struct Extraction {
     pub extractor: Extractor,
     /// Whether it began on the bare root. One that takes over from another is past the opening.
     pub is_first: bool,
+    pub root_gates: usize,
     /// Whether that root repeats.
     repeats: bool,
     is_coupled: bool,
@@ -68,6 +69,7 @@ impl Extraction {
             first_cost: extractor.cost(),
             extractor,
             is_first: best.is_none(),
+            root_gates: circuit.gates.len(),
             repeats: best.is_none() && repeats(&circuit),
             is_coupled: coupling.is_some(),
             head: best,

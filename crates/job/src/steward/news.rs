@@ -2,7 +2,7 @@
 
 use regraft_check::Sketch;
 use regraft_diff::{Placed, Rank, Snapshot};
-use regraft_store::{Origin, Replica, Stop, better};
+use regraft_store::{Origin, Replica, Reservation, Stop, better};
 
 /// The most diffs taken from the replica at once.
 const MAX_NEWS_DIFFS: usize = 8_192;
@@ -21,6 +21,9 @@ pub trait Lender {
         &mut self,
         step: impl FnMut(&mut Replica) -> Result<Option<T>, Stop>,
     ) -> Result<T, Self::Error>;
+
+    /// Keeps `bytes` of memory for work that can wait, if they fit beside the replica.
+    fn set_aside(&self, bytes: u64) -> Option<Reservation>;
 }
 
 impl Lender for Replica {
@@ -35,6 +38,10 @@ impl Lender for Replica {
                 return Ok(result);
             }
         }
+    }
+
+    fn set_aside(&self, _: u64) -> Option<Reservation> {
+        Some(Box::new(()))
     }
 }
 

@@ -23,6 +23,13 @@ const HURRY_MS: u64 = 5;
 /// The most diffs that are weighed in one turn.
 const DIFFS_A_TURN: u32 = 4_096;
 
+/// What a review may take in all, for each gate of the root and for each diff.
+const BYTES: (u64, u64) = (170, 400);
+/// What it may take in one more turn: for each diff so far, as its tables grow, and for each new one.
+const TURN_BYTES: (u64, u64) = (150, 4_096);
+/// How long it waits before it begins again, if the node lacks that.
+const CROWDED_MS: u64 = 500;
+
 /// A review begins so many times its length before the search ends.
 const HEAD_START: u64 = 8;
 /// A job's end has time for a review of one part in so many of the job's, or of this long.
@@ -94,6 +101,12 @@ impl Review {
         outcome
     }
 
+    /// The memory that the next turn may take, with so many diffs `saved`.
+    fn turn_bytes(&self, saved: u32) -> u64 {
+        let read = self.ids.len() as u32;
+        TURN_BYTES.0 * u64::from(read) + TURN_BYTES.1 * u64::from(DIFFS_A_TURN.min(saved - read))
+    }
+
     /// Has the outcome selected as one change to `head`, and tells whether that can be done. Selections
     /// from the bare root would have every replica and reader check all the chosen diffs again.
     pub fn join<L: Lender>(&mut self, lender: &mut L, head: Rank) -> Result<bool, L::Error> {
@@ -130,6 +143,7 @@ impl Review {
 impl Steward {
     /// Takes a review one step further, if one is called for and no worker is about. One that the end
     /// of the search would have to wait for begins before that, and then keeps up with the new diffs.
+    /// One that finds no memory gives back what it has, and stays owed.
     pub fn review<L: Lender>(&mut self, lender: &mut L, now_ms: u64) -> Result<(), L::Error> {
         let review = self.review.take();
         self.review_due_ms = None;
@@ -151,6 +165,19 @@ impl Steward {
         if !is_quiet && !is_early {
             return Ok(());
         }
+        let bytes = match &review {
+            Some(review) => review.turn_bytes(self.read_diffs),
+            None => BYTES.0 * extraction.root_gates as u64 + BYTES.1 * u64::from(self.read_diffs),
+        };
+        let may_ask = now_ms >= self.crowded_until_ms;
+        let Some(_room) = may_ask.then(|| lender.set_aside(bytes)).flatten() else {
+            if may_ask {
+                tracing::debug!(bytes, "a review waits for memory");
+                self.crowded_until_ms = now_ms + CROWDED_MS;
+            }
+            self.review_due_ms = Some(self.crowded_until_ms);
+            return Ok(());
+        };
         let review = match review {
             None => Review::begin(lender, self.name)?,
             review => review,

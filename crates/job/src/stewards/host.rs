@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use regraft_diff::{Selection, SelectionId};
 use regraft_node::{Client, Error, GroupHandle};
-use regraft_store::{Batch, Record, Replica, Stop, Wire};
+use regraft_store::{Batch, Record, Replica, Reservation, Stop, Wire};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -96,6 +96,10 @@ impl Lender for GroupHandle {
                 return Ok(result);
             }
         }
+    }
+
+    fn set_aside(&self, bytes: u64) -> Option<Reservation> {
+        GroupHandle::set_aside(self, bytes)
     }
 }
 

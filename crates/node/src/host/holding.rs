@@ -67,10 +67,15 @@ impl Host {
 }
 
 impl GroupHandle {
+    /// Sets `bytes` aside for work that can wait, if they fit.
+    pub fn set_aside(&self, bytes: u64) -> Option<Reservation> {
+        self.host().set_aside(bytes)
+    }
+
     /// Sets `bytes` aside for work on this replica. If they do not fit, the replica stops for a
     /// while, and so leaves that work to another.
     pub fn reserve(&self, bytes: u64) -> Result<Reservation, Error> {
-        self.host().set_aside(bytes).ok_or_else(|| {
+        self.set_aside(bytes).ok_or_else(|| {
             self.fail(std::io::Error::from(NoMemory(bytes)).into());
             Error::Deleted
         })

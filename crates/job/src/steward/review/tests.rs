@@ -3,7 +3,7 @@ use std::sync::Arc;
 use regraft_circuit::{Angle, Circuit, Cost, Gate, Op};
 use regraft_diff::{GateId, Placed, Rewrite, Step};
 use regraft_rules::{Library, RuleIx, sample};
-use regraft_store::{Batch, Input, Origin, Record, Replica, Request, Token};
+use regraft_store::{Batch, Input, Origin, Record, Replica, Request, Reservation, Stop, Token};
 
 use super::*;
 use crate::steward::IDLE_MS;
@@ -173,6 +173,46 @@ fn indebted_steward() -> (Steward, Row) {
     let mut successor = Steward::new(2);
     (0..100).for_each(|now_ms| work(&mut successor, &mut row, now_ms));
     (successor, row)
+}
+
+/// A replica on a node with so many bytes to spare.
+struct Crowded<'a>(&'a mut Replica, u64);
+
+impl Lender for Crowded<'_> {
+    type Error = Stop;
+
+    fn lend<T>(
+        &mut self,
+        step: impl FnMut(&mut Replica) -> Result<Option<T>, Stop>,
+    ) -> Result<T, Stop> {
+        self.0.lend(step)
+    }
+
+    fn set_aside(&self, bytes: u64) -> Option<Reservation> {
+        (bytes <= self.1).then(|| Box::new(()) as Reservation)
+    }
+}
+
+#[test]
+fn a_review_without_memory_takes_none_and_stays_owed() {
+    for has_begun in [false, true] {
+        let (mut steward, mut row) = indebted_steward();
+        steward.halt();
+        steward.review = Review::begin(&mut row.replica, 0)
+            .unwrap()
+            .filter(|_| has_begun);
+        for now_ms in (100..2 * IDLE_MS).step_by(100) {
+            let lender = &mut Crowded(&mut row.replica, 1_000);
+            steward.review(lender, now_ms).unwrap();
+            assert!(steward.review.is_none() && steward.propose(now_ms).is_none());
+            assert_eq!(steward.reviewed_diffs(), 0);
+            let due_ms = steward.due_ms().unwrap();
+            assert!(now_ms < due_ms && due_ms <= now_ms + CROWDED_MS);
+        }
+        work(&mut steward, &mut row, 2 * IDLE_MS + CROWDED_MS);
+        assert_eq!(steward.reviewed_diffs(), 2);
+        assert_eq!(row.replica.best().unwrap().cost, Cost::ZERO);
+    }
 }
 
 #[test]
