@@ -80,8 +80,19 @@ impl Coupling {
     /// The same pairs, with the directions that a result for `input` must keep to on them.
     pub fn directed_for(&self, input: &Program) -> Coupling {
         let directions = Directions::on_map(&input.circuit, &input.frame, self);
+        Coupling::listing(self.listed(&directions).collect())
+    }
+
+    /// The pairs and directions among the qubits that have a new `number`.
+    pub fn renumbered(&self, number: impl Fn(u32) -> Option<u32>) -> Coupling {
+        let renumber = |[a, b]: [u32; 2]| Some([number(a)?, number(b)?]);
+        Coupling::listing(self.listed(&self.unlisted).filter_map(renumber).collect())
+    }
+
+    /// Each control with its target, on these pairs and in `directions`.
+    fn listed(&self, directions: &Directions) -> impl Iterator<Item = [u32; 2]> {
         let both_ways = self.pairs.iter().flat_map(|&(a, b)| [[a, b], [b, a]]);
-        Coupling::listing(both_ways.filter(|&pair| !directions.lacks(pair)).collect())
+        both_ways.filter(|&pair| !directions.lacks(pair))
     }
 
     /// The map that lists each control with its target.

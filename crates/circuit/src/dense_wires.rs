@@ -81,8 +81,7 @@ impl DenseWires {
     /// The pairs of `coupling` on the dense numbers, unless those are the original ones.
     pub fn narrow_coupling(&self, coupling: &Coupling) -> Option<Coupling> {
         self.used.as_ref()?;
-        let dense = |(a, b)| self.dense(a).zip(self.dense(b));
-        Some(coupling.pairs().into_iter().filter_map(dense).collect())
+        Some(coupling.renumbered(|wire| self.dense(wire)))
     }
 }
 

@@ -31,6 +31,7 @@ mod submit;
 mod timed;
 mod timetable;
 mod track;
+mod unlowered;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -38,6 +38,9 @@ pub struct Report {
     pub failures: Vec<Failure>,
     /// What each worker did, as far as the extractors that are still running know.
     pub workers: Vec<WorkerReport>,
+    /// Whether the library's costs are no count of two-qubit gates.
+    #[serde(skip)]
+    pub is_weighted: bool,
 }
 
 impl Report {
@@ -45,6 +48,9 @@ impl Report {
     pub(crate) fn name_library(&mut self, library: &Library) {
         self.library = library.listed_id().to_string();
         self.stages_off = library.stages_off();
+        let gates = library.result_gates();
+        let is_count = |kind| gates.cost(kind).two_qubit == i64::from(gates.arity(kind) == 2);
+        self.is_weighted = !gates.kinds().all(is_count);
     }
 }
 

@@ -170,19 +170,22 @@ impl<'a> Support<'a> {
     }
 
     /// Whether the search should work in its own gates though some are only defined: they are enough
-    /// for most moves, and no two-qubit gate costs more for being lowered to them.
+    /// for most moves, and no gate costs less than the `cx` or `rz` that it is lowered to.
     fn should_lower_for_search(&self) -> bool {
         let header = &self.deriver.header;
         let gates = header
             .gate_set(true)
             .expect("the search's gates make a set");
-        let Some(cx) = header.kind("cx").filter(|_| self.kinds.are_complete()) else {
+        let kinds = header.kind("cx").zip(header.kind("rz"));
+        let Some((cx, rz)) = kinds.filter(|_| self.kinds.are_complete()) else {
             return false;
         };
         let lowers_well = |kind| {
-            let is_like_cx = || LIKE_CX.contains(&gates.name(kind));
-            let cost = gates.cost(kind).two_qubit;
-            gates.arity(kind) == 1 || (is_like_cx() && gates.cost(cx).two_qubit <= cost)
+            let covers = |part| gates.cost(part).two_qubit <= gates.cost(kind).two_qubit;
+            match gates.arity(kind) {
+                1 => self.kinds.contains(kind) || covers(rz),
+                _ => LIKE_CX.contains(&gates.name(kind)) && covers(cx),
+            }
         };
         gates.kinds().any(|kind| !header.is_declared(kind))
             && gates.kinds().all(lowers_well)

@@ -6,7 +6,7 @@ use regraft_circuit::{Circuit, Cost, Coupling, Kind};
 use regraft_diff::graph::{Node, node_table};
 use regraft_diff::{GateId, Rewrite, Snapshot};
 use regraft_rules::Library;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use crate::backlog::{Backlog, Finder, Public};
 use crate::budget::Meter;
@@ -23,10 +23,8 @@ pub(crate) struct Draft {
     pub library: Arc<Library>,
     pub tile: Tokened,
     coupling: Option<Arc<Coupling>>,
-    /// Under a coupling, the gates that the library cannot turn round. They keep to `directions`.
+    /// Under a coupling, the gates that the library cannot turn round. They keep to its directions.
     irreversible: Vec<Kind>,
-    /// The qubits of the two-qubit gates that the tile came with, in their order, if that matters.
-    directions: FxHashSet<[u32; 2]>,
     pub cost: Cost,
     /// Whether to look for the many small wins that remove only a rotation and free nothing else.
     pub is_thorough: bool,
@@ -59,9 +57,6 @@ impl Draft {
         let [tile, public] = [(); 2].map(|()| Tokened::laid_out(&circuit, nodes));
         let irreversible =
             (coupling.as_ref()).map_or_else(Vec::new, |_| library.irreversible_kinds());
-        let gates = circuit.gates.iter().filter(|_| !irreversible.is_empty());
-        let pairs = gates.filter(|it| it.op.kind.is_gate() && it.arity() == 2);
-        let directions = pairs.map(|gate| gate.wires).collect();
         drop(circuit);
         let mut placed = node_table(GateId::default(), ids.len());
         for (node, id) in nodes.iter().zip(ids) {
@@ -71,7 +66,6 @@ impl Draft {
             cost,
             coupling,
             irreversible,
-            directions,
             is_thorough: false,
             has_slowed: false,
             stay: 0,
@@ -125,6 +119,13 @@ impl Draft {
         Some(allowed_pairs(self.coupling()?, &self.tile, circuit, nodes))
     }
 
+    /// The same with their directions, for a draft of `circuit` alone.
+    pub fn coupling_of(&self, circuit: &Circuit, nodes: &[Node]) -> Option<Coupling> {
+        let (coupling, qubits) = (self.coupling()?, qubits_of(&self.tile, circuit, nodes));
+        let wires = FxHashMap::from_iter(qubits.into_iter().zip(0..));
+        Some(coupling.renumbered(|qubit| wires.get(&qubit).copied()))
+    }
+
     fn note(&mut self, made: &[Node]) {
         self.wear.resize(self.tile.graph.capacity(), 0);
         made.iter().for_each(|node| self.wear[node.index()] = 0);
@@ -146,8 +147,8 @@ impl Draft {
                 [a, b] => {
                     let [a, b] = [a, b].map(|wire| qubits[wire as usize]);
                     coupling.allows(a, b)
-                        && (!self.irreversible.contains(&gate.op.kind)
-                            || self.directions.contains(&[a, b]))
+                        && !(self.irreversible.contains(&gate.op.kind)
+                            && coupling.directions().lacks([a, b]))
                 }
                 _ => true,
             })

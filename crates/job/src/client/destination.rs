@@ -372,13 +372,14 @@ impl Destination {
         let begun = self.bridge.lock().take();
         match &earlier {
             Earlier::Valid(figures, _) => {
-                // A checkpoint may be spelt in fewer gates than what follows it. It stays only for
-                // the sake of what it replaced, so that the clock does not decide a run's bytes.
+                // A checkpoint may be spelt in fewer gates than what follows it. The clock must not
+                // decide the bytes of a run of tries, so there it stays only for what it replaced.
                 let (there, mut replaced) = (cost(&figures.after), self.replaced.lock());
                 if !examination.is_own {
                     *replaced = Some(replaced.map_or(there, |least| least.min(there)));
                 }
-                if there < own && replaced.is_some_and(|least| least < own) {
+                let would_rise = self.deadline.time().is_some() && there.two_qubit < own.two_qubit;
+                if would_rise || (there < own && replaced.is_some_and(|least| least < own)) {
                     return Ok(Prepared::Kept(Figures::clone(figures)));
                 }
             }

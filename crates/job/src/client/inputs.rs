@@ -15,6 +15,7 @@ use regraft_circuit::{Angle, Circuit, Coupling, Gate, NO_WIRE, Op, read_input};
 use regraft_rules::Library;
 
 use super::subject::Subject;
+use super::unlowered::Unlowered;
 use super::{CouplingChoice, Session};
 use crate::files;
 
@@ -157,14 +158,17 @@ impl InputFile {
             .as_ref()
             .map(read)
             .transpose()?;
+        let unlowered = Unlowered::read(library, &program, read);
         drop(text);
         ensure!(
             fits_once_spelt(&program.circuit, library, session.growth, MAX_GATES),
             "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
         );
         let mut coupling = (session.options.coupling).for_input(&program, as_written.as_ref());
-        if let Some(input) = as_written {
-            coupling = coupling.map(|pairs| pairs.directed_for(&input).into());
+        // The store's circuit may not show the directions, and a worker's tile may have lost them.
+        let binds_search = || !library.irreversible_kinds().is_empty();
+        if let Some(input) = (as_written.as_ref()).or_else(|| binds_search().then_some(&program)) {
+            coupling = coupling.map(|pairs| pairs.directed_for(input).into());
         }
         if let CouplingChoice::Fixed(coupling) = &session.options.coupling {
             let pairs = Coupling::of_circuit(&program.circuit).pairs();
@@ -184,7 +188,7 @@ impl InputFile {
             coupling,
             &session.desk,
         )?;
-        subject.memory = share;
+        (subject.memory, subject.unlowered) = (share, unlowered);
         session
             .standing
             .before

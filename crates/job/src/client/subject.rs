@@ -18,6 +18,7 @@ use super::memory::Share;
 use super::original::Original;
 use super::outcome::Account;
 use super::readback::stage_checked;
+use super::unlowered::Unlowered;
 use crate::Follower;
 use crate::files::Staged;
 use crate::follower::CheckedPage;
@@ -53,6 +54,8 @@ pub(super) struct Subject {
     pub keepsakes: Keepsakes,
     /// What has been set aside for it.
     pub memory: Option<Share>,
+    /// The result to beat, if lowering the input made it dearer.
+    pub unlowered: Option<Unlowered>,
     /// Whether the input has been staged in place of a cheaper graph.
     has_forgone_a_gain: AtomicBool,
 }
@@ -120,18 +123,27 @@ impl Subject {
             account: Mutex::default(),
             keepsakes: Keepsakes::default(),
             memory: None,
+            unlowered: None,
             has_forgone_a_gain: AtomicBool::new(false),
         }
     }
 
     fn survey(&self) -> &Survey {
         self.survey.get_or_init(|| {
-            let (checker, circuit) = (&self.original().checker, &self.original().circuit());
+            let input = self.unlowered().map_or(self.original(), |it| &it.original);
+            let circuit = &input.circuit();
             Survey {
-                before: Counts::of_input(circuit, checker.library()),
+                before: Counts::of_input(circuit, input.checker.library()),
                 pairs: Coupling::of_circuit(circuit),
             }
         })
+    }
+
+    /// The unlowered input, if it may be handed out.
+    fn unlowered(&self) -> Option<&Unlowered> {
+        let directions = self.original().directions();
+        let keeps_to = |it: &&Unlowered| directions.first_against(&it.original.circuit()).is_none();
+        self.unlowered.as_ref().filter(keeps_to)
     }
 
     /// Goes over the input for what its result will need. The search need not wait for that.
@@ -222,17 +234,21 @@ impl Subject {
         Circuit { wires, gates }
     }
 
-    /// Stages the result, and reads it back. Also returns the counts and the new pairs of qubits.
-    fn stage_circuit(&self, circuit: Circuit) -> anyhow::Result<(Staged, Counts, u64)> {
+    /// Stages a result of `input`, and reads it back. Also returns the counts and the new pairs of qubits.
+    fn stage_circuit(
+        &self,
+        input: &Original,
+        circuit: Circuit,
+    ) -> anyhow::Result<(Staged, Counts, u64)> {
         let (gates, mut file) = (
-            self.original().checker.library().gate_set(),
+            input.checker.library().gate_set(),
             Staged::new(&self.destination.circuit),
         );
         let is_new = |&(a, b): &(u32, u32)| !self.survey().pairs.allows(a, b);
         let size = circuit.gates.len();
         let (written, (after, pairs)) = join(
             size,
-            || stage_checked(&mut file, self.original(), &circuit),
+            || stage_checked(&mut file, input, &circuit),
             || {
                 join(
                     size,
@@ -298,10 +314,17 @@ impl Subject {
         let size = self.size();
         let (circuit, proof) = join(
             size,
-            || self.stage_circuit(spelt.map_or_else(joined, |it| it.circuit)),
+            || self.stage_circuit(self.original(), spelt.map_or_else(joined, |it| it.circuit)),
             || file.append(end),
         );
-        let ((circuit, after, new_qubit_pairs), proof) = (circuit?, proof?);
+        let (mut staged, mut proof) = (circuit?, proof?);
+        let cost = Cost::new(staged.1.two_qubit, staged.1.gates);
+        if let Some(input) = self.unlowered().filter(|it| it.cost < cost) {
+            let circuit = Arc::unwrap_or_clone(input.original.circuit());
+            staged = self.stage_circuit(&input.original, circuit)?;
+            (file, proof) = input.stage_proof(&self.destination.proof)?;
+        }
+        let (circuit, after, new_qubit_pairs) = staged;
         let length = file.part().map(std::fs::metadata).transpose()?;
         anyhow::ensure!(
             length.is_some_and(|it| it.len() == proof.bytes),

@@ -33,9 +33,11 @@ impl Report {
         let (before, after) = (totals.two_qubit_before, totals.two_qubit_after);
         let (written, wider) = (totals.two_qubit_written as i64, totals.wider_written);
         let cut = 100.0 * (before - after) as f64 / before.max(1) as f64;
-        let rose = wider == 0 && after > written;
+        let rose = !self.is_weighted && wider == 0 && after > written;
         let (lowered, left) = (grouped(before), grouped(after));
-        let mut text = if wider == 0 && written == before {
+        let mut text = if self.is_weighted {
+            format!("{lowered} -> {left} in the library's costs ({cut:.1}% less)")
+        } else if wider == 0 && written == before {
             format!("{lowered} -> {left} two-qubit gates ({cut:.1}% fewer)")
         } else {
             let wide = match wider {
@@ -66,7 +68,7 @@ impl Report {
         let is_batch = self.circuits.len() > 1;
         let remarks = [
             self.naming("more two-qubit gates than were written", |circuit| {
-                is_batch && circuit.rose()
+                is_batch && !self.is_weighted && circuit.rose()
             }),
             self.naming("kept on their own qubit pairs", |circuit| {
                 circuit.coupling == Pairs::Input

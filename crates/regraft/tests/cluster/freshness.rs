@@ -40,6 +40,35 @@ fn exhaust(cluster: &Cluster) -> Value {
     )
 }
 
+#[test]
+#[should_panic(expected = "fetch gives a dearer result")]
+fn known_issue_a_fetched_result_is_dearer_than_its_input() {
+    let cluster = Cluster::searching(1);
+    let [input, bare, rules] = ["a.qasm", "bare.rules", "own.rules"].map(|it| cluster.path(it));
+    let library = "regraft-rules 1\ngate rz cost 0\ngate sx cost 1\ngate x cost 1\ngate cx cost 10\n\
+        gate cz cost 10\ndefine h = rz(pi/2) 0; sx 0; rz(pi/2) 0\ncx 0 1; cx 0 1 -> nothing\n";
+    std::fs::write(&bare, library).unwrap();
+    let mut complete = crate::harness::regraft();
+    succeed(
+        complete
+            .args(["rules", "complete"])
+            .arg(bare)
+            .arg("--out")
+            .arg(&rules),
+    );
+    std::fs::write(&input, "OPENQASM 2.0; qreg q[2]; cz q[0],q[1];").unwrap();
+    let [input, rules] = [&input, &rules].map(|it| it.to_str().unwrap());
+    let run = report(
+        &cluster,
+        &["optimize", input, "--time=10m", "--rules", rules],
+        "out",
+    );
+    let fetched = report(&cluster, &["fetch", run["job"].as_str().unwrap()], "again");
+    let cost = |report: &Value| report["totals"]["two_qubit_after"].as_i64().unwrap();
+    assert_eq!(cost(&run), 10);
+    assert_eq!(cost(&fetched), 10, "fetch gives a dearer result");
+}
+
 fn best(cluster: &Cluster, group: &str) -> Value {
     exchange(
         &mut cluster.command(&["store", "best", group, "--timeout=3s"]),

@@ -2,6 +2,7 @@
 
 mod batches;
 mod circuits;
+mod costs;
 mod directions;
 mod folder;
 mod harness;

@@ -129,7 +129,7 @@ impl Run<'_, '_> {
         let nodes = piece_around(&draft.tile, anchor, format.piece_gates);
         let circuit = cut_out(&draft.tile, &nodes).circuit;
         Some(Field {
-            coupling: draft.allowed_pairs(&circuit, &nodes).map(Arc::new),
+            coupling: draft.coupling_of(&circuit, &nodes).map(Arc::new),
             // No runner publishes, so its gates need no true IDs.
             piece: Snapshot::of_root(circuit, DiffId::default()),
             runners: Vec::new(),

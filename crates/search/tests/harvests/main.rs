@@ -3,6 +3,7 @@
 mod blocks;
 mod circuits;
 mod credits;
+mod directions;
 mod fans;
 mod judge;
 mod large_inputs;

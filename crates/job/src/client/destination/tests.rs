@@ -67,6 +67,15 @@ fn a_bridge_holds_a_checkpoint_whose_proof_has_grown_on_meanwhile() {
 }
 
 #[test]
+fn a_timed_run_never_replaces_its_own_checkpoint_by_a_dearer_result() {
+    let folder = tempfile::tempdir().unwrap();
+    let subject = run(&folder, Deadline::of_ten_seconds(Duration::ZERO));
+    subject.checkpoint().unwrap();
+    let kept = subject.destination.publish(dearer(&subject)).unwrap();
+    assert_eq!(kept.map(|it| it.after.two_qubit), Some(1));
+}
+
+#[test]
 fn bridges_do_not_pile_up_under_repeated_kills() {
     let folder = folder_with_a_result();
     for _ in 0..3 {

@@ -1,0 +1,49 @@
+//! An input in the gates that the library declares. If one-qubit gates have a cost, lowering it into
+//! the search's gates and spelling it again may cost more than the search then gains.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use regraft_check::{Checker, Draft, Spliced, Summary};
+use regraft_circuit::{Cost, GateSet, Program};
+use regraft_rules::Library;
+
+use super::original::Original;
+use crate::files::Staged;
+
+/// See the module.
+pub(super) struct Unlowered {
+    pub original: Original,
+    pub cost: Cost,
+}
+
+impl Unlowered {
+    /// The input that has been `lowered` for the search, if it is cheaper as it was.
+    pub fn read(
+        library: &Arc<Library>,
+        lowered: &Program,
+        read: impl FnOnce(&GateSet) -> anyhow::Result<Program>,
+    ) -> Option<Self> {
+        let gates = library.gate_set();
+        let has_cost = |kind| gates.arity(kind) == 1 && gates.cost(kind).two_qubit > 0;
+        (library.is_lowered_for_search() && gates.kinds().any(has_cost)).then_some(())?;
+        let listed = library.listed();
+        // It may pass a limit in those gates, and is then no cheaper.
+        let program = read(listed.gate_set()).ok()?;
+        let cost = listed.gate_set().cost_of(&program.circuit);
+        (cost < gates.cost_of(&library.spelt(&lowered.circuit))).then(|| {
+            let original = Original::new(program, Arc::new(Checker::new(listed)), None);
+            original.put_away();
+            Self { original, cost }
+        })
+    }
+
+    /// Stages a proof of no steps, which shows it equal to itself.
+    pub fn stage_proof(&self, path: &Path) -> anyhow::Result<(Staged, Summary)> {
+        let (library, mut file) = (self.original.checker.library(), Staged::new(path));
+        let bare = Spliced::new(&self.original.circuit(), library.gate_set());
+        let draft = Draft::new(library.clone(), self.original.root_id());
+        let summary = file.append(|out| Ok(draft.end(bare, out)?))?;
+        Ok((file, summary))
+    }
+}
