@@ -8,7 +8,7 @@
 
 **Fix.** A frame that keeps gates for Braket has format 4. In any other, a division or a remainder of what may have been an integer, or a captured register, fails that circuit with its cause.
 
-**Cost.** The stored text does not tell `t/2` from `0.5*t`, or `g(3)` from `g(3.0)`, so some right results need `--force` and then `verify`. Earlier programs cannot fetch a frame of format 4.
+**Cost.** The stored text does not tell `t/2` from `0.5*t`, even where it says `1.0*angle_0/2`, or `g(3)` from `g(3.0)`, so some right results need `--force` and then `verify`. Earlier programs cannot fetch a frame of format 4.
 
 **Not done.** A call that the earlier release lowered, such as `g(3)` with `rx(t/2)`, left no mark. It has the specification's meaning, and `verify` with the input refuses it.
 

@@ -10,7 +10,8 @@ An input's own `rx(t/2)` with an integer for `t` got another meaning than Braket
 **Fix.** Nothing is guessed. A kept definition has its arguments token for token (`qasm/spelling.rs`). `qasm/integers.rs` follows types and known values through a file's own gates;
 a call in which an integer argument meets `%` or a division with a remainder is copied, and not lowered. `verify` uses the same walk to refuse a Braket result that divides other integers than its input.
 
-**Cost.** Such a call is a fence. An earlier result is refused if it divides an integer otherwise, even where the two happen to agree, as for a loop over even numbers or an angle that has no effect.
+**Cost.** Such a call is a fence. A Braket file of 200,000 calls of its own gate, each with another angle, took about 40% longer to read (one run, on a busy machine).
+An earlier result is refused if it divides an integer otherwise, even where the two happen to agree, as for a loop over even numbers or an angle that has no effect, or if the argument with the division is written in other terms: about 1% of the earlier results of programs made to mix types.
 
 **What lost.** Copying every call with an integer argument: `g(0)` and `g(4)` would be fences, and their earlier proofs would fail. A type in every number: it would slow all reading for the sake of a few files.
 

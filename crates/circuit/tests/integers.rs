@@ -139,7 +139,8 @@ fn an_earlier_program_is_marked_if_it_does_not_tell_integers_from_floats() {
         ("inner(3*#)", LOOP, true),
         ("inner(3.0)", "box { g(0.5) $0; }", true),
         ("rx(#)", "inner(3.0) $0;", true),
-        ("rx(1.0*#/2)", LOOP, false),
+        ("rx(1.0*#/2)", LOOP, true),
+        ("rx(1.0*#/2)", "box { g(0.5) $0; }", false),
         ("rx(2*#)", LOOP, false),
         ("rx(#/2)", "box { g(1.0) $0; g(pi) $0; g(4) $0; }", false),
         (

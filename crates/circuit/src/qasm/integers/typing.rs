@@ -48,7 +48,7 @@ impl Type {
 pub(super) struct Typing<'t> {
     pub types: Types<'t>,
     parameters: Option<(&'t Positions<'t>, &'t [Type])>,
-    /// Whether `3.0` may stand for `3`.
+    /// Whether `3.0` may stand for `3`, and `1.0*t` for `t`.
     doubts_floats: bool,
     has_operation: bool,
     /// The last operands, in words that do not depend on brackets, on the names of parameters, or on the
@@ -186,8 +186,7 @@ impl<'t> Typing<'t> {
             Token::Integer => self.leaf(text, Type::integer(cursor.take().parse().ok())),
             Token::Decimal => {
                 let whole = (cursor.take().strip_suffix(".0")).and_then(|it| it.parse().ok());
-                // No release wrote an integer factor with a point.
-                match whole.filter(|_| self.doubts_floats && cursor.peek() != Token::Star) {
+                match whole.filter(|_| self.doubts_floats) {
                     Some(whole) => self.leaf(text, Type::integer(Some(whole)).suspected_if(true)),
                     None => self.leaf(text, Type::Float),
                 }
