@@ -15,7 +15,8 @@ A halt is for ever, which takes three precautions:
 - A region whose majority is away is not halted. One that is halted, and not weighed in time, is carried, and then moved to a new group (`Site::revive`).
 - A harvest that is late is now lost, so a large region's last diffs are waited for 5 s longer for each million gates.
 
-Carrying remains for moves, whose old group cannot be halted. A move now keeps its seams, so no late diff lies across one. The old group is looked at for as long as it is away, not just for 30 s.
+Carrying remains for moves, whose old group cannot be halted. A move now keeps its seams, so no late diff lies across one. The old group is looked at for as long as it is away: a tester of the core showed
+that 30 s of looks ran out during a partition of a minute, after which workers went back from 57,236 gates to 130,404.
 Every coordinator carries, 4 s after each live one before it, so one that is alive and silent holds up nothing. The maker's own shortcut is gone.
 
 **What lost.** Cutting again when a pick is beaten would double the pause in every crowd. Cutting two neighbours anew makes late diffs of its own. Undoing an evicted diff needs its steps backwards.
@@ -23,8 +24,10 @@ Every coordinator carries, 4 s after each live one before it, so one that is ali
 **Still open.** After a move, a late diff is not carried if it evicts one of the pick's, or if its group is back only after the next round. It stays saved, and counts towards its own round's best.
 The mover would need the majority that it lacks.
 
-**Cost.** The halt and the weighing add 10 to 90 ms to a round's pause on 50,000 to 400,000 gates, and a review if one is owed. Stragglers' last harvests must be found again: 0.01 to 0.08% of the gain on
+**Cost.** The halt and the weighing add 10 to 150 ms to a round's pause on 50,000 to 400,000 gates, 0.3 s on 1.5 million, and a review if one is owed.
+Six pairs of jobs, side by side on a busy machine (100,000 gates, 8 regions, 30 s), ended at 29,504 `cx` on average with it and 29,538 without. Six earlier single pairs of other sizes ended from level to 4% higher with it, where runs of one build differ by 8%.
+All were fresh, and so were three with one or two nodes paused across the round's end. Stragglers' last harvests must be found again: 0.01 to 0.08% of the gain on
 [42 machines](regions.md). If the catalogue or the room goes between the check and the new round, the circuit is not searched until that is saved.
 
 **Tests.** `the_next_round_lacks_no_diff_that_was_confirmed`, `gain_saved_after_a_moves_pick_is_carried_on`, `late_gain_is_carried_on_though_an_earlier_coordinator_is_alive_and_does_nothing`,
-`a_region_that_is_not_weighed_in_time_is_carried_and_then_moved` and `known_issue_a_late_diff_that_evicts_is_not_carried_on_after_a_move` (job).
+`late_gain_is_carried_on_after_a_long_absence`, `a_region_that_is_not_weighed_in_time_is_carried_and_then_moved` and `known_issue_a_late_diff_that_evicts_is_not_carried_on_after_a_move` (job).

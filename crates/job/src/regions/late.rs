@@ -12,7 +12,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use regraft_circuit::{Circuit, Gate, Kind};
 use regraft_diff::{DiffId, GateId, Placed, Rank, root_id};
@@ -340,6 +340,8 @@ impl Site {
             }
             left.carried = better(left.carried, shown);
         }
+        let is_carried = better(best, left.carried) == left.carried;
+        ensure!(is_carried, "no replica sends it");
         Ok(())
     }
 }

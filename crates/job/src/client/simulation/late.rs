@@ -1,6 +1,7 @@
 //! Gain that regions save after their picks.
 
 use regraft_circuit::Gate;
+use regraft_node::{BoxFuture, Bytes, GroupHandle, Reading, Service};
 
 use super::*;
 use crate::regions::Round;
@@ -92,8 +93,25 @@ async fn gain_saved_after_a_moves_pick_is_carried_on() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn late_gain_is_carried_on_though_an_earlier_coordinator_is_alive_and_does_nothing() {
+/// Answers nothing.
+struct Mute;
+
+impl Service for Mute {
+    fn group_ready(&self, _: GroupHandle) {}
+
+    fn group_deleted(&self, _: GroupId) {}
+
+    fn call(self: Arc<Self>, _: GroupId, _: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(async { Bytes::new() })
+    }
+
+    fn readings(&self) -> Vec<Reading> {
+        Vec::new()
+    }
+}
+
+/// One coordinator, after so many idle `seniors`, carries gain that cannot be had during an `absence`.
+async fn carry_alone(seniors: usize, absence: Duration) {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (mut world, first) = searched(1, &host, folder.path()).await;
     move_all(&world.site, &first).await;
@@ -102,12 +120,25 @@ async fn late_gain_is_carried_on_though_an_earlier_coordinator_is_alive_and_does
     }
     let second = Round::clone(world.rounds().current().unwrap());
     let new = Vec::from_iter(second.regions().map(|(spec, _)| spec.id));
-    let carrying = tokio::spawn(world.site.clone().carry_late_gain(second, 1));
+    host.set_service(Arc::new(Mute));
+    let carrying = tokio::spawn(world.site.clone().carry_late_gain(second, seniors));
+    tokio::time::sleep(absence).await;
+    stand_in::serve(&host);
     while (new.iter()).all(|&id| host.status().group(id).unwrap().stats.held == 0) {
         assert!(!carrying.is_finished(), "nothing is carried");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     host.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_gain_is_carried_on_though_an_earlier_coordinator_is_alive_and_does_nothing() {
+    carry_alone(1, Duration::ZERO).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_gain_is_carried_on_after_a_long_absence() {
+    carry_alone(0, Duration::from_secs(35)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
