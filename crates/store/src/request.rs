@@ -168,7 +168,7 @@ pub struct Listed {
 }
 
 /// Asks for the records that lead from one saved selection to another. Every replica gives the same
-/// pages, so a client may change replicas between them.
+/// pages, so a client may change replicas between them. One that lacks `from` begins at the root.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Follow {
     /// A selection whose records, and whose ancestors' records, the client has; `None` for the root.

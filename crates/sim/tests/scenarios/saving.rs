@@ -246,6 +246,22 @@ fn following_crosses_a_fork_in_pages_from_any_replicas() {
 }
 
 #[test]
+fn the_way_from_a_selection_that_a_restore_has_undone_begins_at_the_root() {
+    let (workload, mut group, diffs) = searched(Limits::default());
+    group.save(0, batch(&diffs)).unwrap();
+    let [undone, later] = [5, 30].map(|end| select(&workload, None, &diffs[..end]));
+    group.save(0, Record::from(later.clone()).into()).unwrap();
+    let mut way = |from, to, skip| match group.ask(0, Request::Follow(Follow { from, to, skip })) {
+        Ok(Response::Followed(page)) => Some(page.batch.encode()),
+        _ => None,
+    };
+    let whole = way(None, later.id(), 0).unwrap();
+    assert_eq!(way(Some(undone.id()), later.id(), 0), Some(whole));
+    assert_eq!(way(Some(undone.id()), later.id(), 1), None);
+    assert_eq!(way(Some(later.id()), undone.id(), 0), None);
+}
+
+#[test]
 fn the_order_of_arrival_changes_no_merge_result() {
     let (workload, mut forwards, mut diffs) = searched(Limits::default());
     let mut random = Rng::with_seed(4);

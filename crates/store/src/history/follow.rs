@@ -7,19 +7,18 @@ use super::{Mark, Rooted};
 use crate::{Batch, Follow, Followed, MAX_BATCH_WEIGHT, Record};
 
 impl Rooted {
-    /// One page of about `page_bytes`, or `None` unless both selections are within `saved`.
+    /// One page of about `page_bytes`, or `None` unless the selection to reach is within `saved`.
+    /// If the other is not, as after a restore, the way begins at the root.
     pub fn follow(
         &self,
         follow: Follow,
         saved: &Mark,
         page_bytes: usize,
     ) -> Result<Option<Followed>, CheckError> {
-        let ends = self
-            .selections
-            .find(follow.from)?
-            .zip(self.selections.find(Some(follow.to))?);
         let unsaved = Some(saved.digest.selections as u32);
-        let Some((from, to)) = ends.filter(|&(from, to)| from.max(to) < unsaved) else {
+        let find = |id| (self.selections.find(id)).map(|at| at.filter(|&place| place < unsaved));
+        let from = find(follow.from)?.or((follow.skip == 0).then_some(None));
+        let Some((from, to)) = from.zip(find(Some(follow.to))?) else {
             return Ok(None);
         };
         let (mut batch, mut weight, mut skip) = (Batch::default(), 0, follow.skip);
