@@ -61,14 +61,18 @@ async fn pass_over_a_round(lacks_root: bool, has_empty_spare: bool) -> bool {
     }
     site.announce(round).await.unwrap();
 
-    let best = reader().read().await;
-    assert_eq!(best.cost, Some(saved));
     let sampled = loop {
         let status = client.status(&home.replicas[0]).await.unwrap();
-        if status.groups.iter().all(|it| it.stats.unsaved_bytes == 0) {
+        if status
+            .groups
+            .iter()
+            .all(|it| it.is_caught_up() && it.stats.unsaved_bytes == 0)
+        {
             break status;
         }
     };
+    let best = reader().read().await;
+    assert_eq!(best.cost, Some(saved));
     let statuses = |group: &GroupSpec| Vec::from_iter(sampled.group(group.id).copied());
     let rounds = provable_rounds(&client, statuses).await;
     assert_eq!(rounds[&home.id].iter().count(), 1, "status counts both");
