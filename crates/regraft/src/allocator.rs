@@ -19,6 +19,13 @@ const TIGHT_ARENA_KIB: i32 = 32 << 10;
 /// `mi_option_arena_reserve`, which the bindings do not name.
 const ARENA_RESERVE: libmimalloc_sys::mi_option_t = 23;
 
+/// How many heaps the system's allocator may have under a limit,
+#[cfg(target_env = "gnu")]
+const TIGHT_HEAPS: i32 = 4;
+/// and the least block that a node then maps by itself.
+#[cfg(target_env = "gnu")]
+const TIGHT_MAPPED_BYTES: i32 = 256 << 10;
+
 /// See the module.
 pub struct Allocator;
 
@@ -47,7 +54,23 @@ pub fn heed_address_limit() {
 
         if getrlimit(Resource::RLIMIT_AS).is_ok_and(|(limit, _)| limit != RLIM_INFINITY) {
             // SAFETY: it only sets a parameter, and no other thread is allocating.
-            unsafe { mallopt(M_ARENA_MAX, 4) };
+            unsafe { mallopt(M_ARENA_MAX, TIGHT_HEAPS) };
+        }
+    }
+}
+
+/// Under a low limit on mapped memory, has the system's allocator unmap what is freed. Its heaps would
+/// keep the most that each has ever held, though a node goes by what is resident. Call it before any
+/// thread starts.
+pub fn unmap_when_freed() {
+    #[cfg(target_env = "gnu")]
+    if is_systems(usize::MAX) {
+        use nix::libc::{M_ARENA_MAX, M_MMAP_THRESHOLD, mallopt};
+
+        // SAFETY: they only set parameters, and no other thread is allocating.
+        unsafe {
+            mallopt(M_ARENA_MAX, TIGHT_HEAPS);
+            mallopt(M_MMAP_THRESHOLD, TIGHT_MAPPED_BYTES);
         }
     }
 }

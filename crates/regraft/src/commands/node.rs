@@ -12,7 +12,7 @@ use regraft_node::{Cluster, Host, NodeName, NodeStatus};
 use regraft_rules::Library;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::allocator::{collect, give_back};
+use crate::allocator::{collect, give_back, unmap_when_freed};
 use crate::display::note;
 
 #[derive(clap::Args)]
@@ -35,6 +35,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    unmap_when_freed();
     let cluster = Cluster::load(&args.cluster)?;
     let cores = std::thread::available_parallelism()?.get();
     // Two at least, so that decoding one large message does not keep pings from being answered.

@@ -180,3 +180,31 @@ fn a_node_that_is_smaller_than_its_peers_holds_back_what_does_not_fit_and_stays_
         }
     }
 }
+
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn a_node_under_a_limit_unmaps_what_deleted_jobs_have_held() {
+    let cluster = capped(1, 0, "-d 4000000");
+    let pid = std::fs::read_to_string(cluster.path("node0/pid")).unwrap();
+    let mapped_mib = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+        let mut words = status.split_once("VmData:").unwrap().1.split_whitespace();
+        words.next().unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let [small, large] = ["small.qasm", "large.qasm"].map(|name| cluster.path(name));
+    write_circuit(&small, 1);
+    write_circuit(&large, 300);
+    let create = |file: &Path| {
+        let created = exchange(cluster.command(&["store", "create"]).arg(file), &[]).remove(0);
+        created["job"].as_str().unwrap().to_owned()
+    };
+    create(&small);
+    let before = mapped_mib();
+    // The small ones stay, and so keep a heap from shrinking.
+    let four = || [(); 4].map(|()| (create(&large), create(&small)).0);
+    let jobs = std::thread::scope(|scope| [(); 8].map(|()| scope.spawn(four)).map(|it| it.join()));
+    for job in jobs.into_iter().flat_map(Result::unwrap) {
+        succeed(&mut cluster.command(&["cluster", "delete", &job]));
+    }
+    eventually("it has unmapped them", || mapped_mib() < before + 60);
+}
