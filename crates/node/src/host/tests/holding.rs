@@ -111,7 +111,8 @@ async fn a_refusal_counts_though_the_node_is_slow_to_give_it() {
         std::thread::sleep(Duration::from_secs(1));
     });
     has_begun.recv().unwrap();
-    let client = hosts[0].client();
+    // Its own greeting is never late.
+    let client = hosts[2].client();
     let outcome = client.found("job", "next", GroupId([9; 16])).await;
     making_room.join().unwrap();
     hosts.iter().for_each(Host::shut_down);
