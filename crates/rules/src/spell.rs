@@ -198,11 +198,20 @@ impl Library {
         })
     }
 
-    /// The kinds of gate that the spelling may leave in a direction that the device lacks.
+    /// The kinds of gate that the spelling cannot turn to the device's direction, or only at a cost.
     pub fn irreversible_kinds(&self) -> Vec<Kind> {
         let gates = self.gate_set();
-        let turned = |index: RuleIx| self.rules()[index.0 as usize].left[0].kind;
-        let reversible = Vec::from_iter(self.reversals(Turning::Clifford).map(turned));
+        let cost = |side: &[Pattern]| {
+            side.iter()
+                .map(|it| gates.cost(it.kind).two_qubit)
+                .sum::<i64>()
+        };
+        let turned_freely = |index: RuleIx| {
+            let Rule { left, right, .. } = &self.rules()[index.0 as usize];
+            (cost(right) <= cost(left)).then_some(left[0].kind)
+        };
+        let reversible =
+            Vec::from_iter(self.reversals(Turning::Clifford).filter_map(turned_freely));
         let mut kinds = Vec::from_iter(gates.kinds());
         kinds.retain(|&it| gates.arity(it) == 2 && !reversible.contains(&it));
         // A gate that is only defined is turned round once it is unfolded.

@@ -6,8 +6,8 @@ const TOFFOLI: &str = "h q[2]; cx q[1],q[2]; tdg q[2]; cx q[0],q[2]; t q[2]; cx 
     tdg q[2]; cx q[0],q[2]; t q[1]; t q[2]; h q[2]; cx q[0],q[1]; t q[0]; tdg q[1]; cx q[0],q[1];";
 const H_BY_SX: &str = "define h = rz(pi/2) 0; sx 0; rz(pi/2) 0\n";
 
-/// Optimises and verifies `body`, and returns what the two files cost by `costs`, and the summary.
-fn optimise(costs: &[(&str, i64)], definitions: &str, body: &str) -> ([i64; 2], String) {
+/// A desk with the completed library `own.rules`, and `body` in `a.qasm`.
+fn desk_with(costs: &[(&str, i64)], definitions: &str, body: &str) -> Desk {
     let desk = Desk::new();
     let gates = String::from_iter(
         costs
@@ -21,8 +21,14 @@ fn optimise(costs: &[(&str, i64)], definitions: &str, body: &str) -> ([i64; 2], 
     desk.succeed("rules complete bare.rules --out own.rules");
     desk.write(
         "a.qasm",
-        &format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[3]; {body}"),
+        &format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[7]; {body}"),
     );
+    desk
+}
+
+/// Optimises and verifies `body`, and returns what the two files cost by `costs`, and the summary.
+fn optimise(costs: &[(&str, i64)], definitions: &str, body: &str) -> ([i64; 2], String) {
+    let desk = desk_with(costs, definitions, body);
     let line = "optimize a.qasm --out out --rules own.rules --tries 20k --coupling all";
     let output = desk.run(line);
     assert_success(line, &output);
@@ -73,4 +79,20 @@ fn gates_that_are_cheaper_than_a_rotation_are_searched_as_they_are() {
     let body = format!("{TOFFOLI} cx q[1],q[2]; cx q[1],q[2];");
     let (both, _) = optimise(&costs, "define x = h 0; z 0; h 0\n", &body);
     assert_eq!(both, [15, 13]);
+}
+
+#[test]
+fn no_saved_gain_is_spent_on_turning_gates_round() {
+    let costs = [("rz", 0), ("sx", 1), ("x", 1), ("cx", 10)];
+    let [a, b, c] = ["q[0],q[1],q[4]", "q[2],q[4],q[5]", "q[3],q[5],q[6]"];
+    let body = String::from_iter([a, b, c, b, a, b, c, b].map(|it| format!("ccx {it};")));
+    let desk = desk_with(&costs, H_BY_SX, &body);
+    desk.succeed(
+        "optimize a.qasm --out out --rules own.rules --tries 20k --threads 1 --coupling input",
+    );
+    let circuit = &desk.report("out")["circuits"][0];
+    let count = |part: &str, field: &str| circuit[part][field].as_i64().unwrap();
+    let chosen = count("gain", "saved") - count("gain", "redone") - count("gain", "undone");
+    let removed = count("before", "two_qubit") - count("after", "two_qubit");
+    assert!(chosen > 0 && removed >= chosen, "{circuit}");
 }
