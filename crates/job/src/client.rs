@@ -39,7 +39,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use regraft_check::Checker;
-use regraft_circuit::{Coupling, Program};
+use regraft_circuit::{Coupling, GateSet, Program};
 use regraft_diff::Rewrite;
 use regraft_node::{Client, Cluster, Host};
 use regraft_rules::Library;
@@ -91,27 +91,26 @@ pub enum CouplingChoice {
 }
 
 impl CouplingChoice {
-    /// The pairs for one input, unless any will do. If its library [hides directions](Library::hides_directions),
-    /// a map's are compared with those of the input `as_written`.
-    pub fn for_input(
+    /// The pairs that a result for `input` may use. It is in the gates of `library`, and its file can be
+    /// `read` into others, to compare a map's directions with those that were written.
+    pub fn for_input<E>(
         &self,
         input: &Program,
-        as_written: Option<&Program>,
-    ) -> Option<Arc<Coupling>> {
-        match self {
+        library: &Library,
+        read: impl FnOnce(&GateSet) -> Result<Program, E>,
+    ) -> Result<Option<Arc<Coupling>>, E> {
+        let read = |gates: &_| Ok(read(gates)?.circuit);
+        Ok(match self {
             Self::Auto => Coupling::if_routed(input).map(Arc::new),
             Self::All => None,
             Self::Input => Some(Arc::new(Coupling::of_circuit(&input.circuit))),
-            Self::Fixed(map) => Some(
-                match map
-                    .directions()
-                    .first_against(&as_written.unwrap_or(input).circuit)
-                {
-                    Some(_) => Arc::new(map.undirected()),
-                    None => map.clone(),
-                },
-            ),
-        }
+            Self::Fixed(map) => {
+                match library.is_written_against(map.directions(), &input.circuit, read)? {
+                    true => Some(Arc::new(map.undirected())),
+                    false => Some(map.clone()),
+                }
+            }
+        })
     }
 }
 

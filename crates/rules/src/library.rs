@@ -5,9 +5,9 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use regraft_circuit::{Circuit, GateSet, Kind};
+use regraft_circuit::{Circuit, Directions, Gate, GateSet, Kind};
 
-use crate::header::Header;
+use crate::header::{Header, SWAPS};
 use crate::lemma::Appendix;
 use crate::text::{self, MAGIC, VERSION};
 use crate::{Definition, Lemma, Rule, RuleIx};
@@ -260,7 +260,25 @@ impl Library {
 
     /// If it [hides directions](Library::hides_directions), a gate set that shows them.
     pub fn gates_for_directions(&self) -> Option<GateSet> {
-        (self.hides_directions()).then(|| self.header.gates_without_definitions())
+        (self.hides_directions()).then(|| self.header.gates_without_definitions(&[]))
+    }
+
+    /// Whether a file has a gate that is written against `directions`. It has been `lowered` into this
+    /// library's gates, and can be `read` into others. A swap that is lowered counts for nothing.
+    pub fn is_written_against<E>(
+        &self,
+        directions: &Directions,
+        lowered: &Circuit,
+        read: impl FnOnce(&GateSet) -> Result<Circuit, E>,
+    ) -> Result<bool, E> {
+        let may_be = || self.hides_directions() || directions.first_against(lowered).is_some();
+        if directions.is_empty() || !may_be() {
+            return Ok(false);
+        }
+        let gates = self.header.gates_without_definitions(&SWAPS);
+        let counts = |name| !SWAPS.contains(&name) || self.gate_set.kind(name).is_some();
+        let is_against = |it: &Gate| directions.is_against(it) && counts(gates.name(it.op.kind));
+        Ok(read(&gates)?.gates.iter().any(is_against))
     }
 
     /// The library's own definitions of gates outside its gate set.

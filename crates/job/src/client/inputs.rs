@@ -159,12 +159,12 @@ impl InputFile {
             .map(read)
             .transpose()?;
         let unlowered = Unlowered::read(library, &program, read);
+        let mut coupling = (session.options.coupling).for_input(&program, library, read)?;
         drop(text);
         ensure!(
             fits_once_spelt(&program.circuit, library, session.growth, MAX_GATES),
             "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
         );
-        let mut coupling = (session.options.coupling).for_input(&program, as_written.as_ref());
         // The store's circuit may not show the directions, and a worker's tile may have lost them.
         let binds_search = || !library.irreversible_kinds().is_empty();
         if let Some(input) = (as_written.as_ref()).or_else(|| binds_search().then_some(&program)) {

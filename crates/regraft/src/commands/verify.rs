@@ -58,10 +58,9 @@ pub fn verdict(
     let read_input = |read, lowering: &Library| {
         let (program, phase) = lower(read, input, &text, lowering.gate_set())?;
         let is_on_a_map = matches!(coupling, CouplingChoice::Fixed(_));
-        let gates = lowering.gates_for_directions().filter(|_| is_on_a_map);
-        let as_written = gates.map(|it| lower(read, input, &text, &it)).transpose()?;
+        let again = |gates: &_| lower(read, input, &text, gates).map(|it| it.0);
         Ok(Lowered {
-            coupling: coupling.for_input(&program, as_written.as_ref().map(|it| &it.0)),
+            coupling: coupling.for_input(&program, lowering, again)?,
             is_on_a_map,
             program,
             phase,

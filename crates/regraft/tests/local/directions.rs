@@ -57,6 +57,24 @@ fn an_input_against_the_listed_order_shows_that_the_map_has_no_directions() {
 }
 
 #[test]
+fn a_swap_shows_nothing_about_a_maps_directions() {
+    for swap in ["swap q[2],q[1];", "iswap q[1],q[2];"] {
+        let desk = Desk::new();
+        desk.write("a.qasm", &format!("{BRIDGE} barrier q; {swap}"));
+        desk.write("map", "0 1\n1 2\n2 0\n");
+        desk.succeed("optimize a.qasm --out out --tries 100k --coupling map");
+        let gates = two_qubit_gates(&desk, "out");
+        let is_listed = |it: &String| ["cx q[2],q[0];", "cx q[1],q[2];"].contains(&&**it);
+        let mut cx = gates.iter().filter(|it| it.starts_with("cx"));
+        assert!(gates.len() > 2 && cx.all(is_listed), "{gates:?}");
+        desk.succeed("verify a.qasm out/a.qasm out/a.proof --coupling map");
+        desk.succeed("optimize a.qasm --out free --tries 100k --coupling all");
+        let refused = desk.run("verify a.qasm free/a.qasm free/a.proof --coupling map");
+        assert!(stderr(&refused).contains("the map lists only"));
+    }
+}
+
+#[test]
 fn a_library_whose_definition_reverses_a_gate_keeps_the_inputs_directions() {
     let desk = Desk::new();
     let turn = "rz(pi/2) 0; sx 0; rz(pi/2) 0; rz(pi/2) 1; sx 1; rz(pi/2) 1";

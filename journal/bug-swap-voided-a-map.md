@@ -1,0 +1,15 @@
+# One `swap` voided all directions of a one-way map
+
+**Found by** a tester of the clients.
+
+**How it showed.** A routed input with a `swap`, and every gate in the map's order, came back with `ecr` against the map, also on other pairs. `verify --coupling MAP` passed it.
+
+**Cause.** A gate against the listed order shows that a map has no directions. It was looked for in the lowered input, where a swap is three `cx` in both directions.
+
+**Fix.** If the lowered input has such a gate, the file is read again with its swaps whole, and only its other gates count. `optimize` and `verify` share that.
+
+**Cost.** An input that goes against a map's order is read twice. `verify` refuses an earlier result that went against the map so.
+
+**What failed.** Ignoring every pair that the input uses both ways was not coded: a large circuit on an undirected map uses all of them so, and its earlier results would be refused.
+
+**Test.** `a_swap_shows_nothing_about_a_maps_directions`.
