@@ -13,26 +13,28 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use regraft_circuit::{Circuit, Gate, Kind};
 use regraft_diff::{DiffId, GateId, Placed, Rank, root_id};
 use regraft_node::{GroupHandle, GroupSpec};
 use regraft_rules::Library;
-use regraft_store::{Batch, Best, Record, Wire, better};
+use regraft_store::{Batch, Record, Wire, better};
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
+use super::errands::PROBE;
 use super::service::ask_late_gain;
 use super::{Round, Site, fetch_root};
 
 /// The old regions are looked at after each of these pauses. Workers save for 30 s after a round.
 const PAUSES_MS: [u64; 10] = [50, 200, 250, 500, 1_000, 2_000, 4_000, 8_000, 8_000, 8_000];
-/// One that is out of reach meanwhile is looked at until it has answered so many times in a row.
-const LOOKS_AFTER_ABSENCE: u32 = 4;
-/// What each live coordinator that comes earlier is given.
-const SENIORS_TURN: Duration = Duration::from_secs(4);
+/// They begin anew after this pause while a region is away, and after the second if its gain was not carried.
+const RETRIES: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(8));
+/// What each live coordinator that comes earlier is given, once there is late gain.
+const SENIORS_TURN: Duration = Duration::from_secs(8);
 const REGIONS_AT_ONCE: usize = 8;
 /// The most of one region's late gain that is carried.
 const MAX_DIFFS: usize = 200_000;
@@ -210,8 +212,6 @@ struct Left {
     /// The best whose gain has been carried, and the new diffs that have been saved for that.
     carried: Option<Rank>,
     sent: HashSet<DiffId>,
-    /// How many looks it is owed for having been away.
-    owed_looks: u32,
 }
 
 impl Site {
@@ -226,42 +226,57 @@ impl Site {
         let is_left = |spec: &GroupSpec| round.regions().all(|(new, _)| new.id != spec.id);
         let left = old.iter().zip(&round.picks).enumerate();
         let left = left.filter(|(_, (spec, _))| is_left(spec));
-        let mut regions = Vec::from_iter(left.map(|(place, (spec, &pick))| Left {
+        let regions = Vec::from_iter(left.map(|(place, (spec, &pick))| Left {
             place,
             spec: spec.clone(),
             pick,
             carried: pick,
             sent: HashSet::new(),
-            owed_looks: 0,
         }));
         let locate = |cutting| block_in_place(|| Whereabouts::new(cutting, &site.library));
         let whereabouts = OnceCell::new();
         let retrace = async || anyhow::Ok(locate(site.retrace(&old, &round).await?));
         let whereabouts = || whereabouts.get_or_try_init(&retrace);
         let seniors = &round.home.spec.replicas[..seniors];
-        let (began, mut pauses) = (Instant::now(), PAUSES_MS.into_iter());
-        while !regions.is_empty() {
-            let pause_ms = pauses.next().unwrap_or(PAUSES_MS[PAUSES_MS.len() - 1]);
-            sleep(Duration::from_millis(pause_ms)).await;
-            let course = site.feed.course(home);
-            let is_over = site.feed.clock.now_ms() >= round.plan.end_ms();
-            if course.has_ended || course.rounds.current_id() != Some(id) {
-                return;
-            }
-            let alive = site.count_alive(seniors, &round.home.spec).await;
-            if began.elapsed() < SENIORS_TURN * alive as u32 {
-                continue;
-            }
-            let carrying = stream::iter(&mut regions).for_each_concurrent(REGIONS_AT_ONCE, async |left| {
-                left.owed_looks = left.owed_looks.saturating_sub(1);
-                if let Err(cause) = site.carry(left, &round, whereabouts()).await {
-                    tracing::debug!(%cause, "cannot carry the late gain of {} yet", left.spec.id);
-                    left.owed_looks = LOOKS_AFTER_ABSENCE;
+        let (hasty, turns) = (
+            site.client.with_patience(PROBE),
+            Semaphore::new(REGIONS_AT_ONCE),
+        );
+        let watch = async |mut left: Left| {
+            let (mut pauses, mut noticed) = (PAUSES_MS.into_iter(), None);
+            while let Some(pause_ms) = pauses.next() {
+                sleep(Duration::from_millis(pause_ms)).await;
+                let course = site.feed.course(home);
+                if course.has_ended || course.rounds.current_id() != Some(id) {
+                    return;
                 }
-            });
-            carrying.await;
-            regions.retain(|left| pauses.len() > 0 || (left.owed_looks > 0 && !is_over));
-        }
+                let read = hasty.read_best(&left.spec, left.carried).await.ok();
+                let mut retry = read.is_none_or(|it| it.stale).then_some(RETRIES.0);
+                if let Some(best) = read.map(|it| it.rank).filter(|&it| it != left.carried) {
+                    let alive = site.count_alive(seniors, &round.home.spec).await as u32;
+                    if noticed.get_or_insert_with(Instant::now).elapsed() < SENIORS_TURN * alive {
+                        retry = Some(RETRIES.0);
+                    } else {
+                        let _turn = turns.acquire().await;
+                        match site.carry((&mut left, best), &round, whereabouts()).await {
+                            Ok(()) => noticed = None,
+                            Err(cause) => {
+                                let group = left.spec.id;
+                                tracing::debug!(%cause, "cannot carry the late gain of {group} yet");
+                                retry = Some(RETRIES.1);
+                            }
+                        }
+                    }
+                }
+                if let Some(retry) =
+                    retry.filter(|_| site.feed.clock.now_ms() < round.plan.end_ms())
+                {
+                    sleep(retry).await;
+                    pauses = PAUSES_MS.into_iter();
+                }
+            }
+        };
+        join_all(Vec::from_iter(regions.into_iter().map(watch))).await;
     }
 
     /// Reads what went into the cut of the `old` regions, and what came out as `round`.
@@ -300,20 +315,13 @@ impl Site {
         })
     }
 
-    /// The `whereabouts` are waited for only if there is something to carry.
+    /// Carries what `left` has gained up to its `best`, at least.
     async fn carry(
         &self,
-        left: &mut Left,
+        (left, best): (&mut Left, Option<Rank>),
         round: &Round,
         whereabouts: impl Future<Output = anyhow::Result<&Whereabouts>>,
     ) -> anyhow::Result<()> {
-        let Best { rank: best, stale } = self.client.read_best(&left.spec, left.carried).await?;
-        if stale {
-            left.owed_looks = LOOKS_AFTER_ABSENCE;
-        }
-        if best == left.carried {
-            return Ok(());
-        }
         let whereabouts = whereabouts.await?;
         for node in left.spec.replicas.iter() {
             if better(best, left.carried) == left.carried {
