@@ -325,6 +325,12 @@ impl DataFolder {
         !self.stopwatch.has_stalled() && reserve::is_ample(self.stopwatch.time(free_bytes))
     }
 
+    /// Whether little is left of the room that was kept back.
+    pub fn is_reserve_nearly_spent(&self) -> bool {
+        let look = || reserve::is_nearly_spent(&self.path);
+        !self.stopwatch.has_stalled() && self.stopwatch.time(look)
+    }
+
     /// Gives up the room that is kept back, and tells whether there was any.
     pub fn release_reserve(&self) -> bool {
         fs::remove_file(self.path.join(reserve::FILE)).is_ok()

@@ -6,10 +6,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use regraft_store::{GroupId, Stop};
+use regraft_store::{Batch, GroupId, Record, Stop, Wire};
 
 use super::data::no_room;
 use super::{GroupHandle, Host};
+use crate::Error;
+use crate::catalogue::Entry;
 
 impl Host {
     /// Notes if the node has come to run with room.
@@ -29,6 +31,23 @@ impl Host {
     /// Whether the node must exit for `stop`.
     pub(super) fn is_fatal(&self, stop: &Stop) -> bool {
         !stop.calls_for_a_restart() && (!stop.lacks_room() || self.0.has_had_room.load(Relaxed))
+    }
+
+    /// Fails if `batch`, for the catalogue, would take the last room and deletes no job. Jobs on other
+    /// machines would otherwise use it up, and then none could be deleted.
+    pub(super) fn spare_last_room(&self, batch: &Batch) -> Result<(), Error> {
+        let deletes = |record: &Record| match record {
+            Record::Note(note) => matches!(Entry::from_bytes(note), Ok(Entry::Tombstone { .. })),
+            _ => false,
+        };
+        let is_last = (self.0.data.as_ref()).is_some_and(|data| data.is_reserve_nearly_spent());
+        if !is_last || batch.records.iter().all(deletes) {
+            return Ok(());
+        }
+        Err(Error::Stopped {
+            node: self.name().clone(),
+            cause: no_room().to_string(),
+        })
     }
 
     /// Gives up the reserve, and stops the circuits' replicas, which would use it up. They stay

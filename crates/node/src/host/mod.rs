@@ -330,6 +330,9 @@ impl Host {
                 _ => {}
             }
         }
+        if let (GroupId::CATALOGUE, Request::Save(batch)) = (id, &request) {
+            self.spare_last_room(batch)?;
+        }
         if matches!(&request, Request::Save(batch) if self.must_refuse(batch)) {
             return Err(Refusal::Busy.into());
         }

@@ -11,6 +11,8 @@ pub(super) const FILE: &str = "reserve";
 const BYTES: u64 = 1 << 20;
 /// What must be free to set it aside: enough that the next start does not give it up at once.
 const LEAST_FREE_BYTES: u64 = 3 * BYTES;
+/// So much of it is for tombstones alone.
+const LAST_BYTES: u64 = BYTES / 4;
 /// Enough for the files of the replicas that a node opens at once.
 const LEAST_INODES: nix::libc::fsfilcnt_t = 256;
 
@@ -56,6 +58,11 @@ pub(super) fn check_inodes(folder: &Path) -> io::Result<()> {
 /// Whether the room could be set aside with so much free.
 pub(super) fn is_ample(free_bytes: Option<u64>) -> bool {
     free_bytes.is_none_or(|bytes| bytes >= LEAST_FREE_BYTES)
+}
+
+/// Whether the room in `folder` has been given up, and little is left of it.
+pub(super) fn is_nearly_spent(folder: &Path) -> bool {
+    !folder.join(FILE).exists() && free_bytes(folder).is_some_and(|bytes| bytes < LAST_BYTES)
 }
 
 /// The cause of a replica's stop on a full disk.

@@ -150,6 +150,23 @@ fn a_job_is_deleted_though_one_of_three_machines_is_nearly_full() {
     "#);
 }
 
+#[test]
+fn jobs_on_added_machines_leave_the_last_room_of_a_full_catalogue_to_deletions() {
+    run(r#"
+        for node in 0 1 2 3 4; do
+            place node$node small/node$node
+        done
+        up 5
+        job=$(create in.qasm)
+        "$0" cluster down --dir D
+        rm small/node*/reserve
+        fill_but 200K
+        up 10 || true
+        if ask store create in.qasm --timeout 3s; then exit 1; fi
+        ask cluster delete "$job" --timeout 1m
+    "#);
+}
+
 /// The node has room to open its replica, and then copies more than fits.
 #[test]
 fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
