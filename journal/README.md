@@ -145,6 +145,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 One entry for each: who found it, how it showed, its cause, the fix, its cost and its test.
 
+- [A 33rd new job waited for an older one's first pass](bug-33rd-new-job-waited.md)
 - [`status` gave no advice when ready replicas shared a machine](bug-advice-counts-replicas.md)
 - [A healthy job that lacked time got a `fault`](bug-ample-time-misjudged.md)
 - [`verify` accepted two inputs in another order](bug-annotation-taken-for-a-gate.md)
@@ -153,6 +154,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`barrier;` held only the qubits named before it](bug-bare-barrier.md)
 - [A small file that expands ended a long job at once](bug-batch-ends-at-once.md)
 - [The best depended on when the extractor began](bug-best-depends-on-timing.md)
+- [A written best was replaced by the bare input](bug-best-fell-back-to-input.md)
 - [A fresh best was lost when disks were replaced after a closing](bug-best-lost-after-half-closing.md)
 - [A better selection hid that a round's pick was lost](bug-better-selection-hides-lost-pick.md)
 - [A kill during a rerun left a damaged proof](bug-bridge-of-two-proofs.md)
@@ -166,6 +168,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The client key could make a wiped replica ready](bug-client-could-found-old-group.md)
 - [A client that could not reach one node never closed that node's groups](bug-client-cut-from-steward.md)
 - [A running client could not follow a move through its spare](bug-client-ignored-spares.md)
+- [A running client followed its circuit no further after a restore](bug-client-stuck-after-restore.md)
 - [Stalled files and late work ignored `--time` and signals](bug-client-waits-without-deadline.md)
 - [A machine whose clock had fallen back to 1970 was shut out](bug-clock-at-1970.md)
 - [A job's end shut out saved diffs, and called the result fresh](bug-closed-before-extraction.md)
@@ -174,6 +177,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A report took its counts from a replica that was cut off](bug-counts-from-cut-off-replica.md)
 - [A map was not applied to gates in fences](bug-coupling-skips-fences.md)
 - [After a cut circuit had moved, `fetch` still needed old replicas](bug-cut-circuit-needs-old-replicas.md)
+- [A worker that was cut off while it rested idled for 12 s](bug-cut-off-worker-rested.md)
 - [Workers that were cut off looked like a lack of time](bug-cut-off-workers-exit-0.md)
 - [The CZ stage planned with rules that its library lacked](bug-cz-stage-without-its-rules.md)
 - [Other users could read the data folder](bug-data-folder-readable.md)
@@ -185,12 +189,15 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A closed group confirmed diffs that could never be chosen](bug-diff-saved-after-closing.md)
 - [`cluster down` killed an unrelated process](bug-down-kills-a-stranger.md)
 - [Any download on its node kept a worker with a stuck steward](bug-download-hid-a-stuck-steward.md)
+- [A rerun replaced an earlier release's cheaper result, and its annotated page](bug-earlier-folder-overwritten.md)
 - [An earlier job's right result did not read back, even with `--force`](bug-earlier-job-did-not-read-back.md)
+- [`fetch` wrote an earlier job's gates, which Braket computes otherwise](bug-earlier-job-in-braket.md)
 - [Four intact replicas never saved, and a wiped one counted at its second start](bug-empty-disk-misjudged.md)
 - [An empty selection became a cut circuit's best](bug-empty-group-beats-rounds.md)
 - [Replacing a moved circuit's old machines made it unfetchable](bug-empty-group-hides-spare.md)
 - [A result was final before its extractor's review](bug-end-without-review.md)
 - [A job that had ended kept later ones out](bug-ended-job-held-memory.md)
+- [`verify` refused right results of `e74ece1` for files with no include](bug-equal-braket-results-refused.md)
 - [`store export` failed after a move, though `fetch` worked](bug-export-after-move.md)
 - [`store export` left its scratch folder on a signal](bug-export-left-scratch.md)
 - [`store export` of a region said "the data ends too soon"](bug-export-of-a-region.md)
@@ -216,6 +223,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An index with forged checksums passed a start](bug-forged-index-passed-a-start.md)
 - [A log with forged checksums passed a start](bug-forged-log-passed-a-start.md)
 - [A gain was never chosen once its ancestors were forgotten](bug-forgotten-ancestors.md)
+- [Under a `ulimit`, a second job aborted nodes that were empty](bug-freed-memory-stayed-mapped.md)
 - [A read was fresh though saved diffs were still unweighed](bug-fresh-before-extraction.md)
 - [A beaten answer was called fresh](bug-fresh-without-evidence.md)
 - [A full disk could still end every start, or keep the catalogue stopped](bug-full-disk-ended-every-start.md)
@@ -232,6 +240,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Workers idled from the end of a round that nothing followed](bug-idle-after-round.md)
 - [`cluster init` and `cluster up` could replace keys that were in use](bug-init-replaces-keys.md)
 - [`cluster init` undid a replacement](bug-init-undoes-a-replacement.md)
+- [Arguments lost their types on the way to Braket](bug-integer-arguments.md)
 - [One replica's invalid record stopped all its peers](bug-invalid-record-stopped-peers.md)
 - [The names in a kept definition captured the file's own](bug-invented-names-captured.md)
 - [A node whose host name has only an IPv6 address could not be reached](bug-ipv6-name.md)
@@ -283,11 +292,14 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [What a user had added inside a report was overwritten](bug-notes-inside-a-report-lost.md)
 - [A catalogue with some history made every result stale](bug-old-catalogue-makes-stale.md)
 - [An old cluster file with named nodes on two machines forgets `--allow-few-hosts`](bug-old-file-forgets-few-hosts.md)
+- [A node restored with the file of a catalogue of one confirmed saves alone](bug-old-file-saved-alone.md)
 - [`fetch` of an earlier release's job went against its input's directions](bug-old-job-lost-directions.md)
 - [`fetch` returned an earlier release's job that was not equal to its input](bug-old-job-misread.md)
 - [An old `owner` file was believed too much and too little](bug-old-owner-file-misread.md)
+- [Takeovers of long ago delayed the next](bug-old-takeovers-delayed-the-next.md)
 - [A circuit with no client was never moved if its three watchers were dead](bug-orphan-never-moved.md)
 - [A rerun with an imported library replaced a cheaper result, with no copy](bug-other-numbering-of-gates.md)
+- [A node that sought a peer at its former address looked ready](bug-outdated-address-looked-ready.md)
 - [A node that had missed the new cluster file looked ready](bug-outdated-node-looked-ready.md)
 - [A file was refused for a gate called `rz_custom`](bug-own-gate-taken-for-renamed.md)
 - [Commands panicked if they could not start a thread](bug-panic-without-a-thread.md)
@@ -303,6 +315,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Fences lost their phase](bug-phase-of-fences.md)
 - [A long file was lowered differently on several threads](bug-pieces-read-otherwise.md)
 - [`(-pi)**17` was refused as not real](bug-power-of-a-negative-number.md)
+- [A fractional power of zero was refused](bug-power-of-zero.md)
 - [The page on proofs did not describe the bytes](bug-proof-format-page.md)
 - [The pytket pass did not cancel a rotation against its inverse](bug-pytket-inverse.md)
 - [The pytket pass broke a circuit that reads the shot number](bug-pytket-shot-number.md)
@@ -318,26 +331,32 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An earlier release's right result was refused, and a rerun replaced it](bug-released-lowering-refused.md)
 - [A replica whose log was gone stayed ready](bug-removed-log-still-ready.md)
 - [A file with two kinds of renamed gate gets no result (open)](bug-renamed-fences-sort-otherwise.md)
+- [A file with two kinds of renamed gate got no result](bug-renamed-gates-sort-otherwise.md)
 - [A repair could double a log](bug-repair-doubled-the-log.md)
 - [A proof of 510 bytes took gigabytes](bug-replay-memory.md)
+- [The report forgot a move if the old group ended best](bug-report-forgot-a-move.md)
 - [A restart right after a deletion kept the job's library for good](bug-restart-kept-a-deleted-library.md)
 - [Every start stayed in each acknowledgement](bug-restarts-grew-acknowledgements.md)
 - [After a restore of the whole cluster, nodes were `recovering` for ever](bug-restore-leaves-unlisted-groups.md)
 - [A job that outlived a restore gained nothing more](bug-restored-job-searches-lost-round.md)
 - [After a restore, the best was a round that had no proof](bug-restored-round-without-proof.md)
 - [After a restore across a move, `fetch` failed for good](bug-restored-spare-is-empty.md)
+- [An input in the library's own gates came back at a higher cost](bug-result-dearer-than-input.md)
 - [The writer made results that the reader took otherwise](bug-result-does-not-read-back.md)
 - [A result did not load in its input's tool](bug-result-names-clash.md)
 - [A result that did not verify was reported as checked](bug-result-not-read-back.md)
 - [Retiring nodes destroyed a job that had been cut](bug-retiring-loses-rounds.md)
 - [A library that defines `cx` in reverse gave results against the map](bug-reversed-definition-off-map.md)
+- [A review aborted a node that was short of memory](bug-review-aborted-a-node.md)
 - [A better rival of an old diff was not chosen, even by a review](bug-review-freezes-too.md)
+- [A review lost the sequels of what it evicted](bug-review-lost-sequels.md)
 - [A review missed gain that takes a diff and its child](bug-review-misses-families.md)
 - [A review counted as done when nothing showed that it was owed](bug-review-taken-as-done.md)
 - [A file of rewrites was replaced without a copy](bug-rewrites-file-replaced.md)
 - [A full file of rewrites overran `--time`](bug-rewrites-overrun-time.md)
 - [A run gave up on a shared `--rewrites` file while others were taking their turns](bug-rewrites-queue-given-up.md)
 - [A damaged proof could be kept as checked](bug-rotten-proof-kept.md)
+- [A round whose parent a restore had undone was the best, and could not be fetched](bug-round-without-a-parent.md)
 - [A routed circuit came back off its device](bug-routed-off-device.md)
 - [Rule files at the documented limits were refused](bug-rule-limits.md)
 - [Many cancellations on one wire took quadratic time](bug-runs-of-placeholders.md)
@@ -354,7 +373,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A very slow worker kept a large first pass, and so cost more than a dead one](bug-slow-worker-kept-a-first-pass.md)
 - [The Slurm example gave no result if a machine never started](bug-slurm-first-start.md)
 - [The Slurm example searched nothing if only its first machine started](bug-slurm-nobody-searched.md)
+- [A node that lacked the memory for its replicas died, and again at each start](bug-small-node-outgrown.md)
 - [A slow reader on a socket got half of the report](bug-socket-reader-cut-off.md)
+- [A client could not follow a spare from a selection that the spare lacks](bug-spare-lacks-the-clients-branch.md)
 - [A batch of thousands was not read in time under a hardware library](bug-speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](bug-spelling-overruns-time.md)
 - [The report and `verify` counted a spelt input differently](bug-spelt-input-counted-twice.md)
@@ -372,11 +393,15 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A replica that had been stopped could depose a steward that was well](bug-stopped-replica-deposed-a-steward.md)
 - [A steward that had been stopped handed a first pass out again](bug-stopped-steward-blamed-workers.md)
 - [A steward that answered no request held a worker for 20 s](bug-stuck-steward-held-workers.md)
+- [A first `init` that swapped the storing nodes advised `--allow-few-hosts`](bug-swap-advised-few-hosts.md)
+- [One `swap` voided all directions of a one-way map](bug-swap-voided-a-map.md)
 - [Symmetric gates came back against the input's direction](bug-symmetric-gates-turned.md)
 - [The report's `t` rose with a library that defines `cx` by `ch`](bug-t-count-of-definitions.md)
+- [A test's node could not listen on its port](bug-test-lost-its-port.md)
 - [Some tests of nodes showed less than they seemed to](bug-tests-that-showed-nothing.md)
 - [Some tests were weaker than they looked](bug-tests-weaker-than-they-looked.md)
 - [On five to seven machines, losing three can stop a group and the catalogue together](bug-three-of-seven-machines.md)
+- [With costs on one-qubit gates, a better best was dearer once written](bug-turning-had-a-cost.md)
 - [Two empty disks waited for each other, circuit by circuit](bug-two-empty-disks-waited.md)
 - [The passes refused operations that span qubits without coupling them](bug-uncoupled-operations-refused.md)
 - [A cheaper result that could not be judged was replaced](bug-unjudged-result-replaced.md)
@@ -392,4 +417,5 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`verify` panicked on a valid proof](bug-verify-without-definition-lemma.md)
 - [Later diffs stood in for one that was unweighed](bug-weighed-by-count.md)
 - [Ten gates on a wide register ran nodes out of memory](bug-wide-registers.md)
+- [The pytket pass turned `YYPhase` round in a wide circuit](bug-wide-yy-turned.md)
 - [Workers stayed with a steward that was cut off from its group](bug-workers-stay-with-deposed-steward.md)

@@ -82,7 +82,9 @@ def _optimize(circuit: Circuit, options: Options) -> Circuit:
     exchange: Exchange[_Command]
     exchange = Exchange(circuit.qubits, options, in_half_turns=True, definitions=_DEFINITIONS)
     is_wide = circuit.n_qubits + circuit.n_bits >= _WIDE
-    from_graph = is_wide and _pytket_graph.is_listable(circuit, set(_NAMES))
+    # The graph is that of a rebased circuit, in which a YYPhase goes the other way.
+    turned = set() if options.get("coupling") == "all" else {OpType.YYPhase}
+    from_graph = is_wide and _pytket_graph.is_listable(circuit, set(_NAMES) - turned)
     lines = (_lines_of_graph if from_graph else _lines_of_commands)(circuit, exchange)
     builder = Builder(_total, _make_gate, _place, partial(_rebuild, circuit))
     result, phase, _ = exchange.run(lines, builder)

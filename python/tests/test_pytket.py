@@ -57,6 +57,16 @@ def test_every_known_gate_keeps_its_matrix(rules: str | None, basis: str) -> Non
     assert {command.op.type.name for command in result} <= set(basis.split())
 
 
+def test_no_gate_is_turned_against_its_pair() -> None:
+    for (angles, qubits), names in GATES.items():
+        for name in sorted(set(names.split()) - {"SWAP", "ISWAPMax"}) if qubits == 2 else []:
+            circuit = Circuit(2).add_gate(OpType[name], [0.3] * angles, [0, 1])
+            result = circuit.copy()
+            RegraftPass(tries=0, coupling="input").apply(result)
+            pairs = {tuple(it.qubits) for it in result if len(it.qubits) == 2}
+            assert pairs == {tuple(circuit.qubits)}, name
+
+
 def test_symbols_merge() -> None:
     a, b = Symbol("a"), Symbol("gamma")
     circuit = Circuit(2).ZZPhase(a / 2 + 0.1, 0, 1).ZZPhase(b - a, 0, 1).Ry(2 * sin(a) * b, 0)

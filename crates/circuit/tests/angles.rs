@@ -183,6 +183,15 @@ fn a_long_fraction_is_written_so_that_floats_can_hold_its_parts() {
 }
 
 #[test]
+fn zero_has_every_positive_power() {
+    let read = |text: &str| text.parse::<regraft_circuit::Angle>().ok();
+    for text in ["0.0^1.5", "0^pi", "0^(1/3)"] {
+        assert_eq!(read(text), read("0"), "{text}");
+    }
+    assert_eq!(read("0^(-1.5)"), None);
+}
+
+#[test]
 fn a_negative_number_has_every_whole_power() {
     for exponent in [16, 17, 18, -17] {
         let angle: regraft_circuit::Angle = format!("(2-pi)^{exponent}").parse().unwrap();

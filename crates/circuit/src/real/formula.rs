@@ -176,6 +176,9 @@ fn simpler_power(base: &Real, exponent: &Real) -> Result<Option<Real>, RealError
     if !base.is_constant() || !exponent.is_constant() {
         return Ok(None);
     }
+    if base.is_zero() && exponent.approximate() > 0.0 {
+        return Ok(Some(Real::default()));
+    }
     if let Some(whole) = whole.filter(|_| base.approximate() < 0.0) {
         let size = Function::Power.apply(&[base.clone().negated(), exponent.clone()])?;
         return Ok(Some(if whole % 2 == 0 { size } else { size.negated() }));
