@@ -12,4 +12,7 @@
 
 **What failed.** Ignoring every pair that the input uses both ways was not coded: a large circuit on an undirected map uses all of them so, and its earlier results would be refused.
 
-**Test.** `a_swap_shows_nothing_about_a_maps_directions`.
+The first fix left two places that took the lowered input to follow the map, and a tester of it found both. A swap that a library defines one way gave its pair the wrong direction; now the map's comes first.
+And the input's cost was counted before its swaps were turned, so a dearer input was handed out in place of the best.
+
+**Tests.** `a_swap_shows_nothing_about_a_maps_directions`, `a_swap_that_a_library_lowers_one_way_follows_the_map`, `the_cost_of_turning_an_inputs_swaps_does_not_outweigh_its_gain`.

@@ -22,11 +22,11 @@ impl Directions {
         Directions::of_pairs(&used_pairs(circuit))
     }
 
-    /// What a result for an input must keep to on `map`. A pair's direction is that of the input's
-    /// gates, or else of the map, or else of the gates in the input's fences.
+    /// What a result for an input must keep to on `map`. A pair's direction is that of the map,
+    /// or else of the input's gates, or else of the gates in the input's fences.
     pub fn on_map(circuit: &Circuit, frame: &Frame, map: &Coupling) -> Directions {
         let mut used = used_pairs(circuit);
-        let shown = Directions::of_pairs(&used).and(map.directions());
+        let shown = map.directions().clone().and(&Directions::of_pairs(&used));
         used.extend(frame.pairs_in_fences().known.iter().map(|&(a, b)| [a, b]));
         shown.and(&Directions::of_pairs(&used))
     }

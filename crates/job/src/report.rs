@@ -3,11 +3,12 @@
 mod html;
 mod words;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use regraft_check::Summary;
-use regraft_circuit::{Circuit, Cost, Coupling, GateSet, NonClifford, WrittenCounts};
-use regraft_rules::{Library, StageOff};
+use regraft_circuit::{Circuit, Cost, Coupling, Directions, GateSet, NonClifford, WrittenCounts};
+use regraft_rules::{Library, StageOff, Turning};
 use serde::{Deserialize, Serialize};
 
 pub use html::render_html;
@@ -232,10 +233,19 @@ impl Counts {
     }
 
     /// Counts a lowered input as a result would be spelt, but with every rotation that it came with.
-    pub(crate) fn of_input(circuit: &Circuit, library: &Library) -> Self {
+    pub(crate) fn of_input(
+        circuit: &Circuit,
+        library: &Library,
+        way: (&Directions, Turning),
+    ) -> Self {
+        // A lowered swap may go against a map.
+        let written = match way.0.first_against(circuit) {
+            Some(_) => Cow::Owned(library.spell(circuit, way, |_, _| {})),
+            None => library.spelt(circuit),
+        };
         Self {
             non_clifford: NonClifford::of(circuit, library.gate_set()),
-            ..Self::of(&library.spelt(circuit), library.gate_set())
+            ..Self::of(&written, library.gate_set())
         }
     }
 }

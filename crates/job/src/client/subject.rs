@@ -131,9 +131,10 @@ impl Subject {
     fn survey(&self) -> &Survey {
         self.survey.get_or_init(|| {
             let input = self.unlowered().map_or(self.original(), |it| &it.original);
-            let circuit = &input.circuit();
+            let (circuit, library) = (&input.circuit(), input.checker.library());
+            let way = (self.original().directions(), self.original().turning);
             Survey {
-                before: Counts::of_input(circuit, input.checker.library()),
+                before: Counts::of_input(circuit, library, way),
                 pairs: Coupling::of_circuit(circuit),
             }
         })

@@ -96,3 +96,20 @@ fn no_saved_gain_is_spent_on_turning_gates_round() {
     let removed = count("before", "two_qubit") - count("after", "two_qubit");
     assert!(chosen > 0 && removed >= chosen, "{circuit}");
 }
+
+#[test]
+fn the_cost_of_turning_an_inputs_swaps_does_not_outweigh_its_gain() {
+    let costs = [("rz", 0), ("sx", 1), ("x", 1), ("cx", 10)];
+    let swaps = "swap q[1],q[2]; barrier q;".repeat(6);
+    let desk = desk_with(
+        &costs,
+        H_BY_SX,
+        &format!("cx q[0],q[1]; cx q[0],q[1]; {swaps}"),
+    );
+    desk.write("map", "0 1\n1 2\n");
+    desk.succeed("optimize a.qasm --out out --rules own.rules --tries 20k --coupling map");
+    let totals = &desk.report("out")["totals"];
+    let [before, after] =
+        ["two_qubit_before", "two_qubit_after"].map(|it| totals[it].as_i64().unwrap());
+    assert!(after <= before - 20, "{totals}");
+}
