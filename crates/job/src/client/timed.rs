@@ -194,7 +194,10 @@ impl Job {
                 let note = Announcement::Inputs(part.into()).to_bytes();
                 let client = self.client.with_patience(GREETING.min(left));
                 let saved = client.announce(&self.id, note.into()).await;
-                saved.context("cannot reach the cluster")?;
+                saved.context(match left < time / 4 {
+                    true => "--time ran out as the job began; give more, or use a machine that is less busy",
+                    false => "cannot reach the cluster",
+                })?;
             }
             standing.job.get_or_init(|| self.id.clone());
             anyhow::Ok(())

@@ -44,6 +44,16 @@ fn a_cluster_with_no_search_thread_is_a_fault() {
 }
 
 #[test]
+fn a_time_that_loading_has_used_up_is_not_blamed_on_the_cluster() {
+    let output = optimize(&Cluster::new(1), "5ms").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && said.contains("--time ran out"),
+        "{said}"
+    );
+}
+
+#[test]
 fn workers_that_cannot_reach_the_store_are_a_fault() {
     let cluster = Cluster::new(5);
     cluster.kill("node4");
