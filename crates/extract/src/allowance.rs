@@ -40,6 +40,11 @@ impl Allowance {
         self.waiting.push_back(diff);
     }
 
+    /// Whether any refused diff is remembered.
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// Takes what an exchange has left. If that is more, returns the diffs to weigh again.
     pub fn settle(&mut self, spare: NonClifford) -> VecDeque<DiffIx> {
         let old = std::mem::replace(&mut self.spare, spare);

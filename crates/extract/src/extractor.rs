@@ -147,6 +147,19 @@ impl Extractor {
         self.pool.close_shelf();
     }
 
+    /// Whether a cycle or the count of rotations may have kept out a diff, which any later one could let in.
+    pub fn has_refused(&self) -> bool {
+        self.pool.has_forgotten_watchers
+            || !self.pool.watchers.is_empty()
+            || self.allowance.has_waiting()
+    }
+
+    /// Notes that there may be such diffs which it does not hold. Every later diff is then
+    /// [doubtful](Stats::doubtful).
+    pub fn note_refused_elsewhere(&mut self) {
+        self.pool.has_forgotten_watchers = true;
+    }
+
     /// The cost of the best graph, which may be ahead of the last selection.
     pub fn cost(&self) -> Cost {
         self.changes.cost()
@@ -197,6 +210,8 @@ impl Extractor {
             self.stats.stale += 1;
             return;
         };
+        // Even one that gains nothing may break a cycle.
+        self.stats.doubtful += u64::from(self.pool.has_forgotten_watchers);
         self.allow_work(WORK_FOR_EACH_GATE * self.pool.entry(diff).size());
         self.weigh(diff, reader);
         if self.unsettled.len() >= MAX_UNSETTLED {

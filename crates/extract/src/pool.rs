@@ -165,7 +165,7 @@ pub(crate) struct Pool {
     shelf: Shelf,
     /// Whether any diff is frozen or forgotten.
     pub has_closed_choices: bool,
-    /// Whether any was forgotten that a cycle kept out, so that nothing tells when it would fit.
+    /// Whether a diff that a cycle kept out may be forgotten or unknown, so that nothing tells when it would fit.
     pub has_forgotten_watchers: bool,
 }
 

@@ -56,7 +56,7 @@ impl Extraction {
             (best, snapshot),
         ) = (start.origin, start.best.unzip());
         let base = best.map(|best| (best.id, best.number.0));
-        let extractor = match snapshot {
+        let mut extractor = match snapshot {
             Some(snapshot) => {
                 let count = |circuit| NonClifford::of(circuit, library.gate_set());
                 let spare = count(&circuit) - count(&snapshot.circuit);
@@ -64,6 +64,9 @@ impl Extraction {
             }
             None => Extractor::of_root(library, &circuit, id, seed),
         };
+        if start.omits_unchosen {
+            extractor.note_refused_elsewhere();
+        }
         Self {
             proposed: extractor.cost(),
             first_cost: extractor.cost(),
@@ -101,6 +104,8 @@ impl Extraction {
             }
             review.extractor.close_shelf();
             (self.extractor, self.is_first) = (review.extractor, false);
+        } else if review.extractor.has_refused() {
+            self.extractor.note_refused_elsewhere();
         }
         self.reviewed = Some(doubts(&self.extractor));
         Ok(is_cheaper)

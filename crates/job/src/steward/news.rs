@@ -73,6 +73,8 @@ pub(super) struct Start {
     pub best: Option<(Rank, Snapshot)>,
     /// Whether the steward has weighed every saved diff before, so that none comes with it.
     pub is_weighed: bool,
+    /// Whether some of those are unchosen, and might fit after a later one.
+    pub omits_unchosen: bool,
     /// False if there may be more unchosen diffs than come with it.
     pub is_complete: bool,
 }
@@ -97,6 +99,7 @@ struct Restart {
     best: Option<(Rank, Sketch)>,
     unchosen: Vec<u32>,
     is_weighed: bool,
+    omits_unchosen: bool,
     saved: u32,
 }
 
@@ -115,6 +118,7 @@ impl Restart {
                 origin: self.origin,
                 best: self.best.map(|(rank, sketch)| (rank, sketch.finish())),
                 is_weighed: self.is_weighed,
+                omits_unchosen: self.omits_unchosen,
                 is_complete: self.unchosen.len() < MAX_UNCHOSEN_DIFFS,
             }),
             diffs,
@@ -168,6 +172,7 @@ impl Reading {
                     false => replica.unchosen(MAX_UNCHOSEN_DIFFS)?,
                 },
                 is_weighed,
+                omits_unchosen: is_weighed && !replica.unchosen(1)?.is_empty(),
                 saved,
             }));
         }

@@ -8,6 +8,7 @@ use regraft_store::{Batch, Input, Origin, Record, Replica, Request, Reservation,
 use super::*;
 use crate::steward::IDLE_MS;
 
+mod cycles;
 mod families;
 
 const RULES: &str = "\
@@ -15,6 +16,7 @@ cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
 cx 0 1; cx 0 1 -> nothing
 cx 0 1; cx 0 1; cx 0 1; cx 0 1 -> nothing
 cx 0 1; cx 0 1; cx 0 1 -> cx 0 1
+cx 0 1; cx 0 2; cx 0 2; cx 0 2; cx 0 2; cx 0 2 -> cx 0 2; cx 0 1
 ";
 
 /// A replica of a circuit of cx, and that circuit's gates.
