@@ -6,10 +6,9 @@
 
 **Cause.** The reserve went to the catalogue as a whole, and listings could spend all of it.
 
-**Fix.** A node that has given up its reserve and has under 256 KiB free accepts only tombstones from clients.
+**Fix.** A node that has given up its reserve and has under 256 KiB free accepts only tombstones from clients. A replica copies what its peers accept, so those do likewise once fewer than three of the
+catalogue's nodes have more room. They ask each other in the background, at most once a second while entries come.
 
 **Cost.** New jobs fail that much sooner. Each save in the catalogue looks for one file.
 
-**Left.** A replica still copies what its peers accept. If three or four of the catalogue's nodes are full and another is not, jobs enter through that one, and room must then be made by hand.
-
-**Test.** `jobs_on_added_machines_leave_the_last_room_of_a_full_catalogue_to_deletions`.
+**Tests.** `jobs_on_added_machines_leave_the_last_room_of_a_full_catalogue_to_deletions` and `no_job_takes_that_room_through_a_node_of_the_catalogue_that_is_not_full`.

@@ -136,6 +136,8 @@ pub(crate) enum Call {
     Catalogue(usize, Request),
     /// Asks which of these nodes it seeks elsewhere, in vain. Answered by [`Answer::Misplaced`].
     Misplaced(Vec<Member>),
+    /// Asks whether its disk has room for more of the catalogue than deletions. Answered by [`Answer::Fits`].
+    CatalogueRoom,
 }
 
 #[derive(Serialize, Deserialize)]

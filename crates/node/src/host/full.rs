@@ -4,14 +4,28 @@
 //! have caught up with room to spare, lack of room stops only the replica that meets it. The catalogue's
 //! is given the reserve, so that jobs can be deleted.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
-use regraft_store::{Batch, GroupId, Record, Stop, Wire};
+use regraft_store::{Batch, GroupId, Record, SAVED_COPIES, Stop, Wire};
 
 use super::data::no_room;
 use super::{GroupHandle, Host};
-use crate::Error;
 use crate::catalogue::Entry;
+use crate::protocol::Call;
+use crate::{Error, GroupSpec, NodeName};
+
+/// How often a replica of the catalogue that is given entries asks its peers for their room.
+const ASKING_GAP: Duration = Duration::from_secs(1);
+
+/// What the catalogue's nodes last said of their disks.
+#[derive(Default)]
+pub(super) struct PeersRoom {
+    asked: Option<Instant>,
+    /// The refusals of those that have room only for deletions.
+    full: BTreeMap<NodeName, Error>,
+}
 
 impl Host {
     /// Notes if the node has come to run with room.
@@ -35,13 +49,44 @@ impl Host {
 
     /// Fails if `batch`, for the catalogue, would take the last room and deletes no job. Jobs on other
     /// machines would otherwise use it up, and then none could be deleted.
-    pub(super) fn spare_last_room(&self, batch: &Batch) -> Result<(), Error> {
+    pub(super) fn spare_last_room(
+        &self,
+        catalogue: &GroupSpec,
+        batch: &Batch,
+    ) -> Result<(), Error> {
         let deletes = |record: &Record| match record {
             Record::Note(note) => matches!(Entry::from_bytes(note), Ok(Entry::Tombstone { .. })),
             _ => false,
         };
-        let is_last = (self.0.data.as_ref()).is_some_and(|data| data.is_reserve_nearly_spent());
-        if !is_last || batch.records.iter().all(deletes) {
+        if batch.records.iter().all(deletes) {
+            return Ok(());
+        }
+        self.check_last_room()?;
+        // Its peers copy whatever it takes. No entry waits for their answers, since some may be away.
+        let mut peers = self.0.peers_room.lock();
+        if peers.asked.is_none_or(|at| at.elapsed() >= ASKING_GAP) {
+            peers.asked = Some(Instant::now());
+            for node in &catalogue.replicas {
+                self.spawn(self.clone().ask_for_room(node.clone()));
+            }
+        }
+        let dispensable = catalogue.replicas.len().saturating_sub(SAVED_COPIES);
+        (peers.full.values().nth(dispensable).cloned()).map_or(Ok(()), Err)
+    }
+
+    async fn ask_for_room(self, node: NodeName) {
+        let answer = self.client().call(&node, Call::CatalogueRoom).await;
+        let full = &mut self.0.peers_room.lock().full;
+        match answer {
+            Ok(_) => _ = full.remove(&node),
+            Err(refusal @ Error::Stopped { .. }) => _ = full.insert(node, refusal),
+            Err(_) => {}
+        }
+    }
+
+    /// Fails if this node's disk has only the room that is left to deletions.
+    pub(super) fn check_last_room(&self) -> Result<(), Error> {
+        if !(self.0.data.as_ref()).is_some_and(|data| data.is_reserve_nearly_spent()) {
             return Ok(());
         }
         Err(Error::Stopped {

@@ -82,6 +82,7 @@ struct Shared {
     room: Room,
     /// Whether all of its replicas have been caught up at once, with room to spare on its disk.
     has_had_room: AtomicBool,
+    peers_room: Mutex<full::PeersRoom>,
     /// Whether it has read the catalogue.
     joined: watch::Sender<bool>,
     /// Why the node has stopped, once it has.
@@ -137,6 +138,7 @@ impl Host {
             plug: Mutex::default(),
             copying_turns: Arc::new(Semaphore::new(copying::AT_ONCE)),
             has_had_room: AtomicBool::new(false),
+            peers_room: Mutex::default(),
             joined: watch::Sender::new(false),
             stopped: watch::Sender::new(None),
         }));
@@ -289,6 +291,7 @@ impl Host {
             Call::GroupStatus(group) => Ok(Answer::GroupStatus(self.group(group)?.inspect())),
             Call::Listing(group) => Ok(Answer::Listing(self.group(group)?.listing().clone())),
             Call::Misplaced(members) => Ok(Answer::Misplaced(self.misplaced(&members).await)),
+            Call::CatalogueRoom => self.check_last_room().map(|()| Answer::Fits),
             Call::Status => Ok(Answer::Status(self.status())),
         };
         outcome.map_err(|error| match self.0.stopped.borrow().clone() {
@@ -331,7 +334,7 @@ impl Host {
             }
         }
         if let (GroupId::CATALOGUE, Request::Save(batch)) = (id, &request) {
-            self.spare_last_room(batch)?;
+            self.spare_last_room(group.spec(), batch)?;
         }
         if matches!(&request, Request::Save(batch) if self.must_refuse(batch)) {
             return Err(Refusal::Busy.into());

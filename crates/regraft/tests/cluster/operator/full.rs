@@ -167,6 +167,30 @@ fn jobs_on_added_machines_leave_the_last_room_of_a_full_catalogue_to_deletions()
     "#);
 }
 
+#[test]
+fn no_job_takes_that_room_through_a_node_of_the_catalogue_that_is_not_full() {
+    run(r#"
+        for node in 0 1 2; do
+            place node$node small/node$node
+        done
+        up 5
+        job=$(create in.qasm)
+        "$0" cluster down --dir D
+        rm small/node*/reserve
+        fill_but 200K
+        up 10 || true
+        # Each node that has room may take an entry before it has heard from its peers.
+        taken=0
+        while ask store create in.qasm --timeout 3s; do
+            test $((taken += 1)) -lt 50
+        done
+        ask cluster delete "$job" --timeout 1m
+
+        rm small/filler
+        ask store create in.qasm --timeout 1m
+    "#);
+}
+
 /// The node has room to open its replica, and then copies more than fits.
 #[test]
 fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
