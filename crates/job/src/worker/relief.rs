@@ -40,10 +40,14 @@ impl Drop for Relief {
 
 impl WorkerPool {
     /// A seat for a relief of `job`, unless it has one or there is no room.
-    fn seat_relief(self: &Arc<Self>, job: &Arc<OpenJob>) -> Option<Relief> {
+    fn seat_relief(
+        self: &Arc<Self>,
+        job: &Arc<OpenJob>,
+        is_short_of_memory: bool,
+    ) -> Option<Relief> {
         let mut reliefs = self.reliefs.lock();
         let has_one = reliefs.iter().flatten().any(|it| Arc::ptr_eq(it, job));
-        let has_room = |&seat: &usize| seat < SURE_RELIEFS || !self.host.is_short_of_memory();
+        let has_room = |&seat: &usize| seat < SURE_RELIEFS || !is_short_of_memory;
         let free = reliefs.iter().position(Option::is_none);
         let seat = free
             .or(Some(reliefs.len()))
@@ -63,7 +67,7 @@ impl WorkerPool {
 
     /// Starts a relief for `job`, if it gets a seat.
     pub(super) fn relieve(self: &Arc<Self>, job: &Arc<OpenJob>) {
-        let Some(relief) = self.seat_relief(job) else {
+        let Some(relief) = self.seat_relief(job, self.host.is_short_of_memory()) else {
             return;
         };
         let name = format!("{}/{}", self.node, self.threads + relief.seat);
@@ -82,13 +86,26 @@ mod tests {
     use crate::clock::JobClock;
     use crate::worker::fixture::Fixture;
 
-    #[tokio::test]
-    async fn each_of_many_new_jobs_gets_one_relief() {
+    fn expect_one_relief_each(jobs: usize, is_short: bool) {
         let pool = Fixture::new(&Host::in_process(), 1).pool;
         let job = |_| OpenJob::new("new".into(), &Part::default(), JobClock::start().into());
-        let jobs = Vec::from_iter((0..100).map(job).map(Arc::new));
-        let reliefs = Vec::from_iter(jobs.iter().filter_map(|job| pool.seat_relief(job)));
-        assert_eq!(reliefs.len(), jobs.len());
-        assert!(pool.seat_relief(&jobs[0]).is_none());
+        let jobs = Vec::from_iter((0..jobs).map(job).map(Arc::new));
+        let reliefs = Vec::from_iter(
+            jobs.iter()
+                .filter_map(|job| pool.seat_relief(job, is_short)),
+        );
+        assert_eq!(reliefs.len(), jobs.len(), "a new job waits");
+        assert!(pool.seat_relief(&jobs[0], is_short).is_none());
+    }
+
+    #[tokio::test]
+    async fn each_of_many_new_jobs_gets_one_relief() {
+        expect_one_relief_each(100, false);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "a new job waits")]
+    async fn known_issue_a_fifth_new_job_waits_on_a_node_that_is_short_of_memory() {
+        expect_one_relief_each(5, true);
     }
 }
