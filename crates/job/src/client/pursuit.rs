@@ -3,7 +3,7 @@
 mod conclusion;
 pub(super) mod spare;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -38,6 +38,8 @@ const CLOSING: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_secs(2);
 /// How long moving to new groups may take, and how long its spares are waited for at a time.
 const MOVING: Duration = Duration::from_secs(15);
+/// What stays of a move, though the nodes may be back before anyone asks after them.
+const LOST_GROUP: &str = "most replicas of its group were out of reach for long";
 
 /// The roots that need not be fetched, because this client saved them.
 pub(super) type KnownRoots = HashMap<GroupId, Arc<Circuit>>;
@@ -157,6 +159,8 @@ pub(super) struct Ending {
     pub is_searched: bool,
     /// What last went wrong.
     pub symptom: Option<String>,
+    /// Each group that was followed, in any round.
+    pub groups: HashSet<GroupSpec>,
 }
 
 /// Why the tracks of a line stop.
@@ -193,7 +197,7 @@ impl Pursuit<'_> {
         if self.site.local.is_some() {
             ending.freshness = Freshness::UNSHARED;
         }
-        let mut turning = Duration::ZERO;
+        let (mut turning, mut has_lost_a_group) = (Duration::ZERO, false);
         loop {
             if helpers.is_empty() && self.site.feed.course(home.id).rounds.current().is_some() {
                 let (site, seniors) = (self.site.clone(), home.replicas.len());
@@ -217,7 +221,10 @@ impl Pursuit<'_> {
             let line = self.following.subject.line();
             let (turn, tracks) = self.follow((&line, &home), caught_up.is_ok()).await;
             ending.is_searched |= tracks.iter().any(|track| track.is_searched);
-            ending.symptom = tracks.iter().find_map(|track| track.symptom.clone());
+            (ending.groups).extend(line.regions.iter().map(|region| region.spec().clone()));
+            has_lost_a_group |= matches!(turn, Turn::Lost);
+            ending.symptom = (tracks.iter().find_map(|track| track.symptom.clone()))
+                .or_else(|| has_lost_a_group.then(|| LOST_GROUP.into()));
             match turn {
                 Turn::NewRound => {}
                 Turn::Dismissed(dismissal) => self.search_end = dismissal.search_end,

@@ -292,6 +292,7 @@ impl Job {
             freshness,
             mut is_searched,
             symptom,
+            mut groups,
         } = match submitted {
             Some(pursuit) => {
                 let (desk, mut checkpoints) = (&self.session.desk, JoinSet::new());
@@ -330,7 +331,8 @@ impl Job {
             stopped = StopReason::Interrupted;
         }
         let line = subject.line();
-        let groups = Vec::from_iter(line.regions.iter().filter_map(|it| it.spec.get().cloned()));
+        groups.extend(line.regions.iter().filter_map(|it| it.spec.get().cloned()));
+        let groups = Vec::from_iter(groups);
         drop(line);
         let (mut finished, tallies) = self.write(subject, ticket, stopped, freshness).await?;
         let report = &mut finished.report;

@@ -112,19 +112,45 @@ impl Service for Starved {
     }
 }
 
+/// Does `work` while a node of the catalogue has such a thread.
+fn with_starved_node<T>(cluster: &Cluster, work: impl FnOnce(&regraft_node::Cluster) -> T) -> T {
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let name = file.catalogue_replicas().last().unwrap();
+    cluster.kill(name.as_str());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _within = runtime.enter();
+    let host = Host::start(&file, name, &cluster.path(&format!("{name}/data"))).unwrap();
+    host.set_service(Arc::new(Starved));
+    succeed(&mut cluster.command(&["status", "--wait=60s"]));
+    let outcome = work(&file);
+    host.shut_down();
+    outcome
+}
+
 #[test]
 fn a_circuit_that_had_ample_time_and_no_search_is_a_fault() {
     let cluster = Cluster::new(5);
-    cluster.kill("node4");
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let _within = runtime.enter();
-    let host = Host::start(&file, &file.members()[4].name, &cluster.path("node4/data")).unwrap();
-    host.set_service(Arc::new(Starved));
-    succeed(&mut cluster.command(&["status", "--wait=60s"]));
-    let output = optimize(&cluster, "12s").output().unwrap();
-    host.shut_down();
+    let output = with_starved_node(&cluster, |_| optimize(&cluster, "12s").output().unwrap());
     expect_fault(&output, "though the job had the time");
+}
+
+#[test]
+fn nodes_that_die_before_any_search_are_named_though_the_circuit_has_moved() {
+    let cluster = Cluster::new(8);
+    let output = with_starved_node(&cluster, |file| {
+        let client = optimize(&cluster, "40s").spawn().unwrap();
+        eventually("the circuit is saved", || {
+            cluster.status()["circuits"][0]["input_cost"].is_object()
+        });
+        // On eight machines every group has these three.
+        let names = file.members().iter().map(|member| &member.name);
+        let others = names.filter(|name| !file.catalogue_replicas().contains(name));
+        others.for_each(|name| cluster.kill(name.as_str()));
+        client.wait_with_output().unwrap()
+    });
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("it goes on from its checked best"), "{said}");
+    expect_fault(&output, "cannot reach node");
 }
 
 #[test]
