@@ -11,11 +11,12 @@ The summary also compared a count of written gates with a sum of costs.
 **Fix.** Inputs are not lowered if a one-qubit gate is cheaper than `rz`. Otherwise, if one-qubit gates have a cost, `optimize` also reads the input in the declared gates. If that is
 cheaper, it is the "before", and is handed out with an empty proof unless the result is no dearer. With costs other than a count of two-qubit gates, the summary gives only the costs.
 
-**Cost.** Such an input is read twice. A library whose `t` is cheaper than its `rz` loses the directed stages.
+**Cost.** Such an input is read twice. A library whose `t` is cheaper than its `rz` loses the directed stages, and its earlier `--rewrites` file, whose rewrites are in the lowered gates: that is copied and begun anew.
 
 **What failed.** Never lowering when a one-qubit gate has a cost was not coded: it would turn the directed stages off for a device's own gate set, and lose most of the gain.
+With the first fix, `fetch` into the job's own folder failed, since it cannot verify that empty proof without the input's file. A tester of the fix found that. It now takes the pair's voucher.
 
 **Still open.** The store holds only the lowered input, so `fetch` has nothing cheaper to hand out, and can return the 22.
 
-**Tests.** `an_input_that_lowering_makes_dearer_comes_back_no_dearer`, `gates_that_are_cheaper_than_a_rotation_are_searched_as_they_are`, and
+**Tests.** `an_input_that_lowering_makes_dearer_comes_back_no_dearer`, `gates_that_are_cheaper_than_a_rotation_are_searched_as_they_are`, `fetch_keeps_the_unlowered_input_that_its_job_has_written`, and
 `known_issue_a_fetched_result_is_dearer_than_its_input`.

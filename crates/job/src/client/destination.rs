@@ -266,6 +266,9 @@ impl Destination {
         }
         let verdict = examination.verdict.get().expect("it was waited for");
         if let Ok(Earlier::Unjudged(reason)) = verdict {
+            if let Some(figures) = seal::vouched(&self.original, self.paths()) {
+                return Ok(Earlier::Valid(Box::new(figures), None));
+            }
             ensure!(
                 (examination.claimed.get()).is_none_or(|claimed| cost(claimed) >= own),
                 "the earlier {} {reason}; it is cheaper, so it stays. Give another --out, or \

@@ -40,9 +40,8 @@ fn exhaust(cluster: &Cluster) -> Value {
     )
 }
 
-#[test]
-#[should_panic(expected = "fetch gives a dearer result")]
-fn known_issue_a_fetched_result_is_dearer_than_its_input() {
+/// The cost that `fetch` reports in `out`, once `optimize` has put an input of cost 10 in the folder "out".
+fn cost_fetched_into(out: &str) -> i64 {
     let cluster = Cluster::searching(1);
     let [input, bare, rules] = ["a.qasm", "bare.rules", "own.rules"].map(|it| cluster.path(it));
     let library = "regraft-rules 1\ngate rz cost 0\ngate sx cost 1\ngate x cost 1\ngate cx cost 10\n\
@@ -63,10 +62,25 @@ fn known_issue_a_fetched_result_is_dearer_than_its_input() {
         &["optimize", input, "--time=10m", "--rules", rules],
         "out",
     );
-    let fetched = report(&cluster, &["fetch", run["job"].as_str().unwrap()], "again");
+    let fetched = report(&cluster, &["fetch", run["job"].as_str().unwrap()], out);
     let cost = |report: &Value| report["totals"]["two_qubit_after"].as_i64().unwrap();
     assert_eq!(cost(&run), 10);
-    assert_eq!(cost(&fetched), 10, "fetch gives a dearer result");
+    cost(&fetched)
+}
+
+#[test]
+fn fetch_keeps_the_unlowered_input_that_its_job_has_written() {
+    assert_eq!(cost_fetched_into("out"), 10);
+}
+
+#[test]
+#[should_panic(expected = "fetch gives a dearer result")]
+fn known_issue_a_fetched_result_is_dearer_than_its_input() {
+    assert_eq!(
+        cost_fetched_into("other"),
+        10,
+        "fetch gives a dearer result"
+    );
 }
 
 fn best(cluster: &Cluster, group: &str) -> Value {
