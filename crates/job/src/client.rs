@@ -9,6 +9,7 @@ mod destination;
 mod earlier;
 mod faults;
 mod fetch;
+mod headroom;
 mod inputs;
 mod keepsakes;
 mod line;

@@ -6,9 +6,13 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 /// The lesser of its limits on address space and on data, which also count what is mapped and never
 /// touched. It allocates nothing.
 pub fn mapped_bytes() -> Option<u64> {
-    let limits = [Resource::RLIMIT_AS, Resource::RLIMIT_DATA].map(getrlimit);
-    let limits = limits.into_iter().flatten().map(|(soft, _)| soft);
-    limits.filter(|&soft| soft != RLIM_INFINITY).min()
+    own_limits().into_iter().flatten().min()
+}
+
+/// Its limits on address space and on data.
+fn own_limits() -> [Option<u64>; 2] {
+    let soft = |resource| Some(getrlimit(resource).ok()?.0).filter(|&it| it != RLIM_INFINITY);
+    [Resource::RLIMIT_AS, Resource::RLIMIT_DATA].map(soft)
 }
 
 /// Its share, as one of so many `sharers`, of the machine's memory and swap, or of its control group's
@@ -29,6 +33,61 @@ fn group_bytes(system: &mut System, sharers: u64) -> Option<u64> {
     let limits = (process.cgroup_limits()).filter(|it| it.total_memory < system.total_memory())?;
     let is_alone = limits.rss <= 2 * process.memory();
     Some(limits.total_memory / if is_alone { 1 } else { sharers })
+}
+
+/// What this process uses of one of its limits.
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    /// As that limit counts it.
+    pub used_bytes: u64,
+    /// The limit.
+    pub limit_bytes: u64,
+}
+
+/// Measures this process against each of its limits, by what that limit counts.
+pub struct Gauge {
+    /// On address space, on data and on what is resident.
+    limits: [Option<u64>; 3],
+}
+
+impl Gauge {
+    /// For a process that shares its machine with no other.
+    pub fn of_process() -> Self {
+        let [space, data] = own_limits();
+        Self {
+            limits: [space, data, resident_bytes(1)],
+        }
+    }
+
+    /// The lowest limit.
+    pub fn limit_bytes(&self) -> Option<u64> {
+        self.limits.into_iter().flatten().min()
+    }
+
+    /// The limit of which least is left. Only Linux tells how much data is mapped.
+    pub fn read(&self) -> Option<Usage> {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let field = |name| {
+            let kib = status.split_once(name)?.1.split_whitespace().next()?;
+            Some(kib.parse::<u64>().ok()? << 10)
+        };
+        let resident = || Some(memory_stats::memory_stats()?.physical_mem as u64);
+        let used = [
+            field("VmSize:"),
+            field("VmData:"),
+            field("VmRSS:").or_else(resident),
+        ];
+        let usages = used
+            .into_iter()
+            .zip(self.limits)
+            .filter_map(|(used, limit)| {
+                Some(Usage {
+                    used_bytes: used?,
+                    limit_bytes: limit?,
+                })
+            });
+        usages.min_by_key(|it| it.limit_bytes.saturating_sub(it.used_bytes))
+    }
 }
 
 #[cfg(test)]

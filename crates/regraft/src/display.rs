@@ -128,7 +128,9 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
     }
     for circuit in &report.circuits {
         if let Some(fault) = &circuit.fault {
-            notes.push(format!("error: {} was not searched: {fault}", circuit.name));
+            let (name, has_gained) = (&circuit.name, circuit.diffs.chosen > 0);
+            let extent = if has_gained { " to the end" } else { "" };
+            notes.push(format!("error: {name} was not searched{extent}: {fault}"));
         }
     }
     let unsearched = report.circuits.iter().filter(|it| it.had_no_time());

@@ -19,17 +19,18 @@ use super::Standing;
 use super::counters::last_counts;
 use super::deadline::{Deadline, Task};
 use super::desk::Desk;
+use super::memory::Turns;
 use super::original::Original;
 use super::outcome::{Finished, conclude, failure};
 use super::pursuit::KnownRoots;
 use super::readback::reworded_frame;
 use super::subject::Subject;
 use super::track::Following;
-use crate::announcement::Announcement;
+use crate::announcement::{Announcement, Entry};
 use crate::regions::{Atlas, BestReader, CircuitBest, Lineage, Rounds, Sources, is_region, rejoin};
 use crate::report::{Failure, Report, StopReason};
 
-/// How many circuits are fetched, and held in memory, at once.
+/// How many circuits are fetched at once, if they fit in memory together.
 const UNDER_WAY: usize = 16;
 /// How often a stale read is made again, while replicas may be coming back.
 const LOOKS: u32 = 4;
@@ -86,7 +87,8 @@ async fn fetch_within(
     let mut desk = Desk::new(out, groups.len().min(UNDER_WAY), cores, false, force)?;
     desk.deadline = deadline.clone();
     let (desk, deadline) = (Arc::new(desk), &*deadline);
-    let tasks = stream::iter(groups).map(|(name, spec)| {
+    let (turns, headroom, is_lone) = (&Turns::of_process(), &desk.headroom, groups.len() == 1);
+    let tasks = stream::iter(groups).map(|(name, (spec, gates))| {
         let (client, libraries, desk) = (client.clone(), libraries.clone(), desk.clone());
         let (job, file) = (job.to_owned(), name.clone());
         let lineage = atlas.lineage(spec);
@@ -94,7 +96,12 @@ async fn fetch_within(
             fetch_one(&client, &libraries, (Some(&job), &file), &lineage, &desk).await
         };
         async move {
-            let task = async { tokio::spawn(work).await? };
+            let task = async {
+                // A lone circuit endangers no other, so it is tried whatever its size.
+                turns.admit(gates.filter(|_| !is_lone).unwrap_or(0))?;
+                let _turn = (turns.take(gates.filter(|_| headroom.admit_work().is_ok()))).await;
+                tokio::spawn(work).await?
+            };
             let fetched = deadline
                 .within(Task::SmallWait, "it was fetched", task)
                 .await;
@@ -139,11 +146,11 @@ pub async fn fetch_circuit(
     Ok((best, library))
 }
 
-/// The group of each circuit by name, and the inputs that have none.
-fn groups_of(
-    client: &Client,
-    id: &str,
-) -> anyhow::Result<(BTreeMap<String, GroupSpec>, Vec<Failure>)> {
+/// The group of each circuit by name, and its gates if they have been announced.
+type Groups = BTreeMap<String, (GroupSpec, Option<u64>)>;
+
+/// Also returns the inputs that have no group.
+fn groups_of(client: &Client, id: &str) -> anyhow::Result<(Groups, Vec<Failure>)> {
     let catalogue = client.catalogue();
     let catalogue = catalogue.borrow();
     let Some(job) = catalogue.jobs().get(id) else {
@@ -151,16 +158,16 @@ fn groups_of(
     };
     ensure!(!job.deleted, "job {id} was deleted");
     let (mut groups, mut names, mut expected) = (BTreeMap::new(), BTreeSet::new(), 0);
+    let sized = |it: Entry| (it.name, (it.spec, u64::try_from(it.cost.gates).ok()));
     for announcement in Announcement::of(job) {
         match announcement {
             Announcement::Open(part) => {
                 expected = part.job_circuits as usize;
-                let saved = part.circuits.into_iter();
-                groups.extend(saved.map(|entry| (entry.name, entry.spec)));
+                groups.extend(part.circuits.into_iter().map(sized));
             }
             Announcement::Round(round) => {
                 expected = round.part.job_circuits as usize;
-                groups.insert(round.home.name, round.home.spec);
+                groups.extend([sized(round.home)]);
             }
             Announcement::Inputs(part) => names.extend(part),
             Announcement::Closed
@@ -173,7 +180,9 @@ fn groups_of(
     // An input is sent once it is announced. Until then its group may be partial, and gets no search.
     for Listing { name, spec, .. } in job.circuits.iter().filter(|it| !is_region(it)) {
         if !names.contains(name) {
-            groups.entry(name.clone()).or_insert_with(|| spec.clone());
+            groups
+                .entry(name.clone())
+                .or_insert_with(|| (spec.clone(), None));
         }
     }
     names.retain(|name| !groups.contains_key(name));
@@ -334,6 +343,8 @@ async fn fetch_one(
         trouble
             .and(silence)
             .context("cannot read its best result")?;
+    } else if let Err(cause) = trouble {
+        tracing::warn!("cannot follow {}: {cause:#}", subject.name);
     }
     let best = best.checked(subject.cost());
     let freshness = best.freshness();

@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, bail};
 use regraft_search::{Budget, Memory, Searcher, TileSearch, repeats};
 use regraft_store::{Batch, Libraries, Output, Record, Replica, Request, Response, Token};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use super::Session;
 use super::checkpoints::Checkpoints;
@@ -36,6 +36,8 @@ pub(super) async fn run(
     let libraries = Arc::new(Libraries::default());
     // A circuit keeps its turn until it is written, so that only those under way are in memory.
     let turns = Arc::new(Readers::new(session.options.threads));
+    let (watched, mut watch) = (session.clone(), JoinSet::new());
+    watch.spawn(async move { (watched.desk.headroom.watch(&watched.standing, || true)).await });
     let mut tasks = Vec::new();
     for input in inputs {
         turns.take_turn().await;
@@ -87,7 +89,10 @@ fn see_through(
     let stopped = bench.search(session, &subject, tries);
     session.standing.workers.fetch_sub(1, Relaxed);
     bench.follow(&subject)?;
-    let report = subject.publish(subject.stage()?, stopped?, Freshness::UNSHARED)?;
+    let mut report = subject.publish(subject.stage()?, stopped?, Freshness::UNSHARED)?;
+    if let (StopReason::Interrupted, Some(fault)) = (report.stopped, session.standing.fault.get()) {
+        (report.stopped, report.fault) = (StopReason::Fault, Some(fault.clone()));
+    }
     let mut tally = Tally::default();
     bench.steward.count(&mut tally);
     let (stats, tallies) = (bench.replica.stats(), vec![tally]);

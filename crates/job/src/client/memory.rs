@@ -6,12 +6,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::ensure;
 use regraft_node::memory_limit;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Options, Place};
 
 /// The peak for each gate of a night's batch, on a cluster and without one. See `journal/client-memory.md`.
 const CLIENT_BYTES_PER_GATE: u64 = 180;
 const LOCAL_BYTES_PER_GATE: u64 = 400;
+/// The peak for each gate while a circuit is fetched and written, and what it takes with no diff.
+const FETCH_BYTES_PER_GATE: u64 = 400;
+const LEAST_BYTES_PER_GATE: u64 = 130;
 /// An empty circuit takes as much as so many gates.
 const GATES_PER_CIRCUIT: u64 = 250;
 /// What any job takes besides, and what each of its search threads does.
@@ -41,16 +45,59 @@ impl Drop for Share {
     }
 }
 
+/// What this process can use, if its limit can be known.
+fn usable_bytes() -> Option<u64> {
+    let own = memory_limit::mapped_bytes().map(|bytes| bytes / 100 * USABLE_PERCENT);
+    own.into_iter().chain(memory_limit::resident_bytes(1)).min()
+}
+
+/// Turns for circuits that need not be in memory together.
+pub(super) struct Turns {
+    usable_bytes: u64,
+    all_mib: u32,
+    free_mib: Semaphore,
+}
+
+impl Turns {
+    pub fn of_process() -> Self {
+        let usable_bytes = usable_bytes().unwrap_or(u64::MAX);
+        let all_mib = Memory::within(usable_bytes, 0).circuits_bytes >> 20;
+        let all_mib = all_mib.clamp(1, u32::MAX.into()) as u32;
+        Self {
+            usable_bytes,
+            all_mib,
+            free_mib: Semaphore::new(all_mib as usize),
+        }
+    }
+
+    /// Fails if a circuit of so many `gates` cannot fit even alone.
+    pub fn admit(&self, gates: u64) -> anyhow::Result<()> {
+        ensure!(
+            gates.saturating_mul(LEAST_BYTES_PER_GATE) <= self.usable_bytes,
+            "it would not fit in memory: it needs about {} MiB, and this process has {} MiB",
+            gates.saturating_mul(FETCH_BYTES_PER_GATE) >> 20,
+            self.usable_bytes >> 20
+        );
+        Ok(())
+    }
+
+    /// Waits until a circuit of so many `gates` fits beside the others. With `None` it waits to be alone.
+    pub async fn take(&self, gates: Option<u64>) -> SemaphorePermit<'_> {
+        let bytes = gates.map_or(u64::MAX, |it| it.saturating_mul(FETCH_BYTES_PER_GATE));
+        let mib = bytes.div_ceil(1 << 20).clamp(1, self.all_mib.into());
+        let turn = self.free_mib.acquire_many(mib as u32).await;
+        turn.expect("it is never closed")
+    }
+}
+
 impl Memory {
     /// That of this process, if its limit can be known. It lowers the threads of a local run to those that fit.
     pub fn for_batch(options: &mut Options) -> Option<Self> {
-        let own = memory_limit::mapped_bytes().map(|bytes| bytes / 100 * USABLE_PERCENT);
-        let limits = own.into_iter().chain(memory_limit::resident_bytes(1));
         let wanted = match options.place {
             Place::Here => options.threads,
             Place::Cluster(_) => 0,
         };
-        let memory = Self::within(limits.min()?, wanted);
+        let memory = Self::within(usable_bytes()?, wanted);
         if memory.search_threads < wanted {
             options.threads = memory.search_threads;
             tracing::warn!(

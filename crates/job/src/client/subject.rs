@@ -11,6 +11,7 @@ use regraft_store::{Batch, Follow, GroupId, Input};
 
 use super::desk::Desk;
 use super::destination::{Destination, Figures, Pair};
+use super::headroom::Unwritten;
 use super::keepsakes::Keepsakes;
 use super::line::{Line, Region};
 use super::manuscript::Manuscript;
@@ -54,6 +55,7 @@ pub(super) struct Subject {
     pub keepsakes: Keepsakes,
     /// What has been set aside for it.
     pub memory: Option<Share>,
+    unwritten: Mutex<Option<Unwritten>>,
     /// The result to beat, if lowering the input made it dearer.
     pub unlowered: Option<Unlowered>,
     /// Whether the input has been staged in place of a cheaper graph.
@@ -116,6 +118,7 @@ impl Subject {
         Self {
             name,
             manuscript: Manuscript::new(destination.clone(), desk.waiting_bytes),
+            unwritten: Mutex::new(Some(desk.headroom.keep(destination.original.size))),
             destination,
             input_cost,
             survey: OnceLock::new(),
@@ -355,6 +358,7 @@ impl Subject {
 
     /// Stages the best checked graph and ends its proof. No page can be taken after this.
     pub fn stage(&self) -> anyhow::Result<Pair> {
+        self.unwritten.lock().take();
         self.stage_with(|| self.manuscript.take())
     }
 

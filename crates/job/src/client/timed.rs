@@ -151,6 +151,7 @@ pub(super) async fn run(
     chores.spawn(job.clone().look_around());
     chores.spawn(job.clone().prepare_inquest(time));
     chores.spawn(job.clone().end_some_early());
+    chores.spawn(job.clone().watch_memory());
     let mut timeline = Vec::new();
     let mut outcomes = tokio::select! {
         outcomes = job.run_all(inputs) => outcomes,

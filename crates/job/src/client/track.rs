@@ -215,6 +215,7 @@ impl Track {
             let (page, _memory) = pages.recv().await.context("the pages end too soon")?;
             let page = page.await??;
             let core = self.following.desk.core().await;
+            self.following.desk.headroom.admit_diffs()?;
             let next = self.work(|| self.following.subject.take(&self.region, page))?;
             drop(core);
             self.following.show_cost();

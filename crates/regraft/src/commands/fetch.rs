@@ -28,6 +28,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    crate::allocator::unmap_when_freed();
     let standing = Arc::new(Standing::new(Instant::now()));
     args.target.run(async |client| {
         let signals = tokio::spawn(interrupt_on_signal(standing.clone())?);

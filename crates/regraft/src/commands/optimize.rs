@@ -80,6 +80,7 @@ fn parse_time(text: &str) -> Result<Duration, String> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    crate::allocator::unmap_when_freed();
     let standing = Arc::new(Standing::new(Instant::now()).listed_in(args.job_list.clone()));
     if args.tries.is_none() {
         outlet::end_by(Instant::now() + args.time);

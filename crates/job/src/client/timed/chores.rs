@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use super::{Job, NOTE_GAP_PER_CIRCUIT};
 use crate::announcement::{Announcement, Entry, Part};
+use crate::client::Session;
 use crate::client::presence::{follow_job, tell_time};
 
 const MAX_PART_CIRCUITS: usize = 256;
@@ -81,6 +82,13 @@ impl Job {
             }
         };
         tokio::join!(survey, self.inquest.watch_threads());
+    }
+
+    /// Ends the job if memory runs short before the search has ended.
+    pub(super) async fn watch_memory(self: Arc<Self>) {
+        let is_searching = || Instant::now() < self.timetable.moments().search_end;
+        let Session { desk, standing, .. } = &*self.session;
+        desk.headroom.watch(standing, is_searching).await;
     }
 
     /// Ends the job if it is deleted.

@@ -1,0 +1,113 @@
+//! How near the client is to its limit on memory. It grows with every diff that it follows, which no
+//! estimate foresees, and it must stop while it can still write its results.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::bail;
+use parking_lot::Mutex;
+use regraft_node::memory_limit::{Gauge, Usage};
+
+use super::Standing;
+
+/// What writing a result takes for each gate: the graph as a list, and that read back.
+const WRITING_BYTES_PER_GATE: u64 = 64;
+/// At most one part in this many of the limit is kept for that.
+const WRITING_PART: u64 = 4;
+/// One part in this many is kept for what is under way when following stops, and as much again
+/// for the last diffs of a search that is ended.
+const MARGIN_PART: u64 = 32;
+const LEAST_MARGIN_BYTES: u64 = 16 << 20;
+/// How often the process is measured.
+const GLANCE: Duration = Duration::from_millis(10);
+
+/// See the module.
+pub(super) struct Headroom {
+    gauge: Gauge,
+    /// How many results are written at once.
+    writers: usize,
+    /// The gates and a serial number of each circuit whose writing has yet to begin.
+    unwritten: Mutex<BTreeSet<(usize, usize)>>,
+    serial: AtomicUsize,
+}
+
+/// Keeps room for the writing of one result, until it is dropped.
+pub(super) struct Unwritten(Arc<Headroom>, (usize, usize));
+
+impl Drop for Unwritten {
+    fn drop(&mut self) {
+        self.0.unwritten.lock().remove(&self.1);
+    }
+}
+
+impl Headroom {
+    pub fn new(writers: usize) -> Arc<Self> {
+        Arc::new(Self {
+            gauge: Gauge::of_process(),
+            writers,
+            unwritten: Mutex::default(),
+            serial: AtomicUsize::new(0),
+        })
+    }
+
+    pub fn limit_bytes(&self) -> u64 {
+        self.gauge.limit_bytes().unwrap_or(u64::MAX)
+    }
+
+    /// Keeps room to write a result of so many `gates`.
+    pub fn keep(self: &Arc<Self>, gates: usize) -> Unwritten {
+        let key = (gates, self.serial.fetch_add(1, Relaxed));
+        self.unwritten.lock().insert(key);
+        Unwritten(self.clone(), key)
+    }
+
+    /// Fails unless there is room for the writing, and so many `margins` more.
+    fn check(&self, margins: u64) -> anyhow::Result<()> {
+        let Some(Usage {
+            used_bytes,
+            limit_bytes,
+        }) = self.gauge.read()
+        else {
+            return Ok(());
+        };
+        let unwritten = self.unwritten.lock();
+        let largest = unwritten.iter().rev().take(self.writers);
+        let gates: u64 = largest.map(|&(gates, _)| gates as u64).sum();
+        let writing = (gates * WRITING_BYTES_PER_GATE).min(limit_bytes / WRITING_PART);
+        let margin = (limit_bytes / MARGIN_PART).max(LEAST_MARGIN_BYTES);
+        if used_bytes + writing + margins * margin > limit_bytes {
+            bail!(
+                "this process ran short of memory, at {} of its {} MiB; give it more, or fewer \
+                 circuits or threads",
+                used_bytes >> 20,
+                limit_bytes >> 20
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if further diffs would leave too little to write the results.
+    pub fn admit_diffs(&self) -> anyhow::Result<()> {
+        self.check(1)
+    }
+
+    /// Fails if that moment is near.
+    pub fn admit_work(&self) -> anyhow::Result<()> {
+        self.check(2)
+    }
+
+    /// Ends the job if memory runs short while it `is_searching`.
+    pub async fn watch(&self, standing: &Standing, is_searching: impl Fn() -> bool) {
+        while !standing.interrupted.load(Relaxed) {
+            if let Err(cause) = self.admit_work()
+                && is_searching()
+            {
+                tracing::warn!("the search ends early: {cause}");
+                standing.halt(cause.to_string());
+            }
+            tokio::time::sleep(GLANCE).await;
+        }
+    }
+}
