@@ -1,5 +1,6 @@
 //! The client of a job: it reads the inputs, saves them, follows the results and writes them out.
 
+mod account;
 mod checkpoints;
 mod closing;
 mod counters;

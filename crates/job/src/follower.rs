@@ -93,10 +93,6 @@ impl Follower {
         }
     }
 
-    pub(crate) fn root_cost(&self) -> Cost {
-        self.root_cost
-    }
-
     /// How many of the selections that lead to the best also lead to `rank`, if it is among them.
     fn depth_of(&self, rank: Option<Rank>) -> Option<usize> {
         let Some(rank) = rank else { return Some(0) };

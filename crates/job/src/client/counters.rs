@@ -1,6 +1,5 @@
 //! Collects what a group's replicas and stewards have counted, for the report.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -8,9 +7,9 @@ use regraft_node::{Client, GroupSpec, GroupStatus, NodeName};
 use regraft_store::GroupId;
 use tokio::time::timeout;
 
+use super::account::Counters;
 use super::desk::Desk;
-use super::line::{Line, Region};
-use super::outcome::Counters;
+use super::subject::Subject;
 use crate::link::ask_node;
 use crate::protocol::{Answer, Ask, Tally};
 
@@ -65,20 +64,28 @@ pub(super) async fn counters(client: &Client, spec: &GroupSpec, patience: Durati
 }
 
 /// Takes the last counts of the regions that are being followed, as far as that can be done in `time`.
+/// Other groups that have gained since they were counted go straight into the account.
 pub(super) async fn last_counts(
     client: &Client,
-    line: &Line,
+    subject: &Subject,
     desk: &Desk,
     time: Duration,
 ) -> Vec<Counters> {
-    let until = Instant::now() + time;
-    let count = async |region: &Arc<Region>| {
+    let (until, line) = (Instant::now() + time, subject.line());
+    let count = async |spec: Option<GroupSpec>| {
         let ask = async {
             let left = until.saturating_duration_since(Instant::now());
-            let spec = region.spec.get().filter(|_| !left.is_zero())?;
-            Some(counters(client, spec, left).await)
+            let spec = spec.filter(|_| !left.is_zero())?;
+            Some(counters(client, &spec, left).await)
         };
         desk.ask(ask).await.unwrap_or_default()
     };
-    join_all(line.regions.iter().map(count)).await
+    let outdated = subject.account.lock().outdated(&line);
+    let followed = line.regions.iter().map(|it| it.spec.get().cloned());
+    let specs = Vec::from_iter(followed.chain(outdated.iter().cloned().map(Some)));
+    let mut all = join_all(specs.into_iter().map(count)).await;
+    for (spec, counters) in outdated.iter().zip(all.split_off(line.regions.len())) {
+        subject.account.lock().recount(spec.id, counters);
+    }
+    all
 }

@@ -333,7 +333,7 @@ async fn fetch_one(
     let best = look_at(client, lineage).await;
     let trouble = following.attain((spec, rounds), &best, &known).await;
     drop(known);
-    let line = subject.line();
+    following.note_bests((spec, rounds), &best);
     // Without an answer, the bare input would pass for the best that is saved.
     if subject.cost() == subject.input_cost {
         let silence = best
@@ -372,7 +372,7 @@ async fn fetch_one(
         true => best.checked(subject.input_cost),
         false => best,
     };
-    let counters = last_counts(client, &line, desk, COUNTER_PATIENCE).await;
+    let counters = last_counts(client, subject, desk, COUNTER_PATIENCE).await;
     let library = subject.original().checker.library().clone();
     Ok((
         Finished::new(report, subject, counters, desk)?,

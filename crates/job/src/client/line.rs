@@ -10,6 +10,7 @@ use regraft_check::{Ledger, MemoryShelf, Numbered, Spliced};
 use regraft_circuit::{Circuit, Cost};
 use regraft_diff::Rank;
 use regraft_node::GroupSpec;
+use regraft_store::GroupId;
 
 use super::desk::Desk;
 use super::manuscript::Manuscript;
@@ -24,6 +25,7 @@ pub(super) struct Region {
     /// Unknown until it is saved.
     pub spec: OnceLock<GroupSpec>,
     pub root: Numbered,
+    root_cost: Cost,
     /// Made when it is first needed. That of a whole circuit which is cut at once never is.
     pub follower: LazyLock<RwLock<Follower>, MakeFollower>,
     /// The follower's best and its cost, which can be read while it is busy.
@@ -50,6 +52,7 @@ impl Region {
         Arc::new(Self {
             spec: spec.map_or_else(OnceLock::new, OnceLock::from),
             root,
+            root_cost: cost,
             follower: LazyLock::new(Box::new(follower)),
             reached: Mutex::new((None, cost)),
             missed_calls: AtomicU32::new(0),
@@ -59,6 +62,16 @@ impl Region {
     /// The group, which must be known.
     pub fn spec(&self) -> &GroupSpec {
         self.spec.get().expect("the region is saved")
+    }
+
+    /// The ID of the group, if that is known.
+    pub fn group(&self) -> Option<GroupId> {
+        self.spec.get().map(|spec| spec.id)
+    }
+
+    /// The two-qubit gates that `selection` removes.
+    pub fn gain_at(&self, selection: Option<Rank>) -> i64 {
+        selection.map_or(0, |it| (self.root_cost - it.cost).two_qubit)
     }
 
     pub fn best(&self) -> Option<Rank> {
@@ -110,6 +123,8 @@ pub(super) struct Line {
     pub round: Option<(RoundId, Arc<Round>)>,
     /// The diffs that lead from the input to their roots, if there has been a round.
     spliced: Option<Spliced>,
+    /// The groups that those diffs are from, each with its two-qubit gain.
+    picked: Vec<(Option<GroupId>, i64)>,
     pub regions: Vec<Arc<Region>>,
 }
 
@@ -120,6 +135,7 @@ impl Line {
         Self {
             round: None,
             spliced: None,
+            picked: Vec::new(),
             regions: vec![Region::new(spec, root, original, desk)],
         }
     }
@@ -130,6 +146,12 @@ impl Line {
 
     pub fn cost(&self) -> Cost {
         self.regions.iter().map(|region| region.cost()).sum()
+    }
+
+    /// Each group that has a part in its graph, with the two-qubit gain of that part.
+    pub fn gains(&self) -> impl Iterator<Item = (Option<GroupId>, i64)> {
+        let own = (self.regions.iter()).map(|it| (it.group(), it.gain_at(it.best())));
+        self.picked.iter().copied().chain(own)
     }
 
     /// The most gates in the root of any region.
@@ -163,9 +185,11 @@ impl Line {
         (original, manuscript, desk): (&Original, &Manuscript, &Desk),
     ) -> anyhow::Result<Self> {
         let (mut spliced, mut roots) = (self.spliced(original), roots.into_iter());
-        let mut regions = Vec::new();
+        let (mut regions, mut picked) = (Vec::new(), self.picked.clone());
         for span in self.spans(&round)? {
             let picks = &round.picks[span.old.clone()];
+            let left = old[span.old.clone()].iter().zip(picks);
+            picked.extend(left.map(|(region, &pick)| (region.group(), region.gain_at(pick))));
             let results = retire(&old[span.old.clone()], picks, (manuscript, &mut spliced))?;
             let new = Numbered::recut(&results, roots.by_ref().take(span.new.len()).collect());
             let new = new.context("a round's regions are not what its picks lead to")?;
@@ -180,6 +204,7 @@ impl Line {
         Ok(Self {
             round: Some((id, round)),
             spliced: Some(spliced),
+            picked,
             regions,
         })
     }

@@ -11,10 +11,11 @@ use regraft_store::{Batch, Libraries, Output, Record, Replica, Request, Response
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::Session;
+use super::account::Counters;
 use super::checkpoints::Checkpoints;
 use super::desk::Desk;
 use super::inputs::InputFile;
-use super::outcome::{Counters, Finished, Outcome, failure};
+use super::outcome::{Finished, Outcome, failure};
 use super::readers::Readers;
 use super::subject::Subject;
 use crate::follower::CheckedPage;

@@ -1,41 +1,16 @@
 //! Gathers what became of each circuit into the reports.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 
-use regraft_diff::Rank;
-use regraft_store::{GroupId, Stats};
-
+use super::account::Counters;
 use super::desk::Desk;
-use super::line::Region;
 use super::own_reports::sealed_html;
 use super::subject::Subject;
 use crate::files::Staged;
 use crate::learned::Earnings;
-use crate::protocol::Tally;
-use crate::report::{
-    CircuitReport, DiffCounts, Failure, GainCounts, REPORT_VERSION, Report, Totals, WorkerReport,
-};
-
-/// What the replicas and stewards of one group have counted.
-#[derive(Clone, Default)]
-pub(super) struct Counters {
-    pub stats: Stats,
-    pub tallies: Vec<Tally>,
-}
-
-/// The sums over a circuit's regions.
-#[derive(Default)]
-pub(super) struct Account {
-    counted: HashSet<Option<GroupId>>,
-    diffs: DiffCounts,
-    gain: GainCounts,
-    search_seconds: Option<f64>,
-    stages: regraft_search::Stages,
-    workers: Vec<WorkerReport>,
-    earnings: Earnings,
-}
+use crate::report::{CircuitReport, Failure, REPORT_VERSION, Report, Totals, WorkerReport};
 
 /// What one circuit adds to the job's reports.
 pub(super) struct Finished {
@@ -57,51 +32,6 @@ pub(super) fn failure(name: &str, error: &anyhow::Error) -> Failure {
     }
 }
 
-impl Account {
-    /// Adds a region, unless it has been added. One that a round has ended comes with its `pick`.
-    pub fn add(
-        &mut self,
-        region: &Region,
-        Counters { stats, tallies }: Counters,
-        pick: Option<Option<Rank>>,
-        desk: &Desk,
-    ) -> anyhow::Result<()> {
-        if !self.counted.insert(region.spec.get().map(|spec| spec.id)) {
-            return Ok(());
-        }
-        let (diffs, follower) = (&mut self.diffs, region.follower.read());
-        diffs.proposed += stats.proposed;
-        diffs.duplicate += stats.duplicate;
-        diffs.saved += stats.saved;
-        diffs.merged += stats.merged;
-        let is_chosen = |id| matches!(follower.ledger().find(id), Ok(Some(diff)) if follower.chosen().contains(diff));
-        let best = (follower.root_cost() - follower.cost()).two_qubit;
-        let picked = |pick: Rank| (follower.root_cost() - pick.cost).two_qubit;
-        let chosen = pick.map_or(best, |pick| pick.map_or(0, picked));
-        self.gain += Tally::gain(&tallies, chosen, (best - chosen).max(0));
-        for tally in tallies {
-            for (name, work) in tally.workers {
-                self.stages.add(&work.stages);
-                diffs.folded += work.folded;
-                diffs.reused += work.reused;
-                *self.search_seconds.get_or_insert(0.0) += work.search_s;
-                self.workers.push(WorkerReport {
-                    name,
-                    first_tile_seconds: work.began_ms as f64 / 1e3,
-                    search_seconds: work.search_s,
-                    diffs: work.diffs,
-                    in_result: work.samples.into_iter().any(is_chosen),
-                });
-            }
-        }
-        if desk.keeps_steps {
-            self.earnings
-                .add(Earnings::of(&follower, desk.waiting_bytes)?);
-        }
-        Ok(())
-    }
-}
-
 impl Finished {
     /// Completes `report` with the `counters` of each region that `subject` follows.
     pub fn new(
@@ -112,18 +42,13 @@ impl Finished {
     ) -> anyhow::Result<Self> {
         let mut account = std::mem::take(&mut *subject.account.lock());
         for (region, counters) in subject.line().regions.iter().zip(counters) {
-            account.add(region, counters, None, desk)?;
+            account.add(region, counters, desk)?;
         }
-        report.diffs = DiffCounts {
-            chosen: report.diffs.chosen,
-            ..account.diffs
-        };
-        (report.gain, report.search_seconds) = (account.gain, account.search_seconds);
-        report.stages = account.stages;
+        let (workers, earnings) = account.settle(&subject.best_line(), &mut report);
         Ok(Self {
             report,
-            workers: account.workers,
-            earnings: account.earnings,
+            workers,
+            earnings,
         })
     }
 }

@@ -141,12 +141,7 @@ impl Following {
         }
         Track::new(self.clone(), region.clone()).reach(pick).await?;
         let counts = counters(&self.client, region.spec(), LAST_LOOK).await;
-        block_in_place(|| {
-            self.subject
-                .account
-                .lock()
-                .add(&region, counts, Some(pick), &self.desk)
-        })?;
+        block_in_place(|| self.subject.account.lock().add(&region, counts, &self.desk))?;
         Ok(region)
     }
 }

@@ -27,7 +27,9 @@ use regraft_rules::{Library, RuleIx, sample};
 use regraft_store::{Batch, GroupId, Record, Refusal};
 use tokio::sync::Semaphore;
 
+use super::counters::last_counts;
 use super::desk::Desk;
+use super::outcome::Finished;
 use super::pursuit::KnownRoots;
 use super::subject::Subject;
 use super::submit::Submission;
@@ -38,7 +40,7 @@ use crate::regions::{
     Base, BestReader, Coordinator, Demand, Ender, Errand, JobFeed, Outcome, Plan, Report, Rounds,
     Site,
 };
-use crate::report::StopReason;
+use crate::report::{CircuitReport, StopReason};
 
 const END_MS: u64 = 80_000;
 const STEPS: u64 = 250;
@@ -380,7 +382,13 @@ async fn run(seed: u64) -> usize {
         .conclude((&world.home, &rounds), end, turn_by)
         .await;
     assert!(!freshness.is_stale(), "seed {seed}");
-    (subject.publish(subject.stage().unwrap(), StopReason::Deadline, freshness)).unwrap();
+    let report = subject.publish(subject.stage().unwrap(), StopReason::Deadline, freshness);
+    let counters = last_counts(&client, &subject, &following.desk, Duration::from_secs(60)).await;
+    let finished = Finished::new(report.unwrap(), &subject, counters, &following.desk);
+    let CircuitReport { gain, diffs, .. } = finished.unwrap().report;
+    let (in_result, removed) = (gain.saved - gain.redone - gain.undone, cost - saved);
+    assert_eq!(in_result, removed.two_qubit, "seed {seed}: {gain:?}");
+    assert!(diffs.chosen <= diffs.saved, "seed {seed}: {diffs:?}");
     assert_eq!(verified_cost(), saved, "seed {seed}");
     world.has_ended = true;
     for step in steps..steps + STEPS / 2 {

@@ -9,6 +9,7 @@ use regraft_check::{Checker, Draft, ProofError, Spliced};
 use regraft_circuit::{Circuit, Cost, Coupling, Program};
 use regraft_store::{Batch, Follow, GroupId, Input};
 
+use super::account::Account;
 use super::desk::Desk;
 use super::destination::{Destination, Figures, Pair};
 use super::headroom::Unwritten;
@@ -17,7 +18,6 @@ use super::line::{Line, Region};
 use super::manuscript::Manuscript;
 use super::memory::Share;
 use super::original::Original;
-use super::outcome::Account;
 use super::readback::stage_checked;
 use super::unlowered::Unlowered;
 use crate::Follower;
@@ -170,6 +170,11 @@ impl Subject {
         self.lines.lock().followed.clone()
     }
 
+    /// The line whose graph is the result.
+    pub fn best_line(&self) -> Arc<Line> {
+        self.lines.lock().best()
+    }
+
     /// The only region of a circuit that has had no round.
     pub fn whole(&self) -> Arc<Region> {
         self.line().regions[0].clone()
@@ -282,7 +287,7 @@ impl Subject {
         proof: impl FnOnce() -> anyhow::Result<(Draft, Staged)>,
     ) -> anyhow::Result<Pair> {
         self.prepare();
-        let line = self.lines.lock().best();
+        let line = self.best_line();
         let guards: Vec<_> = line.regions.iter().map(|it| it.follower.read()).collect();
         let followers: Vec<&Follower> = guards.iter().map(|guard| &**guard).collect();
         let (mut draft, mut file) = proof()?;

@@ -378,7 +378,7 @@ impl Job {
         stopped: StopReason,
         freshness: Freshness,
     ) -> anyhow::Result<(Finished, Vec<Tally>)> {
-        let (desk, line) = (self.session.desk.clone(), subject.line());
+        let desk = self.session.desk.clone();
         tracing::debug!(name = subject.name, "its writing begins");
         let writing = async {
             let pair = desk.stage(subject.clone()).await?;
@@ -387,13 +387,13 @@ impl Job {
             anyhow::Ok(subject.report(own, earlier, stopped, freshness))
         };
         let writing = self.closing.time(ticket, writing);
-        let counting = last_counts(&self.client, &line, &desk, self.spare_time());
+        let counting = last_counts(&self.client, &subject, &desk, self.spare_time());
         let (report, counters) = tokio::join!(writing, counting);
         let tallies = counters.iter().flat_map(|it| it.tallies.clone()).collect();
         let finished = work_on(subject.size(), || {
             Finished::new(report?, &subject, counters, &desk)
         })?;
-        in_background(subject.size(), move || drop((subject, line)));
+        in_background(subject.size(), move || drop(subject));
         Ok((finished, tallies))
     }
 

@@ -38,6 +38,18 @@ impl Following {
         trouble
     }
 
+    /// Tells the account what each group has gained, whether or not that is followed.
+    pub fn note_bests(&self, (home, rounds): (&GroupSpec, &Rounds), best: &CircuitBest) {
+        let is_whole = rounds.iter().all(|round| round.plan.is_whole());
+        let own = is_whole.then_some((home, self.subject.input_cost));
+        let mut account = self.subject.account.lock();
+        for (group, root) in rounds.iter().flat_map(|it| it.regions()).chain(own) {
+            if let Some(rank) = best.regions.get(&group.id) {
+                account.note_best(group, root - rank.cost);
+            }
+        }
+    }
+
     /// Closes every group of the circuit, and tells whether the subject has its final best. `rounds`
     /// are those known so far. Another round than the last is turned to only before `turn_by`.
     pub async fn conclude(
@@ -74,6 +86,7 @@ impl Following {
         {
             tracing::warn!("cannot follow {}: {cause:#}", self.subject.name);
         }
+        self.note_bests((home, end.rounds()), &best);
         best.checked(self.subject.cost()).freshness()
     }
 }
