@@ -46,6 +46,22 @@ fn released_proofs_of_equal_circuits_verify() {
 }
 
 #[test]
+#[should_panic(expected = "an equal result is refused")]
+fn known_issue_a_released_result_that_divides_in_other_terms_is_refused() {
+    for (_, verdict) in verdicts_on_released("refused-division") {
+        assert!(verdict.status.success(), "an equal result is refused");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an equal result gets no verdict")]
+fn known_issue_a_released_braket_result_with_a_hidden_name_gets_no_verdict() {
+    for (_, verdict) in verdicts_on_released("refused-name") {
+        assert!(verdict.status.success(), "an equal result gets no verdict");
+    }
+}
+
+#[test]
 fn released_results_that_lost_the_phase_of_a_fence_verify_with_no_phase() {
     for (case, verdict) in verdicts_on_released("other-phase") {
         assert_success(&case.to_string_lossy(), &verdict);

@@ -130,6 +130,19 @@ async fn known_issue_a_misreading_that_left_no_mark_is_returned() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it is returned")]
+async fn known_issue_an_integer_argument_that_was_lowered_as_a_real_is_returned() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (job, library) = ("2026-01-02T030405-ab12", sample::library(""));
+    // What an earlier release made of `gate g(t) a { rz(t/2) a; } g(3) q;`, which Braket runs as `rz(1)`.
+    let text = b"OPENQASM 3.0; qubit q; rz(1.5) q;";
+    let (program, _) = read_qasm_as_released(text, library.gate_set()).unwrap();
+    let (client, _) = save_program(&host, job, (&library, &program), None).await;
+    let report = fetch(&client, job, folder.path(), false).await.unwrap();
+    assert!(!report.failures.is_empty(), "it is returned");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_saved_best_against_the_inputs_direction_is_turned_by_any_rule_or_else_is_stale() {
     let gain = "cx 0 1; rz(a) 1; cx 0 1; cx 0 1; cx 0 1 -> cx 1 0; rz(a) 0; cx 1 0\n";
     let turn = "cx 0 1 -> rz(pi/4) 0; rz(-pi/4) 0; h 0; h 1; cx 1 0; h 0; h 1\n";
