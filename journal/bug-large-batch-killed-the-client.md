@@ -13,7 +13,7 @@ One that does not fit fails with that cause, and the rest are written. A lone in
 
 **What failed.** Counting on two thirds of a `ulimit`: the allocator maps a GiB at a time, and the run above still died, with 1.3 GiB in use.
 
-**Still open.** Memory grows with the batch, and a [bound](client-memory.md) needs circuits that sleep: `known_issue_the_client_holds_every_circuit_in_memory`. The estimate is no guarantee. It leaves out
+**Still open.** Memory grows with the batch, and a [bound](client-memory.md) needs circuits that sleep: `known_issue_the_client_holds_every_circuit_in_memory`. The estimate is no guarantee, so the client also [measures itself](bug-client-outgrew-its-budget.md). It leaves out
 the inputs that are being read, other processes, and a search that takes unusually much.
 
 **Tests.** `circuits_that_would_not_fit_in_memory_fail_and_the_rest_are_written`, seen to abort, and those of `memory.rs`.

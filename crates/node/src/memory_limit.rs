@@ -1,5 +1,7 @@
 //! How much memory this process has: its machine's or its control group's, and its resource limits.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -44,28 +46,58 @@ pub struct Usage {
     pub limit_bytes: u64,
 }
 
+/// How many [`Refusal`]s there are.
+static REFUSALS: AtomicUsize = AtomicUsize::new(0);
+
+/// While there is one, a [`Gauge`] shows nothing left.
+pub struct Refusal(());
+
+impl Refusal {
+    /// Notes that a thread waits for a block which the system has refused. It allocates nothing.
+    pub fn begin() -> Self {
+        REFUSALS.fetch_add(1, Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for Refusal {
+    fn drop(&mut self) {
+        REFUSALS.fetch_sub(1, Relaxed);
+    }
+}
+
 /// Measures this process against each of its limits, by what that limit counts.
 pub struct Gauge {
-    /// On address space, on data and on what is resident.
-    limits: [Option<u64>; 3],
+    resident_bytes: Option<u64>,
 }
 
 impl Gauge {
     /// For a process that shares its machine with no other.
     pub fn of_process() -> Self {
-        let [space, data] = own_limits();
         Self {
-            limits: [space, data, resident_bytes(1)],
+            resident_bytes: resident_bytes(1),
         }
+    }
+
+    /// On address space, on data and on what is resident. `prlimit` can change the first two at any time.
+    fn limits(&self) -> [Option<u64>; 3] {
+        let [space, data] = own_limits();
+        [space, data, self.resident_bytes]
     }
 
     /// The lowest limit.
     pub fn limit_bytes(&self) -> Option<u64> {
-        self.limits.into_iter().flatten().min()
+        self.limits().into_iter().flatten().min()
     }
 
     /// The limit of which least is left. Only Linux tells how much data is mapped.
     pub fn read(&self) -> Option<Usage> {
+        if REFUSALS.load(Relaxed) > 0 {
+            return mapped_bytes().map(|limit_bytes| Usage {
+                used_bytes: limit_bytes,
+                limit_bytes,
+            });
+        }
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let field = |name| {
             let kib = status.split_once(name)?.1.split_whitespace().next()?;
@@ -79,7 +111,7 @@ impl Gauge {
         ];
         let usages = used
             .into_iter()
-            .zip(self.limits)
+            .zip(self.limits())
             .filter_map(|(used, limit)| {
                 Some(Usage {
                     used_bytes: used?,

@@ -5,7 +5,10 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ops::RangeInclusive;
+use std::ptr::null_mut;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use mimalloc::MiMalloc;
 use regraft_node::memory_limit;
@@ -25,6 +28,13 @@ const TIGHT_HEAPS: i32 = 4;
 /// and the least block that a node then maps by itself.
 #[cfg(target_env = "gnu")]
 const TIGHT_MAPPED_BYTES: i32 = 256 << 10;
+
+/// How often a refused block is asked for again, and the pause before each time.
+const REFUSED_TRIES: u32 = 400;
+const REFUSED_PAUSE: Duration = Duration::from_millis(50);
+
+/// The largest block that is waited for.
+static AWAITED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// See the module.
 pub struct Allocator;
@@ -75,6 +85,36 @@ pub fn unmap_when_freed() {
     }
 }
 
+/// From now on a block that the system refuses is waited for, while the job ends and frees memory.
+/// A search can take more at one stroke than any margin foresees.
+pub fn wait_when_refused() {
+    let limit = memory_limit::mapped_bytes().unwrap_or(0);
+    AWAITED_BYTES.store(usize::try_from(limit / 2).unwrap_or(usize::MAX), Relaxed);
+}
+
+/// Does `allocate` for a block of this `size`, and again for a while if [that is wanted](wait_when_refused).
+#[inline]
+fn patiently(size: usize, allocate: impl Fn() -> *mut u8) -> *mut u8 {
+    #[cold]
+    fn again(size: usize, allocate: &dyn Fn() -> *mut u8) -> *mut u8 {
+        if size > AWAITED_BYTES.load(Relaxed) {
+            return null_mut();
+        }
+        let _refusal = memory_limit::Refusal::begin();
+        let mut tries = (0..REFUSED_TRIES).map(|_| {
+            std::thread::sleep(REFUSED_PAUSE);
+            allocate()
+        });
+        tries.find(|block| !block.is_null()).unwrap_or(null_mut())
+    }
+    let block = allocate();
+    if block.is_null() {
+        again(size, &allocate)
+    } else {
+        block
+    }
+}
+
 /// Frees the calling thread's pages whose blocks other threads have freed.
 pub fn collect() {
     // SAFETY: it touches no block that is in use, and may run beside other threads.
@@ -104,12 +144,16 @@ macro_rules! by_size {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { by_size!(layout.size(), alloc(layout)) }
+        patiently(layout.size(), || unsafe {
+            by_size!(layout.size(), alloc(layout))
+        })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { by_size!(layout.size(), alloc_zeroed(layout)) }
+        patiently(layout.size(), || unsafe {
+            by_size!(layout.size(), alloc_zeroed(layout))
+        })
     }
 
     #[inline]
@@ -120,7 +164,9 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         if is_systems(layout.size()) == is_systems(size) {
-            return unsafe { by_size!(size, realloc(block, layout, size)) };
+            return patiently(size, || unsafe {
+                by_size!(size, realloc(block, layout, size))
+            });
         }
         // SAFETY: the caller promises that `size` makes a valid layout, and the blocks are distinct.
         unsafe {

@@ -9,6 +9,7 @@ use regraft_job::Standing;
 
 use super::cluster::Target;
 use super::optimize::{interrupt_on_signal, sum_up};
+use crate::allocator;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,7 +29,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    crate::allocator::unmap_when_freed();
+    allocator::unmap_when_freed();
+    allocator::wait_when_refused();
     let standing = Arc::new(Standing::new(Instant::now()));
     args.target.run(async |client| {
         let signals = tokio::spawn(interrupt_on_signal(standing.clone())?);

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::arguments::{parse_count, read_coupling};
 use crate::signals::{EXIT_INTERRUPTED, interruption};
-use crate::{display, outlet};
+use crate::{allocator, display, outlet};
 
 /// However short the time, loading the files that the options name gets this long.
 const LEAST_LOADING_TIME: Duration = Duration::from_secs(2);
@@ -80,7 +80,8 @@ fn parse_time(text: &str) -> Result<Duration, String> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    crate::allocator::unmap_when_freed();
+    allocator::unmap_when_freed();
+    allocator::wait_when_refused();
     let standing = Arc::new(Standing::new(Instant::now()).listed_in(args.job_list.clone()));
     if args.tries.is_none() {
         outlet::end_by(Instant::now() + args.time);

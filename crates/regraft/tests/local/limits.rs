@@ -139,3 +139,25 @@ fn a_batch_that_fits_in_memory_is_taken_whole_on_as_many_threads_as_fit() {
     assert!(output.status.success(), "{said}");
     assert!(said.contains("only 4 of 32 threads"), "{said}");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_search_that_outgrows_its_memory_ends_early_with_a_result_and_a_report() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 300k --out a.qasm");
+    for (megabytes, limit) in [
+        (260, "--tries 1000M"),
+        (320, "--time 1h"),
+        (400, "--time 1h"),
+    ] {
+        let mut command = Command::new("prlimit");
+        command.arg(format!("--data={megabytes}000000"));
+        command.args(["--core=0", env!("CARGO_BIN_EXE_regraft")]);
+        command.args(format!("optimize a.qasm --out out --force --threads 2 {limit}").split(' '));
+        let output = command.current_dir(desk.path("")).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{}", stderr(&output));
+        let fault = desk.report("out")["circuits"][0]["fault"].to_string();
+        assert!(fault.contains("ran short of memory"), "{fault}");
+        desk.succeed("verify a.qasm out/a.qasm out/a.proof");
+    }
+}

@@ -1,11 +1,11 @@
 //! What a job takes of its client's machine, and of the nodes.
 
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, Node, eventually, exchange, succeed};
+use crate::harness::{Cluster, Node, eventually, exchange, regraft, succeed};
 
 /// The memory of a client once it has read so many circuits of 100,000 gates, in KiB.
 fn memory_after(circuits: usize) -> u64 {
@@ -33,6 +33,87 @@ fn known_issue_the_client_holds_every_circuit_in_memory() {
         2 * many < 3 * few,
         "the client's memory grows with the batch: {few} KiB, then {many}"
     );
+}
+
+/// `command`, with so many MiB for its data.
+fn with_data(mib: u64, command: &Command) -> Command {
+    let mut capped = Command::new("prlimit");
+    capped.args(["--core=0", &format!("--data={}", mib << 20)]);
+    capped.arg(command.get_program()).args(command.get_args());
+    capped
+}
+
+fn report_in(folder: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(folder.join("report.json")).unwrap()).unwrap()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_client_that_nears_its_limit_ends_the_job_and_writes_every_result() {
+    let cluster = Cluster::searching(1);
+    let (inputs, out) = (cluster.path("in"), cluster.path("out"));
+    let generate = ["generate", "--gates=400k", "--circuits=100", "--out"];
+    succeed(regraft().args(generate).arg(&inputs));
+    let mut command = cluster.command(&["optimize", "--time=1h", "--threads=2"]);
+    command.arg(inputs).arg("--out").arg(&out);
+    let mut client = Node::spawn(with_data(1_000, &command).stderr(Stdio::null()));
+    eventually("all are saved, and one has gained", || {
+        let status = cluster.status();
+        let circuits = status["circuits"].as_array().unwrap();
+        let has_gained =
+            |it: &Value| it["best_cost"].is_object() && it["best_cost"] != it["input_cost"];
+        circuits.len() == 100 && circuits.iter().any(has_gained)
+    });
+    // As if it had grown for long.
+    let pid = client.0.id().to_string();
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let mapped = status.split_once("VmData:").unwrap().1;
+    let mapped_kib: u64 = mapped.split_whitespace().next().unwrap().parse().unwrap();
+    let limit = format!("--data={}", (mapped_kib << 10) + (40 << 20));
+    succeed(Command::new("prlimit").args(["--pid", &pid, &limit]));
+    assert_eq!(client.0.wait().unwrap().code(), Some(1));
+    let report = report_in(&out);
+    let circuits = report["circuits"].as_array().unwrap();
+    assert_eq!(circuits.len(), 100, "{}", report["failures"]);
+    let says_why = |it: &Value| it["fault"].to_string().contains("ran short of memory");
+    assert!(circuits.iter().any(says_why));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn fetch_takes_circuits_in_turns_that_fit_and_fails_only_one_that_cannot() {
+    let cluster = Cluster::new(1);
+    let (inputs, out) = (cluster.path("in"), cluster.path("out"));
+    std::fs::create_dir(&inputs).unwrap();
+    for number in 0..12 {
+        write_circuit(&inputs.join(format!("{number}.qasm")), 400);
+    }
+    write_circuit(&inputs.join("large.qasm"), 4_000);
+    let mut command = cluster.command(&["optimize", "--time=1h", "--regions=1"]);
+    let client = Node::spawn(command.arg(inputs).arg("--out").arg(cluster.path("own")));
+    let fetched = || {
+        let status = cluster.status();
+        let job = status["circuits"][0]["job"].as_str()?;
+        let mut fetch = cluster.command(&["fetch", job]);
+        let mut fetch = with_data(400, fetch.arg("--out").arg(&out));
+        let output = fetch.env("RAYON_NUM_THREADS", "2").output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        Some(report_in(&out)).filter(|it| !it["failures"].to_string().contains("not been sent"))
+    };
+    let mut report = None;
+    eventually("all are sent", || {
+        report = fetched();
+        report.is_some()
+    });
+    drop(client);
+    let report = report.unwrap();
+    let failures = report["failures"].to_string();
+    assert_eq!(
+        report["circuits"].as_array().unwrap().len(),
+        12,
+        "{failures}"
+    );
+    assert!(failures.contains("large.qasm: it would not fit in memory"));
 }
 
 /// Starts the nodes of a new cluster, each with so many `threads` and under the `ulimit` options `cap`.
