@@ -28,10 +28,6 @@ const LEDGER_BYTES: usize = 256 << 20;
 const WAITING_BYTES: usize = 256 << 20;
 const LEAST_SHARE_BYTES: usize = 1 << 20;
 const MOST_SHARE_BYTES: usize = 24 << 20;
-/// Those, and the pages below, are for a process that may have so much memory. They shrink with its limit,
-const AMPLE_BYTES: u64 = 4 << 30;
-/// down to one part in this many.
-const SMALLEST_PART: u64 = 16;
 /// Written at the start, so that a full disk stops a job before its search and not after.
 const PROBE_BYTES: usize = 64 << 10;
 /// How often a sync is tried in the course of a job, and the least gap between two.
@@ -153,11 +149,9 @@ impl Desk {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let syncs_at_once = (files / FILE_LIMIT_PER_SYNC).clamp(1, SYNCS) as usize;
         let headroom = Headroom::new(cores);
-        let limit = (headroom.limit_bytes()).clamp(AMPLE_BYTES / SMALLEST_PART, AMPLE_BYTES);
-        let fitted = |ample: usize| (ample as u64 * limit / AMPLE_BYTES) as usize;
         let share = (WAITING_BYTES / circuits.max(1)).clamp(LEAST_SHARE_BYTES, MOST_SHARE_BYTES);
         // It shapes the proofs, and those of a budget of tries must not depend on the machine.
-        let waiting_bytes = deadline.time().map_or(share, |_| fitted(share));
+        let waiting_bytes = deadline.time().map_or(share, |_| headroom.fitted(share));
         Ok(Self {
             out: Folder::new(out),
             force,
@@ -174,14 +168,14 @@ impl Desk {
             unnamed: Default::default(),
             naming: Mutex::default(),
             questions: Semaphore::new(QUESTIONS),
-            pages: Arc::new(Semaphore::new(fitted(PAGES))),
+            pages: Arc::new(Semaphore::new(headroom.fitted(PAGES))),
             disk,
             syncs_at_once,
-            spill: Arc::new(Spill::new(fitted(LEDGER_BYTES), file)),
+            spill: Arc::new(Spill::new(headroom.fitted(LEDGER_BYTES), file)),
             waiting_bytes,
-            headroom,
             keeps_steps,
             cores: Semaphore::new(cores),
+            headroom,
         })
     }
 

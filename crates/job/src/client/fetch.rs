@@ -86,6 +86,7 @@ async fn fetch_within(
     let cores = rayon::current_num_threads();
     let mut desk = Desk::new(out, groups.len().min(UNDER_WAY), cores, false, force)?;
     desk.deadline = deadline.clone();
+    desk.waiting_bytes = desk.headroom.fitted(desk.waiting_bytes);
     let (desk, deadline) = (Arc::new(desk), &*deadline);
     let (turns, headroom, is_lone) = (&Turns::of_process(), &desk.headroom, groups.len() == 1);
     let tasks = stream::iter(groups).map(|(name, (spec, gates))| {

@@ -20,6 +20,9 @@ const WRITING_PART: u64 = 4;
 /// for the last diffs of a search that is ended.
 const MARGIN_PART: u64 = 32;
 const LEAST_MARGIN_BYTES: u64 = 16 << 20;
+/// Under a lower limit buffers shrink, down to one part in so many.
+const AMPLE_BYTES: u64 = 4 << 30;
+const SMALLEST_PART: u64 = 16;
 /// How often the process is measured.
 const GLANCE: Duration = Duration::from_millis(10);
 
@@ -52,8 +55,11 @@ impl Headroom {
         })
     }
 
-    pub fn limit_bytes(&self) -> u64 {
-        self.gauge.limit_bytes().unwrap_or(u64::MAX)
+    /// The size for this process of a buffer that is so large where memory is `ample`.
+    pub fn fitted(&self, ample: usize) -> usize {
+        let limit = self.gauge.limit_bytes().unwrap_or(AMPLE_BYTES);
+        let limit = limit.clamp(AMPLE_BYTES / SMALLEST_PART, AMPLE_BYTES);
+        (ample as u64 * limit / AMPLE_BYTES) as usize
     }
 
     /// Keeps room to write a result of so many `gates`.
