@@ -10,7 +10,7 @@ use regraft_circuit::{Circuit, Directions, Gate, GateSet, Kind};
 use crate::header::{Header, SWAPS};
 use crate::lemma::Appendix;
 use crate::text::{self, MAGIC, VERSION};
-use crate::{Definition, Lemma, Rule, RuleIx};
+use crate::{Definition, Lemma, Rule, RuleIx, Turning};
 
 /// The most rules in a library.
 pub const MAX_RULES: usize = 1 << 20;
@@ -264,16 +264,28 @@ impl Library {
     }
 
     /// Whether a file has a gate that is written against `directions`. It has been `lowered` into this
-    /// library's gates, and can be `read` into others. A swap that is lowered counts for nothing.
+    /// library's gates, and can be `read` into others. A swap that is lowered counts for nothing,
+    /// unless it leaves symmetric gates that no rule turns.
     pub fn is_written_against<E>(
         &self,
         directions: &Directions,
         lowered: &Circuit,
         read: impl FnOnce(&GateSet) -> Result<Circuit, E>,
     ) -> Result<bool, E> {
-        let may_be = || self.hides_directions() || directions.first_against(lowered).is_some();
-        if directions.is_empty() || !may_be() {
+        if directions.is_empty() {
             return Ok(false);
+        }
+        if !self.hides_directions() {
+            let is_against = directions.first_against(lowered).is_some();
+            let matters = || {
+                directions
+                    .first_asymmetric_against(lowered, &self.gate_set)
+                    .is_some()
+            };
+            let can_turn = || self.reversals(Turning::Clifford).next().is_some();
+            if !(is_against && (matters() || can_turn())) {
+                return Ok(is_against);
+            }
         }
         let gates = self.header.gates_without_definitions(&SWAPS);
         let counts = |name| !SWAPS.contains(&name) || self.gate_set.kind(name).is_some();

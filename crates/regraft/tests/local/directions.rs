@@ -88,6 +88,19 @@ fn a_swap_that_a_library_lowers_one_way_follows_the_map() {
 }
 
 #[test]
+fn a_swap_in_symmetric_gates_needs_no_rule_to_turn_them() {
+    let desk = Desk::new();
+    let rules = "regraft-rules 1\ngate h cost 0\ngate cz cost 1\n\
+        define cx = h 1; cz 0 1; h 1\ncz 0 1; cz 0 1 -> nothing\n";
+    desk.write("own.rules", rules);
+    desk.write("a.qasm", "OPENQASM 2.0; qreg q[2]; swap q[0],q[1];");
+    desk.write("map", "0 1\n");
+    desk.succeed("optimize a.qasm --out out --tries 0 --rules own.rules --coupling map");
+    assert_eq!(two_qubit_gates(&desk, "out").len(), 3);
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof --rules own.rules --coupling map");
+}
+
+#[test]
 fn a_library_whose_definition_reverses_a_gate_keeps_the_inputs_directions() {
     let desk = Desk::new();
     let turn = "rz(pi/2) 0; sx 0; rz(pi/2) 0; rz(pi/2) 1; sx 1; rz(pi/2) 1";
