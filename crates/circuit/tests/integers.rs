@@ -87,6 +87,45 @@ fn a_call_is_kept_only_if_braket_would_round_in_it() {
 }
 
 #[test]
+fn an_own_gate_with_a_standard_name_gets_the_integers_that_it_got() {
+    let gates = "gate crz(t) a,b { rz(t/2) b; cnot a,b; rz(-t/2) b; cnot a,b; }
+        gate p(t) a { phaseshift(t/2) a; phaseshift(t/2) a; }
+        gate u1(t) a { rz(t/2) a; rz(t/2) a; }";
+    for call in ["crz(#) a,b", "p(#) a", "u1(#) b", "inv @ crz(#) b,a"] {
+        for rest in ["g $0,$1;", "box { g $0,$1; }", "ctrl @ g $0,$1,$2;"] {
+            let source = |number| {
+                let call = call.replace('#', number);
+                format!("{BRAKET}{gates} gate g a,b {{ {call}; }} {rest}")
+            };
+            let frame = |text: &str| read(text).unwrap().frame;
+            let text = result(&source("N"));
+            assert!(text.contains("(N) qubit_"), "{text}");
+            let earlier = text.replace("(N) qubit_", "(3.0) qubit_");
+            assert!(!frame(&source("N")).matches(&frame(&earlier)), "{earlier}");
+            let earlier = result(&source("4")).replace("(4) qubit_", "(4.0) qubit_");
+            assert!(frame(&source("4")).matches(&frame(&earlier)), "{earlier}");
+        }
+    }
+}
+
+#[test]
+fn a_library_gate_does_not_run_an_own_body_that_braket_rounds_in() {
+    let turn = "gate turn(t) a { phaseshift(pi*(t/2)) a; }";
+    for (number, more, is_renamed) in [
+        ("1", "", true),
+        ("1.0", "", false),
+        ("1", "cx $0,$1;", false),
+    ] {
+        let own = format!("gate x a {{ h a; turn({number}) a; turn({number}) a; h a; }}");
+        let text = result(&format!(
+            "{BRAKET}{turn} {own} box {{ x $0; }} y $0; {more}"
+        ));
+        assert!(text.contains("\nx $0;"), "{text}");
+        assert_eq!(text.contains("box { x_custom $0; }"), is_renamed, "{text}");
+    }
+}
+
+#[test]
 fn an_earlier_result_matches_only_if_braket_computes_the_same() {
     for (own, earlier, rest, is_equal) in [
         ("rx(0.5*t)", "rx(#/2)", LOOP, false),

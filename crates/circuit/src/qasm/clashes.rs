@@ -25,6 +25,12 @@ const ALWAYS_NEEDED: [&str; 5] = ["id", "h", "x", "rz", "cx"];
 pub(super) type Clash = (usize, String);
 
 impl Reader<'_> {
+    /// Whether a result in `dialect` may have `name` for a gate that lowering has made.
+    pub(super) fn lowers_to(&self, name: &str, dialect: Dialect) -> bool {
+        let library = self.gate_set.kinds().map(|kind| self.gate_set.name(kind));
+        (library.chain(ALWAYS_NEEDED)).any(|own| dialect.spelling(own) == name)
+    }
+
     /// The first clash of a file in `dialect`, whose result needs the gates `defined`.
     pub(super) fn first_clash(
         &self,
@@ -34,9 +40,8 @@ impl Reader<'_> {
     ) -> Option<Clash> {
         let version = cursor.version;
         let library = || self.gate_set.kinds().map(|kind| self.gate_set.name(kind));
-        let is_spelt = |name: &str| {
-            (library().chain(ALWAYS_NEEDED)).any(|own| own == name || dialect.spelling(own) == name)
-        };
+        let is_spelt =
+            |name| self.lowers_to(name, Dialect::Standard) || self.lowers_to(name, dialect);
         let defined = defined.iter().map(|gate| (gate.name.as_str(), gate));
         let defined = rustc_hash::FxHashMap::from_iter(defined);
         let is_in_include = |name: &str| match dialect {

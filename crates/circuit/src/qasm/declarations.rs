@@ -98,6 +98,9 @@ impl<'a> Reader<'a> {
         let standard = STANDARD.get(plain.unwrap_or(name));
         let phase = standard.and_then(|standard| {
             let phase = phase_of_alias(&written, standard, version)?;
+            if self.would_spoil_in_braket(&written, standard) {
+                return None;
+            }
             // A gate that a result would not have renamed has the name that its author gave it.
             let is_authors = phase.is_zero()
                 && (renamed.is_some()

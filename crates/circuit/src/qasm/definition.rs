@@ -337,9 +337,10 @@ impl Definition {
                 let is_spelt = match formals.spelt {
                     Spelt::None => false,
                     Spelt::ToCopies => target.has_copied_part,
+                    // An alias has the name of its standard gate, but Braket runs the file's body.
                     Spelt::ForBraket => {
                         call.spelling.has_parameter()
-                            || target.without_modifiers().origin == Origin::File
+                            || call.target.without_modifiers().origin == Origin::File
                     }
                 };
                 let line = match is_spelt && self.origin == Origin::File {

@@ -64,6 +64,25 @@ impl Reader<'_> {
         Err(cursor.not_flat("a gate computes with an integer argument"))
     }
 
+    /// Whether Braket would compute with an integer in the file's `gate`, whatever it is passed, and run
+    /// that for each `standard` gate that lowering makes. Such a gate must have a name of its own.
+    pub(in crate::qasm) fn would_spoil_in_braket(
+        &mut self,
+        gate: &Definition,
+        standard: &Definition,
+    ) -> bool {
+        let is_brakets = self.integers.may_be_brakets && self.dialect == Dialect::Braket;
+        if !is_brakets || self.integers.is_released || !self.lowers_to(&standard.name, self.dialect)
+        {
+            return false;
+        }
+        let call = format!("{}({})", gate.name, vec!["0.5"; gate.parameters].join(","));
+        let types = &|name: &str| type_of(self.namespace.meaning(name));
+        let spoils = (self.integers.gates).has_operation(&call, Suspects::Lowered, types);
+        self.integers.has_copied_for_braket |= spoils;
+        spoils
+    }
+
     /// Whether a call was copied for Braket's sake, and the file has turned out to be no file of Braket.
     pub(super) fn has_wrongly_copied_for_braket(&self) -> bool {
         self.integers.has_copied_for_braket
