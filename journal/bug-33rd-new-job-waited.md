@@ -4,7 +4,7 @@
 
 **Cause.** A node had [32 reliefs](bug-fifth-new-job-waited.md) at most, however much memory it had. The waits before a relief come to a twentieth of the job's time, so they are within the promise.
 
-**Fix.** Only memory bounds the reliefs.
+**Fix.** Only memory bounds the reliefs. At first nothing was set aside for them, and [they could end the node](bug-reliefs-aborted-a-node.md).
 
 **Cost.** A first pass may share its core with one thread for each new job. A node that is short of memory still has only four, and a fifth job waits for another warden.
 

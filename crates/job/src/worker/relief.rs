@@ -12,6 +12,9 @@ use super::thread;
 
 /// The most that a node has at once if it is short of memory. Each holds a tile.
 const SURE_RELIEFS: usize = 4;
+/// What it must have spare for each, to have more. They start together and grow later, so those that
+/// run are counted again. One with a tile of 50,000 gates maps a third of this.
+const RELIEF_BYTES: u64 = 128 << 20;
 
 /// What a relief is for. Dropping it makes room for another.
 pub(super) struct Relief {
@@ -40,14 +43,11 @@ impl Drop for Relief {
 
 impl WorkerPool {
     /// A seat for a relief of `job`, unless it has one or there is no room.
-    fn seat_relief(
-        self: &Arc<Self>,
-        job: &Arc<OpenJob>,
-        is_short_of_memory: bool,
-    ) -> Option<Relief> {
+    fn seat_relief(self: &Arc<Self>, job: &Arc<OpenJob>, spare_bytes: u64) -> Option<Relief> {
         let mut reliefs = self.reliefs.lock();
         let has_one = reliefs.iter().flatten().any(|it| Arc::ptr_eq(it, job));
-        let has_room = |&seat: &usize| seat < SURE_RELIEFS || !is_short_of_memory;
+        let has_room =
+            |&seat: &usize| seat < SURE_RELIEFS.max((spare_bytes / RELIEF_BYTES) as usize);
         let free = reliefs.iter().position(Option::is_none);
         let seat = free
             .or(Some(reliefs.len()))
@@ -67,7 +67,7 @@ impl WorkerPool {
 
     /// Starts a relief for `job`, if it gets a seat.
     pub(super) fn relieve(self: &Arc<Self>, job: &Arc<OpenJob>) {
-        let Some(relief) = self.seat_relief(job, self.host.is_short_of_memory()) else {
+        let Some(relief) = self.seat_relief(job, self.host.spare_bytes()) else {
             return;
         };
         let name = format!("{}/{}", self.node, self.threads + relief.seat);
@@ -86,26 +86,32 @@ mod tests {
     use crate::clock::JobClock;
     use crate::worker::fixture::Fixture;
 
-    fn expect_one_relief_each(jobs: usize, is_short: bool) {
+    /// How many of so many new `jobs` get a relief, on a node with so many MiB spare.
+    fn relieved(jobs: usize, mib: u64) -> usize {
         let pool = Fixture::new(&Host::in_process(), 1).pool;
         let job = |_| OpenJob::new("new".into(), &Part::default(), JobClock::start().into());
         let jobs = Vec::from_iter((0..jobs).map(job).map(Arc::new));
         let reliefs = Vec::from_iter(
             jobs.iter()
-                .filter_map(|job| pool.seat_relief(job, is_short)),
+                .filter_map(|job| pool.seat_relief(job, mib << 20)),
         );
-        assert_eq!(reliefs.len(), jobs.len(), "a new job waits");
-        assert!(pool.seat_relief(&jobs[0], is_short).is_none());
+        assert!(pool.seat_relief(&jobs[0], mib << 20).is_none());
+        reliefs.len()
     }
 
     #[tokio::test]
     async fn each_of_many_new_jobs_gets_one_relief() {
-        expect_one_relief_each(100, false);
+        assert_eq!(relieved(100, 16_000), 100);
+    }
+
+    #[tokio::test]
+    async fn reliefs_that_start_together_fit_in_what_is_spare() {
+        assert!((5..=25).contains(&relieved(100, 1_000)));
     }
 
     #[tokio::test]
     #[should_panic(expected = "a new job waits")]
     async fn known_issue_a_fifth_new_job_waits_on_a_node_that_is_short_of_memory() {
-        expect_one_relief_each(5, true);
+        assert_eq!(relieved(5, 0), 5, "a new job waits");
     }
 }
