@@ -168,6 +168,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The client key could make a wiped replica ready](bug-client-could-found-old-group.md)
 - [A client that could not reach one node never closed that node's groups](bug-client-cut-from-steward.md)
 - [A running client could not follow a move through its spare](bug-client-ignored-spares.md)
+- [A client aborted on a batch that its budget had admitted](bug-client-outgrew-its-budget.md)
 - [A running client followed its circuit no further after a restore](bug-client-stuck-after-restore.md)
 - [Stalled files and late work ignored `--time` and signals](bug-client-waits-without-deadline.md)
 - [A machine whose clock had fallen back to 1970 was shut out](bug-clock-at-1970.md)
@@ -252,6 +253,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A batch that did not fit in memory killed the client](bug-large-batch-killed-the-client.md)
 - [Gain that was saved after a round's cut had to be found again](bug-late-gain-not-carried.md)
 - [A late round took the workers off the current one](bug-late-round-wins.md)
+- [A client that had used up its time said that it could not reach the cluster](bug-late-start-blamed-the-cluster.md)
 - [A later definition changed an earlier call](bug-later-definition.md)
 - [`verify` accepted malformed lemmas, and `explain --lemma` any input](bug-lemmas-unchecked.md)
 - [The library of a kept job was removed while its folder was away](bug-library-pruned-on-a-guess.md)
@@ -277,10 +279,12 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`--regions 2` on a circuit of one gate did not end early](bug-more-regions-than-gates.md)
 - [A data folder that was moved under its node was made anew](bug-moved-folder-made-anew.md)
 - [A diff was saved on two machines after a node moved](bug-moved-node-counted-twice.md)
+- [Circuits that had moved and were never searched had no fault](bug-moved-unsearched-exit-0.md)
 - [A mover that died left no spare](bug-mover-died-before-its-spare.md)
 - [A subroutine was taken for a gate, and a variable for a constant](bug-names-misread.md)
 - [Two inputs whose names are not UTF-8 shared one result](bug-names-not-utf8.md)
 - [A new job got no worker during the first passes of an older one](bug-new-job-waits.md)
+- [New jobs used up the reserve of a full catalogue, and then none could be deleted](bug-new-jobs-ate-the-reserve.md)
 - [The nightly unit never deleted the job of a killed client](bug-nightly-leaks-a-job.md)
 - [No node moved a lost circuit while the catalogue's reads were stale](bug-no-move-with-four.md)
 - [No round began after a restart that one catalogue node missed](bug-no-rounds-with-four.md)
@@ -302,6 +306,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A node that sought a peer at its former address looked ready](bug-outdated-address-looked-ready.md)
 - [A node that had missed the new cluster file looked ready](bug-outdated-node-looked-ready.md)
 - [A file was refused for a gate called `rz_custom`](bug-own-gate-taken-for-renamed.md)
+- [A file's own `crz` got a float for an integer](bug-own-standard-gate-got-a-float.md)
 - [Commands panicked if they could not start a thread](bug-panic-without-a-thread.md)
 - [A parameter with a gate's name cost the result](bug-parameter-taken-for-a-gate.md)
 - [Qiskit permuted the angles of a kept gate with 11 parameters](bug-parameters-out-of-order.md)
@@ -325,15 +330,18 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An unread terminal, or a slow reader of the log, held a run past `--time`](bug-readers-held-the-end.md)
 - [A node was `ready` without its data](bug-ready-without-data.md)
 - [A redefined gate under a kept modifier was refused](bug-redefined-gate-under-a-modifier.md)
+- [A diff that a cycle kept out was not tried again](bug-refused-diff-not-tried-again.md)
 - [A round that did not fit left its first regions behind](bug-refused-round-leaked-groups.md)
 - [Workers published nothing for 27 s in `regions-flood`](bug-regions-flood-stall.md)
 - [Regions that were lost together moved one by one](bug-regions-moved-one-by-one.md)
 - [An earlier release's right result was refused, and a rerun replaced it](bug-released-lowering-refused.md)
+- [Many new jobs at once aborted a searching node](bug-reliefs-aborted-a-node.md)
 - [A replica whose log was gone stayed ready](bug-removed-log-still-ready.md)
 - [A file with two kinds of renamed gate gets no result (open)](bug-renamed-fences-sort-otherwise.md)
 - [A file with two kinds of renamed gate got no result](bug-renamed-gates-sort-otherwise.md)
 - [A repair could double a log](bug-repair-doubled-the-log.md)
 - [A proof of 510 bytes took gigabytes](bug-replay-memory.md)
+- [A report had the counts from the time of a move](bug-report-counts-stopped-at-a-move.md)
 - [The report forgot a move if the old group ended best](bug-report-forgot-a-move.md)
 - [A restart right after a deletion kept the job's library for good](bug-restart-kept-a-deleted-library.md)
 - [Every start stayed in each acknowledgement](bug-restarts-grew-acknowledgements.md)
