@@ -11,7 +11,7 @@ regions. That cannot carry a diff across a new seam, or one that evicts one of t
 **Fix.** A coordinator [halts](bug-diff-saved-after-closing.md) a region, and reads its pick once every confirmed diff is weighed and reviewed (`job/src/regions/gather.rs`). A late diff is refused, never confirmed.
 A halt is for ever, which takes three precautions:
 
-- Workers go on in the old regions if no round comes. So nothing is halted until the catalogue has answered, the nodes have said that they have room, and the coordinator has claimed its own memory.
+- Workers go on in the old regions if no round comes. So nothing is halted until the catalogue has answered, the nodes have [promised the room](bug-halted-without-room.md), and the coordinator has claimed its own memory.
 - A region whose majority is away is not halted. One that is halted, and not weighed in time, is carried, and then moved to a new group (`Site::revive`).
 - A harvest that is late is now lost, so a large region's last diffs are waited for 5 s longer for each million gates.
 
@@ -29,7 +29,7 @@ On a busy machine the tester's script, which looks 8 s after the heal, passed in
 **Cost.** The halt and the weighing add 10 to 150 ms to a round's pause on 50,000 to 400,000 gates, 0.3 s on 1.5 million, and a review if one is owed.
 Six pairs of jobs, side by side on a busy machine (100,000 gates, 8 regions, 30 s), ended at 29,504 `cx` on average with it and 29,538 without. Six earlier single pairs of other sizes ended from level to 4% higher with it, where runs of one build differ by 8%.
 All were fresh, and so were three with one or two nodes paused across the round's end. Stragglers' last harvests must be found again: 0.01 to 0.08% of the gain on
-[42 machines](regions.md). If the catalogue or the room goes between the check and the new round, the circuit is not searched until that is saved.
+[42 machines](regions.md). If the catalogue goes between the halt and the new round, the circuit is not searched until that is saved.
 
 **Tests.** `the_next_round_lacks_no_diff_that_was_confirmed`, `gain_saved_after_a_moves_pick_is_carried_on`, `late_gain_is_carried_on_though_an_earlier_coordinator_is_alive_and_does_nothing`,
 `late_gain_is_carried_on_after_a_long_absence`, `a_region_that_is_not_weighed_in_time_is_carried_and_then_moved` and `known_issue_a_late_diff_that_evicts_is_not_carried_on_after_a_move` (job).

@@ -19,7 +19,7 @@ mod transport;
 
 pub use bytes::Bytes;
 pub use catalogue::{Catalogue, GroupSpec, Job, Listing};
-pub use client::{Borrowed, Client};
+pub use client::{Berth, Borrowed, Client};
 pub use cluster::{
     Cluster, ClusterError, DEFAULT_PORT, MAX_NODES, Member, NodeName, parse_hosts, storing_machines,
 };

@@ -138,6 +138,8 @@ pub(crate) enum Call {
     Misplaced(Vec<Member>),
     /// Asks whether its disk has room for more of the catalogue than deletions. Answered by [`Answer::Fits`].
     CatalogueRoom,
+    /// Turns the first claim into one of so many bytes for the second. Answered by [`Answer::Fits`].
+    Assign(GroupId, GroupId, u64),
 }
 
 #[derive(Serialize, Deserialize)]

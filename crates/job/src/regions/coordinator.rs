@@ -28,7 +28,7 @@ pub(crate) enum Errand {
     Gather(usize, Entry),
     /// Save this root, under this name, in a new group. Report by [`Report::Founded`].
     Found(usize, String, Arc<Circuit>),
-    /// Save the round in the catalogue, and report nothing: it comes back among the rounds.
+    /// Save the round in the catalogue, and report only a failure: it comes back among the rounds.
     Announce(Box<Round>),
 }
 
@@ -37,6 +37,8 @@ pub(crate) enum Report {
     /// With nothing, if the region is out of reach.
     Gathered(usize, Option<Outcome>, Option<Box<Experience>>),
     Founded(usize, GroupSpec),
+    /// It was refused for good. Every other errand must be dropped unreported, and all begins anew.
+    Failed,
 }
 
 enum Stage {
@@ -100,6 +102,10 @@ impl Coordinator {
             }
             (Report::Founded(place, spec), Stage::Founding(round)) => {
                 round.part.circuits[place].spec = spec;
+            }
+            (Report::Failed, _) => {
+                (self.stage, self.awaited) = (Stage::Waiting, 0);
+                return;
             }
             _ => unreachable!("errands are dropped with their stage"),
         }

@@ -1,7 +1,7 @@
 //! Does what a [`Coordinator`] asks for, on a node or in a client.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use regraft_circuit::{Circuit, Coupling};
@@ -13,6 +13,8 @@ use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
 use super::coordinator::{Coordinator, Errand, Report};
+use super::gather::Berths;
+use super::recut::next_sizes;
 use super::{JobFeed, Round};
 use crate::announcement::Announcement;
 use crate::blocking::work_on;
@@ -22,6 +24,8 @@ pub(super) const PROBE: Duration = Duration::from_secs(1);
 /// A new group that takes longer has a slow replica, and another is tried.
 const FOUNDING: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(250);
+/// The pause after a round that was refused doubles up to this, since each leaves some groups behind.
+const LONGEST_REST: Duration = Duration::from_secs(30);
 /// How many regions are moved at once.
 pub(super) static TRANSFERS: Semaphore = Semaphore::const_new(32);
 
@@ -83,7 +87,9 @@ impl Site {
             local.lend(root, &batches);
         }
         let spec = self.client.found_for(&self.job, name, group, root).await?;
+        let mut founded = Unlisted(&self.client, vec![spec.clone()]);
         self.client.save_input(&spec, batches).await?;
+        founded.keep();
         Ok(spec)
     }
 
@@ -156,9 +162,9 @@ impl Site {
             Errand::Gather(place, region) => Some(self.gather(place, &region).await),
             Errand::Found(place, name, root) => {
                 let founded = self.found_region(name, root).await;
-                Some(Report::Founded(place, founded.ok()?))
+                Some(founded.map_or(Report::Failed, |spec| Report::Founded(place, spec)))
             }
-            Errand::Announce(round) => self.propose(*round).await.ok().and(None),
+            Errand::Announce(round) => self.propose(*round).await.err().map(|_| Report::Failed),
         }
     }
 
@@ -201,11 +207,12 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
     let (feed, mut errands) = (&site.feed, JoinSet::new());
     let mut news = feed.watch(home.id);
     let (mut coordinator, mut room) = (Coordinator::new(site.library.clone()), None);
-    let mut founded = Unlisted(&site.client, Vec::new());
+    let (mut founded, mut berths) = (Unlisted(&site.client, Vec::new()), Berths::default());
+    let (mut next_try, mut rest) = (Instant::now(), PROBE);
     loop {
         let course = news.borrow_and_update().clone();
         if coordinator.hear(&course.rounds) {
-            errands = JoinSet::new();
+            (errands, next_try, rest) = (JoinSet::new(), Instant::now(), PROBE);
             founded.abandon();
             if let Some(round) = course.rounds.current().filter(|it| it.may_leave_gain()) {
                 tokio::spawn(site.clone().carry_late_gain(Round::clone(round), seniors));
@@ -226,12 +233,22 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
         let mut is_ready = coordinator.due_ms(0).is_none();
         if let Some(round) = course.rounds.current()
             && coordinator.due_ms(alive).is_some_and(|it| it <= now_ms)
+            && next_try <= Instant::now()
         {
+            let successors =
+                |sizes: Vec<u64>| next_sizes(round, sizes.iter().sum::<u64>() as usize);
             // One that lacks the memory for the whole circuit leaves it to the next.
-            room = (site.prepare_cut(&round.part.circuits).await)
-                .inspect_err(|cause| tracing::debug!("cannot cut {} yet: {cause:#}", home.id))
-                .ok();
-            is_ready = room.is_some() && !news.has_changed().unwrap_or(false);
+            match site.prepare_cut(&round.part.circuits, successors).await {
+                Ok(secured) => {
+                    (room, berths) = (Some(secured.0), secured.1);
+                    is_ready = !news.has_changed().unwrap_or(false);
+                }
+                Err(cause) => {
+                    tracing::debug!("cannot cut {} yet: {cause:#}", home.id);
+                    // Circuits that have each got a part of the room must not meet again.
+                    next_try = Instant::now() + PROBE.mul_f64(0.5 + rand::random::<f64>());
+                }
+            }
         }
         let due = match is_ready {
             true => block_in_place(|| coordinator.poll(feed.clock.now_ms(), alive)),
@@ -243,21 +260,41 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
             if let Errand::Announce(_) = &errand {
                 founded.keep();
             }
-            errands.spawn(site.clone().run(errand));
+            errands.spawn(match errand {
+                Errand::Found(..) => berths.next(&site).run(errand),
+                _ => site.clone().run(errand),
+            });
+        }
+        if !coordinator.is_gathering() {
+            berths = Berths::default();
         }
         if errands.is_empty() {
             founded.abandon();
         }
         let due_ms = coordinator.due_ms(0).unwrap_or(0);
-        let wait = due_ms.checked_sub(feed.clock.now_ms());
+        let wait = (due_ms
+            .checked_sub(feed.clock.now_ms())
+            .map(Duration::from_millis))
+        .or(next_try.checked_duration_since(Instant::now()));
         tokio::select! {
             _ = news.changed() => {}
             // A reading may bring the clock forward.
-            () = sleep(wait.map_or(PROBE, Duration::from_millis).min(PROBE)) => {}
+            () = sleep(wait.unwrap_or(PROBE).min(PROBE)) => {}
             Some(done) = errands.join_next() => match done {
                 Ok(report) => {
-                    if let Some(Report::Founded(_, spec)) = &report {
-                        founded.1.push(spec.clone());
+                    match &report {
+                        Some(Report::Founded(_, spec)) => founded.1.push(spec.clone()),
+                        Some(Report::Failed) => {
+                            while let Some(done) = errands.try_join_next() {
+                                if let Ok(Some(Report::Founded(_, spec))) = done {
+                                    founded.1.push(spec);
+                                }
+                            }
+                            errands = JoinSet::new();
+                            next_try = Instant::now() + rest;
+                            rest = LONGEST_REST.min(2 * rest);
+                        }
+                        _ => {}
                     }
                     report.into_iter().for_each(|it| coordinator.report(it));
                 }

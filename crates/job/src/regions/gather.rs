@@ -2,8 +2,10 @@
 //!
 //! A diff that was confirmed after its region's pick could lie across a new seam, or evict one of the
 //! pick's, and no later round could have it. So the region is halted first, and the pick is read once
-//! every confirmed diff is weighed. A halt is for ever, so it waits for signs that a round can follow.
+//! every confirmed diff is weighed. A halt is for ever, so the room for the next round is claimed before it.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -11,7 +13,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_diff::Rank;
-use regraft_node::{Borrowed, GroupSpec};
+use regraft_node::{Berth, Borrowed, GroupSpec};
 use regraft_store::better;
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -44,10 +46,33 @@ const HEDGE: Duration = Duration::from_millis(700);
 const WEIGHING: Duration = Duration::from_secs(8);
 const WEIGHED_GATES_A_MS: u64 = 100;
 
+/// The room that the nodes keep for a round's new regions, in their order.
+#[derive(Default)]
+pub(crate) struct Berths(VecDeque<Arc<Berth>>);
+
+impl Berths {
+    /// `site`, for founding the next region. Carried regions can make for more new ones than were
+    /// foreseen. Those have no more gates in all, so they share.
+    pub(super) fn next(&mut self, site: &Site) -> Site {
+        let berth = self.0.pop_front();
+        self.0.extend(berth.clone());
+        let client = site.client.with_berth(berth);
+        Site {
+            client,
+            ..site.clone()
+        }
+    }
+}
+
 impl Site {
-    /// Claims this node's memory for a cut of `regions`. Fails if it lacks that, if the cluster lacks the
-    /// room for their successors, or if the catalogue could not list those.
-    pub(super) async fn prepare_cut(&self, regions: &[Entry]) -> anyhow::Result<Borrowed> {
+    /// Secures what must follow a halt of `regions`: this node's memory for the cut, and a berth for each
+    /// of the `successors` of regions with such numbers of gates. It also fails if the catalogue could not
+    /// list those.
+    pub(super) async fn prepare_cut(
+        &self,
+        regions: &[Entry],
+        successors: impl FnOnce(Vec<u64>) -> Vec<u64>,
+    ) -> anyhow::Result<(Borrowed, Berths)> {
         let hasty = &self.client.with_patience(PROBE);
         let size = async |region: &Entry| {
             let best = hasty.read_best(&region.spec, None).await.ok();
@@ -58,9 +83,14 @@ impl Site {
         let sizes = join_all(Vec::from_iter(regions.iter().map(size)));
         let (sizes, listed) = tokio::join!(sizes, client.read_catalogue_even_if_stale());
         listed?;
-        let gates = sizes.into_iter().sum();
+        let gates = sizes.iter().sum();
         client.check_room_for_gates(gates).await?;
-        self.borrow(gates)
+        let room = self.borrow(gates)?;
+        let reserve = async |gates| client.reserve(gates).await.map(Arc::new);
+        // Each is awaited, lest a claim overtake its own withdrawal.
+        let berths = join_all(Vec::from_iter(successors(sizes).into_iter().map(reserve))).await;
+        let berths = berths.into_iter().collect::<Result<_, _>>()?;
+        Ok((room, Berths(berths)))
     }
 
     /// Claims this node's memory for so many `gates`.

@@ -65,7 +65,7 @@ impl Site {
         if all.is_empty() {
             return Ok(());
         }
-        let room = self.prepare_cut(&all).await?;
+        let (room, berths) = self.prepare_cut(&all, |sizes| sizes).await?;
         let outcome = async |region: &Option<Entry>| self.last_outcome(region.as_ref()?).await;
         let outcomes = join_all(Vec::from_iter(halted.iter().map(outcome))).await;
         let course = self.feed.course(current.home.spec.id);
@@ -75,7 +75,8 @@ impl Site {
             let now_ms = self.feed.clock.now_ms();
             let recut = block_in_place(|| Recut::moved(base, outcomes, gate_set, now_ms));
             drop(room);
-            self.propose(self.found_regions(recut).await?).await?;
+            self.propose(self.found_regions_in(recut, berths).await?)
+                .await?;
         }
         Ok(())
     }

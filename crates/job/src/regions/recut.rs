@@ -65,6 +65,22 @@ pub(crate) enum Seams {
     Kept,
 }
 
+/// After how many of its `gates` each of `count` regions ends, in the round with this `number`.
+fn ends(gates: usize, count: usize, number: u32) -> Vec<usize> {
+    let shift = SHIFTS[(number as usize - 1) % SHIFTS.len()];
+    let end = |region| ((region as f64 + shift) * gates as f64 / count as f64) as usize;
+    (1..count).map(end).chain([gates]).collect()
+}
+
+/// The gates of each region of the round after `parent`, if that has come to so many `gates` and none
+/// is carried.
+pub(super) fn next_sizes(parent: &Round, gates: usize) -> Vec<u64> {
+    let count = parent.plan.regions(gates, false, false);
+    let (ends, mut start) = (ends(gates, count, parent.number.saturating_add(1)), 0);
+    let size = |end| (end - std::mem::replace(&mut start, end)) as u64;
+    ends.into_iter().map(size).collect()
+}
+
 /// A round whose new regions have no groups yet.
 pub(crate) struct Recut {
     pub round: Round,
@@ -185,9 +201,7 @@ impl Recut {
         let is_first = number == 1;
         let all_regions = (round.plan).regions(all_gates, is_first, is_first && repeats(&sample()));
         let mut count = (all_regions * gates).div_ceil(all_gates.max(1)).max(1);
-        let shift = SHIFTS[(number as usize - 1) % SHIFTS.len()];
-        let end = |region| ((region as f64 + shift) * gates as f64 / count as f64) as usize;
-        let ends: Vec<usize> = (1..count).map(end).chain([gates]).collect();
+        let ends = ends(gates, count, number);
         let mut labels = partition(&span, &ends, round.part.seed ^ u64::from(number) << 20);
         let cut_edges = cut_edges(&span, &labels);
         tracing::debug!(gates, count, cut_edges, "a span is cut");

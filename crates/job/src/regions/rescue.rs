@@ -12,6 +12,7 @@ use regraft_store::{GroupId, quorum};
 use tokio::task::{JoinSet, block_in_place};
 
 use super::errands::Unlisted;
+use super::gather::Berths;
 use super::{Base, Outcome, Plan, Recut, Round, Rounds, Site, warn_of_no_spare};
 use crate::announcement::{Announcement, Entry, Part};
 use crate::clock::JobClock;
@@ -116,10 +117,19 @@ impl Site {
 
     /// Saves the new regions of `recut`, and returns its round.
     pub async fn found_regions(&self, recut: Recut) -> Result<Round, Error> {
+        self.found_regions_in(recut, Berths::default()).await
+    }
+
+    /// The same, in these `berths`.
+    pub(super) async fn found_regions_in(
+        &self,
+        recut: Recut,
+        mut berths: Berths,
+    ) -> Result<Round, Error> {
         let (mut round, mut founding) = (recut.round, JoinSet::new());
         for (place, root) in recut.roots {
             let name = round.part.circuits[place].name.clone();
-            let found = self.clone().found_region(name, root);
+            let found = berths.next(self).found_region(name, root);
             founding.spawn(async move { (place, found.await) });
         }
         let (mut founded, mut outcome) = (Unlisted(&self.client, Vec::new()), Ok(()));

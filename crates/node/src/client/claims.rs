@@ -9,7 +9,7 @@ use regraft_circuit::Circuit;
 use regraft_store::{GroupId, MAX_REPLICAS};
 
 use super::jobs::without_stragglers;
-use super::{Client, Connections};
+use super::{Berth, Client, Connections};
 use crate::cluster::Fitness;
 use crate::host::room::{plain_replica_bytes, replica_bytes};
 use crate::protocol::Call;
@@ -19,21 +19,34 @@ use crate::{Error, Host, NodeName};
 pub(super) struct Claims {
     client: Client,
     pub group: GroupId,
+    berth: Option<Arc<Berth>>,
     nodes: Mutex<HashSet<NodeName>>,
 }
 
 impl Claims {
-    pub fn new(client: &Client, group: GroupId) -> Self {
+    pub fn new(client: &Client, group: GroupId, berth: Option<Arc<Berth>>) -> Self {
+        berth.iter().for_each(|berth| berth.enter());
         Self {
             client: client.clone(),
             group,
+            berth,
             nodes: Mutex::default(),
         }
     }
 
+    /// What ranks the nodes. A berth's key leads to its nodes again, unless better ones have come.
+    pub fn key(&self) -> GroupId {
+        self.berth.as_ref().map_or(self.group, |it| it.spec.id)
+    }
+
     pub async fn make(&self, node: &NodeName, bytes: u64) -> Result<(), Error> {
         self.nodes.lock().insert(node.clone());
-        let call = Call::Claim(self.group, bytes);
+        let call = match self.berth.as_ref().map(|berth| &berth.spec) {
+            Some(berth) if berth.replicas.contains(node) => {
+                Call::Assign(berth.id, self.group, bytes)
+            }
+            _ => Call::Claim(self.group, bytes),
+        };
         self.client.call(node, call).await.map(drop)
     }
 
@@ -95,7 +108,8 @@ impl Client {
         self.check_room(replica_bytes(circuit)).await
     }
 
-    /// The same, for a circuit of which only the number of `gates` is known.
+    /// The same, for a circuit of which only the number of `gates` is known. Passing promises nothing:
+    /// only a [`Berth`] does.
     pub async fn check_room_for_gates(&self, gates: u64) -> Result<(), Error> {
         self.check_room(plain_replica_bytes(gates)).await
     }

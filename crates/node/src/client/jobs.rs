@@ -59,7 +59,8 @@ impl Client {
         id: GroupId,
         bytes: u64,
     ) -> Result<GroupSpec, Error> {
-        let mut claims = Claims::new(self, id);
+        let berth = self.berth.as_ref().and_then(|it| it.lock().clone());
+        let mut claims = Claims::new(self, id, berth);
         let (spec, starts) = self.persist(|| self.place(&claims, bytes)).await?;
         claims.keep_only(&spec.replicas);
         if self.shared.catalogue.borrow().is_deleted(job) {
@@ -71,6 +72,7 @@ impl Client {
             spec: spec.clone(),
         };
         self.list(listing.clone()).await?;
+        self.berth.iter().for_each(|it| *it.lock() = None);
         let call = Call::Found(listing, starts);
         let found = || async {
             // Each is a task, so that a node which is not waited for is told all the same.
@@ -135,7 +137,11 @@ impl Client {
     }
 
     /// Chooses a new group's nodes, claims `bytes` on each, and collects the start IDs of those that answer.
-    async fn place(&self, claims: &Claims, bytes: u64) -> Result<(GroupSpec, Vec<StartId>), Error> {
+    pub(super) async fn place(
+        &self,
+        claims: &Claims,
+        bytes: u64,
+    ) -> Result<(GroupSpec, Vec<StartId>), Error> {
         let id = claims.group;
         let mut starts: HashMap<NodeName, Result<StartId, Error>> = HashMap::new();
         let mut replicas = vec![NodeName::local()];
@@ -147,7 +153,7 @@ impl Client {
                 if roll.is_empty() && failed > MOST_SWAPS {
                     roll = self.call_roll(&cluster).await;
                 }
-                replicas = cluster.replicas(&id.0, |node| {
+                replicas = cluster.replicas(&claims.key().0, |node| {
                     let found = starts.get(node).map(fitness).or(roll.get(node).copied());
                     let narrow = (self.is_narrow(node) == Some(true)).then_some(Fitness::Slow);
                     found.max(narrow).unwrap_or(Fitness::Prompt)

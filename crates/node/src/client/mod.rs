@@ -1,5 +1,6 @@
 //! The store's client: the same code for a cluster and for one process.
 
+mod berth;
 mod best;
 mod claims;
 mod failover;
@@ -23,6 +24,8 @@ use regraft_store::{
 };
 use tokio::sync::watch;
 
+pub use self::berth::Berth;
+use self::berth::Vacancy;
 pub use self::claims::Borrowed;
 use self::greeting::Acquaintance;
 use crate::cluster::Role;
@@ -79,6 +82,8 @@ pub struct Client {
     patience: Duration,
     /// Present if it is [apart](Client::apart).
     arrivals: Option<Arrivals>,
+    /// Present if it was [given one](Client::with_berth).
+    berth: Option<Vacancy>,
 }
 
 impl Client {
@@ -103,6 +108,7 @@ impl Client {
             host,
             patience,
             arrivals: None,
+            berth: None,
         }
     }
 

@@ -263,6 +263,10 @@ impl Host {
                 Ok(Answer::Greeting(start, self.0.libraries.at_hand()))
             }
             Call::Claim(group, bytes) => fits(self.claim(group, bytes).await),
+            Call::Assign(berth, group, bytes) => {
+                self.assign(berth, group, bytes);
+                Ok(Answer::Fits)
+            }
             Call::Afford(bytes) => fits(self.afford(bytes).await),
             Call::Found(..) if !self.has_joined() => Err(Refusal::Unknown.into()),
             Call::Found(listing, starts) => {

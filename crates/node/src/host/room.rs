@@ -44,7 +44,7 @@ const SWEEP_GAP: Duration = Duration::from_secs(2);
 /// Taking more than this outdates a measurement.
 const UNNOTICED_BYTES: u64 = 1 << 20;
 /// How long a claim stands if its group does not come.
-const CLAIM_LIFE: Duration = Duration::from_secs(60);
+pub(crate) const CLAIM_LIFE: Duration = Duration::from_secs(60);
 /// A closed replica that has been read so lately does not sleep for one that is being read too.
 const READING: Duration = Duration::from_secs(2);
 /// A client may still be closing a group whose search has ended. So an open one gives way to a new
@@ -201,6 +201,20 @@ impl Room {
         fits
     }
 
+    fn assign(&self, berth: GroupId, group: GroupId, bytes: u64) {
+        let mut ledger = self.ledger.lock();
+        let has_input = |ledger: &Ledger, id| matches!(ledger.groups.get(&id), Some((_, None)));
+        if !has_input(&ledger, berth) {
+            ledger.remove(berth);
+        }
+        if !has_input(&ledger, group) {
+            ledger.remove(group);
+            // Whatever a caller says, the total must not overflow.
+            let most = self.capacity().min(u64::MAX - ledger.total);
+            ledger.add(group, bytes.min(most), Some(Instant::now()));
+        }
+    }
+
     /// Notes how many `gates` of its input a replica has in memory, if any. Tells whether all fit.
     fn note(&self, group: GroupId, gates: Option<u64>) -> bool {
         let mut ledger = self.ledger.lock();
@@ -310,6 +324,11 @@ impl Host {
             capacity: room.brim(),
             may_pass: true,
         })
+    }
+
+    /// Keeps `bytes` for `group`, in place of the claim of a `berth`. That was a promise, so it is not refused.
+    pub(super) fn assign(&self, berth: GroupId, group: GroupId, bytes: u64) {
+        self.0.room.assign(berth, group, bytes);
     }
 
     /// Whether small groups of so many `bytes` in all would fit.

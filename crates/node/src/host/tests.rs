@@ -10,6 +10,7 @@ use super::*;
 use crate::testing::reserved_address;
 use crate::{Cluster, GroupSpec, parse_hosts};
 
+mod berths;
 mod growth;
 mod holding;
 mod identity;

@@ -1,6 +1,6 @@
 //! A coordinator that lacks memory, cannot finish its round, or cannot wait for a region.
 
-use regraft_node::GroupStatus;
+use regraft_node::{Berth, GroupStatus};
 use tokio::time::sleep;
 
 use super::*;
@@ -45,10 +45,81 @@ async fn a_coordinator_halts_nothing_until_it_has_the_memory_for_the_cut() {
     let nearly_all = world.site.client.borrow(u64::MAX / 256);
     start_coordinator(&world);
     sleep(Duration::from_secs(2)).await;
-    assert!(host.status().groups.iter().all(|it| !it.stats.is_halting));
+    assert!(!has_halted(&host));
     assert_eq!(world.rounds().iter().count(), 1);
     drop(nearly_all);
     until("it cuts", || world.rounds().iter().count() == 2).await;
+    host.shut_down();
+}
+
+/// Claims all the room that `host` has left, as other circuits would.
+async fn take_all_room(host: &Host) -> Vec<Berth> {
+    let mut berths = Vec::new();
+    for gates in (0..54).rev().map(|power| (1 << power) - 1) {
+        while let Ok(berth) = host.client().reserve(gates).await {
+            berths.push(berth);
+        }
+    }
+    berths
+}
+
+fn has_halted(host: &Host) -> bool {
+    host.status().groups.iter().any(|it| it.stats.is_halting)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_halts_nothing_until_each_new_region_has_its_room() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (world, _, input) = begin(0, &host, folder.path()).await;
+    // What is left would do for the gates, but not for more than one group.
+    let left = host
+        .client()
+        .reserve(input.circuit.gates.len() as u64)
+        .await;
+    let others = take_all_room(&host).await;
+    drop(left.unwrap());
+    start_coordinator(&world);
+    sleep(Duration::from_secs(3)).await;
+    assert!(!has_halted(&host) && of_second_round(&host).is_empty());
+    drop(others);
+    until("it cuts", || world.rounds().iter().count() == 2).await;
+    host.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn others_cannot_take_the_room_of_a_circuit_that_is_halted() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, ..) = begin(0, &host, folder.path()).await;
+    world.search().await;
+    // The coordinator waits for this region to be weighed.
+    stand_in::serve_refining(&host);
+    start_coordinator(&world);
+    until("it halts", || has_halted(&host)).await;
+    let _others = take_all_room(&host).await;
+    until("it cuts", || world.rounds().iter().count() == 2).await;
+    assert!(!of_second_round(&host).is_empty());
+    host.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_whose_region_is_refused_begins_anew() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, ..) = begin(0, &host, folder.path()).await;
+    let now_ms = world.rounds().current().unwrap().part.end_ms();
+    let mut actor = Actor(Coordinator::new(world.site.library.clone()), Vec::new());
+    while !matches!(actor.1.last(), Some(Errand::Found(..))) {
+        world.act(&mut actor, now_ms, false).await;
+    }
+    let others = take_all_room(&host).await;
+    let report = world.site.clone().run(actor.1.pop().unwrap()).await;
+    actor.0.report(report.expect("a refusal is reported"));
+    actor.1.clear();
+    drop(others);
+    until("there is room", || host.spare_bytes() > u64::MAX / 4 * 3).await;
+    for _ in 0..20 {
+        world.act(&mut actor, now_ms, false).await;
+    }
+    assert_eq!(world.rounds().iter().count(), 2);
     host.shut_down();
 }
 
