@@ -102,6 +102,30 @@ async fn others_cannot_take_the_room_of_a_circuit_that_is_halted() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the circuit takes no diff")]
+async fn known_issue_a_halted_region_is_not_searched_until_a_next_round_can_be_saved() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (world, ..) = begin(0, &host, folder.path()).await;
+    // A coordinator halts the regions and dies. Others take the room that it has held.
+    let first = world.rounds().current().unwrap().clone();
+    for (place, region) in first.part.circuits.iter().enumerate() {
+        (world
+            .site
+            .clone()
+            .run(Errand::Gather(place, region.clone())))
+        .await;
+    }
+    let _others = take_all_room(&host).await;
+    start_coordinator(&world);
+    sleep(Duration::from_secs(3)).await;
+    let (current, status) = (world.rounds().current().unwrap().clone(), host.status());
+    host.shut_down();
+    let is_open = |id| !status.group(id).unwrap().stats.is_halting;
+    let is_searched = current.regions().any(|(spec, _)| is_open(spec.id));
+    assert!(is_searched, "the circuit takes no diff");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_coordinator_whose_region_is_refused_begins_anew() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (mut world, ..) = begin(0, &host, folder.path()).await;

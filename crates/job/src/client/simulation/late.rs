@@ -142,6 +142,32 @@ async fn late_gain_is_carried_on_after_a_long_absence() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the third round lacks the first's late gain")]
+async fn known_issue_a_moved_group_that_is_back_only_after_the_next_round_is_not_carried_on() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, first) = searched(1, &host, folder.path()).await;
+    let current = |world: &World| Round::clone(world.rounds().current().unwrap());
+    move_all(&world.site, &first).await;
+    let second = current(&world);
+    move_all(&world.site, &second).await;
+    for _ in 0..20 {
+        world.search().await;
+    }
+    let third = current(&world);
+    let is_carried = || {
+        let held = |id| host.status().group(id).unwrap().stats.held;
+        third.regions().any(|(spec, _)| held(spec.id) > 0)
+    };
+    for round in [second, third.clone()] {
+        tokio::spawn(world.site.clone().carry_late_gain(round, 0));
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let is_carried = is_carried();
+    host.shut_down();
+    assert!(is_carried, "the third round lacks the first's late gain");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the moved region lacks a late diff")]
 async fn known_issue_a_late_diff_that_evicts_is_not_carried_on_after_a_move() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
