@@ -107,6 +107,7 @@ impl Fuser {
         let mut replay = Replay::new(&self.library, circuit, steps.len());
         let mut numbers = Vec::from_iter(0..circuit.gates.len() as u32);
         let mut timeline = Timeline::default();
+        timeline.items.reserve_exact(steps.len());
         for &step in steps {
             let item = take(&mut replay, step, &mut numbers)?;
             let mut now = timeline.items.len();

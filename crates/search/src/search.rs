@@ -118,6 +118,12 @@ impl Searcher {
         &self.memory.library
     }
 
+    /// Has it ask `lend` for so many bytes before large work that it can do without. What that returns is
+    /// dropped after the work.
+    pub fn borrow_from<T: 'static>(&mut self, lend: impl Fn(u64) -> Option<T> + Send + 'static) {
+        self.fused.lender = Box::new(move |bytes| Some(Box::new(lend(bytes)?)));
+    }
+
     /// Searchers that share a memory should have different seeds.
     pub fn new(memory: Arc<Memory>, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);

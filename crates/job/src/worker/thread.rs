@@ -175,10 +175,10 @@ impl Worker {
             .take_if(|(memory, _)| !Arc::ptr_eq(memory, &setting.memory));
         let (_, searcher) = self.searcher.get_or_insert_with(|| {
             let seed = circuit.job.seed ^ self.id ^ leased.quote.steward;
-            (
-                setting.memory.clone(),
-                Searcher::new(setting.memory.clone(), seed),
-            )
+            let mut searcher = Searcher::new(setting.memory.clone(), seed);
+            let client = self.pool.client.clone();
+            searcher.borrow_from(move |bytes| client.try_borrow_bytes(bytes));
+            (setting.memory.clone(), searcher)
         });
         let terms = lease.map(|(_, terms)| terms);
         let is_opening =
