@@ -10,6 +10,7 @@ use super::reader::Reader;
 use super::standard::{STANDARD, is_included};
 use super::verbatim::is_built_in;
 use super::{Version, is_among};
+use crate::GateSet;
 use crate::real::Function;
 
 const KEYWORDS_2: &str = "OPENQASM include qreg creg gate opaque measure reset barrier if";
@@ -24,13 +25,13 @@ const ALWAYS_NEEDED: [&str; 5] = ["id", "h", "x", "rz", "cx"];
 /// The offset of a declaration, and what is wrong with its name.
 pub(super) type Clash = (usize, String);
 
-impl Reader<'_> {
-    /// Whether a result in `dialect` may have `name` for a gate that lowering has made.
-    pub(super) fn lowers_to(&self, name: &str, dialect: Dialect) -> bool {
-        let library = self.gate_set.kinds().map(|kind| self.gate_set.name(kind));
-        (library.chain(ALWAYS_NEEDED)).any(|own| dialect.spelling(own) == name)
-    }
+/// Whether a result in `dialect` may have `name` for a gate that lowering to `gates` has made.
+pub(super) fn lowers_to(gates: &GateSet, name: &str, dialect: Dialect) -> bool {
+    let library = gates.kinds().map(|kind| gates.name(kind));
+    (library.chain(ALWAYS_NEEDED)).any(|own| dialect.spelling(own) == name)
+}
 
+impl Reader<'_> {
     /// The first clash of a file in `dialect`, whose result needs the gates `defined`.
     pub(super) fn first_clash(
         &self,
@@ -40,8 +41,10 @@ impl Reader<'_> {
     ) -> Option<Clash> {
         let version = cursor.version;
         let library = || self.gate_set.kinds().map(|kind| self.gate_set.name(kind));
-        let is_spelt =
-            |name| self.lowers_to(name, Dialect::Standard) || self.lowers_to(name, dialect);
+        let is_spelt = |name| {
+            lowers_to(self.gate_set, name, Dialect::Standard)
+                || lowers_to(self.gate_set, name, dialect)
+        };
         let defined = defined.iter().map(|gate| (gate.name.as_str(), gate));
         let defined = rustc_hash::FxHashMap::from_iter(defined);
         let is_in_include = |name: &str| match dialect {

@@ -3,15 +3,28 @@
 use rustc_hash::FxHashSet;
 
 use super::alike::defined_gate;
+use super::clashes::lowers_to;
 use super::declarations::OWN_SUFFIX;
 use super::dialect::Dialect;
 use super::fences::statement_number;
-use super::frame::Program;
+use super::frame::{Frame, Program};
 use super::integers::gate_in_doubt;
 use super::registers::Holds;
 use super::verbatim::is_built_in;
 use super::words;
-use crate::Gate;
+use crate::{Gate, GateSet};
+
+impl Frame {
+    /// Whether it keeps a Braket file's own gate under the name of one of these `gates`. Today's reader
+    /// renames such a gate if Braket computes with an integer in it.
+    pub fn shadows_one_of(&self, gates: &GateSet) -> bool {
+        let declarations = self.texts.declarations.iter().zip(0..);
+        let written = declarations.filter(|(_, it)| !self.manner.unwritten.contains(it));
+        let mut names = written.filter_map(|(text, _)| defined_gate(text));
+        self.manner.dialect == Dialect::Braket
+            && names.any(|name| lowers_to(gates, name, Dialect::Braket))
+    }
+}
 
 impl Program {
     /// What a release up to `e74ece1` may have taken for something else, if it made this program.

@@ -89,7 +89,8 @@ impl Original {
     pub fn read_result(&self, text: &[u8], gates: &GateSet) -> Result<(Program, Angle), QasmError> {
         let read = read_qasm_with_phase(text, gates);
         let fits = |(result, _): &(Program, Angle)| self.frame_to_match().matches(&result.frame);
-        if !self.is_read_as_released || read.as_ref().is_ok_and(fits) {
+        let may_be_earlier = || self.is_read_as_released || self.frame.shadows_one_of(gates);
+        if !may_be_earlier() || read.as_ref().is_ok_and(fits) {
             return read;
         }
         read_qasm_as_released(text, gates)

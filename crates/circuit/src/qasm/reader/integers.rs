@@ -1,6 +1,7 @@
 //! Has a call copied, and not lowered, if its integers would do something else as floats.
 
 use super::{Cursor, Definition, Dialect, Reader, Result};
+use crate::qasm::clashes::lowers_to;
 use crate::qasm::definition::Body;
 use crate::qasm::integers::{OwnGates, Suspects, type_of};
 
@@ -72,7 +73,9 @@ impl Reader<'_> {
         standard: &Definition,
     ) -> bool {
         let is_brakets = self.integers.may_be_brakets && self.dialect == Dialect::Braket;
-        if !is_brakets || self.integers.is_released || !self.lowers_to(&standard.name, self.dialect)
+        if !is_brakets
+            || self.integers.is_released
+            || !lowers_to(self.gate_set, &standard.name, self.dialect)
         {
             return false;
         }

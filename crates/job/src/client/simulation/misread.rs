@@ -241,6 +241,24 @@ async fn an_earlier_job_that_braket_may_compute_otherwise_is_not_returned() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_job_whose_own_gate_would_now_be_renamed_is_returned_unless_the_library_needs_the_name() {
+    let (job, library) = (
+        "2026-01-02T030405-0123456789abcdef01234567",
+        sample::library(""),
+    );
+    let gates =
+        "gate half(t) a { phaseshift(pi*(t/2)) a; } gate x a { h a; half(1) a; half(1) a; h a; }";
+    for (rest, is_returned) in [("h $0;", true), ("y $0;", false)] {
+        let text = format!("OPENQASM 3.0; {gates} box {{ x $0; }} {rest}");
+        let (program, _) = read_qasm_as_released(text.as_bytes(), library.gate_set()).unwrap();
+        let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+        let (client, _) = save_program(&host, job, (&library, &program), None).await;
+        let report = fetch(&client, job, folder.path(), true).await.unwrap();
+        assert_eq!(report.failures.is_empty(), is_returned, "{rest}");
+    }
+}
+
 #[test]
 fn an_earlier_jobs_pairs_get_the_directions_of_its_input() {
     let rules = "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n\
