@@ -23,6 +23,6 @@ pub use directions::Directions;
 pub use gate_set::{GateSet, GateSetError, Part};
 pub use list::list_items;
 pub use qasm::{
-    Frame, Program, QasmError, Version, WrittenCounts, limits, read_input, read_qasm,
-    read_qasm_as_released, read_qasm_with_phase, write_qasm,
+    Frame, Program, QasmError, Version, WrittenCounts, limits, read_input, read_input_within,
+    read_qasm, read_qasm_as_released, read_qasm_with_phase, write_qasm,
 };

@@ -12,6 +12,7 @@ mod faults;
 mod fetch;
 mod headroom;
 mod inputs;
+mod intake;
 mod keepsakes;
 mod line;
 mod lockstep;
@@ -50,6 +51,7 @@ use self::deadline::{Deadline, Task};
 use self::desk::Desk;
 pub use self::fetch::{fetch, fetch_circuit};
 use self::inputs::InputFile;
+use self::intake::Intake;
 use self::memory::Memory;
 use self::readers::Readers;
 pub use self::standing::Standing;
@@ -150,6 +152,8 @@ struct Session {
     growth: usize,
     /// What bounds a batch that is held all at once.
     memory: Option<Memory>,
+    /// A lone input has none.
+    intake: Option<Intake>,
     /// What [`Options::rewrites`] held.
     rewrites: Vec<Arc<Rewrite>>,
     standing: Arc<Standing>,
@@ -197,6 +201,7 @@ impl Session {
         // A lone input endangers no other, so it is tried whatever its size.
         let is_held_at_once = time.is_some() && circuits > 1;
         let memory = (is_held_at_once.then(|| Memory::for_batch(&mut options))).flatten();
+        let intake = memory::intake(memory.as_ref(), options.threads).filter(|_| circuits > 1);
         let source = |input: &InputFile| (input.name.clone(), input.path.clone());
         let mut desk = Desk::within(
             deadline,
@@ -209,6 +214,7 @@ impl Session {
         desk.sources = inputs.iter().map(source).collect();
         let session = Self {
             memory,
+            intake,
             desk: Arc::new(desk),
             growth: inputs::growth(&options.library),
             options,
@@ -227,7 +233,8 @@ impl Session {
     ) -> anyhow::Result<(Subject, Duration)> {
         let (deadline, task) = (&self.desk.deadline, Task::reading(input.gates));
         let (session, file) = (self.clone(), input.clone());
-        let text = deadline.run(task, "it was read", move || file.text());
+        let is_weighed = self.intake.is_some();
+        let text = deadline.run(task, "it was read", move || file.text(is_weighed));
         let text = readers.wait_for(text).await?;
         let lower = move || input.lower(text, &session);
         deadline.run(task, "it was read", lower).await

@@ -85,6 +85,24 @@ pub fn unmap_when_freed() {
     }
 }
 
+/// Under a low limit on address space, allows fewer heaps. Each further one reserves 64 MiB, which a
+/// client would take for used. Call it after [`unmap_when_freed`], and before any thread starts.
+pub fn spare_address_space() {
+    #[cfg(target_env = "gnu")]
+    {
+        use nix::libc::{M_ARENA_MAX, mallopt};
+        use nix::sys::resource::{Resource, getrlimit};
+
+        const SPACE_PER_HEAP: u64 = 256 << 20;
+        if let Ok((limit, _)) = getrlimit(Resource::RLIMIT_AS)
+            && let Ok(heaps @ ..TIGHT_HEAPS) = i32::try_from(limit / SPACE_PER_HEAP)
+        {
+            // SAFETY: it only sets a parameter, and no other thread is allocating.
+            unsafe { mallopt(M_ARENA_MAX, heaps.max(1)) };
+        }
+    }
+}
+
 /// From now on a block that the system refuses is waited for, while the job ends and frees memory.
 /// A search can take more at one stroke than any margin foresees.
 pub fn wait_when_refused() {

@@ -18,6 +18,8 @@ pub(super) enum LowerError {
     TooManyCalls(String),
     #[error("the circuit is over the limit of {MAX_GATES} gates")]
     TooManyGates,
+    #[error("there is no memory for more gates")]
+    NoRoom,
     #[error("once lowered, an angle is over the limit of 1e300, or of {MAX_TERMS} terms")]
     TooLargeAngle,
     #[error("the file is over the limit of {MAX_PHASES} kept statements on no qubit")]
@@ -42,6 +44,8 @@ pub(super) struct Template {
     /// What the angles count towards [their limit](super::limits::max_long_angle_bytes), and that limit.
     pub long_angle_bytes: usize,
     pub most_long_angle_bytes: usize,
+    /// For how many gates and fences there is memory.
+    pub room: usize,
     /// The φ for which the call is e^{iφ} times the template, if that is being tracked.
     pub phase: Option<Real>,
 }
@@ -65,6 +69,7 @@ impl Template {
             fence_wires: 0,
             long_angle_bytes: 0,
             most_long_angle_bytes: usize::MAX,
+            room: usize::MAX,
             phase: tracks_phase.then(Real::default),
         }
     }
@@ -165,6 +170,13 @@ impl Template {
         }
     }
 
+    fn check_room(&self) -> Result<(), LowerError> {
+        match self.gates.len() + self.fences.len() > self.room {
+            true => Err(LowerError::NoRoom),
+            false => Ok(()),
+        }
+    }
+
     pub fn push_fence(&mut self, call: Call) -> Result<(), LowerError> {
         call.arguments.iter().try_for_each(check_limits)?;
         (call.arguments.iter()).try_for_each(|angle| self.count_angle(angle.heap_bytes()))?;
@@ -172,6 +184,7 @@ impl Template {
         if self.fence_wires > MAX_GATES {
             return Err(LowerError::TooManyGates);
         }
+        self.check_room()?;
         self.fences.push((self.gates.len(), call));
         Ok(())
     }
@@ -186,6 +199,7 @@ impl Template {
         if self.gates.len() >= MAX_GATES {
             return Err(LowerError::TooManyGates);
         }
+        self.check_room()?;
         let angle = arguments
             .first()
             .map_or(Angle::ZERO, |angle| Angle::new(0, angle.clone()));

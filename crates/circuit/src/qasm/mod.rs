@@ -39,7 +39,9 @@ mod writer;
 
 pub use frame::{Frame, Program, WrittenCounts};
 pub(crate) use lexer::is_identifier;
-pub use reader::{read_input, read_qasm, read_qasm_as_released, read_qasm_with_phase};
+pub use reader::{
+    read_input, read_input_within, read_qasm, read_qasm_as_released, read_qasm_with_phase,
+};
 pub(crate) use routes::Routes;
 pub(crate) use standard::standard_signature;
 pub use writer::write_qasm;

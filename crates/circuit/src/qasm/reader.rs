@@ -31,14 +31,25 @@ use crate::{Angle, AngleSum, Circuit, Gate, GateSet};
 
 /// Reads OpenQASM 2, or OpenQASM 3, and lowers it to the gates of `gate_set`.
 pub fn read_qasm(source: &[u8], gate_set: &GateSet) -> Result<Program> {
-    Ok(read(source, gate_set, Purpose::Circuit)?.program)
+    Ok(read(source, gate_set, Purpose::Circuit, MAX_GATES)?.program)
 }
 
 /// As [`read_qasm`], for a file that is to get a result. Also refuses the names that the language
 /// forbids, those that would clash in the result, and more long angles than a search can hold.
 pub fn read_input(source: &[u8], gate_set: &GateSet) -> Result<Program> {
-    let reading = read(source, gate_set, Purpose::Input)?;
-    reading.clash.map_or(Ok(reading.program), Err)
+    read(source, gate_set, Purpose::Input, MAX_GATES)?.into_input()
+}
+
+/// As [`read_input`], with memory for only so many gates. Gives `None` as soon as it needs more `room`.
+pub fn read_input_within(
+    source: &[u8],
+    gate_set: &GateSet,
+    room: usize,
+) -> Result<Option<Program>> {
+    match read(source, gate_set, Purpose::Input, room) {
+        Err(error) if error.cause == LowerError::NoRoom.to_string() => Ok(None),
+        reading => reading?.into_input().map(Some),
+    }
 }
 
 /// As [`read_qasm`], and also gives the φ for which the file is e^{iφ} times its circuit.
@@ -46,14 +57,16 @@ pub fn read_input(source: &[u8], gate_set: &GateSet) -> Result<Program> {
 /// The gates of the file have the matrices that Qiskit gives them, and those of the circuit have
 /// the matrices of [`simulate`](crate::simulate).
 pub fn read_qasm_with_phase(source: &[u8], gate_set: &GateSet) -> Result<(Program, Angle)> {
-    read(source, gate_set, Purpose::Phase).map(|reading| (reading.program, reading.phase))
+    read(source, gate_set, Purpose::Phase, MAX_GATES)
+        .map(|reading| (reading.program, reading.phase))
 }
 
 /// As [`read_qasm_with_phase`], but into the gates that releases up to `e74ece1` gave where those were
 /// also right: a gate with the name of some bits is a fence, one such as `h_custom` is the file's own,
 /// and a file whose names Braket resolves in its own way is a standard one.
 pub fn read_qasm_as_released(source: &[u8], gate_set: &GateSet) -> Result<(Program, Angle)> {
-    read(source, gate_set, Purpose::Released).map(|reading| (reading.program, reading.phase))
+    read(source, gate_set, Purpose::Released, MAX_GATES)
+        .map(|reading| (reading.program, reading.phase))
 }
 
 /// What a file is read for.
@@ -73,7 +86,14 @@ struct Reading {
     clash: Option<QasmError>,
 }
 
-fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose) -> Result<Reading> {
+impl Reading {
+    fn into_input(self) -> Result<Program> {
+        self.clash.map_or(Ok(self.program), Err)
+    }
+}
+
+fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Result<Reading> {
+    let room = if room < MAX_GATES { room } else { usize::MAX };
     let is_released = purpose == Purpose::Released;
     let tracks_phase = is_released || purpose == Purpose::Phase;
     let most_long_angle_bytes = match purpose {
@@ -98,7 +118,7 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose) -> Result<Reading> 
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
-            let mut reader = Reader::new(source, version, gate_set, tracks_phase);
+            let mut reader = Reader::new(source, version, gate_set, tracks_phase, room);
             (reader.registers, reader.aliasing) = (registers, aliasing);
             reader.integers = Integers::new(may_be_brakets, is_released);
             reader.limit_long_angles(most_long_angle_bytes);
@@ -220,20 +240,30 @@ pub(super) struct Reader<'a> {
     most_gates: usize,
     most_calls_in_gate: u64,
     most_long_angle_bytes: usize,
+    /// For how many gates there is memory.
+    room: usize,
     /// The qubits that gates were called on, while the file may be Braket's.
     busy: FxHashSet<u32>,
     lowered: Lowered,
 }
 
 impl<'a> Reader<'a> {
-    fn new(source: &[u8], version: Version, gate_set: &'a GateSet, tracks_phase: bool) -> Self {
+    fn new(
+        source: &[u8],
+        version: Version,
+        gate_set: &'a GateSet,
+        tracks_phase: bool,
+        room: usize,
+    ) -> Self {
         let slots = (source.len() / BYTES_FOR_EACH_SLOT).next_power_of_two();
-        let empty = Recent {
+        let mut empty = Recent {
             hash: 0,
             head: "",
             gate: None,
             template: Template::new(tracks_phase),
         };
+        // A call's zero rotations are dropped only once it is lowered.
+        empty.template.room = room.saturating_mul(2);
         let dialect = match version {
             Version::Two => Dialect::Standard,
             Version::Three => Dialect::Braket,
@@ -261,9 +291,10 @@ impl<'a> Reader<'a> {
             most_gates: MAX_GATES,
             most_calls_in_gate: u64::MAX,
             most_long_angle_bytes: usize::MAX,
+            room,
             busy: FxHashSet::default(),
             lowered: Lowered {
-                gates: Circuit::room_for(likely_gates(source)),
+                gates: Circuit::room_for(likely_gates(source).min(room)),
                 ..Lowered::default()
             },
         }
@@ -275,6 +306,9 @@ impl<'a> Reader<'a> {
     }
 
     fn statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        if self.lowered.gates.len() > self.room {
+            return Err(cursor.error(LowerError::NoRoom));
+        }
         let start = cursor.start();
         let Err(error) = self.flat_statement(cursor) else {
             return Ok(());
@@ -424,6 +458,10 @@ impl<'a> Reader<'a> {
             > self.most_gates
         {
             return Err(cursor.error(LowerError::TooManyGates));
+        }
+        let least = (template.gates.len() + template.fences.len()) * rounds as usize;
+        if self.lowered.gates.len() + least > self.room {
+            return Err(cursor.error(LowerError::NoRoom));
         }
         self.lowered.long_angle_bytes += template.long_angle_bytes * rounds as usize;
         if self.lowered.long_angle_bytes > self.most_long_angle_bytes {

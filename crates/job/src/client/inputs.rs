@@ -14,6 +14,7 @@ use regraft_circuit::limits::MAX_GATES;
 use regraft_circuit::{Angle, Circuit, Coupling, Gate, NO_WIRE, Op, read_input};
 use regraft_rules::Library;
 
+use super::intake::Intake;
 use super::subject::Subject;
 use super::unlowered::Unlowered;
 use super::{CouplingChoice, Session};
@@ -142,8 +143,12 @@ fn fits_once_spelt(circuit: &Circuit, library: &Library, growth: usize, most: us
 }
 
 impl InputFile {
-    /// The part of reading that may stall.
-    pub fn text(&self) -> anyhow::Result<Vec<u8>> {
+    /// The part of reading that may stall. A file that `is_weighed` must fit in the memory that is left.
+    pub fn text(&self, is_weighed: bool) -> anyhow::Result<Vec<u8>> {
+        if is_weighed {
+            Intake::admit_file(self.gates * BYTES_PER_GATE)
+                .with_context(|| self.path.display().to_string())?;
+        }
         files::read(&self.path).with_context(|| format!("cannot read {}", self.path.display()))
     }
 
@@ -152,7 +157,12 @@ impl InputFile {
         let (path, began) = (self.path.display(), Instant::now());
         let library = &session.options.library;
         let read = |gates: &_| read_input(&text, gates).map_err(|error| anyhow!("{path}: {error}"));
-        let program = read(library.gate_set())?;
+        let program = match &session.intake {
+            Some(it) => {
+                (it.read(&text, library.gate_set())).map_err(|error| anyhow!("{path}: {error}"))?
+            }
+            None => read(library.gate_set())?,
+        };
         let as_written = library
             .gates_for_directions()
             .as_ref()

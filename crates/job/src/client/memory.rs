@@ -8,6 +8,7 @@ use anyhow::ensure;
 use regraft_node::memory_limit;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::intake::Intake;
 use super::{Options, Place};
 
 /// The peak for each gate of a night's batch, on a cluster and without one. See `journal/client-memory.md`.
@@ -49,6 +50,14 @@ impl Drop for Share {
 fn usable_bytes() -> Option<u64> {
     let own = memory_limit::mapped_bytes().map(|bytes| bytes / 100 * USABLE_PERCENT);
     own.into_iter().chain(memory_limit::resident_bytes(1)).min()
+}
+
+/// The bounds on reading for a batch that has this `memory`, or else whose circuits take turns.
+pub(super) fn intake(memory: Option<&Memory>, threads: usize) -> Option<Intake> {
+    Some(match memory {
+        Some(it) => Intake::new(it.circuits_bytes, it.bytes_per_gate, threads),
+        None => Intake::new(usable_bytes()?, LEAST_BYTES_PER_GATE, threads),
+    })
 }
 
 /// Turns for circuits that need not be in memory together.

@@ -30,6 +30,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allocator::unmap_when_freed();
+    allocator::spare_address_space();
     allocator::wait_when_refused();
     let standing = Arc::new(Standing::new(Instant::now()));
     args.target.run(async |client| {

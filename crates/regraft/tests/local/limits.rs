@@ -161,3 +161,57 @@ fn a_search_that_outgrows_its_memory_ends_early_with_a_result_and_a_report() {
         desk.succeed("verify a.qasm out/a.qasm out/a.proof");
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn inputs_that_are_too_large_to_be_read_fail_and_the_rest_are_written() {
+    let desk = Desk::new();
+    let head = "OPENQASM 2.0; qreg q[1000];";
+    let nested = (1..=21).map(|it| format!("gate g{it} a {{ g{0} a; g{0} a; }}", it - 1));
+    let nested = String::from_iter(nested);
+    for (name, body) in [
+        ("broadcast", "h q;".repeat(45_000)),
+        ("kept", "reset q;".repeat(20_000)),
+        (
+            "calls",
+            format!("gate g0 a {{ h a; }} {nested} {}", "g21 q[0];".repeat(20)),
+        ),
+    ] {
+        desk.write(&format!("in/{name}.qasm"), &format!("{head} {body}"));
+    }
+    let sparse = std::fs::File::create(desk.path("in/long.qasm")).unwrap();
+    sparse.set_len(2 << 30).unwrap();
+    let small = format!("{HEADER}cx q[0],q[1]; cx q[0],q[1];\n");
+    desk.write("in/small.qasm", &small);
+    for limit in ["--time 1h", "--tries 1000"] {
+        let mut command = Command::new("prlimit");
+        command.args([
+            "--data=800000000",
+            "--core=0",
+            env!("CARGO_BIN_EXE_regraft"),
+        ]);
+        command.args(format!("optimize in --out out --force --threads 2 {limit}").split(' '));
+        let output = command.current_dir(desk.path("")).output().unwrap();
+        let said = stderr(&output);
+        assert_eq!(output.status.code(), Some(1), "{said}");
+        assert_eq!(said.matches("would not fit in memory").count(), 4, "{said}");
+        desk.succeed("verify in/small.qasm out/small.qasm out/small.proof");
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "it aborted")]
+fn known_issue_a_lone_input_that_is_far_too_large_for_its_memory_aborts() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 300k --out a.qasm");
+    for megabytes in [180, 150, 120, 230, 240] {
+        let mut command = Command::new("prlimit");
+        command.arg(format!("--data={megabytes}000000"));
+        command.args(["--core=0", env!("CARGO_BIN_EXE_regraft")]);
+        command.args("optimize a.qasm --out out --force --threads 1 --time 1m".split(' '));
+        command.env("RUST_BACKTRACE", "0");
+        let output = command.current_dir(desk.path("")).output().unwrap();
+        assert!(output.status.code().is_some(), "it aborted");
+    }
+}

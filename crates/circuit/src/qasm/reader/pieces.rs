@@ -84,7 +84,7 @@ impl<'a> Reader<'a> {
         [start, end]: [usize; 2],
     ) -> Option<Piece> {
         let (source, mut cursor) = (&text.as_bytes()[start..end], first.clone());
-        let mut reader = Reader::new(source, first.version, self.gate_set, false);
+        let mut reader = Reader::new(source, first.version, self.gate_set, false, self.room);
         reader.aliasing = self.aliasing;
         reader.integers = self.integers.for_another_reading();
         if self.registers.is_complete {
@@ -117,6 +117,7 @@ impl<'a> Reader<'a> {
     fn fits(&self, piece: &Piece) -> bool {
         let size = |it: &Lowered| it.gates.len().max(it.written.gates as usize);
         size(&self.lowered) + size(&piece.lowered) <= MAX_GATES
+            && self.lowered.gates.len() + piece.lowered.gates.len() <= self.room
             && self.calls_expanded + piece.calls_expanded <= MAX_CALLS_IN_FILE
             && self.lowered.long_angle_bytes + piece.lowered.long_angle_bytes
                 <= self.most_long_angle_bytes

@@ -81,6 +81,30 @@ fn a_client_that_nears_its_limit_ends_the_job_and_writes_every_result() {
 
 #[test]
 #[cfg(target_os = "linux")]
+fn a_small_job_is_not_ended_for_address_space_that_was_only_reserved() {
+    let cluster = Cluster::searching(1);
+    let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
+    succeed(
+        regraft()
+            .args(["generate", "--gates=20k", "--out"])
+            .arg(&input),
+    );
+    for megabytes in [300, 335, 370] {
+        let mut command = cluster.command(&["optimize", "--time=4s", "--threads=2", "--force"]);
+        command.arg(&input).arg("--out").arg(&out);
+        let mut capped = Command::new("prlimit");
+        capped.args(["--core=0", &format!("--as={megabytes}000000")]);
+        capped.arg(command.get_program()).args(command.get_args());
+        capped.envs([("RAYON_NUM_THREADS", "2"), ("TOKIO_WORKER_THREADS", "2")]);
+        let output = capped.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code().is_some(), "{said}");
+        assert!(!said.contains("ran short of memory"), "{said}");
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn fetch_takes_circuits_in_turns_that_fit_and_fails_only_one_that_cannot() {
     let cluster = Cluster::new(1);
     let (inputs, out) = (cluster.path("in"), cluster.path("out"));
