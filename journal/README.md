@@ -234,8 +234,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The report's gain was lost or counted twice at a takeover](bug-gain-counts-lost.md)
 - [A circuit placed on the catalogue's machines could not move](bug-group-on-the-catalogue.md)
 - [A group on two machines went on saving](bug-group-on-two-machines-saved.md)
+- [A circuit was halted for a round that did not fit](bug-halted-without-room.md)
 - [Closing the terminal lost a local run's search](bug-hangup-lost-the-search.md)
 - [Harmless names were refused](bug-harmless-names-refused.md)
+- [A worker's harvest aborted its node](bug-harvest-aborted-a-node.md)
 - [The test of a huge batch needs a quick machine](bug-huge-batch-test-needed-a-quick-machine.md)
 - [A terminal that had hung up, or a non-blocking pipe, gave exit 2](bug-hung-up-or-non-blocking-output.md)
 - [Workers idled from the end of a round that nothing followed](bug-idle-after-round.md)
@@ -343,6 +345,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A proof of 510 bytes took gigabytes](bug-replay-memory.md)
 - [A report had the counts from the time of a move](bug-report-counts-stopped-at-a-move.md)
 - [The report forgot a move if the old group ended best](bug-report-forgot-a-move.md)
+- [A job was ended for address space that was only reserved](bug-reserved-heaps-ended-a-job.md)
 - [A restart right after a deletion kept the job's library for good](bug-restart-kept-a-deleted-library.md)
 - [Every start stayed in each acknowledgement](bug-restarts-grew-acknowledgements.md)
 - [After a restore of the whole cluster, nodes were `recovering` for ever](bug-restore-leaves-unlisted-groups.md)
@@ -415,6 +418,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A cheaper result that could not be judged was replaced](bug-unjudged-result-replaced.md)
 - [A circuit that was out of reach held up workers](bug-unreachable-circuit-holds-workers.md)
 - [A reader that never read blocked the program](bug-unread-log-blocked.md)
+- [An input that was too large to be read aborted its batch](bug-unreadable-input-lost-its-batch.md)
 - [Added nodes that had not started blocked new circuits](bug-unstarted-nodes-block-placement.md)
 - [A log line that could not be written was a panic](bug-unwritable-log.md)
 - [`cluster up` on a copy used the original's nodes](bug-up-on-a-copy.md)
