@@ -242,6 +242,13 @@ pub enum Answer {
     Elsewhere(Term),
     /// How far extraction has come.
     Weighing(Weighing),
+    /// To a [probe](Call::Probe): the steward's node lacks the memory for its work.
+    Crowded {
+        /// What an extractor and that work would take.
+        bytes: u64,
+        /// Whether only the review is left to do.
+        has_weighed: bool,
+    },
 }
 
 const BALLAST: Bytes = Bytes::from_static(&[0; 48 << 10]);

@@ -61,6 +61,9 @@ impl Exhaustion {
     }
 }
 
+/// What a new extractor takes for each gate of the input.
+pub(crate) const EXTRACTOR_BYTES_A_GATE: u64 = 72;
+
 /// See the module. Feed it [`News`], save what it proposes, and pass it requests.
 #[derive(Default)]
 pub struct Steward {
@@ -71,6 +74,8 @@ pub struct Steward {
     review_due_ms: Option<u64>,
     /// No review begins before this, since the last found no memory.
     crowded_until_ms: u64,
+    /// While one waits so, what another replica would need for it.
+    lacking_bytes: Option<u64>,
     finish: Option<Finish>,
     /// Without an extractor, it counts only diffs that one was [done](Steward::is_done) with.
     read_diffs: u32,
@@ -310,7 +315,7 @@ impl Steward {
         self.name = self.name.wrapping_add(u64::from(!self.leases.is_empty()));
         self.earlier_undone = self.undone_gain();
         (self.extraction, self.review, self.review_due_ms) = (None, None, None);
-        (self.arrivals, self.leases) = Default::default();
+        (self.arrivals, self.leases, self.lacking_bytes) = Default::default();
         self.feed.clear();
     }
 

@@ -25,6 +25,13 @@ pub trait Memory: Debug + Send + Sync {
 #[error("the node lacks the memory for it, about {} MiB", .0.div_ceil(1 << 20))]
 pub struct NoMemory(pub u64);
 
+impl NoMemory {
+    /// The lack that `error` tells of, if any.
+    pub(crate) fn of(error: &io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
+    }
+}
+
 impl From<NoMemory> for io::Error {
     fn from(lack: NoMemory) -> Self {
         Self::new(io::ErrorKind::OutOfMemory, lack)

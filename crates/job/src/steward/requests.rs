@@ -129,7 +129,13 @@ impl Steward {
                 diffs <= selected || until_ms <= now_ms
             };
             if let Some((ticket, diffs, _)) = requests.probes.extract_if(.., is_over).next() {
-                let answer = Answer::to_probe(diffs <= reviewed);
+                let answer = match self.lacking_bytes.filter(|_| diffs > reviewed) {
+                    Some(bytes) => Answer::Crowded {
+                        bytes,
+                        has_weighed: true,
+                    },
+                    None => Answer::to_probe(diffs <= reviewed),
+                };
                 return Some((ticket, (diffs <= selected).then_some(answer)));
             }
             let is_due =

@@ -143,10 +143,10 @@ impl Review {
 impl Steward {
     /// Takes a review one step further, if one is called for and no worker is about. One that the end
     /// of the search would have to wait for begins before that, and then keeps up with the new diffs.
-    /// One that finds no memory gives back what it has, and stays owed.
+    /// One that finds no memory gives back what it has, and stays owed. Probes are told of that.
     pub fn review<L: Lender>(&mut self, lender: &mut L, now_ms: u64) -> Result<(), L::Error> {
         let review = self.review.take();
-        self.review_due_ms = None;
+        (self.review_due_ms, self.lacking_bytes) = (None, None);
         let Some(extraction) = &mut self.extraction else {
             return Ok(());
         };
@@ -165,10 +165,9 @@ impl Steward {
         if !is_quiet && !is_early {
             return Ok(());
         }
-        let bytes = match &review {
-            Some(review) => review.turn_bytes(self.read_diffs),
-            None => BYTES.0 * extraction.root_gates as u64 + BYTES.1 * u64::from(self.read_diffs),
-        };
+        let gates = extraction.root_gates as u64;
+        let all_bytes = BYTES.0 * gates + BYTES.1 * u64::from(self.read_diffs);
+        let bytes = (review.as_ref()).map_or(all_bytes, |it| it.turn_bytes(self.read_diffs));
         let may_ask = now_ms >= self.crowded_until_ms;
         let Some(_room) = may_ask.then(|| lender.set_aside(bytes)).flatten() else {
             if may_ask {
@@ -176,6 +175,7 @@ impl Steward {
                 self.crowded_until_ms = now_ms + CROWDED_MS;
             }
             self.review_due_ms = Some(self.crowded_until_ms);
+            self.lacking_bytes = Some(all_bytes + super::EXTRACTOR_BYTES_A_GATE * gates);
             return Ok(());
         };
         let review = match review {

@@ -3,7 +3,7 @@
 //! A steward keeps its office until a later [`Term`] is saved, and never takes it back unasked. The
 //! other replicas look at it only while work waits for it: saved diffs with no selection after
 //! them, a review, or a worker with no answer. One that is late because its machine is hard at work is
-//! left alone, since the next would be as late.
+//! left alone, since the next would be as late. One that lacks memory gives way, but only to one that has it.
 
 use crate::protocol::Term;
 
@@ -20,7 +20,9 @@ const UNFIT_MS: u64 = 30_000;
 const HEAD_START_MS: u64 = 400;
 /// How often a steward that owes a review is looked at.
 const REVIEW_MS: u64 = 3_000;
-/// If every machine is slow, each takeover makes the next less likely: it doubles a probe's patience,
+/// How long a steward has to find memory that another replica has.
+const CROWDED_MS: u64 = 1_000;
+/// If every machine is slow or full, each takeover makes the next less likely: it doubles that and a probe's patience,
 /// up to so many times,
 const MAX_DOUBLINGS: u64 = 6;
 /// and one doubling lapses with each such time in office.
@@ -45,7 +47,9 @@ pub enum Finding {
     Serving,
     /// Likewise, but it has yet to review those diffs.
     Unreviewed,
-    /// It did not, but its node is hard at work.
+    /// Its node lacks the memory for its work, and this replica's has it.
+    Crowded,
+    /// It did not answer, but its node is hard at work.
     Busy,
     /// It did not, and its node does little: it is starved, or its link or disk is slow.
     Slow {
@@ -239,6 +243,10 @@ impl Succession {
                 (u64::MAX, patience_ms)
             }
             Finding::Slow { is_fit: false } => (u64::MAX, patience_ms),
+            Finding::Crowded => (
+                (CROWDED_MS << self.doublings(now_ms)) + head_start_ms,
+                HEAD_START_MS,
+            ),
             Finding::Busy => (BUSY_FACTOR * silence_ms, patience_ms + head_start_ms),
         };
         if now_ms.saturating_sub(self.stalled_ms) < allowed_ms {
@@ -360,6 +368,17 @@ mod tests {
     fn known_issue_a_slow_steward_of_a_huge_group_stays_for_over_5_s() {
         let took_ms = replacement_ms(&mut Succession::new(1, 5, 2_500_000, 0), 0);
         assert!(took_ms <= 5_000, "the takeover takes over 5 s");
+    }
+
+    #[test]
+    fn a_steward_without_memory_gives_way_but_ever_later_if_takeovers_do_not_help() {
+        assert!((1_000..2_000).contains(&takeover_ms(1, Finding::Crowded).unwrap()));
+        let mut succession = after_takeovers(1_000);
+        succession.observe(1, 0, 7_000);
+        assert!(!(7_000..30_000).any(|now_ms| {
+            succession.probe(now_ms).is_some()
+                && succession.conclude(Finding::Crowded, now_ms).is_some()
+        }));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use regraft_diff::{Selection, SelectionId};
 use regraft_node::{Client, Error, GroupHandle};
-use regraft_store::{Batch, Record, Replica, Reservation, Stop, Wire};
+use regraft_store::{Batch, Record, Refusal, Replica, Reservation, Stop, Wire};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -18,8 +18,8 @@ use super::probe::probe;
 use super::roll_call::{is_cut_off, roll_call};
 use crate::link::cluster_grace_ms;
 use crate::panics::{AFTER_PANIC, survive};
-use crate::protocol::{Call, Quote, Tally, Term};
-use crate::steward::{Finding, Lender, Reply, Steward, Succession, Ticket};
+use crate::protocol::{Answer, Call, Quote, Tally, Term};
+use crate::steward::{EXTRACTOR_BYTES_A_GATE, Finding, Lender, Reply, Steward, Succession, Ticket};
 
 const MAX_INPUTS_A_TURN: usize = 1_024;
 /// How many helpings of news a steward takes in one turn, before its answers.
@@ -30,8 +30,8 @@ const ANSWERING: Duration = Duration::from_millis(40);
 const LOAN: Duration = Duration::from_millis(25);
 /// The graph of a new circuit of so many gates is built before a worker asks for it.
 const EAGER_GATES: i64 = 50_000;
-/// What a new extractor takes for each gate of the input.
-const EXTRACTOR_BYTES_A_GATE: u64 = 72;
+/// How long a steward that has been refused memory does nothing.
+const CROWDED_MS: u64 = 500;
 /// How often a steward with workers makes sure of its group.
 const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
 const LOGGING: Duration = Duration::from_secs(1);
@@ -124,6 +124,8 @@ pub(super) struct StewardHost {
     read: Option<(u64, u64)>,
     /// A selection that a turn has made.
     proposal: Option<Selection>,
+    /// When it next looks for memory, if it has been refused some.
+    crowded_until_ms: Option<u64>,
     background: JoinSet<Event>,
 }
 
@@ -156,6 +158,7 @@ impl StewardHost {
             roll_called: Some(Instant::now()),
             read: None,
             proposal: None,
+            crowded_until_ms: None,
             background: JoinSet::new(),
         });
         host.notices.lock().leads = host.succession.leads();
@@ -167,7 +170,11 @@ impl StewardHost {
         let (mut changes, mut inputs) = (self.group.watch(), Vec::new());
         loop {
             let stats = changes.borrow_and_update().stats;
-            if stats.notes != self.read_notes || self.heard_term > self.succession.term() {
+            let now_ms = self.now_ms();
+            self.crowded_until_ms.take_if(|due_ms| *due_ms <= now_ms);
+            let has_new_term =
+                stats.notes != self.read_notes || self.heard_term > self.succession.term();
+            if has_new_term && self.crowded_until_ms.is_none() {
                 self = self.on_thread(Self::read_term).await?;
             }
             let due_ms = if stats.is_closing {
@@ -175,7 +182,10 @@ impl StewardHost {
                     self = self.on_thread(Self::retire).await?;
                 }
                 self.calls.clear();
-                None
+                self.crowded_until_ms
+            } else if self.crowded_until_ms.is_some() {
+                self.turn_calls_away();
+                self.crowded_until_ms
             } else if self.succession.leads() {
                 if stats.is_halting {
                     self.steward.halt();
@@ -222,6 +232,10 @@ impl StewardHost {
             let _stopping = done.send((self, outcome));
         });
         match returned.await.ok()? {
+            (mut host, Ok(Err(Error::Refused(Refusal::Busy)))) => {
+                host.crowded_until_ms = Some(host.now_ms() + CROWDED_MS);
+                Some(host)
+            }
             (host, Ok(outcome)) => outcome.is_ok().then_some(host),
             (host, Err(cause)) => {
                 host.notices.lock().tally.fault = Some(format!("its extractor failed: {cause}"));
@@ -235,6 +249,26 @@ impl StewardHost {
 
     fn now_ms(&self) -> u64 {
         self.epoch.elapsed().as_millis() as u64
+    }
+
+    fn extractor_bytes(&self) -> u64 {
+        EXTRACTOR_BYTES_A_GATE * self.group.status().input_cost.unwrap_or_default().gates as u64
+    }
+
+    /// Sets memory aside for an extractor, unless there is one.
+    fn reserve_extractor(&self) -> Result<Option<Reservation>, Refusal> {
+        let reserve = || (self.group.set_aside(self.extractor_bytes())).ok_or(Refusal::Busy);
+        (!self.steward.is_working()).then(reserve).transpose()
+    }
+
+    /// Sends callers elsewhere for want of memory, and tells those who could take over why.
+    fn turn_calls_away(&mut self) {
+        let (bytes, has_weighed) = (self.extractor_bytes(), false);
+        for (call, reply) in self.calls.drain(..) {
+            if matches!(call, Call::Probe { .. }) {
+                let _gone = reply.send(Answer::Crowded { bytes, has_weighed }.to_bytes());
+            }
+        }
     }
 
     /// Nothing more can be chosen in a group that is closed.
@@ -326,8 +360,17 @@ impl StewardHost {
         !self.calls.is_empty() || self.has_news() || self.steward.due_ms().is_some_and(is_due)
     }
 
-    /// Takes in some news and all calls, and gives some answers.
+    /// A turn that is cut short leaves no extractor behind.
     fn turn(&mut self) -> Result<(), Error> {
+        self.serve().inspect_err(|_| {
+            self.steward.resign();
+            self.replies.clear();
+            self.read = None;
+        })
+    }
+
+    /// Takes in some news and all calls, and gives some answers.
+    fn serve(&mut self) -> Result<(), Error> {
         let _span = tracing::info_span!("steward", group = %self.group.id()).entered();
         (self.steward).note_reach(is_cut_off(&self.resources.client, &self.group));
         let status = self.group.status();
@@ -343,15 +386,16 @@ impl StewardHost {
                 break;
             }
             let stats = self.group.status().stats;
+            if wanted || stats.saved > self.steward.selected_diffs() {
+                // Spares it reading a start that it could not use.
+                self.reserve_extractor()?;
+            }
             let news = self.steward.reading(wanted).news(&mut self.group)?;
             if news.as_ref().is_none_or(|news| !news.more) {
                 self.read = Some((stats.saved, stats.selections));
             }
             if let Some(news) = news {
-                let gates = status.input_cost.unwrap_or_default().gates as u64;
-                let is_new = !self.steward.is_working();
-                let reserve = || self.group.reserve(gates * EXTRACTOR_BYTES_A_GATE);
-                let _room = is_new.then(reserve).transpose()?;
+                let _room = self.reserve_extractor()?;
                 self.steward.absorb(news, self.now_ms());
             }
         }

@@ -47,6 +47,13 @@ pub(super) async fn probe(client: Client, group: GroupHandle, probe: Probe) -> F
     match &outcome {
         Ok(Answer::Ballast(_)) => return Finding::Serving,
         Ok(Answer::Unreviewed(_)) => return Finding::Unreviewed,
+        &Ok(Answer::Crowded { bytes, has_weighed }) => {
+            return match group.set_aside(bytes) {
+                Some(_room) => Finding::Crowded,
+                None if has_weighed => Finding::Unreviewed,
+                None => Finding::Slow { is_fit: false },
+            };
+        }
         Err(Error::Unreachable { cause, .. }) if cause.contains("refused") => return Finding::Dead,
         _ => {}
     }

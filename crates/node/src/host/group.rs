@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use regraft_store::protocol::Vector;
 use regraft_store::{
-    Batch, GroupId, MAX_REPLICAS, Output, Proofs, Prover, Receipt, Replica, Request, Response,
-    Seat, StartId, Stop, Token, Wire,
+    Batch, GroupId, MAX_REPLICAS, Output, Proofs, Prover, Receipt, Refusal, Replica, Request,
+    Response, Seat, StartId, Stop, Token, Wire,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -170,7 +170,8 @@ impl GroupHandle {
 
     /// Reads the replica. It blocks for the replica's current round, and the replica does nothing
     /// meanwhile, so keep `read` short and off async threads. A replica that sleeps is woken,
-    /// which takes about as long as a start. An error stops the replica.
+    /// which takes about as long as a start. A lack of memory is `Busy`, and any other error stops
+    /// the replica.
     pub fn with<T>(&self, read: impl FnOnce(&mut Replica) -> Result<T, Stop>) -> Result<T, Error> {
         let mut guard = self.0.replica.lock();
         let replica = guard.as_mut().ok_or(Error::Deleted)?;
@@ -181,6 +182,9 @@ impl GroupHandle {
         *self.0.used.lock() = Instant::now();
         MutexGuard::unlock_fair(guard);
         outcome.map_err(|stop| {
+            if stop.lacks_memory().is_some() {
+                return Refusal::Busy.into();
+            }
             self.fail(stop);
             Error::Deleted
         })

@@ -1,13 +1,14 @@
 //! Holding back the replicas that a node lacks the memory for.
 //!
 //! [Claims](super::room) keep most groups from such a node. But it may have been away when a group was
-//! placed, have replaced a larger machine, or be outgrown. A replica whose circuit does not fit then stops,
-//! with its log intact, and is opened again once there is room. One whose history cannot grow copies no
-//! diffs meanwhile. To its peers, either is a replica that does not answer.
+//! placed, have replaced a larger machine, or be outgrown. A replica that is opening or catching up
+//! then stops, with its log intact, and is opened again once there is room. One that has caught up never
+//! stops, since it would need more peers to catch up again than to go on. It answers `Busy` to what does
+//! not fit, and copies nothing while its peers' records do not.
 
 use std::time::{Duration, Instant};
 
-use regraft_store::{Memory, NoMemory, Reservation};
+use regraft_store::{Memory, Reservation};
 
 use super::running::Opening;
 use super::{GroupHandle, Host, pool};
@@ -70,14 +71,5 @@ impl GroupHandle {
     /// Sets `bytes` aside for work that can wait, if they fit.
     pub fn set_aside(&self, bytes: u64) -> Option<Reservation> {
         self.host().set_aside(bytes)
-    }
-
-    /// Sets `bytes` aside for work on this replica. If they do not fit, the replica stops for a
-    /// while, and so leaves that work to another.
-    pub fn reserve(&self, bytes: u64) -> Result<Reservation, Error> {
-        self.set_aside(bytes).ok_or_else(|| {
-            self.fail(std::io::Error::from(NoMemory(bytes)).into());
-            Error::Deleted
-        })
     }
 }

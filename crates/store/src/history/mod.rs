@@ -188,10 +188,19 @@ impl History {
     /// been cleared and filled again.
     pub fn sleep(&mut self) {
         if let Some(Rooted { ledger, .. }) = self.rooted.as_deref() {
-            let kept = (self.mark, Some(ledger.shelf().lasting_bytes()));
-            self.clear();
-            (self.mark, self.asleep) = kept;
+            self.sleep_with((self.mark, ledger.shelf().lasting_bytes()));
         }
+    }
+
+    /// What it keeps while it sleeps, if it does.
+    pub fn remains(&self) -> Option<(Mark, u64)> {
+        self.asleep.map(|bytes| (self.mark, bytes))
+    }
+
+    /// Forgets all but these [remains](History::remains).
+    pub fn sleep_with(&mut self, (mark, bytes): (Mark, u64)) {
+        self.clear();
+        (self.mark, self.asleep) = (mark, Some(bytes));
     }
 
     pub fn is_asleep(&self) -> bool {

@@ -14,7 +14,7 @@ use crate::log::Event;
 use crate::message::{Body, Entry};
 use crate::room::{Party, Room};
 use crate::vector::{EntryId, Vector};
-use crate::{BATCH_WEIGHT, Batch, Receipt, Record, RecordId, Refusal, Token};
+use crate::{BATCH_WEIGHT, Batch, NoMemory, Receipt, Record, RecordId, Refusal, Token};
 
 /// A batch with records that are not in the history yet.
 struct Admission {
@@ -161,6 +161,12 @@ impl Replica {
                 self.intake.room.evict(party);
                 self.counts.invalid += 1;
                 self.refuse(token, Refusal::Invalid(cause));
+            }
+            Err(Fault::Disk(error)) if NoMemory::of(&error).is_some() => {
+                let token = admission.token;
+                self.intake.admissions.remove(&party);
+                self.intake.room.evict(party);
+                self.push_back(token);
             }
             Err(Fault::Disk(error)) => return Err(error.into()),
         }

@@ -81,7 +81,7 @@ impl Stop {
     /// What it lacks, if it is for want of memory. Its disk is then as it was.
     pub fn lacks_memory(&self) -> Option<&NoMemory> {
         match self {
-            Self::Disk(error) => error.get_ref()?.downcast_ref(),
+            Self::Disk(error) => NoMemory::of(error),
             Self::Disagreement(_) => None,
         }
     }
@@ -150,7 +150,7 @@ pub struct Stats {
     pub has_lost_saved: bool,
     /// The blobs of its rule library that it lacks. It is silent until a peer has sent them.
     pub lacking_blobs: u64,
-    /// Whether it has left out a peer's diffs for want of memory, and copies nothing until there is some.
+    /// Whether it has left out a peer's entry for want of memory, and copies nothing until there is some.
     pub is_held_back: bool,
     /// The peers that have sent an invalid record, from which it copies nothing until they restart.
     pub faulty_peers: u64,
@@ -194,6 +194,8 @@ pub struct Replica {
     unused_since_ms: Option<u64>,
     /// How often the history has been read again after sleep.
     wakes: u64,
+    /// While it is held back: the memory that it waits for, and when it first looks for that.
+    awaited_room: (u64, u64),
     counts: Stats,
     outputs: Vec<Output>,
     stopped: Option<Stop>,
@@ -267,6 +269,7 @@ impl Replica {
             quiet_since: (0, 0),
             unused_since_ms: None,
             wakes: 0,
+            awaited_room: (0, 0),
             counts: Stats::default(),
             outputs: Vec::new(),
             stopped: None,
@@ -283,8 +286,10 @@ impl Replica {
         // A group that a round has left is halted again at the job's end, which has no time to wake it.
         let is_idle =
             matches!(&request, Request::Save(it) if self.is_halted() && Halt::is_all_of(it));
-        if !is_idle && !matches!(request, Request::Found(_) | Request::Best | Request::Digest) {
-            self.attempt(Self::rouse);
+        let must_wake =
+            !is_idle && !matches!(request, Request::Found(_) | Request::Best | Request::Digest);
+        if must_wake && self.wake().is_err_and(|stop| stop.lacks_memory().is_some()) {
+            return self.push_back(token);
         }
         self.attempt(|replica| match request {
             Request::Found(starts) => {
@@ -293,7 +298,13 @@ impl Replica {
             }
             Request::Save(_) if is_idle => replica.admit(token, Batch::default()),
             Request::Save(batch) => replica.admit(token, batch),
-            read => replica.read(token, read),
+            read => match replica.read(token, read) {
+                Err(stop) if stop.lacks_memory().is_some() => {
+                    replica.push_back(token);
+                    Ok(())
+                }
+                outcome => outcome,
+            },
         });
     }
 
@@ -502,6 +513,12 @@ impl Replica {
 
     fn reply(&mut self, token: Token, response: Response) {
         self.outputs.push(Output::Reply(token, response));
+    }
+
+    /// Refuses a request that there is no memory for now.
+    fn push_back(&mut self, token: Token) {
+        self.counts.pushed_back += 1;
+        self.refuse(token, Refusal::Busy);
     }
 
     fn refuse(&mut self, token: Token, refusal: Refusal) {

@@ -8,10 +8,14 @@ use std::sync::Arc;
 use super::{Output, Replica, Stop, apply, decode};
 use crate::abridging::Abridging;
 use crate::log::Event;
+use crate::memory::{INPUT_BYTES_A_GATE, STEP_BYTES};
 use crate::message::{Body, Entry, Status};
 use crate::room::{Party, Room};
 use crate::vector::{EntryId, Stream};
 use crate::{Limits, Message, Neighbours, Record, Refusal, Seat};
+
+/// The least time for which a replica is held back, once it has been refused memory.
+const HOLD_MS: u64 = 1_000;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -228,18 +232,26 @@ impl Replica {
                 continue;
             }
             if sender.is_some() && self.lacks_memory_for(&entry) {
-                self.counts.is_held_back = true;
+                (self.counts.is_held_back, self.awaited_room) = (true, (STEP_BYTES, 0));
                 continue;
             }
-            self.rouse()?;
-            match self.add_records(&entry) {
+            // One that has yet to answer anybody has no standing to keep, and stops to free all it has.
+            let may_wait = sender.is_some() && self.ready;
+            match self
+                .rouse()
+                .and_then(|()| self.add_records(&entry, may_wait))
+            {
                 Ok(true) => {}
                 Ok(false) => continue,
                 Err(Stop::Disagreement(cause)) => {
                     self.blame(sender, cause)?;
                     continue;
                 }
-                Err(stop) => return Err(stop),
+                Err(stop) => {
+                    let lack = stop.lacks_memory().filter(|_| may_wait);
+                    self.hold_back(lack.map(|lack| lack.0).ok_or(stop)?);
+                    continue;
+                }
             }
             self.counts.proposed += u64::from(entry.proposed);
             self.roster.hold(entry.id);
@@ -257,16 +269,31 @@ impl Replica {
             && decode(entry).is_ok_and(|batch| batch.records.iter().any(Record::is_search))
     }
 
+    /// Copies nothing until there is room for so many `bytes`, with the input that it may have.
+    fn hold_back(&mut self, bytes: u64) {
+        let input = self.history.mark.input_cost.filter(|_| !self.is_asleep());
+        let held = input.unwrap_or_default().gates as u64 * INPUT_BYTES_A_GATE;
+        let more = bytes.saturating_sub(held).max(STEP_BYTES);
+        // A try may cost a reading of the whole log.
+        self.awaited_room = (more, self.now_ms + HOLD_MS);
+        self.counts.is_held_back = true;
+    }
+
     pub(super) fn resume_if_room(&mut self) {
-        if self.counts.is_held_back && !self.history.memory().is_used_up() {
+        let (bytes, due_ms) = self.awaited_room;
+        if self.counts.is_held_back
+            && due_ms <= self.now_ms
+            && self.history.memory().reserve(0, bytes).is_ok()
+        {
             self.counts.is_held_back = false;
             self.fetching.hurry(self.now_ms);
         }
     }
 
     /// Checks the records of `entry` and adds them, unless the library must come first. If one is
-    /// invalid, those before it enter as this replica's own, since the history has them.
-    fn add_records(&mut self, entry: &Entry) -> Result<bool, Stop> {
+    /// invalid, or finds no memory and `may_wait`, those before it enter as this replica's own, since
+    /// the history has them.
+    fn add_records(&mut self, entry: &Entry, may_wait: bool) -> Result<bool, Stop> {
         let batch = decode(entry)?;
         let lacking = self.history.lacking_library(&batch)?;
         if !lacking.is_empty() {
@@ -283,7 +310,10 @@ impl Replica {
             added.push(place);
             arrived.extend(id.filter(|_| awaited));
         });
-        if let Err(Stop::Disagreement(_)) = outcome {
+        let goes_on = |stop: &Stop| {
+            matches!(stop, Stop::Disagreement(_)) || (may_wait && stop.lacks_memory().is_some())
+        };
+        if outcome.as_ref().is_err_and(goes_on) {
             added
                 .into_iter()
                 .for_each(|at| self.enter(&batch.records[at]));

@@ -57,10 +57,13 @@ impl Replica {
     }
 
     /// Reads the history again if the replica sleeps, and counts as a use of it. The diffs and
-    /// notes may then be numbered in another order.
+    /// notes may then be numbered in another order. One that [lacks the memory](Stop::lacks_memory)
+    /// has not stopped: it sleeps on.
     pub fn wake(&mut self) -> Result<(), Stop> {
-        self.attempt(Self::rouse);
-        self.stopped.clone().map_or(Ok(()), Err)
+        self.stopped.clone().map_or(Ok(()), Err)?;
+        let outcome = self.rouse();
+        self.stopped = (outcome.clone().err()).filter(|stop| stop.lacks_memory().is_none());
+        outcome
     }
 
     /// Whether the replica has given back its history.
@@ -80,15 +83,22 @@ impl Replica {
 
     pub(super) fn rouse(&mut self) -> Result<(), Stop> {
         self.unused_since_ms = None;
-        let Some(log) = self.log.as_mut().filter(|_| self.history.is_asleep()) else {
+        let Some((log, remains)) = self.log.as_mut().zip(self.history.remains()) else {
             return Ok(());
         };
         let before = self.history.mark;
+        // Most refusals thus cost no reading.
+        let gates = before.input_cost.unwrap_or_default().gates as u64;
+        (self.history.memory()).reserve(0, gates * INPUT_BYTES_A_GATE)?;
         self.history.clear();
         self.wakes += 1;
         log.write()?;
+        let outcome = replay(&mut self.history, log, true, &mut 0);
+        if (outcome.as_ref()).is_err_and(|stop| stop.lacks_memory().is_some()) {
+            self.history.sleep_with(remains);
+        }
         // The room that this takes is free again after an exit, so the next start would do the same.
-        replay(&mut self.history, log, true, &mut 0).map_err(|stop| match stop.lacks_room() {
+        outcome.map_err(|stop| match stop.lacks_room() {
             true => io::Error::new(io::ErrorKind::WouldBlock, stop).into(),
             false => stop,
         })?;

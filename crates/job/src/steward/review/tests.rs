@@ -218,6 +218,31 @@ fn a_review_without_memory_takes_none_and_stays_owed() {
 }
 
 #[test]
+fn probes_hear_that_a_review_lacks_memory_for_as_long_as_it_does() {
+    use crate::protocol::{Answer, Call};
+
+    let (mut steward, mut row) = indebted_steward();
+    let probe = |steward: &mut Steward, now_ms| {
+        let diffs = steward.selected_diffs();
+        steward.hear(1, Call::Probe { diffs }, now_ms);
+        steward.answer(now_ms).unwrap().1.unwrap()
+    };
+    steward.halt();
+    assert!(matches!(probe(&mut steward, 100), Answer::Unreviewed(_)));
+    (steward.review(&mut Crowded(&mut row.replica, 1_000), 100)).unwrap();
+    let answer = probe(&mut steward, 100);
+    assert!(matches!(
+        answer,
+        Answer::Crowded {
+            bytes: 1_001..,
+            has_weighed: true
+        }
+    ));
+    work(&mut steward, &mut row, 100 + CROWDED_MS);
+    assert!(matches!(probe(&mut steward, IDLE_MS), Answer::Ballast(_)));
+}
+
+#[test]
 fn neither_a_pause_nor_a_rest_cancels_a_review_that_is_owed() {
     for is_told_to_rest in [false, true] {
         let (mut steward, mut row) = indebted_steward();

@@ -83,13 +83,44 @@ async fn a_circuit_that_does_not_fit_is_copied_or_woken_only_once_there_is_room(
     until(|| small.group(id).unwrap().is_dormant()).await;
     small.0.room.pretend(true);
     assert!(client.ask(small.name(), id, Request::Root).await.is_err());
-    until(|| waits_for_memory(small, id)).await;
+    assert!(small.group(id).unwrap().is_dormant());
     // What it has acknowledged is still on its disk.
     let others = hosts.iter().filter(|it| it.name() != small.name());
     others.for_each(Host::shut_down);
     small.0.room.pretend(false);
     until(|| (small.group(id)).is_ok_and(|it| it.status().stats.held == 100)).await;
     small.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_passing_lack_of_memory_leaves_the_last_three_replicas_their_majority() {
+    let dir = tempfile::tempdir().unwrap();
+    let (hosts, load) = (five(dir.path()).await, large());
+    let (id, batches) = load.pack([1; 16]);
+    let (client, small) = (hosts[0].client(), &hosts[2]);
+    let spec = client.found("job", "large", id).await.unwrap();
+    for batch in batches {
+        client.save(&spec, batch).await.unwrap();
+    }
+    until(|| (hosts.iter()).all(|it| it.group(id).is_ok_and(|it| it.is_dormant()))).await;
+    hosts[3..].iter().for_each(Host::shut_down);
+    let (first, group) = (hosts[0].group(id).unwrap(), small.group(id).unwrap());
+
+    small.0.room.pretend(true);
+    let is_busy = |error| matches!(error, Error::Refused(regraft_store::Refusal::Busy));
+    assert!(group.request(Request::Root).await.is_err_and(is_busy));
+    assert!(group.with(|_| Ok(())).is_err_and(is_busy));
+    assert!(group.status().is_caught_up());
+    // A peer's entry would wake it too.
+    let note = Batch::from(regraft_store::Record::Note(vec![7]));
+    let saving = tokio::spawn(async move { first.save(note).await });
+    until(|| waits_for_memory(small, id)).await;
+
+    small.0.room.pretend(false);
+    until(|| group.status().is_caught_up() && group.status().stats.notes == 1).await;
+    saving.abort();
+    client.save(&spec, load.writer(0).batch(100)).await.unwrap();
+    hosts[..3].iter().for_each(Host::shut_down);
 }
 
 #[tokio::test(flavor = "multi_thread")]
