@@ -153,6 +153,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A group that began asleep never extracted its last diffs](bug-asleep-never-extracts.md)
 - [`barrier;` held only the qubits named before it](bug-bare-barrier.md)
 - [A small file that expands ended a long job at once](bug-batch-ends-at-once.md)
+- [A round that did not fit made nodes refuse new circuits for good](bug-berths-refused-a-circuit.md)
 - [The best depended on when the extractor began](bug-best-depends-on-timing.md)
 - [A written best was replaced by the bare input](bug-best-fell-back-to-input.md)
 - [A fresh best was lost when disks were replaced after a closing](bug-best-lost-after-half-closing.md)
@@ -187,6 +188,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A kept definition lost its annotation](bug-definition-lost-its-annotation.md)
 - [A gate under two modifiers got no result](bug-definitions-reordered.md)
 - [The client of a deleted job founded groups until its deadline](bug-deleted-job-goes-on.md)
+- [A deleted job's claim made an empty cluster refuse a circuit](bug-deleted-job-kept-its-claim.md)
 - [A closed group confirmed diffs that could never be chosen](bug-diff-saved-after-closing.md)
 - [`cluster down` killed an unrelated process](bug-down-kills-a-stranger.md)
 - [Any download on its node kept a worker with a stuck steward](bug-download-hid-a-stuck-steward.md)
@@ -377,6 +379,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [After a second move, `fetch` needed the first spare](bug-second-move-strands-spare.md)
 - [A saved selection raised the T count of the best](bug-selection-raised-t-count.md)
 - [Of two runs with one `--rewrites` file, the last erased what the other learned](bug-shared-rewrites-lost.md)
+- [A moment's lack of memory took a group's majority](bug-short-wait-stopped-a-group.md)
 - [A cut circuit moved with no spare of its own group](bug-silent-group-gets-no-spare.md)
 - [A slow reader got half of the report](bug-slow-reader-cut-off.md)
 - [A slow disk overran `--time`](bug-slow-sync.md)
@@ -427,6 +430,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An upgrade took a small catalogue for leave to save on few hosts](bug-upgrade-guessed-few-hosts.md)
 - [Nodes whose files had all gone founded their groups anew](bug-vanished-files-founded-anew.md)
 - [`verify` panicked on a valid proof](bug-verify-without-definition-lemma.md)
+- [A steward whose review had no memory kept its office](bug-waiting-review-kept-its-office.md)
 - [Later diffs stood in for one that was unweighed](bug-weighed-by-count.md)
 - [Ten gates on a wide register ran nodes out of memory](bug-wide-registers.md)
 - [The pytket pass turned `YYPhase` round in a wide circuit](bug-wide-yy-turned.md)

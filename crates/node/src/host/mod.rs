@@ -473,6 +473,7 @@ impl Host {
             groups.stopped.remove(&id);
             groups.held_back.remove(&id);
             groups.saved.remove(&id);
+            self.0.room.claim(id, 0);
             groups.open.remove(&id)
         };
         match open {

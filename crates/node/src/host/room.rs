@@ -18,7 +18,7 @@ use regraft_store::{Batch, GroupId, MAX_REPLICAS, Record, Reservation};
 use tokio::task::spawn_blocking;
 
 use super::{GroupHandle, Host};
-use crate::{Cluster, Error, Member, NodeStatus, memory_limit};
+use crate::{Berth, Cluster, Error, Member, NodeStatus, memory_limit};
 
 /// What a node takes with no circuit: its code, its libraries and the rewrites that it has met.
 const BASE_BYTES: u64 = 256 << 20;
@@ -180,7 +180,7 @@ impl Room {
         is_over(coming).then_some(resident + coming)
     }
 
-    fn capacity(&self) -> u64 {
+    pub fn capacity(&self) -> u64 {
         self.usable - self.usable / SLACK_PART
     }
 
@@ -188,7 +188,8 @@ impl Room {
         self.ledger.lock().need(bytes, largest)
     }
 
-    fn claim(&self, group: GroupId, bytes: u64) -> bool {
+    /// Replaces the claim of `group`, unless that has its input. Tells whether it fits.
+    pub fn claim(&self, group: GroupId, bytes: u64) -> bool {
         let mut ledger = self.ledger.lock();
         match ledger.groups.get(&group) {
             Some((_, None)) => return true,
@@ -361,6 +362,8 @@ impl Host {
         for group in self.finished_groups() {
             staying.remove(group.id());
         }
+        // A round that does not fit tries for its berths again and again, and gives them back.
+        staying.groups.retain(|&id, _| !Berth::has_id(id));
         Err(Error::NoRoom {
             node: self.name().clone(),
             needed: room.need(bytes, largest).saturating_sub(taken),
