@@ -20,3 +20,5 @@ and proofs are written in shorter blocks, except with `--tries`. A process that 
 **Left.** A control group kills without refusing first, so only the margin guards against it. Other processes' memory is not counted. A lone input that leaves no room to set up its search still aborts: `known_issue_a_lone_input_that_is_far_too_large_for_its_memory_aborts`.
 
 **Tests.** `a_search_that_outgrows_its_memory_ends_early_with_a_result_and_a_report`, `a_client_that_nears_its_limit_ends_the_job_and_writes_every_result`, `fetch_takes_circuits_in_turns_that_fit_and_fails_only_one_that_cannot`.
+
+**Afterwards.** `fetch` believed any announced size, and refused a circuit that was announced with more gates than one can have. The fuzz target `announcement` showed it. Such a size now counts as unknown.

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Cost, Coupling, Frame, Program};
+use regraft_circuit::{Circuit, Cost, Coupling, Frame, Program};
 use regraft_node::{Client, GroupSpec, Listing};
 use regraft_rules::{Library, Turning};
 use regraft_store::{Libraries, Root};
@@ -159,7 +159,12 @@ fn groups_of(client: &Client, id: &str) -> anyhow::Result<(Groups, Vec<Failure>)
     };
     ensure!(!job.deleted, "job {id} was deleted");
     let (mut groups, mut names, mut expected) = (BTreeMap::new(), BTreeSet::new(), 0);
-    let sized = |it: Entry| (it.name, (it.spec, u64::try_from(it.cost.gates).ok()));
+    let sized = |it: Entry| {
+        // A size that no circuit can have says nothing.
+        let gates = u64::try_from(it.cost.gates).ok();
+        let gates = gates.filter(|&gates| gates <= Circuit::MAX_GATES as u64);
+        (it.name, (it.spec, gates))
+    };
     for announcement in Announcement::of(job) {
         match announcement {
             Announcement::Open(part) => {
