@@ -6,8 +6,9 @@
 
 **Cause.** Its coordinators claimed some berths and gave them back about every second. A node counted those as staying, so its refusal was final.
 
-**Fix.** A berth's ID is marked. A refusal is final only if the circuit would not fit without the berths either, so the client tries again.
+**Still open.** Commit e432d3b marked a berth's ID, and made a refusal final only if the circuit would not fit without the berths either. It was taken back: a coordinator whose
+region found the room held by berths then tried for ever, and `a_coordinator_whose_region_is_refused_begins_anew` hung. A fix must also bound that wait.
 
-**Cost.** A new circuit may wait for a moment. **What failed.** Letting every claim that has no input pass was not coded: two circuits that each hold a part of the room would wait for each other.
+Letting every claim that has no input pass was not coded: two circuits that each hold a part of the room would wait for each other.
 
-**Test.** `a_berth_refuses_no_other_group_for_good`.
+**Test.** `known_issue_a_berth_refuses_another_group_for_good`.

@@ -14,9 +14,6 @@ use crate::host::room::{CLAIM_LIFE, plain_replica_bytes};
 use crate::protocol::Call;
 use crate::{Error, GroupSpec};
 
-/// How the ID of a berth begins. A group's is a hash.
-const MARK: &[u8] = b"a berth:";
-
 /// Nodes that a group could be placed on, which keep its memory until this is dropped. They refuse no
 /// group that [takes its place](Client::with_berth).
 pub struct Berth {
@@ -30,11 +27,6 @@ pub struct Berth {
 pub(super) type Vacancy = Arc<Mutex<Option<Arc<Berth>>>>;
 
 impl Berth {
-    /// Whether a claim under this `id` is a berth's.
-    pub(crate) fn has_id(id: GroupId) -> bool {
-        id.0.starts_with(MARK)
-    }
-
     /// Leaves it to a group's own claims to keep the memory.
     pub(super) fn enter(&self) {
         self.renewal.abort();
@@ -50,8 +42,7 @@ impl Drop for Berth {
 impl Client {
     /// Finds a berth for a group of so many `gates`. It makes one attempt, which fails where founding would.
     pub async fn reserve(&self, gates: u64) -> Result<Berth, Error> {
-        let (mut id, bytes) = (GroupId(rand::random()), plain_replica_bytes(gates));
-        id.0[..MARK.len()].copy_from_slice(MARK);
+        let (id, bytes) = (GroupId(rand::random()), plain_replica_bytes(gates));
         let mut claims = Claims::new(self, id, None);
         let (spec, _) = self.place(&claims, bytes).await?;
         claims.keep_only(&spec.replicas);

@@ -18,7 +18,7 @@ use regraft_store::{Batch, GroupId, MAX_REPLICAS, Record, Reservation};
 use tokio::task::spawn_blocking;
 
 use super::{GroupHandle, Host};
-use crate::{Berth, Cluster, Error, Member, NodeStatus, memory_limit};
+use crate::{Cluster, Error, Member, NodeStatus, memory_limit};
 
 /// What a node takes with no circuit: its code, its libraries and the rewrites that it has met.
 const BASE_BYTES: u64 = 256 << 20;
@@ -362,8 +362,6 @@ impl Host {
         for group in self.finished_groups() {
             staying.remove(group.id());
         }
-        // A round that does not fit tries for its berths again and again, and gives them back.
-        staying.groups.retain(|&id, _| !Berth::has_id(id));
         Err(Error::NoRoom {
             node: self.name().clone(),
             needed: room.need(bytes, largest).saturating_sub(taken),
