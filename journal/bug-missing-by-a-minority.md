@@ -10,3 +10,14 @@ and named no machine to start.
 **Fix.** With most of the group down, that outcome is `unknown`, and names those nodes. It costs nothing.
 
 **Test.** `a_parent_that_dead_machines_may_hold_is_not_called_missing`.
+
+## Replicas that are up, but catching up
+
+**Found by** `a_wiped_disk_waits_for_the_fifth_however_often_it_is_started`, which failed now and then in the same words.
+
+**Cause.** The first fix counted only nodes that were down. Two wiped replicas and a dead one leave a minority too. So do paused ones.
+
+**Fix.** At the timeout, `missing` stands only if most replicas answer pings and have given no other refusal. It costs nothing.
+Asking a majority for that very word was not chosen: each replica waits 2 s for a parent, so a short `--timeout` would never give it.
+
+**Test.** `a_parent_is_not_called_missing_while_most_replicas_are_down_or_catching_up`.

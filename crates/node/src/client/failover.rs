@@ -3,6 +3,7 @@
 //! Every request may be repeated, so a replica that falls silent is not waited for: the next one
 //! is asked as well, and the first answer wins.
 
+use std::collections::HashSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -60,6 +61,13 @@ impl Errand<'_> {
     }
 }
 
+/// How an errand has failed so far.
+struct Failures {
+    last: Error,
+    /// The seats whose latest refusal was for another cause than a missing record.
+    not_lacking: HashSet<usize>,
+}
+
 impl Client {
     pub(super) async fn ask_any(
         &self,
@@ -77,25 +85,37 @@ impl Client {
             call,
             encoded: OnceLock::new(),
         };
-        let (mut backoff, mut last) = (Backoff::new(), Error::TimedOut);
+        let mut backoff = Backoff::new();
+        let mut failures = Failures {
+            last: Error::TimedOut,
+            not_lacking: HashSet::new(),
+        };
         let rounds = async {
             loop {
-                if let Some(outcome) = self.go_round(&errand, &mut backoff, &mut last).await {
+                if let Some(outcome) = self.go_round(&errand, &mut backoff, &mut failures).await {
                     return outcome;
                 }
                 backoff.pause().await;
             }
         };
         let outcome = timeout(self.patience, rounds).await;
-        outcome.unwrap_or_else(|_| {
-            let (absent, size) = (self.absent(group), group.replicas.len());
-            // What only a minority lacks may be saved on the nodes that are down.
-            let is_minority = size - absent.len() < quorum(size);
-            if is_minority && matches!(last, Error::Refused(Refusal::Missing(_))) {
-                last = Refusal::NoQuorum.into();
+        outcome.unwrap_or_else(|_| Err(self.verdict(group, failures)))
+    }
+
+    /// The error of an errand whose time has run out.
+    fn verdict(&self, group: &GroupSpec, failures: Failures) -> Error {
+        let may_lack = |(seat, node): &(usize, &NodeName)| {
+            self.health(node) == Health::Up && !failures.not_lacking.contains(seat)
+        };
+        let lacking = group.replicas.iter().enumerate().filter(may_lack).count();
+        let error = match failures.last {
+            // What only a minority lacks may be saved on the nodes that are silent or catching up.
+            Error::Refused(Refusal::Missing(_)) if lacking < quorum(group.replicas.len()) => {
+                Refusal::NoQuorum.into()
             }
-            Err(last.blaming(absent))
-        })
+            error => error,
+        };
+        error.blaming(self.absent(group))
     }
 
     /// The nodes of `group` that were down when this client last tried them.
@@ -109,7 +129,7 @@ impl Client {
         &self,
         errand: &Errand<'_>,
         backoff: &mut Backoff,
-        last: &mut Error,
+        Failures { last, not_lacking }: &mut Failures,
     ) -> Option<Result<Response, Error>> {
         let group = errand.group;
         let mut seats = self.seats_in_order(group).into_iter();
@@ -130,6 +150,11 @@ impl Client {
                 finished = attempts.next() => finished?,
                 () = stalled => continue,
             };
+            match &outcome {
+                Err(Error::Refused(Refusal::Missing(_))) => _ = not_lacking.remove(&seat),
+                Err(Error::Refused(_)) => _ = not_lacking.insert(seat),
+                _ => {}
+            }
             match outcome {
                 Ok(response) => {
                     self.set_favourite(group, seat);

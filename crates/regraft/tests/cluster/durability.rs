@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use serde_json::json;
+
 use crate::harness::{Cluster, Group, eventually};
 
 /// Has the cluster file say that `node` is on `machine`.
@@ -106,5 +108,22 @@ fn a_node_that_cannot_store_a_circuit_is_given_none() {
     for pairs in 1..12 {
         let group = cluster.create_pairs(pairs);
         assert!(!group.replicas().contains(&broken.as_str()));
+    }
+}
+
+#[test]
+fn a_parent_is_not_called_missing_while_most_replicas_are_down_or_catching_up() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    let wiped = ["node3", "node4"];
+    wiped.iter().for_each(|node| cluster.destroy(node));
+    cluster.kill("node0");
+    let _running = wiped.map(|node| cluster.run(node));
+    let consumes = [0, 1].map(|index| format!("{}:{index}", "7".repeat(32)));
+    let child = [json!({"rule": "cx 0 1; cx 0 1 -> nothing", "consumes": consumes})];
+    // Which replica answers last differs from one try to the next.
+    for _ in 0..4 {
+        let answer = group.store("save", &["--timeout", "7s"], &child).remove(0);
+        assert_eq!(answer["status"], "unknown", "{answer}");
     }
 }
