@@ -287,3 +287,19 @@ fn the_order_of_independent_fences_does_not_change_the_frame() {
     assert!(input.matches(&result) && input.is_written_like(&result));
     assert!(!input.matches(&frame("t a; h a;", [inverse, root])));
 }
+
+#[test]
+fn a_verbatim_box_opens_and_closes_on_lines_of_its_own() {
+    let boxed = "#pragma braket verbatim\nbox{\nrx(1.5) $0; cz $0, $1;\n}\n";
+    let with_pragma = "#pragma braket verbatim\nbox{\n#pragma own { a }\nx $0;\n}\n";
+    for (before, boxed, after) in [
+        ("", boxed, "cnot $0, $1;"),
+        ("", with_pragma, ""),
+        ("for int i in {1,2} {\n", boxed, "h $0; }"),
+    ] {
+        let input = read(&format!("OPENQASM 3.0;\n{before}{boxed}{after}")).unwrap();
+        let text = written(&input, &GateSet::nam());
+        assert!(text.contains(boxed), "{text}");
+        assert!(input.frame.is_written_like(&read(&text).unwrap().frame));
+    }
+}

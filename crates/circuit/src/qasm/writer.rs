@@ -1,5 +1,6 @@
 //! Writes a circuit inside the frame of the file that it came from.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 
@@ -121,9 +122,25 @@ fn unnamed_qubits(frame: &Frame, circuit: &Circuit, qubits: usize) -> BTreeSet<u
     unnamed
 }
 
+fn is_remark(line: &str) -> bool {
+    line.starts_with(['#', '@']) || line.starts_with("pragma")
+}
+
+/// Braket's noise simulator drops the lines that open and close a verbatim box, so they must hold
+/// nothing else. Only spaces become line ends, which reading turns back.
+fn laid_out(statement: &str) -> Cow<'_, str> {
+    if !statement.contains("verbatim\n") {
+        return Cow::Borrowed(statement);
+    }
+    let lay_out = |line: &str| match is_remark(line) {
+        true => line.to_owned(),
+        false => (line.replace("{ ", "{\n").replace(" }", "\n}")).replace("} ", "}\n"),
+    };
+    statement.split_inclusive('\n').map(lay_out).collect()
+}
+
 /// Whether `statement` names the hardware qubit `wire`, other than in a pragma or an annotation.
 fn names(statement: &str, wire: u32) -> bool {
-    let is_remark = |line: &&str| line.starts_with(['#', '@']) || line.starts_with("pragma");
     statement.lines().filter(|it| !is_remark(it)).any(|line| {
         let mut cursor = Cursor::new(line);
         std::iter::from_fn(|| (cursor.peek() != Token::End).then(|| cursor.take()))
@@ -199,7 +216,7 @@ impl<'a> Writer<'a> {
         }
         for (declaration, position) in declarations.iter().zip(0..) {
             if !manner.unwritten.contains(&position) {
-                writeln!(self.text, "{declaration}")?;
+                writeln!(self.text, "{}", laid_out(declaration))?;
             }
         }
         let annotations: FxHashMap<_, _> = manner.annotations.iter().cloned().collect();
@@ -248,7 +265,7 @@ impl<'a> Writer<'a> {
                     .texts
                     .statements
                     .get(statement_number(&gate.op)?)?;
-                self.text.extend_from_slice(statement.as_bytes());
+                self.text.extend_from_slice(laid_out(statement).as_bytes());
                 self.text.push(b'\n');
             }
             _ if !self.gate_set.admits(gate) => return None,
