@@ -211,3 +211,23 @@ fn any_copied_text_and_any_number_of_values_is_followed_in_bounds() {
     }
     assert!(result(&(source + "g50(1) $0;")).ends_with("g50(1) $0;\n"));
 }
+
+#[test]
+fn an_own_gate_with_brakets_name_for_a_library_gate_is_renamed() {
+    let own = "gate turn(t) a { phaseshift(pi*(t/2)) a; } gate i a { turn(1) a; }";
+    for (rest, kept) in [
+        ("i $0;", "\ni_custom $0;"),
+        ("box { i $0; }", "box { i_custom $0; }"),
+        (
+            "for int i in [1:2] { i $0; rx(i) $0; }",
+            "for int i in [1:2] { i_custom $0; rx(i) $0; }",
+        ),
+    ] {
+        let source = format!("{BRAKET}{own} {rest} h $1;");
+        regraft_circuit::read_input(source.as_bytes(), &GateSet::nam()).unwrap();
+        let text = result(&source);
+        assert!(text.contains(kept) && !text.contains("gate i "), "{text}");
+    }
+    let text = result(&format!("{BRAKET}gate i a {{ sdg a; }} box {{ i $0; }}"));
+    assert!(text.contains("box { i $0; }"), "{text}");
+}

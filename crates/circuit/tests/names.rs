@@ -127,7 +127,6 @@ fn names_that_no_result_can_have_are_refused_with_their_line() {
         (BARE, "gate g w { h w; } gate h w { ry(0.2) w; } g $0;"),
         (BARE, "def cnot() { } qubit q; h q;"),
         (BARE, "gate g(tau) a { rx(tau) a; } qubit q; g(1) q;"),
-        (BARE, "gate i a { h a; } qubit q; box { i q; }"),
         ("OPENQASM 2.0;\n", "opaque cz a,b; qreg q[2]; cz q[0],q[1];"),
     ] {
         let error = refusal(&format!("{head}\n{body}"));

@@ -104,6 +104,7 @@ impl Reader<'_> {
                 |own| dialect.spelling(own) == *name && dialect.second_spelling(own).is_some();
             let hides_a_library_gate = *name == "gphase"
                 || STANDARD.get(name).is_none()
+                    && gate.name == *name
                     && is_spelt(name)
                     && !library().any(has_second_spelling);
             let cause = if is_among(keywords, name) {

@@ -20,6 +20,8 @@ pub(super) const OWN_SUFFIX: &str = "_custom";
 /// The same for a gate that no include has, and that the file defines with another phase after it has
 /// called the standard one.
 const LATER_SUFFIX: &str = "_redefined";
+/// The same for a gate that is in no result, and leaves its name to another.
+const UNKEPT_SUFFIX: &str = "_unkept";
 
 /// Which of a file's own gates are taken for the standard gates that they equal.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,7 +116,11 @@ impl<'a> Reader<'a> {
         // The result must be able to name both this gate and the standard one, if they differ.
         let is_in_the_way = match &phase {
             Some(phase) => is_included(name, version) && !phase.is_zero(),
-            None => is_included(name, version) || self.gate_set.kind(name).is_some(),
+            None => {
+                is_included(name, version)
+                    || self.gate_set.kind(name).is_some()
+                    || self.would_hide_in_braket(name)
+            }
         };
         let would_change_earlier_calls = standard.zip(phase.as_ref()).is_some_and(|(it, phase)| {
             let is_called_here =
@@ -135,6 +141,11 @@ impl<'a> Reader<'a> {
         }
         // The releases up to `e74ece1` never wrote an alias, so it took no other gate's name.
         let must_yield = cursor.is_released && phase.is_some() && own_name != name;
+        if self.yielding.contains(&start) {
+            own_name.push_str(UNKEPT_SUFFIX);
+        } else if self.written_names.contains(own_name) {
+            self.denied_names.push(own_name.clone());
+        }
         while must_yield && has_word(cursor.clone(), own_name)
             || !self.written_names.insert(own_name.clone())
         {

@@ -84,6 +84,8 @@ struct Reading {
     phase: Angle,
     /// Why the file can have no valid result.
     clash: Option<QasmError>,
+    /// The offsets of the gates that are not kept, and have a name that a later gate was denied.
+    needless_rivals: Vec<usize>,
 }
 
 impl Reading {
@@ -114,13 +116,14 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Res
             true => Aliasing::WithPhases,
             false => Aliasing::WithRenamed,
         };
-        let mut may_be_brakets = true;
+        let (mut may_be_brakets, mut yielding) = (true, Vec::new());
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
             let mut reader = Reader::new(source, version, gate_set, tracks_phase, room);
             (reader.registers, reader.aliasing) = (registers, aliasing);
             reader.integers = Integers::new(may_be_brakets, is_released);
+            reader.yielding.clone_from(&yielding);
             reader.limit_long_angles(most_long_angle_bytes);
             reader.read_all(text, &mut cursor)?;
             // A result declares its registers first, and must be read just as its input is.
@@ -134,6 +137,12 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Res
                     // Such a gate cannot stand for a standard one under a modifier, but it can be kept.
                     (Err(_), Some(stricter)) => {
                         (registers, aliasing) = (Registers::default(), stricter)
+                    }
+                    // Earlier releases gave names only to the gates that they wrote.
+                    (Ok(it), _)
+                        if is_released && yielding.is_empty() && !it.needless_rivals.is_empty() =>
+                    {
+                        (registers, yielding) = (Registers::default(), it.needless_rivals)
                     }
                     (reading, _) => return reading,
                 }
@@ -217,6 +226,10 @@ pub(super) struct Reader<'a> {
     pub own_gates: Vec<(usize, &'a str, Arc<Definition>)>,
     /// The names that those have in a result.
     pub written_names: FxHashSet<String>,
+    /// The names that a gate was denied, since an earlier one has them.
+    pub denied_names: Vec<String>,
+    /// The offsets of gates that no result keeps, and that leave their names to later ones.
+    pub yielding: Vec<usize>,
     pub aliasing: Aliasing,
     pub integers: Integers<'a>,
     /// Whether a gate such as `rz_custom` has been taken for a standard one.
@@ -275,6 +288,8 @@ impl<'a> Reader<'a> {
             has_include: false,
             own_gates: Vec::new(),
             written_names: FxHashSet::default(),
+            denied_names: Vec::new(),
+            yielding: Vec::new(),
             aliasing: Aliasing::WithRenamed,
             integers: Integers::new(true, false),
             has_undone_a_renaming: false,

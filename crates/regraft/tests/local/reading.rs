@@ -62,6 +62,25 @@ fn known_issue_a_released_braket_result_with_a_hidden_name_gets_no_verdict() {
 }
 
 #[test]
+#[should_panic(expected = "an equal result is refused")]
+fn known_issue_a_released_result_that_merged_two_equal_gates_is_refused() {
+    for (_, verdict) in verdicts_on_released("refused-namesake") {
+        assert!(verdict.status.success(), "an equal result is refused");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a valid input gets no result")]
+fn known_issue_a_kept_gate_beside_its_custom_namesake_gets_no_result() {
+    let desk = Desk::new();
+    let gates = "gate x_custom a { z a; } gate x a { rx(pi) a; }";
+    let body = "qubit[2] q; box { x_custom q[0]; } box { x q[1]; } cnot q[0],q[1];";
+    desk.write("a.qasm", &format!("OPENQASM 3.0; {gates} {body}"));
+    let outcome = desk.run("optimize a.qasm --out out --tries 100");
+    assert!(outcome.status.success(), "a valid input gets no result");
+}
+
+#[test]
 fn released_results_that_lost_the_phase_of_a_fence_verify_with_no_phase() {
     for (case, verdict) in verdicts_on_released("other-phase") {
         assert_success(&case.to_string_lossy(), &verdict);

@@ -94,6 +94,7 @@ impl Reader<'_> {
             pairs,
         };
 
+        let needless_rivals = self.needless_rivals(&own);
         let clash = self.first_clash(cursor, dialect, &own);
         let mut busy = Vec::from_iter(self.busy.into_iter().filter(|_| dialect == Dialect::Braket));
         busy.sort_unstable();
@@ -116,7 +117,20 @@ impl Reader<'_> {
             program: Program { circuit, frame },
             phase: phase.total(),
             clash: clash.map(|(offset, cause)| cursor.error_at(offset, cause)),
+            needless_rivals,
         })
+    }
+
+    /// See [`Reading::needless_rivals`].
+    fn needless_rivals(&self, kept: &Gates) -> Vec<usize> {
+        let rivals = self.own_gates.iter().filter(|(.., gate)| {
+            let name = match &gate.body {
+                Body::Alias { written, .. } => &written.name,
+                _ => &gate.name,
+            };
+            self.denied_names.contains(name) && kept.iter().all(|it| it.name != *name)
+        });
+        rivals.map(|(offset, ..)| *offset).collect()
     }
 
     /// The names inside the `kept` definitions, in the file's own wording.

@@ -4,6 +4,7 @@ use super::{Cursor, Definition, Dialect, Reader, Result};
 use crate::qasm::clashes::lowers_to;
 use crate::qasm::definition::Body;
 use crate::qasm::integers::{OwnGates, Suspects, type_of};
+use crate::qasm::standard::STANDARD;
 
 /// What a reader knows of integers.
 pub(in crate::qasm) struct Integers<'a> {
@@ -86,7 +87,20 @@ impl Reader<'_> {
         spoils
     }
 
-    /// Whether a call was copied for Braket's sake, and the file has turned out to be no file of Braket.
+    /// Whether Braket would run the file's gate `name` for a gate that lowering makes, and that has no
+    /// other spelling. Such a gate must have a name of its own too.
+    pub(in crate::qasm) fn would_hide_in_braket(&mut self, name: &str) -> bool {
+        let hides = self.integers.may_be_brakets
+            && !self.integers.is_released
+            && self.dialect == Dialect::Braket
+            && STANDARD.get(name).is_none()
+            && name != self.dialect.spelling("cx")
+            && lowers_to(self.gate_set, name, self.dialect);
+        self.integers.has_copied_for_braket |= hides;
+        hides
+    }
+
+    /// Whether a call was copied or a gate renamed for Braket's sake, and the file has turned out to be no file of Braket.
     pub(super) fn has_wrongly_copied_for_braket(&self) -> bool {
         self.integers.has_copied_for_braket
             && self.final_dialect(&self.lowered.fences) != Dialect::Braket

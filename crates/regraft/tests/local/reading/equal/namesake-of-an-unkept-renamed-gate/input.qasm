@@ -1,0 +1,1 @@
+OPENQASM 3.0; gate s a { y a; } gate s_custom a { y a; } qubit[2] q; bit c; box { inv @ s_custom q[0]; } cnot q[0],q[1];

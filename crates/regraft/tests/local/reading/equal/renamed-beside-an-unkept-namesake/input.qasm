@@ -1,0 +1,1 @@
+OPENQASM 3.0; gate x_custom a { y a; } gate x a { y a; } qubit[2] q; bit c; box { inv @ x q[0]; } cnot q[0],q[1];

@@ -1,0 +1,1 @@
+OPENQASM 3.0; gate x a { y a; } gate x_custom a { y a; } qubit[2] q; bit c; box { inv @ x_custom q[0]; } if (c) x_custom q[0]; box { inv @ x q[0]; } cnot q[0],q[1];

@@ -1,0 +1,1 @@
+OPENQASM 3.0; gate cz_custom a,b { cnot a,b; } gate cz a,b { cz a,b; gphase(1); } qubit[2] q; bit c; box { inv @ cz q[0],q[1]; } cz q[0],q[1]; box { inv @ cz_custom q[0],q[1]; } cnot q[0],q[1];
