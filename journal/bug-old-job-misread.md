@@ -27,6 +27,8 @@ lowered circuit. So two inputs that were lowered alike cannot be told apart, and
 - A bare pause before the first qubit was dropped, and a bare `delay` after only `$0` looks like a scheduler's. The result is equal to its input as an operator, but lacks some of that pause.
 - b029919 took a file's own gate for the standard one of that name if the two agreed at a few fixed angles. A gate that differs elsewhere has to be built for those angles.
 
+The same holds for [an integer argument that was lowered](bug-earlier-job-in-braket.md). e74ece1 gives the same proof, result and counts for `gate g(t) a { rz(t/2) a; } g(3) q; v q;` as for `rz(1.5) q; v q;`.
+
 Only refusing every earlier job would catch these, and old data must open. So `fetch` warns on every such job.
 
 **Tests.** `what_an_earlier_release_may_have_misread_is_not_returned` and `an_export_leaves_a_mark_for_its_input_to_judge`, seen to fail; `known_issue_a_misreading_that_left_no_mark_is_returned`.

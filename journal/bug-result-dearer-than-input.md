@@ -16,7 +16,10 @@ cheaper, it is the "before", and is handed out with an empty proof unless the re
 **What failed.** Never lowering when a one-qubit gate has a cost was not coded: it would turn the directed stages off for a device's own gate set, and lose most of the gain.
 With the first fix, `fetch` into the job's own folder failed, since it cannot verify that empty proof without the input's file. A tester of the fix found that. It now takes the pair's voucher.
 
-**Still open.** The store holds only the lowered input, so `fetch` has nothing cheaper to hand out, and can return the 22.
+**`fetch` and `verify`.** The store held only the lowered input, so `fetch` into a new folder returned the 22, and both commands gave the higher "before". The cheaper input is now saved ahead of the frame,
+behind the format byte 128, and so it goes wherever the frame does. `verify` reads the input in the declared gates too. Such an input is stored twice, and earlier programs cannot fetch its job.
+
+**Still open.** A job that was saved without it has nothing cheaper to hand out, and nothing shows that there was.
 
 **Tests.** `an_input_that_lowering_makes_dearer_comes_back_no_dearer`, `gates_that_are_cheaper_than_a_rotation_are_searched_as_they_are`, `fetch_keeps_the_unlowered_input_that_its_job_has_written`, and
-`known_issue_a_fetched_result_is_dearer_than_its_input`.
+`a_fetched_result_is_no_dearer_than_its_input`, `fetch_and_verify_count_an_input_in_the_librarys_own_gates` and `known_issue_an_earlier_jobs_result_is_dearer_than_its_input`.

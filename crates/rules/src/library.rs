@@ -253,6 +253,14 @@ impl Library {
         &self.result_gates
     }
 
+    /// Whether an input may cost less in the [declared gates](Library::result_gates) than once it is
+    /// lowered for the search and spelt again.
+    pub fn may_lower_at_a_loss(&self) -> bool {
+        let gates = &self.gate_set;
+        let has_cost = |kind| gates.arity(kind) == 1 && gates.cost(kind).two_qubit > 0;
+        self.is_lowered_for_search() && gates.kinds().any(has_cost)
+    }
+
     /// Whether lowering may turn a gate round, so that a lowered input does not show its own directions.
     pub fn hides_directions(&self) -> bool {
         !self.is_lowered_for_search() && self.header.reverses_a_gate()

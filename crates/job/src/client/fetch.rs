@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use regraft_circuit::codec::Reader;
-use regraft_circuit::{Circuit, Cost, Coupling, Frame, Program};
+use regraft_circuit::{Circuit, Cost, Coupling, Directions, Frame, Program};
 use regraft_node::{Client, GroupSpec, Listing};
 use regraft_rules::{Library, Turning};
 use regraft_store::{Libraries, Root};
@@ -26,6 +25,7 @@ use super::pursuit::KnownRoots;
 use super::readback::reworded_frame;
 use super::subject::Subject;
 use super::track::Following;
+use super::unlowered::Unlowered;
 use crate::announcement::{Announcement, Entry};
 use crate::regions::{Atlas, BestReader, CircuitBest, Lineage, Rounds, Sources, is_region, rejoin};
 use crate::report::{Failure, Report, StopReason};
@@ -216,17 +216,21 @@ fn is_of_an_earlier_release(job: &str) -> bool {
     })
 }
 
-/// The `stored` pairs of `input`. Under a library that hides directions they must carry those, and an
-/// earlier release's do not.
+/// The pairs that an earlier release has `stored`, which have no directions, with those that `input`
+/// shows. Also returns the directions that stay in doubt.
 pub(super) fn with_directions(
     stored: Coupling,
     input: &Program,
     library: &Library,
-    is_earlier: impl FnOnce() -> bool,
-) -> Coupling {
-    match library.hides_directions() && is_earlier() {
-        true => stored.directed_for(input),
-        false => stored,
+) -> (Coupling, Directions) {
+    let can_turn = library.reversals(Turning::Any).next().is_some();
+    let (pairs, doubtful) = match Directions::of_lost_order(input, library.gate_set(), &stored) {
+        Some((directed, doubtful)) => (if can_turn { directed } else { stored }, doubtful),
+        None => (stored, Directions::default()),
+    };
+    match library.hides_directions() {
+        true => (pairs.directed_for(input), doubtful),
+        false => (pairs, doubtful),
     }
 }
 
@@ -248,7 +252,7 @@ async fn subject_of(
         blobs(&root.frame),
         blobs(&root.coupling)
     )?;
-    let mut rest = Reader::new(&frame);
+    let (unlowered, mut rest) = block_in_place(|| Unlowered::decode(&frame))?;
     let frame = Frame::decode(&mut rest)?;
     let circuit = if rest.is_empty() {
         block_in_place(|| Root::decode_circuit(&circuit))?
@@ -276,16 +280,21 @@ async fn subject_of(
             );
         }
         let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
-        let directed = |pairs| with_directions(pairs, &program, checker.library(), is_earlier);
-        let coupling = Root::decode_coupling(&coupling)?
-            .map(directed)
-            .map(Arc::new);
+        let directed = |pairs| match is_earlier() {
+            true => with_directions(pairs, &program, checker.library()),
+            false => (pairs, Directions::default()),
+        };
+        let (coupling, doubtful) = Root::decode_coupling(&coupling)?.map(directed).unzip();
+        let unlowered = unlowered.map(|it| Unlowered::new(checker.library(), it));
         let reworded = is_earlier().then(|| reworded_frame(&program, checker.library()));
-        let mut original = Original::new(program, checker, coupling);
+        let mut original = Original::new(program, checker, coupling.map(Arc::new));
+        original.doubtful = doubtful.filter(|_| !desk.force).unwrap_or_default();
         original.reworded_frame = reworded.flatten();
         // What is saved is handed out whole, whichever release chose it.
         (original.is_read_as_released, original.turning) = (is_earlier(), Turning::Any);
-        Subject::of(name, original, desk)
+        let mut subject = Subject::of(name, original, desk)?;
+        subject.unlowered = unlowered;
+        Ok(subject)
     })
 }
 

@@ -34,6 +34,8 @@ pub(super) struct Original {
     pub reworded_frame: Option<Frame>,
     /// How the gates of its result may be turned round.
     pub turning: Turning,
+    /// The directions that the device may lack, if the order of its map was not stored.
+    pub doubtful: Directions,
     gates: Mutex<Gates>,
     root_id: OnceLock<DiffId>,
     directions: OnceLock<Directions>,
@@ -50,6 +52,7 @@ impl Original {
             is_read_as_released: false,
             reworded_frame: None,
             turning: Turning::Clifford,
+            doubtful: Directions::default(),
             root_id: OnceLock::new(),
             directions: OnceLock::new(),
             gates: Mutex::new(Gates::Listed(Arc::new(program.circuit))),

@@ -208,8 +208,10 @@ impl Subject {
         region.update(|follower| follower.take_checked(page))
     }
 
+    /// The frame, after the unlowered input if there is one.
     pub fn encoded_frame(&self) -> Vec<u8> {
         let mut frame = Vec::new();
+        (self.unlowered.iter()).for_each(|it| it.encode(&mut frame));
         self.original().frame.encode(&mut frame);
         frame
     }
@@ -276,6 +278,13 @@ impl Subject {
                 "the result has a gate from qubit {a} to {b}, a direction that the device may lack, \
                  and the library has no rule that turns it round with Clifford gates; add one, or give \
                  --coupling all"
+            );
+        }
+        if let Some([a, b]) = (self.original().doubtful).first_asymmetric_against(&circuit, gates) {
+            anyhow::bail!(
+                "the result has a gate from qubit {a} to {b}, and an earlier release did not store \
+                 whether the device runs that direction: optimise it again, or fetch it with --force \
+                 and verify it with --coupling"
             );
         }
         written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))

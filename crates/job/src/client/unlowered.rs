@@ -5,11 +5,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use regraft_check::{Checker, Draft, Spliced, Summary};
-use regraft_circuit::{Cost, GateSet, Program};
+use regraft_circuit::codec::{DecodeError, Reader};
+use regraft_circuit::{Circuit, Cost, Frame, GateSet, Program};
 use regraft_rules::Library;
 
 use super::original::Original;
 use crate::files::Staged;
+
+/// Begins a stored frame that has such an input before it. No frame has this format.
+const FORMAT: u8 = 128;
 
 /// See the module.
 pub(super) struct Unlowered {
@@ -24,18 +28,36 @@ impl Unlowered {
         lowered: &Program,
         read: impl FnOnce(&GateSet) -> anyhow::Result<Program>,
     ) -> Option<Self> {
-        let gates = library.gate_set();
-        let has_cost = |kind| gates.arity(kind) == 1 && gates.cost(kind).two_qubit > 0;
-        (library.is_lowered_for_search() && gates.kinds().any(has_cost)).then_some(())?;
-        let listed = library.listed();
+        library.may_lower_at_a_loss().then_some(())?;
         // It may pass a limit in those gates, and is then no cheaper.
-        let program = read(listed.gate_set()).ok()?;
+        let unlowered = Self::new(library, read(library.result_gates()).ok()?);
+        let spelt = library.gate_set().cost_of(&library.spelt(&lowered.circuit));
+        (unlowered.cost < spelt).then_some(unlowered)
+    }
+
+    pub fn new(library: &Arc<Library>, program: Program) -> Self {
+        let listed = library.listed();
         let cost = listed.gate_set().cost_of(&program.circuit);
-        (cost < gates.cost_of(&library.spelt(&lowered.circuit))).then(|| {
-            let original = Original::new(program, Arc::new(Checker::new(listed)), None);
-            original.put_away();
-            Self { original, cost }
-        })
+        let original = Original::new(program, Arc::new(Checker::new(listed)), None);
+        original.put_away();
+        Self { original, cost }
+    }
+
+    /// Appends it, for the frame of the lowered input to follow.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.push(FORMAT);
+        self.original.frame.encode(out);
+        self.original.circuit().encode(out);
+    }
+
+    /// The program that a `stored` frame begins with, if any, and the rest.
+    pub fn decode(stored: &[u8]) -> Result<(Option<Program>, Reader<'_>), DecodeError> {
+        let Some(rest) = stored.strip_prefix(&[FORMAT]) else {
+            return Ok((None, Reader::new(stored)));
+        };
+        let mut rest = Reader::new(rest);
+        let (frame, circuit) = (Frame::decode(&mut rest)?, Circuit::decode(&mut rest)?);
+        Ok((Some(Program { circuit, frame }), rest))
     }
 
     /// Stages a proof of no steps, which shows it equal to itself.

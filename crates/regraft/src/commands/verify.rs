@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use regraft_check::{Lowered, ProofError, Verified, judge, proof_count};
+use regraft_check::{Lowered, ProofError, Verified, edition_for, judge, lowering_for, proof_count};
 use regraft_circuit::Angle;
 use regraft_job::CouplingChoice;
 use regraft_rules::Library;
@@ -98,9 +98,16 @@ pub fn verdict(
         }
         (_, verdict) => verdict?,
     };
-    Ok(verdict
-        .map(|it| (it.verified, it.has_phase))
-        .map_err(|it| it.error))
+    Ok(verdict.map_err(|it| it.error).map(|mut it| {
+        let lowering = lowering_for(&edition_for(library.listed(), it.proof), it.proof);
+        if lowering.may_lower_at_a_loss()
+            && let Ok((input, _)) = own(&text, lowering.result_gates())
+        {
+            let cost = lowering.result_gates().cost_of(&input.circuit);
+            it.verified.before = it.verified.before.min(cost);
+        }
+        (it.verified, it.has_phase)
+    }))
 }
 
 fn check(args: &Args) -> anyhow::Result<ExitCode> {

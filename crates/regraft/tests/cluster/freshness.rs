@@ -42,6 +42,11 @@ fn exhaust(cluster: &Cluster) -> Value {
 
 /// The cost that `fetch` reports in `out`, once `optimize` has put an input of cost 10 in the folder "out".
 fn cost_fetched_into(out: &str) -> i64 {
+    costs_fetched_into(out, "cz q[0],q[1];")[1]
+}
+
+/// The costs before and after, on which `optimize`, `fetch` and `verify` agree.
+fn costs_fetched_into(out: &str, body: &str) -> [i64; 2] {
     let cluster = Cluster::searching(1);
     let [input, bare, rules] = ["a.qasm", "bare.rules", "own.rules"].map(|it| cluster.path(it));
     let library = "regraft-rules 1\ngate rz cost 0\ngate sx cost 1\ngate x cost 1\ngate cx cost 10\n\
@@ -55,7 +60,7 @@ fn cost_fetched_into(out: &str) -> i64 {
             .arg("--out")
             .arg(&rules),
     );
-    std::fs::write(&input, "OPENQASM 2.0; qreg q[2]; cz q[0],q[1];").unwrap();
+    std::fs::write(&input, format!("OPENQASM 2.0; qreg q[2]; {body}")).unwrap();
     let [input, rules] = [&input, &rules].map(|it| it.to_str().unwrap());
     let run = report(
         &cluster,
@@ -63,9 +68,16 @@ fn cost_fetched_into(out: &str) -> i64 {
         "out",
     );
     let fetched = report(&cluster, &["fetch", run["job"].as_str().unwrap()], out);
-    let cost = |report: &Value| report["totals"]["two_qubit_after"].as_i64().unwrap();
-    assert_eq!(cost(&run), 10);
-    cost(&fetched)
+    let costs = |it: &Value| ["before", "after"].map(|key| it[key]["two_qubit"].as_i64().unwrap());
+    let mut verify = crate::harness::regraft();
+    verify.args([
+        "verify", input, "a.qasm", "a.proof", "--json", "--rules", rules,
+    ]);
+    let verdict = succeed(verify.current_dir(cluster.path(out))).stdout;
+    let verified = costs(&serde_json::from_slice(&verdict).unwrap());
+    assert_eq!(costs(&run["circuits"][0]), verified);
+    assert_eq!(costs(&fetched["circuits"][0]), verified);
+    verified
 }
 
 #[test]
@@ -74,13 +86,14 @@ fn fetch_keeps_the_unlowered_input_that_its_job_has_written() {
 }
 
 #[test]
-#[should_panic(expected = "fetch gives a dearer result")]
-fn known_issue_a_fetched_result_is_dearer_than_its_input() {
-    assert_eq!(
-        cost_fetched_into("other"),
-        10,
-        "fetch gives a dearer result"
-    );
+fn a_fetched_result_is_no_dearer_than_its_input() {
+    assert_eq!(cost_fetched_into("other"), 10);
+}
+
+#[test]
+fn fetch_and_verify_count_an_input_in_the_librarys_own_gates() {
+    let body = "cz q[0],q[1]; cx q[0],q[1]; cx q[0],q[1];";
+    assert_eq!(costs_fetched_into("other", body)[0], 30);
 }
 
 fn best(cluster: &Cluster, group: &str) -> Value {

@@ -236,6 +236,7 @@ async fn an_earlier_job_that_braket_may_compute_otherwise_is_not_returned() {
             let (client, _) = save_program(&host, job, (&library, program), None).await;
             let report = fetch(&client, job, folder.path(), false).await.unwrap();
             assert_eq!(folder.path().join("a.qasm").exists(), !is_refused, "{body}");
+            assert_eq!(report.failures.len(), usize::from(is_refused), "{body}");
             assert!(report.failures.iter().all(|it| it.error.contains(part)));
         }
     }
@@ -267,6 +268,75 @@ fn an_earlier_jobs_pairs_get_the_directions_of_its_input() {
     let text = b"OPENQASM 2.0; qreg q[2]; cx q[0],q[1];";
     let program = read_qasm(text, library.gate_set()).unwrap();
     let stored = Coupling::of_circuit(&program.circuit);
-    let coupling = with_directions(stored, &program, &library, || true);
+    let (coupling, _) = with_directions(stored, &program, &library);
     assert!(coupling.directions().lacks([1, 0]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_earlier_job_with_swaps_keeps_to_a_one_way_map_or_fails() {
+    let (job, turn) = (
+        "2026-01-02T030405-ab12",
+        "cx 0 1 -> h 0; h 1; cx 1 0; h 0; h 1\n",
+    );
+    let map = Coupling::parse("0 1\n1 2").unwrap();
+    let shown = "cx q[0],q[1]; h q[0]; swap q[0],q[1];";
+    let unshown = "cx q[0],q[1]; swap q[1],q[2];";
+    let two_way = "cx q[0],q[1]; cx q[1],q[0]; swap q[1],q[2];";
+    let spelt = "cx q[0],q[1]; cx q[1],q[0]; cx q[0],q[1];";
+    // With whether the result keeps to the map, if there is one.
+    for (body, rules, force, expected) in [
+        (shown, turn, false, Some(true)),
+        (shown, "", false, None),
+        (shown, "", true, Some(false)),
+        (unshown, turn, false, None),
+        (unshown, turn, true, Some(false)),
+        ("cx q[1],q[0]; swap q[0],q[1];", turn, false, None),
+        (two_way, turn, false, Some(false)),
+        (spelt, turn, false, Some(false)),
+        ("cx q[0],q[1];", "", false, Some(true)),
+    ] {
+        let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+        let library = sample::library(rules);
+        let read = |text: &[u8]| read_qasm(text, library.gate_set()).unwrap();
+        let program = read(format!("OPENQASM 2.0; qreg q[3]; {body}").as_bytes());
+        let stored = Some(&map.undirected());
+        let (client, _) = save_program(&host, job, (&library, &program), stored).await;
+        let report = fetch(&client, job, folder.path(), force).await.unwrap();
+        let result = std::fs::read(folder.path().join("a.qasm")).ok();
+        let against = result.map(|it| map.directions().first_against(&read(&it).circuit));
+        assert_eq!(against.map(|it| it.is_none()), expected, "{body}");
+        assert_eq!(report.failures.is_empty(), expected.is_some(), "{body}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "fetch gives a dearer result")]
+async fn known_issue_an_earlier_jobs_result_is_dearer_than_its_input() {
+    let rules = "regraft-rules 1\ngate rz cost 0\ngate sx cost 1\ngate x cost 1\ngate cx cost 10\n\
+        gate cz cost 10\ndefine h = rz(pi/2) 0; sx 0; rz(pi/2) 0\ncx 0 1; cx 0 1 -> nothing\n";
+    let (library, _) = Library::parse(rules).unwrap().completed().unwrap();
+    let library = library.with_lemmas();
+    let text = b"OPENQASM 2.0; qreg q[2]; cz q[0],q[1];";
+    let program = read_qasm(text, library.gate_set()).unwrap();
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let job = "2026-01-02T030405-ab12";
+    let (client, _) = save_program(&host, job, (&library, &program), None).await;
+    let report = fetch(&client, job, folder.path(), false).await.unwrap();
+    let cost = report.circuits[0].after.two_qubit;
+    assert!(cost <= 10, "fetch gives a dearer result");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it goes against the map")]
+async fn known_issue_an_earlier_job_goes_against_a_map_that_is_partly_one_way() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (job, library) = ("2026-01-02T030405-ab12", sample::library(""));
+    let map = Coupling::parse("0 1\n1 0\n1 2").unwrap();
+    let read = |text: &[u8]| read_qasm(text, library.gate_set()).unwrap();
+    let program = read(b"OPENQASM 2.0; qreg q[3]; cx q[0],q[1]; cx q[1],q[0]; swap q[1],q[2];");
+    let (client, _) = save_program(&host, job, (&library, &program), Some(&map.undirected())).await;
+    fetch(&client, job, folder.path(), false).await.unwrap();
+    let result = std::fs::read(folder.path().join("a.qasm")).ok();
+    let against = result.and_then(|it| map.directions().first_against(&read(&it).circuit));
+    assert!(against.is_none(), "it goes against the map");
 }
