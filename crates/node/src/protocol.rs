@@ -62,7 +62,7 @@ pub enum Error {
         taken: u64,
         /// Those that it has for all.
         capacity: u64,
-        /// Whether its unfinished groups leave enough, and it may only have yet to give back the rest.
+        /// Whether the unfinished groups that have their input leave enough. The rest may be given back.
         may_pass: bool,
     },
 }

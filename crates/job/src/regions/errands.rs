@@ -93,13 +93,23 @@ impl Site {
         Ok(spec)
     }
 
-    /// Saves a region, for as long as trying again may help.
-    pub async fn found_region(self, name: String, root: Arc<Circuit>) -> Result<GroupSpec, Error> {
+    /// Saves a region, for as long as trying again may help. One that `holds_room` for the rest of its round
+    /// waits for more only so long, since whoever has that may be waiting too.
+    pub async fn found_region(
+        self,
+        name: String,
+        root: Arc<Circuit>,
+        holds_room: bool,
+    ) -> Result<GroupSpec, Error> {
         let client = self.client.with_patience(FOUNDING);
         let site = Self { client, ..self };
         let found = || async {
             let _turn = TRANSFERS.acquire().await;
-            site.found(&name, &root, &[]).await
+            let mut founded = site.found(&name, &root, &[]).await;
+            if let Err(Error::NoRoom { may_pass, .. }) = &mut founded {
+                *may_pass &= !holds_room;
+            }
+            founded
         };
         insist(&format!("save {name}"), found).await
     }
@@ -161,7 +171,7 @@ impl Site {
         match errand {
             Errand::Gather(place, region) => Some(self.gather(place, &region).await),
             Errand::Found(place, name, root) => {
-                let founded = self.found_region(name, root).await;
+                let founded = self.found_region(name, root, true).await;
                 Some(founded.map_or(Report::Failed, |spec| Report::Founded(place, spec)))
             }
             Errand::Announce(round) => self.propose(*round).await.err().map(|_| Report::Failed),

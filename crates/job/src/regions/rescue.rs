@@ -129,7 +129,9 @@ impl Site {
         let (mut round, mut founding) = (recut.round, JoinSet::new());
         for (place, root) in recut.roots {
             let name = round.part.circuits[place].name.clone();
-            let found = berths.next(self).found_region(name, root);
+            let site = berths.next(self);
+            let holds_room = site.client.has_berth();
+            let found = site.found_region(name, root, holds_room);
             founding.spawn(async move { (place, found.await) });
         }
         let (mut founded, mut outcome) = (Unlisted(&self.client, Vec::new()), Ok(()));

@@ -61,6 +61,11 @@ impl Client {
         })
     }
 
+    /// Whether it was [given a berth](Client::with_berth).
+    pub fn has_berth(&self) -> bool {
+        self.berth.is_some()
+    }
+
     /// The same client, which founds its next group in `berth`.
     pub fn with_berth(&self, berth: Option<Arc<Berth>>) -> Self {
         Self {

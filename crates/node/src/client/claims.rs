@@ -3,7 +3,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use regraft_circuit::Circuit;
 use regraft_store::{GroupId, MAX_REPLICAS};
@@ -14,6 +16,9 @@ use crate::cluster::Fitness;
 use crate::host::room::{plain_replica_bytes, replica_bytes};
 use crate::protocol::Call;
 use crate::{Error, Host, NodeName};
+
+/// How long a node has to take back a claim before the next is made.
+const YIELDING: Duration = Duration::from_millis(500);
 
 /// Dropping it gives back what the nodes have not been left with.
 pub(super) struct Claims {
@@ -48,6 +53,18 @@ impl Claims {
             _ => Call::Claim(self.group, bytes),
         };
         self.client.call(node, call).await.map(drop)
+    }
+
+    /// Gives back the claims that have been made, until the next attempt. Founders that each kept a part
+    /// of the room would wait for each other. A berth has been promised, and is kept.
+    pub async fn yield_room(&self) {
+        if self.berth.is_some() {
+            return;
+        }
+        let nodes = self.nodes.lock().clone();
+        let client = self.client.with_patience(YIELDING);
+        let give_back = |node| client.call(node, Call::Claim(self.group, 0));
+        join_all(nodes.iter().map(give_back)).await;
     }
 
     /// Gives back the claims on all but these nodes.

@@ -52,7 +52,7 @@ impl Client {
         self.found_with(job, name, id, replica_bytes(root)).await
     }
 
-    async fn found_with(
+    pub(crate) async fn found_with(
         &self,
         job: &str,
         name: &str,
@@ -61,7 +61,14 @@ impl Client {
     ) -> Result<GroupSpec, Error> {
         let berth = self.berth.as_ref().and_then(|it| it.lock().clone());
         let mut claims = Claims::new(self, id, berth);
-        let (spec, starts) = self.persist(|| self.place(&claims, bytes)).await?;
+        let place = || async {
+            let placed = self.place(&claims, bytes).await;
+            if let Err(Error::NoRoom { may_pass: true, .. }) = placed {
+                claims.yield_room().await;
+            }
+            placed
+        };
+        let (spec, starts) = self.persist(place).await?;
         claims.keep_only(&spec.replicas);
         if self.shared.catalogue.borrow().is_deleted(job) {
             return Err(Error::Deleted);

@@ -362,6 +362,8 @@ impl Host {
         for group in self.finished_groups() {
             staying.remove(group.id());
         }
+        // A claim may be a berth's, a refused founder's or a dead one's. Only an input shows that it stays.
+        staying.groups.retain(|_, (_, claimed)| claimed.is_none());
         Err(Error::NoRoom {
             node: self.name().clone(),
             needed: room.need(bytes, largest).saturating_sub(taken),

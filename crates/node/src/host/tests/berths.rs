@@ -36,8 +36,7 @@ fn large_gates(host: &Host) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the refusal is final")]
-async fn known_issue_a_berth_refuses_another_group_for_good() {
+async fn a_berth_refuses_no_other_group_for_good() {
     let dir = tempfile::tempdir().unwrap();
     let host = start(dir.path());
     let (gates, client) = (large_gates(&host), host.client());
@@ -50,8 +49,34 @@ async fn known_issue_a_berth_refuses_another_group_for_good() {
         sleep(Duration::from_millis(10)).await;
     }
     claim(1).await.unwrap();
+    // Its founder may have been killed.
+    assert!(!claim(2).await.unwrap_err().is_permanent());
+    host.note_gates(GroupId([1; 16]), Some(gates));
     assert!(claim(2).await.unwrap_err().is_permanent());
     host.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_founder_waits_for_a_dead_ones_claim_and_keeps_no_room_meanwhile() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = cluster_of(3, dir.path());
+    let start = |it: &Member| Host::start(&cluster, &it.name, &dir.path().join(it.name.as_str()));
+    let hosts = Vec::from_iter(cluster.members().iter().map(|it| start(it).unwrap()));
+    until(|| hosts.iter().all(|it| it.status().is_ready())).await;
+    let [dead, waiting, other] = [1, 2, 3].map(|id| GroupId([id; 16]));
+    let bytes = room::plain_replica_bytes(large_gates(&hosts[0]));
+    hosts[0].claim(dead, bytes).await.unwrap();
+
+    let client = hosts[1].client().with_patience(Duration::from_secs(600));
+    let founding = tokio::spawn(async move { client.found_with("job", "a", waiting, bytes).await });
+    sleep(Duration::from_secs(1)).await;
+    until(|| hosts[2].0.room.claim(other, bytes)).await;
+    assert!(!founding.is_finished(), "the refusal is final");
+
+    hosts[0].claim(dead, 0).await.unwrap();
+    hosts[2].claim(other, 0).await.unwrap();
+    founding.await.unwrap().unwrap();
+    hosts.iter().for_each(Host::shut_down);
 }
 
 #[tokio::test(flavor = "multi_thread")]
