@@ -17,7 +17,7 @@
 **Cost.** A run that would have peaked within a sixteenth of its limit, plus 64 bytes for each gate of the largest circuits (one for each thread), now ends early. Below 4 GiB more ledger entries go to disk,
 and proofs are written in shorter blocks, except with `--tries`. A process that cannot go on aborts 20 s later than it did.
 
-**Left.** A control group kills without refusing first, so only the margin guards against it. Other processes' memory is not counted. A lone input that leaves no room to set up its search still aborts: `known_issue_a_lone_input_that_is_far_too_large_for_its_memory_aborts`.
+**Left.** A control group kills without refusing first, so only the margin guards against it. Other processes' memory is not counted. An input that left no room to set up its search [still aborted](bug-search-setup-aborted.md).
 
 **Tests.** `a_search_that_outgrows_its_memory_ends_early_with_a_result_and_a_report`, `a_client_that_nears_its_limit_ends_the_job_and_writes_every_result`, `fetch_takes_circuits_in_turns_that_fit_and_fails_only_one_that_cannot`.
 

@@ -225,7 +225,8 @@ impl Session {
         Ok((Arc::new(session), inputs, learned))
     }
 
-    /// Reads and lowers `input` in a turn of `readers`, unless the time for that runs out.
+    /// Reads and lowers `input` in a turn of `readers`, unless the time for that runs out. A lone one
+    /// that leaves no memory for a local search ends the job.
     async fn read(
         self: &Arc<Self>,
         input: InputFile,
@@ -237,7 +238,14 @@ impl Session {
         let text = deadline.run(task, "it was read", move || file.text(is_weighed));
         let text = readers.wait_for(text).await?;
         let lower = move || input.lower(text, &session);
-        deadline.run(task, "it was read", lower).await
+        let (subject, took) = deadline.run(task, "it was read", lower).await?;
+        if self.standing.circuits().1 == 1
+            && matches!(self.options.place, Place::Here)
+            && let Some(fault) = self.desk.headroom.lack_for_search(subject.size())?
+        {
+            self.standing.halt(fault);
+        }
+        Ok((subject, took))
     }
 }
 

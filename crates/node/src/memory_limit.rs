@@ -58,6 +58,11 @@ impl Refusal {
         REFUSALS.fetch_add(1, Relaxed);
         Self(())
     }
+
+    /// Whether there is one.
+    pub fn is_pending() -> bool {
+        REFUSALS.load(Relaxed) > 0
+    }
 }
 
 impl Drop for Refusal {
@@ -92,7 +97,7 @@ impl Gauge {
 
     /// The limit of which least is left. Only Linux tells how much data is mapped.
     pub fn read(&self) -> Option<Usage> {
-        if REFUSALS.load(Relaxed) > 0 {
+        if Refusal::is_pending() {
             return mapped_bytes().map(|limit_bytes| Usage {
                 used_bytes: limit_bytes,
                 limit_bytes,

@@ -104,8 +104,10 @@ pub fn spare_address_space() {
 }
 
 /// From now on a block that the system refuses is waited for, while the job ends and frees memory.
-/// A search can take more at one stroke than any margin foresees.
+/// A search can take more at one stroke than any margin foresees. If it is in vain, the program says so
+/// and exits.
 pub fn wait_when_refused() {
+    crate::exhaustion::exit_in_place_of_aborting();
     let limit = memory_limit::mapped_bytes().unwrap_or(0);
     AWAITED_BYTES.store(usize::try_from(limit / 2).unwrap_or(usize::MAX), Relaxed);
 }
@@ -115,6 +117,7 @@ pub fn wait_when_refused() {
 fn patiently(size: usize, allocate: impl Fn() -> *mut u8) -> *mut u8 {
     #[cold]
     fn again(size: usize, allocate: &dyn Fn() -> *mut u8) -> *mut u8 {
+        crate::exhaustion::note_refusal();
         if size > AWAITED_BYTES.load(Relaxed) {
             return null_mut();
         }

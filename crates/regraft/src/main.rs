@@ -7,6 +7,7 @@ mod allocator;
 mod arguments;
 mod commands;
 mod display;
+mod exhaustion;
 mod outlet;
 mod signals;
 

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use parking_lot::Mutex;
+use regraft_node::memory_limit::Refusal;
 
 use super::Standing;
 
@@ -26,6 +27,9 @@ const BEAT: Duration = Duration::from_millis(100);
 const PAUSE: Duration = Duration::from_secs(1);
 /// How long reading and waiting go on after an interruption.
 const AFTER_INTERRUPTION: Duration = Duration::from_secs(1);
+/// How long a lone input that has gained nothing waits for memory. No other circuit can free any.
+const STARVING: Duration = Duration::from_secs(3);
+const NO_MEMORY: &str = "this process ran out of memory";
 /// What is kept back to name the results and write the reports: a share of the time, up to a bound.
 const RESERVES_PER_TIME: u32 = 8;
 const MOST_RESERVE: Duration = Duration::from_millis(500);
@@ -88,6 +92,8 @@ pub(super) struct Deadline {
     time: Option<Duration>,
     /// When an interruption was first seen.
     interrupted: OnceLock<Instant>,
+    /// Since when a thread has been seen to wait for memory.
+    starved: Mutex<Option<Instant>>,
     pulse: Arc<Mutex<Pulse>>,
 }
 
@@ -110,6 +116,7 @@ impl Deadline {
             standing: Some(standing),
             time: time.map(|time| time.max(LEAST_TIME)),
             interrupted: OnceLock::new(),
+            starved: Mutex::default(),
             pulse,
         }
     }
@@ -126,9 +133,18 @@ impl Deadline {
         }
     }
 
+    fn is_starved(&self) -> bool {
+        let mut since = self.starved.lock();
+        *since = Refusal::is_pending().then(|| since.unwrap_or_else(Instant::now));
+        since.is_some_and(|it| it.elapsed() >= STARVING)
+    }
+
     /// Why `task` is to be given up, while it is.
     pub fn cause(&self, task: Task) -> Option<&'static str> {
         let standing = self.standing.as_ref()?;
+        if matches!(task, Task::BareResult) && standing.circuits().1 == 1 && self.is_starved() {
+            return Some(NO_MEMORY);
+        }
         let patience = match task {
             Task::Wait => Some(AFTER_INTERRUPTION),
             Task::SmallWait => Some(AFTER_INTERRUPTION + GRACE),
@@ -137,7 +153,10 @@ impl Deadline {
         if let Some(patience) = patience.filter(|_| standing.interrupted.load(Relaxed))
             && self.interrupted.get_or_init(Instant::now).elapsed() >= patience
         {
-            return Some("the job was interrupted");
+            return Some(match Refusal::is_pending() {
+                true => NO_MEMORY,
+                false => "the job was interrupted",
+            });
         }
         let (time, pulse) = (self.time?, self.pulse.lock().beat(standing));
         let end = match task {

@@ -16,6 +16,12 @@ use super::Standing;
 const WRITING_BYTES_PER_GATE: u64 = 64;
 /// At most one part in this many of the limit is kept for that.
 const WRITING_PART: u64 = 4;
+/// The least that a local search takes for each gate before it gains: a replica, an extractor and a tile.
+const SETUP_BYTES_PER_GATE: u64 = 200;
+/// It takes as much again, up to this.
+const SETUP_BUFFER_BYTES: u64 = 32 << 20;
+/// What writing an input takes in all when no search has prepared anything, and a quarter to spare.
+const BARE_BYTES_PER_GATE: u64 = 180;
 /// One part in this many is kept for what is under way when following stops, and as much again
 /// for the last diffs of a search that is ended.
 const MARGIN_PART: u64 = 32;
@@ -69,8 +75,8 @@ impl Headroom {
         Unwritten(self.clone(), key)
     }
 
-    /// Fails unless there is room for the writing, and so many `margins` more.
-    fn check(&self, margins: u64) -> anyhow::Result<()> {
+    /// Fails unless there is room for the writing, so many `margins`, and `bytes` more.
+    fn check(&self, margins: u64, bytes: u64) -> anyhow::Result<()> {
         let Some(Usage {
             used_bytes,
             limit_bytes,
@@ -83,9 +89,13 @@ impl Headroom {
         let gates: u64 = largest.map(|&(gates, _)| gates as u64).sum();
         let writing = (gates * WRITING_BYTES_PER_GATE).min(limit_bytes / WRITING_PART);
         let margin = (limit_bytes / MARGIN_PART).max(LEAST_MARGIN_BYTES);
-        if used_bytes + writing + margins * margin > limit_bytes {
+        if used_bytes + bytes + writing + margins * margin > limit_bytes {
+            let wanted = match bytes.div_ceil(1 << 20) {
+                0 => String::new(),
+                mib => format!(", where a search needs over {mib} MiB more"),
+            };
             bail!(
-                "this process ran short of memory, at {} of its {} MiB; give it more, or fewer \
+                "this process ran short of memory, at {} of its {} MiB{wanted}; give it more, or fewer \
                  circuits or threads",
                 used_bytes >> 20,
                 limit_bytes >> 20
@@ -96,12 +106,35 @@ impl Headroom {
 
     /// Fails if further diffs would leave too little to write the results.
     pub fn admit_diffs(&self) -> anyhow::Result<()> {
-        self.check(1)
+        self.check(1, 0)
     }
 
     /// Fails if that moment is near.
     pub fn admit_work(&self) -> anyhow::Result<()> {
-        self.check(2)
+        self.check(2, 0)
+    }
+
+    /// The fault of a local search of so many `gates`, if it would come to that while it is set up. That
+    /// cannot be stopped, and would take the room for the writing. Fails if even that is lacking.
+    pub fn lack_for_search(&self, gates: usize) -> anyhow::Result<Option<String>> {
+        let bytes = gates as u64 * SETUP_BYTES_PER_GATE;
+        match self.check(2, bytes + bytes.min(SETUP_BUFFER_BYTES)) {
+            Ok(()) => Ok(None),
+            Err(lack) => self.admit_writing(gates).map(|()| Some(lack.to_string())),
+        }
+    }
+
+    /// Fails if not even an input of so many `gates` could be written.
+    fn admit_writing(&self, gates: usize) -> anyhow::Result<()> {
+        let bytes = gates as u64 * BARE_BYTES_PER_GATE;
+        match self.gauge.read() {
+            Some(usage) if usage.used_bytes + bytes > usage.limit_bytes => bail!(
+                "it would not fit in memory: it needs over {} MiB, and this process has {} MiB",
+                (usage.used_bytes + bytes) >> 20,
+                usage.limit_bytes >> 20
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// Ends the job if memory runs short while it `is_searching`.

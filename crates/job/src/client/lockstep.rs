@@ -15,6 +15,7 @@ use super::account::Counters;
 use super::checkpoints::Checkpoints;
 use super::desk::Desk;
 use super::inputs::InputFile;
+use super::memory::Turns;
 use super::outcome::{Finished, Outcome, failure};
 use super::readers::Readers;
 use super::subject::Subject;
@@ -22,7 +23,7 @@ use crate::follower::CheckedPage;
 use crate::pace::{TRIES_PER_MS, race_tries};
 use crate::protocol::{Grant, LeaseAsk, LeaseName, Offer, Progress, Tally};
 use crate::regions::Freshness;
-use crate::report::StopReason;
+use crate::report::{CircuitReport, StopReason};
 use crate::steward::Steward;
 
 /// A lease may publish one diff for each gate of the circuit, and this many more.
@@ -37,16 +38,18 @@ pub(super) async fn run(
     let libraries = Arc::new(Libraries::default());
     // A circuit keeps its turn until it is written, so that only those under way are in memory.
     let turns = Arc::new(Readers::new(session.options.threads));
+    let room = Arc::new(Turns::of_process());
     let (watched, mut watch) = (session.clone(), JoinSet::new());
     watch.spawn(async move { (watched.desk.headroom.watch(&watched.standing, || true)).await });
     let mut tasks = Vec::new();
     for input in inputs {
         turns.take_turn().await;
         let (session, libraries, turns) = (session.clone(), libraries.clone(), turns.clone());
+        let room = room.clone();
         tasks.push((
             input.name.clone(),
             tokio::spawn(async move {
-                let finished = run_one(&session, libraries, (input, &turns), tries).await;
+                let finished = run_one(&session, libraries, (input, &turns, &room), tries).await;
                 session.standing.finished.fetch_add(1, Relaxed);
                 turns.end_turn();
                 finished
@@ -64,10 +67,11 @@ pub(super) async fn run(
 async fn run_one(
     session: &Arc<Session>,
     libraries: Arc<Libraries>,
-    (input, turns): (InputFile, &Readers),
+    (input, turns, room): (InputFile, &Readers, &Turns),
     tries: u64,
 ) -> anyhow::Result<Finished> {
     let ((subject, _), session) = (session.read(input, turns).await?, session.clone());
+    let _room = room.take(Some(subject.size() as u64)).await;
     // On a thread of the pool, so that the job takes no more cores than it was given.
     let work = move || rayon::scope(|_| see_through(&session, &libraries, subject, tries));
     spawn_blocking(work).await?
@@ -79,6 +83,15 @@ fn see_through(
     subject: Subject,
     tries: u64,
 ) -> anyhow::Result<Finished> {
+    let fault = match session.standing.fault.get() {
+        Some(fault) => Some(fault.clone()),
+        None => session.desk.headroom.lack_for_search(subject.size())?,
+    };
+    if fault.is_some() {
+        let report = subject.publish(subject.stage()?, StopReason::Fault, Freshness::UNSHARED)?;
+        let report = CircuitReport { fault, ..report };
+        return Finished::new(report, &subject, Vec::new(), &session.desk);
+    }
     let (group, batches) = subject.pack([0; 16]);
     let mut bench = Bench {
         replica: Replica::in_memory(group, libraries.clone()),

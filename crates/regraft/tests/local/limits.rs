@@ -201,17 +201,50 @@ fn inputs_that_are_too_large_to_be_read_fail_and_the_rest_are_written() {
 
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "it aborted")]
-fn known_issue_a_lone_input_that_is_far_too_large_for_its_memory_aborts() {
+fn a_lone_input_that_is_far_too_large_for_its_memory_gets_a_result_or_an_error() {
     let desk = Desk::new();
     desk.succeed("generate --gates 300k --out a.qasm");
-    for megabytes in [180, 150, 120, 230, 240] {
+    let run = |(megabytes, limit): (u32, &str), out: usize| {
         let mut command = Command::new("prlimit");
         command.arg(format!("--data={megabytes}000000"));
         command.args(["--core=0", env!("CARGO_BIN_EXE_regraft")]);
-        command.args("optimize a.qasm --out out --force --threads 1 --time 1m".split(' '));
+        command.args(format!("optimize a.qasm --out {out} --threads 1 {limit}").split(' '));
         command.env("RUST_BACKTRACE", "0");
         let output = command.current_dir(desk.path("")).output().unwrap();
-        assert!(output.status.code().is_some(), "it aborted");
-    }
+        let said = stderr(&output);
+        assert!(matches!(output.status.code(), Some(1 | 2)), "{said}");
+        if megabytes >= 230 {
+            assert!(said.contains("ran short of memory"), "{said}");
+            desk.succeed(&format!("verify a.qasm {out}/a.qasm {out}/a.proof"));
+        } else {
+            let says_why = said.contains(" memory") || said.contains("cannot start");
+            assert!(says_why, "{said}");
+        }
+    };
+    let timed = [80, 120, 150, 180, 230, 240].map(|it| (it, "--time 1m"));
+    let cases = timed.into_iter().chain([(150, "--tries 1000M")]);
+    std::thread::scope(|scope| {
+        for (out, case) in cases.enumerate() {
+            scope.spawn(move || run(case, out));
+        }
+    });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_batch_on_tries_outlives_an_input_that_can_be_read_and_not_searched() {
+    let desk = Desk::new();
+    let small = format!("{HEADER}cx q[0],q[1]; cx q[0],q[1];\n");
+    desk.write("in/small.qasm", &small);
+    desk.succeed("generate --gates 2M --out in/large.qasm");
+    let mut command = Command::new("prlimit");
+    command.arg("--data=400000000");
+    command.args(["--core=0", env!("CARGO_BIN_EXE_regraft")]);
+    command.args("optimize in --out out --threads 1 --tries 1000".split(' '));
+    let output = command.current_dir(desk.path("")).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{}", stderr(&output));
+    let report = desk.report("out");
+    let small = report["circuits"].as_array().unwrap().last().unwrap();
+    assert_eq!(small["after"]["two_qubit"], 0, "{report}");
+    desk.succeed("verify in/small.qasm out/small.qasm out/small.proof");
 }
