@@ -1,13 +1,16 @@
 //! Damaged logs, and records that could not be read back.
 
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fastrand::Rng;
 use regraft_circuit::{Angle, Circuit, Gate, Op};
-use regraft_diff::Rewrite;
+use regraft_diff::{Rewrite, Selection};
+use regraft_sim::load::{Load, Shape};
 use regraft_sim::simulation::SimDisk;
-use regraft_store::{Batch, Limits, Record, Refusal};
+use regraft_store::{Allowance, Batch, Digest, Limits, Memory, Record, Refusal, Reservation};
 
 use crate::{Group, five, load};
 
@@ -299,4 +302,59 @@ fn salvage_keeps_diffs_whose_parents_only_other_replicas_salvage() {
         assert_eq!(group.agreed(), saved);
         assert!((0..5).all(|seat| group.replica(seat).stats().lost_records == 0));
     }
+}
+
+/// A node's memory, and whether it is used up.
+#[derive(Debug, Default)]
+struct Scarce(AtomicBool);
+
+impl Memory for Scarce {
+    fn reserve(&self, _bytes: u64) -> Option<Reservation> {
+        (!self.0.load(Relaxed)).then(|| Box::new(()) as Reservation)
+    }
+}
+
+/// Replicas that have opened, and then have no memory to check a selection that they must salvage.
+fn salvaging_without_memory() -> (Group, Arc<Scarce>, Digest) {
+    let (memory, shape) = (Arc::new(Scarce::default()), Shape::default());
+    let load = Load::new(Shape {
+        writers: 1,
+        gain_every: 1,
+        ..shape
+    });
+    let limits = Limits {
+        memory: Allowance(Some(memory.clone())),
+        ..Limits::default()
+    };
+    let mut group = Group::running(load.pack([0; 16]), 5, limits);
+    group.save(0, Record::Note(vec![1]).into()).unwrap();
+    let (placed, gates) = (load.writer(0).diff(), load.library.gate_set());
+    let cost = gates.cost_of(&load.circuit) - placed.rewrite.gain(gates);
+    let selection = Selection::adding(None, vec![placed.id], cost);
+    group.save(0, Record::Diff(placed.diff).into()).unwrap();
+    group.save(0, Record::from(selection).into()).unwrap();
+    let saved = group.agreed();
+    for seat in 0..5 {
+        spoil(&group, seat, 2, &mut Rng::with_seed(0));
+        group.start(seat);
+    }
+    memory.0.store(true, Relaxed);
+    (group, memory, saved)
+}
+
+#[test]
+#[should_panic(expected = "OutOfMemory")]
+fn known_issue_a_replica_that_lacks_the_memory_to_salvage_stops() {
+    salvaging_without_memory().0.wait(5_000);
+}
+
+#[test]
+fn a_salvage_that_lacked_the_memory_loses_nothing() {
+    let (mut group, memory, saved) = salvaging_without_memory();
+    let _may_stop = catch_unwind(AssertUnwindSafe(|| group.wait(5_000)));
+    memory.0.store(false, Relaxed);
+    (0..5).for_each(|seat| group.start(seat));
+    group.wait(5_000);
+    assert_eq!(group.agreed(), saved);
+    assert!((0..5).all(|seat| group.replica(seat).best().is_some()));
 }
