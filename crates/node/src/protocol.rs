@@ -67,6 +67,9 @@ pub enum Error {
     },
 }
 
+/// Why a node that does not speak this version of the protocol cannot be reached.
+pub(crate) const OTHER_RELEASE: &str = "it runs another release of regraft";
+
 fn list(nodes: &[NodeName]) -> String {
     Vec::from_iter(nodes.iter().map(NodeName::as_str)).join(", ")
 }
@@ -84,6 +87,11 @@ impl Error {
                     ..
                 }
         )
+    }
+
+    /// Whether the node runs, but a release that this one cannot talk to.
+    pub fn is_of_another_release(&self) -> bool {
+        matches!(self, Self::Unreachable { cause, .. } if cause == OTHER_RELEASE)
     }
 
     /// The same error, naming the `nodes` that are down if they may be to blame.
@@ -116,8 +124,8 @@ pub(crate) enum Call {
     /// Answered by [`Answer::Store`].
     Store(GroupId, Request),
     /// Waits a while for the catalogue to have notes after the cursor, and then is
-    /// [`Request::Notes`]. Answered by [`Answer::Store`].
-    AwaitCatalogue(Option<Cursor>),
+    /// [`Request::Notes`] in a [`Call::Catalogue`] of so many seats. Answered by [`Answer::Store`].
+    AwaitCatalogue(usize, Option<Cursor>),
     /// Answered by [`Answer::Service`].
     Service(GroupId, Bytes),
     /// Answered by [`Answer::Status`].

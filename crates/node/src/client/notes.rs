@@ -95,7 +95,7 @@ impl Client {
             let cursor = *self.shared.catalogue_cursor.lock();
             let response = tokio::select! {
                 biased;
-                response = self.call_any(spec, Call::AwaitCatalogue(cursor)) => response?,
+                response = self.call_any(spec, Call::AwaitCatalogue(spec.replicas.len(), cursor)) => response?,
                 seat = self.replica_ahead() => {
                     self.set_favourite(spec, seat);
                     return self.catalogue_at(&spec.replicas[seat], Request::SavedNotes).await.map(drop);

@@ -278,7 +278,8 @@ impl Host {
                 Ok(()) => self.request(GroupId::CATALOGUE, request).await,
                 Err(error) => Err(error),
             },
-            Call::AwaitCatalogue(cursor) => {
+            Call::AwaitCatalogue(seats, cursor) => {
+                self.check_seats(seats)?;
                 self.catalogue_passes(cursor).await?;
                 self.request(GroupId::CATALOGUE, Request::Notes(cursor))
                     .await

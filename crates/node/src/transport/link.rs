@@ -296,7 +296,8 @@ impl Link {
             (self.locate)().ok_or_else(|| io::Error::other("it is not in the cluster file"))?;
         let socket = TcpStream::connect(address).await?;
         tune(&socket)?;
-        let (source, sink) = tokio::io::split(self.keys.connect(socket).await?);
+        let stream = self.keys.connect(socket).await;
+        let (source, sink) = tokio::io::split(stream.map_err(naming_another_release)?);
         let _open = self.traffic.opened();
         tokio::select! {
             outcome = session.outbox.drain(sink, &self.traffic) => outcome,
@@ -392,6 +393,15 @@ impl Link {
     fn set_health(&self, new: Health) {
         self.health
             .send_if_modified(|health| std::mem::replace(health, new) != new);
+    }
+}
+
+/// The same `error` of a handshake, in plain words if the peer has refused this version of the protocol.
+fn naming_another_release(error: io::Error) -> io::Error {
+    let refusal = rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol);
+    match error.get_ref().and_then(|it| it.downcast_ref()) == Some(&refusal) {
+        true => io::Error::other(crate::protocol::OTHER_RELEASE),
+        false => error,
     }
 }
 

@@ -97,7 +97,7 @@ async fn a_stalled_replica_of_the_catalogue_sends_its_followers_away() {
     });
     stall.await.unwrap();
     hosts[1].client().delete_job("job").await.unwrap();
-    let call = Call::AwaitCatalogue(Some(regraft_store::Cursor { start, position }));
+    let call = Call::AwaitCatalogue(hosts.len(), Some(regraft_store::Cursor { start, position }));
     let outcome = timeout(Duration::from_secs(60), hosts[0].carry_out(call)).await;
     assert!(outcome.unwrap().is_err());
 }

@@ -41,6 +41,7 @@ pub fn up(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<()
     };
     let (dir, _turn) = enter().with_context(|| dir.display().to_string())?;
     copy::separate_from_original(&dir)?;
+    refuse_another_release(&dir)?;
     let mut cluster = Cluster::init(&dir, plan_members(&dir, nodes, threads)?)?;
     let started = Target::of(cluster.path())
         .run(async |client| start_all(&client, &mut cluster, &dir).await)?;
@@ -95,6 +96,26 @@ fn load_local(dir: &Path) -> anyhow::Result<Option<Cluster>> {
         cluster.path().display()
     );
     Ok(Some(cluster))
+}
+
+/// Fails if a node in `dir` runs another release. It would never answer, and that release could not read
+/// the cluster file once this one has written it.
+fn refuse_another_release(dir: &Path) -> anyhow::Result<()> {
+    let Some(cluster) = load_local(dir)? else {
+        return Ok(());
+    };
+    let names = cluster.members().iter().map(|member| &member.name);
+    let is_running = |name: &&NodeName| NodeFolder::new(dir, name).is_running().unwrap_or(false);
+    let running = Vec::from_iter(names.filter(is_running));
+    let statuses = Target::of(cluster.path())
+        .run(async |client| Ok(join_all(running.iter().map(|name| client.status(name))).await))?;
+    for (name, status) in running.iter().zip(statuses) {
+        ensure!(
+            !status.is_err_and(|error| error.is_of_another_release()),
+            "{name} runs another release of regraft; run `cluster down` first"
+        );
+    }
+    Ok(())
 }
 
 /// The nodes that `dir` has already, and new ones up to `nodes`.

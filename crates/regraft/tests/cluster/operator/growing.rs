@@ -302,6 +302,8 @@ fn a_node_restored_with_the_file_of_a_catalogue_of_one_confirms_nothing_alone() 
     let read = client.ask(&name, GroupId::CATALOGUE, Request::Notes(None));
     let refusal = runtime.block_on(read).unwrap_err().to_string();
     assert!(refusal.contains("out of date"), "{refusal}");
+    let followed = runtime.block_on(client.await_catalogue());
+    assert!(followed.is_err(), "a client follows its catalogue");
 }
 
 #[test]

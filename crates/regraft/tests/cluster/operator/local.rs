@@ -94,3 +94,34 @@ fn several_ups_at_once_make_one_cluster() {
     });
     assert_eq!(cluster.down().stdout, b"stopped 3 nodes\n");
 }
+
+#[test]
+fn up_refuses_at_once_while_a_node_runs_another_release() {
+    use std::io::{Read, Write};
+
+    /// The TLS alert `no_application_protocol`.
+    const ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 120];
+    let cluster = Cluster::new(1);
+    expect_success(cluster.down());
+    let pid = std::fs::File::create(cluster.path("node0/pid")).unwrap();
+    pid.lock().unwrap();
+    let address = file_of(&cluster).members()[0].listen_address();
+    let listener = std::net::TcpListener::bind(address).unwrap();
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let _closed = (
+                socket.write_all(&ALERT),
+                socket.read_to_end(&mut Vec::new()),
+            );
+        }
+    });
+    let file = || std::fs::read(cluster.path("cluster.toml")).unwrap();
+    let before = file();
+    let mut up = crate::harness::regraft();
+    up.args(["cluster", "up", "--nodes", "2", "--dir"]);
+    let output = up.arg(cluster.path("")).output().unwrap();
+    drop(pid);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("node0 runs another release"), "{said}");
+    assert!(output.status.code() == Some(2) && file() == before);
+}
