@@ -16,4 +16,4 @@
 **What failed.** Commit e432d3b marked a berth's ID and bounded no wait, so `a_coordinator_whose_region_is_refused_begins_anew` hung. It was taken back.
 
 **Tests.** `a_berth_refuses_no_other_group_for_good` and `a_founder_waits_for_a_dead_ones_claim_and_keeps_no_room_meanwhile` (node), and that one (job).
-On six stores of 1 GiB with one down, beside 848,000 gates in eight regions, 2 of 80 new circuits were refused before the fix and none of 80 after it.
+`known_issue_a_killed_clients_claim_stands_for_a_minute` shows the wait. On six stores of 1 GiB with one down, beside 848,000 gates in eight regions, 2 of 80 new circuits were refused before the fix and none of 80 after it.

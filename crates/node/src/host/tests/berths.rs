@@ -93,3 +93,16 @@ async fn a_deleted_group_that_never_had_its_input_gives_back_its_claim() {
     host.claim(next, bytes).await.unwrap();
     host.shut_down();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a short job does not get the room")]
+async fn known_issue_a_killed_clients_claim_stands_for_a_minute() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let bytes = room::plain_replica_bytes(large_gates(&host));
+    host.claim(GroupId([1; 16]), bytes).await.unwrap();
+    let client = host.client().with_patience(Duration::from_secs(5));
+    let founded = client.found_with("job", "a", GroupId([2; 16]), bytes).await;
+    host.shut_down();
+    assert!(founded.is_ok(), "a short job does not get the room");
+}
