@@ -9,9 +9,9 @@ from checks.cluster import BOTH, SEARCHES, STORES, Cluster
 from checks.job import Job
 from checks.load import Load
 from checks.outing import HEAD, tiny_circuit
+from checks.replica_log import FRAME_HEAD_BYTES, frames_of
 from checks.trial import Trial
 
-FRAME_HEAD_BYTES = 8
 SCRUB_SECONDS = 40
 """Several passes over logs as small as these."""
 PAIR = "cx q[0],q[1];\ncx q[0],q[1];\n"
@@ -115,14 +115,6 @@ def garble(log: bytearray, frame: range, chance: random.Random) -> None:
     log[frame.start : frame.stop] = chance.randbytes(len(frame))
 
 
-def _frames(log: bytearray) -> list[range]:
-    frames, offset = [], 0
-    while length := int.from_bytes(log[offset : offset + 4], "little"):
-        frames.append(range(offset, offset + FRAME_HEAD_BYTES + length))
-        offset = frames[-1].stop
-    return frames
-
-
 def three_holders(harm: Harm, trial: Trial) -> None:
     """Only three replicas hold some diffs, and each has another frame damaged.
 
@@ -142,7 +134,7 @@ def three_holders(harm: Harm, trial: Trial) -> None:
     for node, share in zip(holders, (0.4, 0.6, 0.8), strict=True):
         file = cluster.file(node, "groups", load.group.id, "log")
         log = bytearray(file.read_bytes())
-        frames = _frames(log)
+        frames = frames_of(log)
         number = int(share * len(frames))
         harm(log, frames[number], trial.chance)
         file.write_bytes(log)
@@ -177,7 +169,7 @@ def scrubbed(trial: Trial) -> None:
     time.sleep(2)
     for node in replicas[:3]:
         with cluster.file(node, "groups", load.group.id, "log").open("r+b") as log:
-            frames = _frames(bytearray(log.read()))
+            frames = frames_of(bytearray(log.read()))
             start, stop = (frames[len(frames) * thirds // 3].start for thirds in (1, 2))
             log.seek(start)
             log.write(trial.chance.randbytes(stop - start))

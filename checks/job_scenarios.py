@@ -9,6 +9,7 @@ from functools import partial
 from checks.cluster import BOTH, SEARCHES, STORES, Cluster
 from checks.job import Job
 from checks.network import CLIENT
+from checks.replica_log import closing_costs
 from checks.trial import Trial
 
 CUT_OFF_SECONDS = 60
@@ -65,6 +66,10 @@ def _finish_without(trial: Trial, cluster: Cluster, job: Job, silent: list[str])
             for group in job.groups:
                 group.best()
         job.finish()
+        for group in job.groups:
+            logs = {node: cluster.file(node, "groups", group.id, "log") for node in group.replicas}
+            costs = {node: closing_costs(log.read_bytes()) for node, log in logs.items()}
+            trial.record.add("closures", circuit=group.name, costs=costs)
     cluster.resume(*silent)
     cluster.client.wait_until_ready()
     job.fetch()
@@ -78,10 +83,10 @@ def three_unreachable(trial: Trial) -> None:
     _finish_without(trial, cluster, job, silent)
 
 
-def unreachable_late(trial: Trial) -> None:
+def unreachable_late(trial: Trial, seconds_left: float) -> None:
     """The same, so late that the client has no time to count the nodes as down."""
     cluster, job, silent = _job_with_a_victim(trial, workers=1, seconds=15)
-    time.sleep(max(0, job.seconds - 1.5 - job.elapsed()))
+    time.sleep(max(0, job.seconds - seconds_left - job.elapsed()))
     _finish_without(trial, cluster, job, silent)
 
 

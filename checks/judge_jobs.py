@@ -103,7 +103,7 @@ def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
             reads = [r for r in record("best", circuit=circuit) if r["end"] < result["end"]]
             if not record.has_majority(circuit, window):
                 yield f"{circuit} lost its majority, and came back with stale={graph['stale']}"
-                if not graph["stale"]:
+                if not graph["stale"] and not _was_final(record, graph, window, result):
                     yield Violation("stale", "it is not marked stale", graph)
                 if record.timed and graph["verify"]["after"] == graph["verify"]["before"]:
                     seen = [r for r in reads if r["cost"] and r["end"] < window["start"] - 1]
@@ -118,6 +118,18 @@ def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
                     yield Violation("stale", "a circuit with a majority was affected", graph)
                 if cost(graph) < early:
                     yield f"{circuit} kept its majority, and gained {early[0] - cost(graph)[0]}"
+
+
+def _was_final(record: Evidence, graph: Json, window: Json, result: Json) -> bool:
+    """Whether `optimize` had closed the group at this very result before the window began.
+
+    The logs are read within the window, so a majority of them has one that stood still throughout.
+    """
+    for closures in record("closures", circuit=graph["circuit"]):
+        holders = sum(graph["cost"] in costs for costs in closures["costs"].values())
+        if within(closures, window) and holders >= record.majority(graph["circuit"]):
+            return bool(result["command"] == "optimize")
+    return False
 
 
 def _had_no_steward(record: Evidence, circuit: str, window: Json, result: Json) -> bool:

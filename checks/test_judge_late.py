@@ -1,4 +1,4 @@
-"""The same for a circuit that keeps its majority, but loses its steward as the job ends."""
+"""The same for a circuit that loses its steward or its majority as the job ends."""
 
 from collections.abc import Callable
 
@@ -7,15 +7,17 @@ import pytest
 from checks.evidence import Evidence, Violation
 from checks.judge_jobs import only_lost_circuits_are_stale
 from checks.record import Json
+from checks.replica_log import closing_costs
 from checks.test_judge import AFTER, BEFORE, NODES, Doctoring, event
 
 BETTER = {"two_qubit": 0, "gates": 1}
 AFFECTED = "stale: a circuit with a majority was affected"
+UNMARKED = "stale: it is not marked stale"
 
 
-def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
+def without_steward() -> list[Json]:
     verdict = {"before": BEFORE, "after": AFTER}
-    events = [
+    return [
         event("run", 0, timed=True),
         event("group", 1, "group", replicas=NODES),
         event("best", 14.5, "read", start=14.1, cost=AFTER, stale=True),
@@ -24,6 +26,21 @@ def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
         event("window", 16, "window", start=14, name="three unreachable", sides=[NODES[2:]]),
         event("graph", 18, "fetched", cost=BETTER, stale=False, verify=verdict),
     ]
+
+
+def closed_in_time() -> list[Json]:
+    verdict = {"before": BEFORE, "after": AFTER}
+    return [
+        event("run", 0, timed=True),
+        event("group", 1, "group", replicas=NODES),
+        event("graph", 15, "written", start=1, cost=AFTER, stale=False, verify=verdict),
+        event("result", 15, "result", start=1, command="optimize"),
+        event("closures", 15.5, "logs", costs={node: [AFTER] for node in NODES[2:]}),
+        event("window", 16, "window", start=14, name="three unreachable", sides=[NODES[3:]]),
+    ]
+
+
+def violations(events: list[Json], doctor: Callable[[list[Json]], object]) -> list[str]:
     doctor(events)
     found = only_lost_circuits_are_stale(Evidence(events))
     return [str(each) for each in found if isinstance(each, Violation)]
@@ -41,11 +58,36 @@ DOCTORINGS = {
     "the fetch is worse": Doctoring("fetched", "cost", BEFORE, "then fetched at (2, 4)"),
 }
 
+CLOSINGS = {
+    "only the running replicas are closed": Doctoring("logs", "costs.c", [], UNMARKED),
+    "one is closed at another best": Doctoring("logs", "costs.c", [BETTER], UNMARKED),
+    "the result is not the final best": Doctoring("written", "cost", BEFORE, UNMARKED),
+    "the logs were read after the fault": Doctoring("logs", "end", 17, UNMARKED),
+    "another circuit is closed": Doctoring("logs", "circuit", "y", UNMARKED),
+    "a fetch has no majority to ask": Doctoring("result", "command", "fetch", UNMARKED),
+}
+
 
 def test_an_honest_record_passes() -> None:
-    assert violations(lambda _: None) == []
+    assert violations(without_steward(), lambda _: None) == []
+    assert violations(closed_in_time(), lambda _: None) == []
 
 
 @pytest.mark.parametrize("doctoring", DOCTORINGS.values(), ids=list(DOCTORINGS))
 def test_a_doctored_record_is_caught(doctoring: Doctoring) -> None:
-    assert any(doctoring.caught_as in text for text in violations(doctoring.apply))
+    found = violations(without_steward(), doctoring.apply)
+    assert any(doctoring.caught_as in text for text in found)
+
+
+@pytest.mark.parametrize("doctoring", CLOSINGS.values(), ids=list(CLOSINGS))
+def test_a_fresh_result_with_no_majority_needs_an_earlier_closure(doctoring: Doctoring) -> None:
+    found = violations(closed_in_time(), doctoring.apply)
+    assert any(doctoring.caught_as in text for text in found)
+
+
+def test_a_closure_is_read_from_a_log_and_its_bytes_within_another_record_are_not() -> None:
+    note = bytes.fromhex("ff 43 01 01 f6 87 01 bc df 02 0b") + bytes(17)
+    entry = bytes.fromhex("01 01 07 03 00 00 1f 01 05 1c") + note
+    payloads = (entry + b"more", entry)
+    log = b"".join(len(each).to_bytes(4, "little") + bytes(4) + each for each in payloads)
+    assert closing_costs(log + bytes(64)) == [{"two_qubit": 8699, "gates": 22494}]
