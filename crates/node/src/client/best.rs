@@ -30,7 +30,8 @@ impl Client {
         group: &GroupSpec,
         seen: Option<Rank>,
     ) -> Result<BestRead, Error> {
-        let mut read = (self.poll_best(group, seen, |read| !read.best().stale)).await?;
+        let is_fresh = |read: &BestRead| !read.best().stale;
+        let mut read = (self.poll_best(group, seen, self.patience, is_fresh)).await?;
         if read.has_majority()
             && !read.is_lasting()
             && (self.save_closure(group, read.best().rank, false).await).is_err()
@@ -56,14 +57,19 @@ impl Client {
     pub async fn close(&self, group: &GroupSpec) -> Result<Option<Rank>, Error> {
         // A closure that was sent may be saved at any later time, so no later one names less.
         let named = Mutex::new(None);
+        // A replica may answer before it knows that the closure is saved. Asking it again does without
+        // those that are silent, and the longer wait lets one that is slow make up the majority.
+        let next_straggling = Mutex::new(STRAGGLING);
         let attempt = || async {
+            let straggling = *next_straggling.lock();
+            *next_straggling.lock() = straggling.saturating_mul(2);
             let (mut least, mut has_saved) = (*named.lock(), false);
             loop {
                 let is_enough = |read: &BestRead| match has_saved {
                     true => read.is_final() || read.ceiling().is_some_and(|it| it != least),
                     false => read.ceiling().is_some(),
                 };
-                let read = self.poll_best(group, least, is_enough).await?;
+                let read = self.poll_best(group, least, straggling, is_enough).await?;
                 if read.is_final() && (has_saved || least.is_none()) {
                     return Ok(read);
                 }
@@ -97,7 +103,7 @@ impl Client {
             read.closed() == group.replicas.len() && read.best().rank == best && read.is_lasting()
         };
         let hasty = self.with_patience(STRAGGLING);
-        match hasty.poll_best(group, best, is_unanimous).await {
+        match hasty.poll_best(group, best, STRAGGLING, is_unanimous).await {
             Ok(read) if is_unanimous(&read) => Ok(()),
             _ => self.save_closure(group, best, true).await,
         }
@@ -128,19 +134,24 @@ impl Client {
     }
 
     /// Asks every replica once, and takes answers until the read `is_enough` or no more will come.
+    /// Once a majority has answered, each further answer has so much time for `straggling`.
     async fn poll_best(
         &self,
         group: &GroupSpec,
         seen: Option<Rank>,
+        straggling: Duration,
         is_enough: impl Fn(&BestRead) -> bool,
     ) -> Result<BestRead, Error> {
         let mut read = BestRead::new(group.replicas.len(), seen);
         let (mut heard, mut shown) = (Err(Error::wrong_answer()), Vec::new());
         let ask = |(seat, node)| async move { (seat, self.ask_best(node, group).await) };
         let mut answers: FuturesUnordered<_> = group.seats().map(ask).collect();
-        while !is_enough(&read)
-            && let Some((seat, response)) = answers.next().await
-        {
+        while !is_enough(&read) {
+            let next = match read.has_majority() {
+                true => timeout(straggling, answers.next()).await.ok().flatten(),
+                false => answers.next().await,
+            };
+            let Some((seat, response)) = next else { break };
             if let Ok(response) = &response {
                 read.take(seat, response);
                 if let Response::Best(answer) | Response::ClosingBest { answer, .. } = response {
@@ -159,3 +170,6 @@ impl Client {
         heard.map(|()| read)
     }
 }
+
+#[cfg(test)]
+mod tests;
