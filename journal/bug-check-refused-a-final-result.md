@@ -8,6 +8,7 @@ result whenever the client exited over 0.5 s after the pause, and another circui
 
 **Fix.** The recorder reads the replicas' logs while three are still paused. A result with no majority may be fresh only if three logs have a closure at its cost, of which one must be
 a paused replica's. `unreachable-in-search` pauses them 0.2 s sooner, so that a group is still lost while it is open.
+On an overloaded machine the search ends sooner still, and either scenario may come too late to judge that.
 
 **Cost.** The recorder depends on the stored format of a closure. If that changes, it finds none, and the rule is as before.
 

@@ -13,4 +13,7 @@ The wait doubles with each try, for a group that needs a slow replica. Another t
 
 **Cost.** A group whose replicas answer over 100 ms apart may be sent its closure twice.
 
+**What is left.** The same fault left such circuits stale in 2 of 66 jobs of 6 s afterwards, on a debug build at a load of 94 on 32 cores. In the logs that were read, the
+closing had reached its closure or its confirmation when time ran out. Each step can lose 0.1 s to a silent replica, and such a job has about 0.6 s for all.
+
 **Test.** `a_majority_closes_a_group_though_two_replicas_fall_silent_after_the_closure` (node), which times out without the fix.
