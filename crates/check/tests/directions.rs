@@ -2,10 +2,33 @@
 
 use std::sync::Arc;
 
-use regraft_check::{Checker, Draft};
-use regraft_circuit::{Directions, read_qasm};
+use regraft_check::{Checker, Draft, Spelling, Spliced, verify_circuits};
+use regraft_circuit::{Circuit, Directions, read_qasm};
 use regraft_diff::root_id;
 use regraft_rules::{Library, Turning};
+
+fn read(library: &Library, gates: &str) -> Circuit {
+    let source = format!("OPENQASM 2.0; qreg q[2]; {gates}");
+    let program = read_qasm(source.as_bytes(), library.gate_set());
+    program.unwrap().circuit
+}
+
+/// Spells what was `found` for a device that has the gates of `along`. The proof has no diffs.
+fn spell(checker: &Checker, [input, found, along]: [&Circuit; 3]) -> (Spelling, Vec<u8>) {
+    let (library, mut proof) = (checker.library(), Vec::new());
+    let mut draft = Draft::new(library.clone(), root_id(input, library.id()));
+    let cost = library.gate_set().cost_of(input);
+    let spelt = draft.spell(
+        checker,
+        || found.clone(),
+        (|| Arc::new(input.clone()), cost),
+        (&Directions::of_circuit(along), Turning::Any),
+        &mut proof,
+    );
+    let spliced = Spliced::new(input, library.gate_set());
+    draft.end(spliced, &mut proof).unwrap();
+    (spelt.unwrap().unwrap(), proof)
+}
 
 #[test]
 fn the_input_is_handed_out_if_a_gate_cannot_be_turned_round() {
@@ -14,24 +37,21 @@ fn the_input_is_handed_out_if_a_gate_cannot_be_turned_round() {
     let library = Arc::new(Library::parse(text).unwrap());
     let [input, found] = [(0, 1), (1, 0)].map(|(a, b)| {
         let cx = format!("cx q[{a}],q[{b}];");
-        let source = format!("OPENQASM 2.0; qreg q[2]; {cx} rz(0.3) q[{b}]; {cx}");
-        read_qasm(source.as_bytes(), library.gate_set())
-            .unwrap()
-            .circuit
+        read(&library, &format!("{cx} rz(0.3) q[{b}]; {cx}"))
     });
-    let mut draft = Draft::new(library.clone(), root_id(&input, library.id()));
-    let bare = (
-        || Arc::new(input.clone()),
-        library.gate_set().cost_of(&input),
-    );
-    let (checker, directions) = (Checker::new(library), Directions::of_circuit(&input));
-    let spelt = draft.spell(
-        &checker,
-        || found,
-        bare,
-        (&directions, Turning::Any),
-        Vec::new(),
-    );
-    let spelt = spelt.unwrap().unwrap();
+    let (spelt, _) = spell(&Checker::new(library), [&input, &found, &input]);
     assert!(spelt.is_input && spelt.circuit == input);
+}
+
+/// The jobs of b029919 have such libraries.
+#[test]
+fn a_gate_that_a_library_without_lemmas_has_turned_round_verifies() {
+    let text = "regraft-rules 1\ngate h cost 0\ngate cx cost 1\n\
+        cx 0 1 -> h 0; h 1; cx 1 0; h 0; h 1\n";
+    let library = Arc::new(Library::parse(text).unwrap());
+    let [input, along] = ["cx q[0],q[1];", "cx q[1],q[0];"].map(|it| read(&library, it));
+    let checker = Checker::new(library);
+    let (spelt, proof) = spell(&checker, [&input, &input, &along]);
+    assert_eq!(spelt.circuit.gates.len(), 5);
+    verify_circuits(&checker, &input, &spelt.circuit, &proof, None).unwrap();
 }

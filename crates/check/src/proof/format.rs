@@ -14,9 +14,10 @@ use super::ProofError;
 use super::lemmas::Lemmas;
 
 pub(super) const MAGIC: &[u8] = b"regraft proof\n";
-const VERSION: u64 = 2;
-/// The version of a proof that has a block of lemmas.
-const VERSION_WITH_LEMMAS: u64 = 3;
+/// The version that is written. It has a block of lemmas, if only an empty one.
+const VERSION: u64 = 3;
+/// An earlier version, which has neither lemmas nor a spelling.
+const VERSION_WITHOUT_LEMMAS: u64 = 2;
 
 /// The most bytes that one column may unpack to.
 const MAX_COLUMN_BYTES: u64 = 64 << 20;
@@ -42,15 +43,7 @@ pub(super) struct Placement {
 
 pub(super) fn header(library: &Library, root: DiffId) -> Vec<u8> {
     let mut out = MAGIC.to_vec();
-    let has_lemmas = library.id() != library.listed_id();
-    put_varint(
-        &mut out,
-        if has_lemmas {
-            VERSION_WITH_LEMMAS
-        } else {
-            VERSION
-        },
-    );
+    put_varint(&mut out, VERSION);
     out.extend(library.id().0.iter().chain(&root.0));
     out
 }
@@ -132,7 +125,7 @@ impl<'a> ProofFile<'a> {
     pub fn read(bytes: &'a [u8]) -> Result<Self, ProofError> {
         let mut reader = Reader::new(bytes.strip_prefix(MAGIC).ok_or(ProofError::NotAProof)?);
         let version = reader.varint()?;
-        if version != VERSION && version != VERSION_WITH_LEMMAS {
+        if version != VERSION && version != VERSION_WITHOUT_LEMMAS {
             return Err(ProofError::Version(version));
         }
         let (library, root) = (LibraryId(reader.array()?), DiffId(reader.array()?));
@@ -145,7 +138,7 @@ impl<'a> ProofFile<'a> {
                 LEMMAS if lemmas.is_none() => {
                     lemmas = Some(Lemmas::read(&Block::read(&mut reader, &[])?)?)
                 }
-                SPELLING if version == VERSION_WITH_LEMMAS => {
+                SPELLING if version == VERSION => {
                     spelling.push(Block::read(&mut reader, &spelling)?)
                 }
                 END => break,
@@ -153,7 +146,7 @@ impl<'a> ProofFile<'a> {
             }
         }
         reader.finish()?;
-        if lemmas.is_some() != (version == VERSION_WITH_LEMMAS) {
+        if lemmas.is_some() != (version == VERSION) {
             return Err(DecodeError::Invalid("lemmas that do not go with the version").into());
         }
         Ok(Self {

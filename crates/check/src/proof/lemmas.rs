@@ -23,15 +23,11 @@ pub(super) struct Lemmas {
 }
 
 impl Lemmas {
-    /// The block for a proof whose steps name the rules `used`, and the steps in it. A library
-    /// without an appendix has none.
+    /// The block for a proof whose steps name the rules `used`, and the steps in it.
     pub fn pack(
         library: &Library,
         used: impl Iterator<Item = usize>,
     ) -> io::Result<(Vec<u8>, u64)> {
-        if library.id() == library.listed_id() {
-            return Ok((Vec::new(), 0));
-        }
         let (text, numbers) = library.appendix_for(used.map(|rule| RuleIx(rule as u32)));
         let (mut head, mut last) = (library.listed_id().0.to_vec(), 0);
         for number in &numbers {
