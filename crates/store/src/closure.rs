@@ -7,6 +7,8 @@
 //!
 //! A ceiling is only the order of one log, and a new disk may copy another order. So whoever reports a
 //! selection of a closed group first sees to it that a saved note [names it](crate::BestRead::is_lasting).
+//! A reader may not have heard of the closure, so a replica that is catching up also copies its first
+//! only after the selections at its peers' ceilings.
 
 use regraft_diff::Rank;
 use serde::{Deserialize, Serialize};
@@ -31,6 +33,15 @@ impl Wire for Closure {}
 impl Closure {
     pub(crate) fn from_note(note: &[u8]) -> Option<Self> {
         Self::from_bytes(note.strip_prefix(&NOTE_TAG)?).ok()
+    }
+
+    pub(crate) fn is_record(record: &Record) -> bool {
+        matches!(record, Record::Note(note) if Self::from_note(note).is_some())
+    }
+
+    /// Whether an encoded batch may have one. It is far quicker than decoding that.
+    pub(crate) fn may_be_in(batch: &[u8]) -> bool {
+        batch.windows(NOTE_TAG.len()).any(|bytes| bytes == NOTE_TAG)
     }
 
     /// What two say together.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use regraft_diff::Rank;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -50,6 +51,8 @@ pub(crate) enum Body {
         is_closed: bool,
         /// Whether it holds that or a halt.
         is_halted: bool,
+        /// The sender's [ceiling](crate::Closure), unless one of its closures names that.
+        unnamed: Option<Rank>,
         /// The seats that the sender takes to be on its machine.
         neighbours: Neighbours,
     },

@@ -237,6 +237,24 @@ impl Roster {
         (self.own.acknowledges && self.machines().are_enough_to_save(&holders)).then_some(holders)
     }
 
+    /// Whether the peers that have spoken since this start, and that are `usable`, would be enough to
+    /// acknowledge once they are copied. It asks nothing that catching up does not.
+    pub fn could_catch_up_from(&self, usable: impl Fn(&Heard) -> bool) -> bool {
+        let peers = self.current().filter(|heard| usable(heard));
+        let targets = Vec::from_iter(peers.filter_map(|heard| heard.target.as_ref()));
+        let knows_all = |target: &&Status| self.current().all(|it| target.synced.lists(it.from));
+        let (size, trusted) = (self.peers.len(), targets.iter().filter(|it| it.caught_up));
+        trusted.count() > size - quorum(size)
+            || (targets.len() == size - 1 && targets.iter().all(knows_all))
+            || self.may_go_on_with(targets.len())
+    }
+
+    /// Whether copies from so many peers will do to go on stale.
+    fn may_go_on_with(&self, peers: usize) -> bool {
+        let size = self.peers.len();
+        self.is_impatient && peers >= size - 1 - usize::from(size > SAVED_COPIES)
+    }
+
     /// The peers whose word still counts. A status that does not list some start of its own seat
     /// may be older than that start, and then the disk it speaks for may be gone.
     fn current(&self) -> impl Iterator<Item = &Heard> {
@@ -279,7 +297,7 @@ impl Roster {
         let has_seen_all = recent == size - 1 && (!unreadable || lacking < SAVED_COPIES.min(size));
         if trusted > size - quorum(size) || has_seen_all {
             self.found();
-        } else if self.is_impatient && copied >= size - 1 - usize::from(size > SAVED_COPIES) {
+        } else if self.may_go_on_with(copied) {
             self.own.acknowledges = true;
             if Bug::TrustFourOfFive.is_planted() {
                 self.found();

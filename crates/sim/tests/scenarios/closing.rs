@@ -1,7 +1,12 @@
 //! Closing a group: its best becomes final, and nothing that was shown is taken back.
 
+use fastrand::Rng;
 use regraft_diff::{Rank, Selection};
-use regraft_store::{BestRead, Closure, Halt, Limits, Record, Refusal, Request, Seat};
+use regraft_sim::simulation::SimDisk;
+use regraft_store::{
+    BestRead, Closure, Halt, Limits, Output, Record, Refusal, Replica, Request, Response, Seat,
+    Token, better,
+};
 
 use crate::Group;
 use crate::saving::{batch, searched, select};
@@ -117,6 +122,131 @@ fn a_best_that_only_ceilings_show_outlives_new_disks_once_it_is_named() {
         group.wait(5_000);
     }
     assert!(is_lasting(&mut group));
+}
+
+#[test]
+fn a_new_disk_copies_a_selection_that_may_have_counted_before_the_closure() {
+    for wiped in [&[2][..], &[2, 3]] {
+        let (mut group, first, later) = selected();
+        let best = Some(later.rank());
+        group.cut_off = vec![0, 1];
+        assert!(!close(&mut group, 0, first, false));
+        group.save(2, Record::from(later).into()).unwrap();
+        group.wait(1_000);
+        assert_eq!(read(&mut group, &[2, 3, 4]), (best, true, false));
+
+        (0..5).for_each(|seat| group.cut_power(seat));
+        wiped.iter().for_each(|&seat| group.destroy(seat));
+        group.cut_off.clear();
+        // The replicas that have the closure are back first.
+        for seat in 0..5 {
+            group.start(seat);
+            group.wait(10_000);
+        }
+        assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (best, true, true));
+    }
+}
+
+#[test]
+fn a_new_disk_catches_up_at_once_though_a_ceiling_came_in_one_round_with_the_closure() {
+    for is_own_closure in [false, true] {
+        let (mut group, best, later) = selected();
+        let (rank, is_confirmed) = (Some(later.rank()), false);
+        let save = |record: Record| Request::Save(record.into());
+        let closure = save(Closure { best, is_confirmed }.into());
+        group.replica(0).request(Token(0), save(later.into()));
+        if is_own_closure {
+            group.replica(0).request(Token(u64::MAX), closure);
+        } else {
+            group.replica(1).request(Token(u64::MAX), closure);
+            for output in group.replica(1).take_outputs() {
+                if let Output::Send(Seat(0), message) = output {
+                    group.replica(0).receive(message);
+                }
+            }
+        }
+        group.wait(1_000);
+        group.cut_power(3);
+        group.destroy(4);
+        group.start(4);
+        group.wait(1_000);
+        let Ok(Response::ClosingBest { ceiling, .. }) = group.ask(4, Request::Best) else {
+            panic!("it has not caught up");
+        };
+        assert_eq!(ceiling, rank);
+    }
+}
+
+#[test]
+fn what_any_replica_has_shown_outlives_closures_partitions_and_new_disks() {
+    for seed in 0..300 {
+        let (workload, mut group, diffs) = searched(Limits::default());
+        group.save(0, batch(&diffs)).unwrap();
+        let (mut rng, mut parts) = (Rng::with_seed(seed), diffs.chunks(5));
+        let (mut last, mut shown, mut wiped) = (None, None, Vec::new());
+        for _ in 0..20 {
+            let (seat, is_confirmed) = (rng.usize(..5), false);
+            match (rng.u8(..8), group.replicas[seat].is_some()) {
+                (0, _) => group.cut_off = vec![seat, rng.usize(..5)],
+                (1, _) if wiped.len() < 2 => {
+                    group.destroy(seat);
+                    wiped.push(seat);
+                }
+                (_, false) => group.start(seat),
+                (2, _) => {
+                    (0..5).for_each(|seat| group.cut_power(seat));
+                    group.cut_off.clear();
+                }
+                (3 | 4, _) if group.cut_off.contains(&seat) => {
+                    let best = group.replica(seat).best();
+                    close(&mut group, seat, best, is_confirmed);
+                }
+                _ => {
+                    if let Some(part) = parts.next() {
+                        let next = select(&workload, last.as_ref(), part);
+                        let _may_be_refused = group.save(seat, Record::from(next.clone()).into());
+                        last = Some(next);
+                    }
+                }
+            }
+            group.wait(rng.u64(..500));
+            let running = group.replicas.iter().flatten();
+            shown = running.map(Replica::best).fold(shown, better);
+        }
+        group.cut_off.clear();
+        for seat in 0..5 {
+            if group.replicas[seat].is_none() {
+                group.start(seat);
+                group.wait(rng.u64(..500));
+            }
+        }
+        group.wait(10_000);
+        let (best, is_fresh, _) = read(&mut group, &[0, 1, 2, 3, 4]);
+        assert!(is_fresh && better(best, shown) == best, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the final best is beaten")]
+fn known_issue_a_final_best_is_beaten_while_its_last_closed_replica_is_away() {
+    let (mut group, first, later) = selected();
+    let copies = [0, 1].map(|seat| group.disks[seat].image());
+    group.cut_off = vec![3, 4];
+    assert!(close(&mut group, 2, first, false) && close(&mut group, 2, first, true));
+    assert_eq!(read(&mut group, &[0, 1, 2]), (first, true, true));
+
+    (0..3).for_each(|seat| group.cut_power(seat));
+    for (seat, copy) in copies.into_iter().enumerate() {
+        group.disks[seat] = SimDisk::with_image(copy);
+        group.start(seat);
+    }
+    group.cut_off.clear();
+    group.wait(10_000);
+    let _may_be_refused = group.save(3, Record::from(later).into());
+    group.start(2);
+    group.wait(10_000);
+    let (best, is_fresh, _) = read(&mut group, &[0, 1, 2, 3, 4]);
+    assert!(best == first || !is_fresh, "the final best is beaten");
 }
 
 #[test]

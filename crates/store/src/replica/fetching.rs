@@ -153,9 +153,11 @@ impl Replica {
             && self.peers_ahead().next().is_none()
     }
 
-    /// Whether it has the input and all else that its peers have shown, but is not ready.
+    /// Whether it has the input and all else that its peers have shown, but is not ready. A closure
+    /// may wait for more peers too.
     pub(super) fn awaits_peers(&self) -> bool {
-        !self.ready && self.history.mark.input_cost.is_some() && self.peers_ahead().next().is_none()
+        let has_all = self.ceilings.are_awaited || self.peers_ahead().next().is_none();
+        !self.ready && self.history.mark.input_cost.is_some() && has_all
     }
 
     fn wanted(&self) -> Option<Vector> {
@@ -201,7 +203,9 @@ impl Replica {
             patience_ms: self.limits.max_retry_ms.min(2 * lack.patience_ms),
             page_due_ms: lack.page_due_ms,
         });
-        if self.now_ms < lack.page_due_ms || self.library.is_wanting() || self.counts.is_held_back {
+        let is_blocked =
+            self.library.is_wanting() || self.counts.is_held_back || self.ceilings.are_awaited;
+        if self.now_ms < lack.page_due_ms || is_blocked {
             return;
         }
         let Fetching {

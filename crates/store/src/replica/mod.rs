@@ -6,6 +6,7 @@
 //! also how a peer learns what to fetch. A replica shows the longest prefix of its own log that a
 //! majority has acknowledged.
 
+mod ceilings;
 mod closing;
 mod fetching;
 mod intake;
@@ -171,6 +172,7 @@ pub struct Replica {
     saving: saving::Saving,
     peers: peers::Peers,
     closing: closing::Closing,
+    ceilings: ceilings::Ceilings,
     fetching: fetching::Fetching,
     library: library::Want,
     /// Whether the log has been read into the history, which takes the library.
@@ -259,6 +261,7 @@ impl Replica {
             history,
             log,
             closing: closing::Closing::default(),
+            ceilings: ceilings::Ceilings::default(),
             merging: None,
             saved: Mark::default(),
             ready: false,
@@ -462,6 +465,7 @@ impl Replica {
         {
             self.roster.found();
             self.note_founders(starts);
+            self.recall_closure();
             (self.ready, self.fresh) = (true, true);
             self.announce();
         }

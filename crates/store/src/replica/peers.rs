@@ -12,7 +12,7 @@ use crate::memory::{INPUT_BYTES_A_GATE, STEP_BYTES};
 use crate::message::{Body, Entry, Status};
 use crate::room::{Party, Room};
 use crate::vector::{EntryId, Stream};
-use crate::{Limits, Message, Neighbours, Record, Refusal, Seat};
+use crate::{Closure, Limits, Message, Neighbours, Record, Refusal, Seat};
 
 /// The least time for which a replica is held back, once it has been refused memory.
 const HOLD_MS: u64 = 1_000;
@@ -123,6 +123,7 @@ impl Replica {
                         answer_wanted,
                         is_closed: self.history.mark.closure.is_some(),
                         is_halted: self.history.mark.is_halted,
+                        unnamed: self.unnamed_ceiling(),
                     },
                 );
             }
@@ -145,6 +146,7 @@ impl Replica {
                 answer_wanted,
                 is_closed,
                 is_halted,
+                unnamed,
             } => {
                 if !(self.peers.abridging).restore(from, abridgement, &mut status.synced) {
                     self.nudge(from.seat);
@@ -155,6 +157,8 @@ impl Replica {
                     self.peers.list[from.seat.index()].owed.get_or_insert(false);
                 }
                 self.hear_status(from, &status, neighbours)?;
+                self.hear_ceiling(from, unnamed);
+                self.recall_closure();
             }
             Body::Entry(entry) => self.accept(Some(from.seat), entry)?,
             Body::Fetch { number, held } => self.answer_fetch(from.seat, number, held)?,
@@ -188,6 +192,7 @@ impl Replica {
         {
             self.may_stop_waiting = false;
             self.roster.stop_waiting();
+            self.recall_closure();
             self.announce();
         }
     }
@@ -229,6 +234,9 @@ impl Replica {
             }
             if let Some(need) = entry.lacks(self.roster.held()) {
                 self.park(need, sender, entry);
+                continue;
+            }
+            if sender.is_some() && self.puts_off_closure(&entry) {
                 continue;
             }
             if sender.is_some() && self.lacks_memory_for(&entry) {
@@ -300,8 +308,9 @@ impl Replica {
             self.want_library(lacking, false);
             return Ok(false);
         }
-        // The index names rewrites by number, so a start must meet them in the same order.
-        if self.intake.has_rewrites {
+        // The index names rewrites by number, so a start must meet them in the same order. And the
+        // log must have the ceiling before a closure.
+        if self.intake.has_rewrites || batch.records.iter().any(Closure::is_record) {
             self.seal();
         }
         let (awaited, arrived) = (self.awaits_records(), &mut self.intake.arrived);
