@@ -15,8 +15,9 @@ use regraft_diff::Rank;
 use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, Listing};
 use regraft_store::GroupId;
 
+use super::home::is_packed_home;
 use super::sources::{Holding, Losses};
-use super::weighing::{Root, Shown, read_weighed_best};
+use super::weighing::{Root, Shown, ask_for_root, read_weighed_best};
 use super::{Round, Rounds, Sources, is_region};
 use crate::announcement::Announcement;
 
@@ -195,6 +196,24 @@ impl Lineage {
         self.sources.losses(client, needs).await
     }
 
+    /// Whether the circuit was cut at once and no round is known, or that cannot be ruled out. Its own
+    /// group, whose best is `own`, then has none of its gates.
+    async fn may_lack_first_round(&self, client: &Client, own: Option<&Rank>) -> bool {
+        if self.rounds.current().is_some() || own.is_some_and(|it| it.cost.gates > 0) {
+            return false;
+        }
+        let is_whole = async {
+            let statuses = ask_for_root(client, &self.home).await;
+            if statuses.iter().find_map(|it| it.input_cost)?.gates == 0 {
+                let root = client.root(&self.home).await.ok()?;
+                let frame = client.blobs(&self.home, &root.frame).await.ok()?;
+                (!is_packed_home(&frame)).then_some(())?;
+            }
+            Some(())
+        };
+        is_whole.await.is_none()
+    }
+
     /// Reads every group. The result is never worse than the selections that have been `seen`.
     /// Extraction is waited for with so much `patience`.
     pub async fn best(
@@ -226,9 +245,10 @@ impl Lineage {
         let is_vouched = provable.is_some() && rounds.groups(&self.home).iter().all(is_vouched);
         // A round that is passed over may have been the best, unless a restore has undone it.
         let is_whole = |it: &&GroupSpec| shown.get(&it.id).is_none_or(|it| it.root != Root::Lost);
-        let freshness = Freshness::of(
-            self.is_complete && is_vouched && are_losses_known && groups.iter().all(is_whole),
-        );
+        let is_known =
+            self.is_complete && is_vouched && are_losses_known && groups.iter().all(is_whole);
+        let own = seen.get(&self.home.id);
+        let freshness = Freshness::of(is_known && !self.may_lack_first_round(client, own).await);
         let errors: Option<Vec<Error>> = reads.into_iter().map(Result::err).collect();
         CircuitBest {
             silence: errors.and_then(|mut errors| errors.pop()),

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use regraft_circuit::Circuit;
 use regraft_circuit::codec::{Reader, put_varint};
+use regraft_circuit::{Circuit, Frame};
 
 /// Appends the region of each of the input's gates to its encoded `frame`.
 pub(crate) fn pack_home(labels: &[u32], frame: &mut Vec<u8>) {
@@ -15,6 +15,12 @@ pub(crate) fn pack_home(labels: &[u32], frame: &mut Vec<u8>) {
         put_varint(frame, run[0].into());
         put_varint(frame, run.len() as u64);
     }
+}
+
+/// Whether [`pack_home`] has appended to an encoded `frame`.
+pub(super) fn is_packed_home(frame: &[u8]) -> bool {
+    let mut rest = Reader::new(frame);
+    Frame::decode(&mut rest).is_ok() && !rest.is_empty()
 }
 
 /// The input, from what [`pack_home`] appended and the roots of the first round.

@@ -101,6 +101,21 @@ async fn a_spare_that_a_restore_has_emptied_stands_in_for_nothing() {
     assert!(!pass_over_a_round(false, true).await);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cut_circuit_without_its_first_round_has_no_fresh_best() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (world, following, input) = begin(0, &host, folder.path()).await;
+    let (client, empty) = (host.client(), Arc::new(Circuit::new(input.circuit.wires)));
+    let root = client.root(&world.home).await.unwrap();
+    let of_cut = client.blobs(&world.home, &root.frame).await.unwrap();
+    for (frame, is_stale) in [(following.subject.encoded_frame(), false), (of_cut, true)] {
+        let home = world.site.found("b.qasm", &empty, &frame).await.unwrap();
+        let best = BestReader::new(&client, &home, Duration::MAX).read().await;
+        assert_eq!(best.freshness().is_stale(), is_stale);
+    }
+    host.shut_down();
+}
+
 /// Starts the only node of the cluster in `dir`, on a new port, with the folder `data` there.
 async fn start(dir: &Path, data: &str) -> Host {
     let address = regraft_node::testing::reserved_address();
