@@ -23,7 +23,7 @@ Every coordinator carries, 8 s after each live one before it, so one that is ali
 **What lost.** Cutting again when a pick is beaten would double the pause in every crowd. Cutting two neighbours anew makes late diffs of its own. Undoing an evicted diff needs its steps backwards.
 
 **Still open.** After a move, a late diff is not carried if it evicts one of the pick's, or if its group is back only after the next round. It stays saved, and counts towards its own round's best.
-The mover would need the majority that it lacks. And carrying takes time: 3 to 7 s after a heal for 90,000 `cx`, in which a worker that has come to the new group found up to half of them again.
+The mover would need the majority that it lacks. Carrying through the round between does not work, since that is halted and refuses diffs. And carrying takes time: 3 to 7 s after a heal for 90,000 `cx`, in which a worker that has come to the new group found up to half of them again.
 On a busy machine the tester's script, which looks 8 s after the heal, passed in two runs of four. Three ended fresh at the old group's cost, and one stale, 4% above it.
 
 **Cost.** The halt and the weighing add 10 to 150 ms to a round's pause on 50,000 to 400,000 gates, 0.3 s on 1.5 million, and a review if one is owed.

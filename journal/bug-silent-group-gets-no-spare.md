@@ -12,4 +12,7 @@ before the move too, and the mover names the nodes that `fetch` will need.
 **Not done.** Restarted replicas could serve records by their hashes, but a node must catch up before it answers. Spares of every left group, saved ahead of need, would double what a cut circuit stores,
 and be lost like any group. So this stays open without a client: `known_issue_without_a_client_a_silent_earlier_group_gets_no_spare` (cluster).
 
+A spare of the circuit's own group alone, saved ahead of need beside the catalogue, would be small. But a region on the same five nodes is as silent, cannot move, and holds
+part of the input, so `fetch` would still fail.
+
 **Tests.** `a_cut_circuit_that_moves_gets_a_spare_of_its_own_group_though_that_is_silent` (cluster), `the_client_can_save_a_spare_of_each_group_that_it_has_left` (job).

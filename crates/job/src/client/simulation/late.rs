@@ -43,6 +43,13 @@ async fn move_all(site: &Site, round: &Round) {
     site.rescue(&lost, &site.feed.clock).await.unwrap();
 }
 
+/// How many diffs the regions of `round` have saved.
+fn saved_diffs(host: &Host, round: &Round) -> u64 {
+    let status = host.status();
+    let saved = |(spec, _): (&GroupSpec, _)| status.group(spec.id).unwrap().stats.saved;
+    round.regions().map(saved).sum()
+}
+
 async fn end_fresh(host: &Host, folder: &Path) {
     let fetched = fetch(&host.client(), "job", folder, true).await.unwrap();
     host.shut_down();
@@ -58,6 +65,7 @@ async fn the_next_round_lacks_no_diff_that_was_confirmed() {
         (world.has_extractors, world.has_halts) = (false, true);
         let mut coordinator = Coordinator::new(world.site.library.clone());
         coordinator.hear(&world.rounds());
+        let before = saved_diffs(&host, &first);
         while world.rounds().iter().count() == 1 {
             for errand in coordinator.poll(first.part.end_ms() + 1_000, 0) {
                 for _ in 0..5 {
@@ -67,6 +75,10 @@ async fn the_next_round_lacks_no_diff_that_was_confirmed() {
                 report.into_iter().for_each(|it| coordinator.report(it));
             }
         }
+        assert!(
+            saved_diffs(&host, &first) > before,
+            "seed {seed}: no diff is late"
+        );
         let [late, start, _] = costs(&world, &first, Duration::ZERO).await;
         assert!(
             start <= late,
@@ -119,13 +131,15 @@ async fn carry_alone(seniors: usize, absence: Duration) {
         world.search().await;
     }
     let second = Round::clone(world.rounds().current().unwrap());
-    let new = Vec::from_iter(second.regions().map(|(spec, _)| spec.id));
+    let [late, start, _] = costs(&world, &first, Duration::ZERO).await;
+    assert!(late < start);
     host.set_service(Arc::new(Mute));
-    let carrying = tokio::spawn(world.site.clone().carry_late_gain(second, seniors));
+    let carrying = tokio::spawn(world.site.clone().carry_late_gain(second.clone(), seniors));
     tokio::time::sleep(absence).await;
     stand_in::serve(&host);
-    while (new.iter()).all(|&id| host.status().group(id).unwrap().stats.held == 0) {
-        assert!(!carrying.is_finished(), "nothing is carried");
+    // Each diff cancels one pair.
+    while start.two_qubit - 2 * saved_diffs(&host, &second) as i64 > late.two_qubit {
+        assert!(!carrying.is_finished(), "some gain is not carried");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     host.shut_down();
