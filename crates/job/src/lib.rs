@@ -24,6 +24,7 @@ pub mod report;
 mod service;
 mod steward;
 mod stewards;
+mod stored_frame;
 mod worker;
 
 pub use client::{CouplingChoice, Limit, Options, Place, Standing, fetch, fetch_circuit, optimize};

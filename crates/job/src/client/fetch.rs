@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use regraft_circuit::{Circuit, Cost, Coupling, Directions, Frame, Program};
+use regraft_circuit::{Circuit, Cost, Coupling, Directions, Program};
 use regraft_node::{Client, GroupSpec, Listing};
 use regraft_rules::{Library, Turning};
 use regraft_store::{Libraries, Root};
@@ -29,6 +29,7 @@ use super::unlowered::Unlowered;
 use crate::announcement::{Announcement, Entry};
 use crate::regions::{Atlas, BestReader, CircuitBest, Lineage, Rounds, Sources, is_region, rejoin};
 use crate::report::{Failure, Report, StopReason};
+use crate::stored_frame::StoredFrame;
 
 /// How many circuits are fetched at once, if they fit in memory together.
 const UNDER_WAY: usize = 16;
@@ -252,8 +253,11 @@ async fn subject_of(
         blobs(&root.frame),
         blobs(&root.coupling)
     )?;
-    let (unlowered, mut rest) = block_in_place(|| Unlowered::decode(&frame))?;
-    let frame = Frame::decode(&mut rest)?;
+    let StoredFrame {
+        unlowered,
+        frame,
+        regions: mut rest,
+    } = block_in_place(|| StoredFrame::decode(&frame))?;
     let circuit = if rest.is_empty() {
         block_in_place(|| Root::decode_circuit(&circuit))?
     } else {

@@ -5,15 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use regraft_check::{Checker, Draft, Spliced, Summary};
-use regraft_circuit::codec::{DecodeError, Reader};
-use regraft_circuit::{Circuit, Cost, Frame, GateSet, Program};
+use regraft_circuit::{Cost, GateSet, Program};
 use regraft_rules::Library;
 
 use super::original::Original;
 use crate::files::Staged;
-
-/// Begins a stored frame that has such an input before it. No frame has this format.
-const FORMAT: u8 = 128;
+use crate::stored_frame::StoredFrame;
 
 /// See the module.
 pub(super) struct Unlowered {
@@ -45,19 +42,7 @@ impl Unlowered {
 
     /// Appends it, for the frame of the lowered input to follow.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.push(FORMAT);
-        self.original.frame.encode(out);
-        self.original.circuit().encode(out);
-    }
-
-    /// The program that a `stored` frame begins with, if any, and the rest.
-    pub fn decode(stored: &[u8]) -> Result<(Option<Program>, Reader<'_>), DecodeError> {
-        let Some(rest) = stored.strip_prefix(&[FORMAT]) else {
-            return Ok((None, Reader::new(stored)));
-        };
-        let mut rest = Reader::new(rest);
-        let (frame, circuit) = (Frame::decode(&mut rest)?, Circuit::decode(&mut rest)?);
-        Ok((Some(Program { circuit, frame }), rest))
+        StoredFrame::put_unlowered(&self.original.frame, &self.original.circuit(), out);
     }
 
     /// Stages a proof of no steps, which shows it equal to itself.

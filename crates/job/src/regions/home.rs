@@ -5,8 +5,10 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use regraft_circuit::Circuit;
 use regraft_circuit::codec::{Reader, put_varint};
-use regraft_circuit::{Circuit, Frame};
+
+use crate::stored_frame::StoredFrame;
 
 /// Appends the region of each of the input's gates to its encoded `frame`.
 pub(crate) fn pack_home(labels: &[u32], frame: &mut Vec<u8>) {
@@ -19,8 +21,7 @@ pub(crate) fn pack_home(labels: &[u32], frame: &mut Vec<u8>) {
 
 /// Whether [`pack_home`] has appended to an encoded `frame`.
 pub(super) fn is_packed_home(frame: &[u8]) -> bool {
-    let mut rest = Reader::new(frame);
-    Frame::decode(&mut rest).is_ok() && !rest.is_empty()
+    StoredFrame::decode(frame).is_ok_and(|it| !it.regions.is_empty())
 }
 
 /// The input, from what [`pack_home`] appended and the roots of the first round.

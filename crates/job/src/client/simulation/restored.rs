@@ -108,10 +108,14 @@ async fn a_cut_circuit_without_its_first_round_has_no_fresh_best() {
     let (client, empty) = (host.client(), Arc::new(Circuit::new(input.circuit.wires)));
     let root = client.root(&world.home).await.unwrap();
     let of_cut = client.blobs(&world.home, &root.frame).await.unwrap();
+    let mut unlowered = Vec::new();
+    crate::stored_frame::StoredFrame::put_unlowered(&input.frame, &input.circuit, &mut unlowered);
     for (frame, is_stale) in [(following.subject.encoded_frame(), false), (of_cut, true)] {
-        let home = world.site.found("b.qasm", &empty, &frame).await.unwrap();
-        let best = BestReader::new(&client, &home, Duration::MAX).read().await;
-        assert_eq!(best.freshness().is_stale(), is_stale);
+        for frame in [[&unlowered[..], &frame].concat(), frame] {
+            let home = world.site.found("b.qasm", &empty, &frame).await.unwrap();
+            let best = BestReader::new(&client, &home, Duration::MAX).read().await;
+            assert_eq!(best.freshness().is_stale(), is_stale);
+        }
     }
     host.shut_down();
 }
