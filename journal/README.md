@@ -165,6 +165,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A cheaper result on other pairs was replaced with no copy](bug-cheaper-result-off-the-map.md)
 - [A cheaper result that verified was replaced by a worse one](bug-cheaper-result-replaced.md)
 - [The promise check missed answers that were wrongly fresh](bug-check-missed-stale-answers.md)
+- [The promise check wanted a final result to be stale](bug-check-refused-a-final-result.md)
 - [A run could keep its own checkpoint](bug-checkpoint-kept.md)
 - [The client key could make a wiped replica ready](bug-client-could-found-old-group.md)
 - [A client that could not reach one node never closed that node's groups](bug-client-cut-from-steward.md)
@@ -174,6 +175,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Stalled files and late work ignored `--time` and signals](bug-client-waits-without-deadline.md)
 - [A machine whose clock had fallen back to 1970 was shut out](bug-clock-at-1970.md)
 - [A job's end shut out saved diffs, and called the result fresh](bug-closed-before-extraction.md)
+- [A circuit with a majority and a steward ended stale](bug-closing-waited-for-silent-replicas.md)
 - [A failed read of the cluster file was never repeated](bug-cluster-file-read-once.md)
 - [A final best was confirmed after its client had ended](bug-confirmation-cut-off.md)
 - [A report took its counts from a replica that was cut off](bug-counts-from-cut-off-replica.md)
@@ -211,6 +213,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`fetch` failed after a move while the old group was away](bug-fetch-after-move.md)
 - [Ctrl-C killed `fetch` outright](bug-fetch-killed-by-signal.md)
 - [A fifth new job waited for an older one's first pass](bug-fifth-new-job-waited.md)
+- [A final best is beaten after two restores beside an absent node](bug-final-best-beaten-by-four.md)
 - [`fetch` beat a result that `optimize` had called fresh](bug-final-result-beaten.md)
 - [The first `cluster init` after an upgrade undid edits of `cluster.toml`](bug-first-init-undoes-edits.md)
 - [The first `cluster init` after an upgrade undid edits of `store`, `search` and `threads`](bug-first-init-undoes-settings.md)
@@ -221,6 +224,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The Qiskit pass raised `OverflowError` on a partly bound circuit](bug-folded-expression.md)
 - [The wait for the output folder's lock had no end](bug-folder-lock-hang.md)
 - [A node stayed with a catalogue replica that was cut off or stalled](bug-followed-lagging-catalogue.md)
+- [A client followed a catalogue that a restored node kept alone](bug-followed-outdated-catalogue.md)
 - [Another cluster's catalogue was merged](bug-foreign-catalogue-merged.md)
 - [A user's own report was replaced](bug-foreign-report-replaced.md)
 - [An index with forged checksums passed a start](bug-forged-index-passed-a-start.md)
@@ -287,9 +291,11 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A mover that died left no spare](bug-mover-died-before-its-spare.md)
 - [A subroutine was taken for a gate, and a variable for a constant](bug-names-misread.md)
 - [Two inputs whose names are not UTF-8 shared one result](bug-names-not-utf8.md)
+- [A fresh best was lost when one disk was replaced beside a half-saved closure](bug-new-disk-closed-too-early.md)
 - [A new job got no worker during the first passes of an older one](bug-new-job-waits.md)
 - [New jobs used up the reserve of a full catalogue, and then none could be deleted](bug-new-jobs-ate-the-reserve.md)
 - [The nightly unit never deleted the job of a killed client](bug-nightly-leaks-a-job.md)
+- [A cut circuit without its first round had a fresh best](bug-no-first-round-read-fresh.md)
 - [No node moved a lost circuit while the catalogue's reads were stale](bug-no-move-with-four.md)
 - [No round began after a restart that one catalogue node missed](bug-no-rounds-with-four.md)
 - [A library that cannot turn a gate round gave no result](bug-no-rule-to-turn-a-gate.md)
@@ -303,6 +309,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A node restored with the file of a catalogue of one confirmed saves alone](bug-old-file-saved-alone.md)
 - [`fetch` of an earlier release's job went against its input's directions](bug-old-job-lost-directions.md)
 - [`fetch` returned an earlier release's job that was not equal to its input](bug-old-job-misread.md)
+- [`fetch` of an earlier job with swaps went against a one-way map](bug-old-job-with-swaps.md)
 - [An old `owner` file was believed too much and too little](bug-old-owner-file-misread.md)
 - [Takeovers of long ago delayed the next](bug-old-takeovers-delayed-the-next.md)
 - [A circuit with no client was never moved if its three watchers were dead](bug-orphan-never-moved.md)
@@ -310,6 +317,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A node that sought a peer at its former address looked ready](bug-outdated-address-looked-ready.md)
 - [A node that had missed the new cluster file looked ready](bug-outdated-node-looked-ready.md)
 - [A file was refused for a gate called `rz_custom`](bug-own-gate-taken-for-renamed.md)
+- [A Braket file with its own `i` or `v` was refused](bug-own-i-refused.md)
 - [A file's own `crz` got a float for an integer](bug-own-standard-gate-got-a-float.md)
 - [Commands panicked if they could not start a thread](bug-panic-without-a-thread.md)
 - [A parameter with a gate's name cost the result](bug-parameter-taken-for-a-gate.md)
@@ -374,7 +382,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Rule files at the documented limits were refused](bug-rule-limits.md)
 - [Many cancellations on one wire took quadratic time](bug-runs-of-placeholders.md)
 - [Salvage dropped a diff whose parent only another replica had](bug-salvage-dropped-a-child.md)
+- [A replica that lacks the memory to salvage stops](bug-salvage-stops-without-memory.md)
 - [An earlier job's best was fetched as the bare input, marked fresh](bug-saved-best-fetched-as-input.md)
+- [Setting up a search aborted a client that was short of memory](bug-search-setup-aborted.md)
 - [A job was searched again after its deadline](bug-searched-after-deadline.md)
 - [After a second move, `fetch` needed the first spare](bug-second-move-strands-spare.md)
 - [A saved selection raised the T count of the best](bug-selection-raised-t-count.md)
@@ -415,10 +425,12 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Some tests of nodes showed less than they seemed to](bug-tests-that-showed-nothing.md)
 - [Some tests were weaker than they looked](bug-tests-weaker-than-they-looked.md)
 - [On five to seven machines, losing three can stop a group and the catalogue together](bug-three-of-seven-machines.md)
+- [`fetch` of a routed `b029919` job wrote a proof that `verify` called damaged](bug-turned-gate-in-a-version-2-proof.md)
 - [With costs on one-qubit gates, a better best was dearer once written](bug-turning-had-a-cost.md)
 - [Two empty disks waited for each other, circuit by circuit](bug-two-empty-disks-waited.md)
 - [The passes refused operations that span qubits without coupling them](bug-uncoupled-operations-refused.md)
 - [A cheaper result that could not be judged was replaced](bug-unjudged-result-replaced.md)
+- [`verify` refused equal results of files with both `x` and `x_custom`](bug-unkept-gate-took-a-name.md)
 - [A circuit that was out of reach held up workers](bug-unreachable-circuit-holds-workers.md)
 - [A reader that never read blocked the program](bug-unread-log-blocked.md)
 - [An input that was too large to be read aborted its batch](bug-unreadable-input-lost-its-batch.md)
@@ -426,9 +438,11 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A log line that could not be written was a panic](bug-unwritable-log.md)
 - [`cluster up` on a copy used the original's nodes](bug-up-on-a-copy.md)
 - [`cluster up` could not start the nodes of a full disk](bug-up-on-a-full-disk.md)
+- [`cluster up` hung over nodes of an earlier release](bug-up-over-another-release.md)
 - [`cluster up` could not add a node after one was retired](bug-up-reuses-a-name.md)
 - [An upgrade took a small catalogue for leave to save on few hosts](bug-upgrade-guessed-few-hosts.md)
 - [Nodes whose files had all gone founded their groups anew](bug-vanished-files-founded-anew.md)
+- [Braket's noise simulator skipped the gates of a verbatim box](bug-verbatim-box-folded.md)
 - [`verify` panicked on a valid proof](bug-verify-without-definition-lemma.md)
 - [A steward whose review had no memory kept its office](bug-waiting-review-kept-its-office.md)
 - [Later diffs stood in for one that was unweighed](bug-weighed-by-count.md)
