@@ -16,4 +16,7 @@ The first fix left two places that took the lowered input to follow the map, and
 And the input's cost was counted before its swaps were turned, so a dearer input was handed out in place of the best.
 It also failed a swap under a `cz` library with no rule to turn that. Such a swap voids the map as it did, which `cz` can bear. In `ecr` with no such rule the input fails, since the device could not run it.
 
-**Tests.** `a_swap_shows_nothing_about_a_maps_directions`, `a_swap_that_a_library_lowers_one_way_follows_the_map`, `a_swap_in_symmetric_gates_needs_no_rule_to_turn_them`, `the_cost_of_turning_an_inputs_swaps_does_not_outweigh_its_gain`.
+A tester of that change found that it also voided the map for a library that has `cx` beside `cz`: a rule made a `cx` against the map, and `verify` passed it. The exception looked at the lowered input's gates, and now looks at the library's.
+With such a library and no rule that turns a gate, the swap fails, even where a result in `cz` alone would do.
+
+**Tests.** `a_swap_in_symmetric_gates_does_not_free_the_librarys_other_gates`, `a_swap_shows_nothing_about_a_maps_directions`, `a_swap_that_a_library_lowers_one_way_follows_the_map`, `a_swap_in_symmetric_gates_needs_no_rule_to_turn_them`, `the_cost_of_turning_an_inputs_swaps_does_not_outweigh_its_gain`.

@@ -126,11 +126,9 @@ impl Directions {
         (circuit.gates.iter().find(|gate| self.is_against(gate))).map(|gate| gate.wires)
     }
 
-    /// The same among the gates that would be other gates if their qubits changed places.
+    /// The same among the [asymmetric](GateSet::is_asymmetric) gates.
     pub fn first_asymmetric_against(&self, circuit: &Circuit, gates: &GateSet) -> Option<[u32; 2]> {
-        let is_one_way = |gate: &&Gate| {
-            self.is_against(gate) && matches!(gates.name(gate.op.kind), "cx" | "cy" | "ch" | "ecr")
-        };
+        let is_one_way = |gate: &&Gate| self.is_against(gate) && gates.is_asymmetric(gate.op.kind);
         (circuit.gates.iter().find(is_one_way)).map(|gate| gate.wires)
     }
 }

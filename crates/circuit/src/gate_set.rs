@@ -175,6 +175,11 @@ impl GateSet {
         self.member(kind).is_some_and(|member| member.has_angle)
     }
 
+    /// Whether a gate of this kind would be another gate if its qubits changed places.
+    pub fn is_asymmetric(&self, kind: Kind) -> bool {
+        matches!(self.name(kind), "cx" | "cy" | "ch" | "ecr")
+    }
+
     /// What one gate of `kind` costs. Fences and placeholders cost nothing.
     #[inline]
     pub fn cost(&self, kind: Kind) -> Cost {

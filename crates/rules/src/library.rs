@@ -273,7 +273,7 @@ impl Library {
 
     /// Whether a file has a gate that is written against `directions`. It has been `lowered` into this
     /// library's gates, and can be `read` into others. A swap that is lowered counts for nothing,
-    /// unless it leaves symmetric gates that no rule turns.
+    /// unless the library has only symmetric gates, and no rule that turns one.
     pub fn is_written_against<E>(
         &self,
         directions: &Directions,
@@ -285,11 +285,7 @@ impl Library {
         }
         if !self.hides_directions() {
             let is_against = directions.first_against(lowered).is_some();
-            let matters = || {
-                directions
-                    .first_asymmetric_against(lowered, &self.gate_set)
-                    .is_some()
-            };
+            let matters = || (self.gate_set.kinds()).any(|it| self.gate_set.is_asymmetric(it));
             let can_turn = || self.reversals(Turning::Clifford).next().is_some();
             if !(is_against && (matters() || can_turn())) {
                 return Ok(is_against);

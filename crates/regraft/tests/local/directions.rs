@@ -101,6 +101,26 @@ fn a_swap_in_symmetric_gates_needs_no_rule_to_turn_them() {
 }
 
 #[test]
+fn a_swap_in_symmetric_gates_does_not_free_the_librarys_other_gates() {
+    let desk = Desk::new();
+    let rules = "regraft-rules 1\ngate h cost 0\ngate cz cost 1\ngate cx cost 1\n\
+        define swap = h 1; cz 0 1; h 1; h 0; cz 1 0; h 0; h 1; cz 0 1; h 1\n\
+        h 1; cz 0 1; h 1 -> cx 0 1\nh 0; h 0 -> nothing\n";
+    desk.write("own.rules", rules);
+    desk.write("a.qasm", "OPENQASM 2.0; qreg q[2]; swap q[0],q[1];");
+    desk.write("map", "0 1\n");
+    let optimize = "optimize a.qasm --tries 20k --rules own.rules";
+    desk.succeed(&format!("{optimize} --out free --coupling all"));
+    assert!(two_qubit_gates(&desk, "free").contains(&"cx q[1],q[0];".to_owned()));
+    let refused =
+        desk.run("verify a.qasm free/a.qasm free/a.proof --rules own.rules --coupling map");
+    assert!(stderr(&refused).contains("the map lists only `0 1`"));
+    let failed = desk.run(&format!("{optimize} --out out --coupling map"));
+    assert_eq!(failed.status.code(), Some(1));
+    assert!(stderr(&failed).contains("no rule that turns it round"));
+}
+
+#[test]
 fn a_library_whose_definition_reverses_a_gate_keeps_the_inputs_directions() {
     let desk = Desk::new();
     let turn = "rz(pi/2) 0; sx 0; rz(pi/2) 0; rz(pi/2) 1; sx 1; rz(pi/2) 1";
