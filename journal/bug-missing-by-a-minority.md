@@ -17,7 +17,8 @@ and named no machine to start.
 
 **Cause.** The first fix counted only nodes that were down. Two wiped replicas and a dead one leave a minority too. So do paused ones.
 
-**Fix.** At the timeout, `missing` stands only if most replicas answer pings and have given no other refusal. It costs nothing.
+**Fix.** At the timeout, `missing` stands only if most replicas answer pings and have not failed in another way. It costs nothing.
+A tester of this fix found that its first version still counted a replica that had stopped on a running node.
 Asking a majority for that very word was not chosen: each replica waits 2 s for a parent, so a short `--timeout` would never give it.
 
-**Test.** `a_parent_is_not_called_missing_while_most_replicas_are_down_or_catching_up`.
+**Test.** `a_parent_is_not_called_missing_while_most_replicas_are_down_or_catching_up` and `..._down_or_stopped`.

@@ -64,7 +64,7 @@ impl Errand<'_> {
 /// How an errand has failed so far.
 struct Failures {
     last: Error,
-    /// The seats whose latest refusal was for another cause than a missing record.
+    /// The seats whose latest attempt failed for another cause than a missing record.
     not_lacking: HashSet<usize>,
 }
 
@@ -109,7 +109,7 @@ impl Client {
         };
         let lacking = group.replicas.iter().enumerate().filter(may_lack).count();
         let error = match failures.last {
-            // What only a minority lacks may be saved on the nodes that are silent or catching up.
+            // What only a minority lacks may be saved on the nodes that are silent, stopped or catching up.
             Error::Refused(Refusal::Missing(_)) if lacking < quorum(group.replicas.len()) => {
                 Refusal::NoQuorum.into()
             }
@@ -152,8 +152,7 @@ impl Client {
             };
             match &outcome {
                 Err(Error::Refused(Refusal::Missing(_))) => _ = not_lacking.remove(&seat),
-                Err(Error::Refused(_)) => _ = not_lacking.insert(seat),
-                _ => {}
+                _ => _ = not_lacking.insert(seat),
             }
             match outcome {
                 Ok(response) => {

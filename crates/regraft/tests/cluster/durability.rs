@@ -111,6 +111,40 @@ fn a_node_that_cannot_store_a_circuit_is_given_none() {
     }
 }
 
+/// Tries to save a diff whose parent no replica that runs has. The outcome must be `unknown`.
+fn fail_to_save_an_orphan(group: &Group) {
+    let consumes = [0, 1].map(|index| format!("{}:{index}", "7".repeat(32)));
+    let child = [json!({"rule": "cx 0 1; cx 0 1 -> nothing", "consumes": consumes})];
+    // Which replica answers last differs from one try to the next.
+    std::thread::scope(|scope| {
+        for timeout in ["5s", "6s", "7s", "7s", "8s", "9s"] {
+            let child = &child;
+            scope.spawn(move || {
+                let answer = group
+                    .store("save", &["--timeout", timeout], child)
+                    .remove(0);
+                assert_eq!(answer["status"], "unknown", "{answer}");
+            });
+        }
+    });
+}
+
+#[test]
+fn a_parent_is_not_called_missing_while_most_replicas_are_down_or_stopped() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    let id = group.field("group").split('@').next().unwrap();
+    let log = cluster.path("node2").join(format!("data/groups/{id}/log"));
+    eventually("the replica has a log", || log.exists());
+    ["node0", "node1", "node2"]
+        .iter()
+        .for_each(|node| cluster.kill(node));
+    fs::remove_file(&log).unwrap();
+    fs::create_dir(&log).unwrap();
+    let _running = cluster.run("node2");
+    fail_to_save_an_orphan(&group);
+}
+
 #[test]
 fn a_parent_is_not_called_missing_while_most_replicas_are_down_or_catching_up() {
     let cluster = Cluster::new(5);
@@ -119,11 +153,5 @@ fn a_parent_is_not_called_missing_while_most_replicas_are_down_or_catching_up() 
     wiped.iter().for_each(|node| cluster.destroy(node));
     cluster.kill("node0");
     let _running = wiped.map(|node| cluster.run(node));
-    let consumes = [0, 1].map(|index| format!("{}:{index}", "7".repeat(32)));
-    let child = [json!({"rule": "cx 0 1; cx 0 1 -> nothing", "consumes": consumes})];
-    // Which replica answers last differs from one try to the next.
-    for _ in 0..4 {
-        let answer = group.store("save", &["--timeout", "7s"], &child).remove(0);
-        assert_eq!(answer["status"], "unknown", "{answer}");
-    }
+    fail_to_save_an_orphan(&group);
 }
