@@ -9,7 +9,7 @@ from functools import partial
 from checks.cluster import BOTH, SEARCHES, STORES, Cluster
 from checks.job import Job
 from checks.network import CLIENT
-from checks.replica_log import closing_costs
+from checks.replica_log import closures_of
 from checks.trial import Trial
 
 CUT_OFF_SECONDS = 60
@@ -68,8 +68,8 @@ def _finish_without(trial: Trial, cluster: Cluster, job: Job, silent: list[str])
         job.finish()
         for group in job.groups:
             logs = {node: cluster.file(node, "groups", group.id, "log") for node in group.replicas}
-            costs = {node: closing_costs(log.read_bytes()) for node, log in logs.items()}
-            trial.record.add("closures", circuit=group.name, costs=costs)
+            held = {node: closures_of(log.read_bytes()) for node, log in logs.items()}
+            trial.record.add("closures", circuit=group.name, held=held)
     cluster.resume(*silent)
     cluster.client.wait_until_ready()
     job.fetch()

@@ -123,11 +123,15 @@ def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
 def _was_final(record: Evidence, graph: Json, window: Json, result: Json) -> bool:
     """Whether `optimize` had closed the group at this very result before the window began.
 
-    The logs are read within the window, so a majority of them has one that stood still throughout.
+    That takes a closure in every log, or a confirmed one in a majority. The logs are read within
+    the window, so a majority of them has one that stood still throughout.
     """
-    for closures in record("closures", circuit=graph["circuit"]):
-        holders = sum(graph["cost"] in costs for costs in closures["costs"].values())
-        if within(closures, window) and holders >= record.majority(graph["circuit"]):
+    circuit = graph["circuit"]
+    for closures in record("closures", circuit=circuit):
+        logs = [closures["held"].get(node, []) for node in record.replicas[circuit]]
+        marks = [[c["confirmed"] for c in log if c["cost"] == graph["cost"]] for log in logs]
+        is_closed = all(marks) or sum(map(any, marks)) >= record.majority(circuit)
+        if within(closures, window) and is_closed:
             return bool(result["command"] == "optimize")
     return False
 

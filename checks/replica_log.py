@@ -19,15 +19,16 @@ def frames_of(log: bytes | bytearray) -> list[range]:
     return frames
 
 
-def closing_costs(log: bytes) -> list[Json]:
-    """The costs of the selections that the log's closures name."""
-    costs = []
+def closures_of(log: bytes) -> list[Json]:
+    """For each closure, the cost of the selection that it names, and whether it is confirmed."""
+    closures: list[Json] = []
     for frame in frames_of(log):
         found = CLOSURE.search(log, frame.start + FRAME_HEAD_BYTES, frame.stop)
         if found and found["length"][0] == len(found["note"]):
             two_qubit, gates = itertools.islice(_counts(found["rank"]), 2)
-            costs.append({"two_qubit": two_qubit, "gates": gates})
-    return costs
+            cost = {"two_qubit": two_qubit, "gates": gates}
+            closures.append({"cost": cost, "confirmed": found["note"][-1] == 1})
+    return closures
 
 
 def _counts(encoded: bytes) -> Iterator[int]:

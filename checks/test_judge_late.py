@@ -7,12 +7,14 @@ import pytest
 from checks.evidence import Evidence, Violation
 from checks.judge_jobs import only_lost_circuits_are_stale
 from checks.record import Json
-from checks.replica_log import closing_costs
+from checks.replica_log import closures_of
 from checks.test_judge import AFTER, BEFORE, NODES, Doctoring, event
 
 BETTER = {"two_qubit": 0, "gates": 1}
 AFFECTED = "stale: a circuit with a majority was affected"
 UNMARKED = "stale: it is not marked stale"
+CONFIRMED = {"cost": AFTER, "confirmed": True}
+UNCONFIRMED = {"cost": AFTER, "confirmed": False}
 
 
 def without_steward() -> list[Json]:
@@ -35,7 +37,7 @@ def closed_in_time() -> list[Json]:
         event("group", 1, "group", replicas=NODES),
         event("graph", 15, "written", start=1, cost=AFTER, stale=False, verify=verdict),
         event("result", 15, "result", start=1, command="optimize"),
-        event("closures", 15.5, "logs", costs={node: [AFTER] for node in NODES[2:]}),
+        event("closures", 15.5, "logs", held={node: [CONFIRMED] for node in NODES[2:]}),
         event("window", 16, "window", start=14, name="three unreachable", sides=[NODES[3:]]),
     ]
 
@@ -59,8 +61,11 @@ DOCTORINGS = {
 }
 
 CLOSINGS = {
-    "only the running replicas are closed": Doctoring("logs", "costs.c", [], UNMARKED),
-    "one is closed at another best": Doctoring("logs", "costs.c", [BETTER], UNMARKED),
+    "only the running replicas are closed": Doctoring("logs", "held.c", [], UNMARKED),
+    "one of three is not confirmed": Doctoring("logs", "held.c", [UNCONFIRMED], UNMARKED),
+    "one is closed at another best": Doctoring(
+        "logs", "held.c", [{**CONFIRMED, "cost": BETTER}], UNMARKED
+    ),
     "the result is not the final best": Doctoring("written", "cost", BEFORE, UNMARKED),
     "the logs were read after the fault": Doctoring("logs", "end", 17, UNMARKED),
     "another circuit is closed": Doctoring("logs", "circuit", "y", UNMARKED),
@@ -85,9 +90,17 @@ def test_a_fresh_result_with_no_majority_needs_an_earlier_closure(doctoring: Doc
     assert any(doctoring.caught_as in text for text in found)
 
 
+@pytest.mark.parametrize(("holders", "is_final"), [(5, True), (4, False)])
+def test_an_unconfirmed_closure_must_be_in_every_log(holders: int, is_final: bool) -> None:
+    held = {node: [UNCONFIRMED] if node in NODES[:holders] else [] for node in NODES}
+    found = violations(closed_in_time(), Doctoring("logs", "held", held, UNMARKED).apply)
+    assert (found == []) == is_final
+
+
 def test_a_closure_is_read_from_a_log_and_its_bytes_within_another_record_are_not() -> None:
     note = bytes.fromhex("ff 43 01 01 f6 87 01 bc df 02 0b") + bytes(17)
     entry = bytes.fromhex("01 01 07 03 00 00 1f 01 05 1c") + note
     payloads = (entry + b"more", entry)
     log = b"".join(len(each).to_bytes(4, "little") + bytes(4) + each for each in payloads)
-    assert closing_costs(log + bytes(64)) == [{"two_qubit": 8699, "gates": 22494}]
+    cost = {"two_qubit": 8699, "gates": 22494}
+    assert closures_of(log + bytes(64)) == [{"cost": cost, "confirmed": False}]
