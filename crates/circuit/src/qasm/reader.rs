@@ -47,7 +47,7 @@ pub fn read_input_within(
     room: usize,
 ) -> Result<Option<Program>> {
     match read(source, gate_set, Purpose::Input, room) {
-        Err(error) if error.cause == LowerError::NoRoom.to_string() => Ok(None),
+        Err(error) if lacks_room(&error) => Ok(None),
         reading => reading?.into_input().map(Some),
     }
 }
@@ -154,9 +154,22 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Res
     match stated {
         Some(version) => read_as(version),
         None => read_as(Version::Two).or_else(|two| {
-            read_as(Version::Three).map_err(|three| if three.line > two.line { three } else { two })
+            // A reading that lacked room has not shown whether the file is of its version.
+            if lacks_room(&two) {
+                return Err(two);
+            }
+            read_as(Version::Three).map_err(|three| {
+                match lacks_room(&three) || three.line > two.line {
+                    true => three,
+                    false => two,
+                }
+            })
         }),
     }
+}
+
+fn lacks_room(error: &QasmError) -> bool {
+    error.cause == LowerError::NoRoom.to_string()
 }
 
 /// One gate for each statement. Growing to that size would touch twice the memory.
