@@ -234,8 +234,14 @@ impl Session {
     ) -> anyhow::Result<(Subject, Duration)> {
         let (deadline, task) = (&self.desk.deadline, Task::reading(input.gates));
         let (session, file) = (self.clone(), input.clone());
-        let is_weighed = self.intake.is_some();
-        let text = deadline.run(task, "it was read", move || file.text(is_weighed));
+        let _room = match &self.intake {
+            Some(intake) => {
+                let room = intake.admit_file(&file, &self.desk.headroom);
+                (readers.step_aside_for(deadline.within(task, "it was read", room))).await?
+            }
+            None => None,
+        };
+        let text = deadline.run(task, "it was read", move || file.text());
         let text = readers.wait_for(text).await?;
         let lower = move || input.lower(text, &session);
         let (subject, took) = deadline.run(task, "it was read", lower).await?;

@@ -75,6 +75,22 @@ impl Headroom {
         Unwritten(self.clone(), key)
     }
 
+    /// The room for the writing, and so many `margins`.
+    fn kept_bytes(&self, margins: u64, limit_bytes: u64) -> u64 {
+        let unwritten = self.unwritten.lock();
+        let largest = unwritten.iter().rev().take(self.writers);
+        let gates: u64 = largest.map(|&(gates, _)| gates as u64).sum();
+        let writing = (gates * WRITING_BYTES_PER_GATE).min(limit_bytes / WRITING_PART);
+        writing + margins * (limit_bytes / MARGIN_PART).max(LEAST_MARGIN_BYTES)
+    }
+
+    /// What the process may still take before the job is ended, if that can be known.
+    pub fn spare_bytes(&self) -> Option<u64> {
+        let usage = self.gauge.read()?;
+        let taken_bytes = usage.used_bytes + self.kept_bytes(2, usage.limit_bytes);
+        Some(usage.limit_bytes.saturating_sub(taken_bytes))
+    }
+
     /// Fails unless there is room for the writing, so many `margins`, and `bytes` more.
     fn check(&self, margins: u64, bytes: u64) -> anyhow::Result<()> {
         let Some(Usage {
@@ -84,12 +100,7 @@ impl Headroom {
         else {
             return Ok(());
         };
-        let unwritten = self.unwritten.lock();
-        let largest = unwritten.iter().rev().take(self.writers);
-        let gates: u64 = largest.map(|&(gates, _)| gates as u64).sum();
-        let writing = (gates * WRITING_BYTES_PER_GATE).min(limit_bytes / WRITING_PART);
-        let margin = (limit_bytes / MARGIN_PART).max(LEAST_MARGIN_BYTES);
-        if used_bytes + bytes + writing + margins * margin > limit_bytes {
+        if used_bytes + bytes + self.kept_bytes(margins, limit_bytes) > limit_bytes {
             let wanted = match bytes.div_ceil(1 << 20) {
                 0 => String::new(),
                 mib => format!(", where a search needs over {mib} MiB more"),

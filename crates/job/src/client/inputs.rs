@@ -14,7 +14,6 @@ use regraft_circuit::limits::MAX_GATES;
 use regraft_circuit::{Angle, Circuit, Coupling, Gate, NO_WIRE, Op, read_input};
 use regraft_rules::Library;
 
-use super::intake::Intake;
 use super::subject::Subject;
 use super::unlowered::Unlowered;
 use super::{CouplingChoice, Session};
@@ -143,12 +142,13 @@ fn fits_once_spelt(circuit: &Circuit, library: &Library, growth: usize, most: us
 }
 
 impl InputFile {
-    /// The part of reading that may stall. A file that `is_weighed` must fit in the memory that is left.
-    pub fn text(&self, is_weighed: bool) -> anyhow::Result<Vec<u8>> {
-        if is_weighed {
-            Intake::admit_file(self.gates * BYTES_PER_GATE)
-                .with_context(|| self.path.display().to_string())?;
-        }
+    /// About the file's size.
+    pub fn bytes(&self) -> u64 {
+        self.gates * BYTES_PER_GATE
+    }
+
+    /// The part of reading that may stall.
+    pub fn text(&self) -> anyhow::Result<Vec<u8>> {
         files::read(&self.path).with_context(|| format!("cannot read {}", self.path.display()))
     }
 

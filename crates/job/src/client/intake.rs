@@ -1,14 +1,21 @@
 //! Reads a batch's inputs within the client's memory, so that one which is too large fails alone.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use regraft_circuit::{GateSet, Program, read_input_within};
-use regraft_node::memory_limit::Gauge;
+
+use super::headroom::Headroom;
+use super::inputs::InputFile;
+use super::memory::{Room, Turn};
 
 /// What a list of gates takes for each while it grows.
 const READING_BYTES_PER_GATE: u64 = 64;
 /// A file that is no larger is always read.
 const SMALL_FILE_BYTES: u64 = 16 << 20;
+/// A smaller one takes no turn.
+const TINY_FILE_BYTES: u64 = 1 << 20;
+/// The texts that are read side by side share one part in so many of the circuits' memory.
+const TEXTS_PART: u64 = 4;
 
 /// See the module.
 pub(super) struct Intake {
@@ -18,6 +25,7 @@ pub(super) struct Intake {
     shared_gates: usize,
     /// Held while more are read.
     alone: Mutex<()>,
+    texts: Room,
 }
 
 impl Intake {
@@ -29,23 +37,40 @@ impl Intake {
             most_gates: most_gates as usize,
             shared_gates: shared_gates.min(most_gates) as usize,
             alone: Mutex::default(),
+            texts: Room::new(bytes / TEXTS_PART),
         }
     }
 
-    /// Fails if a file of so many `bytes` cannot be loaded.
-    pub fn admit_file(bytes: u64) -> anyhow::Result<()> {
-        let usage = (bytes > SMALL_FILE_BYTES).then(|| Gauge::of_process().read());
-        let Some(usage) = usage.flatten() else {
-            return Ok(());
-        };
-        let free_bytes = usage.limit_bytes.saturating_sub(usage.used_bytes);
-        ensure!(
-            bytes + SMALL_FILE_BYTES <= free_bytes,
-            "it would not fit in memory: the file has {} MiB, and this process has {} MiB left",
-            bytes >> 20,
-            free_bytes >> 20
-        );
-        Ok(())
+    /// Waits until the text of `input` fits beside those that are being read, and keeps room for it.
+    /// Fails if reading it would end the job even alone. A small file or a pipe never waits.
+    pub async fn admit_file(
+        &self,
+        input: &InputFile,
+        headroom: &Headroom,
+    ) -> anyhow::Result<Option<Turn>> {
+        let bytes = input.bytes();
+        if bytes < TINY_FILE_BYTES {
+            return Ok(None);
+        }
+        let gates = input.gates.min(self.most_gates as u64);
+        let needed_bytes = bytes + gates * READING_BYTES_PER_GATE;
+        let too_few = || (headroom.spare_bytes()).filter(|&spare| spare < needed_bytes);
+        let turn = self.texts.take(bytes).await;
+        if bytes <= SMALL_FILE_BYTES || too_few().is_none() {
+            return Ok(Some(turn));
+        }
+        drop(turn);
+        let alone = self.texts.take(u64::MAX).await;
+        if let Some(spare_bytes) = too_few() {
+            bail!(
+                "{}: it would not fit in memory: reading it takes about {} MiB, and this process \
+                 has {} MiB left",
+                input.path.display(),
+                needed_bytes >> 20,
+                spare_bytes >> 20
+            );
+        }
+        Ok(Some(alone))
     }
 
     /// Lowers `text` to `gates`, and fails as soon as it has too many.

@@ -15,7 +15,7 @@ use super::account::Counters;
 use super::checkpoints::Checkpoints;
 use super::desk::Desk;
 use super::inputs::InputFile;
-use super::memory::Turns;
+use super::memory::{Turn, Turns};
 use super::outcome::{Finished, Outcome, failure};
 use super::readers::Readers;
 use super::subject::Subject;
@@ -44,12 +44,18 @@ pub(super) async fn run(
     let mut tasks = Vec::new();
     for input in inputs {
         turns.take_turn().await;
+        // Reading takes memory too. A pipe shows no size, and may stall.
+        let guessed = match input.gates {
+            0 => None,
+            gates => Some(turns.step_aside_for(room.take(Some(gates))).await),
+        };
         let (session, libraries, turns) = (session.clone(), libraries.clone(), turns.clone());
         let room = room.clone();
         tasks.push((
             input.name.clone(),
             tokio::spawn(async move {
-                let finished = run_one(&session, libraries, (input, &turns, &room), tries).await;
+                let place = (&*turns, &*room, guessed);
+                let finished = run_one(&session, libraries, input, place, tries).await;
                 session.standing.finished.fetch_add(1, Relaxed);
                 turns.end_turn();
                 finished
@@ -67,11 +73,12 @@ pub(super) async fn run(
 async fn run_one(
     session: &Arc<Session>,
     libraries: Arc<Libraries>,
-    (input, turns, room): (InputFile, &Readers, &Turns),
+    input: InputFile,
+    (turns, room, guessed): (&Readers, &Turns, Option<Turn>),
     tries: u64,
 ) -> anyhow::Result<Finished> {
     let ((subject, _), session) = (session.read(input, turns).await?, session.clone());
-    let _room = room.take(Some(subject.size() as u64)).await;
+    let _room = (turns.step_aside_for(room.correct(guessed, subject.size() as u64))).await;
     // On a thread of the pool, so that the job takes no more cores than it was given.
     let work = move || rayon::scope(|_| see_through(&session, &libraries, subject, tries));
     spawn_blocking(work).await?

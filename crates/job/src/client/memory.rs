@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::ensure;
 use regraft_node::memory_limit;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::intake::Intake;
 use super::{Options, Place};
@@ -60,23 +60,53 @@ pub(super) fn intake(memory: Option<&Memory>, threads: usize) -> Option<Intake> 
     })
 }
 
+/// Memory that is taken in turns, in the order of asking.
+pub(super) struct Room {
+    all_mib: u32,
+    free_mib: Arc<Semaphore>,
+}
+
+/// A part of a [`Room`], until it is dropped.
+pub(super) type Turn = OwnedSemaphorePermit;
+
+impl Room {
+    pub fn new(bytes: u64) -> Self {
+        let all_mib = (bytes >> 20).clamp(1, u32::MAX.into()) as u32;
+        let free_mib = Arc::new(Semaphore::new(all_mib as usize));
+        Self { all_mib, free_mib }
+    }
+
+    fn mib_for(&self, bytes: u64) -> u32 {
+        bytes.div_ceil(1 << 20).clamp(1, self.all_mib.into()) as u32
+    }
+
+    /// Waits for so many `bytes`, or to be alone if there are not so many.
+    pub async fn take(&self, bytes: u64) -> Turn {
+        let turn = (self.free_mib.clone()).acquire_many_owned(self.mib_for(bytes));
+        turn.await.expect("it is never closed")
+    }
+
+    /// The same in place of a turn that is `held`. Two that waited with theirs could wait for ever.
+    async fn exchange(&self, held: Option<Turn>, bytes: u64) -> Turn {
+        let part = held.and_then(|mut held| held.split(self.mib_for(bytes) as usize));
+        match part {
+            Some(part) => part,
+            None => self.take(bytes).await,
+        }
+    }
+}
+
 /// Turns for circuits that need not be in memory together.
 pub(super) struct Turns {
     usable_bytes: u64,
-    all_mib: u32,
-    free_mib: Semaphore,
+    room: Room,
 }
 
 impl Turns {
     pub fn of_process() -> Self {
         let usable_bytes = usable_bytes().unwrap_or(u64::MAX);
-        let all_mib = Memory::within(usable_bytes, 0).circuits_bytes >> 20;
-        let all_mib = all_mib.clamp(1, u32::MAX.into()) as u32;
-        Self {
-            usable_bytes,
-            all_mib,
-            free_mib: Semaphore::new(all_mib as usize),
-        }
+        let room = Room::new(Memory::within(usable_bytes, 0).circuits_bytes);
+        Self { usable_bytes, room }
     }
 
     /// Fails if a circuit of so many `gates` cannot fit even alone.
@@ -91,11 +121,14 @@ impl Turns {
     }
 
     /// Waits until a circuit of so many `gates` fits beside the others. With `None` it waits to be alone.
-    pub async fn take(&self, gates: Option<u64>) -> SemaphorePermit<'_> {
+    pub async fn take(&self, gates: Option<u64>) -> Turn {
         let bytes = gates.map_or(u64::MAX, |it| it.saturating_mul(FETCH_BYTES_PER_GATE));
-        let mib = bytes.div_ceil(1 << 20).clamp(1, self.all_mib.into());
-        let turn = self.free_mib.acquire_many(mib as u32).await;
-        turn.expect("it is never closed")
+        self.room.take(bytes).await
+    }
+
+    /// The same, for a circuit that may have a turn for a `guessed` size.
+    pub async fn correct(&self, guessed: Option<Turn>, gates: u64) -> Turn {
+        (self.room.exchange(guessed, gates * FETCH_BYTES_PER_GATE)).await
     }
 }
 

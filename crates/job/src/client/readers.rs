@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -31,6 +32,19 @@ impl Readers {
 
     pub fn end_turn(&self) {
         self.turns.add_permits(1);
+    }
+
+    /// Waits for `memory` without a turn, since whoever holds that memory may be waiting for one. The
+    /// caller has a turn before and after.
+    pub async fn step_aside_for<T>(&self, memory: impl Future<Output = T>) -> T {
+        let mut memory = std::pin::pin!(memory);
+        if let Some(memory) = memory.as_mut().now_or_never() {
+            return memory;
+        }
+        self.end_turn();
+        let memory = memory.await;
+        self.take_turn().await;
+        memory
     }
 
     /// Waits for the `bytes` of a file. The caller has a turn before and after.

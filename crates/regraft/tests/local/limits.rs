@@ -263,3 +263,49 @@ fn known_issue_a_client_that_runs_out_of_memory_all_the_same_leaves_no_report() 
     assert!(output.status.code().is_some(), "{}", stderr(&output));
     assert!(desk.path("out/report.json").exists(), "it leaves no report");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn large_inputs_are_read_in_turns_on_a_budget_of_tries() {
+    let desk = Desk::new();
+    let pairs = |count: usize| HEADER.to_owned() + &"cx q[0],q[1];      \n".repeat(2 * count);
+    desk.write("large", &pairs(5_000_000));
+    desk.write("in/small.qasm", &pairs(1));
+    for number in 0..8 {
+        std::fs::hard_link(desk.path("large"), desk.path(&format!("in/{number}.qasm"))).unwrap();
+    }
+    let mut command = Command::new("prlimit");
+    command.args([
+        "--data=800000000",
+        "--core=0",
+        env!("CARGO_BIN_EXE_regraft"),
+    ]);
+    command.args("optimize in --out out --threads 8 --tries 1000".split(' '));
+    let output = command.current_dir(desk.path("")).output().unwrap();
+    let said = stderr(&output);
+    assert_eq!(output.status.code(), Some(1), "{said}");
+    assert_eq!(said.matches("would not fit in memory").count(), 8, "{said}");
+    assert!(!said.contains("ran short of memory"), "{said}");
+    desk.succeed("verify in/small.qasm out/small.qasm out/small.proof");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_line_with_no_header_is_read_again_if_it_outgrows_one_threads_part() {
+    let desk = Desk::new();
+    let line = format!(
+        "include \"stdgates.inc\"; qubit[1000] q; {}",
+        "h q; ".repeat(500)
+    );
+    desk.write("in/a.qasm", &line);
+    desk.write("in/b.qasm", &format!("{HEADER}cx q[0],q[1];\n"));
+    let mut command = Command::new("prlimit");
+    command.args([
+        "--data=800000000",
+        "--core=0",
+        env!("CARGO_BIN_EXE_regraft"),
+    ]);
+    command.args("optimize in --out out --threads 32 --tries 0".split(' '));
+    let output = command.current_dir(desk.path("")).output().unwrap();
+    assert!(output.status.success(), "{}", stderr(&output));
+}

@@ -313,3 +313,29 @@ fn a_node_under_a_limit_unmaps_what_deleted_jobs_have_held() {
     }
     eventually("it has unmapped them", || mapped_mib() < before + 60);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn large_inputs_that_are_read_side_by_side_fail_alone() {
+    let cluster = Cluster::searching(1);
+    let (inputs, out) = (cluster.path("in"), cluster.path("out"));
+    std::fs::create_dir(&inputs).unwrap();
+    let (head, large) = ("OPENQASM 2.0; qreg q[1000];\n", cluster.path("large"));
+    let pairs = |count: usize| head.to_owned() + &"cx q[100],q[200];\n".repeat(2 * count);
+    std::fs::write(&large, pairs(5_000_000)).unwrap();
+    std::fs::write(inputs.join("small.qasm"), pairs(1)).unwrap();
+    for number in 0..8 {
+        std::fs::hard_link(&large, inputs.join(format!("{number}.qasm"))).unwrap();
+    }
+    let mut command = cluster.command(&["optimize", "--time=1h", "--threads=8"]);
+    command.arg(inputs).arg("--out").arg(&out);
+    let output = with_data(800, &command).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{said}");
+    assert_eq!(said.matches("would not fit in memory").count(), 8, "{said}");
+    let small = &report_in(&out)["circuits"][0];
+    assert!(
+        small["fault"].is_null() && small["after"]["two_qubit"] == 0,
+        "{small}"
+    );
+}
