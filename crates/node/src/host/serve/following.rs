@@ -70,13 +70,15 @@ impl Host {
         tokio::task::spawn_blocking(begin);
     }
 
-    /// Whether a replica runs here that the catalogue does not know, as after a restore from copies of
+    /// Whether a replica is here that the catalogue does not know, as after a restore from copies of
     /// different ages. Until it is listed again, its peers never start and it cannot be deleted.
     fn is_unlisted(&self, listing: &Listing) -> bool {
         let (id, catalogue) = (listing.spec.id, self.client().catalogue());
         let lists_it = |job: &Job| job.circuits.iter().any(|it| it.spec.id == id);
         let is_listed = (catalogue.borrow().jobs().get(&listing.job)).is_some_and(lists_it);
-        !is_listed && id != GroupId::CATALOGUE && self.group(id).is_ok()
+        // One that has stopped is opened again later, and nothing looks at it then.
+        let is_here = matches!(self.group(id), Ok(_) | Err(Error::Stopped { .. }));
+        !is_listed && id != GroupId::CATALOGUE && is_here
     }
 
     pub(super) async fn poll_catalogue(self, network: Arc<Network>) {

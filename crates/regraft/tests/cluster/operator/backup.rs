@@ -101,6 +101,43 @@ fn a_circuit_that_only_the_later_copies_know_is_listed_again() {
 }
 
 #[test]
+fn such_a_circuit_is_listed_again_though_its_replicas_are_stopped_at_the_start() {
+    let cluster = Cluster::new(10);
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let catalogue = Vec::from_iter(file.catalogue_replicas().iter().map(|it| it.as_str()));
+    expect_success(cluster.down());
+    catalogue.iter().for_each(|node| back_up(&cluster, node));
+    cluster.up(10);
+    let group = cluster.create_pairs(1);
+    let saved = group.save(&group.cancellations(0..1));
+    group.expect_contents(&group.replicas(), &saved);
+
+    expect_success(cluster.down());
+    catalogue.iter().for_each(|node| restore(&cluster, node));
+    let id = group.field("group").split('@').next().unwrap().to_owned();
+    let log_of = |node| cluster.path(&format!("{node}/data/groups/{id}/log"));
+    let mut logs = Vec::from_iter(group.replicas().into_iter().map(log_of));
+    logs.retain(|log| log.exists());
+    assert!(!logs.is_empty());
+    for log in &logs {
+        std::fs::rename(log, log.with_extension("aside")).unwrap();
+        std::fs::create_dir(log).unwrap();
+    }
+    cluster.try_up(10);
+    eventually("the circuit is listed", || {
+        items(&cluster.status()["circuits"]).len() == 1
+    });
+
+    expect_success(cluster.down());
+    for log in &logs {
+        std::fs::remove_dir(log).unwrap();
+        std::fs::rename(log.with_extension("aside"), log).unwrap();
+    }
+    cluster.up(10);
+    group.expect_contents(&group.replicas(), &saved);
+}
+
+#[test]
 fn a_data_folder_that_is_moved_from_under_its_node_is_not_made_anew() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(1);
