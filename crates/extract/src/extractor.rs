@@ -128,6 +128,11 @@ impl Extractor {
         self
     }
 
+    /// How many non-Clifford rotations diffs may still add. A base that is over the bound makes it negative.
+    pub fn spare_rotations(&self) -> NonClifford {
+        self.allowance.spare
+    }
+
     /// Sets the memory for recent diffs. Older ones are frozen if chosen, and otherwise forgotten.
     pub fn with_pool_bytes(mut self, bytes: usize) -> Extractor {
         self.max_pool_bytes = bytes;

@@ -95,15 +95,16 @@ impl Extraction {
         lender: &mut L,
         mut review: Review,
     ) -> Result<bool, L::Error> {
-        let is_cheaper = review.extractor.cost() < self.extractor.cost();
+        let mut is_cheaper = review.beats(&self.extractor);
+        let is_joined = match self.head {
+            Some(head) if is_cheaper => review.join(lender, head)?,
+            _ => false,
+        };
+        // The store takes a selection that is over the bound only after a parent that is.
+        is_cheaper &= is_joined || review.is_within_bound();
         if is_cheaper {
-            if let Some(head) = self.head
-                && !review.join(lender, head)?
-            {
-                self.head = None;
-            }
-            review.extractor.close_shelf();
-            (self.extractor, self.is_first) = (review.extractor, false);
+            self.head = self.head.filter(|_| is_joined);
+            (self.extractor, self.is_first) = (review.into_extractor(), false);
         } else if review.extractor.has_refused() {
             self.extractor.note_refused_elsewhere();
         }

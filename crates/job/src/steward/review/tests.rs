@@ -10,6 +10,7 @@ use crate::steward::IDLE_MS;
 
 mod cycles;
 mod families;
+mod rotations;
 
 const RULES: &str = "\
 cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
