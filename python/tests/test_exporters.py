@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 import openqasm3
 import pennylane as qml
+import pytest
 from braket.circuits import Circuit as BraketCircuit
 from braket.circuits import FreeParameter, Instruction, Observable, gates
 from braket.circuits.serialization import IRType
@@ -73,6 +74,17 @@ def test_quantinuums_gates_mean_what_they_do_to_pytket(tmp_path: Path, rules: st
     circuit.TK2(0.11, 0.23, 0.37, 0, 1).CCX(0, 1, 2).CU3(0.1, 0.2, 0.3, 2, 0).SX(1)
     text = optimized(circuit_to_qasm_str(circuit, header="hqslib1"), tmp_path, rules)
     assert "hqslib1.inc" in text
+    result = circuit_from_qasm_str(text)
+    assert Operator(result.get_unitary()).equiv(Operator(circuit.get_unitary()))
+
+
+@pytest.mark.parametrize("phases", ["gate cp cost 1\n", "gate cp cost 1\ngate cu1 cost 1\n"])
+def test_a_librarys_cp_means_the_same_to_pytket(tmp_path: Path, phases: str) -> None:
+    rules = tmp_path / "own.rules"
+    free = "".join(f"gate {name} cost 0\n" for name in ["h", "x", "rz"])
+    rules.write_text(f"regraft-rules 1\n{free}gate cx cost 1\n{phases}h 0; h 0 -> nothing\n")
+    circuit = Circuit(2).H(0).CU1(0.25, 0, 1).H(1).CS(1, 0)
+    text = optimized(circuit_to_qasm_str(circuit, header="hqslib1"), tmp_path, str(rules))
     result = circuit_from_qasm_str(text)
     assert Operator(result.get_unitary()).equiv(Operator(circuit.get_unitary()))
 

@@ -71,3 +71,36 @@ fn quantinuums_files_keep_their_include_and_their_classical_code() {
     let error = read(&format!("{head} mystery(0.5) q[0];")).unwrap_err();
     assert!(error.cause.contains("unknown gate"), "{error}");
 }
+
+const QUANTINUUM: &str = "OPENQASM 2.0; include \"hqslib1.inc\";";
+
+fn with_phase_gates(names: &[&'static str]) -> GateSet {
+    let all = ["h", "x", "rz", "cx"].iter().chain(names);
+    GateSet::new(&Vec::from_iter(all.map(|&name| (name, 1))), "").unwrap()
+}
+
+/// pytket takes the `cp` of `hqslib1.inc` for the identity.
+#[test]
+fn a_quantinuum_result_does_not_rely_on_the_included_cp() {
+    let source = format!("{QUANTINUUM} qreg q[2]; cs q[0],q[1];");
+    assert_eq!(
+        result(&source, &with_phase_gates(&["cp"])),
+        format!("{QUANTINUUM} qreg q[2]; cu1(pi/2) q[0],q[1];")
+    );
+    let own = "gate cp(angle_0) qubit_0,qubit_1 { cu1(angle_0) qubit_0,qubit_1; }";
+    assert_eq!(
+        result(&source, &with_phase_gates(&["cp", "cu1"])),
+        format!("{QUANTINUUM} {own} qreg q[2]; cp(pi/2) q[0],q[1];")
+    );
+    let zero = format!("{QUANTINUUM} qreg q[2]; cp(0) q[0],q[1];");
+    assert!(result(&zero, &with_phase_gates(&["cp"])).contains(own));
+}
+
+#[test]
+fn a_quantinuum_file_that_defines_cp_keeps_a_definition() {
+    let body = "qreg q[2]; creg c[1]; if(c==1) cp(0.5) q[0],q[1];";
+    for (own, is_defined) in [("gate cp(a) c,t { cu1(a) c,t; }", true), ("", false)] {
+        let text = result(&format!("{QUANTINUUM} {own} {body}"), &GateSet::nam());
+        assert_eq!(text.contains("gate cp("), is_defined, "{text}");
+    }
+}

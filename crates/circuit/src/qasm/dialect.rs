@@ -2,12 +2,12 @@
 
 use std::sync::LazyLock;
 
-use super::Version;
 use super::definition::{Body, Definition, Origin};
 use super::expression::NO_NAMES;
 use super::lexer::{Cursor, Token};
 use super::scope::Scope;
 use super::standard::STANDARD;
+use super::{Version, is_among};
 
 /// Whose reader a result is written for.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -27,6 +27,8 @@ const BRAKET_STANDARD_NAMES: &str = "U gphase h x y z s t rx ry rz cy cz swap is
 /// The standard gates that `hqslib1.inc` has beyond those of `qelib1.inc`.
 const QUANTINUUM_STANDARD_NAMES: &str =
     "u p sx sxdg swap cswap crx cry cp cs csdg csx cu rxx rzz rccx rc3x c3x";
+/// Those of them that pytket takes for other gates, unless the file defines them.
+const QUANTINUUM_MISREAD_NAMES: &str = "cp cu rccx rc3x";
 /// The most qubits of Quantinuum's `order` and `group` hints.
 const MAX_HINT_QUBITS: usize = 20;
 
@@ -110,6 +112,12 @@ impl Dialect {
         }
     }
 
+    /// Whether a reader of this dialect takes the standard gate `name` for another, if it is not defined.
+    pub fn misreads(self, name: &str) -> bool {
+        matches!(self, Dialect::Quantinuum | Dialect::QuantinuumDev)
+            && is_among(QUANTINUUM_MISREAD_NAMES, name)
+    }
+
     /// How a result writes the library gate `name` if the file's own gate has its [spelling](Self::spelling).
     pub fn second_spelling(self, name: &str) -> Option<&'static str> {
         (self == Dialect::Braket && name == "cx").then_some("ctrl @ x")
@@ -118,6 +126,7 @@ impl Dialect {
     /// How a result names the library gate `name`.
     pub fn spelling(self, name: &str) -> &str {
         match name {
+            "cp" if self.misreads(name) => "cu1",
             _ if self != Dialect::Braket => name,
             "id" => "i",
             "sdg" => "si",

@@ -148,18 +148,16 @@ fn names(statement: &str, wire: u32) -> bool {
     })
 }
 
-/// Braket has one name for `p` and `u1`, and one for `cp` and `cu1`, which are read as the second.
-/// Where that would not give `gate` back, the result defines its own name, as this one of Braket's.
+/// A maker's [spelling](Dialect::spelling) of `p` is read as `u1`, and that of `cp` as `cu1`.
+/// Where that would not give `gate` back, the result has its own name, defined as that spelling.
 fn own_definition(frame: &Frame, gate_set: &GateSet, gate: &Gate) -> Option<&'static str> {
-    if frame.manner.dialect != Dialect::Braket {
-        return None;
-    }
-    let (twin, brakets) = match gate_set.name(gate.op.kind) {
-        "p" => ("u1", "phaseshift"),
-        "cp" => ("cu1", "cphaseshift"),
+    let (name, twin) = match gate_set.name(gate.op.kind) {
+        "p" => ("p", "u1"),
+        "cp" => ("cp", "cu1"),
         _ => return None,
     };
-    (gate.op.angle.is_zero() || gate_set.routes().has(twin)).then_some(brakets)
+    let makers = frame.manner.dialect.spelling(name);
+    (makers != name && (gate.op.angle.is_zero() || gate_set.routes().has(twin))).then_some(makers)
 }
 
 /// How a result writes the library gate `name`.
@@ -193,14 +191,13 @@ impl<'a> Writer<'a> {
             writeln!(self.text, "include \"{file}\";")?;
         }
         let declarations = &self.frame.texts.declarations;
-        if manner.dialect == Dialect::Braket {
+        if manner.dialect != Dialect::Standard {
             let formals = Formals::avoiding(self.frame.registers.iter().map(|it| &*it.name));
             let own = |gate: &Gate| {
-                let brakets = own_definition(self.frame, self.gate_set, gate)?;
-                Some((self.gate_set.name(gate.op.kind), gate.arity(), brakets))
+                let makers = own_definition(self.frame, self.gate_set, gate)?;
+                Some((self.gate_set.name(gate.op.kind), gate.arity(), makers))
             };
-            for (name, arity, brakets) in BTreeSet::from_iter(circuit.gates.iter().filter_map(own))
-            {
+            for (name, arity, makers) in BTreeSet::from_iter(circuit.gates.iter().filter_map(own)) {
                 let written = |(text, position): (&String, u32)| {
                     defined_gate(text) == Some(name) && !manner.unwritten.contains(&position)
                 };
@@ -210,7 +207,7 @@ impl<'a> Writer<'a> {
                         formals.angle(0, 1),
                         formals.qubits(&[0, 1][..arity])
                     );
-                    writeln!(self.text, "gate {name}({rest} {{ {brakets}({rest}; }}")?;
+                    writeln!(self.text, "gate {name}({rest} {{ {makers}({rest}; }}")?;
                 }
             }
         }

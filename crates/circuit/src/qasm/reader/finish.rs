@@ -64,8 +64,10 @@ impl Reader<'_> {
             text.insert_str(0, &gate.annotations);
         }
         own_declarations.append(&mut fences.phases);
+        let relies_on_its_own = |name| dialect.misreads(name) && self.scope.defines(name);
         let unwritten = (own.iter().zip(self.declarations.len() as u32..))
-            .filter_map(|(gate, position)| dialect.knows(gate).then_some(position));
+            .filter(|(gate, _)| dialect.knows(gate) && !relies_on_its_own(&gate.name));
+        let unwritten = unwritten.map(|(_, position)| position).collect();
 
         let pairs = std::mem::take(&mut fences.pairs).pairs;
         let [mut statements, standard_statements] = fences.finish(&mut gates, totals);
@@ -106,7 +108,7 @@ impl Reader<'_> {
             written,
             manner: Manner {
                 dialect,
-                unwritten: unwritten.collect(),
+                unwritten,
                 busy,
                 annotations: self.annotations,
             },
