@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{device_gates, read, read_in, written};
+use common::{assert_same_matrix, device_gates, read, read_in, written};
 use regraft_circuit::codec::Reader;
 use regraft_circuit::{Frame, GateSet};
 
@@ -103,4 +103,24 @@ fn a_quantinuum_file_that_defines_cp_keeps_a_definition() {
         let text = result(&format!("{QUANTINUUM} {own} {body}"), &GateSet::nam());
         assert_eq!(text.contains("gate cp("), is_defined, "{text}");
     }
+}
+
+/// Cirq reads no `gphase`.
+#[test]
+fn ecr_is_defined_with_its_phase_and_no_gphase() {
+    let head = "OPENQASM 3.0; include \"stdgates.inc\"; qubit[2] q;";
+    let source = format!("{head} ecr q[0],q[1];");
+    let gates = with_phase_gates(&["ecr"]);
+    let text = result(&source, &gates);
+    assert!(
+        text.contains("gate ecr") && !text.contains("gphase"),
+        "{text}"
+    );
+    assert_same_matrix(&source, &text.replace("ecr", "own"), &GateSet::nam());
+
+    let earlier = "gate ecr qubit_0,qubit_1 { gphase(-pi/4); s qubit_0; sx qubit_1; \
+                   cx qubit_0,qubit_1; x qubit_0; }";
+    let [input, earlier] = [source, format!("{head} {earlier} ecr q[0],q[1];")]
+        .map(|it| read_in(&it, &gates).unwrap());
+    assert!(input.frame.matches(&earlier.frame) && input.circuit == earlier.circuit);
 }

@@ -6,7 +6,7 @@ use super::formals::{Formals, Spelt};
 use super::modifier::Modifier;
 use super::pairs::Pairs;
 use super::spelling::Spelling;
-use super::standard::is_included;
+use super::standard::{WRITTEN_ECR, is_included};
 use super::{Version, comma_list};
 use crate::real::{Real, RealError};
 
@@ -312,7 +312,12 @@ impl Definition {
             return Ok(format!("opaque {signature}"));
         }
         let mut text = format!("gate {} {{ ", signature.trim_end_matches(';'));
-        self.write_body(&parameters, &qubits, (version, wording, formals), &mut text)?;
+        let is_ecr = self.standard().is_some() && self.name == WRITTEN_ECR.name;
+        let written = match (version, wording) {
+            (Version::Three, Wording::Own) if is_ecr => &WRITTEN_ECR,
+            _ => self,
+        };
+        written.write_body(&parameters, &qubits, (version, wording, formals), &mut text)?;
         Ok(text + "}")
     }
 
