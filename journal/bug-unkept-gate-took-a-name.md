@@ -10,7 +10,8 @@
 
 **Cost.** One more reading of such a file. Of 466 results of random programs, 25 were refused and 5 still are. In those, that release wrote one gate for two that are both kept. Four are equal, since the two had one body.
 
-**Still open.** `optimize` fails, with no result, a file that keeps both if one of them is the standard gate up to a phase. The result's `x_custom_custom` is not taken for `x`, as the input's gate was, so it does not read back.
-Taking it so would change how other files are lowered, and their proofs would fail.
+**A file that keeps both** got no result if one of them was the standard gate up to a phase. Fences are numbered in the order of their standard wording, which had `x` for the input and `x_custom_custom` for the result.
+Taking the result's gate for `x` would change how other files are lowered, and their proofs would fail. So a gate that was denied its name keeps its new one in both wordings, and is lowered as before.
+Only files whose numbering differed from their result's, and so had no result, are numbered anew. 300 random programs all get results, of which 5 had none, and all of their earlier results get the verdicts that they had.
 
-**Tests.** Two more cases of `released_proofs_of_equal_circuits_verify`, and one of `released_proofs_of_unequal_circuits_are_refused`; `known_issue_a_released_result_that_merged_two_equal_gates_is_refused`, `known_issue_a_kept_gate_beside_its_custom_namesake_gets_no_result`.
+**Tests.** Two more cases of `released_proofs_of_equal_circuits_verify`, and one of `released_proofs_of_unequal_circuits_are_refused`; `known_issue_a_released_result_that_merged_two_equal_gates_is_refused`, `a_kept_gate_beside_its_custom_namesake_gets_a_result`.

@@ -131,9 +131,8 @@ impl<'a> Reader<'a> {
                 && (self.has_kept_a_call_of(it)
                     || written.dependencies().into_iter().any(is_called_here))
         });
-        let own_name = &mut Arc::get_mut(&mut written)
-            .expect("nothing has called it yet")
-            .name;
+        let own = Arc::get_mut(&mut written).expect("nothing has called it yet");
+        let own_name = &mut own.name;
         if is_in_the_way {
             own_name.push_str(OWN_SUFFIX);
         } else if would_change_earlier_calls {
@@ -145,6 +144,7 @@ impl<'a> Reader<'a> {
             own_name.push_str(UNKEPT_SUFFIX);
         } else if self.written_names.contains(own_name) {
             self.denied_names.push(own_name.clone());
+            own.is_displaced = !cursor.is_released;
         }
         while must_yield && has_word(cursor.clone(), own_name)
             || !self.written_names.insert(own_name.clone())

@@ -35,6 +35,8 @@ pub(super) struct Definition {
     pub is_plain: bool,
     /// Whether it is copied, or calls a gate that is.
     pub has_copied_part: bool,
+    /// Whether another gate has the name by which a result would be seen to hold a standard gate.
+    pub is_displaced: bool,
     /// The lines that its file has before it.
     pub annotations: String,
     pairs: OnceLock<Pairs>,
@@ -179,6 +181,7 @@ impl Definition {
             has_wide_gate,
             is_plain: false,
             has_copied_part,
+            is_displaced: false,
             annotations: String::new(),
             pairs: OnceLock::new(),
         }
@@ -245,9 +248,11 @@ impl Definition {
     }
 
     /// As [`Definition::resolved`], but in its own wording an alias with a name of its own is that.
+    /// A displaced one is so in either wording, as it is when its result is read.
     pub fn worded(self: &Arc<Self>, wording: Wording) -> &Arc<Definition> {
         match (&self.body, wording) {
             (Body::Alias { written, .. }, Wording::Own) if written.name != self.name => written,
+            (Body::Alias { written, .. }, _) if written.is_displaced => written,
             _ => self.resolved(),
         }
     }

@@ -70,14 +70,20 @@ fn known_issue_a_released_result_that_merged_two_equal_gates_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "a valid input gets no result")]
-fn known_issue_a_kept_gate_beside_its_custom_namesake_gets_no_result() {
-    let desk = Desk::new();
-    let gates = "gate x_custom a { z a; } gate x a { rx(pi) a; }";
-    let body = "qubit[2] q; box { x_custom q[0]; } box { x q[1]; } cnot q[0],q[1];";
-    desk.write("a.qasm", &format!("OPENQASM 3.0; {gates} {body}"));
-    let outcome = desk.run("optimize a.qasm --out out --tries 100");
-    assert!(outcome.status.success(), "a valid input gets no result");
+fn a_kept_gate_beside_its_custom_namesake_gets_a_result() {
+    let bodies = ["z a;", "rx(pi) a;", "rx(-pi) a;"];
+    for (plain, custom) in bodies.iter().flat_map(|a| bodies.map(|b| (a, b))) {
+        let plain = format!("gate x a {{ {plain} }}");
+        let custom = format!("gate x_custom a {{ {custom} }}");
+        for gates in [format!("{plain} {custom}"), format!("{custom} {plain}")] {
+            let desk = Desk::new();
+            let body = "qubit[2] q; box { x_custom q[0]; } box { x q[1]; } x q[0]; cnot q[0],q[1];";
+            desk.write("a.qasm", &format!("OPENQASM 3.0; {gates} {body}"));
+            assert_success(&gates, &desk.run("optimize a.qasm --out out --tries 100"));
+            let verdict = desk.run("verify a.qasm out/a.qasm out/a.proof --json");
+            assert!(phase(&verdict).is_string(), "{gates}");
+        }
+    }
 }
 
 #[test]
