@@ -124,3 +124,18 @@ fn ecr_is_defined_with_its_phase_and_no_gphase() {
         .map(|it| read_in(&it, &gates).unwrap());
     assert!(input.frame.matches(&earlier.frame) && input.circuit == earlier.circuit);
 }
+
+/// PennyLane refuses every `include`, and has `cx` and no `cnot`.
+#[test]
+#[should_panic(expected = "PennyLane cannot read")]
+fn known_issue_pennylane_cannot_read_the_result_of_a_file_with_no_include() {
+    let is_readable = |gate| {
+        let source = format!("OPENQASM 3.0; qubit a; qubit b; {gate} a, b;");
+        let text = result(&source, &GateSet::nam());
+        !text.contains("include") && !text.contains("cnot")
+    };
+    assert!(
+        ["cx", "cz"].into_iter().any(is_readable),
+        "PennyLane cannot read either result"
+    );
+}
