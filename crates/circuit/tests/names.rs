@@ -135,6 +135,26 @@ fn names_that_no_result_can_have_are_refused_with_their_line() {
 }
 
 #[test]
+fn a_kept_gate_may_not_hide_one_that_has_no_other_spelling() {
+    let without_cx = GateSet::new(&["h", "x", "rz", "cz"].map(|name| (name, 1)), "").unwrap();
+    for (own, call) in [
+        ("gate gphase(t) a { rz(t) a; }", "gphase(1) q[0];"),
+        ("gate cnot a,b { cz a,b; }", "cnot q[0],q[1];"),
+    ] {
+        let with = |body: &str| {
+            let source = format!("{BARE}{own}\nqubit[2] q; {body}");
+            read_input(source.as_bytes(), &without_cx)
+        };
+        with(call).unwrap();
+        let error = with(&format!("box {{ {call} }}")).expect_err(own);
+        assert!(
+            error.line == 2 && error.cause.contains("a gate that the result needs"),
+            "{error}"
+        );
+    }
+}
+
+#[test]
 fn a_value_may_have_the_name_of_a_gate() {
     for source in [
         format!("{BARE}qubit[2] h; bit[2] x; y h[0]; x[0] = measure h[0]; x h[1]; x = measure h;"),
