@@ -32,6 +32,8 @@ pub struct Accepted<'a> {
     pub verified: Verified,
     /// The proof that holds: the file, or a part of a bridge.
     pub proof: &'a [u8],
+    /// The input as that proof takes it.
+    pub input: Lowered,
     /// Whether kept statements have the same phases in both files. If not, no one phase is between them.
     pub has_phase: bool,
     /// Whether the output is written as a new result would be, for the tool that reads the input.
@@ -101,6 +103,7 @@ pub fn judge<'a, E: Send>(
                     proof,
                     has_phase: frame.has_phases_of(&output.frame),
                     is_written_alike: frame.is_written_like(&output.frame),
+                    input: inputs[way(&lowering)].take().expect("it was read"),
                 }));
             }
             Err(error) => _ = first_error.get_or_insert(error),

@@ -6,10 +6,12 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use regraft_check::{Lowered, ProofError, Verified, edition_for, judge, lowering_for, proof_count};
-use regraft_circuit::Angle;
+use regraft_check::{
+    Accepted, Lowered, ProofError, Verified, edition_for, judge, lowering_for, proof_count,
+};
+use regraft_circuit::{Angle, Cost, Directions, GateSet, Program};
 use regraft_job::CouplingChoice;
-use regraft_rules::Library;
+use regraft_rules::{Library, Turning};
 use serde_json::json;
 
 use crate::arguments::{READINGS, lower, read_coupling, read_file};
@@ -99,15 +101,44 @@ pub fn verdict(
         (_, verdict) => verdict?,
     };
     Ok(verdict.map_err(|it| it.error).map(|mut it| {
-        let lowering = lowering_for(&edition_for(library.listed(), it.proof), it.proof);
-        if lowering.may_lower_at_a_loss()
-            && let Ok((input, _)) = own(&text, lowering.result_gates())
-        {
-            let cost = lowering.result_gates().cost_of(&input.circuit);
-            it.verified.before = it.verified.before.min(cost);
-        }
+        it.verified.before = reported_cost(library, &it, |gates| Some(own(&text, gates).ok()?.0));
         (it.verified, it.has_phase)
     }))
+}
+
+/// What the input costs as a report counts it: in the declared gates if that is cheaper, and else turned
+/// to the directions of its pairs. Its file can be `read` into other gates.
+fn reported_cost(
+    library: &Arc<Library>,
+    accepted: &Accepted,
+    read: impl Fn(&GateSet) -> Option<Program>,
+) -> Cost {
+    let edition = edition_for(library.listed(), accepted.proof);
+    let lowering = lowering_for(&edition, accepted.proof);
+    let (input, unturned) = (&accepted.input.program, accepted.verified.before);
+    let directions = accepted.input.coupling.as_ref().map(|map| {
+        let as_written = lowering.gates_for_directions().as_ref().and_then(&read);
+        let shown = as_written.as_ref().unwrap_or(input);
+        Directions::on_map(&shown.circuit, &shown.frame, map)
+    });
+    let directions = directions.unwrap_or_default();
+    let keeps_to_them = |it: &Program| directions.first_against(&it.circuit).is_none();
+    if lowering.may_lower_at_a_loss()
+        && let Some(unlowered) = read(lowering.result_gates()).filter(keeps_to_them)
+        && let cost = lowering.result_gates().cost_of(&unlowered.circuit)
+        && cost < unturned
+    {
+        return cost;
+    }
+    if keeps_to_them(input) {
+        return unturned;
+    }
+    // A proof has no lemma that turns a gate, unless its result needed one.
+    let whole = edition.with_lemmas();
+    let is_alike = whole.is_lowered_for_search() == lowering.is_lowered_for_search();
+    let turner = if is_alike { &whole } else { &*lowering };
+    let turned = turner.spell(&input.circuit, (&directions, Turning::Clifford), |_, _| {});
+    turner.gate_set().cost_of(&turned)
 }
 
 fn check(args: &Args) -> anyhow::Result<ExitCode> {

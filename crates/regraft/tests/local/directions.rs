@@ -1,5 +1,7 @@
 //! A result runs on the device whose map and one-way gates its input keeps to.
 
+use serde_json::Value;
+
 use crate::harness::{Desk, stderr};
 
 /// It is one gate on qubits 0 and 2, which it does not use together.
@@ -71,6 +73,34 @@ fn a_swap_shows_nothing_about_a_maps_directions() {
         desk.succeed("optimize a.qasm --out free --tries 100k --coupling all");
         let refused = desk.run("verify a.qasm free/a.qasm free/a.proof --coupling map");
         assert!(stderr(&refused).contains("the map lists only"));
+    }
+}
+
+#[test]
+fn verify_counts_an_input_on_a_one_way_map_as_the_report_does() {
+    let desk = Desk::new();
+    let rules = "regraft-rules 1\ngate rz cost 0\ngate sx cost 1\ngate x cost 1\ngate cx cost 10\n\
+        gate cz cost 10\ndefine h = rz(pi/2) 0; sx 0; rz(pi/2) 0\n";
+    desk.write("bare.rules", rules);
+    desk.succeed("rules complete bare.rules --out own.rules");
+    let body = "cz q[0],q[1]; swap q[1],q[2]; swap q[1],q[2];";
+    desk.write("a.qasm", &format!("OPENQASM 2.0; qreg q[3]; {body}"));
+    desk.write("map", "0 1\n1 2\n");
+    for rules in ["h-x-rz-cx", "rz-sx-x-ecr", "own.rules"] {
+        for tries in ["0", "20k"] {
+            let options = format!("--coupling map --rules {rules}");
+            desk.succeed(&format!(
+                "optimize a.qasm --out out --force --tries {tries} {options}"
+            ));
+            let report: Value = serde_json::from_str(&desk.read("out/report.json")).unwrap();
+            let verdict = desk.run(&format!(
+                "verify a.qasm out/a.qasm out/a.proof --json {options}"
+            ));
+            let verdict: Value = serde_json::from_slice(&verdict.stdout).unwrap();
+            let cost =
+                |it: &Value| ["two_qubit", "gates"].map(|key| it["before"][key].as_i64().unwrap());
+            assert_eq!(cost(&verdict), cost(&report["circuits"][0]), "{rules}");
+        }
     }
 }
 
