@@ -28,6 +28,7 @@ lowered circuit. So two inputs that were lowered alike cannot be told apart, and
 - b029919 took a file's own gate for the standard one of that name if the two agreed at a few fixed angles. A gate that differs elsewhere has to be built for those angles.
 
 The same holds for [an integer argument that was lowered](bug-earlier-job-in-braket.md). e74ece1 gives the same proof, result and counts for `gate g(t) a { rz(t/2) a; } g(3) q; v q;` as for `rz(1.5) q; v q;`.
+It also stored a kept gate's `rx(t/2*2)` as `rx(angle_0)`, with no division left to find.
 
 Only refusing every earlier job would catch these, and old data must open. So `fetch` warns on every such job.
 

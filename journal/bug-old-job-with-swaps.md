@@ -12,6 +12,7 @@ and the circuit fails if it still has a `cx`, `cy`, `ch` or `ecr` in a direction
 **Cost.** The store does not tell a map from `--coupling auto`, or a one-way map from one that the input happens to use so. Such a job gets more one-qubit gates, and needs `--force` if a pair has only swaps.
 
 **Still open.** An input that runs any pair both ways is taken for one of a two-way device, though a map may mix the two kinds. Earlier releases did not promise directions, and nearly every routed job would be refused otherwise.
+The fix had [three faults of its own](bug-guess-became-the-map.md).
 
 **Tests.** `an_earlier_job_with_swaps_keeps_to_a_one_way_map_or_fails` and `known_issue_an_earlier_job_goes_against_a_map_that_is_partly_one_way`.
 Real jobs of e74ece1, in `cx` and in `ecr`, showed the bug before and not after.

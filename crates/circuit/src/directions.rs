@@ -57,8 +57,9 @@ impl Directions {
         let has_direction = |it: &&Gate| it.op.kind.is_gate() && it.arity() == 2;
         let (all, written) = (&input.circuit.gates, input.frame.written());
         let mut marks = in_swaps(&input.circuit, gates);
+        let found = all.iter().filter(has_direction).count() + input.kept_two_qubit_calls();
         // The file has then spelt its swaps out.
-        if written.two_qubit == all.iter().filter(has_direction).count() as u64 {
+        if written.two_qubit == found as u64 {
             marks.fill(false);
         }
         let others = (all.iter().zip(marks)).filter_map(|(gate, mark)| (!mark).then_some(gate));

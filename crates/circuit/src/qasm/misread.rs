@@ -46,6 +46,17 @@ impl Program {
         (!self.frame.findings.is_spelt).then(|| self.doubt_in_braket())?
     }
 
+    /// How many of the [written](Frame::written) gates on two qubits may be kept statements.
+    pub(crate) fn kept_two_qubit_calls(&self) -> usize {
+        let is_call = |text: &str| {
+            let is_other = |word| matches!(word, "barrier" | "delay" | "if" | "for" | "while");
+            let is_pair = |(_, qubits): (_, &str)| qubits.split(',').count() == 2;
+            text.rsplit_once(' ').is_some_and(is_pair) && !words(text).next().is_some_and(is_other)
+        };
+        let kept = (self.circuit.gates.iter()).filter_map(|gate| self.statement_at(gate));
+        kept.filter(|(_, text)| is_call(text)).count()
+    }
+
     /// What Braket may take otherwise than in the file, if kept gates were written from their values.
     fn doubt_in_braket(&self) -> Option<String> {
         if self.frame.capturing().next().is_some() {

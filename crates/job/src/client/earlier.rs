@@ -88,12 +88,13 @@ fn examine_as_read(
     let read =
         |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
     let (text, file) = (read(circuit)?, read(proof)?);
-    let mut is_against_the_input = false;
+    let (mut is_against_the_input, mut doubt) = (false, None);
     let read_output = |gates: &GateSet| {
         let output = original.read_result(&text, gates)?;
         claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
         let against = original.directions().first_against(&output.0.circuit);
         is_against_the_input = against.is_some();
+        doubt = original.doubt_about(&output.0.circuit, gates);
         Ok(output)
     };
     let read_input = |lowering: &Library| {
@@ -111,6 +112,9 @@ fn examine_as_read(
             Earlier::Unproved("has a gate in a direction that the device may lack".into())
         }
         Ok(Ok(accepted)) => {
+            if let Some(doubt) = doubt {
+                return Ok(Earlier::Unjudged(doubt));
+            }
             let (verified, part) = (accepted.verified, accepted.proof);
             let figures = Figures {
                 after: *claimed.get().expect("the circuit was read"),

@@ -217,22 +217,22 @@ fn is_of_an_earlier_release(job: &str) -> bool {
     })
 }
 
-/// The pairs that an earlier release has `stored`, which have no directions, with those that `input`
-/// shows. Also returns the directions that stay in doubt.
-pub(super) fn with_directions(
-    stored: Coupling,
-    input: &Program,
-    library: &Library,
-) -> (Coupling, Directions) {
-    let can_turn = library.reversals(Turning::Any).next().is_some();
-    let (pairs, doubtful) = match Directions::of_lost_order(input, library.gate_set(), &stored) {
-        Some((directed, doubtful)) => (if can_turn { directed } else { stored }, doubtful),
-        None => (stored, Directions::default()),
-    };
+/// The pairs that an earlier release has `stored`. Under a library that hides directions they must
+/// carry those of `input`, and do not.
+pub(super) fn with_directions(stored: Coupling, input: &Program, library: &Library) -> Coupling {
     match library.hides_directions() {
-        true => (pairs.directed_for(input), doubtful),
-        false => (pairs, doubtful),
+        true => stored.directed_for(input),
+        false => stored,
     }
+}
+
+/// The directions of the one-way map that the `stored` pairs may have been, and all that stay in doubt.
+fn guess(stored: &Coupling, input: &Program, library: &Library) -> Option<[Directions; 2]> {
+    let (map, doubtful) = Directions::of_lost_order(input, library.gate_set(), stored)?;
+    Some([
+        Directions::on_map(&input.circuit, &input.frame, &map),
+        doubtful,
+    ])
 }
 
 /// Reads a circuit's input. That of one which was cut at once is joined from its first round, whose
@@ -284,15 +284,22 @@ async fn subject_of(
             );
         }
         let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
+        let stored = Root::decode_coupling(&coupling)?;
+        let unordered = stored.as_ref().filter(|_| is_earlier());
+        let guess = unordered.and_then(|pairs| guess(pairs, &program, checker.library()));
+        let [guessed, doubtful] = guess.unwrap_or_default();
         let directed = |pairs| match is_earlier() {
             true => with_directions(pairs, &program, checker.library()),
-            false => (pairs, Directions::default()),
+            false => pairs,
         };
-        let (coupling, doubtful) = Root::decode_coupling(&coupling)?.map(directed).unzip();
+        let coupling = stored.map(directed);
         let unlowered = unlowered.map(|it| Unlowered::new(checker.library(), it));
         let reworded = is_earlier().then(|| reworded_frame(&program, checker.library()));
         let mut original = Original::new(program, checker, coupling.map(Arc::new));
-        original.doubtful = doubtful.filter(|_| !desk.force).unwrap_or_default();
+        original.guessed = guessed;
+        if !desk.force {
+            original.doubtful = doubtful;
+        }
         original.reworded_frame = reworded.flatten();
         // What is saved is handed out whole, whichever release chose it.
         (original.is_read_as_released, original.turning) = (is_earlier(), Turning::Any);

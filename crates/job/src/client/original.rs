@@ -36,6 +36,8 @@ pub(super) struct Original {
     pub turning: Turning,
     /// The directions that the device may lack, if the order of its map was not stored.
     pub doubtful: Directions,
+    /// Those that it lacks if that map was one-way. They turn gates round, and refuse nothing.
+    pub guessed: Directions,
     gates: Mutex<Gates>,
     root_id: OnceLock<DiffId>,
     directions: OnceLock<Directions>,
@@ -53,6 +55,7 @@ impl Original {
             reworded_frame: None,
             turning: Turning::Clifford,
             doubtful: Directions::default(),
+            guessed: Directions::default(),
             root_id: OnceLock::new(),
             directions: OnceLock::new(),
             gates: Mutex::new(Gates::Listed(Arc::new(program.circuit))),
@@ -81,6 +84,27 @@ impl Original {
             Some(map) => Directions::on_map(&self.circuit(), &self.frame, map),
             None => Directions::default(),
         })
+    }
+
+    /// How the gates of a `circuit` are turned: to the guessed directions, if all of them can be.
+    pub fn way_for(&self, circuit: impl FnOnce() -> Arc<Circuit>) -> (&Directions, Turning) {
+        let (known, guessed) = (self.directions(), &self.guessed);
+        let is_reached = || {
+            let way = (guessed, self.turning);
+            let turned = self.checker.library().spell(&circuit(), way, |_, _| {});
+            guessed.first_against(&turned).is_none()
+        };
+        let is_guessed = !guessed.is_empty() && guessed != known && is_reached();
+        (if is_guessed { guessed } else { known }, self.turning)
+    }
+
+    /// What to say of a `result` in these `gates`, if it has a doubtful direction.
+    pub fn doubt_about(&self, result: &Circuit, gates: &GateSet) -> Option<String> {
+        let [a, b] = self.doubtful.first_asymmetric_against(result, gates)?;
+        Some(format!(
+            "has a gate from qubit {a} to {b}, and an earlier release did not store whether the device \
+             runs that direction"
+        ))
     }
 
     /// The frame that `verify` will find in the input.

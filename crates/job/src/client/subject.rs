@@ -135,7 +135,7 @@ impl Subject {
         self.survey.get_or_init(|| {
             let input = self.unlowered().map_or(self.original(), |it| &it.original);
             let (circuit, library) = (&input.circuit(), input.checker.library());
-            let way = (self.original().directions(), self.original().turning);
+            let way = self.original().way_for(|| circuit.clone());
             Survey {
                 before: Counts::of_input(circuit, library, way),
                 pairs: Coupling::of_circuit(circuit),
@@ -280,11 +280,10 @@ impl Subject {
                  --coupling all"
             );
         }
-        if let Some([a, b]) = (self.original().doubtful).first_asymmetric_against(&circuit, gates) {
+        if let Some(doubt) = self.original().doubt_about(&circuit, gates) {
             anyhow::bail!(
-                "the result has a gate from qubit {a} to {b}, and an earlier release did not store \
-                 whether the device runs that direction: optimise it again, or fetch it with --force \
-                 and verify it with --coupling"
+                "the result {doubt}: optimise it again, or fetch it with --force and verify it with \
+                 --coupling"
             );
         }
         written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
@@ -306,7 +305,7 @@ impl Subject {
             .for_each(|follower| _ = follower.chosen());
         let joined = || Self::joined(&followers);
         let checker = &self.original().checker;
-        let way = (self.original().directions(), self.original().turning);
+        let way = self.original().way_for(|| joined().into());
         let before = &self.survey().before;
         let input = (
             || self.original().circuit(),

@@ -1,5 +1,6 @@
 //! Jobs whose inputs an earlier release has read.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use regraft_store::{Batch, Input, Record};
 use super::{fetch, stand_in};
 use crate::client::fetch::{fetch_circuit, with_directions};
 use crate::regions::BestReader;
+use crate::report::Report;
 
 /// Saves a `job` whose one circuit has this `body`.
 async fn save(host: &Host, job: &str, body: &str) -> (Client, GroupSpec) {
@@ -132,14 +134,22 @@ async fn known_issue_a_misreading_that_left_no_mark_is_returned() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "it is returned")]
 async fn known_issue_an_integer_argument_that_was_lowered_as_a_real_is_returned() {
-    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (job, library) = ("2026-01-02T030405-ab12", sample::library(""));
-    // What an earlier release made of `gate g(t) a { rz(t/2) a; } g(3) q;`, which Braket runs as `rz(1)`.
-    let text = b"OPENQASM 3.0; qubit q; rz(1.5) q;";
-    let (program, _) = read_qasm_as_released(text, library.gate_set()).unwrap();
-    let (client, _) = save_program(&host, job, (&library, &program), None).await;
-    let report = fetch(&client, job, folder.path(), false).await.unwrap();
-    assert!(!report.failures.is_empty(), "it is returned");
+    let mut refused = 0;
+    for body in [
+        // What an earlier release made of `gate g(t) a { rz(t/2) a; } g(3) q;`, which Braket runs as `rz(1)`.
+        "rz(1.5) q;",
+        // And of a kept gate with `rx(t/2*2)`.
+        "gate g(angle_0) qubit_0 { rx(angle_0) qubit_0; } for int i in [1:3] { g(i) q; }",
+    ] {
+        let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+        let text = format!("OPENQASM 3.0; qubit q; {body}");
+        let (program, _) = read_qasm_as_released(text.as_bytes(), library.gate_set()).unwrap();
+        let (client, _) = save_program(&host, job, (&library, &program), None).await;
+        let report = fetch(&client, job, folder.path(), false).await.unwrap();
+        refused += report.failures.len();
+    }
+    assert!(refused > 0, "it is returned");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -268,16 +278,13 @@ fn an_earlier_jobs_pairs_get_the_directions_of_its_input() {
     let text = b"OPENQASM 2.0; qreg q[2]; cx q[0],q[1];";
     let program = read_qasm(text, library.gate_set()).unwrap();
     let stored = Coupling::of_circuit(&program.circuit);
-    let (coupling, _) = with_directions(stored, &program, &library);
+    let coupling = with_directions(stored, &program, &library);
     assert!(coupling.directions().lacks([1, 0]));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_earlier_job_with_swaps_keeps_to_a_one_way_map_or_fails() {
-    let (job, turn) = (
-        "2026-01-02T030405-ab12",
-        "cx 0 1 -> h 0; h 1; cx 1 0; h 0; h 1\n",
-    );
+    let (job, turn) = ("2026-01-02T030405-ab12", TURN);
     let map = Coupling::parse("0 1\n1 2").unwrap();
     let shown = "cx q[0],q[1]; h q[0]; swap q[0],q[1];";
     let unshown = "cx q[0],q[1]; swap q[1],q[2];";
@@ -307,6 +314,78 @@ async fn an_earlier_job_with_swaps_keeps_to_a_one_way_map_or_fails() {
         assert_eq!(against.map(|it| it.is_none()), expected, "{body}");
         assert_eq!(report.failures.is_empty(), expected.is_some(), "{body}");
     }
+}
+
+const TURN: &str = "cx 0 1 -> h 0; h 1; cx 1 0; h 0; h 1\n";
+const WITH_A_SWAP: &str = "cx q[0],q[1]; h q[0]; swap q[0],q[1];";
+
+/// Saves a `job` with this `body` on one pair with no direction, and fetches it.
+async fn fetch_routed(job: &str, rules: &str, body: &str, (out, force): (&Path, bool)) -> Report {
+    let (host, library) = (Host::in_process(), sample::library(rules));
+    let text = format!("OPENQASM 2.0; qreg q[2]; creg c[1]; {body}");
+    let program = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+    let stored = Coupling::of_circuit(&program.circuit);
+    let (client, _) = save_program(&host, job, (&library, &program), Some(&stored)).await;
+    fetch(&client, job, out, force).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_earlier_job_whose_swap_cannot_be_turned_is_returned_by_force() {
+    let (job, rules) = (
+        "2026-01-02T030405-ab12",
+        "gate cz cost 1\ncz 0 1 -> cz 1 0\n",
+    );
+    let folder = tempfile::tempdir().unwrap();
+    let refused = fetch_routed(job, rules, WITH_A_SWAP, (folder.path(), false)).await;
+    let forced = fetch_routed(job, rules, WITH_A_SWAP, (folder.path(), true)).await;
+    assert!(forced.failures.is_empty(), "{}", forced.failures[0].error);
+    assert!(!forced.circuits[0].stale);
+    assert!(refused.failures[0].error.contains("--force"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cheaper_result_is_not_replaced_on_a_guess_at_the_directions() {
+    let (job, folder) = ("2026-01-02T030405-ab12", tempfile::tempdir().unwrap());
+    let result = || std::fs::read_to_string(folder.path().join("a.qasm")).unwrap();
+    fetch_routed("two-way", TURN, WITH_A_SWAP, (folder.path(), false)).await;
+    let cheaper = result();
+    let report = fetch_routed(job, TURN, WITH_A_SWAP, (folder.path(), false)).await;
+    assert_eq!(result(), cheaper);
+    assert!(
+        report.failures[0]
+            .error
+            .contains("it is cheaper, so it stays")
+    );
+}
+
+/// Whether the result of an earlier job with this `body` has a `cx` from qubit 1 to 0.
+async fn goes_backwards(body: &str) -> bool {
+    let (job, folder) = ("2026-01-02T030405-ab12", tempfile::tempdir().unwrap());
+    fetch_routed(job, TURN, body, (folder.path(), false)).await;
+    let result = std::fs::read_to_string(folder.path().join("a.qasm")).unwrap();
+    result.contains("cx q[1],q[0];")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn kept_gates_do_not_hide_an_earlier_jobs_swap() {
+    let spelt = "cx q[0],q[1]; cx q[1],q[0]; cx q[0],q[1];";
+    for kept in [
+        "opaque g a,b; g q[0],q[1]; g q[0],q[1];",
+        "opaque g(s,t) a,b; g(1,2) q[0],q[1]; g(pi,3) q[0],q[1];",
+        "opaque g(s,t) a; g(1,2) q[0]; barrier q[0],q[1]; measure q[0] -> c[0]; \
+         if(c==1) cx q[0],q[1];",
+    ] {
+        assert!(!goes_backwards(&format!("{WITH_A_SWAP} {kept}")).await);
+        assert!(goes_backwards(&format!("{spelt} {kept}")).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it goes against the map")]
+async fn known_issue_gates_that_join_no_qubits_hide_an_earlier_jobs_swap() {
+    // It is stored just as a file for a two-way device that spells its swap out.
+    let body = format!("gate g a,b {{ }} {WITH_A_SWAP} g q[0],q[1]; g q[0],q[1];");
+    assert!(!goes_backwards(&body).await, "it goes against the map");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
