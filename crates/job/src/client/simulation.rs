@@ -258,6 +258,7 @@ async fn begin(seed: u64, host: &Host, folder: &Path) -> (World, Following, Prog
         library: library.clone(),
         coupling: None,
         local: None,
+        shortage: Arc::default(),
     };
     let (gates, regions) = (input.circuit.gates.len(), Some(rng.random_range(2..5)));
     let demand = Demand {

@@ -41,6 +41,11 @@ pub(super) async fn count_workers(client: &Client) -> Option<usize> {
     Some((if threads.is_empty() { 1.0 } else { mean } * searching.len() as f64) as usize)
 }
 
+/// The symptom of a circuit that `cause` keeps out of the store.
+pub(super) fn unsaved(cause: &Error) -> String {
+    format!("it could not be saved: {cause}")
+}
+
 /// The saving of one circuit.
 pub(super) struct Submission<'a> {
     pub site: &'a Site,
@@ -74,7 +79,7 @@ impl Submission<'_> {
             if cause.is_permanent() {
                 return Err(cause).context(REFUSED);
             }
-            *self.symptom = Some(format!("it could not be saved: {cause}"));
+            *self.symptom = Some(unsaved(&cause));
             sleep(RETRY).await;
         }
         let outcomes = vec![Some(Outcome {
@@ -110,7 +115,8 @@ impl Submission<'_> {
         frame: &[u8],
         rewrites: &[Arc<Rewrite>],
     ) -> anyhow::Result<GroupSpec> {
-        let (site, name) = (self.site, &self.subject.name);
+        let (mut site, name) = (self.site.clone(), &self.subject.name);
+        site.client = site.client.waiting_for_room(false);
         loop {
             let permit = self.uploads.acquire().await?;
             let saved = async {
@@ -119,17 +125,17 @@ impl Submission<'_> {
                     .await
                     .map(|()| spec)
             };
-            match saved.await {
+            let cause = match saved.await {
                 Ok(spec) => return Ok(spec),
                 Err(cause) if cause.is_permanent() => {
                     return Err(cause).context(REFUSED);
                 }
-                Err(cause) => {
-                    tracing::warn!(%cause, "cannot save {name} yet");
-                    *self.symptom = Some(format!("it could not be saved: {cause}"));
-                }
-            }
+                Err(cause) => cause,
+            };
             drop(permit);
+            tracing::warn!(%cause, "cannot save {name} yet");
+            *self.symptom = Some(unsaved(&cause));
+            site.await_room(root, &cause).await;
             sleep(RETRY).await;
         }
     }

@@ -25,13 +25,13 @@ use super::outcome::{Finished, Outcome, failure};
 use super::pursuit::{Ending, KnownRoots, LAST_LOOK, Pursuit};
 use super::readers::Readers;
 use super::subject::Subject;
-use super::submit::{Submission, count_workers};
+use super::submit::{Submission, count_workers, unsaved};
 use super::timetable::Timetable;
 use super::track::Following;
 use crate::announcement::{Announcement, Entry, Part};
 use crate::blocking::{in_background, work_on};
 use crate::protocol::Tally;
-use crate::regions::{Base, Demand, Ender, Freshness, JobFeed, Plan, Site};
+use crate::regions::{Base, Demand, Ender, Freshness, JobFeed, Plan, Shortage, Site};
 use crate::report::{Report, Sample, StopReason};
 
 /// How long a cluster has to show that it is there.
@@ -281,12 +281,13 @@ impl Job {
     ) -> anyhow::Result<Finished> {
         let (standing, subject) = (&*self.session.standing, Arc::new(subject));
         let (ticket, mut symptom) = (self.closing.ticket(input.0), None);
+        let shortage = Shortage::default();
         let submitted = tokio::select! {
             biased;
             () = standing.interruption() => None,
             () = self.timetable.cutoff() => None,
             _ = ticket.dismissal.wait() => None,
-            submitted = self.submit(&subject, input, &mut symptom) => Some(submitted?),
+            submitted = self.submit(&subject, input, &mut symptom, &shortage) => Some(submitted?),
         };
         let Ending {
             exhausted,
@@ -319,7 +320,7 @@ impl Job {
                         true => Freshness::UNSHARED,
                         false => Freshness::default(),
                     },
-                    symptom,
+                    symptom: symptom.or_else(|| shortage.lock().as_ref().map(unsaved)),
                     ..Ending::default()
                 }
             }
@@ -426,12 +427,13 @@ impl Job {
     }
 
     /// Saves the circuit that has this `rank` by size, and opens its search. `symptom` is left with
-    /// the last error.
+    /// the last error, and `shortage` with the last that a region has waited out.
     async fn submit(
         &self,
         subject: &Arc<Subject>,
         (rank, demand): (usize, Demand),
         symptom: &mut Option<String>,
+        shortage: &Shortage,
     ) -> anyhow::Result<Pursuit<'_>> {
         let (session, original) = (&self.session, subject.original());
         let site = Site {
@@ -441,6 +443,7 @@ impl Job {
             library: session.options.library.clone(),
             coupling: original.coupling.clone(),
             local: self.local.clone(),
+            shortage: shortage.clone(),
         };
         let rewrites = if rank < REWRITE_HOLDERS {
             &session.rewrites[..]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use regraft_circuit::{Circuit, Coupling};
 use regraft_node::{Bytes, Client, Error, GroupSpec, GroupStatus, NodeName};
 use regraft_rules::Library;
@@ -29,6 +30,9 @@ const LONGEST_REST: Duration = Duration::from_secs(30);
 /// How many regions are moved at once.
 pub(super) static TRANSFERS: Semaphore = Semaphore::const_new(32);
 
+/// The latest lack of memory on the nodes that one of a circuit's groups has waited for.
+pub(crate) type Shortage = Arc<Mutex<Option<Error>>>;
+
 /// Where the groups of one circuit are saved, and what they have in common.
 #[derive(Clone)]
 pub(crate) struct Site {
@@ -39,6 +43,7 @@ pub(crate) struct Site {
     pub coupling: Option<Arc<Coupling>>,
     /// The cache of the replicas, if they are in this process.
     pub local: Option<Arc<Libraries>>,
+    pub shortage: Shortage,
 }
 
 /// New groups that no round lists yet. Dropping this closes them, so that they give way on a node that
@@ -93,6 +98,15 @@ impl Site {
         Ok(spec)
     }
 
+    /// Waits a while for the room for `root`, if its lack is the `cause` of a refusal and may pass. The
+    /// caller must hold no turn, which a group that fits could use.
+    pub async fn await_room(&self, root: &Circuit, cause: &Error) {
+        if let Error::NoRoom { may_pass: true, .. } = cause {
+            *self.shortage.lock() = Some(cause.clone());
+            self.client.await_room_for(root).await;
+        }
+    }
+
     /// Saves a region, for as long as trying again may help. One that `holds_room` for the rest of its round
     /// waits for more only so long, since whoever has that may be waiting too.
     pub async fn found_region(
@@ -101,13 +115,16 @@ impl Site {
         root: Arc<Circuit>,
         holds_room: bool,
     ) -> Result<GroupSpec, Error> {
-        let client = self.client.with_patience(FOUNDING);
+        let client = (self.client.with_patience(FOUNDING)).waiting_for_room(holds_room);
         let site = Self { client, ..self };
         let found = || async {
-            let _turn = TRANSFERS.acquire().await;
+            let turn = TRANSFERS.acquire().await;
             let mut founded = site.found(&name, &root, &[]).await;
-            if let Err(Error::NoRoom { may_pass, .. }) = &mut founded {
-                *may_pass &= !holds_room;
+            drop(turn);
+            match &mut founded {
+                Err(Error::NoRoom { may_pass, .. }) if holds_room => *may_pass = false,
+                Err(cause) => site.await_room(&root, cause).await,
+                Ok(_) => {}
             }
             founded
         };

@@ -160,6 +160,7 @@ async fn take_part(
     };
     let site = Site {
         local: client.cluster().is_none().then(|| host.libraries().clone()),
+        shortage: Arc::default(),
         client,
         job,
         feed,

@@ -121,6 +121,7 @@ impl WorkerPool {
             library: setting.checker.library().clone(),
             coupling: setting.coupling,
             local: None,
+            shortage: Arc::default(),
         };
         let (lost, clock) = (&orphan.entry.spec, &orphan.job.clock);
         match is_first {

@@ -52,6 +52,23 @@ impl Client {
         self.found_with(job, name, id, replica_bytes(root)).await
     }
 
+    /// The same client, which `waits` for nodes that may soon have the memory for a new group, as by
+    /// default, or else fails at once.
+    pub fn waiting_for_room(&self, waits: bool) -> Self {
+        Self {
+            waits_for_room: waits,
+            ..self.clone()
+        }
+    }
+
+    /// Returns once a group for `root` would fit or never will, or the client's patience ends. It keeps no room.
+    pub async fn await_room_for(&self, root: &Circuit) {
+        let claims = Claims::new(self, GroupId(rand::random()), None);
+        let bytes = replica_bytes(root);
+        let _founding_tells = self.persist(|| self.place_or_yield(&claims, bytes)).await;
+        claims.yield_room().await;
+    }
+
     pub(crate) async fn found_with(
         &self,
         job: &str,
@@ -62,13 +79,12 @@ impl Client {
         let berth = self.berth.as_ref().and_then(|it| it.lock().clone());
         let mut claims = Claims::new(self, id, berth);
         let place = || async {
-            let placed = self.place(&claims, bytes).await;
-            if let Err(Error::NoRoom { may_pass: true, .. }) = placed {
-                claims.yield_room().await;
+            match self.place_or_yield(&claims, bytes).await {
+                Err(refusal @ Error::NoRoom { .. }) if !self.waits_for_room => Ok(Err(refusal)),
+                placed => placed.map(Ok),
             }
-            placed
         };
-        let (spec, starts) = self.persist(place).await?;
+        let (spec, starts) = self.persist(place).await??;
         claims.keep_only(&spec.replicas);
         if self.shared.catalogue.borrow().is_deleted(job) {
             return Err(Error::Deleted);
@@ -141,6 +157,19 @@ impl Client {
         {
             host.follow_catalogue(&self.catalogue());
         }
+    }
+
+    /// Does [`Client::place`], and keeps no room while it waits for more.
+    async fn place_or_yield(
+        &self,
+        claims: &Claims,
+        bytes: u64,
+    ) -> Result<(GroupSpec, Vec<StartId>), Error> {
+        let placed = self.place(claims, bytes).await;
+        if let Err(Error::NoRoom { may_pass: true, .. }) = placed {
+            claims.yield_room().await;
+        }
+        placed
     }
 
     /// Chooses a new group's nodes, claims `bytes` on each, and collects the start IDs of those that answer.

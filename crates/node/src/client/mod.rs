@@ -84,6 +84,8 @@ pub struct Client {
     arrivals: Option<Arrivals>,
     /// Present if it was [given one](Client::with_berth).
     berth: Option<Vacancy>,
+    /// See [`Client::waiting_for_room`].
+    waits_for_room: bool,
 }
 
 impl Client {
@@ -109,6 +111,7 @@ impl Client {
             patience,
             arrivals: None,
             berth: None,
+            waits_for_room: true,
         }
     }
 

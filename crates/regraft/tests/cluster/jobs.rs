@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod memory;
+mod shortage;
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;

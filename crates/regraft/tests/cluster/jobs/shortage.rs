@@ -1,0 +1,60 @@
+//! Jobs on nodes whose memory others have claimed.
+
+use regraft_node::{Berth, Client};
+use serde_json::Value;
+use tokio::runtime::Runtime;
+
+use crate::harness::{Cluster, regraft, succeed};
+
+/// Claims the nodes' memory, but for that of about so many `spare` gates.
+async fn claim_all_but(cluster: &Cluster, spare: u64) -> Vec<Berth> {
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let (client, mut berths) = (Client::connect(&file).unwrap(), Vec::new());
+    let _spare = client.reserve(spare).await.unwrap();
+    for gates in (10..36).rev().map(|power| 1 << power) {
+        while let Ok(berth) = client.reserve(gates).await {
+            berths.push(berth);
+        }
+    }
+    berths
+}
+
+#[test]
+fn a_circuit_that_waits_for_claimed_memory_until_its_deadline_has_a_fault() {
+    let cluster = Cluster::searching(1);
+    let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
+    let generate = ["generate", "--gates=40k", "--out"];
+    succeed(regraft().args(generate).arg(&input));
+    let runtime = Runtime::new().unwrap();
+    let _berths = runtime.block_on(claim_all_but(&cluster, 0));
+    for regions in ["--regions=1", "--regions=2"] {
+        let mut command = cluster.command(&["optimize", "--time=8s", "--force", regions]);
+        let output = command.arg(&input).arg("--out").arg(&out).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(1), "{said}");
+        let report = std::fs::read(out.join("report.json")).unwrap();
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        let fault = report["circuits"][0]["fault"].to_string();
+        assert!(fault.contains("lacks the memory"), "{fault}: {said}");
+    }
+}
+
+#[test]
+fn circuits_that_wait_for_claimed_memory_hold_up_none_that_fits() {
+    let cluster = Cluster::searching(1);
+    let (inputs, out) = (cluster.path("in"), cluster.path("out"));
+    std::fs::create_dir(&inputs).unwrap();
+    let text = |gates| "OPENQASM 2.0; qreg q[2];".to_owned() + &"cx q[0],q[1];\n".repeat(gates);
+    for number in 0..40 {
+        std::fs::write(inputs.join(format!("{number}.qasm")), text(20_000)).unwrap();
+    }
+    std::fs::write(inputs.join("small.qasm"), text(2)).unwrap();
+    let runtime = Runtime::new().unwrap();
+    let _berths = runtime.block_on(claim_all_but(&cluster, 5_000));
+    let mut command = cluster.command(&["optimize", "--time=15s", "--regions=1", "--threads=2"]);
+    let output = command.arg(inputs).arg("--out").arg(&out).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    let small = std::fs::read_to_string(out.join("small.qasm")).unwrap();
+    assert!(!small.contains("cx"), "{said}");
+    assert_eq!(output.status.code(), Some(1), "{said}");
+}
