@@ -9,6 +9,7 @@ from that moment leaves the same.
 
 **Fix.** If no round is known and the group's input has no gates, the reader looks at its frame, which shows whether it was cut. The answer is then stale, as it is when the input is gone.
 The first version of the fix missed a frame that has an unlowered input before it, a layout that another fix brought in at the same time. One reader now serves both.
+It also took [a frame that it could not read](bug-unreadable-frame-read-fresh.md) for an uncut circuit's.
 
 **Cost.** One more round trip for a fresh read of a circuit that has no round and no selection, and three for an empty one.
 

@@ -15,7 +15,7 @@ use regraft_diff::Rank;
 use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, Listing};
 use regraft_store::GroupId;
 
-use super::home::is_packed_home;
+use super::home::may_be_packed_home;
 use super::sources::{Holding, Losses};
 use super::weighing::{Root, Shown, ask_for_root, read_weighed_best};
 use super::{Round, Rounds, Sources, is_region};
@@ -207,7 +207,7 @@ impl Lineage {
             if statuses.iter().find_map(|it| it.input_cost)?.gates == 0 {
                 let root = client.root(&self.home).await.ok()?;
                 let frame = client.blobs(&self.home, &root.frame).await.ok()?;
-                (!is_packed_home(&frame)).then_some(())?;
+                (!may_be_packed_home(&frame)).then_some(())?;
             }
             Some(())
         };

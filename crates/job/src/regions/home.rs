@@ -19,9 +19,9 @@ pub(crate) fn pack_home(labels: &[u32], frame: &mut Vec<u8>) {
     }
 }
 
-/// Whether [`pack_home`] has appended to an encoded `frame`.
-pub(super) fn is_packed_home(frame: &[u8]) -> bool {
-    StoredFrame::decode(frame).is_ok_and(|it| !it.regions.is_empty())
+/// Whether [`pack_home`] has appended to an encoded `frame`, or that cannot be read. A region's is empty.
+pub(super) fn may_be_packed_home(frame: &[u8]) -> bool {
+    !frame.is_empty() && !StoredFrame::decode(frame).is_ok_and(|it| it.regions.is_empty())
 }
 
 /// The input, from what [`pack_home`] appended and the roots of the first round.

@@ -120,6 +120,19 @@ async fn a_cut_circuit_without_its_first_round_has_no_fresh_best() {
     host.shut_down();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_circuit_with_no_gates_and_an_unreadable_frame_has_no_fresh_best() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (world, following, input) = begin(0, &host, folder.path()).await;
+    let (client, empty) = (host.client(), Arc::new(Circuit::new(input.circuit.wires)));
+    let frame = following.subject.encoded_frame();
+    let torn = &frame[..frame.len() - 1];
+    let home = world.site.found("b.qasm", &empty, torn).await.unwrap();
+    let best = BestReader::new(&client, &home, Duration::MAX).read().await;
+    host.shut_down();
+    assert!(best.freshness().is_stale());
+}
+
 /// Starts the only node of the cluster in `dir`, on a new port, with the folder `data` there.
 async fn start(dir: &Path, data: &str) -> Host {
     let address = regraft_node::testing::reserved_address();
