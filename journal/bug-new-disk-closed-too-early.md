@@ -20,7 +20,7 @@ could beat a best that the closer has just found final. Raising the ceiling in m
 **Cost.** Protocol regraft/7, and up to about 25 bytes in each status. A replica that has missed a closure may fetch it twice, and copies no further while too few peers run.
 
 **Limit.** The wait is bounded, so that it can never keep a replica from catching up. If a peer tells its ceiling and then stays away for two minutes, and no other has that selection,
-the closure is taken. A log that keeps its closure while damage takes an earlier selection counts as a lost disk, and is not put in order again.
+the closure is taken, [deferred](bug-four-closed-too-early.md). A log that keeps its closure while damage takes an earlier selection counts as a lost disk, and is not put in order again.
 
 **Tests.** `a_new_disk_copies_a_selection_that_may_have_counted_before_the_closure`, `a_new_disk_catches_up_at_once_though_a_ceiling_came_in_one_round_with_the_closure`
 and `what_any_replica_has_shown_outlives_closures_partitions_and_new_disks` (sim). The last also passed with 8,000 seeds.

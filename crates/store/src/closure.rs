@@ -8,7 +8,7 @@
 //! A ceiling is only the order of one log, and a new disk may copy another order. So whoever reports a
 //! selection of a closed group first sees to it that a saved note [names it](crate::BestRead::is_lasting).
 //! A reader may not have heard of the closure, so a replica that is catching up also copies its first
-//! only after the selections at its peers' ceilings.
+//! only after the selections at its peers' ceilings, or else defers its effect until it has caught up.
 
 use regraft_diff::Rank;
 use serde::{Deserialize, Serialize};

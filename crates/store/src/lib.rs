@@ -9,6 +9,7 @@ mod batch;
 mod chores;
 mod closure;
 mod config;
+mod deferral;
 mod depot;
 mod disk;
 mod frame;

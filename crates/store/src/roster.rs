@@ -238,7 +238,7 @@ impl Roster {
     }
 
     /// Whether the peers that have spoken since this start, and that are `usable`, would be enough to
-    /// acknowledge once they are copied. It asks nothing that catching up does not.
+    /// catch up once they are copied. It asks nothing that catching up does not.
     pub fn could_catch_up_from(&self, usable: impl Fn(&Heard) -> bool) -> bool {
         let peers = self.current().filter(|heard| usable(heard));
         let targets = Vec::from_iter(peers.filter_map(|heard| heard.target.as_ref()));
@@ -246,7 +246,11 @@ impl Roster {
         let (size, trusted) = (self.peers.len(), targets.iter().filter(|it| it.caught_up));
         trusted.count() > size - quorum(size)
             || (targets.len() == size - 1 && targets.iter().all(knows_all))
-            || self.may_go_on_with(targets.len())
+    }
+
+    /// Whether the peers that have spoken since this start would be enough to go on stale.
+    pub fn could_go_on(&self) -> bool {
+        self.may_go_on_with(self.current().filter(|it| it.target.is_some()).count())
     }
 
     /// Whether copies from so many peers will do to go on stale.

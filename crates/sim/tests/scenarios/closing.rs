@@ -147,6 +147,82 @@ fn a_new_disk_copies_a_selection_that_may_have_counted_before_the_closure() {
     }
 }
 
+/// A stopped group, its first best, and a later one that seats 2 to 4 have shown as fresh. Seats 2 and 3
+/// have been restored from before that. Each of the `closed` seats has a closure that nobody has heard of.
+fn restored(closed: &[usize]) -> (Group, Option<Rank>, Option<Rank>) {
+    let (mut group, first, later) = selected();
+    let best = Some(later.rank());
+    let copies = [2, 3].map(|seat| (seat, group.disks[seat].image()));
+    group.cut_off = vec![0, 1];
+    for &seat in closed {
+        assert!(!close(&mut group, seat, first, false));
+    }
+    group.save(2, Record::from(later).into()).unwrap();
+    assert_eq!(read(&mut group, &[2, 3, 4]), (best, true, false));
+    (0..5).for_each(|seat| group.cut_power(seat));
+    group.cut_off.clear();
+    for (seat, copy) in copies {
+        group.disks[seat] = SimDisk::with_image(copy);
+    }
+    (group, first, best)
+}
+
+#[test]
+fn four_that_take_a_closure_do_not_outvote_the_best_that_the_fifth_has() {
+    for closed in [&[][..], &[0], &[0, 1]] {
+        for starts in 1..3 {
+            let (mut group, first, best) = restored(closed);
+            for _ in 0..starts {
+                (0..4).for_each(|seat| group.cut_power(seat));
+                (0..4).for_each(|seat| group.start(seat));
+                group.wait(3_500);
+                assert!(close(&mut group, 2, first, false));
+                assert_eq!(read(&mut group, &[0, 1, 2, 3]), (first, false, false));
+            }
+            (0..4).for_each(|seat| group.replica(seat).sleep());
+            group.start(4);
+            group.wait(10_000);
+            assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (best, true, true));
+            restart(&mut group);
+            assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (best, true, true));
+        }
+    }
+}
+
+#[test]
+fn a_best_outlives_its_last_holder_telling_of_it_and_then_staying_away() {
+    let (mut group, _, best) = restored(&[0, 1]);
+    [2, 3].into_iter().for_each(|seat| group.destroy(seat));
+    group.loses_pages = Some(4);
+    (0..5).for_each(|seat| group.start(seat));
+    group.wait(600_000);
+    assert!(group.replica(2).is_halted() && !group.replica(2).is_ready());
+    group.loses_pages = None;
+    group.wait(60_000);
+    assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (best, true, true));
+}
+
+#[test]
+fn a_ceiling_rises_no_further_once_its_replica_has_caught_up() {
+    let (mut group, first, later) = selected();
+    group.cut_off = vec![0];
+    (1..4).for_each(|seat| group.cut_power(seat));
+    (1..4).for_each(|seat| group.start(seat));
+    group.wait(3_500);
+    assert!(close(&mut group, 1, first, false) && group.replica(1).is_stale());
+    group.cut_off.clear();
+    (1..5).for_each(|seat| group.replica(seat).nudge(Seat(0)));
+    group.settle();
+    group.cut_off = vec![0];
+    assert_eq!(read(&mut group, &[1, 2, 3]), (first, true, true));
+    assert!(group.save(0, Record::from(later).into()).is_err());
+    group.cut_off.clear();
+    group.wait(10_000);
+    assert_eq!(group.agreed().selections, 2);
+    restart(&mut group);
+    assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (first, true, true));
+}
+
 #[test]
 fn a_new_disk_catches_up_at_once_though_a_ceiling_came_in_one_round_with_the_closure() {
     for is_own_closure in [false, true] {
@@ -223,6 +299,33 @@ fn what_any_replica_has_shown_outlives_closures_partitions_and_new_disks() {
         group.wait(10_000);
         let (best, is_fresh, _) = read(&mut group, &[0, 1, 2, 3, 4]);
         assert!(is_fresh && better(best, shown) == best, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_fresh_best_outlives_two_restores_however_the_replicas_come_back() {
+    for seed in 0..200 {
+        let mut rng = Rng::with_seed(seed);
+        let (mut group, first, best) = restored(&[0, 1][..rng.usize(..3)]);
+        let late = [4, rng.usize(..5)][rng.usize(..2)];
+        for step in 0..30 {
+            let seat = rng.usize(..5);
+            match (rng.u8(..8), group.replicas[seat].is_some()) {
+                _ if seat == late && step < 20 => {}
+                (_, false) => group.start(seat),
+                (0, _) => group.cut_power(seat),
+                (1, _) => group.cut_off = vec![seat],
+                (2, _) => drop(close(&mut group, seat, first, false)),
+                (3, _) => group.replica(seat).sleep(),
+                _ => group.cut_off.clear(),
+            }
+            group.wait(rng.u64(..3_000));
+        }
+        group.cut_off.clear();
+        restart(&mut group);
+        group.wait(10_000);
+        let (rank, is_fresh, _) = read(&mut group, &[0, 1, 2, 3, 4]);
+        assert!(is_fresh && rank == best, "seed {seed}");
     }
 }
 

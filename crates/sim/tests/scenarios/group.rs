@@ -17,6 +17,8 @@ pub struct Group {
     pub starts: Vec<StartId>,
     /// Seats that run but can neither send nor hear.
     pub cut_off: Vec<usize>,
+    /// A seat whose answers to fetches are lost.
+    pub loses_pages: Option<usize>,
     pub messages: usize,
     pub message_bytes: usize,
     replies: BTreeMap<Token, Response>,
@@ -34,6 +36,7 @@ impl Group {
             disks: (0..size).map(|_| SimDisk::default()).collect(),
             starts: vec![StartId(0); size],
             cut_off: Vec::new(),
+            loses_pages: None,
             messages: 0,
             message_bytes: 0,
             replies: BTreeMap::new(),
@@ -98,7 +101,10 @@ impl Group {
                             let bytes = message.to_bytes();
                             self.messages += 1;
                             self.message_bytes += bytes.len();
-                            let passes = !self.cut_off.contains(&from)
+                            let is_lost = self.loses_pages == Some(from)
+                                && format!("{message:?}").contains("Fetched");
+                            let passes = !is_lost
+                                && !self.cut_off.contains(&from)
                                 && !self.cut_off.contains(&to.index());
                             flying.extend(passes.then_some((to.index(), bytes)));
                         }

@@ -20,11 +20,12 @@ use regraft_rules::Library;
 pub(crate) use merges::MergeScan;
 pub(crate) use selections::Selections;
 
+use crate::deferral::Deferral;
 use crate::memory::INPUT_BYTES_A_GATE;
 use crate::shelf::{DiskShelf, Scratch, Stack};
 use crate::{
     Allowance, Batch, BlobId, Closure, Config, Digest, Disk, Halt, MAX_BLOB_BYTES, Prover, Record,
-    RecordId, Root, better,
+    RecordId, Root, StartId, better,
 };
 
 /// The most blobs that one root names.
@@ -63,6 +64,8 @@ pub(crate) struct Mark {
     pub best: Option<Rank>,
     /// What the closures say together.
     pub closure: Option<Closure>,
+    /// The start whose [`Deferral`] lets the ceiling rise.
+    pub deferred_by: Option<StartId>,
     /// Whether there is a closure or a [`Halt`].
     pub is_halted: bool,
 }
@@ -216,9 +219,10 @@ impl History {
                 None => Outcome::Duplicate,
             },
             Record::Note(bytes) if Halt::is_note(bytes) => self.add_halt()?,
-            Record::Note(bytes) => match Closure::from_note(bytes) {
-                Some(closure) => self.add_closure(closure)?,
-                None => add_bytes(&mut self.notes, bytes)?
+            Record::Note(bytes) => match (Closure::from_note(bytes), Deferral::from_note(bytes)) {
+                (Some(closure), _) => self.add_closure(closure)?,
+                (_, Some(deferral)) => self.add_deferral(deferral),
+                _ => add_bytes(&mut self.notes, bytes)?
                     .map_or(Outcome::Duplicate, |_| Outcome::New(None)),
             },
             Record::Library(bytes) => {
@@ -469,11 +473,23 @@ impl History {
         let all = (self.mark.closure).map_or(closure, |earlier| earlier.join(closure));
         (self.mark.closure, self.mark.is_halted) = (Some(all), true);
         self.mark.best = better(self.mark.best.filter(|_| !all.is_confirmed), all.best);
+        self.mark.deferred_by.take_if(|_| all.is_confirmed);
         Ok(Outcome::New(None))
     }
 
+    /// One that a lost disk wrote may come at any time, and must not free a ceiling that is fixed.
+    fn add_deferral(&mut self, Deferral { by, is_over }: Deferral) -> Outcome {
+        let is_own = by.seat == self.config.seat;
+        if is_own && is_over {
+            self.mark.deferred_by.take_if(|start| *start == by.start);
+        } else if is_own && self.mark.closure.is_none() {
+            self.mark.deferred_by = Some(by.start);
+        }
+        Outcome::New(None)
+    }
+
     fn add_selection(&mut self, selection: &Selection, passed: bool) -> Result<Outcome, Fault> {
-        let is_open = self.mark.closure.is_none();
+        let is_open = self.mark.closure.is_none() || self.mark.deferred_by.is_some();
         let Rooted {
             ledger, selections, ..
         } = self.rooted()?;

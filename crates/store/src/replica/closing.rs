@@ -67,14 +67,19 @@ impl Replica {
     pub(super) fn keep_shown(&mut self) -> Result<(), Stop> {
         let best = self.saved.best;
         if (self.history.mark.closure).is_some_and(|held| better(held.best, best) != held.best) {
-            self.rouse()?;
             let is_confirmed = false;
-            let record = Record::from(Closure { best, is_confirmed });
-            match self.history.add(&record, false) {
-                Ok(Outcome::New(_)) => self.enter(&record),
-                Err(Fault::Disk(error)) => return Err(error.into()),
-                _ => {}
-            }
+            self.enter_own(Closure { best, is_confirmed }.into())?;
+        }
+        Ok(())
+    }
+
+    /// Adds a note of this replica's making to the history and to the next entry.
+    pub(super) fn enter_own(&mut self, note: Record) -> Result<(), Stop> {
+        self.rouse()?;
+        match self.history.add(&note, false) {
+            Ok(Outcome::New(_)) => self.enter(&note),
+            Err(Fault::Disk(error)) => return Err(error.into()),
+            _ => {}
         }
         Ok(())
     }

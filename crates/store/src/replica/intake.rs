@@ -126,6 +126,7 @@ impl Replica {
 
     /// Checks one record of a batch, or parks it until what it lacks arrives.
     fn take(&mut self, party: Party, record: Record) -> Result<(), Stop> {
+        self.defer_closure(std::slice::from_ref(&record))?;
         let Some(admission) = self.intake.admissions.get_mut(&party) else {
             return Ok(());
         };

@@ -308,6 +308,7 @@ impl Replica {
             self.want_library(lacking, false);
             return Ok(false);
         }
+        self.defer_closure(&batch.records)?;
         // The index names rewrites by number, so a start must meet them in the same order. And the
         // log must have the ceiling before a closure.
         if self.intake.has_rewrites || batch.records.iter().any(Closure::is_record) {

@@ -100,6 +100,9 @@ impl Replica {
             self.salvage()?;
             self.sync_log()?;
         }
+        if self.end_deferral()? {
+            self.sync_log()?;
+        }
         Ok(())
     }
 
