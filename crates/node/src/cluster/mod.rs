@@ -299,6 +299,11 @@ impl Cluster {
         self.contents.allow_few_hosts
     }
 
+    /// Whether an earlier release wrote the file, and could not read it once this one has.
+    pub fn has_earlier_format(&self) -> bool {
+        self.contents.version < FORMAT_VERSION
+    }
+
     /// The file that this was read from.
     pub fn path(&self) -> &Path {
         &self.path

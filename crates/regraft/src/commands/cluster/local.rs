@@ -98,8 +98,8 @@ fn load_local(dir: &Path) -> anyhow::Result<Option<Cluster>> {
     Ok(Some(cluster))
 }
 
-/// Fails if a node in `dir` runs another release. It would never answer, and that release could not read
-/// the cluster file once this one has written it.
+/// Fails if a node in `dir` may run another release. It would never answer, and that release could not
+/// read the cluster file once this one has written it.
 fn refuse_another_release(dir: &Path) -> anyhow::Result<()> {
     let Some(cluster) = load_local(dir)? else {
         return Ok(());
@@ -111,8 +111,12 @@ fn refuse_another_release(dir: &Path) -> anyhow::Result<()> {
         .run(async |client| Ok(join_all(running.iter().map(|name| client.status(name))).await))?;
     for (name, status) in running.iter().zip(statuses) {
         ensure!(
-            !status.is_err_and(|error| error.is_of_another_release()),
+            !status.as_ref().is_err_and(|it| it.is_of_another_release()),
             "{name} runs another release of regraft; run `cluster down` first"
+        );
+        ensure!(
+            status.is_ok() || !cluster.has_earlier_format(),
+            "{name} does not answer, and may run an earlier release; run `cluster down` first"
         );
     }
     Ok(())

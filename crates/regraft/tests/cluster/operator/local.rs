@@ -115,6 +115,24 @@ fn up_refuses_at_once_while_a_node_runs_another_release() {
             );
         }
     });
+    expect_up_to_refuse(&cluster, pid, "node0 runs another release");
+}
+
+#[test]
+fn up_leaves_an_earlier_releases_file_alone_while_its_nodes_are_silent() {
+    let cluster = Cluster::new(1);
+    expect_success(cluster.down());
+    let pid = std::fs::File::create(cluster.path("node0/pid")).unwrap();
+    pid.lock().unwrap();
+    let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let is_kept = |line: &&str| !line.starts_with("version") && !line.starts_with("allow_few");
+    let rest = Vec::from_iter(text.lines().filter(is_kept)).join("\n");
+    std::fs::write(cluster.path("cluster.toml"), format!("version = 2\n{rest}")).unwrap();
+    expect_up_to_refuse(&cluster, pid, "node0 does not answer");
+}
+
+/// It must leave the cluster file as it is. The locked `pid` stands for a running node.
+fn expect_up_to_refuse(cluster: &Cluster, pid: std::fs::File, cause: &str) {
     let file = || std::fs::read(cluster.path("cluster.toml")).unwrap();
     let before = file();
     let mut up = crate::harness::regraft();
@@ -122,6 +140,6 @@ fn up_refuses_at_once_while_a_node_runs_another_release() {
     let output = up.arg(cluster.path("")).output().unwrap();
     drop(pid);
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(said.contains("node0 runs another release"), "{said}");
+    assert!(said.contains(cause), "{said}");
     assert!(output.status.code() == Some(2) && file() == before);
 }
