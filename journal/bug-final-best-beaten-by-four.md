@@ -10,6 +10,15 @@ them when the closure arrives.
 
 **Still open.** The four cannot tell this from an ordinary restart. If they refused selections, no circuit would gain with one node down after a restart. If a confirmed closure
 won, a best that has been reported would get worse, which is the graver fault. Calling such a circuit stale for ever needs a record of which selection was confirmed, through
-every join of closures and every answer. None of these was built.
+every join of closures and every answer. None of these was built in full.
+
+**What was tried.** A replica refused selections unless it knew of three that had caught up. The test still showed the bug: the two that were cut off have never restarted, and the last
+that they heard of the absent one is that it had caught up. The rule would have to be that a selection counts only on three caught-up disks, kept in every log. Four would then show
+no gain at all until the fifth is back.
+
+**Why no fix keeps every promise.** The disks and messages of the four are those of a run in which the job never ended, two nodes restarted and the fifth died. There they must confirm
+a diff, so they confirm it here. Once the fifth is back, a fresh best that has its gain beats the final result, and one that lacks it ignores a confirmed diff. If they have shown the
+gain, even a stale answer either beats that result or goes back. Only a fifth that is waited for avoids this, or a result that is final on four disks, and each gives up
+going on with nodes down.
 
 **Test.** `known_issue_a_final_best_is_beaten_while_its_last_closed_replica_is_away` (sim).
