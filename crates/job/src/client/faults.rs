@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use regraft_node::{Client, Error, GroupSpec, Member, NodeName};
 use regraft_store::{GroupId, quorum};
 use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
 use crate::link::ask_node;
 use crate::pace::first_turns;
@@ -15,6 +16,8 @@ use crate::protocol::{Answer, Ask, Tally, WORKERS_READING};
 use crate::report::{CircuitReport, StopReason};
 
 const THREAD_PROBE_GAP: Duration = Duration::from_millis(250);
+/// A node tells of its disk only once it has read the catalogue, which it may never do.
+const DISK_PATIENCE: Duration = Duration::from_secs(1);
 const LOST_FIRST_PASS: &str =
     "the worker that had its first pass was lost, or got no processor time";
 
@@ -43,6 +46,9 @@ struct Witness {
     /// Why the client cannot reach it, if it cannot. One that is only slow has no such error.
     absence: Option<Error>,
     may_search: bool,
+    stores: bool,
+    /// Why its disk takes no new group.
+    disk_fault: Option<Error>,
     /// The nodes that it cannot reach itself.
     unreached: Vec<NodeName>,
 }
@@ -129,12 +135,15 @@ pub(super) fn excuse_lost_first_passes(mut reports: Vec<&mut CircuitReport>) {
 impl Witness {
     async fn hear(client: &Client, member: &Member) -> Self {
         let name = &member.name;
-        let (status, unreached) = tokio::join!(
+        let (status, unreached, disk_fault) = tokio::join!(
             client.status(name),
-            ask_node(client, name, GroupId::CATALOGUE, &Ask::Unreached)
+            ask_node(client, name, GroupId::CATALOGUE, &Ask::Unreached),
+            timeout(DISK_PATIENCE, client.disk_fault(name))
         );
         Self {
             name: name.clone(),
+            stores: member.store,
+            disk_fault: disk_fault.ok().flatten(),
             may_search: match &status {
                 Ok(status) => (status.readings.iter())
                     .any(|reading| reading.name == WORKERS_READING && reading.value > 0.0),
@@ -166,6 +175,9 @@ impl Survey {
         if let Some(causes) = all.find_map(|replicas| self.lost_majority(replicas)) {
             return Some(causes);
         }
+        if let Some(causes) = self.lack_of_disks(catalogue).filter(|_| groups.is_empty()) {
+            return Some(causes);
+        }
         let searchers = || self.0.iter().filter(|node| node.may_search);
         let Some(first) = searchers().next() else {
             return Some("no node that answers has a search thread".into());
@@ -187,6 +199,15 @@ impl Survey {
         let absences = replicas.iter().filter_map(|node| self.absence(node));
         let causes = Vec::from_iter(absences.map(Error::to_string));
         is_majority_lost(replicas, causes.len()).then(|| causes.join("; "))
+    }
+
+    /// What is wrong with the disks, if too few are left for a group as large as the `catalogue`.
+    fn lack_of_disks(&self, catalogue: &[NodeName]) -> Option<String> {
+        let present = || self.0.iter().filter(|it| it.stores && it.absence.is_none());
+        let faults = || present().filter_map(|node| node.disk_fault.as_ref());
+        let causes = Vec::from_iter(faults().take(catalogue.len()).map(Error::to_string));
+        let left = present().count() - faults().count();
+        (!causes.is_empty() && left < quorum(catalogue.len())).then(|| causes.join("; "))
     }
 
     /// The replicas that `node` cannot reach, if it needs them: most of a group's or the catalogue's,
@@ -227,6 +248,8 @@ mod tests {
                 node: names[node].clone(),
                 cause: "it does not answer".into(),
             }),
+            stores: node < 8,
+            disk_fault: None,
             may_search: node >= 8 && !dead.contains(&node),
             unreached: (node
                 .checked_sub(8)

@@ -89,6 +89,12 @@ impl Client {
         }
     }
 
+    /// Why `node` takes no new group, if it says that its disk is the cause.
+    pub async fn disk_fault(&self, node: &NodeName) -> Option<Error> {
+        let refusal = self.call(node, Call::Start).await.err();
+        refusal.filter(|it| matches!(it, Error::Stopped { .. }))
+    }
+
     pub(super) async fn start_of(&self, node: &NodeName) -> Result<StartId, Error> {
         let call = match self.is_narrow(node) {
             Some(_) => Call::Start,

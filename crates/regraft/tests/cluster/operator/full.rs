@@ -191,6 +191,25 @@ fn no_job_takes_that_room_through_a_node_of_the_catalogue_that_is_not_full() {
     "#);
 }
 
+#[test]
+fn a_batch_that_full_disks_keep_out_of_the_store_names_them() {
+    run(r#"
+        for node in 0 1 2; do
+            place node$node small/node$node
+        done
+        up 5
+        "$0" cluster down --dir D
+        fill small/filler
+        "$0" cluster up --nodes 5 --threads 1 --dir D || true
+
+        "$0" generate --gates 9000 --circuits 30 --out batch
+        code=0
+        ask optimize batch --time 6s --out out || code=$?
+        test $code -eq 1
+        test "$(grep -c '"fault": ".*no space' out/report.json)" -eq 30
+    "#);
+}
+
 /// The node has room to open its replica, and then copies more than fits.
 #[test]
 fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
