@@ -55,6 +55,7 @@ struct Member {
 pub struct GateSet {
     members: Vec<Member>,
     routes: Routes,
+    pub(crate) omits_swaps: bool,
 }
 
 impl GateSet {
@@ -84,7 +85,17 @@ impl GateSet {
         Ok(GateSet {
             members,
             routes: Routes::new(&names, definitions)?,
+            omits_swaps: false,
         })
+    }
+
+    /// The same set, but a built-in gate that runs its pair both ways is left out instead of lowered.
+    /// What is then read shows a file's directions, and does not equal it.
+    pub fn omitting_swaps(self) -> GateSet {
+        GateSet {
+            omits_swaps: true,
+            ..self
+        }
     }
 
     /// The same set, but files are lowered only into the members called `names`, through

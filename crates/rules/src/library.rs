@@ -291,7 +291,10 @@ impl Library {
                 return Ok(is_against);
             }
         }
-        let gates = self.header.gates_without_definitions(&SWAPS);
+        let gates = self
+            .header
+            .gates_without_definitions(&SWAPS)
+            .omitting_swaps();
         let counts = |name| !SWAPS.contains(&name) || self.gate_set.kind(name).is_some();
         let is_against = |it: &Gate| directions.is_against(it) && counts(gates.name(it.op.kind));
         Ok(read(&gates)?.gates.iter().any(is_against))

@@ -201,6 +201,12 @@ impl Definition {
         self.pairs.get_or_init(|| Pairs::of_gate(self))
     }
 
+    /// Whether it is a built-in gate that runs its one pair both ways.
+    pub fn is_like_a_swap(&self) -> bool {
+        self.origin != Origin::File
+            && matches!(&*self.name, "swap" | "iswap" | "pswap" | "dcx" | "Rxxyyzz")
+    }
+
     /// The position among the standard gates, if it is one.
     #[inline]
     pub fn standard(&self) -> Option<usize> {

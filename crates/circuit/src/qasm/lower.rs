@@ -132,6 +132,7 @@ impl Template {
                     return self.add_rotation_phase(&arguments[0]);
                 }
             }
+            None if gate_set.omits_swaps && gate.is_like_a_swap() => return Ok(()),
             None => {}
         }
         match &gate.body {

@@ -136,6 +136,9 @@ impl Modified<'_> {
         if controls == 0 && !self.is_inverted {
             return template.expand(gate_set, gate, self.arguments, self.wires);
         }
+        if controls == 0 && gate_set.omits_swaps && gate.is_like_a_swap() {
+            return Ok(());
+        }
         if let Some(gate) = with_controls(gate, controls) {
             let wires = &self.all_wires();
             let plain = Modified {

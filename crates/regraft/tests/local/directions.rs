@@ -77,6 +77,44 @@ fn a_swap_shows_nothing_about_a_maps_directions() {
 }
 
 #[test]
+fn an_inverted_swap_or_its_like_shows_nothing_about_a_maps_directions() {
+    for gate in [
+        "inv @ swap",
+        "inv @ iswap",
+        "inv @ layer",
+        "pswap(0.3)",
+        "dcx",
+    ] {
+        let desk = Desk::new();
+        let head = "OPENQASM 3.0; gate layer a,b { h a; swap a,b; } qubit[2] q;";
+        desk.write("a.qasm", &format!("{head} {gate} q[1],q[0];"));
+        desk.write("map", "0 1\n");
+        desk.succeed("optimize a.qasm --out out --tries 1k --coupling map");
+        let gates = two_qubit_gates(&desk, "out");
+        let is_listed = |it: &String| it.ends_with(" q[0],q[1];");
+        assert!(
+            !gates.is_empty() && gates.iter().all(is_listed),
+            "{gate}: {gates:?}"
+        );
+        desk.succeed("verify a.qasm out/a.qasm out/a.proof --coupling map");
+        desk.succeed("optimize a.qasm --out free --tries 0 --coupling all");
+        let refused = desk.run("verify a.qasm free/a.qasm free/a.proof --coupling map");
+        assert!(stderr(&refused).contains("the map lists only"), "{gate}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a swap frees its pair")]
+fn known_issue_without_a_map_a_swap_makes_its_pair_two_way() {
+    let desk = Desk::new();
+    let body = "cx q[0],q[1]; barrier q; swap q[0],q[1];";
+    desk.write("a.qasm", &format!("OPENQASM 2.0; qreg q[2]; {body}"));
+    desk.succeed("optimize a.qasm --out out --tries 0 --coupling input");
+    let text = desk.read("out/a.qasm");
+    assert!(!text.contains("cx q[1],q[0];"), "a swap frees its pair");
+}
+
+#[test]
 fn verify_counts_an_input_on_a_one_way_map_as_the_report_does() {
     let desk = Desk::new();
     let rules = "regraft-rules 1\ngate rz cost 0\ngate sx cost 1\ngate x cost 1\ngate cx cost 10\n\
