@@ -105,6 +105,17 @@ fn a_quantinuum_file_that_defines_cp_keeps_a_definition() {
     }
 }
 
+#[test]
+fn a_standard_gate_on_other_pairs_is_kept_beside_a_makers_gate_that_needs_it() {
+    let own = "gate rzz(t) a,b { cx b,a; rz(t) a; cx b,a; }";
+    let body = "qreg q[2]; creg c[1]; if(c==1) rzz(1) q[0],q[1]; if(c==1) RZZ(1) q[0],q[1];";
+    let text = result(&format!("{QUANTINUUM} {own} {body}"), &GateSet::nam());
+    assert!(
+        text.contains("cx qubit_1,qubit_0;") && text.contains("rzz_custom(1"),
+        "{text}"
+    );
+}
+
 /// Cirq reads no `gphase`.
 #[test]
 fn ecr_is_defined_with_its_phase_and_no_gphase() {

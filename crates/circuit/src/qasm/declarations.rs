@@ -98,9 +98,15 @@ impl<'a> Reader<'a> {
         let plain = renamed.filter(|it| is_included(it, version)).or(later);
         let plain = plain.filter(|_| self.aliasing == Aliasing::WithRenamed);
         let standard = STANDARD.get(plain.unwrap_or(name));
+        let mut has_own_pairs = false;
         let phase = standard.and_then(|standard| {
             let phase = phase_of_alias(&written, standard, version)?;
-            if self.would_spoil_in_braket(&written, standard) {
+            // The file may have spelt the gate for a device that lacks the standard one's pairs.
+            has_own_pairs = !cursor.is_released
+                && self.gate_set.kind(&standard.name).is_none()
+                && !written.pairs().has_unknown
+                && !standard.pairs().known.is_subset(&written.pairs().known);
+            if has_own_pairs || self.would_spoil_in_braket(&written, standard) {
                 return None;
             }
             // A gate that a result would not have renamed has the name that its author gave it.
@@ -119,6 +125,7 @@ impl<'a> Reader<'a> {
             None => {
                 is_included(name, version)
                     || self.gate_set.kind(name).is_some()
+                    || has_own_pairs && plain.is_none()
                     || self.would_hide_in_braket(name)
             }
         };

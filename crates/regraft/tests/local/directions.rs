@@ -1,5 +1,6 @@
 //! A result runs on the device whose map and one-way gates its input keeps to.
 
+use regraft_circuit::{Gate, GateSet, read_qasm};
 use serde_json::Value;
 
 use crate::harness::{Desk, stderr};
@@ -112,6 +113,37 @@ fn known_issue_without_a_map_a_swap_makes_its_pair_two_way() {
     desk.succeed("optimize a.qasm --out out --tries 0 --coupling input");
     let text = desk.read("out/a.qasm");
     assert!(!text.contains("cx q[1],q[0];"), "a swap frees its pair");
+}
+
+#[test]
+fn a_standard_gate_that_a_file_spells_for_its_device_stays_on_it() {
+    let ccz = "gate ccz a,b,c { t a; t b; t c; cx a,b; tdg b; cx b,c; t c; cx a,b; cx b,c; tdg c; \
+               cx a,b; cx b,c; tdg c; cx a,b; cx b,c; }";
+    let swap = "gate swap a,b { cx a,b; h a; h b; cx a,b; h a; h b; cx a,b; }";
+    let rzx = "gate rzx(t) a,b { h b; cx b,a; rz(t) a; cx b,a; h b; }";
+    for (own, call) in [
+        (ccz, "ccz q[0],q[1],q[2];"),
+        (swap, "swap q[0],q[1];"),
+        (rzx, "rzx(0.3) q[1],q[0];"),
+    ] {
+        for coupling in ["auto", "map"] {
+            let desk = Desk::new();
+            let body = format!("qreg q[3]; creg m[1]; {call} if(m==0) {call}");
+            desk.write("a.qasm", &format!("OPENQASM 2.0; {own} {body}"));
+            desk.write("map", "0 1\n1 2\n");
+            desk.succeed(&format!(
+                "optimize a.qasm --out out --tries 1k --coupling {coupling}"
+            ));
+            desk.succeed("verify a.qasm out/a.qasm out/a.proof --coupling map");
+            let text = desk.read("out/a.qasm").replace("if(m==0) ", "");
+            let run = read_qasm(text.as_bytes(), &GateSet::nam()).unwrap().circuit;
+            let is_on_it = |it: &Gate| matches!(it.wires(), [_] | [0, 1] | [1, 2]);
+            assert!(
+                !text.contains("if") && run.gates.iter().all(is_on_it),
+                "{text}"
+            );
+        }
+    }
 }
 
 #[test]
