@@ -226,11 +226,13 @@ impl Session {
     }
 
     /// Reads and lowers `input` in a turn of `readers`, unless the time for that runs out. A lone one
-    /// that leaves no memory for a local search ends the job.
+    /// that leaves no memory for a local search ends the job. One of a batch fails with
+    /// [`intake::Outgrown`] if it has more than `most_gates`.
     async fn read(
         self: &Arc<Self>,
         input: InputFile,
         readers: &Readers,
+        most_gates: usize,
     ) -> anyhow::Result<(Subject, Duration)> {
         let (deadline, task) = (&self.desk.deadline, Task::reading(input.gates));
         let (session, file) = (self.clone(), input.clone());
@@ -243,7 +245,7 @@ impl Session {
         };
         let text = deadline.run(task, "it was read", move || file.text());
         let text = readers.wait_for(text).await?;
-        let lower = move || input.lower(text, &session);
+        let lower = move || input.lower(text, &session, most_gates);
         let (subject, took) = deadline.run(task, "it was read", lower).await?;
         if self.standing.circuits().1 == 1
             && matches!(self.options.place, Place::Here)

@@ -153,14 +153,18 @@ impl InputFile {
     }
 
     /// Lowers the file's `text` into the library's gates. Also returns how long that took.
-    pub fn lower(&self, text: Vec<u8>, session: &Session) -> anyhow::Result<(Subject, Duration)> {
+    pub fn lower(
+        &self,
+        text: Vec<u8>,
+        session: &Session,
+        most_gates: usize,
+    ) -> anyhow::Result<(Subject, Duration)> {
         let (path, began) = (self.path.display(), Instant::now());
         let library = &session.options.library;
         let read = |gates: &_| read_input(&text, gates).map_err(|error| anyhow!("{path}: {error}"));
         let program = match &session.intake {
-            Some(it) => {
-                (it.read(&text, library.gate_set())).map_err(|error| anyhow!("{path}: {error}"))?
-            }
+            Some(it) => (it.read(&text, library.gate_set(), most_gates))
+                .with_context(|| path.to_string())?,
             None => read(library.gate_set())?,
         };
         let as_written = library

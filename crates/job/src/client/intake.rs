@@ -1,6 +1,8 @@
 //! Reads a batch's inputs within the client's memory, so that one which is too large fails alone.
 
-use anyhow::{Context, bail};
+use std::fmt;
+
+use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use regraft_circuit::{GateSet, Program, read_input_within};
 
@@ -16,6 +18,16 @@ const SMALL_FILE_BYTES: u64 = 16 << 20;
 const TINY_FILE_BYTES: u64 = 1 << 20;
 /// The texts that are read side by side share one part in so many of the circuits' memory.
 const TEXTS_PART: u64 = 4;
+
+/// An input has more gates than its reader had a turn for. It may fit in a larger turn.
+#[derive(Debug)]
+pub(super) struct Outgrown;
+
+impl fmt::Display for Outgrown {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("it has more gates than its turn is for")
+    }
+}
 
 /// See the module.
 pub(super) struct Intake {
@@ -73,13 +85,16 @@ impl Intake {
         Ok(Some(alone))
     }
 
-    /// Lowers `text` to `gates`, and fails as soon as it has too many.
-    pub fn read(&self, text: &[u8], gates: &GateSet) -> anyhow::Result<Program> {
-        let mut program = read_input_within(text, gates, self.shared_gates)?;
-        if program.is_none() && self.shared_gates < self.most_gates {
+    /// Lowers `text` to `gates`, and fails as soon as it has too many: for the process, or for the `turn_gates`
+    /// that the caller has room for.
+    pub fn read(&self, text: &[u8], gates: &GateSet, turn_gates: usize) -> anyhow::Result<Program> {
+        let room = self.most_gates.min(turn_gates);
+        let mut program = read_input_within(text, gates, self.shared_gates.min(room))?;
+        if program.is_none() && self.shared_gates < room {
             let _alone = self.alone.lock();
-            program = read_input_within(text, gates, self.most_gates)?;
+            program = read_input_within(text, gates, room)?;
         }
+        ensure!(program.is_some() || room == self.most_gates, Outgrown);
         program.with_context(|| {
             format!(
                 "it would not fit in memory: it lowers to more than the {} gates that this process \

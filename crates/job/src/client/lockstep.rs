@@ -15,6 +15,7 @@ use super::account::Counters;
 use super::checkpoints::Checkpoints;
 use super::desk::Desk;
 use super::inputs::InputFile;
+use super::intake::Outgrown;
 use super::memory::{Turn, Turns};
 use super::outcome::{Finished, Outcome, failure};
 use super::readers::Readers;
@@ -74,14 +75,36 @@ async fn run_one(
     session: &Arc<Session>,
     libraries: Arc<Libraries>,
     input: InputFile,
-    (turns, room, guessed): (&Readers, &Turns, Option<Turn>),
+    place: (&Readers, &Turns, Option<Turn>),
     tries: u64,
 ) -> anyhow::Result<Finished> {
-    let ((subject, _), session) = (session.read(input, turns).await?, session.clone());
-    let _room = (turns.step_aside_for(room.correct(guessed, subject.size() as u64))).await;
+    let ((subject, _room), session) = (read_in_turn(session, input, place).await?, session.clone());
     // On a thread of the pool, so that the job takes no more cores than it was given.
     let work = move || rayon::scope(|_| see_through(&session, &libraries, subject, tries));
     spawn_blocking(work).await?
+}
+
+/// Reads `input` in the turn that is `held` for its guessed size, and gets one for its true size. A short
+/// file may have many gates, and is then read again in ever larger turns. A pipe cannot be.
+async fn read_in_turn(
+    session: &Arc<Session>,
+    input: InputFile,
+    (turns, room, mut held): (&Readers, &Turns, Option<Turn>),
+) -> anyhow::Result<(Subject, Turn)> {
+    let mut gates = match held {
+        Some(_) => room.readable(input.gates, session.options.threads),
+        None => u64::MAX,
+    };
+    let subject = loop {
+        match session.read(input.clone(), turns, gates as usize).await {
+            Err(error) if error.is::<Outgrown>() => {}
+            read => break read?.0,
+        }
+        gates *= 2;
+        held = Some(turns.step_aside_for(room.correct(held, gates)).await);
+    };
+    let turn = turns.step_aside_for(room.correct(held, subject.size() as u64));
+    Ok((subject, turn.await))
 }
 
 fn see_through(

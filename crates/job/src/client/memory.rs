@@ -126,7 +126,14 @@ impl Turns {
         self.room.take(bytes).await
     }
 
-    /// The same, for a circuit that may have a turn for a `guessed` size.
+    /// How many gates one of so many `readers` may read in a turn for a `guessed` number. It holds them while
+    /// it waits for its [correct](Self::correct) turn, so they must be few beside a search.
+    pub fn readable(&self, guessed: u64, readers: usize) -> u64 {
+        let all_gates = (u64::from(self.room.all_mib) << 20) / FETCH_BYTES_PER_GATE;
+        (2 * guessed).max(all_gates / readers.max(1) as u64)
+    }
+
+    /// Does [`Turns::take`] for a circuit that may have a turn for a `guessed` size.
     pub async fn correct(&self, guessed: Option<Turn>, gates: u64) -> Turn {
         (self.room.exchange(guessed, gates * FETCH_BYTES_PER_GATE)).await
     }

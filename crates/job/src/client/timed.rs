@@ -256,7 +256,7 @@ impl Job {
 
     async fn run_one(self: &Arc<Self>, input: InputFile, rank: usize) -> anyhow::Result<Finished> {
         let guessed = input.gates;
-        let read = self.session.read(input, &self.readers).await;
+        let read = self.session.read(input, &self.readers, usize::MAX).await;
         self.readers.end_turn();
         self.is_open.wait().await;
         let finished = async {

@@ -309,3 +309,24 @@ fn a_line_with_no_header_is_read_again_if_it_outgrows_one_threads_part() {
     let output = command.current_dir(desk.path("")).output().unwrap();
     assert!(output.status.success(), "{}", stderr(&output));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn short_files_of_many_gates_wait_unread_for_their_turns_on_a_budget_of_tries() {
+    let desk = Desk::new();
+    let layers = "h q; cx q,r; t r; cx r,q;\n".repeat(250);
+    let text =
+        format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[1000]; qreg r[1000];\n{layers}");
+    for number in 0..8 {
+        desk.write(&format!("in/{number}.qasm"), &text);
+    }
+    let mut command = Command::new("prlimit");
+    command.args([
+        "--data=900000000",
+        "--core=0",
+        env!("CARGO_BIN_EXE_regraft"),
+    ]);
+    command.args("optimize in --out out --threads 8 --tries 1000".split(' '));
+    let output = command.current_dir(desk.path("")).output().unwrap();
+    assert!(output.status.success(), "{}", stderr(&output));
+}
