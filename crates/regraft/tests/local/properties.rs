@@ -110,10 +110,10 @@ fn a_circuit_that_repeats_keeps_its_meaning_through_its_opening() {
     let steps = (0..4).map(pair).collect::<String>().repeat(300);
     let header = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[5];\n";
     desk.write("in/steps.qasm", &format!("{header}{steps}"));
-    for limit in ["--time 8s --threads 4", "--tries 4M"] {
-        desk.succeed(&format!("optimize in --out out --force {limit}"));
-        assert_equal_and_cheaper(&desk, "");
-    }
+    desk.succeed_fed("optimize in --threads 4", 8);
+    assert_equal_and_cheaper(&desk, "");
+    desk.succeed("optimize in --out out --force --tries 4M");
+    assert_equal_and_cheaper(&desk, "");
     desk.succeed("optimize in --out again --tries 4M");
     assert_eq!(desk.read("out/steps.qasm"), desk.read("again/steps.qasm"));
 }
