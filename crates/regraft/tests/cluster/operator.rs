@@ -2,6 +2,7 @@
 
 mod backup;
 mod examples;
+mod forks;
 mod full;
 mod growing;
 mod local;
