@@ -110,12 +110,13 @@ impl Group {
         work: impl AsyncFnOnce(Client, GroupSpec) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         self.target.run(async |client| {
-            let spec = self
-                .resolve(&client)
-                .await
-                .with_context(|| format!("group {:?}", self.group))?;
+            let spec = self.spec(&client).await?;
             work(client, spec).await
         })
+    }
+
+    async fn spec(&self, client: &Client) -> anyhow::Result<GroupSpec> {
+        (self.resolve(client).await).with_context(|| format!("group {:?}", self.group))
     }
 
     async fn resolve(&self, client: &Client) -> anyhow::Result<GroupSpec> {
@@ -137,16 +138,18 @@ impl Group {
         let id: GroupId = self.group.parse()?;
         let whole = client.read_catalogue().await;
         let catalogue = client.catalogue();
-        let spec = catalogue
-            .borrow()
-            .circuits()
-            .map(|listing| &listing.spec)
-            .find(|spec| spec.id == id)
-            .cloned();
-        if spec.is_none() {
+        let catalogue = catalogue.borrow();
+        let mut listings = catalogue.jobs().values().flat_map(|job| &job.circuits);
+        let listing = listings.find(|it| it.spec.id == id);
+        if listing.is_none() {
             whole.context("cannot read the catalogue")?;
         }
-        spec.context("it is not in the catalogue")
+        let listing = listing.context("it is not in the catalogue")?;
+        ensure!(
+            !catalogue.is_deleted(&listing.job),
+            regraft_node::Error::Deleted
+        );
+        Ok(listing.spec.clone())
     }
 }
 
@@ -171,11 +174,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Action::Id(rules) => return save::name(&*rules.load()?),
         Action::Save { group, node, rules } => {
             let library = rules.load()?;
-            return group.run(async |client, spec| {
-                // The holders are named by their seats.
-                let spec = client.listing(&spec).await?.map_or(spec, |it| it.spec);
-                save::save(&client, &spec, node.as_ref(), library).await
-            });
+            return group
+                .target
+                .run(async |client| save::save(&client, &group, node.as_ref(), library).await);
         }
         Action::Contents(one) => one
             .group

@@ -155,3 +155,21 @@ fn the_rules_that_the_manual_suggests_are_listed() {
         assert!(listed.iter().any(|text| text == rule), "{rule}");
     }
 }
+
+#[test]
+fn each_line_has_an_outcome_though_its_group_cannot_be_looked_up() {
+    let cluster = Cluster::new(3);
+    let (group, gone) = (cluster.create_pairs(2), cluster.create_pairs(2));
+    let statuses = |name: &str, timeout| {
+        let mut command = cluster.command(&["store", "save", name, "--timeout", timeout]);
+        let answers = exchange(&mut command, &group.cancellations(0..2));
+        Vec::from_iter(answers.iter().map(|it| it["status"].clone()))
+    };
+    let [id, gone_id] = [&group, &gone].map(|it| it.field("group").split_once('@').unwrap().0);
+    succeed(&mut cluster.command(&["cluster", "delete", gone.field("job")]));
+    assert_eq!(statuses(gone_id, "30s"), ["deleted"; 2]);
+    assert!(cluster.down().status.success());
+    for name in [id, group.field("group")] {
+        assert_eq!(statuses(name, "1s"), ["unknown"; 2]);
+    }
+}

@@ -3,6 +3,7 @@
 use std::io::{BufRead, Read};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::ensure;
 use futures_util::{StreamExt, stream};
@@ -10,10 +11,10 @@ use regraft_node::{Client, Error, GroupSpec, NodeName};
 use regraft_rules::Library;
 use regraft_store::{Batch, Receipt, Request, Response};
 use serde_json::{Value, json};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 
 use super::lines::{LineReader, Parsed};
-use super::{failure, print};
+use super::{Group, failure, print};
 
 /// How many lines may wait for their acknowledgement at once.
 const LINES_UNDER_WAY: usize = 512;
@@ -77,20 +78,49 @@ pub fn name(library: &Library) -> anyhow::Result<ExitCode> {
     Ok(exit_code(all_succeeded))
 }
 
+/// One attempt to learn a group's replicas, in the order of the seats by which holders are named.
+struct Lookup {
+    spec: Result<GroupSpec, Error>,
+    ended: Instant,
+}
+
+impl Lookup {
+    /// Fails only if `group` is badly named.
+    async fn of(client: &Client, group: &Group) -> anyhow::Result<Self> {
+        let spec = match group.spec(client).await {
+            Ok(named) => (client.listing(&named).await).map(|it| it.map_or(named, |it| it.spec)),
+            Err(cause) => Err(cause.downcast()?),
+        };
+        let ended = Instant::now();
+        Ok(Self { spec, ended })
+    }
+}
+
 /// Saves each line as it comes, and prints its outcome when that is known.
-pub async fn save(
+pub(super) async fn save(
     client: &Client,
-    group: &GroupSpec,
+    group: &Group,
     node: Option<&NodeName>,
     library: Arc<Library>,
 ) -> anyhow::Result<ExitCode> {
     let (sender, mut lines) = mpsc::channel(LINES_UNDER_WAY);
-    std::thread::spawn(move || input_lines().try_for_each(|line| sender.blocking_send(line)));
+    std::thread::spawn(move || {
+        input_lines().try_for_each(|line| sender.blocking_send((line, Instant::now())))
+    });
+    let latest = &Mutex::new(Lookup::of(client, group).await?);
+    // Lines that have waited for one failure share it.
+    let spec_since = |came| async move {
+        let mut latest = latest.lock().await;
+        if latest.spec.is_err() && latest.ended < came {
+            *latest = Lookup::of(client, group).await?;
+        }
+        anyhow::Ok(latest.spec.clone())
+    };
     let reader = &LineReader::new(&library);
-    let save_line = |line: anyhow::Result<(u64, Vec<u8>)>| async move {
+    let save_line = |(line, came): (anyhow::Result<(u64, Vec<u8>)>, Instant)| async move {
         let (number, line) = line?;
         let answer = match reader.read(&line) {
-            Ok(parsed) => acknowledgement(client, group, node, parsed).await,
+            Ok(parsed) => acknowledgement(client, spec_since(came).await?, node, parsed).await,
             Err(cause) => malformed(cause),
         };
         report(number, answer)
@@ -107,13 +137,17 @@ pub async fn save(
 
 async fn acknowledgement(
     client: &Client,
-    group: &GroupSpec,
+    group: Result<GroupSpec, Error>,
     node: Option<&NodeName>,
     parsed: Parsed,
 ) -> Value {
     let Parsed { records, mut names } = parsed;
-    match send(client, group, node, Batch { records }).await {
-        Ok(receipt) => {
+    let sent = async {
+        let group = group?;
+        Ok((send(client, &group, node, Batch { records }).await?, group))
+    };
+    match sent.await {
+        Ok((receipt, group)) => {
             let holders = group
                 .seats()
                 .filter(|(seat, _)| receipt.holders.contains(seat));
