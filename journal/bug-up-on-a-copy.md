@@ -11,7 +11,6 @@ in the copy destroyed the original's job.
 that is started elsewhere, or whose nodes answer from another folder, gets new keys and ports. New ports alone would not do: the
 original may take them later.
 
-**Cost.** A folder that was only moved gets new keys too. A folder of an earlier release has no recorded path, so its copy is known as one
-only if the original is running.
+**Cost.** A folder that was only moved gets new keys too. So does [one of an earlier release](bug-up-on-an-earlier-copy.md).
 
 **Tests.** The two on copies in `operator::local`, and `up_does_not_take_a_node_of_another_folder_for_its_own`.

@@ -202,3 +202,53 @@ fn another_clusters_circuit_is_not_listed_and_a_nodes_own_needs_no_owner_file() 
     expect_success(wait(&own, "1m"));
     assert_eq!(items(&own.status()["circuits"]).len(), 1);
 }
+
+/// Starts a copy of the whole folder of a cluster of three nodes, which are down.
+fn start_a_copy(original: &Cluster) -> Cluster {
+    let other = Cluster::unstarted();
+    copy(&original.path("."), &other.path(""));
+    other.up(3);
+    other
+}
+
+#[test]
+fn a_copy_of_an_earlier_releases_folder_cannot_reach_the_original() {
+    let original = Cluster::new(3);
+    let group = original.create_pairs(1);
+    let saved = group.save(&group.cancellations(0..1));
+    expect_success(original.down());
+    // An earlier release left no such file.
+    std::fs::remove_file(original.path("home")).unwrap();
+    let other = start_a_copy(&original);
+    expect_success(other.down());
+    original.up(3);
+
+    let words = ["cluster", "delete", group.field("job"), "--timeout", "1s"];
+    assert_eq!(
+        other.command(&words).output().unwrap().status.code(),
+        Some(2)
+    );
+    group.expect_contents(&NODES[..3], &saved);
+}
+
+#[test]
+#[should_panic(expected = "the job is gone")]
+fn known_issue_a_copy_that_has_run_apart_brings_its_deletions_back() {
+    let cluster = Cluster::new(3);
+    let group = cluster.create_pairs(1);
+    expect_success(cluster.down());
+    let other = start_a_copy(&cluster);
+    succeed(&mut other.command(&["cluster", "delete", group.field("job")]));
+    expect_success(other.down());
+
+    std::fs::remove_dir_all(cluster.path("node0/data")).unwrap();
+    copy(&other.path("node0/data"), &cluster.path("node0/data"));
+    cluster.up(3);
+    for _ in 0..600 {
+        assert!(
+            !items(&cluster.status()["circuits"]).is_empty(),
+            "the job is gone"
+        );
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}

@@ -18,18 +18,27 @@ use crate::display::note;
 /// Holds the path at which the folder was last started.
 const HOME_FILE: &str = "home";
 
-/// Gives the cluster in `dir` new keys and ports if it was last started at another path, or if its
-/// nodes answer from another folder. `dir` must be canonical.
+/// Gives the cluster in `dir` new keys and ports if it was last started at another path or at an
+/// unknown one, or if its nodes answer from another folder. `dir` must be canonical.
 pub fn separate_from_original(dir: &Path) -> anyhow::Result<()> {
     let (home, here) = (dir.join(HOME_FILE), dir.as_os_str().as_bytes());
     let last = match fs::read(&home) {
         Err(cause) if cause.kind() == NotFound => Vec::new(),
         last => last.with_context(|| home.display().to_string())?,
     };
-    if let Some(cluster) = super::load_local(dir)?
-        && (!last.is_empty() && last != here || has_a_twin(&cluster, dir)?)
-    {
-        separate(&cluster, dir)?;
+    if let Some(cluster) = super::load_local(dir)? {
+        let folders = || (cluster.members().iter()).map(|it| NodeFolder::new(dir, &it.name));
+        if !last.is_empty() && last != here || has_a_twin(&cluster, dir)? {
+            separate(&cluster, dir, "was copied or moved")?;
+        } else if last.is_empty() && folders().any(|it| it.has_data()) {
+            // An earlier release recorded no path. It stays unknown while nodes use the old keys.
+            for folder in folders() {
+                if folder.is_running()? || still_answers(&cluster, &folder) {
+                    return Ok(());
+                }
+            }
+            separate(&cluster, dir, "does not show whether it is a copy")?;
+        }
     }
     if last != here {
         fs::write(&home, here).with_context(|| home.display().to_string())?;
@@ -69,12 +78,12 @@ fn still_answers(cluster: &Cluster, folder: &NodeFolder) -> bool {
     Target::of(cluster.path()).run(ask).is_ok()
 }
 
-fn separate(cluster: &Cluster, dir: &Path) -> anyhow::Result<()> {
+fn separate(cluster: &Cluster, dir: &Path, cause: &str) -> anyhow::Result<()> {
     let mut members = cluster.members().to_vec();
     for Member { name, .. } in &members {
         ensure!(
             !NodeFolder::new(dir, name).is_running()?,
-            "{} was copied or moved, and {name} is running; run `cluster down` first",
+            "{} {cause}, and {name} is running; run `cluster down` first",
             dir.display()
         );
     }
@@ -84,7 +93,7 @@ fn separate(cluster: &Cluster, dir: &Path) -> anyhow::Result<()> {
     cluster.renew_keys()?;
     Cluster::init(dir, members)?;
     note(format_args!(
-        "note: {} was copied or moved, so it has new keys and ports",
+        "note: {} {cause}, so it has new keys and ports",
         dir.display()
     ));
     Ok(())
