@@ -17,7 +17,7 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use regraft_check::{MAX_BRIDGED_PROOFS, Summary, bridge_header, is_proof_file, proof_count};
-use regraft_circuit::Cost;
+use regraft_circuit::{Cost, NonClifford};
 
 use super::deadline::{Deadline, GLANCE, GRACE, Task};
 use super::desk::{Desk, Examiner};
@@ -326,6 +326,19 @@ impl Destination {
         }))
     }
 
+    /// Whether an `earlier` result has more rotations of some kind than the input, and a `new` one has not.
+    fn alone_adds_rotations(&self, earlier: &Counts, new: &Counts) -> bool {
+        let exceeds = |counts: &Counts, limit: NonClifford| {
+            let own = counts.non_clifford;
+            own.t > limit.t || own.other_rotations > limit.other_rotations
+        };
+        exceeds(earlier, new.non_clifford) && {
+            let gates = self.original.checker.library().gate_set();
+            let input = NonClifford::of(&self.original.circuit(), gates);
+            exceeds(earlier, input) && !exceeds(new, input)
+        }
+    }
+
     /// Keeps copies of the earlier pair, and says that `reason` holds for it.
     fn set_aside(&self, reason: &str) -> anyhow::Result<()> {
         let [circuit, proof] = files::set_aside(self.paths(), "unproved")?;
@@ -374,6 +387,13 @@ impl Destination {
         // If a step fails, the next attempt starts from what it finds.
         let begun = self.bridge.lock().take();
         match &earlier {
+            Earlier::Valid(figures, _) | Earlier::InOtherWords(figures, _)
+                if !examination.is_own
+                    && cost(&figures.after) < own
+                    && self.alone_adds_rotations(&figures.after, &pair.figures.after) =>
+            {
+                self.set_aside("is cheaper, but has more T gates or rotations than its input")?;
+            }
             Earlier::Valid(figures, _) => {
                 // A checkpoint may be spelt in fewer gates than what follows it. The clock must not
                 // decide the bytes of a run of tries, so there it stays only for what it replaced.

@@ -231,3 +231,24 @@ fn many_results_are_written_with_few_open_files() {
         assert!(output.status.success(), "{}", stderr(&output));
     }
 }
+
+/// Release b029919 wrote the pair, and merged two rotations into a T gate.
+#[test]
+fn a_cheaper_result_with_more_t_gates_than_its_input_is_set_aside() {
+    let desk = Desk::new();
+    let earlier = include_str!("merged/output.qasm");
+    desk.write("in/a.qasm", include_str!("merged/input.qasm"));
+    desk.write("out/a.qasm", earlier);
+    fs::write(
+        desk.path("out/a.proof"),
+        include_bytes!("merged/output.proof"),
+    )
+    .unwrap();
+    desk.succeed(VERIFY);
+    let run = desk.run("optimize in --out out --tries 1k --json");
+    let report: serde_json::Value = serde_json::from_slice(&run.stdout).unwrap();
+    assert_eq!(report["circuits"][0]["after"]["t"], 0);
+    assert!(run.status.success() && stderr(&run).contains("more T gates"));
+    assert_eq!(desk.read("out/a.qasm.unproved-1"), earlier);
+    desk.succeed(VERIFY);
+}
