@@ -66,12 +66,19 @@ def optimize(
         CircuitsFailedError: some inputs could not be read or searched. The others are done.
         RegraftError: nothing could be done.
     """
+    return optimize_listed(inputs, out, options, None)
+
+
+def optimize_listed(
+    inputs: StrPath | Iterable[StrPath], out: StrPath, options: Options, job_list: Path | None
+) -> Report:
+    """As `optimize`. A cluster job's ID is added to `job_list` before the job begins."""
     check_names(options)
     paths = [inputs] if isinstance(inputs, str | os.PathLike) else list(inputs)
     seconds = options.get("time")
     time = None if seconds is None else f"{round(seconds * 1000)}ms"
     with _as_flag(options.get("coupling")) as coupling:
-        flags = {**options, "out": out, "time": time, "coupling": coupling}
+        flags = {**options, "out": out, "time": time, "coupling": coupling, "job-list": job_list}
         report = Report.from_json(run("optimize", paths, flags), Path(out))
     if report.failures or any(circuit.fault for circuit in report.circuits):
         raise CircuitsFailedError(report)

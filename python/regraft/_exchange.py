@@ -25,9 +25,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, Generic, TypeVar
 
-from regraft._api import CircuitsFailedError, Options, check_names, optimize, verify
-from regraft._program import RegraftError, delete_job
-from regraft._results import CircuitReport, Report
+from regraft._api import Options, check_names, optimize_listed, verify
+from regraft._program import RegraftError, StrPath, delete_job
+from regraft._results import CircuitReport
 
 Angle = Any
 """A float, or one of the compiler's own expressions."""
@@ -60,22 +60,22 @@ def pass_options(options: Options) -> Options:
 
 def _optimize_once(source: Path, out: Path, options: Options) -> CircuitReport:
     """Optimises a pass's circuit. Its job on a cluster is of no use afterwards, and is deleted."""
+    cluster, listed = options.get("cluster"), source.with_name("job")
     try:
-        report = optimize(source, out, **options)
-    except CircuitsFailedError as error:
-        _delete_job_of(error.report, options)
-        raise
-    _delete_job_of(report, options)
+        report = optimize_listed(source, out, options, None if cluster is None else listed)
+    finally:
+        if cluster is not None and listed.exists():
+            for job in listed.read_text(encoding="utf-8").split():
+                _delete_or_warn(job, cluster)
     (circuit,) = report.circuits
     return circuit
 
 
-def _delete_job_of(report: Report, options: Options) -> None:
-    if report.job is not None and (cluster := options.get("cluster")) is not None:
-        try:
-            delete_job(report.job, cluster)
-        except RegraftError as error:
-            warnings.warn(f"job {report.job} is still on the cluster: {error}", stacklevel=1)
+def _delete_or_warn(job: str, cluster: StrPath) -> None:
+    try:
+        delete_job(job, cluster)
+    except RegraftError as error:
+        warnings.warn(f"job {job} may still be on the cluster: {error}", stacklevel=1)
 
 
 @contextmanager

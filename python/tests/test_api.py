@@ -1,7 +1,9 @@
 """The API on files."""
 
 import pickle
+import signal
 import subprocess
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,6 +11,7 @@ import numpy as np
 import pytest
 from pytket.circuit import Circuit
 from qiskit import QuantumCircuit
+from qiskit.circuit.random import random_circuit
 from qiskit.quantum_info import Operator
 
 import regraft
@@ -112,3 +115,27 @@ def test_both_passes_run_on_a_cluster_and_leave_no_job(cluster: Path) -> None:
     np.testing.assert_allclose(other.get_unitary(), unitary, atol=1e-10)
     status = [str(program()), "status", "--json", f"--cluster={cluster}"]
     assert b"circuit.qasm" not in subprocess.run(status, check=True, capture_output=True).stdout
+
+
+def test_an_interrupted_pass_leaves_no_job(cluster: Path) -> None:
+    status = [str(program()), "status", "--json", f"--cluster={cluster}"]
+    caller, ended = threading.get_ident(), threading.Event()
+
+    def has_a_job() -> bool:
+        return b"circuit.qasm" in subprocess.run(status, check=True, capture_output=True).stdout
+
+    def interrupt() -> None:
+        while not ended.wait(0.1):
+            if has_a_job():
+                signal.pthread_kill(caller, signal.SIGINT)
+                return
+
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    threading.Thread(target=interrupt).start()
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            qiskit.RegraftPass(time=60, cluster=cluster)(random_circuit(10, 100, seed=1))
+    finally:
+        ended.set()
+        signal.signal(signal.SIGINT, handler)
+    assert not has_a_job()
