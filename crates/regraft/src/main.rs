@@ -10,6 +10,7 @@ mod display;
 mod exhaustion;
 mod outlet;
 mod signals;
+mod whole;
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal, Write};

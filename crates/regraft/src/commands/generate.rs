@@ -13,6 +13,7 @@ use regraft_generate::{Batch, Family, Recipe, Shape};
 
 use crate::arguments::parse_count;
 use crate::outlet::Stdout;
+use crate::whole;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -141,11 +142,8 @@ fn write(path: &Path, recipe: &Recipe) -> anyhow::Result<Cost> {
         fs::create_dir_all(folder)?;
     }
     let (circuit, gate_set) = (recipe.build()?, GateSet::nam());
-    write_qasm(
-        &Frame::plain(circuit.wires),
-        &circuit,
-        &gate_set,
-        &mut File::create(path)?,
-    )?;
+    whole::fill(path, File::create(path)?, |file| {
+        write_qasm(&Frame::plain(circuit.wires), &circuit, &gate_set, file)
+    })?;
     Ok(gate_set.cost_of(&circuit))
 }

@@ -8,9 +8,9 @@ use std::time::Instant;
 use anyhow::Context;
 use regraft_rules::{Library, LibraryError, StageOff};
 
-/// Make, import, complete and check rule libraries.
 use crate::display::note;
 use crate::outlet::Stdout;
+use crate::whole;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -169,7 +169,7 @@ fn write(library: &Library, out: Option<&Path>) -> anyhow::Result<()> {
     let text = library.text().as_bytes();
     match out {
         Some(path) => std::fs::File::create_new(path)
-            .and_then(|mut file| file.write_all(text))
+            .and_then(|file| whole::fill(path, file, |file| file.write_all(text)))
             .with_context(|| format!("cannot write {}", path.display()))?,
         None => Stdout.write_all(text)?,
     }

@@ -1,5 +1,7 @@
 //! The program among other tools: completions, pipes and counts.
 
+use std::process::Command;
+
 use crate::harness::{Desk, HEADER, stderr};
 
 #[test]
@@ -31,4 +33,22 @@ fn a_reader_that_has_gone_ends_a_command_quietly_and_costs_no_result() {
         assert!(!stderr(&output).contains("error"), "{line}");
     }
     desk.succeed("verify a.qasm out/a.qasm out/a.proof");
+}
+
+#[test]
+fn a_library_or_circuit_that_cannot_be_written_whole_leaves_no_file() {
+    for line in ["rules complete h-x-rz-cx", "generate --gates 5000"] {
+        let (desk, line) = (Desk::new(), format!("{line} --out made"));
+        let output = Command::new("sh")
+            .args(["-c", "trap '' XFSZ && ulimit -f 4 && exec \"$@\"", "sh"])
+            .arg(env!("CARGO_BIN_EXE_regraft"))
+            .args(line.split(' '))
+            .current_dir(desk.path(""))
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(2), "{line}");
+        assert!(stderr(&output).contains("cannot write made"), "{line}");
+        assert!(!desk.path("made").exists(), "{line}");
+        desk.succeed(&line);
+    }
 }
