@@ -112,7 +112,8 @@ pub enum Refusal {
     #[error("invalid record: {0}")]
     Invalid(String),
     /// The group has [halted](crate::Halt), so no diff is confirmed any more, not even one that it holds.
-    #[error("the group's search has ended, and it confirms no more diffs")]
+    /// Once it is [closed](crate::Closure), neither is a new selection.
+    #[error("the group's search has ended, and the record comes too late")]
     Halted,
 }
 

@@ -384,5 +384,5 @@ fn a_closed_group_refuses_selections_and_a_closure_needs_its_own() {
     assert!(!close(&mut group, 0, Some(later.rank()), false));
     assert!(close(&mut group, 0, first, false));
     let refusal = group.save(1, Record::from(later).into());
-    assert!(matches!(refusal, Err(Refusal::Invalid(_))), "{refusal:?}");
+    assert_eq!(refusal, Err(Refusal::Halted));
 }

@@ -10,17 +10,22 @@ use super::{Fault, History, Outcome, Rooted};
 use crate::Record;
 
 impl History {
-    /// Does [`History::add`] for a client's record.
-    pub fn admit(&mut self, record: &Record) -> Result<Outcome, Fault> {
+    /// Does [`History::add`] for a client's record. `None` for a new selection in a closed group. That is
+    /// not invalid, since a replica that got it earlier may still pass it on.
+    pub fn admit(&mut self, record: &Record) -> Result<Option<Outcome>, Fault> {
         let is_closed = self.mark.closure.is_some();
         match (record, self.rooted.as_deref_mut()) {
             (Record::Rewrite(rewrite), Some(rooted)) => rooted.admit_rewrite(rewrite)?,
             (Record::Selection(selection), Some(rooted)) => {
-                rooted.admit_selection(selection, is_closed)?;
+                match rooted.selections.rank_of(selection.id())? {
+                    Some(_) => {}
+                    None if is_closed => return Ok(None),
+                    None => rooted.admit_new_selection(selection)?,
+                }
             }
             _ => {}
         }
-        self.add(record, false)
+        self.add(record, false).map(Some)
     }
 }
 
@@ -39,13 +44,7 @@ impl Rooted {
         }
     }
 
-    fn admit_selection(&mut self, selection: &Selection, is_closed: bool) -> Result<(), Fault> {
-        if self.selections.rank_of(selection.id())?.is_some() {
-            return Ok(());
-        }
-        if is_closed {
-            return Err(Fault::invalid("the group is closed: its best is final"));
-        }
+    fn admit_new_selection(&mut self, selection: &Selection) -> Result<(), Fault> {
         let [before, after] = self.selections.rotations_added(&self.ledger, selection)?;
         // An earlier release may have saved a parent that is over the bound already.
         let rises = |count: fn(NonClifford) -> i64| count(after) > count(before).max(0);

@@ -64,6 +64,12 @@ impl Intake {
             .first_key_value()
             .map(|(_, oldest)| oldest.due_ms)
     }
+
+    /// Drops the rest of an open batch, and tells who waits for its answer.
+    fn dismiss(&mut self, party: Party) -> Token {
+        self.room.evict(party);
+        self.admissions.remove(&party).expect("it is open").token
+    }
 }
 
 impl Replica {
@@ -131,7 +137,7 @@ impl Replica {
             return Ok(());
         };
         match self.history.admit(&record) {
-            Ok(outcome) => {
+            Ok(Some(outcome)) => {
                 admission.left -= 1;
                 if let Record::Diff(_) = record {
                     admission.receipt.new_diffs += u32::from(outcome != Outcome::Duplicate);
@@ -152,21 +158,21 @@ impl Replica {
                     self.promise_if_complete(party);
                 }
             }
+            Ok(None) => {
+                let token = self.intake.dismiss(party);
+                self.refuse(token, Refusal::Halted);
+            }
             Err(Fault::Missing(need)) => {
                 let weight = record.weight();
                 self.intake.room.park(party, need, record, weight);
             }
             Err(Fault::Invalid(cause)) => {
-                let token = admission.token;
-                self.intake.admissions.remove(&party);
-                self.intake.room.evict(party);
+                let token = self.intake.dismiss(party);
                 self.counts.invalid += 1;
                 self.refuse(token, Refusal::Invalid(cause));
             }
             Err(Fault::Disk(error)) if NoMemory::of(&error).is_some() => {
-                let token = admission.token;
-                self.intake.admissions.remove(&party);
-                self.intake.room.evict(party);
+                let token = self.intake.dismiss(party);
                 self.push_back(token);
             }
             Err(Fault::Disk(error)) => return Err(error.into()),
