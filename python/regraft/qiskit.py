@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache, partial, reduce
+from math import isclose
 from operator import add
 from typing import Unpack
 
@@ -43,6 +44,8 @@ _NAMES = {name: name for name in _SAME_NAME.split()} | {
     "rcccx": "rc3x",
 }
 _STANDARD = get_standard_gate_name_mapping()
+# Qiskit may expand a group, in time that is exponential in its size.
+_GROUP_PARAMETERS = 8
 
 
 class RegraftPass(TransformationPass):  # type: ignore[misc]
@@ -79,7 +82,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         builder = Builder(_total, _make_gate, CircuitInstruction, rebuild)
         lines = _lines(dag, exchange, parameters)
         result, phase, self.property_set["regraft"] = exchange.run(lines, builder)
-        result.global_phase = _total([result.global_phase, *phase])
+        result.global_phase = _total([result.global_phase, *_grouped(phase)])
         return result
 
 
@@ -181,6 +184,24 @@ def _as_linear(angle: ParameterExpression) -> tuple[float, list[tuple[float, Ang
 def _total(terms: list[Angle]) -> Angle:
     """Adds one term at a time. Qiskit takes minutes to add two sums of a hundred terms."""
     return reduce(add, terms)
+
+
+def _grouped(terms: Iterable[Angle]) -> Iterator[Angle]:
+    """The same sum in fewer terms, such as `(a + b + ...) * 0.5`. For each parameter that it binds,
+    Qiskit takes time that is quadratic in the terms."""
+    by_factor: dict[float, list[Angle]] = {}
+    for term in terms:
+        match _as_linear(term) if isinstance(term, ParameterExpression) else None:
+            # With no factor to enclose it, a group would be a sum that is added to a sum.
+            case (0, [(factor, parameter)]) if not isclose(abs(factor), 1):
+                by_factor.setdefault(factor, []).append(parameter)
+            case _:
+                yield term
+    for factor, parameters in by_factor.items():
+        # Qiskit's own order, which it is slow to restore: by name, and a vector's by index.
+        parameters.sort(key=lambda it: (it.name.partition("[")[0], len(it.name), it.name))
+        for start in range(0, len(parameters), _GROUP_PARAMETERS):
+            yield _total(parameters[start : start + _GROUP_PARAMETERS]) * factor
 
 
 def _make_gate(name: str, angles: list[Angle]) -> Gate:

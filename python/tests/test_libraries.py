@@ -102,6 +102,37 @@ def test_a_phase_of_hundreds_of_parameters_is_quickly_made(
     assert twice.parameters == circuit.parameters
 
 
+def test_a_phase_of_thousands_of_parameters_is_quickly_bound() -> None:
+    """With a term for each parameter, this takes minutes."""
+    circuit = library.n_local(100, "u", "cx", "linear", reps=8)
+    result = qiskit.RegraftPass(tries=100)(circuit)
+    start = time.process_time()
+    bound = result.assign_parameters(np.ones(circuit.num_parameters))
+    assert time.process_time() - start < 40
+    assert not bound.parameters
+
+
+def test_a_phase_of_many_kinds_of_term_keeps_its_value() -> None:
+    circuit, rng = QuantumCircuit(2), np.random.default_rng(1)
+    for index in range(140):
+        a = Parameter(f"a{index}")
+        angle = [a, -a, 2 * a, -2 * a, a / 3 + 0.1, a.sin(), a * a][index % 7]
+        circuit.h(0)
+        circuit.p(angle, 0)
+        if index % 2:
+            circuit.cp(angle, 0, 1)
+    result = qiskit.RegraftPass(tries=100)(circuit)
+    values = rng.uniform(-4, 4, circuit.num_parameters)
+    assert Operator(result.assign_parameters(values)) == Operator(circuit.assign_parameters(values))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_known_issue_the_global_phase_gathers_every_parameter() -> None:
+    """Qiskit is slow to compose such a phase, and cannot save a long one."""
+    result = qiskit.RegraftPass(tries=100)(library.z_feature_map(300))
+    assert len(getattr(result.global_phase, "parameters", ())) < 100
+
+
 @pytest.mark.parametrize("angle", [math.nan, math.inf])
 def test_an_angle_that_is_no_number_is_named(angle: float) -> None:
     circuit = QuantumCircuit(1)
