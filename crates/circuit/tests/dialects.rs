@@ -39,6 +39,31 @@ fn a_qubit_that_had_a_gate_keeps_one_for_braket() {
 }
 
 #[test]
+fn a_qubit_that_an_own_gate_leaves_idle_gets_no_gate_for_braket() {
+    let head = "OPENQASM 3.0; qubit[4] q;";
+    let own = "gate f a,b,c,d { cnot a,c; i d; } gate g b,a,c,d { inv @ f a,b,c,d; }";
+    for call in ["f q[0],q[1],q[2],q[3];", "g q[1],q[0],q[2],q[3];"] {
+        let text = result(&format!("{head} {own} {}", call.repeat(3)), &GateSet::nam());
+        assert_eq!(
+            text,
+            format!("{head} i q[3];{}", " cnot q[0],q[2];".repeat(3))
+        );
+    }
+    let phased = "gate f a { gphase(1); x a; } gate g a,b { f b; } g q[0],q[1];";
+    assert!(result(&format!("{head} {phased}"), &GateSet::nam()).contains("i q[0];"));
+}
+
+#[test]
+#[should_panic(expected = "Braket's circuit gains a qubit")]
+fn known_issue_a_bare_barrier_names_idle_qubits_in_a_braket_result() {
+    let text = result(
+        "OPENQASM 3.0; qubit[2] q; x q[0]; barrier;",
+        &GateSet::nam(),
+    );
+    assert!(!text.contains("q[1]"), "Braket's circuit gains a qubit");
+}
+
+#[test]
 fn a_file_that_braket_could_not_read_gets_the_standard_include() {
     for body in ["cx q[0], q[1]; if (b) si q[0];", "U(1,2,3) q[0];"] {
         let text = result(

@@ -37,6 +37,9 @@ pub(super) struct Definition {
     pub has_copied_part: bool,
     /// Whether another gate has the name by which a result would be seen to hold a standard gate.
     pub is_displaced: bool,
+    /// The positions of the qubits on which a file's own gate runs no gate, in order.
+    /// `None` if it has a `gphase`, which Braket runs on other qubits too.
+    idle: Option<Vec<u32>>,
     /// The lines that its file has before it.
     pub annotations: String,
     pairs: OnceLock<Pairs>,
@@ -115,6 +118,28 @@ impl Call {
     }
 }
 
+impl Body {
+    /// See [`Definition::idle`].
+    fn idle(&self, qubits: usize) -> Option<Vec<u32>> {
+        Some(match self {
+            Body::GlobalPhase => return None,
+            Body::Calls(calls) => {
+                let mut is_idle = vec![true; qubits];
+                for call in calls {
+                    call.target.idle.as_ref()?;
+                    (call.target.busy(&call.qubits)).for_each(|it| is_idle[it as usize] = false);
+                }
+                Vec::from_iter((0..qubits as u32).filter(|&it| is_idle[it as usize]))
+            }
+            Body::Alias { written: inner, .. } | Body::Modified { target: inner, .. } => {
+                let controls = (qubits - inner.qubits) as u32;
+                Vec::from_iter(inner.idle.as_ref()?.iter().map(|it| it + controls))
+            }
+            _ => Vec::new(),
+        })
+    }
+}
+
 impl Definition {
     pub fn new(name: &str, parameters: usize, qubits: usize, body: Body) -> Definition {
         let size = |target: &Arc<Definition>| (target.calls, target.depth);
@@ -168,6 +193,7 @@ impl Definition {
         let has_copied_part =
             matches!(body, Body::Copied(..)) || any_part(|part| part.has_copied_part);
         Definition {
+            idle: body.idle(qubits),
             name: name.to_owned(),
             parameters,
             qubits,
@@ -192,6 +218,7 @@ impl Definition {
         Definition {
             origin,
             has_wide_gate,
+            idle: (!matches!(self.body, Body::GlobalPhase)).then(Vec::new),
             ..self
         }
     }
@@ -199,6 +226,13 @@ impl Definition {
     /// The pairs of its qubits that it runs two-qubit gates on.
     pub fn pairs(&self) -> &Pairs {
         self.pairs.get_or_init(|| Pairs::of_gate(self))
+    }
+
+    /// Those `operands` of a call that are not [idle](Definition::idle).
+    pub fn busy(&self, operands: &[u32]) -> impl Iterator<Item = u32> {
+        let idle = self.idle.as_deref().unwrap_or_default();
+        let is_busy = |(_, position): &(_, u32)| idle.binary_search(position).is_err();
+        operands.iter().zip(0..).filter(is_busy).map(|(&it, _)| it)
     }
 
     /// Whether it is a built-in gate that runs its one pair both ways.

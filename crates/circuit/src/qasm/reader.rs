@@ -501,7 +501,11 @@ impl<'a> Reader<'a> {
                 operands.iter().map(|operand| operand.wire(round)).collect();
             check_qubits(cursor, gate, &wires)?;
             if self.dialect == Dialect::Braket {
-                self.busy.extend(&wires);
+                // A result names every operand of a kept call, and the highest hardware qubit.
+                match template.fences.is_empty() && !self.registers.has_hardware_qubits() {
+                    true => self.busy.extend(gate.busy(&wires)),
+                    false => self.busy.extend(&wires),
+                }
             }
             (self
                 .lowered
