@@ -146,6 +146,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 One entry for each: who found it, how it showed, its cause, the fix, its cost and its test.
 
 - [A 33rd new job waited for an older one's first pass](bug-33rd-new-job-waited.md)
+- [A copy from before a whole restore deletes a job again](bug-abandoned-deletion-came-back.md)
 - [`status` gave no advice when ready replicas shared a machine](bug-advice-counts-replicas.md)
 - [A healthy job that lacked time got a `fault`](bug-ample-time-misjudged.md)
 - [`verify` accepted two inputs in another order](bug-annotation-taken-for-a-gate.md)
@@ -158,6 +159,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A written best was replaced by the bare input](bug-best-fell-back-to-input.md)
 - [A fresh best was lost when disks were replaced after a closing](bug-best-lost-after-half-closing.md)
 - [A better selection hid that a round's pick was lost](bug-better-selection-hides-lost-pick.md)
+- [A Braket result gained a qubit](bug-braket-result-gained-a-qubit.md)
 - [A kill during a rerun left a damaged proof](bug-bridge-of-two-proofs.md)
 - [Added machines never widened a small catalogue](bug-catalogue-never-widens.md)
 - [Catch-up fetched each page many times](bug-catch-up-fetched-pages-again.md)
@@ -167,6 +169,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The promise check missed answers that were wrongly fresh](bug-check-missed-stale-answers.md)
 - [The promise check wanted a final result to be stale](bug-check-refused-a-final-result.md)
 - [A run could keep its own checkpoint](bug-checkpoint-kept.md)
+- [Cirq could not read an OpenQASM 3 result with `ecr`](bug-cirq-could-not-read-ecr.md)
 - [The client key could make a wiped replica ready](bug-client-could-found-old-group.md)
 - [A client that could not reach one node never closed that node's groups](bug-client-cut-from-steward.md)
 - [A running client could not follow a move through its spare](bug-client-ignored-spares.md)
@@ -177,7 +180,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A job's end shut out saved diffs, and called the result fresh](bug-closed-before-extraction.md)
 - [A circuit with a majority and a steward ended stale](bug-closing-waited-for-silent-replicas.md)
 - [A failed read of the cluster file was never repeated](bug-cluster-file-read-once.md)
+- [A client near its memory limit now and then lost a result](bug-compression-did-not-wait-for-memory.md)
 - [A final best was confirmed after its client had ended](bug-confirmation-cut-off.md)
+- [A copy that has run apart deletes a job of the original](bug-copy-of-another-history.md)
 - [A report took its counts from a replica that was cut off](bug-counts-from-cut-off-replica.md)
 - [A map was not applied to gates in fences](bug-coupling-skips-fences.md)
 - [After a cut circuit had moved, `fetch` still needed old replicas](bug-cut-circuit-needs-old-replicas.md)
@@ -230,37 +235,44 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An index with forged checksums passed a start](bug-forged-index-passed-a-start.md)
 - [A log with forged checksums passed a start](bug-forged-log-passed-a-start.md)
 - [A gain was never chosen once its ancestors were forgotten](bug-forgotten-ancestors.md)
+- [A fresh best was lost when four replicas took a closure without the fifth](bug-four-closed-too-early.md)
 - [Under a `ulimit`, a second job aborted nodes that were empty](bug-freed-memory-stayed-mapped.md)
 - [A read was fresh though saved diffs were still unweighed](bug-fresh-before-extraction.md)
 - [A beaten answer was called fresh](bug-fresh-without-evidence.md)
 - [A full disk could still end every start, or keep the catalogue stopped](bug-full-disk-ended-every-start.md)
 - [No job could be deleted once the disks were full](bug-full-disks-could-not-be-emptied.md)
+- [A batch that full disks kept out of the store exited 0](bug-full-disks-no-fault.md)
 - [A node with a full disk was given new circuits](bug-full-node-gets-circuits.md)
 - [A node whose disk had filled exited at every start](bug-full-node-never-starts.md)
 - [The report's gain was lost or counted twice at a takeover](bug-gain-counts-lost.md)
 - [A circuit placed on the catalogue's machines could not move](bug-group-on-the-catalogue.md)
 - [A group on two machines went on saving](bug-group-on-two-machines-saved.md)
+- [`fetch` took its guess at an earlier job's directions for the map](bug-guess-became-the-map.md)
 - [A circuit was halted for a round that did not fit](bug-halted-without-room.md)
 - [Closing the terminal lost a local run's search](bug-hangup-lost-the-search.md)
 - [Harmless names were refused](bug-harmless-names-refused.md)
 - [A worker's harvest aborted its node](bug-harvest-aborted-a-node.md)
+- [In a batch, a valid file with no header failed with a false syntax error](bug-headerless-line-misread.md)
 - [The test of a huge batch needs a quick machine](bug-huge-batch-test-needed-a-quick-machine.md)
 - [A terminal that had hung up, or a non-blocking pipe, gave exit 2](bug-hung-up-or-non-blocking-output.md)
 - [Workers idled from the end of a round that nothing followed](bug-idle-after-round.md)
 - [`cluster init` and `cluster up` could replace keys that were in use](bug-init-replaces-keys.md)
 - [`cluster init` undid a replacement](bug-init-undoes-a-replacement.md)
 - [Arguments lost their types on the way to Braket](bug-integer-arguments.md)
+- [An interrupted pass left its job on the cluster](bug-interrupted-pass-left-its-job.md)
 - [One replica's invalid record stopped all its peers](bug-invalid-record-stopped-peers.md)
 - [The names in a kept definition captured the file's own](bug-invented-names-captured.md)
 - [A node whose host name has only an IPv6 address could not be reached](bug-ipv6-name.md)
 - [Two jobs could share an ID](bug-job-id-collision.md)
 - [Braket divided a kept gate's parameter as an integer](bug-kept-gate-divided-integers.md)
+- [A rerun kept an earlier release's result with more T gates than its input](bug-kept-result-had-more-t-gates.md)
 - [A kept result had the idle qubits of another input](bug-kept-result-idle-qubits.md)
 - [Verifying an earlier result overran `--time`](bug-kept-result-overruns-time.md)
 - [Keys never expire](bug-keys-never-expire.md)
 - [A batch that did not fit in memory killed the client](bug-large-batch-killed-the-client.md)
 - [Gain that was saved after a round's cut had to be found again](bug-late-gain-not-carried.md)
 - [A late round took the workers off the current one](bug-late-round-wins.md)
+- [A selection was called invalid, and then saved](bug-late-selection-called-invalid.md)
 - [A client that had used up its time said that it could not reach the cluster](bug-late-start-blamed-the-cluster.md)
 - [A later definition changed an earlier call](bug-later-definition.md)
 - [`verify` accepted malformed lemmas, and `explain --lemma` any input](bug-lemmas-unchecked.md)
@@ -316,6 +328,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A rerun with an imported library replaced a cheaper result, with no copy](bug-other-numbering-of-gates.md)
 - [A node that sought a peer at its former address looked ready](bug-outdated-address-looked-ready.md)
 - [A node that had missed the new cluster file looked ready](bug-outdated-node-looked-ready.md)
+- [A file's own `ccz` or `swap` came back off its device](bug-own-definition-left-its-device.md)
 - [A file was refused for a gate called `rz_custom`](bug-own-gate-taken-for-renamed.md)
 - [A Braket file with its own `i` or `v` was refused](bug-own-i-refused.md)
 - [A file's own `crz` got a float for an integer](bug-own-standard-gate-got-a-float.md)
@@ -329,12 +342,15 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Both passes raised ValueError on pi times a parameter](bug-pass-pi-times-parameter.md)
 - [A pause across the deadline threw a whole run away](bug-pause-discarded-batch.md)
 - [The test of a paused client failed now and then](bug-paused-client-test-hung-up.md)
+- [PennyLane's OpenQASM 3 reader takes an input, and not its result](bug-pennylane-cannot-read-results.md)
 - [Fences lost their phase](bug-phase-of-fences.md)
+- [The Qiskit pass's result took minutes to bind](bug-phase-slow-to-bind.md)
 - [A long file was lowered differently on several threads](bug-pieces-read-otherwise.md)
 - [`(-pi)**17` was refused as not real](bug-power-of-a-negative-number.md)
 - [A fractional power of zero was refused](bug-power-of-zero.md)
 - [The page on proofs did not describe the bytes](bug-proof-format-page.md)
 - [The pytket pass did not cancel a rotation against its inverse](bug-pytket-inverse.md)
+- [pytket read a Quantinuum result with `cp` as another circuit](bug-pytket-misread-cp.md)
 - [The pytket pass broke a circuit that reads the shot number](bug-pytket-shot-number.md)
 - [A race switched the stages' budgets off](bug-race-switched-budgets-off.md)
 - [A read error beside two new disks gave an empty circuit as fresh](bug-read-error-beside-new-disks.md)
@@ -371,6 +387,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A review aborted a node that was short of memory](bug-review-aborted-a-node.md)
 - [A better rival of an old diff was not chosen, even by a review](bug-review-freezes-too.md)
 - [A review lost the sequels of what it evicted](bug-review-lost-sequels.md)
+- [After an upgrade, a better rival was never chosen if the best had more T gates than the input](bug-review-lost-to-a-best-over-the-bound.md)
 - [A review missed gain that takes a diff and its child](bug-review-misses-families.md)
 - [A review counted as done when nothing showed that it was owed](bug-review-taken-as-done.md)
 - [A file of rewrites was replaced without a copy](bug-rewrites-file-replaced.md)
@@ -383,12 +400,14 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Many cancellations on one wire took quadratic time](bug-runs-of-placeholders.md)
 - [Salvage dropped a diff whose parent only another replica had](bug-salvage-dropped-a-child.md)
 - [A replica that lacks the memory to salvage stops](bug-salvage-stops-without-memory.md)
+- [`store save` gave its lines no outcome if it could not look its group up](bug-save-gave-no-outcomes.md)
 - [An earlier job's best was fetched as the bare input, marked fresh](bug-saved-best-fetched-as-input.md)
 - [Setting up a search aborted a client that was short of memory](bug-search-setup-aborted.md)
 - [A job was searched again after its deadline](bug-searched-after-deadline.md)
 - [After a second move, `fetch` needed the first spare](bug-second-move-strands-spare.md)
 - [A saved selection raised the T count of the best](bug-selection-raised-t-count.md)
 - [Of two runs with one `--rewrites` file, the last erased what the other learned](bug-shared-rewrites-lost.md)
+- [With `--tries`, short files of many gates were all read before their turns](bug-short-files-read-before-their-turns.md)
 - [A moment's lack of memory took a group's majority](bug-short-wait-stopped-a-group.md)
 - [A cut circuit moved with no spare of its own group](bug-silent-group-gets-no-spare.md)
 - [A slow reader got half of the report](bug-slow-reader-cut-off.md)
@@ -402,6 +421,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A client could not follow a spare from a selection that the spare lacks](bug-spare-lacks-the-clients-branch.md)
 - [A batch of thousands was not read in time under a hardware library](bug-speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](bug-spelling-overruns-time.md)
+- [A later fresh result is dearer once it is spelt](bug-spelt-best-is-dearer.md)
 - [The report and `verify` counted a spelt input differently](bug-spelt-input-counted-twice.md)
 - [A disk that stalled outside a sync was not noticed](bug-stall-outside-a-sync.md)
 - [A circuit stayed on three stalled disks](bug-stalled-disks-looked-ready.md)
@@ -415,6 +435,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`status` left spares out of a circuit's `groups`](bug-status-omits-spares.md)
 - [A failed sync did not always stop the node, and a failed read did](bug-stop-judged-by-error-kind.md)
 - [A replica that had been stopped could depose a steward that was well](bug-stopped-replica-deposed-a-steward.md)
+- [After a whole restore, a replica that was stopped at the start was never listed again](bug-stopped-replica-never-relisted.md)
 - [A steward that had been stopped handed a first pass out again](bug-stopped-steward-blamed-workers.md)
 - [A steward that answered no request held a worker for 20 s](bug-stuck-steward-held-workers.md)
 - [A first `init` that swapped the storing nodes advised `--allow-few-hosts`](bug-swap-advised-few-hosts.md)
@@ -424,7 +445,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A test's node could not listen on its port](bug-test-lost-its-port.md)
 - [Some tests of nodes showed less than they seemed to](bug-tests-that-showed-nothing.md)
 - [Some tests were weaker than they looked](bug-tests-weaker-than-they-looked.md)
+- [Large inputs that were read side by side ended their job](bug-texts-read-side-by-side.md)
 - [On five to seven machines, losing three can stop a group and the catalogue together](bug-three-of-seven-machines.md)
+- [A library that could not be written whole stayed in place](bug-truncated-library-stayed.md)
 - [`fetch` of a routed `b029919` job wrote a proof that `verify` called damaged](bug-turned-gate-in-a-version-2-proof.md)
 - [With costs on one-qubit gates, a better best was dearer once written](bug-turning-had-a-cost.md)
 - [Two empty disks waited for each other, circuit by circuit](bug-two-empty-disks-waited.md)
@@ -433,17 +456,22 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`verify` refused equal results of files with both `x` and `x_custom`](bug-unkept-gate-took-a-name.md)
 - [A circuit that was out of reach held up workers](bug-unreachable-circuit-holds-workers.md)
 - [A reader that never read blocked the program](bug-unread-log-blocked.md)
+- [A circuit with an unreadable frame had a fresh best](bug-unreadable-frame-read-fresh.md)
 - [An input that was too large to be read aborted its batch](bug-unreadable-input-lost-its-batch.md)
 - [Added nodes that had not started blocked new circuits](bug-unstarted-nodes-block-placement.md)
 - [A log line that could not be written was a panic](bug-unwritable-log.md)
 - [`cluster up` on a copy used the original's nodes](bug-up-on-a-copy.md)
 - [`cluster up` could not start the nodes of a full disk](bug-up-on-a-full-disk.md)
+- [A copy of an earlier release's folder kept the original's keys](bug-up-on-an-earlier-copy.md)
+- [`cluster up` rewrote the file of an earlier release whose nodes were paused](bug-up-over-a-paused-release.md)
 - [`cluster up` hung over nodes of an earlier release](bug-up-over-another-release.md)
 - [`cluster up` could not add a node after one was retired](bug-up-reuses-a-name.md)
 - [An upgrade took a small catalogue for leave to save on few hosts](bug-upgrade-guessed-few-hosts.md)
 - [Nodes whose files had all gone founded their groups anew](bug-vanished-files-founded-anew.md)
 - [Braket's noise simulator skipped the gates of a verbatim box](bug-verbatim-box-folded.md)
+- [`verify` and the report gave different costs for an input on a one-way map](bug-verify-counted-swaps-unturned.md)
 - [`verify` panicked on a valid proof](bug-verify-without-definition-lemma.md)
+- [Circuits that waited for the nodes' memory held up the rest, and had no fault](bug-waited-for-memory-in-silence.md)
 - [A steward whose review had no memory kept its office](bug-waiting-review-kept-its-office.md)
 - [Later diffs stood in for one that was unweighed](bug-weighed-by-count.md)
 - [Ten gates on a wide register ran nodes out of memory](bug-wide-registers.md)
