@@ -8,6 +8,6 @@
 
 **Fix.** zstd's feature `with-rust-allocator`. **Cost:** none, and proofs keep their bytes.
 
-**Left.** A new thread maps its own stacks, and does not wait either. If its second is refused the client dies, as it did in 2 of 24 runs on that machine.
+It was [new threads](bug-threads-took-the-last-memory.md) that had taken the memory.
 
 **Test.** `compression_takes_its_memory_from_the_programs_allocator`.

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use super::destination::{Destination, Figures, Pair, Prepared};
 use super::headroom::Headroom;
 use super::own_reports;
 use super::subject::Subject;
+use crate::blocking::SPARES_THREADS;
 use crate::files::{Disk, Folder, Synced};
 
 /// How much of all ledgers' entries stays in memory.
@@ -37,6 +39,8 @@ const LEAST_TRIAL_GAP: Duration = Duration::from_millis(250);
 const LEAST_GATHERING: Duration = Duration::from_millis(40);
 /// How many results wait for the disk at once. A file system syncs them together.
 const SYNCS: u64 = 32;
+/// Each takes threads, so a process that spares those has fewer.
+const SPARING_SYNCS: usize = 4;
 /// Each has up to three files open, and together they take a small part of what the process may open.
 const FILE_LIMIT_PER_SYNC: u64 = 16;
 /// How many results may hold their locks, each an open file, for each that may wait for the disk.
@@ -259,7 +263,11 @@ impl Desk {
         pair: Pair,
     ) -> anyhow::Result<Option<Figures>> {
         let _room = self.locks.acquire().await?;
-        let turn = self.syncs.acquire().await?;
+        let turns = match SPARES_THREADS.load(Relaxed) {
+            true => self.syncs_at_once.div_ceil(SPARING_SYNCS),
+            false => 1,
+        };
+        let turn = self.syncs.acquire_many(turns as u32).await?;
         let (files, _lock) = match spawn_blocking(move || destination.prepare(pair)).await?? {
             Prepared::Kept(earlier) => return Ok(Some(earlier)),
             Prepared::New(files, lock) => (files, lock),

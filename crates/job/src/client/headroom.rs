@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use regraft_node::memory_limit::{Gauge, Usage};
 
 use super::Standing;
+use crate::blocking::SPARES_THREADS;
 
 /// What writing a result takes for each gate: the graph as a list, and that read back.
 const WRITING_BYTES_PER_GATE: u64 = 64;
@@ -151,7 +152,9 @@ impl Headroom {
     /// Ends the job if memory runs short while it `is_searching`.
     pub async fn watch(&self, standing: &Standing, is_searching: impl Fn() -> bool) {
         while !standing.interrupted.load(Relaxed) {
-            if let Err(cause) = self.admit_work()
+            let admitted = self.admit_work();
+            SPARES_THREADS.store(admitted.is_err(), Relaxed);
+            if let Err(cause) = admitted
                 && is_searching()
             {
                 tracing::warn!("the search ends early: {cause}");

@@ -47,16 +47,21 @@ fn report_in(folder: &Path) -> Value {
     serde_json::from_slice(&std::fs::read(folder.join("report.json")).unwrap()).unwrap()
 }
 
-#[test]
-#[cfg(target_os = "linux")]
-fn a_client_that_nears_its_limit_ends_the_job_and_writes_every_result() {
-    let cluster = Cluster::searching(1);
+/// The bytes of data that `process` has mapped, while it runs.
+fn mapped_bytes(process: &Node) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", process.0.id())).ok()?;
+    let kib = status.split_once("VmData:")?.1.split_whitespace().next()?;
+    Some(kib.parse::<u64>().ok()? << 10)
+}
+
+/// A client of 100 circuits that is left with so many MiB, and what it has mapped by then.
+fn client_near_its_limit(cluster: &Cluster, left_mib: u64) -> (Node, u64) {
     let (inputs, out) = (cluster.path("in"), cluster.path("out"));
     let generate = ["generate", "--gates=400k", "--circuits=100", "--out"];
     succeed(regraft().args(generate).arg(&inputs));
     let mut command = cluster.command(&["optimize", "--time=1h", "--threads=2"]);
     command.arg(inputs).arg("--out").arg(&out);
-    let mut client = Node::spawn(with_data(1_000, &command).stderr(Stdio::null()));
+    let client = Node::spawn(with_data(1_000, &command).stderr(Stdio::null()));
     eventually("all are saved, and one has gained", || {
         let status = cluster.status();
         let circuits = status["circuits"].as_array().unwrap();
@@ -65,12 +70,31 @@ fn a_client_that_nears_its_limit_ends_the_job_and_writes_every_result() {
         circuits.len() == 100 && circuits.iter().any(has_gained)
     });
     // As if it had grown for long.
-    let pid = client.0.id().to_string();
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let mapped = status.split_once("VmData:").unwrap().1;
-    let mapped_kib: u64 = mapped.split_whitespace().next().unwrap().parse().unwrap();
-    let limit = format!("--data={}", (mapped_kib << 10) + (40 << 20));
+    let (pid, mapped) = (client.0.id().to_string(), mapped_bytes(&client).unwrap());
+    let limit = format!("--data={}", mapped + (left_mib << 20));
     succeed(Command::new("prlimit").args(["--pid", &pid, &limit]));
+    (client, mapped)
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_client_that_ends_for_lack_of_memory_does_not_fill_the_rest_with_threads() {
+    let cluster = Cluster::searching(1);
+    let (mut client, before) = client_near_its_limit(&cluster, 31);
+    let mut most = before;
+    while let Some(mapped) = mapped_bytes(&client) {
+        most = most.max(mapped);
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    assert_eq!(client.0.wait().unwrap().code(), Some(1));
+    assert!(most - before < 29 << 20, "{before} bytes, then {most}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_client_that_nears_its_limit_ends_the_job_and_writes_every_result() {
+    let cluster = Cluster::searching(1);
+    let ((mut client, _), out) = (client_near_its_limit(&cluster, 40), cluster.path("out"));
     assert_eq!(client.0.wait().unwrap().code(), Some(1));
     let report = report_in(&out);
     let circuits = report["circuits"].as_array().unwrap();
