@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use regraft_node::{Client, Error, GroupSpec, Member, NodeName};
-use regraft_store::{GroupId, quorum};
+use regraft_store::{GroupId, SAVED_COPIES, quorum};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
@@ -32,7 +32,11 @@ pub(super) fn is_ample(time: Duration, circuits: usize, gates: u64) -> bool {
 }
 
 /// The fault of a circuit that had ample time and no other, if it `is_sent` to the cluster or not.
-pub(super) fn overload(is_sent: bool) -> String {
+/// It may have spent that time in waiting out a `shortage`.
+pub(super) fn overload(is_sent: bool, shortage: Option<&Error>) -> String {
+    if let Some(shortage) = shortage {
+        return format!("no worker reported on it, after it had waited to be saved: {shortage}");
+    }
     let (what, who) = match is_sent {
         true => ("no worker reported on it", "the nodes are"),
         false => ("it was never sent", "this machine or the cluster is"),
@@ -113,10 +117,13 @@ impl Inquest {
         let late = self.late.get_or_init(|| Survey::take(&hasty)).await;
         let groups = Vec::from_iter(groups.iter().map(|group| &group.replicas[..]));
         let early = self.early.lock();
-        let mut surveys = [late].into_iter().chain(early.iter().rev());
-        let fault = surveys.find_map(|survey| survey.fault(&groups, cluster.catalogue_replicas()));
+        let surveys = || [late].into_iter().chain(early.iter().rev());
+        let fault =
+            surveys().find_map(|survey| survey.fault(&groups, cluster.catalogue_replicas()));
         let is_lost = tallies.iter().any(|tally| tally.has_lost_first_pass);
-        (fault.or(symptom)).or_else(|| is_lost.then(|| LOST_FIRST_PASS.into()))
+        let all = || groups.iter().copied().chain([cluster.catalogue_replicas()]);
+        let unsaving = || surveys().find_map(|survey| all().find_map(|it| survey.lost_saving(it)));
+        (fault.or(symptom).or_else(unsaving)).or_else(|| is_lost.then(|| LOST_FIRST_PASS.into()))
     }
 }
 
@@ -199,6 +206,21 @@ impl Survey {
         let absences = replicas.iter().filter_map(|node| self.absence(node));
         let causes = Vec::from_iter(absences.map(Error::to_string));
         is_majority_lost(replicas, causes.len()).then(|| causes.join("; "))
+    }
+
+    /// Why too few of `replicas` are left to save, though most of them may answer.
+    fn lost_saving(&self, replicas: &[NodeName]) -> Option<String> {
+        let spare = replicas.len().saturating_sub(SAVED_COPIES);
+        let cause = |node: &Witness| {
+            let unreached = replicas.iter().filter(|it| node.unreached.contains(it));
+            let unreached = Vec::from_iter(unreached.map(NodeName::as_str));
+            let cut_off = (unreached.len() > spare)
+                .then(|| format!("{} cannot reach {}", node.name, unreached.join(", ")));
+            node.absence.as_ref().map(Error::to_string).or(cut_off)
+        };
+        let nodes = self.0.iter().filter(|it| replicas.contains(&it.name));
+        let causes = Vec::from_iter(nodes.filter_map(cause));
+        (causes.len() > spare).then(|| format!("too few replicas can save: {}", causes.join("; ")))
     }
 
     /// What is wrong with the disks, if too few are left for a group as large as the `catalogue`.

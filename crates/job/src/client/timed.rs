@@ -349,7 +349,8 @@ impl Job {
                 let cause = inquest.cause(&self.client, self.spare_time(), circuit, symptom);
                 let is_sent = !groups.is_empty();
                 let had_time = self.client.cluster().is_some() && self.timetable.is_ample();
-                (cause.await).or_else(|| had_time.then(|| overload(is_sent)))
+                (cause.await)
+                    .or_else(|| had_time.then(|| overload(is_sent, shortage.lock().as_ref())))
             }
             _ => None,
         };
@@ -427,7 +428,7 @@ impl Job {
     }
 
     /// Saves the circuit that has this `rank` by size, and opens its search. `symptom` is left with
-    /// the last error, and `shortage` with the last that a region has waited out.
+    /// the last error, and `shortage` with the last lack of memory that was waited for.
     async fn submit(
         &self,
         subject: &Arc<Subject>,

@@ -2,7 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod memory;
-mod shortage;
+pub mod shortage;
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;

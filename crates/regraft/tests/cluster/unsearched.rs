@@ -1,5 +1,6 @@
 //! A fault that keeps a circuit from being searched never looks like success.
 
+use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::{Command, Output, Stdio};
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use regraft_store::GroupId;
 use serde_json::Value;
 
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
+use crate::jobs::shortage::claim_all_but;
 
 fn optimize(cluster: &Cluster, time: &str) -> Command {
     let input = cluster.path("a.qasm");
@@ -53,30 +55,37 @@ fn a_time_that_loading_has_used_up_is_not_blamed_on_the_cluster() {
     );
 }
 
-#[test]
-fn workers_that_cannot_reach_the_store_are_a_fault() {
-    let cluster = Cluster::new(5);
-    cluster.kill("node4");
-    // The only node that searches seeks the others at ports where nothing ever answers.
+/// Writes a cluster file for `node` alone, which seeks the others at ports where nothing ever answers.
+fn write_island(cluster: &Cluster, node: &str) -> Vec<TcpListener> {
     let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
     let mut text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
     let mut silent = Vec::new();
-    for member in file
-        .members()
-        .iter()
-        .filter(|it| it.name.as_str() != "node4")
-    {
+    for member in file.members().iter().filter(|it| it.name.as_str() != node) {
         let listener = TcpListener::bind((&*member.host, 0)).unwrap();
         let ports = [member.port, listener.local_addr().unwrap().port()];
         let [own, other] = ports.map(|port| format!("port = {port}\n"));
         text = text.replace(&own, &other);
         silent.push(listener);
     }
-    std::fs::write(cluster.path("island.toml"), text).unwrap();
-    let mut node = regraft();
-    node.args(["node", "--threads=1", "--name=node4", "--cluster"]);
-    node.arg(cluster.path("island.toml")).arg("--data");
-    let _node = Node::spawn(node.arg(cluster.path("island")));
+    std::fs::write(cluster.path(&format!("{node}.toml")), text).unwrap();
+    silent
+}
+
+/// Starts `node` with a cluster file of its own, and its `data` in this folder.
+fn start_apart(cluster: &Cluster, node: &str, threads: &str, data: &str) -> Node {
+    let mut command = regraft();
+    command.args(["node", "--threads", threads, "--name", node, "--cluster"]);
+    command.arg(cluster.path(&format!("{node}.toml")));
+    Node::spawn(command.arg("--data").arg(cluster.path(data)))
+}
+
+#[test]
+fn workers_that_cannot_reach_the_store_are_a_fault() {
+    let cluster = Cluster::new(5);
+    cluster.kill("node4");
+    // It is the only node that searches.
+    let _silent = write_island(&cluster, "node4");
+    let _node = start_apart(&cluster, "node4", "1", "island");
     eventually("the worker runs", || {
         cluster.status()["nodes"][4]["readings"]["workers"] == 1.0
     });
@@ -151,6 +160,82 @@ fn nodes_that_die_before_any_search_are_named_though_the_circuit_has_moved() {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(said.contains("it goes on from its checked best"), "{said}");
     expect_fault(&output, "cannot reach node");
+}
+
+#[test]
+fn a_circuit_that_had_waited_for_memory_does_not_blame_busy_nodes() {
+    let cluster = Cluster::new(1);
+    let said = with_starved_node(&cluster, |_| {
+        let berths = tokio::runtime::Handle::current().block_on(claim_all_but(&cluster, 0));
+        let mut command = optimize(&cluster, "12s");
+        let text = format!("OPENQASM 2.0; qreg q[1000]; {}", "h q;".repeat(5));
+        std::fs::write(cluster.path("a.qasm"), text).unwrap();
+        let mut client = Node::spawn(command.stdout(Stdio::null()));
+        let lines = BufReader::new(client.0.stderr.take().unwrap()).lines();
+        let mut lines = lines.map(Result::unwrap);
+        assert!(lines.any(|line| line.contains("cannot save a.qasm yet")));
+        drop(berths);
+        lines.find(|line| line.starts_with("error: ")).unwrap()
+    });
+    assert!(said.contains("lacks the memory"), "{said}");
+}
+
+#[test]
+fn one_dead_machine_of_three_is_named() {
+    let cluster = Cluster::new(3);
+    with_starved_node(&cluster, |file| {
+        let client = optimize(&cluster, "20s").spawn().unwrap();
+        eventually("the circuit is saved", || {
+            cluster.status()["circuits"][0]["input_cost"].is_object()
+        });
+        // Its announcement follows.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        let dead = file.catalogue_replicas()[0].as_str();
+        cluster.kill(dead);
+        expect_fault(&client.wait_with_output().unwrap(), dead);
+    });
+}
+
+/// Runs a job of which three replicas, and none of the catalogue's, can be called and cannot call.
+fn optimize_on_mute_replicas() -> Output {
+    let cluster = Cluster::new(8);
+    with_starved_node(&cluster, |file| {
+        let names = file.members().iter().map(|member| &member.name);
+        let others = names.filter(|name| !file.catalogue_replicas().contains(name));
+        let others = Vec::from_iter(others.map(|name| name.as_str()));
+        let _nodes = Vec::from_iter(others.iter().map(|node| {
+            cluster.kill(node);
+            std::fs::copy(
+                cluster.path("cluster.toml"),
+                cluster.path(&format!("{node}.toml")),
+            )
+            .unwrap();
+            start_apart(&cluster, node, "0", &format!("{node}/data"))
+        }));
+        succeed(&mut cluster.command(&["status", "--wait=60s"]));
+        let client = optimize(&cluster, "40s").spawn().unwrap();
+        eventually("the circuit is saved", || {
+            let circuit = &cluster.status()["circuits"][0];
+            circuit["input_cost"].is_object() && circuit["ready_replicas"] == 5
+        });
+        let _silent = Vec::from_iter(others.iter().map(|node| write_island(&cluster, node)));
+        client.wait_with_output().unwrap()
+    })
+}
+
+#[test]
+fn replicas_that_cannot_call_their_peers_are_named() {
+    expect_fault(&optimize_on_mute_replicas(), "too few replicas can save");
+}
+
+#[test]
+#[should_panic(expected = "it is never moved")]
+fn known_issue_a_group_that_answers_and_cannot_save_is_not_moved() {
+    let said = String::from_utf8(optimize_on_mute_replicas().stderr).unwrap();
+    assert!(
+        said.contains("it goes on from its checked best"),
+        "it is never moved"
+    );
 }
 
 #[test]

@@ -7,7 +7,7 @@ use tokio::runtime::Runtime;
 use crate::harness::{Cluster, regraft, succeed};
 
 /// Claims the nodes' memory, but for that of about so many `spare` gates.
-async fn claim_all_but(cluster: &Cluster, spare: u64) -> Vec<Berth> {
+pub async fn claim_all_but(cluster: &Cluster, spare: u64) -> Vec<Berth> {
     let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
     let (client, mut berths) = (Client::connect(&file).unwrap(), Vec::new());
     let _spare = client.reserve(spare).await.unwrap();
