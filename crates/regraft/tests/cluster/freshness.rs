@@ -118,10 +118,7 @@ fn a_job_with_no_fault_ends_fresh_and_its_group_takes_no_further_selection() {
     let last = best(&cluster, group);
     let late = json!({"added": [], "parent": last["selection"], "number": last["number"].as_u64().unwrap() + 1, "cost": last["cost"]});
     let answer = exchange(&mut cluster.command(&["store", "save", group]), &[late]).remove(0);
-    assert!(
-        answer["error"].as_str().unwrap().contains("closed"),
-        "{answer}"
-    );
+    assert_eq!(answer["status"], "ended", "{answer}");
     assert_eq!(best(&cluster, group), last);
 }
 
