@@ -313,3 +313,13 @@ fn mistakes_and_limits_are_named() {
         assert!(error.cause.contains("limit of 100 levels"), "{error}");
     }
 }
+
+#[test]
+fn under_a_control_a_gate_that_is_spelt_for_a_device_is_the_standard_one() {
+    let gates = |own| {
+        let source = format!("OPENQASM 3.0; {own} qubit[3] q; ctrl @ swap q[0],q[1],q[2];");
+        read(&source).unwrap().circuit.gates
+    };
+    let own = "gate swap a,b { cx a,b; h a; h b; cx a,b; h a; h b; cx a,b; }";
+    assert_eq!(gates(own), gates(""));
+}

@@ -98,7 +98,7 @@ impl<'a> Reader<'a> {
         let plain = renamed.filter(|it| is_included(it, version)).or(later);
         let plain = plain.filter(|_| self.aliasing == Aliasing::WithRenamed);
         let standard = STANDARD.get(plain.unwrap_or(name));
-        let mut has_own_pairs = false;
+        let (mut has_own_pairs, mut twin) = (false, None);
         let phase = standard.and_then(|standard| {
             let phase = phase_of_alias(&written, standard, version)?;
             // The file may have spelt the gate for a device that lacks the standard one's pairs.
@@ -106,7 +106,13 @@ impl<'a> Reader<'a> {
                 && self.gate_set.kind(&standard.name).is_none()
                 && !written.pairs().has_unknown
                 && !standard.pairs().known.is_subset(&written.pairs().known);
-            if has_own_pairs || self.would_spoil_in_braket(&written, standard) {
+            if self.would_spoil_in_braket(&written, standard) {
+                return None;
+            }
+            let is_exact =
+                phase.is_zero() && written.has_disputed_phase == standard.has_disputed_phase;
+            if has_own_pairs {
+                twin = (is_exact && plain.is_none()).then(|| standard.clone());
                 return None;
             }
             // A gate that a result would not have renamed has the name that its author gave it.
@@ -114,8 +120,6 @@ impl<'a> Reader<'a> {
                 && (renamed.is_some()
                     || later.is_some()
                         && written.has_disputed_phase == standard.has_disputed_phase);
-            let is_exact =
-                phase.is_zero() && written.has_disputed_phase == standard.has_disputed_phase;
             (!is_authors && (is_exact || self.aliasing != Aliasing::Exact)).then_some(phase)
         });
         self.has_undone_a_renaming |= plain.is_some() && phase.is_some();
@@ -139,6 +143,7 @@ impl<'a> Reader<'a> {
                     || written.dependencies().into_iter().any(is_called_here))
         });
         let own = Arc::get_mut(&mut written).expect("nothing has called it yet");
+        own.twin = twin;
         let own_name = &mut own.name;
         if is_in_the_way {
             own_name.push_str(OWN_SUFFIX);

@@ -37,6 +37,8 @@ pub(super) struct Definition {
     pub has_copied_part: bool,
     /// Whether another gate has the name by which a result would be seen to hold a standard gate.
     pub is_displaced: bool,
+    /// The standard gate that it spells exactly on other pairs, and that stands for it under a control.
+    pub twin: Option<Arc<Definition>>,
     /// The positions of the qubits on which a file's own gate runs no gate, in order.
     /// `None` if it has a `gphase`, which Braket runs on other qubits too.
     idle: Option<Vec<u32>>,
@@ -208,6 +210,7 @@ impl Definition {
             is_plain: false,
             has_copied_part,
             is_displaced: false,
+            twin: None,
             annotations: String::new(),
             pairs: OnceLock::new(),
         }

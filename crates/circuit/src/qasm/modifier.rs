@@ -139,6 +139,9 @@ impl Modified<'_> {
         if controls == 0 && gate_set.omits_swaps && gate.is_like_a_swap() {
             return Ok(());
         }
+        if let Some(gate) = gate.twin.as_ref().filter(|_| controls > 0) {
+            return Modified { gate, ..*self }.expand(template, gate_set);
+        }
         if let Some(gate) = with_controls(gate, controls) {
             let wires = &self.all_wires();
             let plain = Modified {
