@@ -22,5 +22,6 @@ With such a library and no rule that turns a gate, the swap fails, even where a 
 A tester of the clients found that `inv @ swap` and Braket's `pswap` still voided it: both are lowered without asking whether `swap` is in the gate set. The second reading now leaves out every built-in gate that runs its pair both ways.
 
 **Still open.** With no map, directions come from the lowered input, so a swap makes its pair two-way. A fix would read most routed inputs twice, and add one-qubit gates to results for two-way devices. It was not tried.
+`fetch` of an earlier job finds only `swap` and `iswap` in its lowered input. A `dcx` there looks like two gates of a two-way device, so no direction is guessed, and `verify` with the map refuses the result.
 
-**Tests.** `an_inverted_swap_or_its_like_shows_nothing_about_a_maps_directions`, `known_issue_without_a_map_a_swap_makes_its_pair_two_way`, `a_swap_in_symmetric_gates_does_not_free_the_librarys_other_gates`, `a_swap_shows_nothing_about_a_maps_directions`, `a_swap_that_a_library_lowers_one_way_follows_the_map`, `a_swap_in_symmetric_gates_needs_no_rule_to_turn_them`, `the_cost_of_turning_an_inputs_swaps_does_not_outweigh_its_gain`.
+**Tests.** `known_issue_an_earlier_job_with_a_dcx_is_taken_for_a_two_way_devices`, `an_inverted_swap_or_its_like_shows_nothing_about_a_maps_directions`, `known_issue_without_a_map_a_swap_makes_its_pair_two_way`, `a_swap_in_symmetric_gates_does_not_free_the_librarys_other_gates`, `a_swap_shows_nothing_about_a_maps_directions`, `a_swap_that_a_library_lowers_one_way_follows_the_map`, `a_swap_in_symmetric_gates_needs_no_rule_to_turn_them`, `the_cost_of_turning_an_inputs_swaps_does_not_outweigh_its_gain`.

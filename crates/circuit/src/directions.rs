@@ -46,6 +46,14 @@ fn in_swaps(circuit: &Circuit, gates: &GateSet) -> Vec<bool> {
     marks
 }
 
+impl Program {
+    /// Whether its gates, and its fences, run on the same pairs as those of `other`, and the same way round.
+    pub fn has_pairs_of(&self, other: &Program) -> bool {
+        self.frame.pairs_in_fences() == other.frame.pairs_in_fences()
+            && used_pairs(&self.circuit) == used_pairs(&other.circuit)
+    }
+}
+
 impl Directions {
     /// For a `map` whose order is lost: the directions that an `input` in `gates` shows, and all that it
     /// does not use. Its swaps count for nothing. `None` if it runs a pair both ways even so.

@@ -71,7 +71,12 @@ fn as_released(original: &Original) -> Option<Original> {
     let (text, library) = (files::read(path).ok()?, original.checker.library());
     let (released, _) = read_qasm_as_released(&text, library.gate_set()).ok()?;
     let is_own = |it: &Program| it.frame == original.frame && it.circuit == *original.circuit();
-    if is_own(&released) || !is_own(&read_qasm(&text, library.gate_set()).ok()?) {
+    if is_own(&released) {
+        return None;
+    }
+    let own = read_qasm(&text, library.gate_set()).ok()?;
+    // Only today's reading has been held to the coupling.
+    if !is_own(&own) || original.coupling.is_some() && !released.has_pairs_of(&own) {
         return None;
     }
     let (checker, coupling) = (original.checker.clone(), original.coupling.clone());

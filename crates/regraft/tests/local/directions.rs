@@ -1,6 +1,9 @@
 //! A result runs on the device whose map and one-way gates its input keeps to.
 
-use regraft_circuit::{Gate, GateSet, read_qasm};
+use std::fs;
+use std::path::Path;
+
+use regraft_circuit::{Coupling, Directions, Gate, GateSet, read_qasm};
 use serde_json::Value;
 
 use crate::harness::{Desk, stderr};
@@ -144,6 +147,53 @@ fn a_standard_gate_that_a_file_spells_for_its_device_stays_on_it() {
             );
         }
     }
+}
+
+/// Release e74ece1 wrote the pair, with the standard `swap` for the file's one-way one.
+#[test]
+fn an_earlier_result_with_the_standard_gates_pairs_is_not_kept() {
+    let desk = Desk::new();
+    let case = "tests/local/reading/equal/own-one-way-swap";
+    let case = Path::new(env!("CARGO_MANIFEST_DIR")).join(case);
+    fs::create_dir(desk.path("out")).unwrap();
+    for (from, to) in [
+        ("input.qasm", "a.qasm"),
+        ("output.qasm", "out/a.qasm"),
+        ("output.proof", "out/a.proof"),
+    ] {
+        fs::copy(case.join(from), desk.path(to)).unwrap();
+    }
+    let earlier = desk.read("out/a.qasm");
+    desk.succeed("optimize a.qasm --out out --tries 0 --coupling input");
+    assert!(!desk.read("out/a.qasm").contains("cx qubit_1,qubit_0;"));
+    assert_eq!(desk.read("out/a.qasm.unproved-1"), earlier);
+}
+
+#[test]
+#[should_panic(expected = "it goes against the device")]
+fn known_issue_an_own_spelling_of_a_library_gate_loses_its_direction() {
+    let desk = Desk::new();
+    let own = "gate cx a,b { h a; h b; CX b,a; h a; h b; }";
+    desk.write(
+        "a.qasm",
+        &format!("OPENQASM 2.0; {own} qreg q[2]; cx q[1],q[0];"),
+    );
+    desk.write("map", "0 1\n");
+    desk.succeed("optimize a.qasm --out out --tries 0 --coupling map");
+    assert_eq!(
+        two_qubit_gates(&desk, "out"),
+        ["cx q[0],q[1];"],
+        "it goes against the device"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the map is taken to be two-way")]
+fn known_issue_an_earlier_job_with_a_dcx_is_taken_for_a_two_way_devices() {
+    let gates = GateSet::nam();
+    let input = read_qasm(b"OPENQASM 2.0; qreg q[2]; dcx q[0],q[1];", &gates).unwrap();
+    let guess = Directions::of_lost_order(&input, &gates, &Coupling::parse("0 1\n").unwrap());
+    assert!(guess.is_some(), "the map is taken to be two-way");
 }
 
 #[test]
