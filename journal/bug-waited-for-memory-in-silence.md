@@ -7,10 +7,10 @@ or with a fault that called the cluster "too busy". The same happened on a node 
 
 **Cause.** Such a refusal is not final, so the founder repeated it for 30 s before its caller heard of it. The caller held one of 32 turns at sending meanwhile, and the deadline dropped the call with its cause.
 
-**Fix.** A caller that holds a turn gets the refusal at once. It gives up the turn, notes the cause, and asks for the room without its input until there is some. Only then does it pack the circuit again.
+**Fix.** A caller that holds a turn gets the refusal at once. It gives up the turn, notes the cause, and waits in one of 32 [other turns](bug-waiting-circuits-crowded-each-other.md).
 One that is never saved has `lacks the memory` as its `fault`, and the exit is 1. So has one that is saved late and gets no search, in a job that had the time.
 
-**Cost.** A circuit that waits is packed again, and logs a warning, at least every 30 s; a region every 10 s.
+**Cost.** A circuit that waits logs a warning and is packed again, and so after each 30 s in its turn; a region after 10 s.
 
 **Left.** A coordinator that holds the rest of its round's room still waits in its turn, for 10 s at most. Returning would give back the room that it was promised.
 

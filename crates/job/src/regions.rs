@@ -27,7 +27,7 @@ pub(crate) use best::{Atlas, Lineage};
 pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB, provable_rounds};
 #[cfg(test)]
 pub(crate) use coordinator::{Coordinator, Errand, Report};
-pub(crate) use errands::{Shortage, Site, coordinate, fetch_root, insist};
+pub(crate) use errands::{Shortage, Site, WAITS, coordinate, fetch_root, insist};
 pub(crate) use feed::{Course, JobFeed};
 pub(crate) use finale::{End, Ender, Finale};
 pub(crate) use home::{pack_home, rejoin};

@@ -17,7 +17,7 @@ use super::pursuit::{KnownRoots, found_regions};
 use super::subject::Subject;
 use crate::learned;
 use crate::protocol::WORKERS_READING;
-use crate::regions::{Base, Outcome, Recut, Site, pack_home};
+use crate::regions::{Base, Outcome, Recut, Site, WAITS, pack_home};
 
 const REFUSED: &str = "the cluster refused the circuit";
 const RETRY: Duration = Duration::from_millis(250);
@@ -116,9 +116,10 @@ impl Submission<'_> {
         rewrites: &[Arc<Rewrite>],
     ) -> anyhow::Result<GroupSpec> {
         let (mut site, name) = (self.site.clone(), &self.subject.name);
-        site.client = site.client.waiting_for_room(false);
+        let mut waits = false;
         loop {
-            let permit = self.uploads.acquire().await?;
+            site.client = site.client.waiting_for_room(waits);
+            let permit = if waits { &WAITS } else { self.uploads }.acquire().await?;
             let saved = async {
                 let spec = site.found(name, root, frame).await?;
                 save_rewrites(&site.client, &spec, rewrites)
@@ -135,7 +136,7 @@ impl Submission<'_> {
             drop(permit);
             tracing::warn!(%cause, "cannot save {name} yet");
             *self.symptom = Some(unsaved(&cause));
-            site.await_room(root, &cause).await;
+            waits = site.note_shortage(&cause);
             sleep(RETRY).await;
         }
     }

@@ -1,6 +1,7 @@
 //! Does what a [`Coordinator`] asks for, on a node or in a client.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -29,6 +30,9 @@ const RETRY: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(30);
 /// How many regions are moved at once.
 pub(super) static TRANSFERS: Semaphore = Semaphore::const_new(32);
+/// How many groups that were refused ask the nodes for memory again and again. These turns are their own,
+/// so that they hold up no group that fits.
+pub(crate) static WAITS: Semaphore = Semaphore::const_new(32);
 
 /// The latest lack of memory on the nodes that one of a circuit's groups has waited for.
 pub(crate) type Shortage = Arc<Mutex<Option<Error>>>;
@@ -98,13 +102,13 @@ impl Site {
         Ok(spec)
     }
 
-    /// Waits a while for the room for `root`, if its lack is the `cause` of a refusal and may pass. The
-    /// caller must hold no turn, which a group that fits could use.
-    pub async fn await_room(&self, root: &Circuit, cause: &Error) {
-        if let Error::NoRoom { may_pass: true, .. } = cause {
+    /// Notes the `cause` of a refusal if it is a lack of memory that may pass, and tells whether it is.
+    pub fn note_shortage(&self, cause: &Error) -> bool {
+        let may_pass = matches!(cause, Error::NoRoom { may_pass: true, .. });
+        if may_pass {
             *self.shortage.lock() = Some(cause.clone());
-            self.client.await_room_for(root).await;
         }
+        may_pass
     }
 
     /// Saves a region, for as long as trying again may help. One that `holds_room` for the rest of its round
@@ -115,15 +119,16 @@ impl Site {
         root: Arc<Circuit>,
         holds_room: bool,
     ) -> Result<GroupSpec, Error> {
-        let client = (self.client.with_patience(FOUNDING)).waiting_for_room(holds_room);
-        let site = Self { client, ..self };
+        let is_refused = AtomicBool::new(false);
         let found = || async {
-            let turn = TRANSFERS.acquire().await;
+            let (mut site, waits) = (self.clone(), is_refused.load(Relaxed));
+            site.client =
+                (site.client.with_patience(FOUNDING)).waiting_for_room(waits || holds_room);
+            let _turn = if waits { &WAITS } else { &TRANSFERS }.acquire().await;
             let mut founded = site.found(&name, &root, &[]).await;
-            drop(turn);
             match &mut founded {
                 Err(Error::NoRoom { may_pass, .. }) if holds_room => *may_pass = false,
-                Err(cause) => site.await_room(&root, cause).await,
+                Err(cause) => is_refused.store(site.note_shortage(cause), Relaxed),
                 Ok(_) => {}
             }
             founded

@@ -61,14 +61,6 @@ impl Client {
         }
     }
 
-    /// Returns once a group for `root` would fit or never will, or the client's patience ends. It keeps no room.
-    pub async fn await_room_for(&self, root: &Circuit) {
-        let claims = Claims::new(self, GroupId(rand::random()), None);
-        let bytes = replica_bytes(root);
-        let _founding_tells = self.persist(|| self.place_or_yield(&claims, bytes)).await;
-        claims.yield_room().await;
-    }
-
     pub(crate) async fn found_with(
         &self,
         job: &str,

@@ -1,10 +1,13 @@
 //! Jobs on nodes whose memory others have claimed.
 
+use std::fs::File;
+use std::time::{Duration, Instant};
+
 use regraft_node::{Berth, Client};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
-use crate::harness::{Cluster, regraft, succeed};
+use crate::harness::{Cluster, Node, eventually, regraft, succeed};
 
 /// Claims the nodes' memory, but for that of about so many `spare` gates.
 pub async fn claim_all_but(cluster: &Cluster, spare: u64) -> Vec<Berth> {
@@ -57,4 +60,34 @@ fn circuits_that_wait_for_claimed_memory_hold_up_none_that_fits() {
     let small = std::fs::read_to_string(out.join("small.qasm")).unwrap();
     assert!(!small.contains("cx"), "{said}");
     assert_eq!(output.status.code(), Some(1), "{said}");
+}
+
+#[test]
+fn only_a_few_of_many_waiting_circuits_ask_for_memory_at_once() {
+    const CIRCUITS: usize = 1_000;
+    let (cluster, runtime) = (Cluster::new(1), Runtime::new().unwrap());
+    let inputs = cluster.path("in");
+    std::fs::create_dir(&inputs).unwrap();
+    for number in 0..CIRCUITS {
+        let text = "OPENQASM 2.0; qreg q[1000]; h q; h q; h q;";
+        std::fs::write(inputs.join(format!("{number}.qasm")), text).unwrap();
+    }
+    let _berths = runtime.block_on(claim_all_but(&cluster, 0));
+    let mut command = cluster.command(&["optimize", "--time=5m", "--threads=2"]);
+    command.arg(inputs).arg("--out").arg(cluster.path("out"));
+    let _client = Node::spawn(command.stderr(File::create(cluster.path("said")).unwrap()));
+    eventually("all have been refused", || {
+        let said = std::fs::read_to_string(cluster.path("said")).unwrap();
+        said.matches("cannot save").count() >= CIRCUITS
+    });
+    let rate = runtime.block_on(async {
+        let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+        let (client, node) = (Client::connect(&file).unwrap(), &file.members()[0].name);
+        let received = async || client.status(node).await.unwrap().received_bytes;
+        let (began, before) = (Instant::now(), received().await);
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        (received().await - before) as f64 / began.elapsed().as_secs_f64()
+    });
+    // An attempt sends 24 KiB, and each of 32 founders soon makes under four a second.
+    assert!(rate < 6e6, "{rate} bytes a second");
 }
