@@ -13,7 +13,9 @@ A text could also fill the memory past the line at which the whole job is ended.
 - With `--tries` a circuit takes its turn before it is read, by its file's size, and corrects it afterwards.
 - An input that waits for memory gives up its turn at reading. Whoever holds that memory may need one, and smaller inputs go ahead.
 
-**Cost.** Under a tight limit fewer files are read at once, and a smaller one may get its share before a larger one. A file that stalls keeps its memory, so those that need it wait until `--time` runs out, or with `--tries` until an interruption.
+**Cost.** Under a tight limit fewer files are read at once, and a smaller one may get its share before a larger one. A file that stalls after its first byte keeps its memory, so those that need it wait until `--time` runs out, or with `--tries` until an interruption.
+
+It caused [three regressions](bug-turns-for-reading-refused-what-fitted.md).
 
 **Left.** A pipe shows no size, and is not weighed.
 

@@ -225,6 +225,16 @@ impl Session {
         Ok((Arc::new(session), inputs, learned))
     }
 
+    /// Does [`InputFile::knock`] in a turn of `readers`. A file that stalls must hold no turn for memory.
+    async fn knock(&self, input: &InputFile, readers: &Readers) -> anyhow::Result<()> {
+        let (task, file) = (Task::reading(input.gates), input.clone());
+        let knock = move || {
+            file.knock();
+            Ok(())
+        };
+        (readers.wait_for(self.desk.deadline.run(task, "it was read", knock))).await
+    }
+
     /// Reads and lowers `input` in a turn of `readers`, unless the time for that runs out. A lone one
     /// that leaves no memory for a local search ends the job. One of a batch fails with
     /// [`intake::Outgrown`] if it has more than `most_gates`.
@@ -236,16 +246,25 @@ impl Session {
     ) -> anyhow::Result<(Subject, Duration)> {
         let (deadline, task) = (&self.desk.deadline, Task::reading(input.gates));
         let (session, file) = (self.clone(), input.clone());
-        let _room = match &self.intake {
-            Some(intake) => {
-                let room = intake.admit_file(&file, &self.desk.headroom);
-                (readers.step_aside_for(deadline.within(task, "it was read", room))).await?
-            }
-            None => None,
-        };
+        let mut room = None;
+        if let Some(intake) = &self.intake
+            && file.bytes() >= intake::TINY_FILE_BYTES
+        {
+            self.knock(&file, readers).await?;
+            let turn = intake.admit_file(&file, &self.desk.headroom);
+            room =
+                Some((readers.step_aside_for(deadline.within(task, "it was read", turn))).await?);
+        }
+        let fitting = room.as_ref().map_or(usize::MAX, |(_, gates)| *gates);
         let text = deadline.run(task, "it was read", move || file.text());
         let text = readers.wait_for(text).await?;
-        let lower = move || input.lower(text, &session, most_gates);
+        let lower = move || match input.lower(text, &session, most_gates.min(fitting)) {
+            Err(error) if error.is::<intake::Outgrown>() && fitting <= most_gates => anyhow::bail!(
+                "{}: it would not fit in memory: only {fitting} gates fit beside its text",
+                input.path.display()
+            ),
+            lowered => lowered,
+        };
         let (subject, took) = deadline.run(task, "it was read", lower).await?;
         if self.standing.circuits().1 == 1
             && matches!(self.options.place, Place::Here)

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs;
+use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
@@ -145,6 +146,11 @@ impl InputFile {
     /// About the file's size.
     pub fn bytes(&self) -> u64 {
         self.gates * BYTES_PER_GATE
+    }
+
+    /// Waits until a file that is no pipe gives its first byte, or fails to.
+    pub fn knock(&self) {
+        let _reading_tells = fs::File::open(&self.path).and_then(|mut it| it.read_exact(&mut [0]));
     }
 
     /// The part of reading that may stall.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use regraft_circuit::{GateSet, Program, read_input_within};
 
@@ -15,7 +15,7 @@ const READING_BYTES_PER_GATE: u64 = 64;
 /// A file that is no larger is always read.
 const SMALL_FILE_BYTES: u64 = 16 << 20;
 /// A smaller one takes no turn.
-const TINY_FILE_BYTES: u64 = 1 << 20;
+pub(super) const TINY_FILE_BYTES: u64 = 1 << 20;
 /// The texts that are read side by side share one part in so many of the circuits' memory.
 const TEXTS_PART: u64 = 4;
 
@@ -54,35 +54,36 @@ impl Intake {
     }
 
     /// Waits until the text of `input` fits beside those that are being read, and keeps room for it.
-    /// Fails if reading it would end the job even alone. A small file or a pipe never waits.
+    /// Fails if it would end the job even alone. Also returns how many gates fit beside it.
     pub async fn admit_file(
         &self,
         input: &InputFile,
         headroom: &Headroom,
-    ) -> anyhow::Result<Option<Turn>> {
+    ) -> anyhow::Result<(Turn, usize)> {
         let bytes = input.bytes();
-        if bytes < TINY_FILE_BYTES {
-            return Ok(None);
-        }
         let gates = input.gates.min(self.most_gates as u64);
         let needed_bytes = bytes + gates * READING_BYTES_PER_GATE;
         let too_few = || (headroom.spare_bytes()).filter(|&spare| spare < needed_bytes);
         let turn = self.texts.take(bytes).await;
         if bytes <= SMALL_FILE_BYTES || too_few().is_none() {
-            return Ok(Some(turn));
+            return Ok((turn, usize::MAX));
         }
         drop(turn);
         let alone = self.texts.take(u64::MAX).await;
-        if let Some(spare_bytes) = too_few() {
-            bail!(
-                "{}: it would not fit in memory: reading it takes about {} MiB, and this process \
-                 has {} MiB left",
-                input.path.display(),
-                needed_bytes >> 20,
-                spare_bytes >> 20
-            );
-        }
-        Ok(Some(alone))
+        let Some(spare_bytes) = too_few() else {
+            return Ok((alone, usize::MAX));
+        };
+        ensure!(
+            bytes <= spare_bytes,
+            "{}: it would not fit in memory: the file has {} MiB, and this process has {} MiB left",
+            input.path.display(),
+            bytes >> 20,
+            spare_bytes >> 20
+        );
+        Ok((
+            alone,
+            ((spare_bytes - bytes) / READING_BYTES_PER_GATE) as usize,
+        ))
     }
 
     /// Lowers `text` to `gates`, and fails as soon as it has too many: for the process, or for the `turn_gates`

@@ -45,17 +45,14 @@ pub(super) async fn run(
     let mut tasks = Vec::new();
     for input in inputs {
         turns.take_turn().await;
-        // Reading takes memory too. A pipe shows no size, and may stall.
-        let guessed = match input.gates {
-            0 => None,
-            gates => Some(turns.step_aside_for(room.take(Some(gates))).await),
-        };
+        // Those that wait for memory have stepped aside, and may hold their gates. No more may join them.
+        drop(turns.step_aside_for(room.take(Some(0))).await);
         let (session, libraries, turns) = (session.clone(), libraries.clone(), turns.clone());
         let room = room.clone();
         tasks.push((
             input.name.clone(),
             tokio::spawn(async move {
-                let place = (&*turns, &*room, guessed);
+                let place = (&*turns, &*room);
                 let finished = run_one(&session, libraries, input, place, tries).await;
                 session.standing.finished.fetch_add(1, Relaxed);
                 turns.end_turn();
@@ -75,7 +72,7 @@ async fn run_one(
     session: &Arc<Session>,
     libraries: Arc<Libraries>,
     input: InputFile,
-    place: (&Readers, &Turns, Option<Turn>),
+    place: (&Readers, &Turns),
     tries: u64,
 ) -> anyhow::Result<Finished> {
     let ((subject, _room), session) = (read_in_turn(session, input, place).await?, session.clone());
@@ -84,13 +81,19 @@ async fn run_one(
     spawn_blocking(work).await?
 }
 
-/// Reads `input` in the turn that is `held` for its guessed size, and gets one for its true size. A short
+/// Reads `input` in a turn for its guessed size, and gets one for its true size. A short
 /// file may have many gates, and is then read again in ever larger turns. A pipe cannot be.
 async fn read_in_turn(
     session: &Arc<Session>,
     input: InputFile,
-    (turns, room, mut held): (&Readers, &Turns, Option<Turn>),
+    (turns, room): (&Readers, &Turns),
 ) -> anyhow::Result<(Subject, Turn)> {
+    let mut held = None;
+    // A pipe shows no size, and may stall at any point.
+    if input.gates > 0 {
+        session.knock(&input, turns).await?;
+        held = Some(turns.step_aside_for(room.take(Some(input.gates))).await);
+    }
     let mut gates = match held {
         Some(_) => room.readable(input.gates, session.options.threads),
         None => u64::MAX,

@@ -330,3 +330,77 @@ fn short_files_of_many_gates_wait_unread_for_their_turns_on_a_budget_of_tries() 
     let output = command.current_dir(desk.path("")).output().unwrap();
     assert!(output.status.success(), "{}", stderr(&output));
 }
+
+/// `optimize` of the folder `in`, with so many megabytes for its data.
+#[cfg(target_os = "linux")]
+fn optimize_within(desk: &Desk, megabytes: u32, options: &str) -> std::process::Output {
+    let mut command = Command::new("prlimit");
+    command.args([&format!("--data={megabytes}000000"), "--core=0"]);
+    command.args([env!("CARGO_BIN_EXE_regraft"), "optimize", "in", "--out=out"]);
+    command.args(options.split(' '));
+    command.current_dir(desk.path("")).output().unwrap()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn pipes_are_not_all_read_at_once_on_a_budget_of_tries() {
+    let desk = Desk::new();
+    std::fs::create_dir(desk.path("in")).unwrap();
+    let layers = "h q; cx q,r; t r; cx r,q;\n".repeat(275);
+    let text = format!("OPENQASM 2.0; qreg q[1000]; qreg r[1000];\n{layers}");
+    for number in 0..16 {
+        let (pipe, text) = (desk.path(&format!("in/{number}.qasm")), text.clone());
+        assert!(
+            Command::new("mkfifo")
+                .arg(&pipe)
+                .status()
+                .unwrap()
+                .success()
+        );
+        std::thread::spawn(move || std::fs::write(pipe, text));
+    }
+    let output = optimize_within(&desk, 900, "--threads 2 --tries 1000");
+    assert!(output.status.success(), "{}", stderr(&output));
+}
+
+/// A circuit of so many gates, each with a comment of 1,000 bytes.
+#[cfg(target_os = "linux")]
+fn commented(gates: usize) -> String {
+    HEADER.to_owned() + &format!("cx q[0],q[1]; // {:01000}\n", 0).repeat(gates)
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_long_file_of_few_gates_is_read_in_a_batch() {
+    let desk = Desk::new();
+    desk.write("in/long.qasm", &commented(480_000));
+    desk.write("in/short.qasm", &commented(1));
+    let output = optimize_within(&desk, 900, "--threads 4 --tries 0");
+    assert!(output.status.success(), "{}", stderr(&output));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_large_file_that_cannot_be_opened_yet_keeps_no_memory_from_the_others() {
+    use nix::libc;
+    use std::os::fd::AsRawFd;
+
+    let desk = Desk::new();
+    desk.write("in/free.qasm", &commented(2_000));
+    // Another test's fork could keep open a file that this process has written, and so forbid a lease.
+    let mut make = Command::new("truncate");
+    make.arg("--size=30M").arg(desk.path("in/leased.qasm"));
+    assert!(make.status().unwrap().success());
+    let file = std::fs::File::open(desk.path("in/leased.qasm")).unwrap();
+    // SAFETY: the file is open, and neither call touches memory. With no owner, no signal is sent.
+    unsafe {
+        assert_eq!(
+            libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_WRLCK),
+            0
+        );
+        assert_eq!(libc::fcntl(file.as_raw_fd(), libc::F_SETOWN, 0), 0);
+    }
+    let said = stderr(&optimize_within(&desk, 750, "--threads 1 --time 10s"));
+    assert!(said.contains("before it was read"), "{said}");
+    assert!(desk.path("out/free.proof").exists(), "{said}");
+}
