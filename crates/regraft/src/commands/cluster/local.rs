@@ -40,6 +40,12 @@ pub fn up(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<()
         fs::canonicalize(dir).map(|dir| (dir, turn))
     };
     let (dir, _turn) = enter().with_context(|| dir.display().to_string())?;
+    let present = load_local(&dir)?.map_or(0, |it| it.members().len());
+    ensure!(
+        present <= nodes,
+        "{} has {present} nodes, and a cluster cannot shrink",
+        dir.display()
+    );
     copy::separate_from_original(&dir)?;
     refuse_another_release(&dir)?;
     let mut cluster = Cluster::init(&dir, plan_members(&dir, nodes, threads)?)?;
@@ -125,12 +131,6 @@ fn refuse_another_release(dir: &Path) -> anyhow::Result<()> {
 /// The nodes that `dir` has already, and new ones up to `nodes`.
 fn plan_members(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<Vec<Member>> {
     let mut members = load_local(dir)?.map_or(Vec::new(), |it| it.members().to_vec());
-    ensure!(
-        members.len() <= nodes,
-        "{} has {} nodes, and a cluster cannot shrink",
-        dir.display(),
-        members.len()
-    );
     let share = (std::thread::available_parallelism()?.get() / nodes).max(1);
     for index in members.len().. {
         if members.len() == nodes {

@@ -232,6 +232,18 @@ fn a_copy_of_an_earlier_releases_folder_cannot_reach_the_original() {
 }
 
 #[test]
+fn a_refused_start_leaves_an_earlier_releases_keys_and_ports() {
+    let cluster = Cluster::new(2);
+    expect_success(cluster.down());
+    std::fs::remove_file(cluster.path("home")).unwrap();
+    let read = |name| std::fs::read(cluster.path(name)).unwrap();
+    let files = || ["cluster.toml", "keys/ca.pem"].map(read);
+    let before = files();
+    expect_failure(cluster.try_up(1), 2, "cannot shrink");
+    assert!(files() == before);
+}
+
+#[test]
 #[should_panic(expected = "the job is gone")]
 fn known_issue_a_copy_that_has_run_apart_brings_its_deletions_back() {
     let cluster = Cluster::new(3);
