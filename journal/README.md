@@ -247,6 +247,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The report's gain was lost or counted twice at a takeover](bug-gain-counts-lost.md)
 - [A circuit placed on the catalogue's machines could not move](bug-group-on-the-catalogue.md)
 - [A group on two machines went on saving](bug-group-on-two-machines-saved.md)
+- [A group that answered and could not save was called busy, and is not moved](bug-group-that-answers-and-cannot-save.md)
 - [`fetch` took its guess at an earlier job's directions for the map](bug-guess-became-the-map.md)
 - [A circuit was halted for a round that did not fit](bug-halted-without-room.md)
 - [Closing the terminal lost a local run's search](bug-hangup-lost-the-search.md)
@@ -360,6 +361,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A redefined gate under a kept modifier was refused](bug-redefined-gate-under-a-modifier.md)
 - [A diff that a cycle kept out was not tried again](bug-refused-diff-not-tried-again.md)
 - [A round that did not fit left its first regions behind](bug-refused-round-leaked-groups.md)
+- [A refused `cluster up` replaced an earlier release's keys](bug-refused-up-replaced-keys.md)
 - [Workers published nothing for 27 s in `regions-flood`](bug-regions-flood-stall.md)
 - [Regions that were lost together moved one by one](bug-regions-moved-one-by-one.md)
 - [An earlier release's right result was refused, and a rerun replaced it](bug-released-lowering-refused.md)
@@ -446,10 +448,12 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Some tests of nodes showed less than they seemed to](bug-tests-that-showed-nothing.md)
 - [Some tests were weaker than they looked](bug-tests-weaker-than-they-looked.md)
 - [Large inputs that were read side by side ended their job](bug-texts-read-side-by-side.md)
+- [A client that ended for lack of memory filled the rest with threads](bug-threads-took-the-last-memory.md)
 - [On five to seven machines, losing three can stop a group and the catalogue together](bug-three-of-seven-machines.md)
 - [A library that could not be written whole stayed in place](bug-truncated-library-stayed.md)
 - [`fetch` of a routed `b029919` job wrote a proof that `verify` called damaged](bug-turned-gate-in-a-version-2-proof.md)
 - [With costs on one-qubit gates, a better best was dearer once written](bug-turning-had-a-cost.md)
+- [Turns for reading failed three kinds of batch that had fitted](bug-turns-for-reading-refused-what-fitted.md)
 - [Two empty disks waited for each other, circuit by circuit](bug-two-empty-disks-waited.md)
 - [The passes refused operations that span qubits without coupling them](bug-uncoupled-operations-refused.md)
 - [A cheaper result that could not be judged was replaced](bug-unjudged-result-replaced.md)
@@ -472,6 +476,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`verify` and the report gave different costs for an input on a one-way map](bug-verify-counted-swaps-unturned.md)
 - [`verify` panicked on a valid proof](bug-verify-without-definition-lemma.md)
 - [Circuits that waited for the nodes' memory held up the rest, and had no fault](bug-waited-for-memory-in-silence.md)
+- [Circuits that waited for the nodes' memory crowded each other out](bug-waiting-circuits-crowded-each-other.md)
 - [A steward whose review had no memory kept its office](bug-waiting-review-kept-its-office.md)
 - [Later diffs stood in for one that was unweighed](bug-weighed-by-count.md)
 - [Ten gates on a wide register ran nodes out of memory](bug-wide-registers.md)
