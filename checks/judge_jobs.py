@@ -209,6 +209,9 @@ def _work_is_weighed(
 def a_new_node_works(record: Evidence) -> Iterator[Finding]:
     for join in record("join") if record.timed else ():
         reports = [result["report"] for result in record("result")]
+        if not reports:
+            yield Violation("join", "no report shows its work", join)
+            continue
         diffs = max(sum(w["diffs"] for w in _workers(r, join["node"])) for r in reports)
         yield f"the node that joined published {diffs} diffs to one job"
         if not diffs:

@@ -231,6 +231,13 @@ def test_a_doctored_record_is_caught(doctoring: Doctoring) -> None:
     assert any(doctoring.caught_as in text for text in violations(doctoring.apply))
 
 
+def test_a_join_with_no_result_after_it_is_a_violation() -> None:
+    def drop_results(events: list[Json]) -> None:
+        events[:] = [each for each in events if each["kind"] in ("run", "join")]
+
+    assert any("join: no report shows its work" in text for text in violations(drop_results))
+
+
 def test_time_limits_bind_only_a_timed_record() -> None:
     assert violations(Doctoring("failover", "start", 0, "").apply, timed=False) == []
 
