@@ -483,8 +483,9 @@ impl Leases {
         let looked_ms = std::mem::replace(&mut self.settled_ms, now_ms);
         let absence_ms = now_ms.saturating_sub(looked_ms + LOOK_GAP_MS);
         (self.open.values_mut()).for_each(|lease| lease.postpone(absence_ms));
+        let is_quiet = !arrivals.are_flowing(now_ms);
         // If several workers' diffs are missing, it is the store that is stuck.
-        let may_revoke = self.may_revoke() && self.open.len() == 1 && !arrivals.are_flowing(now_ms);
+        let may_revoke = self.may_revoke() && self.open.len() == 1 && is_quiet;
         let late_ms = now_ms.saturating_sub(self.grace_ms);
         let is_over = |_: &LeaseName, lease: &mut Lease| {
             let is_in = |diff| arrivals.contains(diff) || extractor.knows(diff);
@@ -498,9 +499,11 @@ impl Leases {
             }
             self.has_stalled |= lease.stalls_ms.is_some_and(|stalls_ms| stalls_ms < late_ms);
             match lease.awaited {
-                Some(_) => {
-                    may_revoke && lease.terms.is_fresh && lease.shipped_ms + SHIPPING_MS < late_ms
+                Some(_) if lease.terms.is_fresh => {
+                    may_revoke && lease.shipped_ms + SHIPPING_MS < late_ms
                 }
+                // A holder that has stopped beating will send no more of what it has reported.
+                Some(_) => is_quiet && lease.stage == Stage::Held && lease.lapses_ms < late_ms,
                 None => lease.stage == Stage::Returned || lease.lapses_ms < late_ms,
             }
         };

@@ -339,3 +339,49 @@ fn a_small_circuits_silent_holder_is_a_fault_as_soon_as_it_is_overdue_and_no_soo
         assert_eq!((desk.now_ms, desk.leases.due_ms()), (overdue_ms + 1, None));
     }
 }
+
+/// Worker 1 has a tile after the first pass, and has reported a harvest that never comes.
+fn with_lost_harvest(released: bool) -> Desk {
+    let mut desk = Desk::new(50_000, 2, false);
+    desk.left_ms = 60_000;
+    for (worker, last_diff, released) in [(0, None, true), (1, Some(DiffId([7; 16])), released)] {
+        assert!(desk.ask(worker));
+        let report = Progress {
+            lease: desk.held[&worker],
+            last_diff,
+            released,
+            ..Progress::default()
+        };
+        desk.leases.report(&report, 0);
+        desk.wait(0);
+    }
+    desk.expected = 1;
+    desk
+}
+
+#[test]
+fn a_holder_that_dies_with_a_reported_harvest_loses_its_tile_once_no_diffs_come() {
+    let mut desk = with_lost_harvest(false);
+    for _ in 0..6 {
+        desk.wait(1_000);
+        assert!(desk.beat(1, 1.0) && desk.leases.holders().eq([1]));
+    }
+    let mut arrivals = Arrivals::default();
+    for _ in 0..10 {
+        desk.now_ms += LOOK_GAP_MS;
+        arrivals.note(DiffId([1; 16]), desk.now_ms);
+        (desk.leases).settle(&arrivals, desk.now_ms, &mut desk.extractor);
+    }
+    assert!(desk.leases.holders().eq([1]), "its diffs may be next");
+    desk.wait(LOOK_GAP_MS);
+    assert!(desk.leases.is_empty(), "a dead worker keeps its tile");
+    assert!(desk.ask(2) && !desk.leases.has_lost_first_pass());
+}
+
+#[test]
+#[should_panic(expected = "the only worker waits for a dead one")]
+fn known_issue_a_worker_that_dies_as_it_gives_a_tile_back_holds_up_its_circuit() {
+    let mut desk = with_lost_harvest(true);
+    desk.wait(HANDOVER_MS / 2);
+    assert!(desk.ask(2), "the only worker waits for a dead one");
+}
