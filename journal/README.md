@@ -190,6 +190,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Workers that were cut off looked like a lack of time](bug-cut-off-workers-exit-0.md)
 - [The CZ stage planned with rules that its library lacked](bug-cz-stage-without-its-rules.md)
 - [Other users could read the data folder](bug-data-folder-readable.md)
+- [A worker that died with a reported harvest kept its tile for 20 s](bug-dead-holder-keeps-tile.md)
 - [A library that defines `h` with T gates raised the T count](bug-defined-gate-hid-rotations.md)
 - [A result held a gate that the library only defines](bug-defined-gate-in-result.md)
 - [A kept definition lost its annotation](bug-definition-lost-its-annotation.md)
