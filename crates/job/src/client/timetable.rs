@@ -73,7 +73,9 @@ const SETTLING_TRIPS: f64 = 3.0;
 const CLOSING_TRIPS: f64 = 10.0;
 const REPORT_TRIPS: f64 = 2.0;
 const MOST_TRIPS_SHARE: f64 = 0.4;
-/// A job's last diffs may call for one more lap of a review. That gets only this share of the time.
+/// A job's last diffs may call for one more lap of a review, which takes twice as long on a busy node.
+const REVIEW_LAPS: u32 = 2;
+/// That gets only this share of the time.
 const MOST_REVIEW_SHARE: f64 = 0.1;
 /// Halting and closing one of many groups on busy nodes, which takes two saves, and the share that all get.
 const CLOSING_A_GROUP: Duration = Duration::from_millis(6);
@@ -237,7 +239,7 @@ impl Timetable {
 
     /// What is kept back for the nodes' work on closing all groups, of which the largest has so many `gates`.
     fn closing(&self, gates: usize) -> Duration {
-        let review = review_lap(gates).min(self.time.mul_f64(MOST_REVIEW_SHARE));
+        let review = (REVIEW_LAPS * review_lap(gates)).min(self.time.mul_f64(MOST_REVIEW_SHARE));
         let saves = CLOSING_A_GROUP.mul_f64(self.staying);
         let saves = saves.min(self.time.mul_f64(MOST_CLOSING_SHARE));
         (review + saves) * u32::from(self.cluster_s > 0.0)
@@ -382,10 +384,10 @@ impl Timetable {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    fn input(gates: u64) -> InputFile {
+    pub fn input(gates: u64) -> InputFile {
         let (path, name) = ("a".into(), "a".into());
         InputFile { path, name, gates }
     }
@@ -412,6 +414,16 @@ mod tests {
         let settled_by = table.settled_by(search_end, cutoff, gates as usize);
         assert!(cutoff - settled_by >= review_lap(gates as usize));
         assert!(settled_by - search_end >= Duration::from_secs(1));
+    }
+
+    #[test]
+    fn a_last_review_has_time_at_half_its_speed() {
+        let (gates, time) = (500_000, Duration::from_secs(30));
+        let table = Timetable::new(Instant::now(), time, &[input(gates)], 16, true, false);
+        table.note_read(gates, gates as usize, Duration::ZERO, false);
+        let moments = table.moments();
+        let settled_by = table.settled_by(moments.search_end, moments.cutoff, gates as usize);
+        assert!(moments.cutoff - settled_by >= 2 * review_lap(gates as usize));
     }
 
     #[tokio::test(start_paused = true)]
