@@ -272,6 +272,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Verifying an earlier result overran `--time`](bug-kept-result-overruns-time.md)
 - [Keys never expire](bug-keys-never-expire.md)
 - [A batch that did not fit in memory killed the client](bug-large-batch-killed-the-client.md)
+- [A file whose text only just fitted ended the search of its batch](bug-large-text-ended-its-batch.md)
+- [A job ended stale after a takeover on a busy machine](bug-last-review-had-no-slack.md)
 - [Gain that was saved after a round's cut had to be found again](bug-late-gain-not-carried.md)
 - [A late round took the workers off the current one](bug-late-round-wins.md)
 - [A selection was called invalid, and then saved](bug-late-selection-called-invalid.md)

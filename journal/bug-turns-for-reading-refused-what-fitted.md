@@ -10,4 +10,4 @@
 
 **Cost.** Such files are opened once or twice more.
 
-**Left.** A file that stalls after its first byte still keeps its memory from the others.
+**Left.** A file that stalls after its first byte still keeps its memory from the others: `known_issue_a_file_that_stalls_halfway_keeps_its_turn_for_memory`.

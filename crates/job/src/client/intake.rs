@@ -18,6 +18,8 @@ const SMALL_FILE_BYTES: u64 = 16 << 20;
 pub(super) const TINY_FILE_BYTES: u64 = 1 << 20;
 /// The texts that are read side by side share one part in so many of the circuits' memory.
 const TEXTS_PART: u64 = 4;
+/// A file that is read alone leaves one part in so many of the spare memory to those that take no turn.
+const OTHERS_PART: u64 = 8;
 
 /// An input has more gates than its reader had a turn for. It may fit in a larger turn.
 #[derive(Debug)]
@@ -73,17 +75,16 @@ impl Intake {
         let Some(spare_bytes) = too_few() else {
             return Ok((alone, usize::MAX));
         };
-        ensure!(
-            bytes <= spare_bytes,
-            "{}: it would not fit in memory: the file has {} MiB, and this process has {} MiB left",
-            input.path.display(),
-            bytes >> 20,
-            spare_bytes >> 20
-        );
-        Ok((
-            alone,
-            ((spare_bytes - bytes) / READING_BYTES_PER_GATE) as usize,
-        ))
+        let gates = gates_beside(bytes, spare_bytes).with_context(|| {
+            format!(
+                "{}: it would not fit in memory: the file has {} MiB, and this process has {} MiB \
+                 left for all inputs",
+                input.path.display(),
+                bytes >> 20,
+                spare_bytes >> 20
+            )
+        })?;
+        Ok((alone, gates))
     }
 
     /// Lowers `text` to `gates`, and fails as soon as it has too many: for the process, or for the `turn_gates`
@@ -103,5 +104,35 @@ impl Intake {
                 self.most_gates
             )
         })
+    }
+}
+
+/// How many gates may be read from a text of so many `bytes`, if that itself fits in `spare_bytes`.
+fn gates_beside(bytes: u64, spare_bytes: u64) -> Option<usize> {
+    let left_bytes = (spare_bytes - spare_bytes / OTHERS_PART).checked_sub(bytes)?;
+    Some((left_bytes / READING_BYTES_PER_GATE) as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::client::timetable::tests::input;
+
+    #[test]
+    fn a_file_that_would_leave_the_others_no_memory_is_refused() {
+        assert_eq!(gates_beside(680 << 20, 700 << 20), None);
+        assert!(gates_beside(450 << 20, 700 << 20) > Some(1_000_000));
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the other file waits")]
+    async fn known_issue_a_file_that_stalls_halfway_keeps_its_turn_for_memory() {
+        let (intake, headroom) = (Intake::new(100 << 20, 100, 2), Headroom::new(2));
+        let (large, other) = (input(2_000_000), input(100_000));
+        let _stalled = intake.admit_file(&large, &headroom).await.unwrap();
+        let turn = intake.admit_file(&other, &headroom).now_or_never();
+        assert!(turn.is_some(), "the other file waits");
     }
 }
