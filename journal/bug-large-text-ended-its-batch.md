@@ -8,6 +8,8 @@
 
 **Fix.** It leaves them an eighth. Inputs that grow by more than that still end the job, with every result written.
 
+**What failed.** The first version kept the eighth only from a file that needed more than all. A tester of the fix showed the bug at 665 to 690 MB.
+
 **Cost.** A file that needs that last eighth is refused in a batch, and needs a run of its own.
 
 **Test.** `a_file_that_would_leave_the_others_no_memory_is_refused`.

@@ -65,26 +65,26 @@ impl Intake {
         let bytes = input.bytes();
         let gates = input.gates.min(self.most_gates as u64);
         let needed_bytes = bytes + gates * READING_BYTES_PER_GATE;
-        let too_few = || (headroom.spare_bytes()).filter(|&spare| spare < needed_bytes);
+        let too_few = || share_if_short(headroom.spare_bytes()?, needed_bytes);
         let turn = self.texts.take(bytes).await;
         if bytes <= SMALL_FILE_BYTES || too_few().is_none() {
             return Ok((turn, usize::MAX));
         }
         drop(turn);
         let alone = self.texts.take(u64::MAX).await;
-        let Some(spare_bytes) = too_few() else {
+        let Some(share_bytes) = too_few() else {
             return Ok((alone, usize::MAX));
         };
-        let gates = gates_beside(bytes, spare_bytes).with_context(|| {
-            format!(
-                "{}: it would not fit in memory: the file has {} MiB, and this process has {} MiB \
-                 left for all inputs",
-                input.path.display(),
-                bytes >> 20,
-                spare_bytes >> 20
-            )
-        })?;
-        Ok((alone, gates))
+        ensure!(
+            bytes <= share_bytes,
+            "{}: it would not fit in memory: the file has {} MiB, and this process has {} MiB left \
+             for it; give it more memory, or a run of its own",
+            input.path.display(),
+            bytes >> 20,
+            share_bytes >> 20
+        );
+        let gates = (share_bytes - bytes) / READING_BYTES_PER_GATE;
+        Ok((alone, gates as usize))
     }
 
     /// Lowers `text` to `gates`, and fails as soon as it has too many: for the process, or for the `turn_gates`
@@ -107,10 +107,9 @@ impl Intake {
     }
 }
 
-/// How many gates may be read from a text of so many `bytes`, if that itself fits in `spare_bytes`.
-fn gates_beside(bytes: u64, spare_bytes: u64) -> Option<usize> {
-    let left_bytes = (spare_bytes - spare_bytes / OTHERS_PART).checked_sub(bytes)?;
-    Some((left_bytes / READING_BYTES_PER_GATE) as usize)
+/// What one file may take of `spare_bytes`, if that is less than it needs.
+fn share_if_short(spare_bytes: u64, needed_bytes: u64) -> Option<u64> {
+    Some(spare_bytes - spare_bytes / OTHERS_PART).filter(|&share| share < needed_bytes)
 }
 
 #[cfg(test)]
@@ -122,8 +121,10 @@ mod tests {
 
     #[test]
     fn a_file_that_would_leave_the_others_no_memory_is_refused() {
-        assert_eq!(gates_beside(680 << 20, 700 << 20), None);
-        assert!(gates_beside(450 << 20, 700 << 20) > Some(1_000_000));
+        for needed_bytes in [701, 790, 900] {
+            assert_eq!(share_if_short(800, needed_bytes), Some(700));
+        }
+        assert_eq!(share_if_short(800, 700), None);
     }
 
     #[tokio::test]
