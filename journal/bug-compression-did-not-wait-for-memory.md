@@ -1,6 +1,6 @@
 # A client near its memory limit now and then lost a result
 
-**Found by** a fixer, when `a_client_that_nears_its_limit_ends_the_job_and_writes_every_result` failed once on a loaded machine.
+**Found by** a developer, when `a_client_that_nears_its_limit_ends_the_job_and_writes_every_result` failed once on a loaded machine.
 
 **How it showed.** One proof of 100 failed with "the history cannot be read or written: out of memory". That repeated in 2 of 19 runs.
 

@@ -1,6 +1,6 @@
 # A client that ended for lack of memory filled the rest with threads
 
-**Found by** a fixer, when `a_client_that_nears_its_limit_ends_the_job_and_writes_every_result` failed on a loaded machine.
+**Found by** a developer, when `a_client_that_nears_its_limit_ends_the_job_and_writes_every_result` failed on a loaded machine.
 
 **How it showed.** Under `prlimit --data`, a job of 100 circuits stood still for 10 s after its search was ended. In 2 of 24 runs it died with "failed to allocate an alternative stack", and lost results.
 
