@@ -6,7 +6,7 @@
 
 **Cause.** A file that is read alone could take all the spare memory. Small inputs take no turn, and grew meanwhile.
 
-**Fix.** It leaves them an eighth. Inputs that grow by more than that still end the job, with every result written.
+**Fix.** It leaves them an eighth. Inputs that grow by more than that still end the job, with every result written. That happened in one of eight runs with files of 560 to 720 MB.
 
 **What failed.** The first version kept the eighth only from a file that needed more than all. A tester of the fix showed the bug at 665 to 690 MB.
 
