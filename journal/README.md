@@ -438,6 +438,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A first pass that was starved in a job's last second passed for lack of time](bug-starved-in-the-last-second.md)
 - [On a busy machine a short run gave up before it began](bug-starved-start-gave-up.md)
 - [`status` left spares out of a circuit's `groups`](bug-status-omits-spares.md)
+- [A job ends stale after a partition in its first pass](bug-steward-stalls-before-the-end.md)
 - [A failed sync did not always stop the node, and a failed read did](bug-stop-judged-by-error-kind.md)
 - [A replica that had been stopped could depose a steward that was well](bug-stopped-replica-deposed-a-steward.md)
 - [After a whole restore, a replica that was stopped at the start was never listed again](bug-stopped-replica-never-relisted.md)

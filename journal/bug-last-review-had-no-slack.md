@@ -1,6 +1,6 @@
 # A job ended stale after a takeover on a busy machine
 
-**Found by** the promise check: `extractor-killed` twice and `minority-early` once, in full runs beside other work.
+**Found by** the promise check: `extractor-killed`, in two full runs beside other work. `minority-early` has [another cause](bug-steward-stalls-before-the-end.md).
 
 **How it showed.** The extractor was lost in the first seconds, and the job gained as it should, but its result was stale. The client had waited to its cutoff.
 
