@@ -1,6 +1,5 @@
 //! The cluster file: which nodes there are, where they listen and what they do.
 
-mod earlier;
 mod hosts;
 mod keys;
 mod placement;
@@ -206,10 +205,8 @@ impl Cluster {
     /// Reads and validates a cluster file.
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
         let text = std::fs::read_to_string(path).map_err(|e| ClusterError::at(path, e))?;
-        let mut contents: Contents =
-            toml::from_str(&text).map_err(|e| ClusterError::at(path, e))?;
+        let contents: Contents = toml::from_str(&text).map_err(|e| ClusterError::at(path, e))?;
         contents.validate().map_err(|e| ClusterError::at(path, e))?;
-        contents.allow_few_hosts |= contents.implies_few_hosts();
         Ok(Self {
             path: path.to_owned(),
             contents,

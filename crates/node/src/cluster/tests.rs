@@ -93,7 +93,7 @@ fn the_leave_to_save_on_few_hosts_is_recorded_and_kept() {
 }
 
 #[test]
-fn an_old_file_allows_few_hosts_only_if_it_must_have_been_made_so() {
+fn a_file_of_any_version_opens_and_allows_few_hosts_only_if_it_says_so() {
     let allows = |version, seats: usize, hosts: &str| {
         let names = Vec::from_iter((0..seats).map(|seat| format!("n{seat}")));
         let mut text = format!("version={version}\nid='0'\ncatalogue={names:?}\n");
@@ -105,11 +105,11 @@ fn an_old_file_allows_few_hosts_only_if_it_must_have_been_made_so() {
         let cluster = Cluster::in_folder(dir.path()).unwrap().unwrap();
         cluster.allows_few_hosts()
     };
-    assert!(allows(2, 2, "xy") && allows(2, 5, "xxxxx"));
-    // Version 1 needed no flag to begin so, and `init` kept its catalogue when machines were added.
-    assert!(!allows(2, 1, "xyz") && !allows(2, 2, "vwxyz"));
-    assert!(!allows(2, 3, "xyx") && !allows(2, 5, "xxxyyz") && !allows(2, 3, "xyz"));
-    assert!(!allows(1, 5, "xxxxx") && !allows(3, 1, "x"));
+    for version in 1..=3 {
+        for (seats, hosts) in [(1, "x"), (2, "xy"), (5, "xxxxx"), (3, "xyx"), (2, "vwxyz")] {
+            assert!(!allows(version, seats, hosts), "{version}, {hosts}");
+        }
+    }
 }
 
 #[test]
@@ -140,23 +140,6 @@ fn keys_without_a_cluster_file_are_not_replaced() {
 }
 
 #[test]
-fn an_old_file_on_two_machines_allows_few_hosts_if_its_names_show_that_it_began_so() {
-    let allows = |last_name: &str, setting: &str| {
-        let mut text = format!("version=2\nid='0'\ncatalogue=['x-1','y-1','x-2','{last_name}']\n");
-        let nodes = [("x-1", 'x', 1), ("y-1", 'y', 1), ("x-2", 'x', 2)];
-        for (name, host, port) in nodes.into_iter().chain([(last_name, 'y', 2)]) {
-            text += &format!("[[node]]\nname='{name}'\nhost='{host}'\nport={port}\n");
-        }
-        let dir = tempfile::tempdir().unwrap();
-        std::fs::write(Cluster::file_in(dir.path()), text + setting).unwrap();
-        let cluster = Cluster::in_folder(dir.path()).unwrap().unwrap();
-        cluster.allows_few_hosts()
-    };
-    assert!(allows("y-2", ""));
-    assert!(!allows("z-2", "") && !allows("y-2", "machine='x'") && !allows("y-2", "store=false"));
-}
-
-#[test]
 fn a_file_that_would_stay_the_same_is_not_written() {
     use std::os::unix::fs::MetadataExt;
 
@@ -168,37 +151,4 @@ fn a_file_that_would_stay_the_same_is_not_written() {
     let first = inode(3);
     assert_eq!(inode(3), first);
     assert_ne!(inode(4), first);
-}
-
-/// Whether a file of version 2 allows few hosts. The names of its nodes are `prefix` and a number
-/// from 1, and `seats` has the numbers of the catalogue's.
-fn named_nodes_allow_few_hosts(prefix: char, hosts: &str, seats: &str) -> bool {
-    let seats = Vec::from_iter(seats.chars().map(|number| format!("{prefix}{number}")));
-    let mut text = format!("version=2\nid='0'\ncatalogue={seats:?}\n");
-    for (port, host) in (1..).zip(hosts.chars()) {
-        text += &format!("[[node]]\nname='{prefix}{port}'\nhost='{host}'\nport={port}\n");
-    }
-    let dir = tempfile::tempdir().unwrap();
-    std::fs::write(Cluster::file_in(dir.path()), text).unwrap();
-    let cluster = Cluster::in_folder(dir.path()).unwrap().unwrap();
-    cluster.allows_few_hosts()
-}
-
-/// The seats are those that the earlier release gives on these hosts, and then on four.
-#[test]
-fn an_old_file_on_two_machines_allows_few_hosts_if_its_seats_show_that_it_began_so() {
-    for (prefix, on_two, on_four) in [('a', "1423", "1243"), ('c', "1324", "1234")] {
-        assert!(named_nodes_allow_few_hosts(prefix, "xxyy", on_two));
-        for edited in ["xxyy", "xyxy", "xyyx", "xxxy", "xyyy"] {
-            assert!(!named_nodes_allow_few_hosts(prefix, edited, on_four));
-        }
-    }
-}
-
-/// A cluster of four machines whose addresses were edited has the very same file, and must not save.
-#[test]
-#[should_panic(expected = "the flag must be given again")]
-fn known_issue_an_old_file_with_named_nodes_on_two_machines_forgets_its_flag() {
-    let is_allowed = named_nodes_allow_few_hosts('n', "xyxy", "1432");
-    assert!(is_allowed, "the flag must be given again");
 }
