@@ -6,9 +6,10 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use regraft_job::report::Report;
-use regraft_job::{Limit, Options, Place, Standing, fetch, optimize, serve};
+use regraft_client::{Limit, Options, Place, Standing, fetch, optimize};
 use regraft_node::{Client, GroupSpec, Host, NodeName};
+use regraft_report::Report;
+use regraft_service::serve;
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
 use tempfile::tempdir;

@@ -1,16 +1,16 @@
 //! What a client says about its job in the catalogue.
 
-use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_node::{GroupSpec, Job};
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
 
-use crate::regions::Round;
+pub use crate::part::{Entry, Part};
+use crate::round::Round;
 
 /// One note about a job. Notes are stored, so a new format gets a new variant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Announcement {
+pub enum Announcement {
     /// These circuits are saved, and may be searched.
     Open(Part),
     /// The client wants no more search.
@@ -31,57 +31,16 @@ pub(crate) enum Announcement {
 
 /// A group with the root of another, and with the records that lead to one of its selections.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Spare {
+pub struct Spare {
+    /// The group that it stands for.
     pub of: GroupId,
+    /// The selection that it leads to.
     pub best: Option<Rank>,
+    /// The spare itself.
     pub spec: GroupSpec,
 }
 
 impl Wire for Announcement {}
-
-/// Some of a job's circuits. They are announced as they are saved, so that work starts at once.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Part {
-    /// When the job was submitted, in milliseconds on its client's clock.
-    pub submitted_ms: u64,
-    /// When search ends, likewise. Only the [difference](Part::end_ms) means anything elsewhere.
-    pub until_ms: u64,
-    pub seed: u64,
-    /// How many inputs the whole job has, and roughly how many gates.
-    pub job_circuits: u32,
-    pub job_gates: u64,
-    pub circuits: Vec<Entry>,
-}
-
-impl Part {
-    /// When search ends, in the [job's time](crate::clock). It needs no client to be alive.
-    pub fn end_ms(&self) -> u64 {
-        self.until_ms.saturating_sub(self.submitted_ms)
-    }
-}
-
-/// One saved circuit.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Entry {
-    pub name: String,
-    pub spec: GroupSpec,
-    pub cost: Cost,
-    /// Whether the group's notes hold the rewrites that the job starts from.
-    pub has_rewrites: bool,
-}
-
-impl Entry {
-    /// One whose group has yet to be filled in.
-    pub fn unsaved(name: String, cost: Cost) -> Self {
-        let (id, replicas) = (GroupId::CATALOGUE, Vec::new());
-        Self {
-            name,
-            spec: GroupSpec { id, replicas },
-            cost,
-            has_rewrites: false,
-        }
-    }
-}
 
 impl Announcement {
     /// Those of `job` that this release can read.
@@ -89,5 +48,32 @@ impl Announcement {
         job.announcements
             .iter()
             .filter_map(|bytes| Self::from_bytes(bytes).ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_circuit::Cost;
+    use regraft_store::BlobId;
+
+    use super::*;
+
+    /// A round as it was first stored, which every later release must read.
+    const STORED: &str = "\
+        0406612e7161736d0101010101010101010101010101010101026e3106080001020202020202020202020202\
+        0202020202050101020407030303030303030303030303030303030009000104010a612e7161736d2f322e30\
+        0404040404040404040404040404040401026e31060800000000000000f03f40000302040900";
+
+    #[test]
+    fn a_stored_round_is_read_and_keeps_its_id() {
+        let byte = |at| u8::from_str_radix(&STORED[at..at + 2], 16).unwrap();
+        let bytes: Vec<u8> = (0..STORED.len()).step_by(2).map(byte).collect();
+        let Ok(Announcement::Round(round)) = Announcement::from_bytes(&bytes) else {
+            panic!("it is no round");
+        };
+        assert_eq!((round.number, round.home.name.as_str()), (2, "a.qasm"));
+        assert_eq!((round.part.end_ms(), round.is_last()), (9, true));
+        assert_eq!(round.picks[0].unwrap().cost, Cost::new(1, 2));
+        assert_eq!(round.id(), BlobId::of(&bytes[1..]));
     }
 }

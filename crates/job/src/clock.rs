@@ -12,23 +12,23 @@ use parking_lot::Mutex;
 const READINGS: u64 = 32;
 
 /// The time between two readings of a job whose search ends at `end_ms`.
-pub(crate) fn reading_gap(end_ms: u64) -> Duration {
+pub fn reading_gap(end_ms: u64) -> Duration {
     Duration::from_secs((end_ms / READINGS / 1_000).max(1))
 }
 
 /// Whether a reading shows that the client was alive. Those that nodes save are whole seconds.
-pub(crate) fn is_clients(reading_ms: u64) -> bool {
+pub fn is_clients(reading_ms: u64) -> bool {
     !reading_ms.is_multiple_of(1_000)
 }
 
 /// Whether a client that last saved a reading at `heard_ms` has missed two since.
-pub(crate) fn is_client_gone(heard_ms: u64, now_ms: u64, end_ms: u64) -> bool {
+pub fn is_client_gone(heard_ms: u64, now_ms: u64, end_ms: u64) -> bool {
     now_ms > heard_ms.saturating_add(5 * reading_gap(end_ms).as_millis() as u64 / 2)
 }
 
 /// The reading to save at `now_ms` for a client that has gone, if `saved_ms` is the highest so far.
 /// It is rounded, so that nodes which act at once save the same note.
-pub(crate) fn overdue_reading(saved_ms: u64, now_ms: u64, end_ms: u64) -> Option<u64> {
+pub fn overdue_reading(saved_ms: u64, now_ms: u64, end_ms: u64) -> Option<u64> {
     let gap_ms = reading_gap(end_ms).as_millis() as u64;
     if now_ms >= end_ms {
         return (saved_ms < end_ms).then_some(end_ms);
@@ -38,7 +38,7 @@ pub(crate) fn overdue_reading(saved_ms: u64, now_ms: u64, end_ms: u64) -> Option
 }
 
 /// One process's count of one job's time.
-pub(crate) struct JobClock(Mutex<(u64, Instant)>);
+pub struct JobClock(Mutex<(u64, Instant)>);
 
 impl JobClock {
     /// For a job that has just been heard of.
@@ -46,6 +46,7 @@ impl JobClock {
         Self(Mutex::new((0, Instant::now())))
     }
 
+    /// The last reading, and the time that has passed here since.
     pub fn now_ms(&self) -> u64 {
         let (reading_ms, heard) = *self.0.lock();
         reading_ms.saturating_add(heard.elapsed().as_millis() as u64)

@@ -9,16 +9,17 @@ fn seconds_of(clock: ClockId) -> f64 {
 }
 
 /// Does `work`, and returns the processor time that it took as well.
-pub(crate) fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
+pub fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
     let began = seconds_of(ClockId::ThreadCPUTime);
     (work(), seconds_of(ClockId::ThreadCPUTime) - began)
 }
 
 /// One thread's processor time, for other threads to read. Only Linux has it.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct ThreadClock(Option<libc::clockid_t>);
+pub struct ThreadClock(Option<libc::clockid_t>);
 
 impl ThreadClock {
+    /// The calling thread's.
     pub fn of_this_thread() -> Self {
         #[cfg(target_os = "linux")]
         {
@@ -40,7 +41,7 @@ impl ThreadClock {
 
 /// The clocks of a process's search threads, and the time of those that have ended.
 #[derive(Default)]
-pub(crate) struct SearchClocks(Mutex<(Vec<ThreadClock>, f64)>);
+pub struct SearchClocks(Mutex<(Vec<ThreadClock>, f64)>);
 
 impl SearchClocks {
     /// Counts the calling thread as one that searches, until it calls [`SearchClocks::leave`].
@@ -48,6 +49,7 @@ impl SearchClocks {
         self.0.lock().0.push(ThreadClock::of_this_thread());
     }
 
+    /// Takes the calling thread off the list, and keeps its time.
     pub fn leave(&self) {
         let (own, (clocks, ended_s)) = (ThreadClock::of_this_thread(), &mut *self.0.lock());
         clocks.retain(|clock| *clock != own);
@@ -64,7 +66,7 @@ impl SearchClocks {
 
 /// The share of a core that a thread has lately had while it wanted one.
 #[derive(Default)]
-pub(crate) struct CoreShare {
+pub struct CoreShare {
     /// The time that it went without, and all the time, both fading.
     missed_s: f64,
     wanted_s: f64,
@@ -88,6 +90,7 @@ impl CoreShare {
         (self.wanted_s >= Self::PRIOR_S).then(|| (1.0 - self.missed_s / self.wanted_s) as f32)
     }
 
+    /// The share, from 0 to 1.
     pub fn get(&self) -> f64 {
         1.0 - self.missed_s / (self.wanted_s + Self::PRIOR_S)
     }

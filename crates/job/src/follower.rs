@@ -15,7 +15,7 @@ use regraft_store::{Follow, Followed, Record, better};
 const CATCH_UP_DIFFS: usize = 10_000;
 
 /// A page whose rewrites have been checked. That needs no follower, so it can run ahead of one.
-pub(crate) struct CheckedPage {
+pub struct CheckedPage {
     page: Followed,
     rewrites: Vec<CheckedRewrite>,
     /// Whether even a follower that needs only their outlines keeps their steps.
@@ -45,6 +45,7 @@ impl CheckedPage {
         })
     }
 
+    /// Sets whether the steps of its rewrites are kept.
     pub fn keeping_steps(self, keeps_steps: bool) -> Self {
         Self {
             keeps_steps,
@@ -52,6 +53,7 @@ impl CheckedPage {
         }
     }
 
+    /// The page's rewrites.
     pub fn rewrites(&self) -> &[CheckedRewrite] {
         &self.rewrites
     }
@@ -81,7 +83,7 @@ impl Follower {
     }
 
     /// Follows with an empty ledger. Unless it `keeps_steps`, no proof can be made from that alone.
-    pub(crate) fn of(ledger: Ledger<MemoryShelf>, keeps_steps: bool) -> Self {
+    pub fn of(ledger: Ledger<MemoryShelf>, keeps_steps: bool) -> Self {
         Self {
             root_cost: ledger.library().gate_set().cost_of(ledger.root()),
             keeps_steps,
@@ -101,12 +103,12 @@ impl Follower {
     }
 
     /// Whether `rank` lies on the way to the best, or may be aimed at.
-    pub(crate) fn can_reach(&self, rank: Option<Rank>) -> bool {
+    pub fn can_reach(&self, rank: Option<Rank>) -> bool {
         better(self.best, rank) == rank || self.depth_of(rank).is_some()
     }
 
     /// The graph of a selection on the way to the best.
-    pub(crate) fn chosen_at(&self, rank: Option<Rank>) -> anyhow::Result<Cow<'_, Chosen>> {
+    pub fn chosen_at(&self, rank: Option<Rank>) -> anyhow::Result<Cow<'_, Chosen>> {
         let depth = self.depth_of(rank).context("a selection was not reached")?;
         let mut chosen = Cow::Borrowed(self.chosen());
         if depth < self.chain.len() {
@@ -116,7 +118,7 @@ impl Follower {
     }
 
     /// The selections from the root to the best.
-    pub(crate) fn chain(&self) -> &[Selection] {
+    pub fn chain(&self) -> &[Selection] {
         &self.chain
     }
 
@@ -136,7 +138,7 @@ impl Follower {
     }
 
     /// The gates of [`Follower::chosen`], with its fences.
-    pub(crate) fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         let removed = self.root_cost.gates - self.cost().gates;
         (self.ledger.root().gates.len()).saturating_add_signed(-removed as isize)
     }
@@ -165,7 +167,7 @@ impl Follower {
     }
 
     /// Does the rest of [`Follower::take`].
-    pub(crate) fn take_checked(
+    pub fn take_checked(
         &mut self,
         CheckedPage {
             page,

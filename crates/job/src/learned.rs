@@ -20,11 +20,11 @@ use rayon::prelude::*;
 use regraft_check::{Checker, RewriteIx};
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_diff::{Rewrite, RewriteId, Step};
+use regraft_files::{self as files, Lock, Staged};
 use regraft_rules::{Library, LibraryId, Rule, RuleIx};
 use regraft_store::MAX_BLOB_BYTES;
 
 use crate::Follower;
-use crate::files::{self, Lock, Staged};
 
 const MAGIC: &[u8] = b"regraft rewrites 2\n";
 const MAGIC_WITHOUT_LEMMAS: &[u8] = b"regraft rewrites 1\n";
@@ -109,7 +109,7 @@ fn encoded(rewrite: &Rewrite) -> Option<Vec<u8>> {
 }
 
 /// A file of rewrites, from its loading to its saving.
-pub(crate) struct Learned {
+pub struct Learned {
     /// With links followed.
     path: PathBuf,
     /// What it held. Only those that [`Learned::check`] returns are known to be true.
@@ -305,7 +305,7 @@ fn file_of(library: &Library, rewrites: &[Arc<Rewrite>]) -> Vec<u8> {
 
 /// The rewrites as notes for the store. Each note starts with its number, since a store lists notes
 /// in byte order.
-pub(crate) fn to_notes(rewrites: &[Arc<Rewrite>]) -> Vec<Vec<u8>> {
+pub fn to_notes(rewrites: &[Arc<Rewrite>]) -> Vec<Vec<u8>> {
     let bytes: Vec<u8> = rewrites
         .iter()
         .filter_map(|rewrite| encoded(rewrite))
@@ -318,7 +318,7 @@ pub(crate) fn to_notes(rewrites: &[Arc<Rewrite>]) -> Vec<Vec<u8>> {
 }
 
 /// Reads what [`to_notes`] wrote, and checks every proof.
-pub(crate) fn from_notes(checker: &Checker, notes: &[Vec<u8>]) -> Vec<Arc<Rewrite>> {
+pub fn from_notes(checker: &Checker, notes: &[Vec<u8>]) -> Vec<Arc<Rewrite>> {
     let chunks: Vec<&[u8]> = notes.iter().filter_map(|note| note.get(1..)).collect();
     checked(checker, decoded(&chunks.concat()))
 }
@@ -326,7 +326,7 @@ pub(crate) fn from_notes(checker: &Checker, notes: &[Vec<u8>]) -> Vec<Arc<Rewrit
 /// Encoded rewrites in the order of first use, with the two-qubit gates that each has removed from a
 /// job's results.
 #[derive(Default)]
-pub(crate) struct Earnings(IndexMap<RewriteId, (i64, Vec<u8>)>);
+pub struct Earnings(IndexMap<RewriteId, (i64, Vec<u8>)>);
 
 impl Earnings {
     /// The best of the rewrites in one result, as many as fit in `room_bytes`.

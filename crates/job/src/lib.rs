@@ -1,33 +1,24 @@
-//! A job: its client, extractors, workers and scheduling.
+//! What the roles of a job agree on: its notes, its time, and the calls between them.
 //!
-//! A client ([`optimize`]) saves each circuit in the store and announces it. On every node,
-//! [`serve`] runs a [`Steward`] beside each replica and a worker on each core. Workers lease tiles
-//! from stewards and save the diffs that they find, stewards turn saved diffs into selections, and
-//! the client's [`Follower`] checks those and writes the result.
+//! A client saves each circuit in the store and announces it. Workers lease tiles from stewards and
+//! save the diffs that they find, stewards turn saved diffs into selections, and a [`Follower`]
+//! checks those. Each role has a crate of its own.
 
-mod announcement;
-mod blocking;
-mod client;
-mod clock;
-mod cpu;
-#[cfg(test)]
-mod crowd;
-mod files;
+pub mod announcement;
+pub mod clock;
+pub mod cpu;
 mod follower;
-mod learned;
-mod link;
-mod pace;
-mod panics;
+pub mod learned;
+pub mod link;
+pub mod pace;
+pub mod panics;
+mod part;
+mod plan;
 pub mod protocol;
-pub mod regions;
-pub mod report;
-mod service;
-mod steward;
-mod stewards;
-mod stored_frame;
-mod worker;
+mod round;
+mod rounds;
 
-pub use client::{CouplingChoice, Limit, Options, Place, Standing, fetch, fetch_circuit, optimize};
-pub use follower::Follower;
-pub use service::{Serving, serve};
-pub use steward::{Lender, News, Reading, Reply, Steward, Ticket};
+pub use follower::{CheckedPage, Follower};
+pub use plan::{Demand, Plan};
+pub use round::{Round, RoundId, Span, is_region};
+pub use rounds::Rounds;

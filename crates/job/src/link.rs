@@ -18,12 +18,12 @@ use crate::protocol::{Answer, Ask, Term};
 const INQUIRIES: usize = 32;
 
 /// The [grace](grace_ms) of the client's cluster.
-pub(crate) fn cluster_grace_ms(client: &Client) -> u64 {
+pub fn cluster_grace_ms(client: &Client) -> u64 {
     grace_ms(client.cluster().map_or(1, |it| it.members().len()))
 }
 
 /// Asks one node, once.
-pub(crate) async fn ask_node(
+pub async fn ask_node(
     client: &Client,
     node: &NodeName,
     group: GroupId,
@@ -44,32 +44,33 @@ async fn send(
 
 /// How a request bears on the steward's standing.
 #[derive(Clone, Copy)]
-pub(crate) enum Need {
+pub enum Need {
     /// The asker can do without an answer.
     Curiosity,
     /// Work waits for it. The steward may hold the request for `hold_ms`; after that the other
     /// replicas are told, at a pace that suits a `crowd`.
-    Work { hold_ms: u64, crowd: usize },
+    Work {
+        /// How long the steward may hold it.
+        hold_ms: u64,
+        /// How many workers may be asking alike.
+        crowd: usize,
+    },
 }
 
 /// See the module. It remembers the latest term that it has heard of.
-pub(crate) struct StewardLink {
+pub struct StewardLink {
     client: Client,
     spec: GroupSpec,
     term: Mutex<Term>,
-    /// Stands in for a slow link, which one process lacks.
-    #[cfg(test)]
-    pub is_slow: std::sync::atomic::AtomicBool,
 }
 
 impl StewardLink {
+    /// To the steward of the group `spec`.
     pub fn new(client: &Client, spec: &GroupSpec) -> Self {
         Self {
             client: client.apart(),
             spec: spec.clone(),
             term: Mutex::default(),
-            #[cfg(test)]
-            is_slow: false.into(),
         }
     }
 
@@ -80,10 +81,6 @@ impl StewardLink {
 
     /// Whether a long answer of the steward is arriving.
     pub fn is_answering(&self) -> bool {
-        #[cfg(test)]
-        if self.is_slow.load(std::sync::atomic::Ordering::Relaxed) {
-            return true;
-        }
         self.client.is_being_answered()
     }
 

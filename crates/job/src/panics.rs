@@ -5,10 +5,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 /// The pause before it starts again.
-pub(crate) const AFTER_PANIC: Duration = Duration::from_secs(1);
+pub const AFTER_PANIC: Duration = Duration::from_secs(1);
 
 /// Does `work`, or tells what its panic said.
-pub(crate) fn survive<T>(work: impl FnOnce() -> T) -> Result<T, String> {
+pub fn survive<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     catch_unwind(AssertUnwindSafe(work)).map_err(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or_else(|| panic.downcast_ref::<&str>().copied());

@@ -11,11 +11,11 @@ use regraft_store::protocol::Vector;
 use regraft_store::{Batch, Wire};
 use serde::{Deserialize, Serialize};
 
-pub use self::counts::{Experience, Quote, Rate, Tally, Work};
+pub use self::counts::{Experience, GainCounts, Quote, Rate, Tally, Work};
 pub use self::term::Term;
 
 /// The name under which a node's status counts its search threads.
-pub(crate) const WORKERS_READING: &str = "workers";
+pub const WORKERS_READING: &str = "workers";
 
 /// Names a lease. No two stewards, and no two starts of one, use the same names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -255,7 +255,7 @@ const BALLAST: Bytes = Bytes::from_static(&[0; 48 << 10]);
 
 impl Answer {
     /// Whether it shows a steward that [is cut off](Quote::is_cut_off).
-    pub(crate) fn is_cut_off(&self) -> bool {
+    pub fn is_cut_off(&self) -> bool {
         match self {
             Self::Offer(offer) => offer.quote.is_cut_off,
             Self::Admission(_, quote) | Self::Quote(quote) => quote.is_some_and(|it| it.is_cut_off),
@@ -263,11 +263,13 @@ impl Answer {
         }
     }
 
-    pub(crate) fn ballast() -> Self {
+    /// The answer that measures a link.
+    pub fn ballast() -> Self {
         Self::Ballast(BALLAST)
     }
 
-    pub(crate) fn to_probe(is_reviewed: bool) -> Self {
+    /// The answer to a probe.
+    pub fn to_probe(is_reviewed: bool) -> Self {
         match is_reviewed {
             true => Self::Ballast(BALLAST),
             false => Self::Unreviewed(BALLAST),
@@ -344,5 +346,6 @@ pub struct FeedPage {
     pub end: FeedCursor,
 }
 
+impl Wire for Experience {}
 impl Wire for Ask {}
 impl Wire for Answer {}

@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow};
 use regraft_circuit::{
     Angle, Coupling, GateSet, Program, QasmError, read_qasm_as_released, read_qasm_with_phase,
 };
-use regraft_job::CouplingChoice;
+use regraft_client::CouplingChoice;
 use regraft_rules::Library;
 
 /// A count such as `5000`, `200k` or `2M`.

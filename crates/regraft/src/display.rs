@@ -8,8 +8,8 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
-use regraft_job::Standing;
-use regraft_job::report::Report;
+use regraft_client::Standing;
+use regraft_report::Report;
 use tokio::task::JoinHandle;
 
 use crate::outlet;

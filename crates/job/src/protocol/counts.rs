@@ -8,7 +8,25 @@ use regraft_search::{Effort, Harvest, Stages};
 use serde::{Deserialize, Serialize};
 
 use super::Progress;
-use crate::report::GainCounts;
+
+/// Where the two-qubit gain of distinct saved diffs went.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct GainCounts {
+    /// All of it.
+    pub saved: i64,
+    /// The part that was never chosen: it lost to an overlapping diff, or would close a cycle.
+    pub redone: i64,
+    /// The part that was chosen, and later evicted.
+    pub undone: i64,
+}
+
+impl std::ops::AddAssign for GainCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.saved += other.saved;
+        self.redone += other.redone;
+        self.undone += other.undone;
+    }
+}
 
 /// The work of one worker on one circuit.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

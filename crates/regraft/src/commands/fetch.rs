@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Instant;
 
-use regraft_job::Standing;
+use regraft_client::Standing;
 
 use super::cluster::Target;
 use super::optimize::{interrupt_on_signal, sum_up};

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::bail;
 use regraft_check::Checker;
-use regraft_job::Serving;
 use regraft_node::{Cluster, Host, NodeName, NodeStatus};
 use regraft_rules::Library;
+use regraft_service::Serving;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::allocator::{collect, give_back, unmap_when_freed};
@@ -84,7 +84,7 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
     let searcher = cluster.member(&args.name).filter(|member| member.search);
     let listed = searcher.map_or(0, |member| member.threads.unwrap_or(cores));
     let threads = args.threads.map_or(listed, usize::from);
-    let serving = regraft_job::serve(&host, threads)?;
+    let serving = regraft_service::serve(&host, threads)?;
     if threads > 0 {
         // Its workers load the usual library anyway, and its replicas can share that.
         let libraries = host.libraries().clone();

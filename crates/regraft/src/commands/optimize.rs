@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use regraft_job::report::Report;
-use regraft_job::{Limit, Options, Place, Standing};
+use regraft_client::{Limit, Options, Place, Standing};
 use regraft_node::Cluster;
+use regraft_report::Report;
 use regraft_rules::Library;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -166,7 +166,7 @@ async fn see_through(
         _ = &mut signals => return Ok((Err(anyhow!("interrupted before the job began")), true)),
     };
     let progress = display::Progress::show(standing.clone(), time);
-    let report = regraft_job::optimize(options, standing).await;
+    let report = regraft_client::optimize(options, standing).await;
     progress.finish();
     Ok((report, signals.is_finished()))
 }

@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures_util::future::join_all;
 use regraft_circuit::Cost;
-use regraft_job::regions::{Rounds, SPARE_SUFFIX, is_region, provable_rounds};
+use regraft_job::{Rounds, is_region};
 use regraft_node::{
     Catalogue, Client, Cluster, Error, GroupSpec, GroupStatus, Listing, Member, NodeName,
     NodeStatus,
 };
+use regraft_owner::regions::{SPARE_SUFFIX, provable_rounds};
 use regraft_store::GroupId;
 use serde::Serialize;
 

@@ -10,7 +10,7 @@ use regraft_check::{
     Accepted, Lowered, ProofError, Verified, edition_for, judge, lowering_for, proof_count,
 };
 use regraft_circuit::{Angle, Cost, Directions, GateSet, Program};
-use regraft_job::CouplingChoice;
+use regraft_client::CouplingChoice;
 use regraft_rules::{Library, Turning};
 use serde_json::json;
 

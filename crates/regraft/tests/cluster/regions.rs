@@ -147,7 +147,7 @@ fn a_move_is_fetched_though_its_client_dies_as_soon_as_it_is_saved() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = regraft_node::Client::connect(&file).unwrap();
         let deadline = Instant::now() + Duration::from_secs(120);
-        while regraft_job::regions::Rounds::of_all(&client.catalogue().borrow()).is_empty() {
+        while regraft_job::Rounds::of_all(&client.catalogue().borrow()).is_empty() {
             assert!(Instant::now() < deadline, "{id} is never moved");
             let _tried_again = client.read_catalogue().await;
             tokio::time::sleep(Duration::from_millis(2)).await;

@@ -14,7 +14,7 @@ fn a_new_job_is_searched_while_the_only_worker_is_in_a_first_pass() {
     cluster.kill("node0");
     let mut node = cluster.command(&["node", "--threads=1", "--name=node0"]);
     node.arg("--data").arg(cluster.path("node0/data"));
-    node.env("REGRAFT_LOG", "regraft_job::worker=debug");
+    node.env("REGRAFT_LOG", "regraft_worker=debug");
     let mut node = Node::spawn(node.stderr(Stdio::piped()));
     succeed(&mut cluster.command(&["status", "--wait=60s"]));
     let optimize = |name: &str, time| {

@@ -7,8 +7,8 @@ use anyhow::{Result, bail};
 use fastrand::Rng;
 use regraft_check::CheckError;
 use regraft_diff::{Selection, SelectionId, Snapshot};
-use regraft_job::Steward;
 use regraft_job::protocol::{Grant, LeaseAsk};
+use regraft_steward::Steward;
 use regraft_store::{
     Config, GroupId, Libraries, Limits, Message, Output, Record, Refusal, Replica, Request,
     Response, Seat, StartId, Stop, Token, Wire,

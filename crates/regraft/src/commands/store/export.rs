@@ -5,9 +5,10 @@ mod pair;
 use std::path::{Path, PathBuf};
 
 use anyhow::bail;
-use regraft_job::fetch_circuit;
-use regraft_job::regions::{BestReader, is_region};
+use regraft_client::fetch_circuit;
+use regraft_job::is_region;
 use regraft_node::{Client, GroupSpec};
+use regraft_owner::regions::BestReader;
 use regraft_rules::Library;
 
 use super::read::{CATALOGUE_PATIENCE, print_best};

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::bail;
 use regraft_circuit::Cost;
 use regraft_diff::DiffId;
-use regraft_job::regions::{BestReader, CircuitBest};
 use regraft_node::{Client, Error, GroupSpec, NodeName};
+use regraft_owner::regions::{BestReader, CircuitBest};
 use regraft_store::{Digest, GroupId, Refusal, Request, Response};
 use serde_json::{Value, json};
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, ensure};
-use regraft_job::CouplingChoice;
+use regraft_client::CouplingChoice;
 use regraft_rules::Library;
 use tempfile::{NamedTempFile, TempDir};
 

@@ -1,0 +1,203 @@
+//! What to make of the pair of files that a result would replace.
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, anyhow, ensure};
+use regraft_check::{Lowered, ProofError, Summary, judge};
+use regraft_circuit::{Angle, GateSet, Program, read_qasm, read_qasm_as_released};
+use regraft_files::{self as files, Staged};
+use regraft_owner::{Figures, Original, stage_checked};
+use regraft_report::Counts;
+use regraft_rules::Library;
+
+use crate::seal;
+
+/// What the two names hold.
+#[derive(Clone, Default)]
+pub(crate) enum Earlier {
+    /// Nothing that is worth keeping.
+    #[default]
+    Replaceable,
+    /// A result for this input that verifies. If its file is a bridge, also the offset and the length
+    /// of the proof that holds.
+    Valid(Box<Figures>, Option<(u64, u64)>),
+    /// A result that verifies, but that the tool which reads the input may not take. Also the input as
+    /// an earlier release read it, if it is a result of that.
+    InOtherWords(Box<Figures>, Option<Arc<Original>>),
+    /// A pair that does not verify or will not do, for this reason. Somebody may need it.
+    Unproved(String),
+    /// A pair on which there is no verdict, for this reason. It may well be valid.
+    Unjudged(String),
+    /// A pair that may be right for other pairs of qubits, by another library, or by an earlier reading.
+    OfUseIfCheaper(String),
+}
+
+/// The counts of an earlier `circuit`, if it can be read.
+pub(crate) fn count(original: &Original, circuit: &Path) -> Option<Counts> {
+    let library = original.checker.library();
+    let gates = library.result_gates();
+    let (program, _) = original
+        .read_result(&files::read(circuit).ok()?, gates)
+        .ok()?;
+    Some(Counts::of(&program.circuit, gates))
+}
+
+/// Gives the verdict of `verify` on a pair. `claimed` gets the circuit's counts as soon as it is read.
+pub(crate) fn examine(
+    original: &Original,
+    paths: [&Path; 2],
+    claimed: &OnceLock<Counts>,
+) -> anyhow::Result<Earlier> {
+    let verdict = examine_as_read(original, paths, claimed)?;
+    if matches!(verdict, Earlier::Valid(..) | Earlier::InOtherWords(..)) {
+        return Ok(verdict);
+    }
+    let Some(released) = as_released(original) else {
+        return Ok(verdict);
+    };
+    Ok(match examine_as_read(&released, paths, claimed)? {
+        valid @ Earlier::Valid(..) => valid,
+        Earlier::InOtherWords(figures, _) => Earlier::InOtherWords(figures, Some(released.into())),
+        _ => verdict,
+    })
+}
+
+/// The input as an earlier release read its file, if that is at hand and gives another program.
+fn as_released(original: &Original) -> Option<Original> {
+    let path = original.source.as_deref().filter(|path| path.is_file())?;
+    let (text, library) = (files::read(path).ok()?, original.checker.library());
+    let (released, _) = read_qasm_as_released(&text, library.gate_set()).ok()?;
+    let is_own = |it: &Program| it.frame == original.frame && it.circuit == *original.circuit();
+    if is_own(&released) {
+        return None;
+    }
+    let own = read_qasm(&text, library.gate_set()).ok()?;
+    // Only today's reading has been held to the coupling.
+    if !is_own(&own) || original.coupling.is_some() && !released.has_pairs_of(&own) {
+        return None;
+    }
+    let (checker, coupling) = (original.checker.clone(), original.coupling.clone());
+    let mut released = Original::new(released, checker, coupling);
+    (released.source, released.is_read_as_released) = (Some(path.into()), true);
+    Some(released)
+}
+
+fn examine_as_read(
+    original: &Original,
+    [circuit, proof]: [&Path; 2],
+    claimed: &OnceLock<Counts>,
+) -> anyhow::Result<Earlier> {
+    let read =
+        |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
+    let (text, file) = (read(circuit)?, read(proof)?);
+    let (mut is_against_the_input, mut doubt) = (false, None);
+    let read_output = |gates: &GateSet| {
+        let output = original.read_result(&text, gates)?;
+        claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
+        let against = original.directions().first_against(&output.0.circuit);
+        is_against_the_input = against.is_some();
+        doubt = original.doubt_about(&output.0.circuit, gates);
+        Ok(output)
+    };
+    let read_input = |lowering: &Library| {
+        anyhow::Ok(Lowered {
+            program: lowered(original, lowering)?,
+            phase: Angle::ZERO,
+            coupling: original.coupling.clone(),
+            // Its kept statements are the input's, which has been held to the map.
+            is_on_a_map: false,
+        })
+    };
+    let verdict = judge(&library_of(original), &file, read_input, read_output);
+    Ok(match verdict {
+        Ok(Ok(_)) if is_against_the_input => {
+            Earlier::Unproved("has a gate in a direction that the device may lack".into())
+        }
+        Ok(Ok(accepted)) => {
+            if let Some(doubt) = doubt {
+                return Ok(Earlier::Unjudged(doubt));
+            }
+            let (verified, part) = (accepted.verified, accepted.proof);
+            let figures = Figures {
+                after: *claimed.get().expect("the circuit was read"),
+                new_qubit_pairs: verified.new_pairs,
+                proof: Summary {
+                    bytes: file.len() as u64,
+                    diffs: verified.diffs,
+                    rewrites: verified.rewrites,
+                    steps: verified.steps,
+                    ..Summary::default()
+                },
+            };
+            let offset = (part.as_ptr().addr() - file.as_ptr().addr()) as u64;
+            let part = (offset > 0).then_some((offset, part.len() as u64));
+            match accepted.is_written_alike {
+                true => Earlier::Valid(Box::new(figures), part),
+                false => Earlier::InOtherWords(Box::new(figures), None),
+            }
+        }
+        Ok(Err(refused)) => match refused.error {
+            error @ (ProofError::Coupling(..) | ProofError::Direction(..)) => {
+                Earlier::OfUseIfCheaper(format!(
+                    "is cheaper, but does not keep to the pairs that --coupling allows ({error})"
+                ))
+            }
+            _ if refused.is_for_another_input && seal::holds(proof, circuit) => {
+                match refused.is_of_another_library {
+                    true => Earlier::OfUseIfCheaper(
+                        "is cheaper, but was made with another rule library".into(),
+                    ),
+                    false if seal::has_voucher(proof) => Earlier::Replaceable,
+                    false => Earlier::OfUseIfCheaper(
+                        "is cheaper, and may be of this input as an earlier release read it".into(),
+                    ),
+                }
+            }
+            error => Earlier::Unproved(format!("does not verify ({error})")),
+        },
+        Err(cause) => Earlier::Unjudged(format!("cannot be verified ({cause:#})")),
+    })
+}
+
+/// The gates of the result at `path`, written as a new result would be. Its proof serves both files.
+pub(crate) fn reworded(original: &Original, path: &Path) -> anyhow::Result<Staged> {
+    let library = original.checker.library();
+    let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let (result, _) = original.read_result(&text, library.result_gates())?;
+    let mut file = Staged::new(path);
+    stage_checked(&mut file, original, &result.circuit)?;
+    Ok(file)
+}
+
+/// The library that `verify` would be given. A fetched job may have had an earlier edition of a
+/// built-in one.
+fn library_of(original: &Original) -> Arc<Library> {
+    let own = original.checker.library();
+    let names = Library::builtin_names().filter(|_| original.source.is_none());
+    let mut builtins = names.filter_map(Library::named);
+    let later = builtins.find(|builtin| builtin.edition(own.listed_id()).is_some());
+    later.unwrap_or_else(|| own.clone())
+}
+
+/// The input in the gates of `lowering`. Unless those are the job's, its file is read again.
+fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
+    let own = original.checker.library();
+    let program = Program {
+        frame: original.frame_to_match().clone(),
+        circuit: Arc::unwrap_or_clone(original.circuit()),
+    };
+    if own.is_lowered_for_search() == lowering.is_lowered_for_search() {
+        return Ok(program);
+    }
+    let path = original.source.as_deref().filter(|path| path.is_file());
+    let path = path.context("its proof starts from other gates, and the input is not at hand")?;
+    let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let read = |gates| match original.is_read_as_released {
+        true => read_qasm_as_released(&text, gates).map(|(program, _)| program),
+        false => read_qasm(&text, gates),
+    };
+    let is_same = read(own.gate_set()).is_ok_and(|again| again == program);
+    ensure!(is_same, "{} has changed", path.display());
+    read(lowering.gate_set()).map_err(|error| anyhow!("{}: {error}", path.display()))
+}

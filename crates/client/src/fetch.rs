@@ -1,0 +1,414 @@
+//! Writes the results of a job that another client submitted, finished or not.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
+use regraft_circuit::{Circuit, Cost, Coupling, Directions, Program};
+use regraft_job::announcement::{Announcement, Entry};
+use regraft_job::{Rounds, is_region};
+use regraft_node::{Client, GroupSpec, Listing};
+use regraft_owner::regions::{Atlas, BestReader, CircuitBest, Lineage, Sources, rejoin};
+use regraft_owner::stored_frame::StoredFrame;
+use regraft_owner::{Original, Unlowered, reworded_frame};
+use regraft_report::{Failure, Report, StopReason};
+use regraft_rules::{Library, Turning};
+use regraft_store::{Libraries, Root};
+use tokio::task::block_in_place;
+
+use crate::counters::last_counts;
+use crate::deadline::{Deadline, Task};
+use crate::memory::Turns;
+use crate::outcome::{Finished, conclude, failure};
+use crate::resources::Resources;
+use crate::round_follower::KnownRoots;
+use crate::standing::Standing;
+use crate::subject::Subject;
+use crate::track::Following;
+
+/// How many circuits are fetched at once, if they fit in memory together.
+const UNDER_WAY: usize = 16;
+/// How often a stale read is made again, while replicas may be coming back.
+const LOOKS: u32 = 4;
+const PAUSE: Duration = Duration::from_millis(500);
+const COUNTER_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Checks the best saved result of each circuit of `job`, and writes it into `out` with its proof
+/// and the reports. Needs a multi-threaded runtime.
+pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyhow::Result<Report> {
+    fetch_within(Deadline::default(), client, job, (out, force)).await
+}
+
+impl Standing {
+    /// Does [`fetch`]. The circuits that are unwritten a moment after an interruption fail.
+    pub async fn fetch(
+        self: Arc<Self>,
+        client: &Client,
+        job: &str,
+        (out, force): (&Path, bool),
+    ) -> anyhow::Result<Report> {
+        fetch_within(Deadline::new(self, None), client, job, (out, force)).await
+    }
+}
+
+async fn fetch_within(
+    deadline: Deadline,
+    client: &Client,
+    job: &str,
+    (out, force): (&Path, bool),
+) -> anyhow::Result<Report> {
+    let (started, deadline) = (Instant::now(), Arc::new(deadline));
+    // A minority of the catalogue will do for stale results, if it knows the job.
+    let atlas = async { Ok(Atlas::read(client).await) };
+    let mut atlas = (deadline.within(Task::Wait, "the catalogue was read", atlas)).await?;
+    let is_known = client.catalogue().borrow().jobs().contains_key(job);
+    if let Some(gap) = atlas.gap.clone().filter(|_| !is_known) {
+        return Err(gap).context("cannot reach the cluster");
+    }
+    let (groups, failures) = groups_of(client, job)?;
+    regraft_files::create_folder(out)
+        .with_context(|| format!("cannot write in {}", out.display()))?;
+    let mut report = Report {
+        job: Some(job.into()),
+        failures,
+        ..Report::default()
+    };
+    if is_of_an_earlier_release(job) {
+        tracing::warn!(
+            "an earlier release read this job's inputs: verify the results against them"
+        );
+    }
+    let libraries = Arc::new(Libraries::default());
+    let cores = rayon::current_num_threads();
+    let mut resources = Resources::new(out, groups.len().min(UNDER_WAY), cores, false, force)?;
+    resources.deadline = deadline.clone();
+    resources.buffers.waiting_bytes = resources.headroom.fitted(resources.buffers.waiting_bytes);
+    let (resources, deadline) = (Arc::new(resources), &*deadline);
+    let (turns, headroom, is_lone) = (&Turns::of_process(), &resources.headroom, groups.len() == 1);
+    let tasks = stream::iter(groups).map(|(name, (spec, gates))| {
+        let (client, libraries, resources) = (client.clone(), libraries.clone(), resources.clone());
+        let (job, file) = (job.to_owned(), name.clone());
+        let lineage = atlas.lineage(spec);
+        let work = async move {
+            fetch_one(
+                &client,
+                &libraries,
+                (Some(&job), &file),
+                &lineage,
+                &resources,
+            )
+            .await
+        };
+        async move {
+            let task = async {
+                // A lone circuit endangers no other, so it is tried whatever its size.
+                turns.admit(gates.filter(|_| !is_lone).unwrap_or(0))?;
+                let _turn = (turns.take(gates.filter(|_| headroom.admit_work().is_ok()))).await;
+                tokio::spawn(work).await?
+            };
+            let fetched = deadline
+                .within(Task::SmallWait, "it was fetched", task)
+                .await;
+            fetched
+                .with_context(|| name.clone())
+                .map_err(|error| failure(&name, &error))
+        }
+    });
+    let fetched: Vec<_> = tasks.buffer_unordered(UNDER_WAY).collect().await;
+    if let Some((_, library, _)) = fetched.iter().flatten().next() {
+        report.name_library(library);
+    }
+    report.seconds = Some(started.elapsed().as_secs_f64());
+    let outcomes = fetched
+        .into_iter()
+        .map(|fetched| fetched.map(|(finished, ..)| finished));
+    let concluded = conclude(&mut report, outcomes.collect(), out);
+    resources.out.sweep();
+    concluded.map(|_| report)
+}
+
+/// Writes the best that `reader` finds into `out`, under this `name`, and returns what it has written.
+/// As with `--force`, the caller must verify that against the input.
+pub async fn fetch_circuit(
+    client: &Client,
+    reader: &mut BestReader,
+    (out, name): (&Path, &str),
+) -> anyhow::Result<(CircuitBest, Arc<Library>)> {
+    let resources = Arc::new(Resources::new(
+        out,
+        1,
+        rayon::current_num_threads(),
+        false,
+        true,
+    )?);
+    let (libraries, lineage) = (Libraries::default(), reader.survey().await);
+    let fetched = fetch_one(client, &libraries, (None, name), lineage, &resources).await;
+    let (finished, library, mut best) = fetched?;
+    // A result may be spelt in other gates than those that were searched.
+    let after = finished.report.after;
+    best.cost = best.cost.map(|_| Cost::new(after.two_qubit, after.gates));
+    Ok((best, library))
+}
+
+/// The group of each circuit by name, and its gates if they have been announced.
+type Groups = BTreeMap<String, (GroupSpec, Option<u64>)>;
+
+/// Also returns the inputs that have no group.
+fn groups_of(client: &Client, id: &str) -> anyhow::Result<(Groups, Vec<Failure>)> {
+    let catalogue = client.catalogue();
+    let catalogue = catalogue.borrow();
+    let Some(job) = catalogue.jobs().get(id) else {
+        bail!("there is no job {id}; `regraft status` lists the jobs");
+    };
+    ensure!(!job.deleted, "job {id} was deleted");
+    let (mut groups, mut names, mut expected) = (BTreeMap::new(), BTreeSet::new(), 0);
+    let sized = |it: Entry| {
+        // A size that no circuit can have says nothing.
+        let gates = u64::try_from(it.cost.gates).ok();
+        let gates = gates.filter(|&gates| gates <= Circuit::MAX_GATES as u64);
+        (it.name, (it.spec, gates))
+    };
+    for announcement in Announcement::of(job) {
+        match announcement {
+            Announcement::Open(part) => {
+                expected = part.job_circuits as usize;
+                groups.extend(part.circuits.into_iter().map(sized));
+            }
+            Announcement::Round(round) => {
+                expected = round.part.job_circuits as usize;
+                groups.extend([sized(round.home)]);
+            }
+            Announcement::Inputs(part) => names.extend(part),
+            Announcement::Closed
+            | Announcement::Elapsed(_)
+            | Announcement::Ended(_)
+            | Announcement::Founded(..)
+            | Announcement::Spare(_) => {}
+        }
+    }
+    // An input is sent once it is announced. Until then its group may be partial, and gets no search.
+    for Listing { name, spec, .. } in job.circuits.iter().filter(|it| !is_region(it)) {
+        if !names.contains(name) {
+            groups
+                .entry(name.clone())
+                .or_insert_with(|| (spec.clone(), None));
+        }
+    }
+    names.retain(|name| !groups.contains_key(name));
+    let unnamed = expected.saturating_sub(groups.len() + names.len());
+    let absent = |name| Failure {
+        error: format!(
+            "{name} has not been sent: its client could not read it, stopped first, or is still at it"
+        ),
+        name,
+    };
+    let mut failures: Vec<Failure> = names.into_iter().map(absent).collect();
+    failures.extend((unnamed > 0).then(|| Failure {
+        name: String::new(),
+        error: format!("{unnamed} of the job's {expected} inputs are not in the store"),
+    }));
+    Ok((groups, failures))
+}
+
+/// Whether `job` has the short ID of the releases up to `e74ece1`: a second and four hex digits, or
+/// twelve from `store create`.
+fn is_of_an_earlier_release(job: &str) -> bool {
+    job.rsplit_once('-').is_some_and(|parts| match parts {
+        ("store", group) => group.len() == 12,
+        (second, random) => second.len() == "2026-01-01T000000".len() && random.len() == 4,
+    })
+}
+
+/// The pairs that an earlier release has `stored`. Under a library that hides directions they must
+/// carry those of `input`, and do not.
+pub(crate) fn with_directions(stored: Coupling, input: &Program, library: &Library) -> Coupling {
+    match library.hides_directions() {
+        true => stored.directed_for(input),
+        false => stored,
+    }
+}
+
+/// The directions of the one-way map that the `stored` pairs may have been, and all that stay in doubt.
+fn guess(stored: &Coupling, input: &Program, library: &Library) -> Option<[Directions; 2]> {
+    let (map, doubtful) = Directions::of_lost_order(input, library.gate_set(), stored)?;
+    Some([
+        Directions::on_map(&input.circuit, &input.frame, &map),
+        doubtful,
+    ])
+}
+
+/// Reads a circuit's input. That of one which was cut at once is joined from its first round, whose
+/// roots are left in `known`.
+async fn subject_of(
+    client: &Client,
+    libraries: &Libraries,
+    (name, spec, rounds): (String, &GroupSpec, &Rounds),
+    (sources, known): (&Sources, &mut KnownRoots),
+    resources: &Resources,
+) -> anyhow::Result<Subject> {
+    let (home, spec) = (spec.id, &sources.of(client, spec, &[]).await);
+    let root = client.root(spec).await?;
+    let blobs = |ids| client.blobs(spec, ids);
+    let (library, circuit, frame, coupling) = tokio::try_join!(
+        blobs(&root.library_text),
+        blobs(&root.circuit),
+        blobs(&root.frame),
+        blobs(&root.coupling)
+    )?;
+    let StoredFrame {
+        unlowered,
+        frame,
+        regions: mut rest,
+    } = block_in_place(|| StoredFrame::decode(&frame))?;
+    let circuit = if rest.is_empty() {
+        block_in_place(|| Root::decode_circuit(&circuit))?
+    } else {
+        let first = rounds.iter().find(|round| round.number() == 1);
+        let first = first.context("its first round is unknown")?;
+        let specs: Vec<_> = first.regions().map(|(spec, _)| spec.clone()).collect();
+        let roots = specs.iter().map(|spec| sources.root(client, spec));
+        let roots = try_join_all(roots.collect::<Vec<_>>()).await?;
+        known.extend(specs.iter().map(|spec| spec.id).zip(roots.clone()));
+        block_in_place(|| rejoin(&mut rest, &roots))?
+    };
+    let program = Program { circuit, frame };
+    let is_earlier = || {
+        let is_it = |it: &Listing| it.spec.id == home && is_of_an_earlier_release(&it.job);
+        client.catalogue().borrow().circuits().any(is_it)
+    };
+    block_in_place(|| {
+        let misread = program.once_misread().filter(|_| is_earlier());
+        if let Some(part) = misread.or_else(|| program.once_misspelt()) {
+            ensure!(
+                resources.force,
+                "an earlier release read its input, and may have misread {part}: optimise it again, \
+                 or fetch it with --force and verify it against the input"
+            );
+        }
+        let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
+        let stored = Root::decode_coupling(&coupling)?;
+        let unordered = stored.as_ref().filter(|_| is_earlier());
+        let guess = unordered.and_then(|pairs| guess(pairs, &program, checker.library()));
+        let [guessed, doubtful] = guess.unwrap_or_default();
+        let directed = |pairs| match is_earlier() {
+            true => with_directions(pairs, &program, checker.library()),
+            false => pairs,
+        };
+        let coupling = stored.map(directed);
+        let unlowered = unlowered.map(|it| Unlowered::new(checker.library(), it));
+        let reworded = is_earlier().then(|| reworded_frame(&program, checker.library()));
+        let mut original = Original::new(program, checker, coupling.map(Arc::new));
+        original.guessed = guessed;
+        if !resources.force {
+            original.doubtful = doubtful;
+        }
+        original.reworded_frame = reworded.flatten();
+        // What is saved is handed out whole, whichever release chose it.
+        (original.is_read_as_released, original.turning) = (is_earlier(), Turning::Any);
+        let mut subject = Subject::of(name, original, resources)?;
+        subject.checked.unlowered = unlowered;
+        Ok(subject)
+    })
+}
+
+/// The best of `lineage`, after a few reads if replicas may be coming back.
+async fn look_at(client: &Client, lineage: &Lineage) -> CircuitBest {
+    let mut best = lineage
+        .best(client, HashMap::new(), client.patience())
+        .await;
+    for _ in 1..LOOKS {
+        if best.freshness().is_stale() && (lineage.is_complete() || best.silence.is_some()) {
+            tokio::time::sleep(PAUSE).await;
+            best = lineage.best(client, best.regions, client.patience()).await;
+        }
+    }
+    best
+}
+
+/// Also returns the circuit's library, and what has been written.
+async fn fetch_one(
+    client: &Client,
+    libraries: &Libraries,
+    (job, name): (Option<&str>, &str),
+    lineage: &Lineage,
+    resources: &Arc<Resources>,
+) -> anyhow::Result<(Finished, Arc<Library>, CircuitBest)> {
+    let (spec, rounds) = (&lineage.home, &lineage.rounds);
+    ensure!(
+        Path::new(name).file_name().is_some_and(|file| file == name),
+        "that is not a file name"
+    );
+    let name = format!("{}.qasm", name.strip_suffix(".qasm").unwrap_or(name));
+    let (sources, mut known) = (lineage.sources.clone(), KnownRoots::new());
+    let subject = subject_of(
+        client,
+        libraries,
+        (name, spec, rounds),
+        (&sources, &mut known),
+        resources,
+    )
+    .await?;
+    subject.whole().spec.get_or_init(|| spec.clone());
+    let following = Following {
+        client: client.clone(),
+        subject: Arc::new(subject),
+        standing: Arc::new(Standing::new(Instant::now())),
+        resources: resources.clone(),
+        ticket: Arc::default(),
+        sources: Arc::new(sources),
+    };
+    let subject = &following.subject;
+    let best = look_at(client, lineage).await;
+    let trouble = following.attain((spec, rounds), &best, &known).await;
+    drop(known);
+    following.note_bests((spec, rounds), &best);
+    // Without an answer, the bare input would pass for the best that is saved.
+    if subject.cost() == subject.input_cost {
+        let silence = best
+            .silence
+            .clone()
+            .map_or(Ok(()), |cause| Err(cause.into()));
+        trouble
+            .and(silence)
+            .context("cannot read its best result")?;
+    } else if let Err(cause) = trouble {
+        tracing::warn!("cannot follow {}: {cause:#}", subject.name);
+    }
+    let best = best.checked(subject.cost());
+    let freshness = best.freshness();
+    if let Some(job) = job.filter(|_| freshness.is_stale() && lineage.is_complete()) {
+        let _may_be_out_of_reach = client
+            .with_patience(COUNTER_PATIENCE)
+            .read_catalogue()
+            .await;
+        ensure!(
+            !client.catalogue().borrow().is_deleted(job),
+            "job {job} was deleted"
+        );
+    }
+    let report =
+        block_in_place(|| subject.publish(subject.stage()?, StopReason::Fetched, freshness))?;
+    let (before, after) = (report.before.non_clifford, report.after.non_clifford);
+    if after.t > before.t || after.other_rotations > before.other_rotations {
+        tracing::warn!(
+            "{}: its saved best has more T gates or other rotations than its input; optimise it again \
+             for a result that has not",
+            report.name
+        );
+    }
+    let best = match subject.has_forgone_a_gain() {
+        true => best.checked(subject.input_cost),
+        false => best,
+    };
+    let counters = last_counts(client, subject, resources, COUNTER_PATIENCE).await;
+    let library = subject.original().checker.library().clone();
+    Ok((
+        Finished::new(report, subject, counters, resources)?,
+        library,
+        best,
+    ))
+}

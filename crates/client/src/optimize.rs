@@ -1,0 +1,89 @@
+//! Runs a job from its inputs to its report.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use regraft_job::learned::Learned;
+use regraft_node::{Client, Host};
+use regraft_report::Report;
+
+use crate::deadline::{Deadline, Task};
+use crate::inputs::InputFile;
+use crate::options::{Limit, Options, Place};
+use crate::session::Session;
+use crate::standing::Standing;
+use crate::{lockstep, outcome, own_reports, timed};
+
+/// Runs a job to its end, and writes its results and reports. Needs a multi-threaded runtime.
+///
+/// An input that cannot be read is listed among the report's failures, and holds up no other. An
+/// error means that the job could not start, or that its report could not be written.
+pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Result<Report> {
+    let time = match options.limit {
+        Limit::Time(time) => Some(time),
+        Limit::Tries(_) => None,
+    };
+    let deadline = Arc::new(Deadline::new(standing.clone(), time));
+    let opening = deadline.clone();
+    let open = move || Session::open(options, standing, opening, time);
+    let (session, inputs, learned) = (deadline.run(Task::SmallWait, "the job began", open)).await?;
+    let report = see_through(&session, inputs, learned).await;
+    session.resources.out.sweep();
+    report
+}
+
+async fn see_through(
+    session: &Arc<Session>,
+    inputs: Vec<InputFile>,
+    learned: Option<Learned>,
+) -> anyhow::Result<Report> {
+    let for_rewrites = learned
+        .as_ref()
+        .map_or(Duration::ZERO, Learned::saving_time);
+    let limit = match session.options.limit {
+        Limit::Time(time) => Limit::Time(time - for_rewrites.min(time / 4)),
+        tries => tries,
+    };
+    session.standing.expect(inputs.len());
+    let (mut report, outcomes) = match (&session.options.place, limit) {
+        (Place::Here, Limit::Tries(tries)) => (
+            Report::default(),
+            lockstep::run(session, inputs, tries).await,
+        ),
+        (Place::Here, Limit::Time(time)) => {
+            let host = Host::in_process();
+            host.libraries().stock(&session.checker)?;
+            regraft_service::serve(&host, session.options.threads)?;
+            let (stopping, standing) = (host.clone(), session.standing.clone());
+            let watch = tokio::spawn(async move { standing.halt(stopping.stopped().await) });
+            let ended = timed::run(
+                session,
+                host.client(),
+                Some(host.libraries().clone()),
+                inputs,
+                time,
+            )
+            .await;
+            watch.abort();
+            host.shut_down();
+            ended?
+        }
+        (Place::Cluster(cluster), Limit::Time(time)) => {
+            timed::run(session, Client::connect(cluster)?, None, inputs, time).await?
+        }
+        (Place::Cluster(_), Limit::Tries(_)) => {
+            anyhow::bail!("a budget of tries needs a run on one machine")
+        }
+    };
+    report.name_library(&session.options.library);
+    if !session.options.force {
+        // One may have come while the job ran.
+        own_reports::refuse_others(&session.options.out)?;
+    }
+    let earnings = outcome::conclude(&mut report, outcomes, &session.options.out)?;
+    if let Some(learned) = learned {
+        let has_time = || session.resources.deadline.cause(Task::Wait).is_none();
+        learned.save(earnings, session.checker.library(), has_time)?;
+    }
+    Ok(report)
+}

@@ -1,0 +1,91 @@
+//! What a user asks of a job.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use regraft_circuit::{Coupling, GateSet, Program};
+use regraft_node::Cluster;
+use regraft_rules::Library;
+
+/// Where a job runs.
+pub enum Place {
+    /// In this process.
+    Here,
+    /// On the nodes of a cluster.
+    Cluster(Box<Cluster>),
+}
+
+/// When a job ends, unless it runs out of things to try.
+#[derive(Clone, Copy, Debug)]
+pub enum Limit {
+    /// After this long, reading, checking and writing included.
+    Time(Duration),
+    /// After this many tries for each circuit. The results then depend on nothing but the inputs,
+    /// the library and the seed. Only for [`Place::Here`].
+    Tries(u64),
+}
+
+/// The pairs of qubits that a result's gates may act on.
+#[derive(Clone, Debug, Default)]
+pub enum CouplingChoice {
+    /// Its own pairs for an input that may be routed, and any pair for the others.
+    #[default]
+    Auto,
+    /// Any pair.
+    All,
+    /// The pairs that each input acts on.
+    Input,
+    /// The same pairs for every input. One that goes against their directions shows that they have none.
+    Fixed(Arc<Coupling>),
+}
+
+impl CouplingChoice {
+    /// The pairs that a result for `input` may use. It is in the gates of `library`, and its file can be
+    /// `read` into others, to compare a map's directions with those that were written.
+    pub fn for_input<E>(
+        &self,
+        input: &Program,
+        library: &Library,
+        read: impl FnOnce(&GateSet) -> Result<Program, E>,
+    ) -> Result<Option<Arc<Coupling>>, E> {
+        let read = |gates: &_| Ok(read(gates)?.circuit);
+        Ok(match self {
+            Self::Auto => Coupling::if_routed(input).map(Arc::new),
+            Self::All => None,
+            Self::Input => Some(Arc::new(Coupling::of_circuit(&input.circuit))),
+            Self::Fixed(map) => {
+                match library.is_written_against(map.directions(), &input.circuit, read)? {
+                    true => Some(Arc::new(map.undirected())),
+                    false => Some(map.clone()),
+                }
+            }
+        })
+    }
+}
+
+/// What to optimise, and how.
+pub struct Options {
+    /// OpenQASM files, and folders of them.
+    pub inputs: Vec<PathBuf>,
+    /// The folder for results, proofs and reports.
+    pub out: PathBuf,
+    /// The rules.
+    pub library: Arc<Library>,
+    /// Where to run.
+    pub place: Place,
+    /// When to stop.
+    pub limit: Limit,
+    /// How many cores this process uses.
+    pub threads: usize,
+    /// Seeds the search.
+    pub seed: u64,
+    /// What keeps a routed circuit routed.
+    pub coupling: CouplingChoice,
+    /// The file of rewrites to start from, and to leave the best in.
+    pub rewrites: Option<PathBuf>,
+    /// Whether to replace cheaper results, and files that are no results.
+    pub force: bool,
+    /// How many regions to cut each circuit into. By default, as many as pay.
+    pub regions: Option<u32>,
+}

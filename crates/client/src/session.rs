@@ -1,0 +1,198 @@
+//! What the circuits of one job share in its client, and the reading of each.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use regraft_check::Checker;
+use regraft_circuit::limits::MAX_GATES;
+use regraft_circuit::{Coupling, read_input};
+use regraft_diff::Rewrite;
+use regraft_job::learned::Learned;
+use regraft_owner::Unlowered;
+
+use crate::deadline::{Deadline, Task};
+use crate::inputs::{self, InputFile, fits_once_spelt};
+use crate::intake::{self, Intake};
+use crate::memory::{self, Memory};
+use crate::options::{CouplingChoice, Options, Place};
+use crate::readers::Readers;
+use crate::resources::Resources;
+use crate::standing::Standing;
+use crate::subject::Subject;
+
+/// Rewrites to start from are checked until this part of the time has passed. The rest are not used.
+const REWRITE_CHECKS_PER_TIME: u32 = 3;
+
+/// What the work on every circuit of one job shares.
+pub(crate) struct Session {
+    pub options: Options,
+    pub checker: Arc<Checker>,
+    /// The library's [`inputs::growth`].
+    pub growth: usize,
+    /// What bounds a batch that is held all at once.
+    pub memory: Option<Memory>,
+    /// A lone input has none.
+    pub intake: Option<Intake>,
+    /// What [`Options::rewrites`] held.
+    pub rewrites: Vec<Arc<Rewrite>>,
+    pub standing: Arc<Standing>,
+    pub resources: Arc<Resources>,
+}
+
+impl Session {
+    /// Finds the inputs, makes the output folder and loads the rewrites.
+    pub fn open(
+        mut options: Options,
+        standing: Arc<Standing>,
+        deadline: Arc<Deadline>,
+        time: Option<Duration>,
+    ) -> anyhow::Result<(Arc<Self>, Vec<InputFile>, Option<Learned>)> {
+        let inputs = inputs::list(&options.inputs, &options.out)?;
+        let checker = Arc::new(Checker::new(options.library.clone()));
+        let learned = options.rewrites.as_deref();
+        let mut learned =
+            (learned.map(|path| Learned::load(path, checker.library()))).transpose()?;
+        let goes_on = || {
+            let has_time =
+                time.is_none_or(|time| standing.elapsed() < time / REWRITE_CHECKS_PER_TIME);
+            has_time && !standing.interrupted.load(Relaxed)
+        };
+        let rewrites = learned.as_mut().map(|it| it.check(&checker, goes_on));
+        let (circuits, keeps_steps) = (inputs.len(), learned.is_some());
+        // A lone input endangers no other, so it is tried whatever its size.
+        let is_held_at_once = time.is_some() && circuits > 1;
+        let memory = (is_held_at_once.then(|| Memory::for_batch(&mut options))).flatten();
+        let intake = (memory::for_reading(memory.as_ref()).filter(|_| circuits > 1))
+            .map(|(bytes, bytes_per_gate)| Intake::new(bytes, bytes_per_gate, options.threads));
+        let source = |input: &InputFile| (input.name.clone(), input.path.clone());
+        let mut resources = Resources::within(
+            deadline,
+            &options.out,
+            circuits,
+            options.threads,
+            keeps_steps,
+            options.force,
+        )?;
+        resources.sources = inputs.iter().map(source).collect();
+        let session = Self {
+            memory,
+            intake,
+            resources: Arc::new(resources),
+            growth: inputs::growth(&options.library),
+            options,
+            checker,
+            rewrites: rewrites.unwrap_or_default(),
+            standing,
+        };
+        Ok((Arc::new(session), inputs, learned))
+    }
+
+    /// Does [`InputFile::knock`] in a turn of `readers`. A file that stalls must hold no turn for memory.
+    pub async fn knock(&self, input: &InputFile, readers: &Readers) -> anyhow::Result<()> {
+        let (task, file) = (Task::reading(input.gates), input.clone());
+        let knock = move || {
+            file.knock();
+            Ok(())
+        };
+        (readers.wait_for(self.resources.deadline.run(task, "it was read", knock))).await
+    }
+
+    /// Reads and lowers `input` in a turn of `readers`, unless the time for that runs out. A lone one
+    /// that leaves no memory for a local search ends the job. One of a batch fails with
+    /// [`intake::Outgrown`] if it has more than `most_gates`.
+    pub async fn read(
+        self: &Arc<Self>,
+        input: InputFile,
+        readers: &Readers,
+        most_gates: usize,
+    ) -> anyhow::Result<(Subject, Duration)> {
+        let (deadline, task) = (&self.resources.deadline, Task::reading(input.gates));
+        let (session, file) = (self.clone(), input.clone());
+        let mut room = None;
+        if let Some(intake) = &self.intake
+            && file.bytes() >= intake::TINY_FILE_BYTES
+        {
+            self.knock(&file, readers).await?;
+            let turn = intake.admit_file(&file, &self.resources.headroom);
+            room =
+                Some((readers.step_aside_for(deadline.within(task, "it was read", turn))).await?);
+        }
+        let fitting = room.as_ref().map_or(usize::MAX, |(_, gates)| *gates);
+        let text = deadline.run(task, "it was read", move || file.text());
+        let text = readers.wait_for(text).await?;
+        let lower = move || match session.lower(&input, text, most_gates.min(fitting)) {
+            Err(error) if error.is::<intake::Outgrown>() && fitting <= most_gates => anyhow::bail!(
+                "{}: it would not fit in memory: only {fitting} gates fit beside its text",
+                input.path.display()
+            ),
+            lowered => lowered,
+        };
+        let (subject, took) = deadline.run(task, "it was read", lower).await?;
+        if self.standing.circuits().1 == 1
+            && matches!(self.options.place, Place::Here)
+            && let Some(fault) = self.resources.headroom.lack_for_search(subject.size())?
+        {
+            self.standing.halt(fault);
+        }
+        Ok((subject, took))
+    }
+
+    /// Lowers the `text` of `input` into the library's gates. Also returns how long that took.
+    fn lower(
+        &self,
+        input: &InputFile,
+        text: Vec<u8>,
+        most_gates: usize,
+    ) -> anyhow::Result<(Subject, Duration)> {
+        let (path, began) = (input.path.display(), Instant::now());
+        let library = &self.options.library;
+        let read = |gates: &_| read_input(&text, gates).map_err(|error| anyhow!("{path}: {error}"));
+        let program = match &self.intake {
+            Some(it) => (it.read(&text, library.gate_set(), most_gates))
+                .with_context(|| path.to_string())?,
+            None => read(library.gate_set())?,
+        };
+        let as_written = library
+            .gates_for_directions()
+            .as_ref()
+            .map(read)
+            .transpose()?;
+        let unlowered = Unlowered::read(library, &program, read);
+        let mut coupling = (self.options.coupling).for_input(&program, library, read)?;
+        drop(text);
+        ensure!(
+            fits_once_spelt(&program.circuit, library, self.growth, MAX_GATES),
+            "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
+        );
+        // The store's circuit may not show the directions, and a worker's tile may have lost them.
+        let binds_search = || !library.irreversible_kinds().is_empty();
+        if let Some(input) = (as_written.as_ref()).or_else(|| binds_search().then_some(&program)) {
+            coupling = coupling.map(|pairs| pairs.directed_for(input).into());
+        }
+        if let CouplingChoice::Fixed(coupling) = &self.options.coupling {
+            let pairs = Coupling::of_circuit(&program.circuit).pairs();
+            if let Some((a, b)) = pairs.into_iter().find(|&(a, b)| !coupling.allows(a, b)) {
+                bail!(
+                    "{path}: it is not routed: qubits {a} and {b} share a gate, but are not coupled"
+                );
+            }
+            (coupling.check_fences(&program.frame)).map_err(|error| anyhow!("{path}: {error}"))?;
+        }
+        let share = (self.memory.as_ref()).map(|it| it.take(program.circuit.gates.len()));
+        let share = share.transpose().with_context(|| path.to_string())?;
+        let mut subject = Subject::new(
+            input.name.clone(),
+            program,
+            self.checker.clone(),
+            coupling,
+            &self.resources,
+        )?;
+        (subject.memory, subject.checked.unlowered) = (share, unlowered);
+        self.standing
+            .before
+            .fetch_add(subject.input_cost.two_qubit, Relaxed);
+        Ok((subject, began.elapsed()))
+    }
+}

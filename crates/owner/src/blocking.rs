@@ -1,0 +1,30 @@
+//! Work on a circuit from within a task.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// Work on fewer gates is over before another thread could have taken the task's place.
+const LEAST_GATES: usize = 2_000;
+
+/// Set while a client is near its limit on memory. The stacks of further threads would take the room
+/// that it has kept for its results.
+pub static SPARES_THREADS: AtomicBool = AtomicBool::new(false);
+
+fn is_done_in_place(gates: usize) -> bool {
+    gates < LEAST_GATES || SPARES_THREADS.load(Relaxed)
+}
+
+/// Does `work` on a circuit of so many `gates`, without holding up other tasks for long.
+pub fn work_on<T>(gates: usize, work: impl FnOnce() -> T) -> T {
+    match is_done_in_place(gates) {
+        true => work(),
+        false => tokio::task::block_in_place(work),
+    }
+}
+
+/// Likewise, and without waiting for it unless it is over at once.
+pub fn in_background(gates: usize, work: impl FnOnce() + Send + 'static) {
+    match is_done_in_place(gates) {
+        true => work(),
+        false => drop(tokio::task::spawn_blocking(work)),
+    }
+}

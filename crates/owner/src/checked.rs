@@ -1,0 +1,393 @@
+//! One circuit with its checked best, and the writing of that as a result.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use regraft_check::{Draft, ProofError, Spliced};
+use regraft_circuit::{Circuit, Cost, Coupling};
+use regraft_files::Staged;
+use regraft_job::{CheckedPage, Follower};
+use regraft_report::{CircuitReport, Counts, DiffCounts, GainCounts, Pairs, StopReason};
+use regraft_store::{Batch, Follow, GroupId, Input};
+
+use crate::line::{Buffers, Line, Region};
+use crate::original::Original;
+use crate::pair::{Figures, Pair};
+use crate::proof_writer::ProofWriter;
+use crate::readback::stage_checked;
+use crate::regions::Freshness;
+use crate::target::Target;
+use crate::unlowered::Unlowered;
+
+/// For fewer gates, waking another thread takes longer than the work.
+const PARALLEL_GATES: usize = 10_000;
+
+/// Does both, side by side if they are on enough `gates`.
+fn join<A: Send, B: Send>(
+    gates: usize,
+    a: impl FnOnce() -> A + Send,
+    b: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    match gates < PARALLEL_GATES {
+        true => (a(), b()),
+        false => rayon::join(a, b),
+    }
+}
+
+/// See the module.
+pub struct CheckedCircuit {
+    /// The file name of its result.
+    pub name: String,
+    target: Arc<dyn Target>,
+    /// The cost of the lowered input.
+    pub input_cost: Cost,
+    survey: OnceLock<Survey>,
+    /// Its proof so far.
+    pub proof_writer: ProofWriter,
+    lines: Mutex<Lines>,
+    /// The result to beat, if lowering the input made it dearer.
+    pub unlowered: Option<Unlowered>,
+    /// Whether the input has been staged in place of a cheaper graph.
+    has_forgone_a_gain: AtomicBool,
+}
+
+/// What the report compares a result with.
+struct Survey {
+    before: Counts,
+    /// The pairs of qubits that the input uses.
+    pairs: Coupling,
+}
+
+struct Lines {
+    followed: Arc<Line>,
+    /// An earlier one, for as long as wins that came too late for the next round make it cheaper.
+    cheaper: Option<Arc<Line>>,
+    /// The two-qubit cost that has been shown.
+    shown: i64,
+    /// The number of the latest round that has been followed.
+    rounds: u32,
+}
+
+impl Lines {
+    fn best(&mut self) -> Arc<Line> {
+        self.cheaper
+            .take_if(|line| self.followed.cost() <= line.cost());
+        self.cheaper.as_ref().unwrap_or(&self.followed).clone()
+    }
+}
+
+impl CheckedCircuit {
+    /// At the bare input.
+    pub fn new(name: String, target: Arc<dyn Target>, buffers: &Buffers) -> Self {
+        let followed = Arc::new(Line::whole(None, target.original(), buffers));
+        let input_cost = followed.cost();
+        let lines = Lines {
+            followed,
+            cheaper: None,
+            shown: input_cost.two_qubit,
+            rounds: 0,
+        };
+        Self {
+            name,
+            proof_writer: ProofWriter::new(target.clone(), buffers.waiting_bytes),
+            target,
+            input_cost,
+            survey: OnceLock::new(),
+            lines: Mutex::new(lines),
+            unlowered: None,
+            has_forgone_a_gain: AtomicBool::new(false),
+        }
+    }
+
+    fn survey(&self) -> &Survey {
+        self.survey.get_or_init(|| {
+            let input = self.unlowered().map_or(self.original(), |it| &it.original);
+            let (circuit, library) = (&input.circuit(), input.checker.library());
+            let way = self.original().way_for(|| circuit.clone());
+            Survey {
+                before: Counts::of_input(circuit, library, way),
+                pairs: Coupling::of_circuit(circuit),
+            }
+        })
+    }
+
+    /// The unlowered input, if it may be handed out.
+    fn unlowered(&self) -> Option<&Unlowered> {
+        let directions = self.original().directions();
+        let keeps_to = |it: &&Unlowered| directions.first_against(&it.original.circuit()).is_none();
+        self.unlowered.as_ref().filter(keeps_to)
+    }
+
+    /// Goes over the input for what its result will need. The search need not wait for that.
+    pub fn prepare(&self) {
+        self.proof_writer.begin();
+        self.survey();
+    }
+
+    /// The input.
+    pub fn original(&self) -> &Original {
+        self.target.original()
+    }
+
+    /// The gates of the lowered input.
+    pub fn size(&self) -> usize {
+        self.original().size
+    }
+
+    /// The line that is being followed.
+    pub fn line(&self) -> Arc<Line> {
+        self.lines.lock().followed.clone()
+    }
+
+    /// The line whose graph is the result.
+    pub fn best_line(&self) -> Arc<Line> {
+        self.lines.lock().best()
+    }
+
+    /// The only region of a circuit that has had no round.
+    pub fn whole(&self) -> Arc<Region> {
+        self.line().regions[0].clone()
+    }
+
+    /// Follows `line` from now on.
+    pub fn adopt(&self, line: Arc<Line>) {
+        let mut lines = self.lines.lock();
+        lines.cheaper = Some(lines.best()).filter(|best| best.cost() < line.cost());
+        let number = line.round.as_ref().map_or(0, |(_, round)| round.number());
+        lines.rounds = lines.rounds.max(number);
+        lines.followed = line;
+    }
+
+    /// The cost of the best checked graph. It never rises.
+    pub fn cost(&self) -> Cost {
+        self.lines.lock().best().cost()
+    }
+
+    /// The two-qubit gates that have gone since the last call.
+    pub fn newly_removed(&self) -> i64 {
+        let mut lines = self.lines.lock();
+        let cost = lines.best().cost().two_qubit;
+        std::mem::replace(&mut lines.shown, cost) - cost
+    }
+
+    /// Checks the rest of a page of `region`, moves its rewrites on towards the proof file, and
+    /// returns the request for the next page.
+    pub fn take(&self, region: &Region, page: CheckedPage) -> anyhow::Result<Option<Follow>> {
+        self.proof_writer.add(page.rewrites())?;
+        region.update(|follower| follower.take_checked(page))
+    }
+
+    /// The frame, after the unlowered input if there is one.
+    pub fn encoded_frame(&self) -> Vec<u8> {
+        let mut frame = Vec::new();
+        (self.unlowered.iter()).for_each(|it| it.encode(&mut frame));
+        self.original().frame.encode(&mut frame);
+        frame
+    }
+
+    /// The circuit's group, and the records that begin it.
+    pub fn pack(&self, salt: [u8; 16]) -> (GroupId, Vec<Batch>) {
+        let original = self.original();
+        Input {
+            library: original.checker.library(),
+            circuit: &original.circuit(),
+            frame: &self.encoded_frame(),
+            coupling: original.coupling.as_deref(),
+        }
+        .pack(salt)
+    }
+
+    /// The graphs of `followers`, one after another.
+    fn joined(followers: &[&Follower]) -> Circuit {
+        let graph = |follower: &&Follower| follower.chosen().circuit(follower.ledger());
+        if let [whole] = followers {
+            return graph(whole);
+        }
+        let mut gates = Circuit::room_for(followers.iter().map(|it| it.size()).sum());
+        // A few at a time, or every gate would be in memory once more.
+        for followers in followers.chunks(rayon::current_num_threads()) {
+            for mut part in followers.par_iter().map(graph).collect::<Vec<_>>() {
+                gates.append(&mut part.gates);
+            }
+        }
+        let wires = followers[0].ledger().root().wires;
+        Circuit { wires, gates }
+    }
+
+    /// Stages a result of `input`, and reads it back. Also returns the counts and the new pairs of qubits.
+    fn stage_circuit(
+        &self,
+        input: &Original,
+        circuit: Circuit,
+    ) -> anyhow::Result<(Staged, Counts, u64)> {
+        let (gates, mut file) = (
+            input.checker.library().gate_set(),
+            Staged::new(self.target.circuit_path()),
+        );
+        let is_new = |&(a, b): &(u32, u32)| !self.survey().pairs.allows(a, b);
+        let size = circuit.gates.len();
+        let (written, (after, pairs)) = join(
+            size,
+            || stage_checked(&mut file, input, &circuit),
+            || {
+                join(
+                    size,
+                    || Counts::of(&circuit, gates),
+                    || Coupling::of_circuit(&circuit).pairs(),
+                )
+            },
+        );
+        let coupling = self.original().coupling.as_deref();
+        let is_off = |&&(a, b): &&(u32, u32)| coupling.is_some_and(|it| !it.allows(a, b));
+        if let Some(&(a, b)) = pairs.iter().find(is_off) {
+            anyhow::bail!(ProofError::Coupling(a, b));
+        }
+        if let Some([a, b]) = self.original().directions().first_against(&circuit) {
+            anyhow::bail!(
+                "the result has a gate from qubit {a} to {b}, a direction that the device may lack, \
+                 and the library has no rule that turns it round with Clifford gates; add one, or give \
+                 --coupling all"
+            );
+        }
+        if let Some(doubt) = self.original().doubt_about(&circuit, gates) {
+            anyhow::bail!(
+                "the result {doubt}: optimise it again, or fetch it with --force and verify it with \
+                 --coupling"
+            );
+        }
+        written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
+    }
+
+    /// `proof` is asked for once the followers stand still, so that it holds all their rewrites.
+    fn stage_with(
+        &self,
+        proof: impl FnOnce() -> anyhow::Result<(Draft, Staged)>,
+    ) -> anyhow::Result<Pair> {
+        self.prepare();
+        let line = self.best_line();
+        let guards: Vec<_> = line.regions.iter().map(|it| it.follower.read()).collect();
+        let followers: Vec<&Follower> = guards.iter().map(|guard| &**guard).collect();
+        let (mut draft, mut file) = proof()?;
+        // Built here, since a thread that waits in `join` may take up the other half.
+        followers
+            .par_iter()
+            .for_each(|follower| _ = follower.chosen());
+        let joined = || Self::joined(&followers);
+        let checker = &self.original().checker;
+        let way = self.original().way_for(|| joined().into());
+        let before = &self.survey().before;
+        let input = (
+            || self.original().circuit(),
+            Cost::new(before.two_qubit, before.gates),
+        );
+        let spelt = file.append(|out| Ok(draft.spell(checker, joined, input, way, out)?))?;
+        let is_input = spelt.as_ref().is_some_and(|it| it.is_input);
+        if spelt.as_ref().is_some_and(|it| it.forgoes_a_gain) {
+            self.has_forgone_a_gain.store(true, Ordering::Relaxed);
+        }
+        let end = |mut out: &mut dyn std::io::Write| {
+            if is_input {
+                let bare = Spliced::new(&self.original().circuit(), checker.library().gate_set());
+                return Ok(draft.end(bare, out)?);
+            }
+            let mut spliced = line.spliced(self.original());
+            for (region, follower) in line.regions.iter().zip(&followers) {
+                let region = (&region.root, follower.ledger(), follower.chosen());
+                draft.place(region, &mut spliced, &mut out)?;
+            }
+            Ok(draft.end(spliced, out)?)
+        };
+        let size = self.size();
+        let (circuit, proof) = join(
+            size,
+            || self.stage_circuit(self.original(), spelt.map_or_else(joined, |it| it.circuit)),
+            || file.append(end),
+        );
+        let (mut staged, mut proof) = (circuit?, proof?);
+        let cost = Cost::new(staged.1.two_qubit, staged.1.gates);
+        if let Some(input) = self.unlowered().filter(|it| it.cost < cost) {
+            let circuit = Arc::unwrap_or_clone(input.original.circuit());
+            staged = self.stage_circuit(&input.original, circuit)?;
+            (file, proof) = input.stage_proof(self.target.proof_path())?;
+        }
+        let (circuit, after, new_qubit_pairs) = staged;
+        let length = file.part().map(std::fs::metadata).transpose()?;
+        anyhow::ensure!(
+            length.is_some_and(|it| it.len() == proof.bytes),
+            "its proof was changed while it was written"
+        );
+        Ok(Pair {
+            circuit,
+            proof: file,
+            figures: Figures {
+                after,
+                new_qubit_pairs,
+                proof,
+            },
+        })
+    }
+
+    /// Whether what has been staged is the input, though a cheaper graph is checked.
+    pub fn has_forgone_a_gain(&self) -> bool {
+        self.has_forgone_a_gain.load(Ordering::Relaxed)
+    }
+
+    /// Stages the best checked graph so far, with a copy of the proof.
+    pub fn stage_copy(&self) -> anyhow::Result<Pair> {
+        self.stage_with(|| self.proof_writer.fork())
+    }
+
+    /// Stages the best checked graph and ends its proof. No page can be taken after this.
+    pub fn stage_last(&self) -> anyhow::Result<Pair> {
+        self.stage_with(|| self.proof_writer.take())
+    }
+
+    /// What to say of a result with these figures of its `own`, unless an `earlier` one has stayed.
+    pub fn report(
+        &self,
+        own: Figures,
+        earlier: Option<Figures>,
+        stopped: StopReason,
+        freshness: Freshness,
+    ) -> CircuitReport {
+        tracing::debug!(name = self.name, "written");
+        let (kept, chosen) = (earlier.is_some(), own.proof.diffs);
+        let Figures {
+            after,
+            new_qubit_pairs,
+            proof,
+        } = earlier.unwrap_or(own);
+        if self.has_forgone_a_gain() {
+            tracing::warn!(
+                "{}: its best result is not written, since the library cannot turn one of its gates to \
+                 the input's direction; add a rule that does, or optimise it with --coupling all",
+                self.name
+            );
+        }
+        let line = self.line();
+        CircuitReport {
+            name: self.name.clone(),
+            written: self.original().frame.written(),
+            before: self.survey().before,
+            after,
+            coupling: Pairs::of(self.original().coupling.as_ref(), &self.survey().pairs),
+            new_qubit_pairs,
+            diffs: DiffCounts {
+                chosen,
+                ..DiffCounts::default()
+            },
+            gain: GainCounts::default(),
+            proof,
+            search_seconds: None,
+            stages: Default::default(),
+            rounds: self.lines.lock().rounds,
+            regions: line.regions.len() as u32,
+            stopped,
+            stale: freshness.is_stale() || self.has_forgone_a_gain(),
+            kept,
+            fault: None,
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! Sees one circuit through: cuts it into regions, checks what they become, and writes the result.
+//!
+//! It trusts no replica, and knows nothing of a batch or its output folder.
+
+pub mod blocking;
+mod checked;
+mod line;
+mod original;
+mod pair;
+mod proof_writer;
+mod readback;
+pub mod regions;
+pub mod stored_frame;
+mod target;
+mod unlowered;
+
+pub use checked::CheckedCircuit;
+pub use line::{Buffers, Line, Region};
+pub use original::Original;
+pub use pair::{Figures, Pair};
+pub use proof_writer::ProofWriter;
+pub use readback::{reworded_frame, stage_checked};
+pub use target::Target;
+pub use unlowered::Unlowered;

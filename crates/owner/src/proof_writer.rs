@@ -1,0 +1,90 @@
+//! A circuit's proof file while it grows. The followers of all its regions write into it.
+
+use std::sync::{Arc, LazyLock};
+
+use anyhow::anyhow;
+use parking_lot::Mutex;
+use regraft_check::{CheckedRewrite, Chosen, Draft, Ledger, Numbered, Numbering, Spliced};
+use regraft_files::Staged;
+
+use crate::target::Target;
+
+type Proof = Mutex<anyhow::Result<(Draft, Staged)>>;
+
+/// See the module.
+pub struct ProofWriter {
+    target: Arc<dyn Target>,
+    /// The proof so far, or why it cannot be written.
+    proof: LazyLock<Proof, Box<dyn FnOnce() -> Proof + Send>>,
+    /// How much of its rewrites may wait to be written.
+    waiting_bytes: usize,
+}
+
+impl ProofWriter {
+    /// Writes whenever `waiting_bytes` of rewrites have gathered.
+    pub fn new(target: Arc<dyn Target>, waiting_bytes: usize) -> Self {
+        let place = target.clone();
+        let begin = move || {
+            let original = place.original();
+            let draft = Draft::new(original.checker.library().clone(), original.root_id());
+            Mutex::new(Ok((draft, Staged::new(place.proof_path()))))
+        };
+        Self {
+            proof: LazyLock::new(Box::new(begin)),
+            target,
+            waiting_bytes,
+        }
+    }
+
+    /// Hashes the input, unless that has been done.
+    pub fn begin(&self) {
+        LazyLock::force(&self.proof);
+    }
+
+    /// An error of `write` spoils the proof for good.
+    fn with<T>(
+        &self,
+        write: impl FnOnce(&mut Draft, &mut Staged) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let mut proof = self.proof.lock();
+        let (draft, file) = proof.as_mut().map_err(|error| anyhow!("{error:#}"))?;
+        write(draft, file).inspect_err(|error| {
+            tracing::warn!("{error:#}");
+            *proof = Err(anyhow!("{error:#}"));
+        })
+    }
+
+    /// Moves `rewrites` on towards the file.
+    pub fn add(&self, rewrites: &[CheckedRewrite]) -> anyhow::Result<()> {
+        self.with(|draft, file| {
+            rewrites.iter().for_each(|rewrite| draft.add(rewrite));
+            if draft.waiting_bytes() >= self.waiting_bytes {
+                file.append(|out| Ok(draft.flush(out)?))?;
+                self.target.keep_up(file);
+            }
+            Ok(())
+        })
+    }
+
+    /// See [`Draft::place`].
+    pub fn place<'a>(
+        &self,
+        region: (&'a Numbered, &Ledger, &Chosen),
+        spliced: &mut Spliced,
+    ) -> anyhow::Result<Numbering<'a>> {
+        self.with(|draft, file| file.append(|out| Ok(draft.place(region, spliced, out)?)))
+    }
+
+    /// A copy that can be ended, while this one grows on.
+    pub fn fork(&self) -> anyhow::Result<(Draft, Staged)> {
+        self.with(|draft, file| Ok(file.fork().map(|file| (draft.clone(), file))))?
+    }
+
+    /// Takes the proof out, to end it. Nothing can be added after this.
+    pub fn take(&self) -> anyhow::Result<(Draft, Staged)> {
+        std::mem::replace(
+            &mut self.proof.lock(),
+            Err(anyhow!("the proof has been written")),
+        )
+    }
+}

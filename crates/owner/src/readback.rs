@@ -1,0 +1,96 @@
+//! Writes a proved circuit, and reads it back as `verify` will.
+//!
+//! A proof is about gates, and its result is a text. No ledger has seen the way from one to the other.
+
+use anyhow::{Context, anyhow, ensure};
+use regraft_check::{ProofError, compare};
+use regraft_circuit::{
+    Circuit, Frame, Program, read_qasm_as_released, read_qasm_with_phase, write_qasm,
+};
+use regraft_files::{self as files, Staged};
+use regraft_rules::Library;
+
+use crate::original::Original;
+
+/// Writes `circuit` into `file`. Fails unless the file then reads as that circuit in the input's frame.
+pub fn stage_checked(
+    file: &mut Staged,
+    original: &Original,
+    circuit: &Circuit,
+) -> anyhow::Result<()> {
+    let (frame, library) = (&original.frame, original.checker.library());
+    file.append(|mut out| Ok(write_qasm(frame, circuit, library.gate_set(), &mut out)?))?;
+    let text = files::read(file.part().expect("it was written"));
+    let text = text.context("cannot read its result back")?;
+    check(text, original, circuit).context("its result would not verify, and is not written")
+}
+
+fn check(text: Vec<u8>, original: &Original, circuit: &Circuit) -> anyhow::Result<()> {
+    let read = original.read_result(&text, original.checker.library().result_gates());
+    let (read, _) = read.map_err(|error| anyhow!("it cannot be read: {error}"))?;
+    drop(text);
+    ensure!(
+        original.frame_to_match().matches(&read.frame),
+        ProofError::Frame
+    );
+    // Only the gates of a fence may come back in another order.
+    if read.circuit != *circuit {
+        compare(circuit, &read.circuit).map_err(ProofError::Output)?;
+    }
+    Ok(())
+}
+
+/// The frame of an input that an earlier release `stored`, if its text now reads as the same fences in
+/// other words, such as `euler` for `exp(1.0)`. The input's own text then does too.
+pub fn reworded_frame(stored: &Program, library: &Library) -> Option<Frame> {
+    let gates = stored.circuit.gates.iter();
+    let fences = Circuit {
+        wires: stored.circuit.wires,
+        gates: gates.filter(|it| !it.op.kind.is_gate()).cloned().collect(),
+    };
+    let mut text = Vec::new();
+    write_qasm(&stored.frame, &fences, library.gate_set(), &mut text).ok()?;
+    let readings = [read_qasm_with_phase, read_qasm_as_released].into_iter();
+    let mut programs = readings.filter_map(|read| read(&text, library.result_gates()).ok());
+    let (again, _) = programs.find(|(again, _)| {
+        again.circuit.wires == fences.wires && compare(&fences, &again.circuit).is_ok()
+    })?;
+    (!stored.frame.matches(&again.frame)).then_some(again.frame)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use regraft_check::Checker;
+    use regraft_circuit::read_qasm;
+
+    use super::*;
+
+    #[test]
+    fn a_circuit_that_does_not_read_back_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let library = Arc::new(Library::named("rz-sx-x-cz").unwrap().with_lemmas());
+        let source = b"OPENQASM 2.0; include \"qelib1.inc\"; qreg q[3]; barrier q; h q[0];";
+        let stage = |frame: &Frame, circuit: &Circuit| {
+            let mut file = Staged::new(&folder.path().join("a.qasm"));
+            let input = Program {
+                frame: frame.clone(),
+                circuit: circuit.clone(),
+            };
+            let original = Original::new(input, Checker::new(library.clone()).into(), None);
+            stage_checked(&mut file, &original, circuit).map_err(|it| format!("{it:#}"))
+        };
+        let declared = read_qasm(source, library.result_gates()).unwrap();
+        assert_eq!(stage(&declared.frame, &declared.circuit), Ok(()));
+        // `h` is only defined, so it reads as three other gates.
+        let defined = read_qasm(source, library.gate_set()).unwrap();
+        let error = stage(&defined.frame, &defined.circuit).unwrap_err();
+        assert!(error.contains("does not lead to the output"), "{error}");
+        let mut unfenced = declared.circuit.clone();
+        unfenced.gates.retain(|gate| gate.op.kind.is_gate());
+        let error = stage(&declared.frame, &unfenced).unwrap_err();
+        assert!(error.contains("fences are not the input's"), "{error}");
+        assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+    }
+}

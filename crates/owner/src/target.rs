@@ -1,0 +1,22 @@
+//! Where a circuit's result is staged.
+
+use std::path::Path;
+
+use regraft_files::Staged;
+
+use crate::original::Original;
+
+/// The place for one circuit's result. What becomes of the staged files is up to it.
+pub trait Target: Send + Sync {
+    /// What the result must be a result of.
+    fn original(&self) -> &Original;
+
+    /// The name that the circuit is staged for.
+    fn circuit_path(&self) -> &Path;
+
+    /// The name that the proof is staged for.
+    fn proof_path(&self) -> &Path;
+
+    /// Hears that the staged `proof` has grown.
+    fn keep_up(&self, proof: &Staged);
+}

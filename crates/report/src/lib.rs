@@ -1,0 +1,315 @@
+//! `report.json`: what a job did to each circuit.
+
+mod html;
+mod words;
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+pub use html::render_html;
+use regraft_check::Summary;
+use regraft_circuit::{Circuit, Cost, Coupling, Directions, GateSet, NonClifford, WrittenCounts};
+pub use regraft_job::protocol::GainCounts;
+use regraft_rules::{Library, StageOff, Turning};
+use serde::Serialize;
+
+/// The version of the report's layout.
+pub const REPORT_VERSION: u32 = 1;
+
+/// The outcome of one batch.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// [`REPORT_VERSION`].
+    pub version: u32,
+    /// The name by which `fetch` finds the job. Absent without a cluster.
+    pub job: Option<String>,
+    /// The ID of the rule library.
+    pub library: String,
+    /// The parts of the search that it could not support.
+    pub stages_off: Vec<StageOff>,
+    /// The wall time. Absent from a run on a budget of tries, whose bytes must repeat.
+    pub seconds: Option<f64>,
+    /// The sums over all circuits.
+    pub totals: Totals,
+    /// The batch's checked two-qubit count over time.
+    pub timeline: Vec<Sample>,
+    /// One entry for each circuit that came back, in order of name.
+    pub circuits: Vec<CircuitReport>,
+    /// The inputs that did not.
+    pub failures: Vec<Failure>,
+    /// What each worker did, as far as the extractors that are still running know.
+    pub workers: Vec<WorkerReport>,
+    /// Whether the library's costs are no count of two-qubit gates.
+    #[serde(skip)]
+    pub is_weighted: bool,
+}
+
+impl Report {
+    /// Says which library the job had, and what that turned off.
+    pub fn name_library(&mut self, library: &Library) {
+        self.library = library.listed_id().to_string();
+        self.stages_off = library.stages_off();
+        let gates = library.result_gates();
+        let is_count = |kind| gates.cost(kind).two_qubit == i64::from(gates.arity(kind) == 2);
+        self.is_weighted = !gates.kinds().all(is_count);
+    }
+}
+
+/// The sums over a batch.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Totals {
+    /// Two-qubit gates in the inputs as written.
+    pub two_qubit_written: u64,
+    /// Gates on three qubits or more in the inputs as written.
+    pub wider_written: u64,
+    /// Two-qubit gates in the lowered inputs.
+    pub two_qubit_before: i64,
+    /// Two-qubit gates in the results.
+    pub two_qubit_after: i64,
+    /// The mean over circuits of the share of two-qubit gates removed, in percent.
+    pub mean_cut_percent: f64,
+    /// The size of all proofs.
+    pub proof_bytes: u64,
+}
+
+/// The checked two-qubit count at one moment.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Sample {
+    /// Time since the command started.
+    pub seconds: f64,
+    /// The count.
+    pub two_qubit: i64,
+}
+
+/// The size of a circuit.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Counts {
+    /// Two-qubit gates.
+    pub two_qubit: i64,
+    /// All gates.
+    pub gates: i64,
+    /// The longest chain of gates.
+    pub depth: u64,
+    /// The T count, and the other rotations that are not Clifford gates.
+    #[serde(flatten)]
+    pub non_clifford: NonClifford,
+}
+
+/// The pairs of qubits that a result was allowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pairs {
+    /// Any.
+    All,
+    /// Those that its input uses.
+    Input,
+    /// Those of a coupling map that has others too.
+    Map,
+}
+
+/// What became of a circuit's diffs.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct DiffCounts {
+    /// Sent to the store.
+    pub proposed: u64,
+    /// Of those, the ones that it already held.
+    pub duplicate: u64,
+    /// Distinct saved diffs.
+    pub saved: u64,
+    /// Saved diffs that were found across a seam, and so have two or more diffs as parents.
+    pub merged: u64,
+    /// Diffs that workers folded into their parents before publishing.
+    pub folded: u64,
+    /// Diffs that placed a rewrite found earlier.
+    pub reused: u64,
+    /// Diffs in the result.
+    pub chosen: u64,
+}
+
+/// Why work on a circuit ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StopReason {
+    /// The time ran out.
+    Deadline,
+    /// The budget of tries ran out.
+    Tries,
+    /// Nothing was left to try.
+    Exhausted,
+    /// The user stopped the job.
+    Interrupted,
+    /// The result was fetched from a job that may still be running.
+    Fetched,
+    /// A fault kept the circuit from being searched: see [`CircuitReport::fault`].
+    Fault,
+}
+
+/// The outcome for one circuit.
+#[derive(Clone, Debug, Serialize)]
+pub struct CircuitReport {
+    /// The input's file name.
+    pub name: String,
+    /// The input as written.
+    pub written: WrittenCounts,
+    /// The input, lowered into the library's gates.
+    pub before: Counts,
+    /// The result.
+    pub after: Counts,
+    /// The pairs of qubits that the result was allowed.
+    pub coupling: Pairs,
+    /// Pairs of qubits that share a gate in the result, and none in the input.
+    pub new_qubit_pairs: u64,
+    /// What became of the diffs.
+    pub diffs: DiffCounts,
+    /// What became of their gain.
+    pub gain: GainCounts,
+    /// The proof's size, where its gains fell and which rules earned them.
+    pub proof: Summary,
+    /// The core-seconds that workers spent on the circuit. Absent on a budget of tries.
+    pub search_seconds: Option<f64>,
+    /// The time and the gain of each stage of the search.
+    pub stages: regraft_search::Stages,
+    /// How many times the circuit was cut into regions, or moved to another group.
+    pub rounds: u32,
+    /// How many regions it had at the end.
+    pub regions: u32,
+    /// Why work ended.
+    pub stopped: StopReason,
+    /// The result is right, but a better one may be saved: too few replicas answered at the end, or
+    /// there was no time to check it.
+    pub stale: bool,
+    /// An earlier result in the folder was cheaper and verified, so it stayed. `after`,
+    /// `new_qubit_pairs` and `proof` are of that one.
+    pub kept: bool,
+    /// The fault that kept the circuit from being searched, if one did. The result is checked.
+    pub fault: Option<String>,
+}
+
+/// An input that gave no result.
+#[derive(Clone, Debug, Serialize)]
+pub struct Failure {
+    /// The input's file name.
+    pub name: String,
+    /// The file, the line and the cause.
+    pub error: String,
+}
+
+/// One search thread's part in the job.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct WorkerReport {
+    /// The node's name and the thread's number.
+    pub name: String,
+    /// When the thread took its first tile, in seconds after the job was submitted.
+    pub first_tile_seconds: f64,
+    /// The processor time that it spent searching.
+    pub search_seconds: f64,
+    /// The diffs that it published.
+    pub diffs: u64,
+    /// Whether some of them are in a result. Only a sample is looked up.
+    pub in_result: bool,
+}
+
+impl Counts {
+    /// Counts the gates of `circuit`.
+    pub fn of(circuit: &Circuit, gates: &GateSet) -> Self {
+        let cost = gates.cost_of(circuit);
+        Self {
+            two_qubit: cost.two_qubit,
+            gates: cost.gates,
+            depth: circuit.depth(),
+            non_clifford: NonClifford::of(circuit, gates),
+        }
+    }
+
+    /// Counts a lowered input as a result would be spelt, but with every rotation that it came with.
+    pub fn of_input(circuit: &Circuit, library: &Library, way: (&Directions, Turning)) -> Self {
+        // A lowered swap may go against a map.
+        let written = match way.0.first_against(circuit) {
+            Some(_) => Cow::Owned(library.spell(circuit, way, |_, _| {})),
+            None => library.spelt(circuit),
+        };
+        Self {
+            non_clifford: NonClifford::of(circuit, library.gate_set()),
+            ..Self::of(&written, library.gate_set())
+        }
+    }
+}
+
+impl Pairs {
+    /// What `allowed` is to an input that uses the pairs `own`.
+    pub fn of(allowed: Option<&Arc<Coupling>>, own: &Coupling) -> Self {
+        match allowed {
+            None => Self::All,
+            Some(allowed) if allowed.has_pairs_of(own) => Self::Input,
+            Some(_) => Self::Map,
+        }
+    }
+}
+
+impl CircuitReport {
+    /// Whether time ran out, with no fault, before any search of it was reported.
+    pub fn had_no_time(&self) -> bool {
+        self.stopped == StopReason::Deadline
+            && self.search_seconds.is_none()
+            && self.diffs.saved + self.diffs.chosen == 0
+    }
+
+    /// Uphill steps spend much of what downhill steps remove. This scales the rules' gains down
+    /// alike, until together they are no more than the result's.
+    pub fn share_gain_among_rules(&mut self) {
+        let rules = &mut self.proof.rules;
+        let mut share = |part: fn(&mut Cost) -> &mut i64, net: i64| {
+            let gross: i64 = (rules.iter_mut())
+                .map(|rule| (*part(&mut rule.gain)).max(0))
+                .sum();
+            let net = net.max(0);
+            for gain in rules.iter_mut().map(|rule| part(&mut rule.gain)) {
+                if gross > net {
+                    *gain = (i128::from(*gain) * i128::from(net) / i128::from(gross)) as i64;
+                }
+            }
+        };
+        let (before, after) = (self.before, self.after);
+        share(
+            |gain| &mut gain.two_qubit,
+            before.two_qubit - after.two_qubit,
+        );
+        share(|gain| &mut gain.gates, before.gates - after.gates);
+    }
+}
+
+impl Totals {
+    /// Sums over `circuits`.
+    pub fn of(circuits: &[CircuitReport]) -> Self {
+        let cuts = circuits
+            .iter()
+            .filter(|circuit| circuit.before.two_qubit > 0)
+            .map(|circuit| {
+                100.0 * (1.0 - circuit.after.two_qubit as f64 / circuit.before.two_qubit as f64)
+            });
+        // The `sum` of no floats is -0.0.
+        let sum = cuts.clone().fold(0.0, |sum, cut| sum + cut);
+        let written = circuits.iter().map(|circuit| circuit.written);
+        Self {
+            two_qubit_written: written.clone().map(|written| written.two_qubit).sum(),
+            wider_written: written.map(|written| written.wider).sum(),
+            two_qubit_before: circuits
+                .iter()
+                .map(|circuit| circuit.before.two_qubit)
+                .sum(),
+            two_qubit_after: circuits.iter().map(|circuit| circuit.after.two_qubit).sum(),
+            mean_cut_percent: sum / cuts.count().max(1) as f64,
+            proof_bytes: circuits.iter().map(|circuit| circuit.proof.bytes).sum(),
+        }
+    }
+}
+
+impl WorkerReport {
+    /// Adds the same worker's part in another circuit.
+    pub fn add(&mut self, other: &Self) {
+        self.first_tile_seconds = self.first_tile_seconds.min(other.first_tile_seconds);
+        self.search_seconds += other.search_seconds;
+        self.diffs += other.diffs;
+        self.in_result |= other.in_result;
+    }
+}

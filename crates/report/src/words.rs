@@ -1,0 +1,93 @@
+//! The sentences that the summary and `report.html` share.
+
+use crate::{CircuitReport, Pairs, Report};
+
+/// A sentence names at most this many circuits.
+const NAMES_SHOWN: usize = 5;
+
+/// `1234567` as `1,234,567`.
+pub fn grouped(number: impl Into<i128>) -> String {
+    let number = number.into();
+    let digits = number.unsigned_abs().to_string();
+    let groups: Vec<_> = digits
+        .as_bytes()
+        .rchunks(3)
+        .rev()
+        .map(String::from_utf8_lossy)
+        .collect();
+    format!("{}{}", if number < 0 { "-" } else { "" }, groups.join(","))
+}
+
+impl CircuitReport {
+    /// Whether the result has more two-qubit gates than the file, which had no wider ones.
+    fn rose(&self) -> bool {
+        self.written.wider == 0 && self.after.two_qubit > self.written.two_qubit as i64
+    }
+}
+
+impl Report {
+    /// What was written, what it lowers to and what is left. It claims no cut if more two-qubit
+    /// gates are left than gates on several qubits were written.
+    pub fn change(&self) -> String {
+        let totals = &self.totals;
+        let (before, after) = (totals.two_qubit_before, totals.two_qubit_after);
+        let (written, wider) = (totals.two_qubit_written as i64, totals.wider_written);
+        let cut = 100.0 * (before - after) as f64 / before.max(1) as f64;
+        let rose = !self.is_weighted && wider == 0 && after > written;
+        let (lowered, left) = (grouped(before), grouped(after));
+        let mut text = if self.is_weighted {
+            format!("{lowered} -> {left} in the library's costs ({cut:.1}% less)")
+        } else if wider == 0 && written == before {
+            format!("{lowered} -> {left} two-qubit gates ({cut:.1}% fewer)")
+        } else {
+            let wide = match wider {
+                0 => String::new(),
+                _ => format!(" and {} wider", grouped(wider)),
+            };
+            let verdict = match rose {
+                true => format!("{} more than written", grouped(after - written)),
+                false => format!("{cut:.1}% fewer than lowered"),
+            };
+            format!(
+                "{} two-qubit{wide} gates were written, which lower to {lowered}; {left} are left ({verdict})",
+                grouped(written)
+            )
+        };
+        if self.circuits.len() > 1 {
+            text += &format!(" in {} circuits", self.circuits.len());
+            if !rose {
+                text += &format!(", with a mean cut of {:.1}%", totals.mean_cut_percent);
+            }
+        }
+        text
+    }
+
+    /// What [`Report::change`] does not show: the circuits that rose, and those that were kept on
+    /// some pairs of qubits.
+    pub fn remarks(&self) -> Vec<String> {
+        let is_batch = self.circuits.len() > 1;
+        let remarks = [
+            self.naming("more two-qubit gates than were written", |circuit| {
+                is_batch && !self.is_weighted && circuit.rose()
+            }),
+            self.naming("kept on their own qubit pairs", |circuit| {
+                circuit.coupling == Pairs::Input
+            }),
+            self.naming("kept on the pairs of the coupling map", |circuit| {
+                circuit.coupling == Pairs::Map
+            }),
+        ];
+        remarks.into_iter().flatten().collect()
+    }
+
+    fn naming(&self, what: &str, is_so: impl Fn(&CircuitReport) -> bool) -> Option<String> {
+        let circuits = self.circuits.iter().filter(|circuit| is_so(circuit));
+        let names: Vec<&str> = circuits.map(|circuit| circuit.name.as_str()).collect();
+        let (shown, rest) = names.split_at(names.len().min(NAMES_SHOWN));
+        let more = match rest.len() {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        (!shown.is_empty()).then(|| format!("{what}: {}{more}", shown.join(", ")))
+    }
+}

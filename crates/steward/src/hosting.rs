@@ -1,0 +1,221 @@
+//! The stewards of one node, and the way in for their requests.
+
+mod host;
+mod probe;
+mod roll_call;
+
+use std::collections::HashMap;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use regraft_job::cpu::SearchClocks;
+use regraft_job::protocol::{Answer, Ask, Call, Quote, Term, Weighing};
+use regraft_node::{Client, GroupHandle, GroupSpec, NodeName, Reading};
+use regraft_store::protocol::Vector;
+use regraft_store::{GroupId, Wire};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+
+use self::host::{Input, Notices, Resources, StewardHost};
+use self::roll_call::is_cut_off;
+
+/// Requests beyond this many wait in their connections.
+const MAX_QUEUED_ASKS: usize = 4_096;
+/// The bounds on the threads that all stewards share. One that builds a large graph keeps its own
+/// for seconds.
+const THREADS: (usize, usize) = (3, 16);
+/// For how long a node measures itself when it is asked how busy it is.
+const VITALS: Duration = Duration::from_millis(250);
+
+/// A starved process runs in bursts, within one of which it is as quick as any. So a test of its
+/// speed is answered after this.
+const BURST: Duration = Duration::from_millis(30);
+
+#[derive(Clone)]
+struct Mailbox {
+    group: GroupHandle,
+    inputs: mpsc::Sender<Input>,
+    notices: Arc<Mutex<Notices>>,
+}
+
+/// The stewards of one node. One with nothing to do is a task that waits, and has no thread.
+pub struct Stewards {
+    runtime: Handle,
+    resources: Arc<Resources>,
+    mailboxes: Mutex<HashMap<GroupId, Mailbox>>,
+    /// The processor time of the node's search threads.
+    pub search_clocks: SearchClocks,
+}
+
+impl Stewards {
+    /// For a process with so many `search_threads`.
+    pub fn new(client: Client, search_threads: usize) -> anyhow::Result<Self> {
+        let cores = match client.cluster() {
+            Some(_) => std::thread::available_parallelism().map_or(1, NonZero::get),
+            None => search_threads,
+        };
+        let threads = rayon::ThreadPoolBuilder::new()
+            .num_threads(cores.clamp(THREADS.0, THREADS.1))
+            .thread_name(|_| "steward".into())
+            .build();
+        Ok(Self {
+            runtime: Handle::current(),
+            resources: Arc::new(Resources {
+                client,
+                threads: threads.context("cannot start the extractors' threads")?,
+                takeovers: AtomicU64::new(0),
+            }),
+            mailboxes: Mutex::default(),
+            search_clocks: SearchClocks::default(),
+        })
+    }
+
+    /// Runs a steward beside `group`.
+    pub fn start(&self, group: GroupHandle) {
+        let ((inputs, inbox), id) = (mpsc::channel(MAX_QUEUED_ASKS), group.id());
+        let notices = Arc::<Mutex<Notices>>::default();
+        let host = StewardHost::new(group.clone(), self.resources.clone(), notices.clone());
+        self.runtime.spawn(host.attend(inbox));
+        (self.mailboxes.lock()).insert(
+            id,
+            Mailbox {
+                group,
+                inputs,
+                notices,
+            },
+        );
+    }
+
+    /// Has each of their threads do `chore`, once it is free.
+    pub fn on_each_thread(&self, chore: fn()) {
+        self.resources.threads.spawn_broadcast(move |_| chore());
+    }
+
+    /// Ends the steward of `group`.
+    pub fn stop(&self, group: GroupId) {
+        self.mailboxes.lock().remove(&group);
+    }
+
+    /// If this node's steward is the one for `group`: its latest quote, if it has worked.
+    pub fn quote(&self, group: GroupId) -> Option<Option<Quote>> {
+        let mailboxes = self.mailboxes.lock();
+        let notices = mailboxes.get(&group)?.notices.lock();
+        notices.leads.then_some(notices.quote)
+    }
+
+    /// How many takeovers they have made.
+    pub fn reading(&self) -> Reading {
+        let takeovers = self.resources.takeovers.load(Relaxed) as f64;
+        Reading::counter(
+            "takeovers",
+            "Circuits whose extraction it took over",
+            takeovers,
+        )
+    }
+
+    /// The encoded answer to an encoded [`Ask`].
+    pub async fn answer(&self, group: GroupId, request: &[u8]) -> Vec<u8> {
+        let mailbox = self.mailboxes.lock().get(&group).cloned();
+        let ask = Ask::from_bytes(request);
+        if let Ok(Ask::Echo | Ask::Probe(_)) = ask {
+            tokio::time::sleep(BURST).await;
+        }
+        let answer = match (ask, mailbox) {
+            (Ok(Ask::Echo), _) => Answer::ballast(),
+            // However busy or quick it is, it can save nothing.
+            (Ok(Ask::Vitals | Ask::Probe(_)), Some(mailbox))
+                if is_cut_off(&self.resources.client, &mailbox.group) =>
+            {
+                Answer::Elsewhere(mailbox.notices.lock().term)
+            }
+            (Ok(Ask::Vitals), _) => Answer::Vitals(self.service_share().await),
+            (Ok(Ask::Unreached), _) => Answer::Unreached(self.unreached()),
+            (Ok(ask), Some(mailbox)) => return mailbox.answer(ask).await,
+            _ => Answer::Elsewhere(Term::default()),
+        };
+        answer.to_bytes()
+    }
+
+    fn unreached(&self) -> Vec<NodeName> {
+        let client = &self.resources.client;
+        let cluster = client.cluster();
+        let members = cluster.iter().flat_map(|cluster| cluster.members());
+        client.absent(&GroupSpec {
+            id: GroupId::CATALOGUE,
+            replicas: members.map(|member| member.name.clone()).collect(),
+        })
+    }
+
+    async fn service_share(&self) -> f32 {
+        let (began, began_s) = (Instant::now(), self.search_clocks.service_seconds());
+        tokio::time::sleep(VITALS).await;
+        ((self.search_clocks.service_seconds() - began_s) / began.elapsed().as_secs_f64()) as f32
+    }
+}
+
+impl Mailbox {
+    async fn call(&self, call: Call) -> Vec<u8> {
+        let (reply, answer) = oneshot::channel();
+        let _closed = self.inputs.send(Input::Call(call, reply)).await;
+        (answer.await).unwrap_or_else(|_| Answer::Elsewhere(self.notices.lock().term).to_bytes())
+    }
+
+    /// How many diffs the replica has saved once `entries` are among them, if its steward is still in office.
+    async fn diffs_with(&self, entries: &Vector) -> Option<u64> {
+        let mut changes = self.group.watch();
+        while self.notices.lock().leads {
+            let holdings = self.group.holdings();
+            if holdings.saved.holds_all(entries) {
+                return Some(holdings.saved_diffs);
+            }
+            changes.changed().await.ok()?;
+        }
+        None
+    }
+
+    fn weighing(&self) -> Option<Weighing> {
+        let (status, notices) = (self.group.status(), self.notices.lock());
+        status.is_caught_up().then_some(Weighing {
+            holdings: self.group.holdings(),
+            diffs: status.stats.held,
+            weighed: notices.weighed,
+            reviewed: notices.reviewed,
+            leads: notices.leads,
+            is_searching: notices.is_searching,
+            is_closing: status.stats.is_closing,
+        })
+    }
+
+    async fn answer(&self, ask: Ask) -> Vec<u8> {
+        let elsewhere = || Answer::Elsewhere(self.notices.lock().term);
+        let answer = match ask {
+            Ask::Call(call) => return self.call(call).await,
+            Ask::Probe(entries) => match self.diffs_with(&entries).await {
+                Some(diffs) => return self.call(Call::Probe { diffs }).await,
+                None => elsewhere(),
+            },
+            Ask::Quote => match &*self.notices.lock() {
+                notices if notices.leads => Answer::Quote(notices.quote),
+                notices => Answer::Elsewhere(notices.term),
+            },
+            Ask::Tally => Answer::Tally(self.notices.lock().tally.clone().into()),
+            Ask::Fault(cause) => {
+                self.notices.lock().tally.fault = Some(cause);
+                Answer::Done
+            }
+            Ask::Who { overdue } => {
+                if let Some(term) = overdue {
+                    let _full = self.inputs.try_send(Input::Overdue(term));
+                }
+                elsewhere()
+            }
+            Ask::Weighing => self.weighing().map_or_else(elsewhere, Answer::Weighing),
+            Ask::Echo | Ask::Vitals | Ask::Unreached => elsewhere(),
+        };
+        answer.to_bytes()
+    }
+}

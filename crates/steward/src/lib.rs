@@ -1,0 +1,11 @@
+//! What runs beside each replica: it extracts, hands out tiles and says what search is worth.
+//!
+//! A [`Steward`] decides, with no clock and no socket. [`Stewards`] runs those of one node.
+
+mod hosting;
+mod steward;
+
+pub use hosting::Stewards;
+pub use steward::{
+    Finding, Lender, News, Probe, Reading, Reply, Steward, Succession, Ticket, untouched_rate,
+};

@@ -1,0 +1,253 @@
+//! A second extraction, from the bare root.
+//!
+//! An extractor can never evict what it began with, or what it has frozen to bound its memory. So
+//! once it has turned a diff away for that, and the circuit is quiet, all saved diffs are weighed
+//! afresh. The cheaper outcome stands, and the best does not depend on when an extractor began.
+//!
+//! A rival, child or sequel may come after any number of other diffs. So a review freezes and forgets
+//! nothing: old diffs are [shelved](Extractor::with_shelf), and read again when they bear on a choice.
+
+use regraft_circuit::NonClifford;
+use regraft_diff::{DiffId, MAX_SELECTION_DIFFS, Rank, Selection};
+use regraft_extract::Extractor;
+use regraft_job::pace::review_ms;
+use regraft_job::protocol::LeaseAsk;
+
+use super::leases::Leases;
+use super::news::{Lender, old_diffs};
+use super::{LOOK_MS, Steward};
+
+/// How long a circuit has had no diff and no worker before a review begins.
+pub(super) const QUIET_MS: u64 = 1_000;
+/// How often a review that a job's end waits for looks whether the last selection is saved.
+const HURRY_MS: u64 = 5;
+/// The most diffs that are weighed in one turn.
+const DIFFS_A_TURN: u32 = 4_096;
+
+/// What a review may take in all, for each gate of the root and for each diff.
+const BYTES: (u64, u64) = (170, 400);
+/// What it may take in one more turn: for each diff so far, as its tables grow, and for each new one.
+const TURN_BYTES: (u64, u64) = (150, 4_096);
+/// How long it waits before it begins again, if the node lacks that.
+const CROWDED_MS: u64 = 500;
+
+/// A review begins so many times its length before the search ends.
+const HEAD_START: u64 = 8;
+/// A job's end has time for a review of one part in so many of the job's, or of this long.
+const ENDING: (u64, u64) = (100, 500);
+
+/// The end of the search, as a worker has told it.
+#[derive(Clone, Copy)]
+pub(super) struct Finish {
+    at_ms: u64,
+    job_ms: u64,
+}
+
+impl Finish {
+    pub fn of(ask: &LeaseAsk, now_ms: u64) -> Self {
+        Self {
+            at_ms: now_ms.saturating_add(ask.left_ms),
+            job_ms: ask.job_ms,
+        }
+    }
+
+    /// Whether a review of this size must begin, to be done by then.
+    pub fn is_near(self, (diffs, gates): (u32, usize), now_ms: u64) -> bool {
+        self.at_ms <= now_ms + HEAD_START * review_ms(diffs.into(), gates)
+    }
+
+    /// Whether there would be no time for it, if only the last diffs called for it.
+    pub fn is_too_short(self, diffs: u32) -> bool {
+        review_ms(diffs.into(), 0) > (self.job_ms / ENDING.0).max(ENDING.1)
+    }
+}
+
+/// How often `extractor` has had to choose without diffs that were out of its reach.
+pub(super) fn doubts(extractor: &Extractor) -> u64 {
+    let stats = extractor.stats();
+    stats.stale + stats.unreached + stats.doubtful
+}
+
+/// By how many rotations a graph with so many to `spare` is over its root's.
+fn excess(spare: NonClifford) -> NonClifford {
+    NonClifford {
+        t: (-spare.t).max(0),
+        other_rotations: (-spare.other_rotations).max(0),
+    }
+}
+
+pub(super) struct Review {
+    pub extractor: Extractor,
+    /// Those of the diffs that have been read, by number.
+    ids: Vec<DiffId>,
+    /// The rotations that it may add to the root's.
+    loan: NonClifford,
+}
+
+impl Review {
+    /// `None` if the replica does not hold its input at present.
+    pub fn begin<L: Lender>(lender: &mut L, seed: u64) -> Result<Option<Self>, L::Error> {
+        let origin = lender.lend(|replica| Ok(Some(replica.origin().cloned())))?;
+        Ok(origin.map(|it| Self {
+            extractor: Extractor::of_root(it.library, &it.circuit, it.id, seed).with_shelf(),
+            ids: Vec::new(),
+            loan: NonClifford::default(),
+        }))
+    }
+
+    /// Lets one that has just begun go as far over the root's rotations as `rival` is. An earlier release
+    /// may have chosen such diffs, and a review without them would lose to it.
+    fn matching(mut self, rival: &Extractor) -> Self {
+        self.loan = excess(rival.spare_rotations());
+        self.extractor = self.extractor.with_spare_rotations(self.loan);
+        self
+    }
+
+    /// How many rotations it has fewer than the root.
+    fn spare(&self) -> NonClifford {
+        self.extractor.spare_rotations() - self.loan
+    }
+
+    /// Whether it has no more rotations than the root.
+    pub fn is_within_bound(&self) -> bool {
+        excess(self.spare()) == NonClifford::default()
+    }
+
+    /// Whether it is cheaper than `rival`, and no further over the root's rotations than that is by now.
+    pub fn beats(&self, rival: &Extractor) -> bool {
+        let (own, most) = (excess(self.spare()), excess(rival.spare_rotations()));
+        self.extractor.cost() < rival.cost()
+            && own.t <= most.t
+            && own.other_rotations <= most.other_rotations
+    }
+
+    /// Its extractor, to go on with.
+    pub fn into_extractor(mut self) -> Extractor {
+        self.extractor.close_shelf();
+        let spare = self.spare();
+        self.extractor.with_spare_rotations(spare)
+    }
+
+    /// Weighs more of the first `saved` diffs, and tells whether that was the last of them. After an
+    /// error the review is of no use.
+    pub fn advance<L: Lender>(&mut self, lender: &mut L, saved: u32) -> Result<bool, L::Error> {
+        let read = self.ids.len() as u32;
+        let end = saved.min(read + DIFFS_A_TURN);
+        let diffs = old_diffs(lender, &Vec::from_iter(read..end))?;
+        self.ids.extend(diffs.iter().map(|placed| placed.id));
+        let (mut outcome, mut read_again) = (Ok(end == saved), 0);
+        self.extractor.offer_from(diffs, &mut |number| {
+            outcome.as_ref().ok()?;
+            read_again += 1;
+            let diffs = old_diffs(lender, &[number]);
+            diffs.map_err(|error| outcome = Err(error)).ok()?.pop()
+        });
+        tracing::trace!(read = end, saved, read_again, "a review goes on");
+        outcome
+    }
+
+    /// The memory that the next turn may take, with so many diffs `saved`.
+    fn turn_bytes(&self, saved: u32) -> u64 {
+        let read = self.ids.len() as u32;
+        TURN_BYTES.0 * u64::from(read) + TURN_BYTES.1 * u64::from(DIFFS_A_TURN.min(saved - read))
+    }
+
+    /// Has the outcome selected as one change to `head`, and tells whether that can be done. Selections
+    /// from the bare root would have every replica and reader check all the chosen diffs again.
+    pub fn join<L: Lender>(&mut self, lender: &mut L, head: Rank) -> Result<bool, L::Error> {
+        let unchosen = lender.lend(|replica| {
+            let is_best = replica.best() == Some(head);
+            Ok(Some(
+                is_best.then(|| replica.unchosen(usize::MAX)).transpose()?,
+            ))
+        })?;
+        let Some(unchosen) = unchosen else {
+            return Ok(false);
+        };
+        let (chosen, parent) = (self.extractor.chosen(), (head.id, head.number.0));
+        let mut change = Selection::adding(Some(parent), Vec::new(), self.extractor.cost());
+        for (number, &id) in (0..).zip(&self.ids) {
+            match (
+                unchosen.binary_search(&number).is_err(),
+                chosen.contains(&id),
+            ) {
+                (true, false) => change.removed.push(id),
+                (false, true) => change.added.push(id),
+                _ => {}
+            }
+        }
+        change.removed.reverse();
+        let fits = change.removed.len() + change.added.len() <= MAX_SELECTION_DIFFS;
+        if fits {
+            self.extractor.restate(change);
+        }
+        Ok(fits)
+    }
+}
+
+impl Steward {
+    /// Takes a review one step further, if one is called for and no worker is about. One that the end
+    /// of the search would have to wait for begins before that, and then keeps up with the new diffs.
+    /// One that finds no memory gives back what it has, and stays owed. Probes are told of that.
+    pub fn review<L: Lender>(&mut self, lender: &mut L, now_ms: u64) -> Result<(), L::Error> {
+        let review = self.review.take();
+        (self.review_due_ms, self.lacking_bytes) = (None, None);
+        let Some(extraction) = &mut self.extraction else {
+            return Ok(());
+        };
+        let (quiet_ms, look_ms) = match (self.is_halted, self.leases.is_empty()) {
+            (true, _) => (Some(0), HURRY_MS),
+            (false, is_left) => (is_left.then_some(self.last_needed_ms + QUIET_MS), LOOK_MS),
+        };
+        let is_quiet = quiet_ms.is_some_and(|quiet_ms| quiet_ms <= now_ms);
+        let size = (self.read_diffs, extraction.extractor.gate_count());
+        let is_early = !is_quiet && self.finish.is_some_and(|it| it.is_near(size, now_ms));
+        let may_be_owed = is_early && self.finish.is_some_and(|it| it.is_too_short(size.0));
+        if !extraction.needs_review() && !may_be_owed {
+            return Ok(());
+        }
+        self.review_due_ms = quiet_ms.map(|quiet_ms| quiet_ms.max(now_ms + look_ms));
+        if !is_quiet && !is_early {
+            return Ok(());
+        }
+        let gates = extraction.root_gates as u64;
+        let all_bytes = BYTES.0 * gates + BYTES.1 * u64::from(self.read_diffs);
+        let bytes = (review.as_ref()).map_or(all_bytes, |it| it.turn_bytes(self.read_diffs));
+        let may_ask = now_ms >= self.crowded_until_ms;
+        let Some(_room) = may_ask.then(|| lender.set_aside(bytes)).flatten() else {
+            if may_ask {
+                tracing::debug!(bytes, "a review waits for memory");
+                self.crowded_until_ms = now_ms + CROWDED_MS;
+            }
+            self.review_due_ms = Some(self.crowded_until_ms);
+            self.lacking_bytes = Some(all_bytes + super::EXTRACTOR_BYTES_A_GATE * gates);
+            return Ok(());
+        };
+        let review = match review {
+            None => Review::begin(lender, self.name)?.map(|it| it.matching(&extraction.extractor)),
+            review => review,
+        };
+        let Some(mut review) = review else {
+            return Ok(());
+        };
+        if !review.advance(lender, self.read_diffs)? {
+            self.stay_awake(now_ms);
+            (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
+        } else if !is_quiet || extraction.saving || extraction.next_selection_ms().is_some() {
+            self.review = Some(review);
+        } else {
+            self.review_due_ms = None;
+            if extraction.conclude_review(lender, review)? {
+                // Its counts are of all the diffs, and it has cut no tile.
+                self.earlier_undone = 0;
+                if self.is_halted {
+                    self.leases = Leases::default();
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests;

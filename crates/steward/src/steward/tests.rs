@@ -1,0 +1,111 @@
+use std::sync::Arc;
+
+use regraft_generate::{Family, Recipe, Shape};
+use regraft_job::protocol::{Call, Claim, Grant, LeaseAsk};
+use regraft_rules::Library;
+use regraft_store::{Input, Replica, Request, Token};
+
+use super::sizing::MIN_TILE_GATES;
+use super::*;
+
+fn replica(gates: usize) -> Replica {
+    let recipe = Recipe {
+        family: Family::Mixed,
+        shape: Shape::NonRepeating,
+        gates,
+        qubits: None,
+        seed: 1,
+    };
+    let input = Input {
+        library: &Library::builtin(),
+        circuit: &recipe.build().unwrap(),
+        frame: &[],
+        coupling: None,
+    };
+    let (id, batches) = input.pack([0; 16]);
+    let mut replica = Replica::in_memory(id, Arc::default());
+    for batch in batches {
+        replica.request(Token(0), Request::Save(batch));
+        replica.sync().unwrap();
+    }
+    replica
+}
+
+#[test]
+fn a_successor_with_nothing_to_select_hands_out_one_small_tile_at_once() {
+    for is_claimed in [false, true] {
+        let mut replica = replica(20_000);
+        let [mut first, mut successor] = [1, 2].map(|name| {
+            let mut steward = Steward::new(name);
+            let news = steward.reading(true).news(&mut replica).unwrap();
+            steward.absorb(news.unwrap(), 0);
+            steward
+        });
+        let ask = |steward: &mut Steward, worker| {
+            let ask = LeaseAsk {
+                worker,
+                last_steward: Some(1),
+                expected_workers: 100,
+                left_ms: 60_000,
+                job_ms: 60_000,
+                ..LeaseAsk::default()
+            };
+            match steward.lease(&ask, 0).unwrap().grant {
+                Grant::New {
+                    lease, tile, terms, ..
+                } => Some((lease, tile.gates.ids, terms)),
+                _ => None,
+            }
+        };
+        let (lease, gates, terms) = ask(&mut first, 0).unwrap();
+        assert!(terms.is_whole && terms.is_fresh && ask(&mut first, 1).is_none());
+        if is_claimed {
+            let (worker, gates) = (0, Claim::pack(gates));
+            successor.hear(
+                0,
+                Call::Claim(Claim {
+                    lease,
+                    worker,
+                    terms,
+                    gates,
+                }),
+                0,
+            );
+        }
+        let (_, gates, _) = ask(&mut successor, 1).unwrap();
+        assert!(
+            (MIN_TILE_GATES / 4..=MIN_TILE_GATES).contains(&gates.len()),
+            "{}",
+            gates.len()
+        );
+        assert!(ask(&mut successor, 2).is_none());
+    }
+}
+
+#[test]
+fn a_circuit_is_not_exhausted_while_a_reported_diff_is_on_its_way() {
+    for last_diff in [None, Some(regraft_diff::DiffId([1; 16]))] {
+        let mut steward = Steward::new(1);
+        let news = steward.reading(true).news(&mut replica(200)).unwrap();
+        steward.absorb(news.unwrap(), 0);
+        let ask = LeaseAsk {
+            left_ms: 60_000,
+            job_ms: 60_000,
+            ..LeaseAsk::default()
+        };
+        let Grant::New { lease, .. } = steward.lease(&ask, 0).unwrap().grant else {
+            panic!("the first worker gets no tile");
+        };
+        // A harvest, and then the word that there is nothing more.
+        for (last_diff, exhausted) in [(last_diff, false), (None, true)] {
+            let progress = Progress {
+                lease,
+                last_diff,
+                exhausted,
+                ..Progress::default()
+            };
+            steward.progress(progress, 0);
+        }
+        assert_eq!(steward.quote(0).unwrap().exhausted, last_diff.is_none());
+    }
+}

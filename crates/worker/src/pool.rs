@@ -1,0 +1,396 @@
+//! The workers of one process, and what they share.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use regraft_check::Checker;
+use regraft_job::announcement::Announcement;
+use regraft_job::learned;
+use regraft_job::protocol::{Ask, Term, WORKERS_READING};
+use regraft_node::{Client, GroupSpec, Host, NodeName, Reading};
+use regraft_rules::Library;
+use regraft_search::Memory;
+use regraft_steward::Stewards;
+use regraft_store::{Libraries, Root, Wire};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::board::Board;
+use crate::circuit::{CircuitHandle, OpenJob, Setting};
+use crate::extra_worker::ExtraWorkers;
+use crate::shortlist::put_largest_first;
+use crate::starts::JobStarts;
+
+/// On a node, saving must never wait for a search thread.
+const NODE_NICENESS: i32 = 15;
+/// In a run of its own, enough to let the store and the client keep up, without giving the machine
+/// away to other programs.
+const LOCAL_NICENESS: i32 = 4;
+/// How often circuits whose time is over are forgotten.
+const SWEEP: Duration = Duration::from_secs(2);
+/// Each reading of the catalogue goes over all open circuits, so it is followed by this pause for each.
+const READING_PER_CIRCUIT: Duration = Duration::from_micros(2);
+/// About what a first pass takes of a worker's memory.
+const BYTES_A_TILE_GATE: u64 = 450;
+/// A worker takes a tile of this size however little memory its node has left.
+const SURE_TILE_GATES: usize = 20_000;
+
+/// A library, and the rewrites that this process has met for it.
+type Knowledge = (Arc<Checker>, Arc<Memory>);
+
+fn knowledge(checker: Arc<Checker>) -> Knowledge {
+    let memory = Arc::new(Memory::new(checker.library().clone()));
+    (checker, memory)
+}
+
+/// What others know of one worker.
+#[derive(Default)]
+pub(crate) struct Post {
+    /// That of its tile.
+    pub circuit: Mutex<Option<Arc<CircuitHandle>>>,
+    /// Makes it stop searching, and look at how things stand.
+    pub interrupt: Arc<AtomicBool>,
+    /// When it is to be done with its tile, because another job needs a worker.
+    pub summons: Mutex<Option<Instant>>,
+    /// Whether an interruption would spoil its tile's first pass.
+    pub is_in_first_pass: AtomicBool,
+    /// The size of its tile.
+    pub gates: AtomicUsize,
+}
+
+/// See the module.
+pub struct WorkerPool {
+    pub(crate) runtime: Handle,
+    pub(crate) host: Host,
+    pub(crate) client: Client,
+    pub(crate) node: NodeName,
+    pub(crate) stewards: Arc<Stewards>,
+    pub(crate) threads: usize,
+    /// The circuits that are open, or `None` once the node has stopped.
+    circuits: watch::Sender<Option<Arc<Vec<Arc<CircuitHandle>>>>>,
+    libraries: Arc<Libraries>,
+    memories: tokio::sync::Mutex<HashMap<[u8; 16], Knowledge>>,
+    pub(crate) outbox_bytes: AtomicUsize,
+    search_us: AtomicU64,
+    tries: AtomicU64,
+    pub(crate) diffs: AtomicU64,
+    posts: Mutex<Vec<Arc<Post>>>,
+    pub(crate) extra_workers: Mutex<ExtraWorkers>,
+    /// How often workers other than extra workers have ended a lease, and so chosen a circuit anew.
+    pub(crate) choices: AtomicU64,
+    /// When other circuits were last sampled.
+    pub(crate) sampled: Mutex<Instant>,
+    /// How many lots for a first circuit have been drawn.
+    pub(crate) lots: AtomicUsize,
+    /// The latest chore for the workers that have nothing to search.
+    pub(crate) chore: watch::Sender<fn()>,
+}
+
+impl WorkerPool {
+    /// For `threads` workers. It follows the jobs that `host` hears of.
+    pub(crate) fn new(host: &Host, stewards: Arc<Stewards>, threads: usize) -> Arc<Self> {
+        let pool = Arc::new(Self {
+            runtime: Handle::current(),
+            host: host.clone(),
+            client: host.client(),
+            node: host.name().clone(),
+            stewards,
+            threads,
+            circuits: watch::Sender::new(Some(Arc::default())),
+            libraries: host.libraries().clone(),
+            memories: Default::default(),
+            outbox_bytes: AtomicUsize::new(0),
+            search_us: AtomicU64::new(0),
+            tries: AtomicU64::new(0),
+            diffs: AtomicU64::new(0),
+            posts: Mutex::default(),
+            extra_workers: Mutex::default(),
+            choices: AtomicU64::new(0),
+            sampled: Mutex::new(Instant::now()),
+            lots: AtomicUsize::new(0),
+            chore: watch::Sender::new(|| ()),
+        });
+        tokio::spawn(pool.clone().follow_catalogue(host.clone()));
+        if threads > 0 && pool.client.cluster().is_some() {
+            tokio::spawn(pool.clone().prepare_builtin());
+            tokio::spawn(pool.clone().watch_wards());
+        }
+        if pool.client.cluster().is_some() {
+            tokio::spawn(pool.clone().watch_orphans());
+        }
+        pool
+    }
+
+    /// Takes on the calling thread as a worker.
+    pub(crate) fn enlist(&self) -> Arc<Post> {
+        self.give_way();
+        let post = Arc::<Post>::default();
+        self.stewards.search_clocks.join();
+        self.posts.lock().push(post.clone());
+        post
+    }
+
+    /// Lets the calling thread go, which has held `post`.
+    pub(crate) fn discharge(&self, post: &Arc<Post>) {
+        self.stewards.search_clocks.leave();
+        self.posts.lock().retain(|other| !Arc::ptr_eq(other, post));
+    }
+
+    /// Has the thread of each idle worker do `chore`.
+    pub fn on_each_thread(&self, chore: fn()) {
+        self.chore.send_replace(chore);
+    }
+
+    /// Ends the searches of circuits that have closed.
+    fn interrupt_closed(&self) {
+        for post in self.posts.lock().iter() {
+            if post.circuit.lock().as_ref().is_some_and(|it| !it.is_open()) {
+                post.interrupt.store(true, Relaxed);
+            }
+        }
+    }
+
+    /// The job of each worker that has a tile.
+    pub(crate) fn jobs_in_hand(&self) -> Vec<Arc<OpenJob>> {
+        let job = |post: &Arc<Post>| Some(post.circuit.lock().as_ref()?.job.clone());
+        self.posts.lock().iter().filter_map(job).collect()
+    }
+
+    /// The largest tile of `circuit` that the node has the memory for, if that is less than all of it.
+    /// The tiles that workers hold count against that, and those that they may be about to get.
+    pub(crate) fn max_gates(&self, circuit: &Arc<CircuitHandle>) -> Option<usize> {
+        let size = |circuit: &CircuitHandle| circuit.size() as usize;
+        if size(circuit) <= SURE_TILE_GATES {
+            return None;
+        }
+        let held: usize = (self.posts.lock().iter())
+            .map(|it| it.gates.load(Relaxed))
+            .sum();
+        let circuits = self.circuits();
+        let asked = (circuits.iter()).filter(|it| {
+            size(it) > SURE_TILE_GATES && !Arc::ptr_eq(it, circuit) && it.has_arrivals()
+        });
+        let coming: usize = asked.map(|it| size(it)).sum();
+        let spare = (self.host.spare_bytes()).saturating_sub(self.client.borrowed_bytes());
+        let room = (spare / BYTES_A_TILE_GATE) as usize;
+        let max_gates = room.saturating_sub(held + coming).max(SURE_TILE_GATES);
+        (max_gates < size(circuit)).then_some(max_gates)
+    }
+
+    /// Whether some worker has a tile of `job`, or is asking for one.
+    pub(crate) fn serves(&self, job: &Arc<OpenJob>) -> bool {
+        self.jobs_in_hand().iter().any(|it| Arc::ptr_eq(it, job))
+            || (self.circuits().iter()).any(|it| Arc::ptr_eq(&it.job, job) && it.has_arrivals())
+    }
+
+    /// Tells one worker to have ended its lease or its stay by `end`, unless all are in first passes.
+    pub(crate) fn summon(&self, end: Instant) {
+        let posts = self.posts.lock();
+        let mut free = posts.iter().filter(|it| !it.is_in_first_pass.load(Relaxed));
+        if let Some(post) = free.find(|post| post.circuit.lock().is_some()) {
+            *post.summons.lock() = Some(end);
+            post.interrupt.store(true, Relaxed);
+        }
+    }
+
+    /// Tells a circuit's steward why a worker has failed there, for the client to ask.
+    pub(crate) fn report_fault(&self, circuit: &Arc<CircuitHandle>, cause: &str) {
+        let ask = Ask::Fault(format!("a worker on {} failed: {cause}", self.node));
+        let circuit = circuit.clone();
+        (self.runtime).spawn(async move { circuit.link.ask(&ask).await });
+    }
+
+    /// Lowers the calling thread's priority, if it could hold up the store.
+    fn give_way(&self) {
+        let spare_core =
+            std::thread::available_parallelism().is_ok_and(|cores| cores.get() > self.threads);
+        let niceness = match self.client.cluster() {
+            Some(_) => NODE_NICENESS,
+            None if spare_core => 0,
+            None => LOCAL_NICENESS,
+        };
+        // Other systems would lower the whole process.
+        if cfg!(target_os = "linux")
+            && let Err(cause) = rustix::process::nice(niceness)
+        {
+            tracing::debug!(%cause, "search runs at the process's own priority");
+        }
+    }
+
+    async fn follow_catalogue(self: Arc<Self>, host: Host) {
+        let folder = host.data_path().filter(|_| self.threads > 0);
+        let (mut starts, ages) = folder.map(JobStarts::open).unzip();
+        let (mut catalogue, mut board) = (
+            self.client.catalogue(),
+            Board::recalling(ages.unwrap_or_default()),
+        );
+        loop {
+            board.read(&self.client, &catalogue.borrow_and_update());
+            self.interrupt_closed();
+            host.set_ended_jobs(board.ended_jobs());
+            starts
+                .iter_mut()
+                .for_each(|starts| starts.keep(&board.ages()));
+            if self.keeps_time() {
+                for (job, reading_ms) in board.overdue_readings() {
+                    let (client, note) = (self.client.clone(), Announcement::Elapsed(reading_ms));
+                    tokio::spawn(
+                        async move { client.announce(&job, note.to_bytes().into()).await },
+                    );
+                }
+            }
+            let mut circuits = Vec::from_iter(board.circuits.values().cloned());
+            put_largest_first(&mut circuits);
+            let pause = READING_PER_CIRCUIT * circuits.len() as u32;
+            self.circuits.send_replace(Some(Arc::new(circuits)));
+            if pause >= Duration::from_millis(1) {
+                tokio::time::sleep(pause).await;
+            }
+            tokio::select! {
+                _ = catalogue.wait_for(|catalogue| board.is_behind(catalogue)) => {}
+                () = tokio::time::sleep(SWEEP) => {}
+                _ = host.stopped() => break,
+            }
+        }
+        board
+            .circuits
+            .values()
+            .for_each(|circuit| circuit.job.closed.store(true, Relaxed));
+        self.interrupt_closed();
+        self.circuits.send_replace(None);
+    }
+
+    /// Whether this node saves the readings of a job whose client has gone. If the catalogue can
+    /// save at all, most of its nodes are running.
+    fn keeps_time(&self) -> bool {
+        let cluster = self.client.cluster();
+        cluster.is_some_and(|cluster| cluster.catalogue_replicas().contains(&self.node))
+    }
+
+    /// The circuits that were open a moment ago.
+    pub(crate) fn circuits(&self) -> Arc<Vec<Arc<CircuitHandle>>> {
+        self.circuits.borrow().clone().unwrap_or_default()
+    }
+
+    /// Returns when the circuits have next been read.
+    pub(crate) async fn next_reading(&self) {
+        let _never_closed = self.circuits.subscribe().changed().await;
+    }
+
+    /// Waits until some circuit is open. False once the node has stopped.
+    pub(crate) async fn wait_for_work(&self) -> bool {
+        let mut circuits = self.circuits.subscribe();
+        let found = circuits.wait_for(|circuits| {
+            circuits
+                .as_ref()
+                .is_none_or(|all| all.iter().any(|circuit| circuit.is_open()))
+        });
+        found.await.is_ok_and(|circuits| circuits.is_some())
+    }
+
+    /// Fetches the library and the coupling of a circuit, the first time that they are needed.
+    pub(crate) async fn setting(&self, circuit: &CircuitHandle) -> anyhow::Result<Setting> {
+        let spec = &circuit.entry.spec;
+        let fetch = || async {
+            let root = self.client.root(spec).await?;
+            let coupling = Root::decode_coupling(&self.client.blobs(spec, &root.coupling).await?)?;
+            let (checker, memory) = self.memory(spec, &root).await?;
+            anyhow::Ok(Setting {
+                checker,
+                memory,
+                coupling: coupling.map(Arc::new),
+            })
+        };
+        let setting = circuit.setting.get_or_try_init(fetch).await?;
+        self.prime(circuit, setting).await;
+        Ok(setting.clone())
+    }
+
+    /// Compiles the usual library while the node is idle, so that no job waits for it.
+    async fn prepare_builtin(self: Arc<Self>) {
+        let mut memories = self.memories.lock().await;
+        let build = || knowledge(Arc::new(Checker::new(Library::builtin())));
+        if let Ok(known) = tokio::task::spawn_blocking(build).await {
+            memories.insert(known.0.library().id().0, known);
+        }
+    }
+
+    async fn memory(&self, spec: &GroupSpec, root: &Root) -> anyhow::Result<Knowledge> {
+        if let Some(known) = self.memories.lock().await.get(&root.library) {
+            return Ok(known.clone());
+        }
+        // Without the lock, since the group may be out of reach.
+        let text = self.client.blobs(spec, &root.library_text).await?;
+        let (mut memories, libraries) = (self.memories.lock().await, self.libraries.clone());
+        if let Some(known) = memories.get(&root.library) {
+            return Ok(known.clone());
+        }
+        let build = move || {
+            let checker = libraries.checker(&text).map_err(anyhow::Error::msg)?;
+            anyhow::Ok(knowledge(checker))
+        };
+        let known = tokio::task::spawn_blocking(build).await??;
+        // Memories outlive their jobs, so that a night starts from the last, until another library
+        // needs the room.
+        memories.retain(|_, (_, memory)| Arc::strong_count(memory) > 1);
+        Ok(memories.entry(root.library).or_insert(known).clone())
+    }
+
+    /// Learns the rewrites that the client sent with the job, once, from any group that has them.
+    async fn prime(&self, circuit: &CircuitHandle, setting: &Setting) {
+        if circuit.job.primed.load(Relaxed) {
+            return;
+        }
+        let holders = circuit.job.rewrite_holders.lock().clone();
+        let Some(holder) = rand::seq::IteratorRandom::choose(holders.iter(), &mut rand::rng())
+        else {
+            return;
+        };
+        if !circuit.job.primed.swap(true, Relaxed) {
+            let client = self.client.with_patience(Duration::from_secs(5));
+            let mut notes = client.notes(holder).await.unwrap_or_default();
+            notes.retain(|note| Term::from_note(note).is_none());
+            let Setting {
+                checker, memory, ..
+            } = setting.clone();
+            let learn = move || {
+                learned::from_notes(&checker, &notes)
+                    .into_iter()
+                    .for_each(|rewrite| memory.learn(rewrite))
+            };
+            let _panicked = tokio::task::spawn_blocking(learn).await;
+        }
+    }
+
+    pub(crate) fn count_search(&self, tries: u64, search_s: f64) {
+        self.tries.fetch_add(tries, Relaxed);
+        self.search_us.fetch_add((search_s * 1e6) as u64, Relaxed);
+    }
+
+    /// Numbers for the node's status and metrics.
+    pub fn readings(&self) -> Vec<Reading> {
+        let search_s = self.search_us.load(Relaxed) as f64 / 1e6;
+        vec![
+            Reading::gauge(WORKERS_READING, "Search threads", self.threads as f64),
+            Reading::gauge(
+                "outbox_bytes",
+                "Diffs that wait to be saved",
+                self.outbox_bytes.load(Relaxed) as f64,
+            ),
+            Reading::counter("search_seconds", "Processor time spent searching", search_s),
+            Reading::counter(
+                "tries",
+                "Tries of the search",
+                self.tries.load(Relaxed) as f64,
+            ),
+            Reading::counter(
+                "found_diffs",
+                "Diffs found",
+                self.diffs.load(Relaxed) as f64,
+            ),
+        ]
+    }
+}

@@ -1,0 +1,114 @@
+//! The search of one tile, and what has yet to be published from it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+
+use regraft_circuit::Cost;
+use regraft_job::cpu::timed;
+use regraft_job::pace::TRIES_PER_MS;
+use regraft_job::protocol::Progress;
+use regraft_search::{Budget, Deadline, Searcher, TileSearch};
+
+use crate::circuit::CircuitHandle;
+use crate::cycle::Facts;
+use crate::holding::Holding;
+use crate::outbox::Parcel;
+
+/// A search pauses after this many wins, so that a flood of them can be published as it comes.
+const MAX_RUN_WINS: u32 = 16_384;
+/// For how many times its lease a worker may stay on to finish a walk, and the limit of that.
+const GRACE_LEASES: u32 = 2;
+const MAX_GRACE: Duration = Duration::from_secs(3);
+
+pub(crate) struct TileRun {
+    pub circuit: Arc<CircuitHandle>,
+    pub search: TileSearch,
+    /// `None` for a standby, and once the tile has been given back.
+    pub holding: Option<Arc<Holding>>,
+    /// What the tile costs with the diffs that have been harvested.
+    pub cost: Cost,
+    /// The length of the latest lease.
+    pub lease: Duration,
+    /// Until when work that needs the tile as it is may go on, whatever the lease.
+    pub stay_end: Instant,
+    /// The share of a core that the worker can count on until then.
+    pub core_share: f64,
+    /// When the tile came, in the job's time.
+    pub began_ms: u64,
+    /// The processor time since the last harvest, if there has been any search.
+    pub unreported_s: Option<f64>,
+}
+
+impl TileRun {
+    pub fn facts(&mut self, worker: u64) -> Facts {
+        Facts {
+            is_open: self.circuit.is_open(),
+            awaits_round: self.circuit.is_live(),
+            is_exhausted: self.search.is_exhausted(),
+            has_had_first_pass: self.search.has_had_first_pass(),
+            has_given_way: self.search.has_given_way(),
+            is_engaged: self.search.is_engaged(),
+            has_raced: self.search.take_has_raced(),
+            two_qubit: (self.cost - self.search.withheld()).two_qubit,
+            is_clear: self.circuit.is_clear(worker),
+        }
+    }
+
+    /// Searches for at most `time`, and returns its tries and the processor time that they took.
+    pub fn search(
+        &mut self,
+        searcher: &mut Searcher,
+        time: Duration,
+        stop: &AtomicBool,
+    ) -> (u64, f64) {
+        let (now, left) = match self.holding {
+            Some(_) => (Instant::now(), self.circuit.time_left()),
+            None => (Instant::now(), self.circuit.life_left()),
+        };
+        let stay = self.stay_end.saturating_duration_since(now);
+        let stay_ms = (stay.as_millis() as f64 * self.core_share).ceil();
+        self.search
+            .allow_stay((stay_ms as u64).saturating_mul(TRIES_PER_MS));
+        let grace = MAX_GRACE.min(GRACE_LEASES * self.lease);
+        let budget = Budget {
+            until: Some(Deadline {
+                due: now + left.min(time),
+                latest: now + left.min(time + grace),
+            }),
+            tries: None,
+            credits: MAX_RUN_WINS,
+            stop,
+        };
+        let (tries, search_s) = timed(|| self.search.improve(searcher, budget));
+        *self.unreported_s.get_or_insert(0.0) += search_s;
+        if let Some(holding) = self
+            .holding
+            .as_ref()
+            .filter(|_| self.search.has_had_first_pass())
+        {
+            holding.end_first_pass();
+        }
+        (tries, search_s)
+    }
+
+    /// The diffs to save and their report, unless the tile is under no lease.
+    pub fn harvest(&mut self, searcher: &mut Searcher) -> Option<Parcel> {
+        let holding = self.holding.clone()?;
+        let (mut diffs, mut gain, mut progress) = (Vec::new(), 0, Progress::default());
+        if let Some(search_s) = self.unreported_s.take() {
+            let (harvest, folding_s) = timed(|| self.search.harvest(searcher, u32::MAX));
+            self.cost -= harvest.gain;
+            holding.note_harvest(&harvest.diffs);
+            progress = Progress::of(&harvest, search_s + folding_s);
+            (diffs, gain) = (harvest.diffs, harvest.gain.two_qubit);
+        }
+        (progress.lease, progress.work.began_ms) = (holding.name, self.began_ms);
+        Some(Parcel {
+            diffs,
+            gain,
+            progress,
+            holding,
+        })
+    }
+}

@@ -1,0 +1,190 @@
+//! Sees to it that no circuit waits for its first pass while others are searched for seconds.
+//!
+//! A worker knows only the few circuits that it samples. So each circuit is the *ward* of one node
+//! that searches, which asks after it until its first search is reported, since a lease's holder may
+//! starve or die. More do so later, in case that node is
+//! away or busy. A ward of another job than the node's workers have calls one of them away, or else
+//! gets an [extra worker](super::extra_worker).
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use regraft_job::protocol::{Answer, Ask};
+use regraft_node::{GroupSpec, NodeName};
+use tokio::time::{sleep, timeout};
+
+use crate::circuit::{CircuitHandle, OpenJob};
+use crate::pool::WorkerPool;
+
+/// The bounds on the time between two rounds of questions.
+const ROUND: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(250));
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The wards that are asked after in one round, for each search thread.
+const WARDS_A_THREAD: usize = 8;
+const WARDENS: usize = 12;
+/// A ward's notice is one part in this many of its time, up to a limit. Each warden comes one notice
+/// after the last. A worker that is called away has one, and an extra worker starts after two.
+const NOTICE_PART: u32 = 40;
+const LONGEST_NOTICE: Duration = Duration::from_secs(10);
+/// A later warden that works for the ward's job already waits so long, while nearer wards have no lease.
+const NOTICES_WHILE_AT_WORK: u32 = 8;
+/// A round goes over all open circuits, so it is followed by this pause for each.
+const ROUND_PER_CIRCUIT: Duration = Duration::from_micros(500);
+
+/// The `searchers`, which are sorted, in the order in which they look after `group`. The first is the
+/// node of the first steward, if that searches.
+pub(crate) fn wardens<'a>(
+    group: &GroupSpec,
+    searchers: &'a [NodeName],
+) -> impl Iterator<Item = &'a NodeName> + use<'a> {
+    let drawn = u128::from_le_bytes(group.id.0).checked_rem(searchers.len() as u128);
+    let steward = (group.replicas.first()).and_then(|node| searchers.binary_search(node).ok());
+    let (before, after) = searchers.split_at(steward.unwrap_or(drawn.unwrap_or(0) as usize));
+    after.iter().chain(before).take(WARDENS)
+}
+
+fn notice(ward: &CircuitHandle) -> Duration {
+    LONGEST_NOTICE.min((ward.opened.elapsed() + ward.time_left()) / NOTICE_PART)
+}
+
+/// Whether the turn has come with each of `wards`, for a warden of these ranks that works for `jobs`.
+fn with_turns(
+    wards: Vec<(Arc<CircuitHandle>, u32)>,
+    jobs: &[Arc<OpenJob>],
+) -> Vec<(Arc<CircuitHandle>, bool)> {
+    let untouched = wards.iter().filter(|(ward, _)| !ward.is_touched());
+    let nearest = untouched.map(|&(_, rank)| rank).min().unwrap_or(u32::MAX);
+    let with_turn = |(ward, rank): (Arc<CircuitHandle>, u32)| {
+        let delay = match rank > nearest && jobs.iter().any(|job| Arc::ptr_eq(job, &ward.job)) {
+            true => LONGEST_NOTICE.min(NOTICES_WHILE_AT_WORK * notice(&ward)),
+            false => notice(&ward),
+        };
+        let is_due = ward.opened.elapsed() >= rank * delay;
+        (ward, is_due)
+    };
+    wards.into_iter().map(with_turn).collect()
+}
+
+impl WorkerPool {
+    /// Runs until the node stops.
+    pub(crate) async fn watch_wards(self: Arc<Self>) {
+        while self.wait_for_work().await {
+            let mut wards = self.waiting_wards();
+            let soonest = wards.iter().map(|(ward, _)| notice(ward) / 2).min();
+            wards.retain(|(ward, is_due)| *is_due && !ward.is_asked_after.load(Relaxed));
+            wards.sort_by_cached_key(|(ward, _)| *ward.asked_after.lock());
+            wards.truncate(WARDS_A_THREAD * self.threads);
+            // Each on its own, so that one which is out of reach holds up no other.
+            for (ward, _) in wards {
+                ward.is_asked_after.store(true, Relaxed);
+                tokio::spawn(self.clone().ask_after(ward));
+            }
+            let least = (ROUND_PER_CIRCUIT * self.circuits().len() as u32).clamp(ROUND.0, ROUND.1);
+            let pause = soonest.unwrap_or(ROUND.1).clamp(least, ROUND.1);
+            // A short job may come meanwhile.
+            let news = async { tokio::join!(self.next_reading(), sleep(least)) };
+            let _no_news = timeout(pause, news).await;
+        }
+    }
+
+    /// The nodes that search, sorted.
+    pub(crate) fn searchers(&self) -> Vec<NodeName> {
+        let cluster = self.client.cluster();
+        let members = cluster.iter().flat_map(|cluster| cluster.members());
+        let mut searchers =
+            Vec::from_iter(members.filter(|it| it.search).map(|it| it.name.clone()));
+        searchers.sort_unstable();
+        searchers
+    }
+
+    /// The open wards that may have had no search, and whether this node's turn with each has come.
+    fn waiting_wards(&self) -> Vec<(Arc<CircuitHandle>, bool)> {
+        let (circuits, searchers) = (
+            self.circuits(),
+            std::cell::LazyCell::new(|| self.searchers()),
+        );
+        let rank = |circuit: &Arc<CircuitHandle>| {
+            let rank = wardens(&circuit.entry.spec, &searchers).position(|it| *it == self.node)?;
+            Some((circuit.clone(), rank as u32))
+        };
+        let waiting = circuits
+            .iter()
+            .filter(|it| !it.is_searched() && it.is_open());
+        with_turns(waiting.filter_map(rank).collect(), &self.jobs_in_hand())
+    }
+
+    pub(crate) fn has_waiting_ward(&self, job: &Arc<OpenJob>) -> bool {
+        let wards = self.waiting_wards();
+        (wards.iter())
+            .any(|(ward, is_due)| *is_due && !ward.is_touched() && Arc::ptr_eq(&ward.job, job))
+    }
+
+    async fn ask_after(self: Arc<Self>, ward: Arc<CircuitHandle>) {
+        *ward.asked_after.lock() = Some(Instant::now());
+        if let Ok(Some(Answer::Quote(quote))) = timeout(PATIENCE, ward.link.ask(&Ask::Quote)).await
+        {
+            ward.hear(quote);
+            // Within one job, each circuit's stays leave the others their share.
+            if !ward.is_touched() && !self.serves(&ward.job) {
+                let (waited, notice) = (ward.opened.elapsed(), notice(&ward));
+                if waited >= notice / 2 {
+                    self.summon(ward.opened + notice);
+                }
+                if waited >= 2 * notice {
+                    self.relieve(&ward.job);
+                }
+            }
+        }
+        ward.is_asked_after.store(false, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_job::announcement::{Entry, Part};
+    use regraft_job::clock::JobClock;
+    use regraft_job::protocol::{Quote, Rate};
+    use regraft_node::{Host, parse_hosts};
+    use regraft_store::GroupId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_warden_whose_nearer_wards_have_leases_turns_to_the_next_and_back_if_a_lease_is_lost()
+    {
+        let (client, part) = (Host::in_process().client(), Part::default());
+        let job = Arc::new(OpenJob::new("a".into(), &part, JobClock::start().into()));
+        // A notice is a second, and five have passed.
+        let wards = [0, 2].map(|rank| {
+            let entry = Entry::unsaved("a".into(), Default::default());
+            let mut ward = CircuitHandle::new(&client, job.clone(), (&part, entry), None);
+            ward.search_period.lock().extend(35_000);
+            ward.opened -= Duration::from_secs(5);
+            (Arc::new(ward), rank)
+        });
+        for (seconds, is_due) in [(0.0, false), (0.1, true), (0.0, false)] {
+            wards[0].0.hear(Some(Quote {
+                rate: Rate { gain: 1.0, seconds },
+                ..Quote::default()
+            }));
+            let turns = with_turns(wards.to_vec(), std::slice::from_ref(&job));
+            assert_eq!((turns[0].1, turns[1].1), (true, is_due));
+            assert!(!wards[0].0.is_searched());
+        }
+    }
+
+    #[test]
+    fn every_circuit_has_one_warden_of_each_rank_and_a_steward_that_searches_is_the_first() {
+        let members = parse_hosts("a:1\nb:1\nc:1\nd:1\ne:1\nstore:1").unwrap();
+        let names = Vec::from_iter(members.into_iter().map(|it| it.name));
+        for (count, id, steward) in [(0, 0, 5), (1, 0, 5), (2, 7, 5), (5, 3, 5), (5, 9, 4)] {
+            let (searchers, replicas) = (&names[..count], vec![names[steward].clone()]);
+            let id = GroupId([id; 16]);
+            let mut wardens = Vec::from_iter(wardens(&GroupSpec { id, replicas }, searchers));
+            assert_eq!(wardens.first() == Some(&&names[steward]), steward < count);
+            wardens.sort_unstable();
+            assert!(wardens.into_iter().eq(searchers));
+        }
+    }
+}
