@@ -1,0 +1,216 @@
+//! A machine's disk: a real folder, and a record of how much of it has been synced.
+//!
+//! It promises no more than POSIX does. A sync of a file saves its contents and not its name. A sync of a
+//! folder saves its names and nothing in them. A loss of power keeps or undoes each other change by chance.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use regraft_runtime::random::{random, random_range};
+
+/// All that a file or a folder holds. By default, an empty folder.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Image {
+    /// A file's bytes.
+    File(Vec<u8>),
+    /// A folder's entries, by name.
+    Folder(BTreeMap<OsString, Image>),
+}
+
+impl Default for Image {
+    fn default() -> Self {
+        Self::Folder(BTreeMap::new())
+    }
+}
+
+impl Image {
+    fn read(path: &Path) -> io::Result<Self> {
+        if !path.is_dir() {
+            return fs::read(path).map(Self::File);
+        }
+        let read = |entry: fs::DirEntry| Ok((entry.file_name(), Self::read(&entry.path())?));
+        let entries = fs::read_dir(path)?.map(|entry| read(entry?));
+        entries.collect::<io::Result<_>>().map(Self::Folder)
+    }
+
+    fn write(&self, path: &Path) -> io::Result<()> {
+        match self {
+            Self::File(bytes) => fs::write(path, bytes),
+            Self::Folder(entries) => {
+                fs::create_dir(path)?;
+                (entries.iter()).try_for_each(|(name, image)| image.write(&path.join(name)))
+            }
+        }
+    }
+}
+
+type Inode = u64;
+
+#[derive(Clone)]
+enum Contents {
+    File(Vec<u8>),
+    Folder(BTreeMap<OsString, Inode>),
+}
+
+struct Tracked {
+    /// Keeps it readable after its removal, and its inode from being used again.
+    handle: File,
+    synced: Contents,
+    /// The number of the sync that saved that.
+    sync: u64,
+}
+
+/// What a sync will have saved once it ends.
+pub(crate) struct BegunSync(Inode, Contents, u64);
+
+pub(crate) struct Disk {
+    /// Holds the folder. That has a new name each time that it is replaced, so that no path or lock which
+    /// a killed process has left can reach the next.
+    parent: PathBuf,
+    replacements: u32,
+    tracked: BTreeMap<Inode, Tracked>,
+    syncs: u64,
+}
+
+/// A path to `file` that does not depend on its name.
+fn path_of(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+impl Disk {
+    /// An empty one, within the new folder `parent`.
+    pub fn new(parent: PathBuf) -> io::Result<Self> {
+        let disk = Self {
+            parent,
+            replacements: 0,
+            tracked: BTreeMap::new(),
+            syncs: 0,
+        };
+        fs::create_dir_all(disk.folder()).map(|()| disk)
+    }
+
+    pub fn folder(&self) -> PathBuf {
+        self.parent.join(self.replacements.to_string())
+    }
+
+    /// What a running program would read.
+    pub fn image(&self) -> io::Result<Image> {
+        Image::read(&self.folder())
+    }
+
+    /// Makes `image` all that it holds, and all of that synced.
+    pub fn replace(&mut self, image: &Image) -> io::Result<()> {
+        fs::remove_dir_all(self.folder())?;
+        self.tracked.clear();
+        self.replacements += 1;
+        image.write(&self.folder())?;
+        let root = self.track(&self.folder())?;
+        self.sync_tree(root)
+    }
+
+    fn sync_tree(&mut self, inode: Inode) -> io::Result<()> {
+        let contents = self.read(inode)?;
+        if let Contents::Folder(names) = &contents {
+            names.values().try_for_each(|&it| self.sync_tree(it))?;
+        }
+        self.end_sync(BegunSync(inode, contents, self.syncs));
+        Ok(())
+    }
+
+    pub fn begin_sync(&mut self, file: &File) -> io::Result<BegunSync> {
+        let inode = self.track(&path_of(file))?;
+        self.syncs += 1;
+        Ok(BegunSync(inode, self.read(inode)?, self.syncs))
+    }
+
+    pub fn end_sync(&mut self, BegunSync(inode, contents, sync): BegunSync) {
+        if let Some(tracked) = self.tracked.get_mut(&inode).filter(|it| it.sync <= sync) {
+            (tracked.synced, tracked.sync) = (contents, sync);
+        }
+    }
+
+    fn track(&mut self, path: &Path) -> io::Result<Inode> {
+        let found = path.metadata()?;
+        if let std::collections::btree_map::Entry::Vacant(place) = self.tracked.entry(found.ino()) {
+            let synced = match found.is_dir() {
+                true => Contents::Folder(BTreeMap::new()),
+                false => Contents::File(Vec::new()),
+            };
+            let (handle, sync) = (File::open(path)?, 0);
+            place.insert(Tracked {
+                handle,
+                synced,
+                sync,
+            });
+        }
+        Ok(found.ino())
+    }
+
+    /// What `inode` holds now.
+    fn read(&mut self, inode: Inode) -> io::Result<Contents> {
+        let Tracked { handle, synced, .. } = &self.tracked[&inode];
+        if let Contents::File(_) = synced {
+            let mut bytes = vec![0; handle.metadata()?.len() as usize];
+            return (handle.read_exact_at(&mut bytes, 0)).map(|()| Contents::File(bytes));
+        }
+        let mut names = BTreeMap::new();
+        for entry in fs::read_dir(path_of(handle))? {
+            let entry = entry?;
+            names.insert(entry.file_name(), self.track(&entry.path())?);
+        }
+        Ok(Contents::Folder(names))
+    }
+
+    /// What a loss of power might leave. If `keeps_some` is false, that is only what has been synced.
+    pub fn remains(&mut self, keeps_some: bool) -> io::Result<Image> {
+        let root = self.track(&self.folder())?;
+        self.remains_of(root, keeps_some)
+    }
+
+    fn remains_of(&mut self, inode: Inode, keeps_some: bool) -> io::Result<Image> {
+        let synced = self.tracked[&inode].synced.clone();
+        let written = match keeps_some {
+            true => self.read(inode)?,
+            false => synced.clone(),
+        };
+        match (synced, written) {
+            (Contents::File(synced), Contents::File(written)) => {
+                Ok(Image::File(tear(synced, written)))
+            }
+            (Contents::Folder(synced), Contents::Folder(written)) => {
+                let mut entries = BTreeMap::new();
+                for name in BTreeSet::from_iter(synced.keys().chain(written.keys())) {
+                    let (old, new) = (synced.get(name), written.get(name));
+                    if let Some(&kept) = if old == new || random() { old } else { new } {
+                        entries.insert(name.clone(), self.remains_of(kept, keeps_some)?);
+                    }
+                }
+                Ok(Image::Folder(entries))
+            }
+            _ => unreachable!("an inode keeps its kind"),
+        }
+    }
+}
+
+/// A file with none, all or the first part of the changes from `synced` to `written`.
+fn tear(mut synced: Vec<u8>, written: Vec<u8>) -> Vec<u8> {
+    if synced == written {
+        return synced;
+    }
+    let same = synced.iter().zip(&written).take_while(|(a, b)| a == b);
+    let reached = random_range(same.count()..=written.len());
+    match random_range(0..4) {
+        0 => written,
+        1 => {
+            synced.resize(synced.len().max(reached), 0);
+            synced[..reached].copy_from_slice(&written[..reached]);
+            synced
+        }
+        _ => synced,
+    }
+}
