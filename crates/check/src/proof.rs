@@ -7,6 +7,7 @@ mod explain;
 mod format;
 mod lemmas;
 mod listing;
+mod measurements;
 mod rewrites;
 mod spelling;
 mod splice;
@@ -17,6 +18,7 @@ mod write;
 
 pub use bridge::{MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, proof_count, proofs_in};
 pub use explain::{explain, explain_lemma};
+pub use measurements::MeasurementOrder;
 pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};
 pub use verdict::{Accepted, Lowered, Refused, judge};
@@ -35,7 +37,7 @@ pub enum ProofError {
     #[error("the file is not a regraft proof")]
     NotAProof,
     /// The file is of a format that this build cannot read.
-    #[error("the proof is of format version {0}, and this program reads versions 2 and 3")]
+    #[error("the proof is of format version {0}, and this program reads versions 2 to 4")]
     Version(u64),
     /// The file cannot be decoded.
     #[error("the proof is damaged: {0}")]
@@ -90,6 +92,14 @@ pub enum ProofError {
     /// The two files differ in something that no rule may touch.
     #[error("the output's registers, declarations or fences are not the input's")]
     Frame,
+    /// The output does not end as the input does from its first final measurement on.
+    #[error("the measurements that end the input do not end the output, in their order")]
+    FinalMeasurements,
+    /// Two measurements have changed places, and no gate makes them. They count from 1.
+    #[error(
+        "the output's measurements {0} and {1} are not in the input's order, though its gates allow that"
+    )]
+    MeasurementOrder(usize, usize),
     /// The output has a gate on two qubits that the coupling does not join.
     #[error("the output has a gate on qubits {0} and {1}, which are not coupled")]
     Coupling(u32, u32),

@@ -1,5 +1,6 @@
 //! The gates that a rule library works in.
 
+use crate::held::held_op;
 use crate::matrix::Shape;
 use crate::qasm::{Routes, standard_signature};
 use crate::{Angle, Circuit, Cost, Gate, Kind, NonClifford, Op, QasmError};
@@ -198,13 +199,10 @@ impl GateSet {
             .map_or(Cost::ZERO, |member| Cost::new(member.cost, 1))
     }
 
-    /// What all the gates of `circuit` cost.
+    /// What all the gates of `circuit` cost, with the [held](crate::Held) ones that are fences for now.
     pub fn cost_of(&self, circuit: &Circuit) -> Cost {
-        circuit
-            .gates
-            .iter()
-            .map(|gate| self.cost(gate.op.kind))
-            .sum()
+        let kind = |gate: &Gate| held_op(&gate.op).map_or(gate.op.kind, |op| op.kind);
+        circuit.gates.iter().map(|it| self.cost(kind(it))).sum()
     }
 
     /// Whether `gate` is a library gate with the wires and the angle that its kind takes.

@@ -8,11 +8,14 @@ mod coupling;
 mod dense_wires;
 mod directions;
 mod gate_set;
+mod held;
 mod list;
 mod matrix;
 mod qasm;
 mod real;
 pub mod simulate;
+mod syndromes;
+mod written_order;
 
 pub use angle::{Angle, AngleSum};
 pub use circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
@@ -21,8 +24,10 @@ pub use coupling::{Coupling, CouplingError, OffMap};
 pub use dense_wires::DenseWires;
 pub use directions::Directions;
 pub use gate_set::{GateSet, GateSetError, Part};
+pub use held::Held;
 pub use list::list_items;
 pub use qasm::{
-    Frame, Program, QasmError, Version, WrittenCounts, limits, read_input, read_input_within,
-    read_qasm, read_qasm_as_released, read_qasm_with_phase, write_qasm,
+    Effect, Effects, Frame, Program, QasmError, Version, WrittenCounts, limits, read_input,
+    read_input_within, read_qasm, read_qasm_as_released, read_qasm_with_phase, write_qasm,
 };
+pub use written_order::in_written_order;

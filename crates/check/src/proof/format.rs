@@ -16,6 +16,8 @@ use super::lemmas::Lemmas;
 pub(super) const MAGIC: &[u8] = b"regraft proof\n";
 /// The version that is written. It has a block of lemmas, if only an empty one.
 const VERSION: u64 = 3;
+/// The first version whose output has its measurements in the input's order.
+const VERSION_WITH_ORDER: u64 = 4;
 /// An earlier version, which has neither lemmas nor a spelling.
 const VERSION_WITHOUT_LEMMAS: u64 = 2;
 
@@ -112,6 +114,8 @@ pub(super) type DiffBlock<'a> = Block<'a, 2>;
 /// A proof, split into its blocks.
 pub(super) struct ProofFile<'a> {
     pub bytes: usize,
+    /// Whether its version promises the order of measurements.
+    pub orders_measurements: bool,
     pub library: LibraryId,
     pub root: DiffId,
     pub rewrites: Vec<RewriteBlock<'a>>,
@@ -125,7 +129,7 @@ impl<'a> ProofFile<'a> {
     pub fn read(bytes: &'a [u8]) -> Result<Self, ProofError> {
         let mut reader = Reader::new(bytes.strip_prefix(MAGIC).ok_or(ProofError::NotAProof)?);
         let version = reader.varint()?;
-        if version != VERSION && version != VERSION_WITHOUT_LEMMAS {
+        if !(VERSION_WITHOUT_LEMMAS..=VERSION_WITH_ORDER).contains(&version) {
             return Err(ProofError::Version(version));
         }
         let (library, root) = (LibraryId(reader.array()?), DiffId(reader.array()?));
@@ -138,7 +142,7 @@ impl<'a> ProofFile<'a> {
                 LEMMAS if lemmas.is_none() => {
                     lemmas = Some(Lemmas::read(&Block::read(&mut reader, &[])?)?)
                 }
-                SPELLING if version == VERSION => {
+                SPELLING if version > VERSION_WITHOUT_LEMMAS => {
                     spelling.push(Block::read(&mut reader, &spelling)?)
                 }
                 END => break,
@@ -146,11 +150,12 @@ impl<'a> ProofFile<'a> {
             }
         }
         reader.finish()?;
-        if lemmas.is_some() != (version == VERSION) {
+        if lemmas.is_some() != (version > VERSION_WITHOUT_LEMMAS) {
             return Err(DecodeError::Invalid("lemmas that do not go with the version").into());
         }
         Ok(Self {
             bytes: bytes.len(),
+            orders_measurements: version >= VERSION_WITH_ORDER,
             library,
             root,
             rewrites,

@@ -11,6 +11,7 @@ use regraft_rules::Library;
 
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
 use super::format::ProofFile;
+use super::verify::check_order;
 use super::{ProofError, Verified, edition_for, lowering_for, verify};
 use crate::checker::Checker;
 
@@ -38,6 +39,8 @@ pub struct Accepted<'a> {
     pub has_phase: bool,
     /// Whether the output is written as a new result would be, for the tool that reads the input.
     pub is_written_alike: bool,
+    /// Whether its measurements are in the input's order. Before version 4 they need not be.
+    pub is_in_order: bool,
 }
 
 /// Why no proof of a file holds.
@@ -103,6 +106,7 @@ pub fn judge<'a, E: Send>(
                     proof,
                     has_phase: frame.has_phases_of(&output.frame),
                     is_written_alike: frame.is_written_like(&output.frame),
+                    is_in_order: check_order(&input.program, &output).is_ok(),
                     input: inputs[way(&lowering)].take().expect("it was read"),
                 }));
             }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use hashbrown::HashSet;
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Angle, Circuit, Cost, Coupling, Kind, Program};
+use regraft_circuit::{Angle, Circuit, Cost, Coupling, Effects, Kind, Program};
 use regraft_diff::root_id;
 use regraft_rules::Library;
 
 use super::ProofError;
 use super::format::{Placement, ProofFile, decode_sides, total};
 use super::lemmas::checker_for;
+use super::measurements::MeasurementOrder;
 use super::rewrites::Rewrites;
 use super::spelling;
 use crate::checker::Checker;
@@ -182,7 +183,17 @@ fn pairs(circuit: &Circuit) -> impl Iterator<Item = (u32, u32)> {
     })
 }
 
-/// Checks that two files declare the same things and that `proof` leads from one to the other.
+/// Checks the order of the measurements of an `output` that has the fences of `input`.
+pub(super) fn check_order(input: &Program, output: &Program) -> Result<(), ProofError> {
+    let effects = Effects::of(&input.frame);
+    match effects.has_measurements() {
+        true => MeasurementOrder::of(&input.circuit, &effects).check(&output.circuit),
+        false => Ok(()),
+    }
+}
+
+/// Checks that two files declare the same things, that `proof` leads from one to the other, and that
+/// their measurements are in one order if the proof's version promises that.
 pub fn verify(
     checker: &Checker,
     input: &Program,
@@ -193,7 +204,11 @@ pub fn verify(
     if !input.frame.matches(&output.frame) {
         return Err(ProofError::Frame);
     }
-    verify_circuits(checker, &input.circuit, &output.circuit, proof, coupling)
+    let verified = verify_circuits(checker, &input.circuit, &output.circuit, proof, coupling)?;
+    match check_order(input, output) {
+        Err(error) if ProofFile::read(proof)?.orders_measurements => Err(error),
+        _ => Ok(verified),
+    }
 }
 
 /// Checks that `proof` leads from `input` to `output`, whose fences are numbered alike, and that

@@ -12,6 +12,7 @@ mod clashes;
 mod declarations;
 mod definition;
 mod dialect;
+mod effects;
 mod equivalence;
 mod expression;
 mod fences;
@@ -37,6 +38,7 @@ mod subscript;
 mod verbatim;
 mod writer;
 
+pub use effects::{Effect, Effects};
 pub use frame::{Frame, Program, WrittenCounts};
 pub(crate) use lexer::is_identifier;
 pub use reader::{

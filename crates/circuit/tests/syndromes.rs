@@ -1,0 +1,113 @@
+//! Which gates count as syndrome extraction, and their way into fences and back.
+
+use regraft_circuit::{GateSet, Held, Program, read_qasm};
+
+/// On the data qubits `d`, the ancilla `a` and the flag `f`. `M` measures into a bit of the same name.
+fn read(body: &str) -> Program {
+    let body = ["a", "f", "d"].iter().fold(body.to_owned(), |text, it| {
+        text.replace(&format!("M {it};"), &format!("measure {it} -> c{it};"))
+    });
+    let text = format!(
+        "OPENQASM 2.0; include \"qelib1.inc\"; qreg a[1]; qreg d[3]; qreg f[1];
+        creg ca[1]; creg cf[1]; creg cd[3]; {body}"
+    );
+    read_qasm(text.as_bytes(), &GateSet::nam()).unwrap()
+}
+
+fn held(body: &str) -> Held {
+    Held::syndrome_extraction(&read(body), &GateSet::nam())
+}
+
+#[test]
+fn clifford_ancillas_that_are_reset_or_reused_are_held() {
+    for (body, count) in [
+        ("reset a; cx d[0],a; cx d[0],a; M a;", 2),
+        ("cx d[0],a; cx d[0],a; M a; reset a;", 2),
+        ("cx d[0],a; M a; cx d[0],a; M a;", 2),
+        ("cx d[0],a; M a; if(ca==1) x a; cx d[0],a; M a;", 2),
+        ("cx d[0],a; M a; if(cd==1) reset a;", 1),
+        ("reset a; cx d[0],a; barrier a,d,f; cx d[0],a; M a;", 2),
+        (
+            "reset a; cx d[0],a; u3(pi,0.3,0.3) a; rx(1.5708) a; cx d[0],a; M a;",
+            2,
+        ),
+        ("reset a; t d[0]; cx d[0],d[1]; cx d[0],a; M a; M d;", 1),
+        (
+            "t a; cx d[0],a; M a; reset a; cx d[1],a; M a; cx d[2],a;",
+            1,
+        ),
+    ] {
+        assert_eq!(held(body).len(), count, "{body}");
+    }
+}
+
+#[test]
+fn one_round_of_parity_checks_needs_no_reset() {
+    for (body, count) in [
+        ("cx d[0],a; cx d[1],a; M a;", 2),
+        ("h a; cx a,d[0]; cz d[1],a; cy a,d[2]; h a; M a; M d;", 3),
+        (
+            "h f; cx d[0],a; cx f,a; cx d[1],a; cx f,a; h f; M a; M f; M a;",
+            4,
+        ),
+    ] {
+        assert_eq!(held(body).len(), count, "{body}");
+    }
+}
+
+#[test]
+fn other_circuits_are_free() {
+    for body in [
+        "h a; cx a,d[0]; cx a,d[1]; cx d[1],d[2]; M a; M d;",
+        "cx d[0],a; cx d[0],a; M a;",
+        "cx d[0],a; cx d[1],a; cx d[2],a; cx d[2],a; M a; M d;",
+        "x a; h a; h d; cx d,a[0]; h d; h a; M a; M d;",
+        "reset a; h a; cu1(pi/2) a,d[0]; h a; M a; reset a;",
+        "reset a; cx d[0],a; cx d[1],a; t a; h a; M a;",
+        "reset a; cx d[0],a; cx d[1],a; reset a; M a;",
+        "cx d[0],a; cx d[0],a; barrier a,d,f; reset f; M a;",
+    ] {
+        assert_eq!(held(body).len(), 0, "{body}");
+    }
+}
+
+#[test]
+fn held_gates_are_fences_that_keep_their_cost_and_come_back() {
+    let (body, gates) = (
+        "reset a; cx d[0],a; cx d[0],d[1]; cx a,d[1]; M a;",
+        GateSet::nam(),
+    );
+    let (input, held) = (read(body).circuit, held(body));
+    let mut fenced = held.fenced(input.clone());
+    assert_eq!(
+        fenced
+            .gates
+            .iter()
+            .filter(|it| it.op.kind.is_gate())
+            .count(),
+        1
+    );
+    assert_eq!(gates.cost_of(&fenced), gates.cost_of(&input));
+    assert_eq!(Held::release(&mut fenced, &gates), held);
+    assert_eq!(fenced, input);
+}
+
+#[test]
+fn another_result_must_have_the_held_gates_in_their_order() {
+    let whole = |gates: &str| format!("reset a; reset f; {gates} M a; M f;");
+    let input = whole("cx d[0],a; cx d[0],f; cx d[1],d[2]; cx d[1],a;");
+    for (gates, is_kept) in [
+        ("cx d[0],a; cx d[1],a; cx d[0],f;", true),
+        ("cx d[1],a; cx d[0],a; cx d[0],f;", false),
+        ("cx d[0],f; cx d[0],a; cx d[1],a;", false),
+        ("cx d[0],a; cx d[1],a;", false),
+        ("cx d[0],a; cx d[1],a; cx d[2],a; cx d[0],f;", false),
+    ] {
+        let [result, lowered] = [&whole(gates), &input].map(|it| read(it).circuit);
+        assert_eq!(
+            held(&input).are_kept_in(&result, &lowered),
+            is_kept,
+            "{gates}"
+        );
+    }
+}
