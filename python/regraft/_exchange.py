@@ -3,7 +3,9 @@
 Gates go by name. Any other operation stays here, and is sent as a `delay` on its wires whose length
 is its number, so that nothing crosses it and the very same object comes back. If there is a map,
 the delay shares a `box` with a `cx` on each pair that the operation couples. Classical wires are
-sent as spare qubits. Parameters go as inputs called `s0`, `s1`, and so on.
+sent as spare qubits. Parameters go as inputs called `s0`, `s1`, and so on. The delay for a
+measurement or a reset follows a real one, by which the program orders measurements and finds
+syndrome extraction.
 
 A long circuit repeats its lines, and their two halves even more. So each distinct gate, list of
 wires and line is converted once, in both directions, and the rest are looked up.
@@ -167,6 +169,15 @@ class Exchange(Generic[Operation]):
         inside = "".join(dict.fromkeys(f" cx{self.operands(pair).rstrip()}" for pair in pairs))
         return f"{_BOX}{line}{inside} }}\n" if inside else f"{line}\n"
 
+    def measure(self, qubit: Hashable) -> str:
+        """The line that goes before that of a kept operation which measures `qubit`."""
+        name = self._wires[qubit]
+        return f"m{name[1:]} = measure {name};\n"
+
+    def reset(self, qubit: Hashable) -> str:
+        """The line that goes before that of a kept operation which resets `qubit`."""
+        return f"reset {self._wires[qubit]};\n"
+
     def run(
         self, lines: Iterable[str], builder: Builder[Gate, Operation, Result]
     ) -> tuple[Result, list[Angle], CircuitReport]:
@@ -199,7 +210,8 @@ class Exchange(Generic[Operation]):
         # The lines come first, since making them names the symbols and the spare wires.
         body = "".join(lines)
         inputs = "".join(f"input float[64] {name};\n" for name in self._symbols.values())
-        return f"{_HEADER}{self._definitions}{inputs}qubit[{len(self._wires)}] q;\n{body}"
+        bits = f"bit[{len(self._qubits)}] m;\n" if "measure" in body else ""
+        return f"{_HEADER}{self._definitions}{inputs}{bits}qubit[{len(self._wires)}] q;\n{body}"
 
     def _read(self, path: Path, builder: Builder[Gate, Operation, Result]) -> Iterator[Operation]:
         wires = {name: wire for wire, name in self._wires.items()}
@@ -221,7 +233,8 @@ class Exchange(Generic[Operation]):
             return builder.place(gate(head), qubits(operands))
 
         _, _, statements = path.read_text(encoding="utf-8").partition("] q;\n")
-        return map(operation, statements.splitlines())
+        lines = statements.splitlines()
+        return (operation(line) for line in lines if not line.startswith(("m[", "reset ")))
 
     def _terms(self, text: str) -> list[Angle]:
         """The one or more terms of a sum that the program wrote, such as `3*pi/4-s0/2+0.1`."""

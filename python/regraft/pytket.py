@@ -98,7 +98,14 @@ def _lines_of_commands(circuit: Circuit, exchange: Exchange[_Command]) -> Iterat
         if group is None and (kind := op.type) in _NAMES:
             yield head(kind, *op.params) + exchange.operands(units)
         else:
-            yield exchange.keep((op, units, group), units, _coupled(op, units))
+            yield _keep(exchange, op, units, group)
+
+
+def _keep(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID], group: str | None) -> str:
+    line = exchange.keep((op, units, group), units, _coupled(op, units))
+    if op.type == OpType.Measure:
+        return exchange.measure(units[0]) + line
+    return exchange.reset(units[0]) + line if op.type == OpType.Reset else line
 
 
 def _coupled(op: Op, units: Sequence[UnitID]) -> Iterator[Sequence[UnitID]]:
@@ -142,7 +149,7 @@ def _lines_of_graph(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[
         return "".join(
             _head(exchange, op.type, *op.params) + exchange.operands(on)
             if op.type in _NAMES
-            else exchange.keep((op, on, None), on)
+            else _keep(exchange, op, on, None)
             for op in meanings[description]
         )
 

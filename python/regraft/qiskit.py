@@ -23,7 +23,7 @@ from qiskit.circuit import (
 )
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.converters import circuit_to_dag, dag_to_circuit
-from qiskit.dagcircuit import DAGCircuit
+from qiskit.dagcircuit import DAGCircuit, DAGOpNode
 from qiskit.exceptions import QiskitError
 from qiskit.transpiler import PropertySet, TransformationPass
 
@@ -66,28 +66,43 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
     def __call__(
         self, circuit: QuantumCircuit, property_set: PropertySet | None = None
     ) -> QuantumCircuit:
-        """Runs the pass alone. Unlike a pass manager, this keeps a layout that `circuit` has."""
+        """Runs the pass alone. Unlike a pass manager, this keeps a layout that `circuit` has, and
+        the order of its measurements."""
         properties = PropertySet() if property_set is None else property_set
         if circuit.layout is not None:
             circuit.layout.write_into_property_set(properties)
-        return super().__call__(circuit, properties)
+        self.property_set = properties
+        # A new graph lists its nodes as the circuit did. Turning it back would sort them by qubit.
+        dag = circuit_to_dag(circuit)
+        return self._optimize(dag, dag.op_nodes(), circuit.copy_empty_like())
 
     def run(self, dag: DAGCircuit) -> DAGCircuit:
+        blank = dag_to_circuit(dag.copy_empty_like())
+        result = self._optimize(dag, dag.topological_op_nodes(), blank)
+        return circuit_to_dag(result, copy_operations=False)
+
+    def _optimize(
+        self, dag: DAGCircuit, nodes: Iterable[DAGOpNode], blank: QuantumCircuit
+    ) -> QuantumCircuit:
+        """Fills `blank` with the result for `dag`, whose `nodes` are in a causal order."""
         options = self._options.copy()
         if self.property_set["layout"] is not None and options.get("coupling") in (None, "auto"):
             options["coupling"] = "input"
         exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
         parameters: set[ParameterExpression] = set()
-        rebuild = partial(_rebuild, dag, parameters)
+        rebuild = partial(_rebuild, blank, parameters)
         builder = Builder(_total, _make_gate, CircuitInstruction, rebuild)
-        lines = _lines(dag, exchange, parameters)
+        lines = _lines(dag, nodes, exchange, parameters)
         result, phase, self.property_set["regraft"] = exchange.run(lines, builder)
         result.global_phase = _total([result.global_phase, *_grouped(phase)])
         return result
 
 
 def _lines(
-    dag: DAGCircuit, exchange: Exchange[CircuitInstruction], parameters: set[ParameterExpression]
+    dag: DAGCircuit,
+    nodes: Iterable[DAGOpNode],
+    exchange: Exchange[CircuitInstruction],
+    parameters: set[ParameterExpression],
 ) -> Iterator[str]:
     """The circuit on its way out. The parameters of its gates are added to `parameters`."""
     # Each node makes new objects for its qubits, and comparing them is slower than hashing them.
@@ -112,7 +127,7 @@ def _lines(
     def head(name: str, *angles: Angle) -> str:
         return exchange.gate(_NAMES[name], [*map(text, angles)]) if name in _NAMES else ""
 
-    for node in dag.topological_op_nodes():
+    for node in nodes:
         if node.is_standard_gate() and (gate := head(node.name, *map(noted, node.params))):
             match node.qargs:
                 case (a,):
@@ -122,6 +137,10 @@ def _lines(
                 case qubits:
                     yield gate + exchange.operands(qubits)
         else:
+            if node.name == "measure":
+                yield from map(exchange.measure, node.qargs)
+            elif node.name == "reset":
+                yield from map(exchange.reset, node.qargs)
             # The edges include the bits and variables that a condition reads.
             wires = [wire for _, _, wire in dag.edges(node)]
             kept = CircuitInstruction(node.op, node.qargs, node.cargs)
@@ -210,16 +229,15 @@ def _make_gate(name: str, angles: list[Angle]) -> Gate:
 
 
 def _rebuild(
-    original: DAGCircuit,
+    circuit: QuantumCircuit,
     parameters: set[ParameterExpression],
     instructions: Iterable[CircuitInstruction],
-) -> DAGCircuit:
-    """A graph like `original` that holds `instructions`, in which `parameters` can be bound."""
-    circuit = dag_to_circuit(original.copy_empty_like())
+) -> QuantumCircuit:
+    """Fills the empty `circuit` with `instructions`, so that `parameters` can be bound in it."""
     # Despite its name, `_append` is Qiskit's documented way to skip the checks of `append`.
     append = circuit._append
     for instruction in instructions:
         append(instruction)
     if cancelled := parameters.difference(circuit.parameters):
         circuit.global_phase = _total([circuit.global_phase, *(0 * each for each in cancelled)])
-    return circuit_to_dag(circuit, copy_operations=False)
+    return circuit
