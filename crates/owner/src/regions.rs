@@ -6,7 +6,9 @@
 //! improves, so the circuit's best, which is the least sum over any round, never gets worse.
 
 mod best;
+mod calls;
 mod coordinator;
+mod driver;
 mod feed;
 mod finale;
 mod gather;
@@ -24,13 +26,14 @@ mod weighing;
 pub use best::{Atlas, Lineage};
 pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB, provable_rounds};
 pub use coordinator::{Action, Coordinator, Report};
+pub use driver::coordinate;
 pub use feed::{Course, JobFeed};
 pub use finale::{End, Ender, Finale};
 pub use home::{pack_home, rejoin};
 pub use recut::{Base, Outcome, Recut, Seams};
 pub use rescue::{ROLL_CALL_GAP, is_out_of_reach};
 pub use service::RegionService;
-pub use site::{Shortage, Site, WAITS, coordinate, fetch_root, insist};
+pub use site::{Shortage, Site, WAITS, fetch_root, insist};
 pub use sources::Sources;
 pub use spare::SPARE_SUFFIX;
 pub use spare::{NewSpare, warn_of_no_spare};

@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::circuit::OpenJob;
 use crate::pool::WorkerPool;
-use crate::thread;
 
 /// The most that a node has at once if it is short of memory. Each holds a tile.
 const SURE_EXTRA_WORKERS: usize = 4;
@@ -20,13 +19,10 @@ const EXTRA_WORKER_BYTES: u64 = 128 << 20;
 pub(crate) struct ExtraWorker {
     pool: Arc<WorkerPool>,
     pub job: Arc<OpenJob>,
-    seat: usize,
+    pub seat: usize,
     /// How often the node's own workers had chosen a circuit at its start.
     choices: u64,
 }
-
-/// The job that each of a node's extra workers works for.
-pub(crate) type ExtraWorkers = Vec<Option<Arc<OpenJob>>>;
 
 impl ExtraWorker {
     /// Whether the node's own workers are choosing circuits again, and no ward of its job waits.
@@ -43,7 +39,7 @@ impl Drop for ExtraWorker {
 
 impl WorkerPool {
     /// A seat for an extra worker of `job`, unless it has one or there is no room.
-    fn seat_extra_worker(
+    pub(crate) fn seat_extra_worker(
         self: &Arc<Self>,
         job: &Arc<OpenJob>,
         spare_bytes: u64,
@@ -71,17 +67,6 @@ impl WorkerPool {
             seat,
             choices: self.choices.load(Relaxed),
         })
-    }
-
-    /// Starts an extra worker for `job`, if it gets a seat.
-    pub(crate) fn relieve(self: &Arc<Self>, job: &Arc<OpenJob>) {
-        let Some(extra_worker) = self.seat_extra_worker(job, self.host.spare_bytes()) else {
-            return;
-        };
-        let name = format!("{}/{}", self.node, self.threads + extra_worker.seat);
-        if let Err(cause) = thread::spawn(self, name, Some(extra_worker)) {
-            tracing::debug!(%cause, "cannot start a search thread for a new job");
-        }
     }
 }
 

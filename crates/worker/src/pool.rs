@@ -20,7 +20,6 @@ use tokio::sync::watch;
 
 use crate::board::Board;
 use crate::circuit::{CircuitHandle, OpenJob, Setting};
-use crate::extra_worker::ExtraWorkers;
 use crate::shortlist::put_largest_first;
 use crate::starts::JobStarts;
 
@@ -78,7 +77,8 @@ pub struct WorkerPool {
     tries: AtomicU64,
     pub(crate) diffs: AtomicU64,
     posts: Mutex<Vec<Arc<Post>>>,
-    pub(crate) extra_workers: Mutex<ExtraWorkers>,
+    /// The job that each extra worker works for.
+    pub(crate) extra_workers: Mutex<Vec<Option<Arc<OpenJob>>>>,
     /// How often workers other than extra workers have ended a lease, and so chosen a circuit anew.
     pub(crate) choices: AtomicU64,
     /// When other circuits were last sampled.

@@ -9,6 +9,7 @@ use regraft_job::panics::{AFTER_PANIC, survive};
 use regraft_job::protocol::{Grant, LeaseTerms, Quote};
 use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats};
 
+use crate::circuit::OpenJob;
 use crate::cycle::{Cycle, Step};
 use crate::extra_worker::ExtraWorker;
 use crate::holding::Holding;
@@ -38,6 +39,19 @@ struct Worker {
     core_share: CoreShare,
     extra_worker: Option<ExtraWorker>,
     asks: Arc<tokio::sync::Mutex<Asks>>,
+}
+
+impl WorkerPool {
+    /// Starts an extra worker for `job`, if it gets a seat.
+    pub(crate) fn start_extra_worker(self: &Arc<Self>, job: &Arc<OpenJob>) {
+        let Some(extra_worker) = self.seat_extra_worker(job, self.host.spare_bytes()) else {
+            return;
+        };
+        let name = format!("{}/{}", self.node, self.threads + extra_worker.seat);
+        if let Err(cause) = spawn(self, name, Some(extra_worker)) {
+            tracing::debug!(%cause, "cannot start a search thread for a new job");
+        }
+    }
 }
 
 /// Starts a worker, which works until the node stops, or for as long as it is needed as an `extra_worker`.

@@ -132,7 +132,7 @@ impl WorkerPool {
                     self.summon(ward.opened + notice);
                 }
                 if waited >= 2 * notice {
-                    self.relieve(&ward.job);
+                    self.start_extra_worker(&ward.job);
                 }
             }
         }

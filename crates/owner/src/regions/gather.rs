@@ -20,8 +20,8 @@ use regraft_node::{Berth, Borrowed, GroupSpec};
 use regraft_store::better;
 use tokio::time::{sleep, timeout, timeout_at};
 
+use super::calls::ask_outcome;
 use super::coordinator::Report;
-use super::service::ask_outcome;
 use super::site::{PROBE, TRANSFERS};
 use super::{Outcome, Site, drain};
 

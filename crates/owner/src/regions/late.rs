@@ -18,15 +18,15 @@ use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use regraft_circuit::{Circuit, Gate, Kind};
 use regraft_diff::{DiffId, GateId, Placed, Rank, root_id};
 use regraft_job::Round;
-use regraft_node::{GroupHandle, GroupSpec};
+use regraft_node::{Client, GroupHandle, GroupSpec, NodeName};
 use regraft_rules::Library;
-use regraft_store::{Batch, Record, Wire, better};
+use regraft_store::{Batch, GroupId, Record, Wire, better};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::service::ask_late_gain;
+use super::calls::{ASK_LATE_GAIN, Pick};
 use super::site::PROBE;
 use super::{Site, fetch_root};
 
@@ -72,6 +72,21 @@ pub(super) struct LateGain {
 }
 
 impl Wire for LateGain {}
+
+/// What the replica of `group` on `node` has gained since `pick`, if it answers and holds that.
+async fn ask_late_gain(
+    client: &Client,
+    node: &NodeName,
+    group: GroupId,
+    pick: Option<Rank>,
+) -> Option<LateGain> {
+    let request = [ASK_LATE_GAIN, &Pick(pick).to_bytes()].concat();
+    let reply = client
+        .call_service(node, group, request.into())
+        .await
+        .ok()?;
+    block_in_place(|| LateGain::from_bytes(&reply)).ok()
+}
 
 impl LateGain {
     /// It blocks.

@@ -7,60 +7,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use regraft_circuit::Kind;
-use regraft_diff::Rank;
 use regraft_job::Round;
 use regraft_job::announcement::Announcement;
-use regraft_node::{Bytes, Client, GroupHandle, Host, NodeName};
+use regraft_node::{GroupHandle, Host};
 use regraft_store::{GroupId, Root, Wire};
-use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 
+use super::calls::{ASK_LATE_GAIN, ASK_OUTCOME, Pick, Reply};
 use super::late::LateGain;
-use super::{JobFeed, Outcome, Site, coordinate};
+use super::{JobFeed, Site, coordinate};
 
-/// The request for a [`Reply`]. No request to a steward starts so.
-const ASK_OUTCOME: &[u8] = b"\xffoutcome";
-/// The request for a [`LateGain`] begins so, and ends with a [`Pick`].
-const ASK_LATE_GAIN: &[u8] = b"\xfflate";
 const RETRY: Duration = Duration::from_secs(1);
-
-/// A replica's best saved selection, and its encoded circuit.
-#[derive(Serialize, Deserialize)]
-struct Reply(Option<Rank>, Bytes);
-
-impl Wire for Reply {}
-
-/// What the replica of `group` on `node` has become, if it answers.
-pub(super) async fn ask_outcome(
-    client: &Client,
-    node: &NodeName,
-    group: GroupId,
-) -> Option<Outcome> {
-    let reply = client.call_service(node, group, ASK_OUTCOME.into()).await;
-    let Reply(pick, bytes) = Reply::from_bytes(&reply.ok()?).ok()?;
-    let circuit = Arc::new(block_in_place(|| Root::decode_circuit(&bytes)).ok()?);
-    Some(Outcome { pick, circuit })
-}
-
-#[derive(Serialize, Deserialize)]
-struct Pick(Option<Rank>);
-
-impl Wire for Pick {}
-
-/// What that replica has gained since `pick`, if it answers and holds that.
-pub(super) async fn ask_late_gain(
-    client: &Client,
-    node: &NodeName,
-    group: GroupId,
-    pick: Option<Rank>,
-) -> Option<LateGain> {
-    let request = [ASK_LATE_GAIN, &Pick(pick).to_bytes()].concat();
-    let reply = client
-        .call_service(node, group, request.into())
-        .await
-        .ok()?;
-    block_in_place(|| LateGain::from_bytes(&reply)).ok()
-}
 
 /// See the module.
 #[derive(Default)]

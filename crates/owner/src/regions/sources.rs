@@ -13,11 +13,11 @@ use regraft_circuit::Circuit;
 use regraft_diff::{Rank, SelectionId};
 use regraft_job::announcement::Spare;
 use regraft_node::{Client, Error, GroupSpec, NodeName};
-use regraft_store::{Follow, GroupId, Refusal, Request, better, quorum};
+use regraft_store::{Best, Follow, GroupId, Refusal, Request, better, quorum};
 use tokio::time::{sleep, timeout};
 
 use super::fetch_root;
-use super::weighing::{Root, ask_for_root, is_settled};
+use super::weighing::{Root, Shown, ask_for_root, is_settled};
 
 /// Spares are asked so much later than their group, so that they can mostly stay asleep.
 const HEAD_START: Duration = Duration::from_millis(200);
@@ -59,6 +59,20 @@ pub(super) enum Holding {
     Undone,
     /// The group has lost all of its logs.
     Lost,
+}
+
+impl Shown {
+    /// What this shows of `pick`, or of the root if that is `None`, unless the group must be asked.
+    /// A stale answer is taken at its word, and marks whatever is made of it.
+    pub fn holding(&self, pick: Option<Rank>) -> Option<Holding> {
+        let Best { rank, stale } = self.best;
+        match self.root {
+            Root::Undone => Some(Holding::Undone),
+            Root::Lost => Some(Holding::Lost),
+            _ if stale || pick.is_none() || rank == pick => Some(Holding::Held),
+            _ => (better(rank, pick) != rank).then_some(Holding::Undone),
+        }
+    }
 }
 
 impl Holding {

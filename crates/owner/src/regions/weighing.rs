@@ -17,8 +17,6 @@ use regraft_node::{Client, Error, GroupSpec, GroupStatus};
 use regraft_store::{Best, Halt, Record, better, quorum};
 use tokio::time::{sleep, timeout};
 
-use super::sources::Holding;
-
 /// The bounds on the pause between two rounds of questions. It grows by a quarter each time.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(4), Duration::from_millis(100));
 /// How long the other replicas are waited for, once a majority has answered.
@@ -190,18 +188,6 @@ pub(super) struct Shown {
 }
 
 impl Shown {
-    /// What this shows of `pick`, or of the root if that is `None`, unless the group must be asked.
-    /// A stale answer is taken at its word, and marks whatever is made of it.
-    pub fn holding(&self, pick: Option<Rank>) -> Option<Holding> {
-        let Best { rank, stale } = self.best;
-        match self.root {
-            Root::Undone => Some(Holding::Undone),
-            Root::Lost => Some(Holding::Lost),
-            _ if stale || pick.is_none() || rank == pick => Some(Holding::Held),
-            _ => (better(rank, pick) != rank).then_some(Holding::Undone),
-        }
-    }
-
     /// What the `statuses` of some of its replicas show, with no further question.
     pub fn by(group: &GroupSpec, statuses: &[GroupStatus]) -> Self {
         let settled = statuses.iter().filter(|it| is_settled(it)).count();
