@@ -1,4 +1,4 @@
-//! Files in the dialects of Braket and Quantinuum.
+//! Files for the readers of Braket, Quantinuum, PennyLane and PyZX.
 
 mod common;
 
@@ -50,28 +50,37 @@ fn a_qubit_that_an_own_gate_leaves_idle_gets_no_gate_for_braket() {
         );
     }
     let phased = "gate f a { gphase(1); x a; } gate g a,b { f b; } g q[0],q[1];";
-    assert!(result(&format!("{head} {phased}"), &GateSet::nam()).contains("i q[0];"));
-}
-
-#[test]
-#[should_panic(expected = "Braket's circuit gains a qubit")]
-fn known_issue_a_bare_barrier_names_idle_qubits_in_a_braket_result() {
-    let text = result(
-        "OPENQASM 3.0; qubit[2] q; x q[0]; barrier;",
-        &GateSet::nam(),
-    );
-    assert!(!text.contains("q[1]"), "Braket's circuit gains a qubit");
-}
-
-#[test]
-fn a_file_that_braket_could_not_read_gets_the_standard_include() {
-    for body in ["cx q[0], q[1]; if (b) si q[0];", "U(1,2,3) q[0];"] {
-        let text = result(
-            &format!("OPENQASM 3; qubit[2] q; bit b; {body}"),
-            &GateSet::nam(),
-        );
-        assert!(text.contains("stdgates.inc"), "{text}");
+    let text = result(&format!("{head} {phased}"), &GateSet::nam());
+    assert!(text.ends_with("{ gphase(0.0); } qubit[4] q; no_phase q[0]; x q[1];"));
+    for body in [
+        "pow(0.5) @ x a;",
+        "ctrl @ gphase(1) a; x a;",
+        "barrier a; x a;",
+    ] {
+        let source = format!("{head} gate f a,b {{ {body} }} f q[0],q[1];");
+        assert!(!result(&source, &GateSet::nam()).contains("q[1]"), "{body}");
     }
+    assert_eq!(
+        result(
+            "OPENQASM 3; gate f a,b,c { x b; } f $0,$1,$5;",
+            &GateSet::nam()
+        ),
+        "OPENQASM 3.0; gate no_gate qubit_0 {  } no_gate $5; x $1;"
+    );
+}
+
+#[test]
+fn a_bare_barrier_names_no_idle_qubit_unless_another_barrier_does() {
+    let source = "OPENQASM 3.0; qubit[2] q; x q[0]; barrier;";
+    assert_eq!(result(source, &GateSet::nam()), source);
+    let both = result(&format!("{source} barrier q[0],q[1];"), &GateSet::nam());
+    assert!(both.ends_with("barrier q[0],q[1];"), "{both}");
+}
+
+#[test]
+fn a_file_with_brakets_names_and_others_gets_the_standard_include() {
+    let source = "OPENQASM 3; qubit[2] q; bit b; cx q[0], q[1]; if (b) si q[0];";
+    assert!(result(source, &GateSet::nam()).contains("stdgates.inc"));
     let included = "OPENQASM 3; include \"stdgates.inc\"; qubit q; v q;";
     assert!(read(included).unwrap_err().cause.contains("unknown gate"));
 }
@@ -163,15 +172,75 @@ fn ecr_is_defined_with_its_phase_and_no_gphase() {
 
 /// PennyLane refuses every `include`, and has `cx` and no `cnot`.
 #[test]
-#[should_panic(expected = "PennyLane cannot read")]
-fn known_issue_pennylane_cannot_read_the_result_of_a_file_with_no_include() {
-    let is_readable = |gate| {
-        let source = format!("OPENQASM 3.0; qubit a; qubit b; {gate} a, b;");
-        let text = result(&source, &GateSet::nam());
-        !text.contains("include") && !text.contains("cnot")
-    };
+fn a_file_with_no_include_gets_none_and_no_names_of_braket() {
+    for gates in [GateSet::nam(), device_gates()] {
+        for body in [
+            "cx a,b;",
+            "cz a,b;",
+            "cy a,b;",
+            "sdg a;",
+            "id a;",
+            "U(1,2,3) a;",
+            "ctrl @ U(1,2,3) a,b;",
+            "ctrl(2) @ gphase(1) a,b;",
+            "gate f(t) c { rx(t/2) c; } sdg a; f(3) b;",
+        ] {
+            let source = format!("OPENQASM 3.0; qubit a; qubit b; {body}");
+            let text = result(&source, &gates);
+            assert!(
+                !text.contains("include") && !text.contains("cnot"),
+                "{text}"
+            );
+            let [input, again] = [&source, &text].map(|it| read_in(it, &gates).unwrap().frame);
+            assert!(input.is_written_like(&again), "{text}");
+        }
+    }
+}
+
+/// Braket's devices need `cnot`, so no spelling suits both.
+#[test]
+#[should_panic(expected = "PennyLane has no cnot")]
+fn known_issue_pennylane_cannot_read_the_result_of_brakets_export() {
+    let source = "OPENQASM 3.0; bit[2] b; qubit[2] q; cy q[0], q[1]; b[0] = measure q[0];";
+    let text = result(source, &GateSet::nam());
+    assert!(!text.contains("cnot"), "PennyLane has no cnot");
+}
+
+/// Braket ignores a barrier inside a gate, and a result has it outside.
+#[test]
+#[should_panic(expected = "Braket's circuit gains a qubit")]
+fn known_issue_a_barrier_in_a_gate_names_an_idle_qubit_in_a_braket_result() {
+    let source = "OPENQASM 3.0; qubit[2] q; gate f a,b { x a; barrier a,b; } f q[0],q[1];";
+    let text = result(source, &GateSet::nam());
     assert!(
-        ["cx", "cz"].into_iter().any(is_readable),
-        "PennyLane cannot read either result"
+        !text.contains("barrier q[0],q[1]"),
+        "Braket's circuit gains a qubit"
     );
+}
+
+#[test]
+fn results_in_the_wording_of_an_earlier_release_match_their_inputs() {
+    let head = "OPENQASM 3.0; qubit[3] q; bit c;";
+    for (body, now, earlier) in [
+        (
+            "if (c) rz(0.3+pi/2) q[0];",
+            "if (c) rz(3.141592653589793/2+0.3) q[0];",
+            "if (c) rz(pi/2+0.3) q[0];",
+        ),
+        (
+            "ctrl @ ctrl @ h q[0],q[1],q[2];",
+            "ctrl @ ctrl @ h q[0],q[1],q[2];",
+            "ctrl(2) @ h q[0],q[1],q[2];",
+        ),
+        (
+            "p(0.3+pi/2) q[0]; cx q[0],q[1];",
+            "rz(3.141592653589793/2+0.3) q[0]; cx q[0],q[1];",
+            "include \"stdgates.inc\"; rz(pi/2+0.3) q[0]; cx q[0],q[1];",
+        ),
+    ] {
+        let text = result(&format!("{head} {body}"), &GateSet::nam());
+        assert_eq!(text, format!("{head} {now}"));
+        let [input, earlier] = [body, earlier].map(|it| read(&format!("{head} {it}")).unwrap());
+        assert!(input.frame.matches(&earlier.frame) && input.circuit == earlier.circuit);
+    }
 }

@@ -28,7 +28,12 @@ fn a_bare_barrier_holds_the_qubits_that_come_later() {
             3
         );
     }
-    assert!(lowered("barrier; qubit r;").ends_with("barrier q[0],q[1],q[2],q[3],r;"));
+    let [bare, listed] = [
+        "barrier; qubit r;",
+        "qubit r; barrier q[0],q[1],q[2],q[3],r;",
+    ]
+    .map(|body| read(&format!("{HEADER_3}{body}")).unwrap());
+    assert!(bare.frame.matches(&listed.frame) && bare.circuit == listed.circuit);
 }
 
 #[test]
@@ -124,7 +129,7 @@ fn limits_hold_after_lowering_whether_or_not_the_phase_is_asked_for() {
 #[test]
 fn a_result_keeps_the_version_and_the_constants_that_its_reader_knows() {
     let text = result("OPENQASM 3.1; qubit q; rz(euler) q;");
-    assert_eq!(text, "OPENQASM 3.1; qubit q; rz(euler) q; ");
+    assert_eq!(text, "OPENQASM 3.1; qubit q; rz(ℇ) q; ");
 }
 
 #[test]

@@ -36,7 +36,7 @@ fn tiny_and_irrational_rotations_survive() {
     );
     assert_eq!(
         lowered("rz(2^0.5) q[0]; rz(1/pi) q[0]; rz(2^0.25) q[0];"),
-        "rz(sqrt(2.0)) q[0]; rz(((1.0)/(pi))) q[0]; rz(exp(ln(2.0)/4)) q[0];"
+        "rz(sqrt(2.0)) q[0]; rz(((1.0)/(3.141592653589793))) q[0]; rz(exp(ln(2.0)/4)) q[0];"
     );
 }
 

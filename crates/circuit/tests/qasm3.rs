@@ -29,7 +29,7 @@ fn measurements_delays_and_branches_are_kept() {
     assert_eq!(
         lowered(body),
         "gate rzz(angle_0) qubit_0,qubit_1 { cx qubit_0,qubit_1; rz(angle_0) qubit_1; cx qubit_0,qubit_1; } \
-         c[0] = measure q[0]; c[1] = measure q[1]; barrier q[0],q[1],q[2],q[3]; delay[160dt] q[2]; \
+         c[0] = measure q[0]; c[1] = measure q[1]; barrier; delay[160dt] q[2]; \
          if (c[0]) { x q[1]; if (!c[1] && (c == 2)) reset q[2]; } else { rzz(1.0) q[0],q[3]; }"
     );
 }

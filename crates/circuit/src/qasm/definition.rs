@@ -40,8 +40,9 @@ pub(super) struct Definition {
     /// The standard gate that it spells exactly on other pairs, and that stands for it under a control.
     pub twin: Option<Arc<Definition>>,
     /// The positions of the qubits on which a file's own gate runs no gate, in order.
-    /// `None` if it has a `gphase`, which Braket runs on other qubits too.
-    idle: Option<Vec<u32>>,
+    idle: Vec<u32>,
+    /// Whether it is or calls a `gphase` with no control, which Braket's simulator runs on all operands.
+    pub has_gphase: bool,
     /// The lines that its file has before it.
     pub annotations: String,
     pairs: OnceLock<Pairs>,
@@ -122,23 +123,23 @@ impl Call {
 
 impl Body {
     /// See [`Definition::idle`].
-    fn idle(&self, qubits: usize) -> Option<Vec<u32>> {
-        Some(match self {
-            Body::GlobalPhase => return None,
+    fn idle(&self, qubits: usize) -> Vec<u32> {
+        match self {
             Body::Calls(calls) => {
                 let mut is_idle = vec![true; qubits];
                 for call in calls {
-                    call.target.idle.as_ref()?;
                     (call.target.busy(&call.qubits)).for_each(|it| is_idle[it as usize] = false);
                 }
                 Vec::from_iter((0..qubits as u32).filter(|&it| is_idle[it as usize]))
             }
             Body::Alias { written: inner, .. } | Body::Modified { target: inner, .. } => {
                 let controls = (qubits - inner.qubits) as u32;
-                Vec::from_iter(inner.idle.as_ref()?.iter().map(|it| it + controls))
+                let is_empty = inner.idle.len() == inner.qubits && !inner.has_gphase;
+                let rest = inner.idle.iter().map(|it| it + controls);
+                (0..controls).filter(|_| is_empty).chain(rest).collect()
             }
             _ => Vec::new(),
-        })
+        }
     }
 }
 
@@ -194,8 +195,16 @@ impl Definition {
         };
         let has_copied_part =
             matches!(body, Body::Copied(..)) || any_part(|part| part.has_copied_part);
+        let has_gphase = match &body {
+            Body::GlobalPhase => true,
+            Body::Modified { target, .. } if target.without_modifiers().origin != Origin::File => {
+                qubits == 0
+            }
+            _ => any_part(|part| part.has_gphase),
+        };
         Definition {
             idle: body.idle(qubits),
+            has_gphase,
             name: name.to_owned(),
             parameters,
             qubits,
@@ -221,7 +230,8 @@ impl Definition {
         Definition {
             origin,
             has_wide_gate,
-            idle: (!matches!(self.body, Body::GlobalPhase)).then(Vec::new),
+            idle: Vec::new(),
+            has_gphase: matches!(self.body, Body::GlobalPhase),
             ..self
         }
     }
@@ -233,8 +243,9 @@ impl Definition {
 
     /// Those `operands` of a call that are not [idle](Definition::idle).
     pub fn busy(&self, operands: &[u32]) -> impl Iterator<Item = u32> {
-        let idle = self.idle.as_deref().unwrap_or_default();
-        let is_busy = |(_, position): &(_, u32)| idle.binary_search(position).is_err();
+        let is_busy = |(_, position): &(_, u32)| {
+            !matches!(self.body, Body::Barrier) && self.idle.binary_search(position).is_err()
+        };
         operands.iter().zip(0..).filter(is_busy).map(|(&it, _)| it)
     }
 
@@ -318,8 +329,17 @@ impl Definition {
     }
 
     /// A call as a statement.
-    pub fn call_text(&self, arguments: &[Real], operands: &str, version: Version) -> String {
-        match comma_list(arguments.iter().map(|argument| argument.text(version))) {
+    pub fn call_text(
+        &self,
+        arguments: &[Real],
+        operands: &str,
+        (version, wording): (Version, Wording),
+    ) -> String {
+        let arguments = match wording {
+            Wording::Own => comma_list(arguments.iter().map(|it| it.portable_text(version))),
+            Wording::Standard => comma_list(arguments.iter().map(|it| it.text(version))),
+        };
+        match arguments {
             arguments if arguments.is_empty() => self.spelt_call("", operands),
             arguments => self.spelt_call(&format!("({arguments})"), operands),
         }
@@ -355,7 +375,7 @@ impl Definition {
         };
         let parameters = formals.angles(self.parameters, digits);
         let qubits: Vec<u32> = (0..self.qubits as u32).collect();
-        let signature = self.call_text(&parameters, &formals.qubits(&qubits), version);
+        let signature = self.call_text(&parameters, &formals.qubits(&qubits), (version, wording));
         if let Body::Opaque = self.body {
             return Ok(format!("opaque {signature}"));
         }
@@ -398,7 +418,7 @@ impl Definition {
                 };
                 let line = match is_spelt && self.origin == Origin::File {
                     true => target.spelt_call(&call.spelling.text(parameters), &qubits),
-                    false => target.call_text(&arguments, &qubits, version),
+                    false => target.call_text(&arguments, &qubits, (version, wording)),
                 };
                 text.extend([&line, " "]);
             }

@@ -23,6 +23,48 @@ pub(super) enum Dialect {
     QuantinuumDev,
 }
 
+/// Where the readers of a result find its gates. All but the first are for OpenQASM 3 with no include,
+/// since a reader of such a file may refuse every include.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Preamble {
+    /// In the dialect's include file, or built into Braket under Braket's names.
+    #[default]
+    Usual,
+    /// Built in under their standard names, as in PennyLane. The input calls one that Braket lacks.
+    Bare,
+    /// The input has only names that Braket and PennyLane share. The result has the standard names,
+    /// and defines those that Braket lacks.
+    Shared,
+    /// The input builds all its gates from `U` and `gphase`, and so does the result.
+    BuiltIn,
+}
+
+impl Preamble {
+    /// Every preamble, in the order of its code in a stored frame.
+    pub const ALL: [Preamble; 4] = [Self::Usual, Self::Bare, Self::Shared, Self::BuiltIn];
+
+    /// What it defines the standard gate `name` as, with the angle `#t` on the qubits `#a` and `#b`.
+    pub fn body(self, name: &str) -> Option<&'static str> {
+        Some(match (self, name) {
+            (Self::Shared, "id") => "rz(0.0) #a;",
+            (Self::Shared, "sdg") => "z #a; s #a;",
+            (Self::Shared, "tdg") => "z #a; s #a; t #a;",
+            (Self::Shared, "sx") => "h #a; s #a; h #a;",
+            (Self::Shared, "cx") => "h #b; cz #a,#b; h #b;",
+            (Self::BuiltIn, "id") => "U(0,0,0) #a;",
+            (Self::BuiltIn, "h") => "U(pi/2,0,pi) #a;",
+            (Self::BuiltIn, "x") => "U(pi,0,pi) #a;",
+            (Self::BuiltIn, "sx") => "U(pi/2,-pi/2,pi/2) #a;",
+            (Self::BuiltIn, "rz") => "U(0,0,#t) #a;",
+            (Self::BuiltIn, "cz") => "ctrl @ ctrl @ gphase(pi) #a,#b;",
+            (Self::BuiltIn, "cx") => {
+                "U(pi/2,0,pi) #b; ctrl @ ctrl @ gphase(pi) #a,#b; U(pi/2,0,pi) #b;"
+            }
+            _ => return None,
+        })
+    }
+}
+
 const BRAKET_STANDARD_NAMES: &str = "U gphase h x y z s t rx ry rz cy cz swap iswap ecr cswap";
 /// The standard gates that `hqslib1.inc` has beyond those of `qelib1.inc`.
 const QUANTINUUM_STANDARD_NAMES: &str =

@@ -35,8 +35,9 @@ fn apex(number: usize) -> Op {
 pub(super) struct Fences {
     /// By their text in the standard wording, and by the names that it has replaced.
     numbers: FxHashMap<(String, Vec<String>), usize>,
-    /// By number, the text of those whose own wording differs.
-    own_texts: FxHashMap<usize, String>,
+    /// By number, the text in its own wording, if that differs. Of several it is the longest, so that a
+    /// barrier names its qubits if any like it did.
+    own_texts: Vec<Option<String>>,
     /// Each gate once, or twice if it is also named with a modifier.
     pub named: Vec<Arc<Definition>>,
     known: FxHashSet<(usize, bool)>,
@@ -80,9 +81,13 @@ impl Fences {
             let name = &gate.worded(Wording::Own).name;
             (*name != gate.name).then(|| name.clone())
         });
+        let standard_length = text.len();
+        let length = |own: &Option<String>| own.as_ref().map_or(standard_length, String::len);
         let number = *(self.numbers.entry((text, own_names.collect()))).or_insert(next);
-        if let Some(text) = own_text {
-            self.own_texts.entry(number).or_insert(text);
+        match self.own_texts.get_mut(number) {
+            None => self.own_texts.push(own_text),
+            Some(earlier) if length(earlier) < length(&own_text) => *earlier = own_text,
+            Some(_) => {}
         }
         // One text may call different gates, if the file defines one in between.
         for gate in statement.gates {
@@ -132,7 +137,7 @@ impl Fences {
             }
         }
         let both = |((text, _), old): ((String, _), usize)| {
-            let own = self.own_texts.remove(&old);
+            let own = self.own_texts[old].take();
             (own.unwrap_or_else(|| text.clone()), text)
         };
         let (own, standard) = statements.into_iter().map(both).unzip();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::alike::{declare_alike, defined_gate};
-use super::dialect::Dialect;
+use super::dialect::{Dialect, Preamble};
 use super::integers::compute_alike;
 use super::pairs::Pairs;
 use super::registers::{Form, Holds, Register};
@@ -84,21 +84,27 @@ pub(super) struct Findings {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct Manner {
     pub dialect: Dialect,
+    pub preamble: Preamble,
     /// The positions of the declarations that the dialect has built in.
     pub unwritten: Vec<u32>,
-    /// For Braket, whose results leave out a qubit that has no gate: the qubits that had one.
+    /// For readers that leave out a qubit with no gate: the qubits that had one, and have no kept one.
     pub busy: Vec<u32>,
+    /// The other operands of the file's gates that have a `gphase`. Braket's simulator counts those
+    /// too, and its circuits do not.
+    pub phased: Vec<u32>,
     /// The names of annotated registers, each with the lines to write before it.
     pub annotations: Vec<(String, String)>,
 }
 
 /// The format of a frame with the default manner and findings. The second format has the manner at
 /// its end, and the third the manner and the findings. The fourth is the third for one that
-/// [is spelt](Findings::is_spelt).
+/// [is spelt](Findings::is_spelt). The fifth is the third, and then whether it is spelt, the preamble
+/// and the phased qubits.
 const PLAIN_FORMAT: u8 = 1;
 const MANNERED_FORMAT: u8 = 2;
 const FULL_FORMAT: u8 = 3;
 const SPELT_FORMAT: u8 = 4;
+const PREAMBLE_FORMAT: u8 = 5;
 
 impl Frame {
     /// The frame of an OpenQASM 2 file with one register, `q`, and no fences. Only suits a gate set
@@ -191,8 +197,12 @@ impl Frame {
     /// Whether a `result` that [matches](Frame::matches) is also written as a new one would be, so that
     /// the tool which reads this file takes it.
     pub fn is_written_like(&self, result: &Frame) -> bool {
-        self.manner.dialect == result.manner.dialect
-            && self.manner.busy == result.manner.busy
+        let (ours, theirs) = (&self.manner, &result.manner);
+        // What is left of a file in Braket's names may be in shared ones.
+        let is_brakets = (ours.dialect, ours.preamble) == (Dialect::Braket, Preamble::Usual);
+        ours.dialect == theirs.dialect
+            && (ours.preamble == theirs.preamble || is_brakets)
+            && (&ours.busy, &ours.phased) == (&theirs.busy, &theirs.phased)
             && self.texts.agree_with(&result.texts)
     }
 
@@ -223,7 +233,9 @@ impl Frame {
 
     /// The oldest format that can hold the frame.
     fn format(&self) -> u8 {
-        if self.findings.is_spelt {
+        if self.manner.preamble != Preamble::Usual || !self.manner.phased.is_empty() {
+            PREAMBLE_FORMAT
+        } else if self.findings.is_spelt {
             SPELT_FORMAT
         } else if self.findings != Findings::default() {
             FULL_FORMAT
@@ -258,12 +270,16 @@ impl Frame {
         if format >= FULL_FORMAT {
             self.findings.encode(out);
         }
+        if format >= PREAMBLE_FORMAT {
+            out.extend([self.findings.is_spelt.into(), self.manner.preamble as u8]);
+            put_numbers(out, &self.manner.phased);
+        }
     }
 
     /// Reads what [`Frame::encode`] wrote.
     pub fn decode(reader: &mut Reader) -> Result<Frame, DecodeError> {
         let format = reader.byte()?;
-        if !(PLAIN_FORMAT..=SPELT_FORMAT).contains(&format) {
+        if !(PLAIN_FORMAT..=PREAMBLE_FORMAT).contains(&format) {
             return Err(DecodeError::Invalid("a frame of an unknown version"));
         }
         let version = one_of(reader, [Version::Two, Version::Three])?;
@@ -289,14 +305,19 @@ impl Frame {
             two_qubit,
             wider,
         };
-        let manner = match format {
+        let mut manner = match format {
             PLAIN_FORMAT => Manner::default(),
             _ => Manner::decode(reader)?,
         };
-        let findings = match format {
+        let mut findings = match format {
             FULL_FORMAT.. => Findings::decode(reader, format == SPELT_FORMAT)?,
             _ => Findings::default(),
         };
+        if format >= PREAMBLE_FORMAT {
+            findings.is_spelt = one_of(reader, [false, true])?;
+            manner.preamble = one_of(reader, Preamble::ALL)?;
+            manner.phased = list(reader, |reader| reader.u32())?;
+        }
         let frame = Frame {
             version,
             registers,
@@ -367,10 +388,8 @@ impl Findings {
 impl Manner {
     fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.dialect as u8);
-        for numbers in [&self.unwritten, &self.busy] {
-            put_varint(out, numbers.len() as u64);
-            numbers.iter().for_each(|&n| put_varint(out, n.into()));
-        }
+        put_numbers(out, &self.unwritten);
+        put_numbers(out, &self.busy);
         put_varint(out, self.annotations.len() as u64);
         for (register, lines) in &self.annotations {
             put_bytes(out, register.as_bytes());
@@ -386,8 +405,14 @@ impl Manner {
             annotations: list(reader, |reader| {
                 Ok((reader.text()?.to_owned(), reader.text()?.to_owned()))
             })?,
+            ..Manner::default()
         })
     }
+}
+
+fn put_numbers(out: &mut Vec<u8>, numbers: &[u32]) {
+    put_varint(out, numbers.len() as u64);
+    numbers.iter().for_each(|&n| put_varint(out, n.into()));
 }
 
 fn one_of<T: Copy, const N: usize>(reader: &mut Reader, values: [T; N]) -> Result<T, DecodeError> {

@@ -3,6 +3,7 @@
 mod finish;
 mod integers;
 mod pieces;
+mod used;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 use smallvec::SmallVec;
 
 use integers::Integers;
+use used::UsedQubits;
 
 use super::declarations::Aliasing;
 use super::definition::{Body, Definition};
@@ -268,8 +270,8 @@ pub(super) struct Reader<'a> {
     most_long_angle_bytes: usize,
     /// For how many gates there is memory.
     room: usize,
-    /// The qubits that gates were called on, while the file may be Braket's.
-    busy: FxHashSet<u32>,
+    /// The qubits that gates were called on, while the file has no include.
+    used: UsedQubits,
     lowered: Lowered,
 }
 
@@ -320,7 +322,7 @@ impl<'a> Reader<'a> {
             most_calls_in_gate: u64::MAX,
             most_long_angle_bytes: usize::MAX,
             room,
-            busy: FxHashSet::default(),
+            used: UsedQubits::default(),
             lowered: Lowered {
                 gates: Circuit::room_for(likely_gates(source).min(room)),
                 ..Lowered::default()
@@ -500,17 +502,13 @@ impl<'a> Reader<'a> {
             let wires: SmallVec<[u32; 4]> =
                 operands.iter().map(|operand| operand.wire(round)).collect();
             check_qubits(cursor, gate, &wires)?;
-            if self.dialect == Dialect::Braket {
-                // A result names every operand of a kept call, and the highest hardware qubit.
-                match template.fences.is_empty() && !self.registers.has_hardware_qubits() {
-                    true => self.busy.extend(gate.busy(&wires)),
-                    false => self.busy.extend(&wires),
-                }
+            let is_bare = self.dialect == Dialect::Braket;
+            if is_bare {
+                self.used.add(gate, template, &wires);
             }
-            (self
-                .lowered
-                .append(template, &wires, &self.registers, cursor.version))
-            .map_err(|error| cursor.error(error))?;
+            (self.lowered)
+                .append(template, &wires, &self.registers, (cursor.version, is_bare))
+                .map_err(|error| cursor.error(error))?;
         }
         self.calls_in_a_row = (calls + 1) * u64::from(template.fences.is_empty());
         Ok(())
@@ -567,7 +565,7 @@ impl Lowered {
         template: &Template,
         wires: &[u32],
         registers: &Registers,
-        version: Version,
+        (version, is_bare): (Version, bool),
     ) -> Result<(), LowerError> {
         let place = |gate: &Gate| gate.map_wires(|position| wires[position as usize]);
         let mut done = 0;
@@ -581,8 +579,11 @@ impl Lowered {
                 .map(Operand::Wire)
                 .collect::<Vec<_>>();
             self.fences.pairs.add(call.target.pairs(), &operands);
-            let statement =
+            let mut statement =
                 Statement::call(&call.target, &call.arguments, operands, registers, version);
+            if is_bare {
+                statement = statement.with_single_controls();
+            }
             self.fences.push(statement, &mut self.gates)?;
         }
         self.gates.extend(template.gates[done..].iter().map(place));

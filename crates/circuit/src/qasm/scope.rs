@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::definition::{Body, Call, Definition, Wording};
+use super::definition::{Body, Call, Definition, Origin, Wording};
 use super::expression::{Meaning, Names, arguments};
 use super::lexer::{Cursor, Token};
 use super::limits::MAX_NESTING;
@@ -22,6 +22,7 @@ pub(super) struct Scope<'a> {
     gates: FxHashMap<&'a str, Arc<Definition>>,
     /// Whether a gate of the outer scope itself has been used, and whether one from beyond it has.
     has_used: [AtomicBool; 2],
+    has_used_a_makers: AtomicBool,
 }
 
 impl<'a> Scope<'a> {
@@ -47,6 +48,9 @@ impl<'a> Scope<'a> {
             if !matches!(name, "U" | "gphase" | "barrier") {
                 self.has_used[distance].store(true, Relaxed);
             }
+            if gate.origin == Origin::Maker || matches!(name, "iswap" | "ecr") {
+                self.has_used_a_makers.store(true, Relaxed);
+            }
             Some(gate)
         })
     }
@@ -59,6 +63,11 @@ impl<'a> Scope<'a> {
     /// Whether the file calls any gate that it does not define, bar those of the language itself.
     pub fn has_used_any_outer_gate(&self) -> bool {
         self.has_used.iter().any(|flag| flag.load(Relaxed))
+    }
+
+    /// Whether the file calls a gate that, with no include, only a maker's reader knows.
+    pub fn has_used_a_makers_gate(&self) -> bool {
+        self.has_used_a_makers.load(Relaxed)
     }
 
     /// Whether this scope itself has a gate called `name`.

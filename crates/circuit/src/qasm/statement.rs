@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::definition::{Definition, Wording};
 use super::expression::Names;
 use super::lexer::{Cursor, Token};
+use super::limits::MAX_NESTING;
 use super::pairs::PairFinder;
 use super::registers::{Holds, Operand, Operands, Registers, rounds};
 use super::scope::{Scope, check_qubits};
@@ -66,10 +67,30 @@ impl Statement {
             operands,
             ..Statement::default()
         };
-        statement.push_name(gate);
-        statement.text = own.call_text(arguments, &names, version);
+        statement.text = own.call_text(arguments, &names, (version, Wording::Own));
+        let standard = gate.worded(Wording::Standard);
+        let standard = standard.call_text(arguments, &names, (version, Wording::Standard));
+        if standard != statement.text {
+            statement.reworded = vec![(0..statement.text.len(), standard)];
+        }
         statement.gates.push(gate.clone());
         statement
+    }
+
+    /// Gives each control of a [call](Statement::call) that lowering has kept a modifier of its own.
+    /// PennyLane takes `ctrl(2)` for one control.
+    pub fn with_single_controls(mut self) -> Statement {
+        /// Modifiers nest, and more than this many could pass the limit on that.
+        const MOST_CONTROLS: usize = MAX_NESTING as usize / 2;
+        let modifier = (self.text.strip_prefix("ctrl(")).and_then(|it| it.split_once(") @ "));
+        if let Some((count, rest)) = modifier
+            && let Ok(count @ 2..=MOST_CONTROLS) = count.parse()
+        {
+            let standard = self.standard_text().unwrap_or_else(|| self.text.clone());
+            self.text = "ctrl @ ".repeat(count) + rest;
+            self.reworded = vec![(0..self.text.len(), standard)];
+        }
+        self
     }
 
     /// Appends the name of `gate`.
@@ -230,8 +251,8 @@ impl StatementReader<'_, '_> {
             operands: operands.to_vec(),
             ..Statement::default()
         };
-        // A list of hardware qubits would leave some out, and bring idle ones into the circuit.
-        if is_bare && self.registers.has_hardware_qubits() {
+        // A list would bring idle qubits into Braket's circuit, and leave some hardware qubits out.
+        if is_bare && cursor.version == Version::Three {
             statement.reworded = vec![(head.len()..head.len(), format!(" {names}"))];
             statement.text = head + ";";
         } else {

@@ -1,19 +1,20 @@
 //! Writes a circuit inside the frame of the file that it came from.
 
+mod idle;
+mod preamble;
+
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+use idle::IdleCalls;
+use preamble::{needs_own_name, preamble, spelling};
+
 use super::Version;
-use super::alike::defined_gate;
-use super::dialect::Dialect;
 use super::fences::statement_number;
-use super::formals::Formals;
 use super::frame::Frame;
-use super::lexer::{Cursor, Token};
 use super::registers::{Form, Holds, Register};
 use crate::{Angle, Circuit, DenseWires, Gate, GateSet, Kind};
 
@@ -65,7 +66,6 @@ pub fn write_qasm(
 struct QubitNames<'a> {
     /// Each register of qubits, after its first wire.
     registers: Vec<(u32, &'a Register)>,
-    count: u32,
     wires: DenseWires,
     /// By dense number.
     used: Vec<String>,
@@ -80,7 +80,6 @@ impl<'a> QubitNames<'a> {
         }
         let mut names = Self {
             registers,
-            count,
             wires: DenseWires::of(circuit),
             used: Vec::new(),
         };
@@ -102,26 +101,6 @@ impl<'a> QubitNames<'a> {
     }
 }
 
-/// The qubits that the file must name, and that no statement of `circuit` does: those that the frame
-/// keeps busy, and the highest hardware qubit, since a file without declarations is only that wide.
-fn unnamed_qubits(frame: &Frame, circuit: &Circuit, qubits: usize) -> BTreeSet<u32> {
-    let is_named = |wire: &u32| (frame.texts.statements.iter()).any(|text| names(text, *wire));
-    let highest = (qubits as u32).checked_sub(1);
-    let highest = highest.filter(|wire| frame.has_hardware_qubits() && !is_named(wire));
-    let mut unnamed: BTreeSet<u32> = (frame.manner.busy.iter().copied().chain(highest))
-        .filter(|&wire| (wire as usize) < qubits)
-        .collect();
-    for gate in circuit.gates.iter().filter(|gate| gate.op.kind.is_gate()) {
-        if unnamed.is_empty() {
-            break;
-        }
-        for wire in gate.wires() {
-            unnamed.remove(wire);
-        }
-    }
-    unnamed
-}
-
 fn is_remark(line: &str) -> bool {
     line.starts_with(['#', '@']) || line.starts_with("pragma")
 }
@@ -137,37 +116,6 @@ fn laid_out(statement: &str) -> Cow<'_, str> {
         false => (line.replace("{ ", "{\n").replace(" }", "\n}")).replace("} ", "}\n"),
     };
     statement.split_inclusive('\n').map(lay_out).collect()
-}
-
-/// Whether `statement` names the hardware qubit `wire`, other than in a pragma or an annotation.
-fn names(statement: &str, wire: u32) -> bool {
-    statement.lines().filter(|it| !is_remark(it)).any(|line| {
-        let mut cursor = Cursor::new(line);
-        std::iter::from_fn(|| (cursor.peek() != Token::End).then(|| cursor.take()))
-            .any(|token| token.strip_prefix('$').and_then(|it| it.parse().ok()) == Some(wire))
-    })
-}
-
-/// A maker's [spelling](Dialect::spelling) of `p` is read as `u1`, and that of `cp` as `cu1`.
-/// Where that would not give `gate` back, the result has its own name, defined as that spelling.
-fn own_definition(frame: &Frame, gate_set: &GateSet, gate: &Gate) -> Option<&'static str> {
-    let (name, twin) = match gate_set.name(gate.op.kind) {
-        "p" => ("p", "u1"),
-        "cp" => ("cp", "cu1"),
-        _ => return None,
-    };
-    let makers = frame.manner.dialect.spelling(name);
-    (makers != name && (gate.op.angle.is_zero() || gate_set.routes().has(twin))).then_some(makers)
-}
-
-/// How a result writes the library gate `name`.
-fn spelling<'a>(frame: &Frame, name: &'a str) -> &'a str {
-    let (manner, usual) = (&frame.manner, frame.manner.dialect.spelling(name));
-    let hides_it = |(text, position): (&String, u32)| {
-        defined_gate(text) == Some(usual) && !manner.unwritten.contains(&position)
-    };
-    let is_hidden = |_: &&str| frame.texts.declarations.iter().zip(0..).any(hides_it);
-    (manner.dialect.second_spelling(name).filter(is_hidden)).unwrap_or(usual)
 }
 
 struct Writer<'a> {
@@ -187,30 +135,10 @@ impl<'a> Writer<'a> {
         let minor = self.frame.findings.minor_version;
         writeln!(self.text, "OPENQASM {number}.{minor};")?;
         let manner = &self.frame.manner;
-        if let Some(file) = manner.dialect.include_file(version) {
-            writeln!(self.text, "include \"{file}\";")?;
-        }
+        let idle = IdleCalls::new(self.frame, circuit);
+        let preamble = preamble(self.frame, circuit, self.gate_set, idle.has_identity);
+        write!(self.text, "{preamble}{}", idle.definitions)?;
         let declarations = &self.frame.texts.declarations;
-        if manner.dialect != Dialect::Standard {
-            let formals = Formals::avoiding(self.frame.registers.iter().map(|it| &*it.name));
-            let own = |gate: &Gate| {
-                let makers = own_definition(self.frame, self.gate_set, gate)?;
-                Some((self.gate_set.name(gate.op.kind), gate.arity(), makers))
-            };
-            for (name, arity, makers) in BTreeSet::from_iter(circuit.gates.iter().filter_map(own)) {
-                let written = |(text, position): (&String, u32)| {
-                    defined_gate(text) == Some(name) && !manner.unwritten.contains(&position)
-                };
-                if !declarations.iter().zip(0..).any(written) {
-                    let rest = format!(
-                        "{}) {}",
-                        formals.angle(0, 1),
-                        formals.qubits(&[0, 1][..arity])
-                    );
-                    writeln!(self.text, "gate {name}({rest} {{ {makers}({rest}; }}")?;
-                }
-            }
-        }
         for (declaration, position) in declarations.iter().zip(0..) {
             if !manner.unwritten.contains(&position) {
                 writeln!(self.text, "{}", laid_out(declaration))?;
@@ -235,9 +163,8 @@ impl<'a> Writer<'a> {
                 (Form::Single, _) => writeln!(self.text, "{new} {name};")?,
             }
         }
-        let identity = manner.dialect.spelling("id");
-        for wire in unnamed_qubits(self.frame, circuit, self.qubits.count as usize) {
-            writeln!(self.text, "{identity} {};", self.qubits.spell(wire))?;
+        for (gate, wire) in idle.calls {
+            writeln!(self.text, "{gate} {};", self.qubits.spell(wire))?;
         }
         Ok(())
     }
@@ -268,9 +195,9 @@ impl<'a> Writer<'a> {
             _ if !self.gate_set.admits(gate) => return None,
             kind => {
                 let name = self.gate_set.name(kind);
-                let name = match own_definition(self.frame, self.gate_set, gate) {
-                    Some(_) => name,
-                    None => self.spellings[usize::from(kind.0)],
+                let name = match needs_own_name(self.frame, self.gate_set, gate) {
+                    true => name,
+                    false => self.spellings[usize::from(kind.0)],
                 };
                 self.text.extend_from_slice(name.as_bytes());
                 if self.gate_set.has_angle(kind) {
@@ -291,7 +218,7 @@ impl<'a> Writer<'a> {
         if self.angles.len() == MAX_REMEMBERED_ANGLES {
             self.angles.clear();
         }
-        let spell = || format!("({})", angle.to_real().text(self.frame.version));
+        let spell = || format!("({})", angle.to_real().portable_text(self.frame.version));
         self.text
             .extend_from_slice(self.angles.entry(angle).or_insert_with(spell).as_bytes());
     }

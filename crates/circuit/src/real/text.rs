@@ -38,8 +38,48 @@ impl Real {
 
     /// The number as an expression of that version of OpenQASM.
     pub fn text(&self, version: Version) -> impl Display {
-        fmt::from_fn(move |f| write_sum(f, self, version))
+        let (pi, euler) = ("pi", "euler");
+        fmt::from_fn(move |f| write_sum(f, self, Style { version, pi, euler }))
     }
+
+    /// The same number, as the most readers understand it.
+    ///
+    /// PyZX takes any expression with `pi` to be in half turns, so that `pi/2+0.3` is 0.8π. Such a number
+    /// has the float that readers put for `pi`, which [reads back](Real::from_literal) as π itself.
+    /// PennyLane has `ℇ` and no `euler`.
+    pub fn portable_text(&self, version: Version) -> impl Display {
+        let is_multiple = self.rational.is_zero() && matches!(self.terms(), [(Atom::Pi, _)]);
+        let is_misread = !is_multiple && self.is_arithmetic();
+        let (pi, euler) = (
+            if is_misread {
+                "3.141592653589793"
+            } else {
+                "pi"
+            },
+            "ℇ",
+        );
+        fmt::from_fn(move |f| write_sum(f, self, Style { version, pi, euler }))
+    }
+
+    /// Whether its text has only numbers, π and the four operations.
+    fn is_arithmetic(&self) -> bool {
+        self.terms.iter().all(|(atom, _)| match atom {
+            Atom::Pi => true,
+            Atom::Formula(formula) => {
+                matches!(formula.function, Function::Product | Function::Quotient)
+                    && formula.operands.iter().all(Real::is_arithmetic)
+            }
+            Atom::Symbol(_) | Atom::Parameter(_) => false,
+        })
+    }
+}
+
+/// The language of an expression, and its words for the two constants.
+#[derive(Clone, Copy)]
+struct Style {
+    version: Version,
+    pi: &'static str,
+    euler: &'static str,
 }
 
 impl Function {
@@ -126,7 +166,7 @@ fn exact_decimal(text: &str) -> Option<Rational> {
     )
 }
 
-fn write_sum(f: &mut Formatter, real: &Real, version: Version) -> fmt::Result {
+fn write_sum(f: &mut Formatter, real: &Real, style: Style) -> fmt::Result {
     let sign = |number: &Rational, first| match (number.is_negative(), first) {
         (true, _) => "-",
         (false, true) => "",
@@ -134,7 +174,7 @@ fn write_sum(f: &mut Formatter, real: &Real, version: Version) -> fmt::Result {
     };
     for (position, (atom, coefficient)) in real.terms.iter().enumerate() {
         f.write_str(sign(coefficient, position == 0))?;
-        write_term(f, atom, coefficient, version)?;
+        write_term(f, atom, coefficient, style)?;
     }
     if real.terms.is_empty() || !real.rational.is_zero() {
         f.write_str(sign(&real.rational, real.terms.is_empty()))?;
@@ -144,12 +184,12 @@ fn write_sum(f: &mut Formatter, real: &Real, version: Version) -> fmt::Result {
 }
 
 /// Writes a term without its sign.
-fn write_term(f: &mut Formatter, atom: &Atom, factor: &Rational, version: Version) -> fmt::Result {
+fn write_term(f: &mut Formatter, atom: &Atom, factor: &Rational, style: Style) -> fmt::Result {
     let atom = fmt::from_fn(|f| match atom {
-        Atom::Pi => f.write_str("pi"),
+        Atom::Pi => f.write_str(style.pi),
         Atom::Symbol(name) => f.write_str(name),
         Atom::Parameter(position) => write!(f, "angle_{position}"),
-        Atom::Formula(formula) => write_formula(f, formula, version),
+        Atom::Formula(formula) => write_formula(f, formula, style),
     });
     let (numerator, denominator) = factor.magnitude();
     let has_factor_five = &denominator % 5u8 == 0;
@@ -172,14 +212,15 @@ fn write_term(f: &mut Formatter, atom: &Atom, factor: &Rational, version: Versio
     Ok(())
 }
 
-fn write_formula(f: &mut Formatter, formula: &Formula, version: Version) -> fmt::Result {
-    let name = formula.function.spelling(version);
-    let operand = |position: usize| formula.operands[position].text(version);
+fn write_formula(f: &mut Formatter, formula: &Formula, style: Style) -> fmt::Result {
+    let name = formula.function.spelling(style.version);
+    let operand =
+        |position: usize| fmt::from_fn(move |f| write_sum(f, &formula.operands[position], style));
     let is_euler = formula.function == Function::Exp
         && formula.operands[0].as_rational() == Some(&Rational::ONE);
     match formula.function.arity() {
         // Qiskit's reader of OpenQASM 3 has the constant and no functions.
-        1 if is_euler && version == Version::Three => f.write_str("euler"),
+        1 if is_euler && style.version == Version::Three => f.write_str(style.euler),
         1 => write!(f, "{name}({})", operand(0)),
         _ => write!(f, "(({}){name}({}))", operand(0), operand(1)),
     }

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::Circuit;
 use crate::qasm::definition::{Body, Wording};
+use crate::qasm::dialect::Preamble;
 use crate::qasm::fences::Fences;
 use crate::qasm::formals::{Formals, Spelt};
 use crate::qasm::frame::{Findings, Frame, Manner, Texts};
@@ -46,6 +47,7 @@ impl Reader<'_> {
 
         let [own, standard] =
             (self.definitions(&fences, version, dialect)).map_err(|error| cursor.error(error))?;
+        let preamble = self.preamble(&fences, &own, dialect);
         let own_formals = self.formals(&fences, &own, version, dialect);
         let declarations = |gates: &Gates, wording, formals| -> Result<Vec<String>> {
             let texts = gates
@@ -98,8 +100,11 @@ impl Reader<'_> {
 
         let needless_rivals = self.needless_rivals(&own);
         let clash = self.first_clash(cursor, dialect, &own);
-        let mut busy = Vec::from_iter(self.busy.into_iter().filter(|_| dialect == Dialect::Braket));
-        busy.sort_unstable();
+        let [busy, phased] = match (dialect, preamble, self.used.finish()) {
+            (_, Preamble::Bare, [busy, _]) => [busy, Vec::new()],
+            (Dialect::Braket, _, both) | (_, Preamble::BuiltIn, both) => both,
+            _ => Default::default(),
+        };
         gates.shrink_to_fit();
         let frame = Frame {
             version,
@@ -108,8 +113,10 @@ impl Reader<'_> {
             written,
             manner: Manner {
                 dialect,
+                preamble,
                 unwritten,
                 busy,
+                phased,
                 annotations: self.annotations,
             },
             findings,
@@ -177,15 +184,46 @@ impl Reader<'_> {
         if self.scope.has_used_any_outer_gate() {
             return self.scope.needs_just_the_outer_scope();
         }
-        // Any reader takes what is left. Braket's own files have `bit[n] b`, and `q` or hardware qubits.
-        let registers = &self.registers.list;
-        let has_its_registers = registers
-            .iter()
-            .any(|it| it.name == "b" && it.form == Form::Array)
-            && (registers.iter())
-                .all(|it| it.holds == Holds::Bits || matches!(&*it.name, "q" | "$"));
-        let needs_no_gate = self.busy.is_empty() && fences.named.is_empty();
-        self.own_gates.is_empty() && (has_its_registers || needs_no_gate)
+        // Any reader takes what is left.
+        let needs_no_gate = self.used.is_empty() && fences.named.is_empty();
+        self.own_gates.is_empty() && (self.has_brakets_registers() || needs_no_gate)
+    }
+
+    /// The files that Braket writes have `bit[n] b`, and `q` or hardware qubits.
+    fn has_brakets_registers(&self) -> bool {
+        let registers = || self.registers.list.iter();
+        registers().any(|it| it.name == "b" && it.form == Form::Array)
+            && registers().all(|it| it.holds == Holds::Bits || matches!(&*it.name, "q" | "$"))
+    }
+
+    /// The preamble of a result in `dialect` that needs the `kept` definitions.
+    fn preamble(&self, fences: &Fences, kept: &Gates, dialect: Dialect) -> Preamble {
+        if self.dialect != Dialect::Braket || self.scope.has_used_a_makers_gate() {
+            return Preamble::Usual;
+        }
+        let is_for_a_device = self.registers.has_hardware_qubits();
+        let (preamble, suits) = match (dialect, self.scope.has_used_any_outer_gate()) {
+            (Dialect::Standard, true) => (Preamble::Bare, !is_for_a_device),
+            (Dialect::Standard, false) => {
+                let is_built_in = |gate: &Arc<Definition>| {
+                    matches!(&*gate.without_modifiers().name, "U" | "gphase" | "barrier")
+                };
+                let has_body = |kind| Preamble::BuiltIn.body(self.gate_set.name(kind)).is_some();
+                let suits = kept.is_empty()
+                    && (fences.named.iter().chain(&fences.named_by_phases)).all(is_built_in)
+                    && self.gate_set.kinds().all(has_body);
+                (Preamble::BuiltIn, suits)
+            }
+            (_, has_shared_gate) => {
+                // A device may take no definition, so what Braket has written gets none.
+                let is_exported = self.own_gates.is_empty() && self.has_brakets_registers();
+                let hides_a_gate = (kept.iter())
+                    .any(|gate| !dialect.knows(gate) && dialect.gates().get(&gate.name).is_some());
+                let is_tied = is_for_a_device || is_exported || hides_a_gate;
+                (Preamble::Shared, has_shared_gate && !is_tied)
+            }
+        };
+        if suits { preamble } else { Preamble::Usual }
     }
 
     /// The definitions that the fences and the library's gates need, in the file's own wording and in
