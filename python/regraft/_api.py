@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from tempfile import NamedTemporaryFile
-from typing import TypedDict, Unpack
+from typing import Literal, TypedDict, Unpack
 
 from regraft._program import RegraftError, StrPath, run
 from regraft._results import Report, Verification
@@ -26,6 +26,9 @@ class Options(TypedDict, total=False):
     """The allowed qubit pairs: the pairs, a file, `"input"` for those that each input uses, or
     `"all"`. With none or `"auto"`, an input that may be routed stays on its own pairs. A pair
     that is listed in one order only is one-way, unless the input goes against that order."""
+    syndromes: Literal["keep", "free"] | None
+    """Whether syndrome extraction keeps its two-qubit gates in their order, as it does by default.
+    With `"free"` a code may lose its distance."""
     cluster: StrPath | None
     """The `cluster.toml` of the cluster to run on."""
     rewrites: StrPath | None

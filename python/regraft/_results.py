@@ -31,6 +31,8 @@ class CircuitReport:
     coupling: str
     """The qubit pairs that the result was allowed: `all`, those of its `input`, or a `map`'s."""
     new_qubit_pairs: int
+    syndrome_gates: int
+    """The two-qubit gates that were left in their order because they extract syndromes."""
     stopped: str
     """Why the search ended, such as `deadline` or `exhausted`."""
     stale: bool
@@ -49,6 +51,7 @@ class CircuitReport:
             after=Counts.from_json(circuit["after"]),
             coupling=circuit["coupling"],
             new_qubit_pairs=circuit["new_qubit_pairs"],
+            syndrome_gates=circuit["syndrome_gates"],
             stopped=circuit["stopped"],
             stale=circuit["stale"],
             fault=circuit.get("fault"),

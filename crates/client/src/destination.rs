@@ -339,7 +339,9 @@ impl Destination {
         // If a step fails, the next attempt starts from what it finds.
         let begun = self.bridge.lock().take();
         match &earlier {
-            Earlier::Valid(figures, _) | Earlier::InOtherWords(figures, _)
+            Earlier::Valid(figures, _)
+            | Earlier::InOtherWords(figures, _)
+            | Earlier::OutOfOrder(figures)
                 if !examination.is_own
                     && cost(&figures.after) < own
                     && self.alone_adds_rotations(&figures.after, &pair.figures.after) =>
@@ -358,8 +360,13 @@ impl Destination {
                     return Ok(Prepared::Kept(Figures::clone(figures)));
                 }
             }
-            Earlier::InOtherWords(figures, released) if cost(&figures.after) < own => {
-                let original = released.as_deref().unwrap_or(&self.original);
+            Earlier::InOtherWords(figures, _) | Earlier::OutOfOrder(figures)
+                if cost(&figures.after) < own =>
+            {
+                let original = match &earlier {
+                    Earlier::InOtherWords(_, Some(released)) => released,
+                    _ => &self.original,
+                };
                 let file = earlier::reworded(original, &self.circuit);
                 let name = self.circuit.display();
                 let cause = || format!("the earlier {name} is cheaper, and cannot be written anew");
@@ -377,7 +384,7 @@ impl Destination {
             | Earlier::OfUseIfCheaper(reason) => {
                 self.set_aside(reason)?;
             }
-            Earlier::Replaceable => {}
+            Earlier::Replaceable | Earlier::OutOfOrder(_) => {}
         }
         let fits = |it: &Bridge| it.stamps == examination.stamps && it.may_lead_to(&pair.proof);
         let bridge = match begun.filter(fits) {

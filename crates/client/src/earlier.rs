@@ -25,6 +25,8 @@ pub(crate) enum Earlier {
     /// A result that verifies, but that the tool which reads the input may not take. Also the input as
     /// an earlier release read it, if it is a result of that.
     InOtherWords(Box<Figures>, Option<Arc<Original>>),
+    /// A result that verifies, since its proof is from before measurements had to keep their order.
+    OutOfOrder(Box<Figures>),
     /// A pair that does not verify or will not do, for this reason. Somebody may need it.
     Unproved(String),
     /// A pair on which there is no verdict, for this reason. It may well be valid.
@@ -92,12 +94,16 @@ fn examine_as_read(
         |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
     let (text, file) = (read(circuit)?, read(proof)?);
     let (mut is_against_the_input, mut doubt) = (false, None);
+    let mut keeps_syndromes = true;
     let read_output = |gates: &GateSet| {
         let output = original.read_result(&text, gates)?;
         claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
         let against = original.directions().first_against(&output.0.circuit);
         is_against_the_input = against.is_some();
         doubt = original.doubt_about(&output.0.circuit, gates);
+        let held = &original.held;
+        keeps_syndromes =
+            held.is_empty() || held.are_kept_in(&output.0.circuit, &original.circuit());
         Ok(output)
     };
     let read_input = |lowering: &Library| {
@@ -114,6 +120,9 @@ fn examine_as_read(
         Ok(Ok(_)) if is_against_the_input => {
             Earlier::Unproved("has a gate in a direction that the device may lack".into())
         }
+        Ok(Ok(_)) if !keeps_syndromes => Earlier::OfUseIfCheaper(
+            "is cheaper, but has changed the gates that extract syndromes".into(),
+        ),
         Ok(Ok(accepted)) => {
             if let Some(doubt) = doubt {
                 return Ok(Earlier::Unjudged(doubt));
@@ -133,6 +142,7 @@ fn examine_as_read(
             let offset = (part.as_ptr().addr() - file.as_ptr().addr()) as u64;
             let part = (offset > 0).then_some((offset, part.len() as u64));
             match accepted.is_written_alike {
+                true if !accepted.is_in_order => Earlier::OutOfOrder(Box::new(figures)),
                 true => Earlier::Valid(Box::new(figures), part),
                 false => Earlier::InOtherWords(Box::new(figures), None),
             }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use regraft_circuit::{Circuit, Cost, Coupling, Directions, Program};
+use regraft_circuit::{Circuit, Cost, Coupling, Directions, Held, Program};
 use regraft_job::announcement::{Announcement, Entry};
 use regraft_job::{Rounds, is_region};
 use regraft_node::{Client, GroupSpec, Listing};
@@ -275,12 +275,14 @@ async fn subject_of(
         known.extend(specs.iter().map(|spec| spec.id).zip(roots.clone()));
         block_in_place(|| rejoin(&mut rest, &roots))?
     };
-    let program = Program { circuit, frame };
+    let mut program = Program { circuit, frame };
     let is_earlier = || {
         let is_it = |it: &Listing| it.spec.id == home && is_of_an_earlier_release(&it.job);
         client.catalogue().borrow().circuits().any(is_it)
     };
     block_in_place(|| {
+        let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
+        let held = Held::release(&mut program.circuit, checker.library().gate_set());
         let misread = program.once_misread().filter(|_| is_earlier());
         if let Some(part) = misread.or_else(|| program.once_misspelt()) {
             ensure!(
@@ -289,7 +291,6 @@ async fn subject_of(
                  or fetch it with --force and verify it against the input"
             );
         }
-        let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
         let stored = Root::decode_coupling(&coupling)?;
         let unordered = stored.as_ref().filter(|_| is_earlier());
         let guess = unordered.and_then(|pairs| guess(pairs, &program, checker.library()));
@@ -302,6 +303,7 @@ async fn subject_of(
         let unlowered = unlowered.map(|it| Unlowered::new(checker.library(), it));
         let reworded = is_earlier().then(|| reworded_frame(&program, checker.library()));
         let mut original = Original::new(program, checker, coupling.map(Arc::new));
+        original.held = held;
         original.guessed = guessed;
         if !resources.force {
             original.doubtful = doubtful;

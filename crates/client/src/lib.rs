@@ -38,5 +38,5 @@ mod track;
 
 pub use fetch::{fetch, fetch_circuit};
 pub use optimize::optimize;
-pub use options::{CouplingChoice, Limit, Options, Place};
+pub use options::{CouplingChoice, Limit, Options, Place, Syndromes};
 pub use standing::Standing;

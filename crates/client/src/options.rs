@@ -64,6 +64,18 @@ impl CouplingChoice {
     }
 }
 
+/// What becomes of the two-qubit gates that extract syndromes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Syndromes {
+    /// They stay, in their order.
+    #[default]
+    Keep,
+    /// They are optimised like any others. That removes up to two thirds of a surface code's, but is off
+    /// because the code's distance may fall to 1. Turn it on where faults do not matter, as in a
+    /// simulation without noise. See `journal/syndrome-extraction.md`.
+    Free,
+}
+
 /// What to optimise, and how.
 pub struct Options {
     /// OpenQASM files, and folders of them.
@@ -82,6 +94,8 @@ pub struct Options {
     pub seed: u64,
     /// What keeps a routed circuit routed.
     pub coupling: CouplingChoice,
+    /// What keeps a code's distance.
+    pub syndromes: Syndromes,
     /// The file of rewrites to start from, and to leave the best in.
     pub rewrites: Option<PathBuf>,
     /// Whether to replace cheaper results, and files that are no results.

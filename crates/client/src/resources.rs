@@ -17,6 +17,7 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit, onesh
 use crate::checkpoints::Budget;
 use crate::deadline::{Deadline, Task};
 use crate::headroom::Headroom;
+use crate::options::Syndromes;
 use crate::own_reports;
 
 /// How much of all ledgers' entries stays in memory.
@@ -57,6 +58,8 @@ pub(crate) struct Resources {
     pub deadline: Arc<Deadline>,
     /// The input file of each result, by name, if the inputs are files.
     pub sources: HashMap<String, PathBuf>,
+    /// Whether the circuits that are read have their syndrome extraction held.
+    pub syndromes: Syndromes,
     pub checkpoints: Arc<Budget>,
     pub headroom: Arc<Headroom>,
     /// They spill to a file in `out` that has no name. The usual folder for such files is often in memory.
@@ -150,6 +153,7 @@ impl Resources {
             checkpoints: Budget::new(cores),
             deadline,
             sources: HashMap::new(),
+            syndromes: Syndromes::default(),
             examiner: Arc::new(Examiner {
                 cores,
                 pool: OnceLock::new(),

@@ -52,6 +52,7 @@ fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io
     case.extend(hash(circuit)?.as_bytes());
     case.extend(hash(proof)?.as_bytes());
     case.extend(figures);
+    case.extend((original.held.len() as u64).to_le_bytes());
     original.frame.encode(&mut case);
     (original.coupling.iter()).for_each(|coupling| coupling.encode(&mut case));
     // A pair that was checked with no direction in doubt may have any of them.

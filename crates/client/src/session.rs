@@ -76,6 +76,7 @@ impl Session {
             options.force,
         )?;
         resources.sources = inputs.iter().map(source).collect();
+        resources.syndromes = options.syndromes;
         let session = Self {
             memory,
             intake,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use regraft_check::Checker;
-use regraft_circuit::{Coupling, Program};
+use regraft_circuit::{Coupling, Held, Program};
 use regraft_owner::regions::Freshness;
 use regraft_owner::{CheckedCircuit, Original, Pair};
 use regraft_report::{CircuitReport, StopReason};
@@ -14,6 +14,7 @@ use crate::account::Account;
 use crate::destination::Destination;
 use crate::headroom::Unwritten;
 use crate::memory::Share;
+use crate::options::Syndromes;
 use crate::resources::Resources;
 use crate::retained::RetainedRegions;
 
@@ -45,7 +46,12 @@ impl Subject {
         coupling: Option<Arc<Coupling>>,
         resources: &Resources,
     ) -> anyhow::Result<Self> {
+        let held = match resources.syndromes {
+            Syndromes::Keep => Held::syndrome_extraction(&program, checker.library().gate_set()),
+            Syndromes::Free => Held::default(),
+        };
         let mut original = Original::new(program, checker, coupling);
+        original.held = held;
         original.source = resources.sources.get(&name).cloned();
         Self::of(name, original, resources)
     }

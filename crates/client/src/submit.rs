@@ -61,7 +61,7 @@ impl Submission<'_> {
     /// Saves the circuit in a group of its own.
     pub async fn whole(&mut self) -> anyhow::Result<GroupSpec> {
         let (input, frame) = (
-            &self.subject.original().circuit(),
+            &self.subject.original().searched(),
             self.subject.encoded_frame(),
         );
         self.save(input, &frame, self.rewrites).await
@@ -74,7 +74,7 @@ impl Submission<'_> {
         now_ms: u64,
         known: &mut KnownRoots,
     ) -> anyhow::Result<GroupSpec> {
-        let (site, input) = (self.site, self.subject.original().circuit());
+        let (site, input) = (self.site, self.subject.original().searched());
         while let Err(cause) = site.client.check_room_for(&input).await {
             if cause.is_permanent() {
                 return Err(cause).context(REFUSED);

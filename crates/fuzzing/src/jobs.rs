@@ -178,6 +178,7 @@ fn run_night(folder: &Path) -> Option<Report> {
         threads: 1,
         seed: 0,
         coupling: Default::default(),
+        syndromes: Default::default(),
         rewrites: Some(folder.join("rewrites")),
     };
     let standing = Arc::new(Standing::new(Instant::now()));

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use regraft_check::{Draft, ProofError, Spliced};
-use regraft_circuit::{Circuit, Cost, Coupling};
+use regraft_circuit::{Circuit, Cost, Coupling, Held};
 use regraft_files::Staged;
 use regraft_job::{CheckedPage, Follower};
 use regraft_report::{CircuitReport, Counts, DiffCounts, GainCounts, Pairs, StopReason};
@@ -192,7 +192,7 @@ impl CheckedCircuit {
         let original = self.original();
         Input {
             library: original.checker.library(),
-            circuit: &original.circuit(),
+            circuit: &original.searched(),
             frame: &self.encoded_frame(),
             coupling: original.coupling.as_deref(),
         }
@@ -274,8 +274,12 @@ impl CheckedCircuit {
         followers
             .par_iter()
             .for_each(|follower| _ = follower.chosen());
-        let joined = || Self::joined(&followers);
         let checker = &self.original().checker;
+        let joined = || {
+            let mut circuit = Self::joined(&followers);
+            Held::release(&mut circuit, checker.library().gate_set());
+            circuit
+        };
         let way = self.original().way_for(|| joined().into());
         let before = &self.survey().before;
         let input = (
@@ -374,6 +378,7 @@ impl CheckedCircuit {
             after,
             coupling: Pairs::of(self.original().coupling.as_ref(), &self.survey().pairs),
             new_qubit_pairs,
+            syndrome_gates: self.original().held.len() as u64,
             diffs: DiffCounts {
                 chosen,
                 ..DiffCounts::default()

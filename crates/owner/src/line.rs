@@ -147,7 +147,7 @@ pub struct Line {
 impl Line {
     /// The input as one region.
     pub fn whole(spec: Option<GroupSpec>, original: &Original, buffers: &Buffers) -> Self {
-        let root = Numbered::input(original.circuit());
+        let root = Numbered::input(original.searched());
         Self {
             round: None,
             spliced: None,

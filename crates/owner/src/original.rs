@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use regraft_check::Checker;
 use regraft_circuit::{
-    Angle, Circuit, Coupling, Directions, Frame, GateSet, Program, QasmError,
+    Angle, Circuit, Coupling, Directions, Frame, GateSet, Held, Program, QasmError,
     read_qasm_as_released, read_qasm_with_phase,
 };
 use regraft_diff::{DiffId, root_id};
@@ -27,6 +27,8 @@ pub struct Original {
     pub frame: Frame,
     /// The pairs that its result may use.
     pub coupling: Option<Arc<Coupling>>,
+    /// The gates that the search must leave.
+    pub held: Held,
     /// How many gates it has, once lowered.
     pub size: usize,
     /// The file that it was read from, unless it came from the store.
@@ -53,6 +55,7 @@ impl Original {
             checker,
             frame: program.frame,
             coupling,
+            held: Held::default(),
             size: program.circuit.gates.len(),
             source: None,
             is_read_as_released: false,
@@ -71,6 +74,14 @@ impl Original {
         match &*self.gates.lock() {
             Gates::Listed(circuit) => circuit.clone(),
             Gates::Encoded(bytes) => Arc::new(Root::decode_circuit(bytes).expect("it was encoded")),
+        }
+    }
+
+    /// What is stored and searched: the lowered input, with a fence for each held gate.
+    pub fn searched(&self) -> Arc<Circuit> {
+        match self.held.is_empty() {
+            true => self.circuit(),
+            false => Arc::new(self.held.fenced(Arc::unwrap_or_clone(self.circuit()))),
         }
     }
 

@@ -3,29 +3,46 @@
 //! A proof is about gates, and its result is a text. No ledger has seen the way from one to the other.
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{ProofError, compare};
+use regraft_check::{MeasurementOrder, ProofError, compare};
 use regraft_circuit::{
-    Circuit, Frame, Program, read_qasm_as_released, read_qasm_with_phase, write_qasm,
+    Circuit, Effects, Frame, Program, in_written_order, read_qasm_as_released,
+    read_qasm_with_phase, write_qasm,
 };
 use regraft_files::{self as files, Staged};
 use regraft_rules::Library;
 
 use crate::original::Original;
 
-/// Writes `circuit` into `file`. Fails unless the file then reads as that circuit in the input's frame.
+/// Writes `circuit` into `file`, with its measurements in the input's order. Fails unless the file then
+/// reads as that circuit in the input's frame.
 pub fn stage_checked(
     file: &mut Staged,
     original: &Original,
     circuit: &Circuit,
 ) -> anyhow::Result<()> {
     let (frame, library) = (&original.frame, original.checker.library());
-    file.append(|mut out| Ok(write_qasm(frame, circuit, library.gate_set(), &mut out)?))?;
+    let mut write = |it: &Circuit| {
+        file.append(|mut out| Ok(write_qasm(frame, it, library.gate_set(), &mut out)?))
+    };
+    let (effects, mut order) = (Effects::of(frame), None);
+    if effects.has_measurements() {
+        let input = original.circuit();
+        order = Some(MeasurementOrder::of(&input, &effects));
+        write(&in_written_order(circuit, &input, &effects))?;
+    } else {
+        write(circuit)?;
+    }
     let text = files::read(file.part().expect("it was written"));
     let text = text.context("cannot read its result back")?;
-    check(text, original, circuit).context("its result would not verify, and is not written")
+    check(text, original, circuit, order).context("its result would not verify, and is not written")
 }
 
-fn check(text: Vec<u8>, original: &Original, circuit: &Circuit) -> anyhow::Result<()> {
+fn check(
+    text: Vec<u8>,
+    original: &Original,
+    circuit: &Circuit,
+    order: Option<MeasurementOrder>,
+) -> anyhow::Result<()> {
     let read = original.read_result(&text, original.checker.library().result_gates());
     let (read, _) = read.map_err(|error| anyhow!("it cannot be read: {error}"))?;
     drop(text);
@@ -33,11 +50,10 @@ fn check(text: Vec<u8>, original: &Original, circuit: &Circuit) -> anyhow::Resul
         original.frame_to_match().matches(&read.frame),
         ProofError::Frame
     );
-    // Only the gates of a fence may come back in another order.
     if read.circuit != *circuit {
         compare(circuit, &read.circuit).map_err(ProofError::Output)?;
     }
-    Ok(())
+    Ok(order.map_or(Ok(()), |order| order.check(&read.circuit))?)
 }
 
 /// The frame of an input that an earlier release `stored`, if its text now reads as the same fences in

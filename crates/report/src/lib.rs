@@ -159,6 +159,8 @@ pub struct CircuitReport {
     pub coupling: Pairs,
     /// Pairs of qubits that share a gate in the result, and none in the input.
     pub new_qubit_pairs: u64,
+    /// The two-qubit gates that were left in their order because they extract syndromes.
+    pub syndrome_gates: u64,
     /// What became of the diffs.
     pub diffs: DiffCounts,
     /// What became of their gain.

@@ -62,8 +62,8 @@ impl Report {
         text
     }
 
-    /// What [`Report::change`] does not show: the circuits that rose, and those that were kept on
-    /// some pairs of qubits.
+    /// What [`Report::change`] does not show: the circuits that rose, those that were kept on
+    /// some pairs of qubits, and those that extract syndromes.
     pub fn remarks(&self) -> Vec<String> {
         let is_batch = self.circuits.len() > 1;
         let remarks = [
@@ -76,6 +76,10 @@ impl Report {
             self.naming("kept on the pairs of the coupling map", |circuit| {
                 circuit.coupling == Pairs::Map
             }),
+            self.naming(
+                "syndrome extraction kept in its order (see --syndromes)",
+                |circuit| circuit.syndrome_gates > 0,
+            ),
         ];
         remarks.into_iter().flatten().collect()
     }

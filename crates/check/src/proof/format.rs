@@ -15,7 +15,7 @@ use super::lemmas::Lemmas;
 
 pub(super) const MAGIC: &[u8] = b"regraft proof\n";
 /// The version that is written. It has a block of lemmas, if only an empty one.
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 /// The first version whose output has its measurements in the input's order.
 const VERSION_WITH_ORDER: u64 = 4;
 /// An earlier version, which has neither lemmas nor a spelling.
@@ -129,7 +129,7 @@ impl<'a> ProofFile<'a> {
     pub fn read(bytes: &'a [u8]) -> Result<Self, ProofError> {
         let mut reader = Reader::new(bytes.strip_prefix(MAGIC).ok_or(ProofError::NotAProof)?);
         let version = reader.varint()?;
-        if !(VERSION_WITHOUT_LEMMAS..=VERSION_WITH_ORDER).contains(&version) {
+        if !(VERSION_WITHOUT_LEMMAS..=VERSION).contains(&version) {
             return Err(ProofError::Version(version));
         }
         let (library, root) = (LibraryId(reader.array()?), DiffId(reader.array()?));

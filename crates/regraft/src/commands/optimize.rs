@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use regraft_client::{Limit, Options, Place, Standing};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use regraft_client::{Limit, Options, Place, Standing, Syndromes};
 use regraft_node::Cluster;
 use regraft_report::Report;
 use regraft_rules::Library;
@@ -57,6 +58,10 @@ pub struct Args {
     /// With `auto`, an input that may be routed stays on its own pairs
     #[arg(long, value_name = "FILE|input|all|auto", default_value = "auto")]
     coupling: PathBuf,
+    /// Whether syndrome extraction keeps its two-qubit gates in their order. With `free` they are
+    /// optimised like any others, and a code may lose its distance
+    #[arg(long, value_name = "keep|free", default_value = "keep", value_parser = syndromes_parser())]
+    syndromes: Syndromes,
     /// Start from the rewrites in this file, and leave the best ones there for the next run
     #[arg(long, value_name = "FILE")]
     rewrites: Option<PathBuf>,
@@ -69,6 +74,13 @@ pub struct Args {
     /// Print the report as JSON instead of a summary
     #[arg(long)]
     json: bool,
+}
+
+fn syndromes_parser() -> impl TypedValueParser<Value = Syndromes> {
+    PossibleValuesParser::new(["keep", "free"]).map(|word| match &*word {
+        "free" => Syndromes::Free,
+        _ => Syndromes::Keep,
+    })
 }
 
 fn parse_time(text: &str) -> Result<Duration, String> {
@@ -200,6 +212,7 @@ fn load(args: Args, builtin: Option<Library>, threads: usize) -> anyhow::Result<
         threads,
         seed: args.seed,
         coupling: read_coupling(&args.coupling)?,
+        syndromes: args.syndromes,
         rewrites: args.rewrites,
         force: args.force,
         regions: args.regions,

@@ -10,6 +10,7 @@ mod harness;
 mod jobs;
 mod operations;
 mod operator;
+mod order;
 mod power;
 mod region_faults;
 mod regions;

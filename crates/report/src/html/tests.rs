@@ -21,6 +21,7 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         after: counts(after),
         coupling: Pairs::All,
         new_qubit_pairs: 0,
+        syndrome_gates: 0,
         diffs: Default::default(),
         gain: Default::default(),
         search_seconds: None,
