@@ -89,7 +89,7 @@ pub fn sync(folder: &Path, files: Vec<File>) -> io::Result<()> {
     let disk = WATCHED.lock().get(folder).and_then(Weak::upgrade);
     match disk {
         Some(disk) => disk.wait_for(files.into_iter().map(|file| move || file.sync_all())),
-        None => files.iter().try_for_each(File::sync_all),
+        None => files.iter().try_for_each(regraft_runtime::fs::sync_all),
     }
 }
 

@@ -4,9 +4,10 @@
 //! readings of the job's time, and each node counts on from the highest that it has heard. A
 //! reading is late when it is heard, so a node's count is never ahead of the client's.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 
 /// About how many readings of one job are saved. A node that restarts is behind by at most one gap.
 const READINGS: u64 = 32;

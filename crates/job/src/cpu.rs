@@ -1,42 +1,12 @@
 //! Processor time, which tells a machine that is busy from one that is starved.
 
-use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
-
-fn seconds_of(clock: ClockId) -> f64 {
-    let time = clock_gettime(clock);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-}
+use regraft_runtime::cpu::{ThreadClock, process_seconds, thread_seconds};
+use regraft_runtime::sync::Mutex;
 
 /// Does `work`, and returns the processor time that it took as well.
 pub fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
-    let began = seconds_of(ClockId::ThreadCPUTime);
-    (work(), seconds_of(ClockId::ThreadCPUTime) - began)
-}
-
-/// One thread's processor time, for other threads to read. Only Linux has it.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub struct ThreadClock(Option<libc::clockid_t>);
-
-impl ThreadClock {
-    /// The calling thread's.
-    pub fn of_this_thread() -> Self {
-        #[cfg(target_os = "linux")]
-        {
-            let mut clock = 0;
-            // SAFETY: the thread is alive, since it is the caller, and `clock` can be written.
-            let status = unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) };
-            Self((status == 0).then_some(clock))
-        }
-        #[cfg(not(target_os = "linux"))]
-        Self(None)
-    }
-
-    /// `None` once the thread has ended.
-    pub fn seconds(self) -> Option<f64> {
-        let time = nix::time::ClockId::from_raw(self.0?).now().ok()?;
-        Some(std::time::Duration::from(time).as_secs_f64())
-    }
+    let began = thread_seconds();
+    (work(), thread_seconds() - began)
 }
 
 /// The clocks of a process's search threads, and the time of those that have ended.
@@ -60,7 +30,7 @@ impl SearchClocks {
     pub fn service_seconds(&self) -> f64 {
         let (clocks, ended_s) = &*self.0.lock();
         let search_s: f64 = clocks.iter().filter_map(|it| it.seconds()).sum();
-        seconds_of(ClockId::ProcessCPUTime) - search_s - ended_s
+        process_seconds() - search_s - ended_s
     }
 }
 

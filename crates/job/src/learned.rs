@@ -6,12 +6,11 @@
 //! they are found again by their gates.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use indexmap::IndexMap;
@@ -22,6 +21,10 @@ use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_diff::{Rewrite, RewriteId, Step};
 use regraft_files::{self as files, Lock, Staged};
 use regraft_rules::{Library, LibraryId, Rule, RuleIx};
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::fs::modified;
+use regraft_runtime::thread::{self, Pool};
+use regraft_runtime::time::Instant;
 use regraft_store::MAX_BLOB_BYTES;
 
 use crate::Follower;
@@ -79,7 +82,7 @@ fn read_lemmas(
 ) -> Option<HashMap<RuleIx, RuleIx>> {
     let own = edition.with_appendix(reader.text().ok()?).ok()?;
     let now: HashMap<&Rule, RuleIx> = library.rules().iter().zip((0..).map(RuleIx)).collect();
-    let mut numbers = HashMap::new();
+    let mut numbers = HashMap::default();
     for lemma in &own.rules()[own.listed_rules().len()..] {
         let number = RuleIx(reader.u32().ok()?);
         numbers.extend(now.get(lemma).map(|&now| (number, now)));
@@ -147,7 +150,7 @@ fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
 /// Keeps other runs from replacing the file. `None` if one of them does not let go.
 fn lock(path: &Path, has_time: impl Fn() -> bool) -> anyhow::Result<Option<Lock>> {
     let (began, name) = (Instant::now(), Lock::path_for(path));
-    let version = || (path.metadata().ok()).map(|it| (it.modified().ok(), it.len()));
+    let version = || (path.metadata().ok()).map(|it| (modified(path).ok(), it.len()));
     let (mut seen, mut turn_began) = (version(), began);
     loop {
         let lock = Lock::try_take(&name).with_context(|| files::cannot_write(path))?;
@@ -162,7 +165,7 @@ fn lock(path: &Path, has_time: impl Fn() -> bool) -> anyhow::Result<Option<Lock>
         if lock.is_some() || is_over {
             return Ok(lock);
         }
-        std::thread::sleep(Duration::from_millis(5));
+        thread::sleep(Duration::from_millis(5));
     }
 }
 
@@ -191,7 +194,7 @@ fn parse(bytes: &[u8], library: &Arc<Library>) -> (Vec<Arc<Rewrite>>, Option<&'s
     };
     let numbers = match bytes.starts_with(MAGIC) {
         true => read_lemmas(&mut reader, &edition, library),
-        false => Some(HashMap::new()),
+        false => Some(HashMap::default()),
     };
     let Some(mut numbers) = numbers else {
         return (Vec::new(), Some(DAMAGED));
@@ -290,7 +293,7 @@ impl Learned {
         }
         files::replace(&self.path, &bytes)?;
         // The process is about to end, and thousands take a while to free.
-        rayon::spawn(move || drop(self));
+        Pool::shared().spawn(move || drop(self));
         Ok(())
     }
 }

@@ -4,6 +4,8 @@
 //! save the diffs that they find, stewards turn saved diffs into selections, and a [`Follower`]
 //! checks those. Each role has a crate of its own.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod announcement;
 pub mod clock;
 pub mod cpu;

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use regraft_node::{Bytes, Client, Error, GroupSpec, NodeName};
+use regraft_runtime::random::{random_range, rng};
+use regraft_runtime::sync::Mutex;
 use regraft_store::{GroupId, Wire};
 use tokio::time::{sleep, timeout};
 
@@ -136,7 +137,7 @@ impl StewardLink {
         let grace_ms = cluster_grace_ms(&self.client);
         sleep(Duration::from_millis(hold_ms + grace_ms / 2)).await;
         loop {
-            let spread_ms = rand::random_range(0..turn_ms(crowd));
+            let spread_ms = random_range(0..turn_ms(crowd));
             sleep(Duration::from_millis(OVERDUE_MS + spread_ms)).await;
             if self.look_for_successor(term, need).await {
                 return;
@@ -159,7 +160,7 @@ impl StewardLink {
             overdue: is_work.then_some(term),
         };
         let others = self.spec.seats().filter(|(seat, _)| seat.0 != term.seat);
-        let mut answers: FuturesUnordered<_> = (others.sample(&mut rand::rng(), asked).into_iter())
+        let mut answers: FuturesUnordered<_> = (others.sample(&mut rng(), asked).into_iter())
             .map(|(_, node)| ask_node(&self.client, node, self.spec.id, ask))
             .collect();
         let inquiry = async {

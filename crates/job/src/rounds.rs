@@ -1,11 +1,11 @@
 //! What the rounds of one circuit mean together.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_node::{Catalogue, GroupSpec};
+use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_store::GroupId;
 
 use crate::announcement::Announcement;
@@ -18,7 +18,7 @@ pub struct Rounds(HashMap<RoundId, Arc<Round>>);
 impl Rounds {
     /// Those of every circuit that has any, by its own group.
     pub fn of_all(catalogue: &Catalogue) -> HashMap<GroupId, Self> {
-        let mut all: HashMap<GroupId, Self> = HashMap::new();
+        let mut all: HashMap<GroupId, Self> = HashMap::default();
         for note in catalogue.jobs().values().flat_map(Announcement::of) {
             if let Announcement::Round(round) = note {
                 all.entry(round.home.spec.id).or_default().learn(*round);
@@ -40,7 +40,7 @@ impl Rounds {
     /// The circuit's own group `home` and every region, each once.
     pub fn groups<'a>(&'a self, home: &'a GroupSpec) -> Vec<&'a GroupSpec> {
         let regions = self.iter().flat_map(|round| round.regions());
-        let mut seen = HashSet::new();
+        let mut seen = HashSet::default();
         let all = regions.map(|(spec, _)| spec).chain([home]);
         all.filter(|spec| seen.insert(spec.id)).collect()
     }
@@ -118,7 +118,7 @@ impl Rounds {
     /// Those of all rounds, and the root of the circuit's own group `home`, each once.
     pub fn needs(&self, home: &GroupSpec) -> Vec<(GroupSpec, Option<Rank>)> {
         let all = self.iter().flat_map(|round| self.needs_of(round));
-        let (all, mut seen) = (all.chain([(home.clone(), None)]), HashSet::new());
+        let (all, mut seen) = (all.chain([(home.clone(), None)]), HashSet::default());
         (all.filter(|(group, pick)| seen.insert((group.id, pick.map(|it| it.id))))).collect()
     }
 

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use regraft_runtime::task::{block_in_place, spawn_blocking};
+
 /// Work on fewer gates is over before another thread could have taken the task's place.
 const LEAST_GATES: usize = 2_000;
 
@@ -17,7 +19,7 @@ fn is_done_in_place(gates: usize) -> bool {
 pub fn work_on<T>(gates: usize, work: impl FnOnce() -> T) -> T {
     match is_done_in_place(gates) {
         true => work(),
-        false => tokio::task::block_in_place(work),
+        false => block_in_place(work),
     }
 }
 
@@ -25,6 +27,6 @@ pub fn work_on<T>(gates: usize, work: impl FnOnce() -> T) -> T {
 pub fn in_background(gates: usize, work: impl FnOnce() + Send + 'static) {
     match is_done_in_place(gates) {
         true => work(),
-        false => drop(tokio::task::spawn_blocking(work)),
+        false => drop(spawn_blocking(work)),
     }
 }

@@ -140,3 +140,32 @@ impl<T> Drop for AwaitUnlock<'_, T> {
         self.0.await_unlock(&|| self.1.is_locked());
     }
 }
+
+/// What is handed to a thread, in order and without a bound.
+#[derive(Debug)]
+pub struct Queue<T> {
+    items: Mutex<VecDeque<T>>,
+    filled: Condvar,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        let (items, filled) = Default::default();
+        Self { items, filled }
+    }
+}
+
+impl<T> Queue<T> {
+    /// Adds `item` at the end.
+    pub fn push(&self, item: T) {
+        self.items.lock().push_back(item);
+        self.filled.notify_one();
+    }
+
+    /// Takes the first item, and waits for one for `time` at most.
+    pub fn pop_within(&self, time: Duration) -> Option<T> {
+        let (mut items, deadline) = (self.items.lock(), Instant::now() + time);
+        (self.filled).wait_while_until(&mut items, |items| items.is_empty(), deadline);
+        items.pop_front()
+    }
+}

@@ -66,6 +66,11 @@ impl Handle {
         Self(tokio::runtime::Handle::current())
     }
 
+    /// `None` outside a runtime.
+    pub fn try_current() -> Option<Self> {
+        tokio::runtime::Handle::try_current().ok().map(Self)
+    }
+
     /// Starts a task.
     pub fn spawn<T: Send + 'static>(
         &self,

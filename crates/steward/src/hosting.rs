@@ -4,20 +4,22 @@ mod host;
 mod probe;
 mod roll_call;
 
-use std::collections::HashMap;
-use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
-use parking_lot::Mutex;
 use regraft_job::cpu::SearchClocks;
 use regraft_job::protocol::{Answer, Ask, Call, Quote, Term, Weighing};
 use regraft_node::{Client, GroupHandle, GroupSpec, NodeName, Reading};
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::cpu;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::Handle;
+use regraft_runtime::thread::Pool;
+use regraft_runtime::time::Instant;
 use regraft_store::protocol::Vector;
 use regraft_store::{GroupId, Wire};
-use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use self::host::{Input, Notices, Resources, StewardHost};
@@ -55,13 +57,10 @@ impl Stewards {
     /// For a process with so many `search_threads`.
     pub fn new(client: Client, search_threads: usize) -> anyhow::Result<Self> {
         let cores = match client.cluster() {
-            Some(_) => std::thread::available_parallelism().map_or(1, NonZero::get),
+            Some(_) => cpu::cores(),
             None => search_threads,
         };
-        let threads = rayon::ThreadPoolBuilder::new()
-            .num_threads(cores.clamp(THREADS.0, THREADS.1))
-            .thread_name(|_| "steward".into())
-            .build();
+        let threads = Pool::new("steward", cores.clamp(THREADS.0, THREADS.1));
         Ok(Self {
             runtime: Handle::current(),
             resources: Arc::new(Resources {
@@ -92,7 +91,7 @@ impl Stewards {
 
     /// Has each of their threads do `chore`, once it is free.
     pub fn on_each_thread(&self, chore: fn()) {
-        self.resources.threads.spawn_broadcast(move |_| chore());
+        self.resources.threads.on_each_thread(chore);
     }
 
     /// Ends the steward of `group`.

@@ -2,6 +2,8 @@
 //!
 //! A [`Steward`] decides, with no clock and no socket. [`Stewards`] runs those of one node.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod hosting;
 mod steward;
 

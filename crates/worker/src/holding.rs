@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use regraft_diff::{GateId, Placed};
-use regraft_job::cpu::ThreadClock;
 use regraft_job::link::Need;
 use regraft_job::protocol::{Answer, Ask, Beat, Call, Claim, LeaseName, LeaseTerms};
+use regraft_runtime::cpu::ThreadClock;
 use tokio::runtime::Handle;
 use tokio::time::sleep_until;
 

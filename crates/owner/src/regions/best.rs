@@ -104,7 +104,7 @@ impl CircuitBest {
 
 /// One read of the catalogue: the rounds of every circuit.
 pub struct Atlas {
-    rounds: HashMap<GroupId, Rounds>,
+    rounds: regraft_runtime::collections::HashMap<GroupId, Rounds>,
     sources: Sources,
     /// Why it may lack some.
     pub gap: Option<Error>,

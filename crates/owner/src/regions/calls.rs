@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use regraft_diff::Rank;
 use regraft_node::{Bytes, Client, NodeName};
+use regraft_runtime::task::block_in_place;
 use regraft_store::{GroupId, Root, Wire};
 use serde::{Deserialize, Serialize};
-use tokio::task::block_in_place;
 
 use super::Outcome;
 

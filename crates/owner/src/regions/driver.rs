@@ -1,12 +1,14 @@
 //! Does what a [`Coordinator`] asks for, on a node or in a client.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use regraft_job::Round;
 use regraft_node::{Error, GroupSpec, NodeName};
-use tokio::task::{JoinSet, block_in_place};
+use regraft_runtime::random::random;
+use regraft_runtime::task::{JoinSet, block_in_place, spawn};
+use regraft_runtime::time::Instant;
 use tokio::time::sleep;
 
 use super::coordinator::{Action, Coordinator, Report};
@@ -53,7 +55,7 @@ pub async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
             (actions, next_try, rest) = (JoinSet::new(), Instant::now(), PROBE);
             founded.abandon();
             if let Some(round) = course.rounds.current().filter(|it| it.may_leave_gain()) {
-                tokio::spawn(site.clone().carry_late_gain(Round::clone(round), seniors));
+                spawn(site.clone().carry_late_gain(Round::clone(round), seniors));
             }
         }
         let is_over =
@@ -84,7 +86,7 @@ pub async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
                 Err(cause) => {
                     tracing::debug!("cannot cut {} yet: {cause:#}", home.id);
                     // Circuits that have each got a part of the room must not meet again.
-                    next_try = Instant::now() + PROBE.mul_f64(0.5 + rand::random::<f64>());
+                    next_try = Instant::now() + PROBE.mul_f64(0.5 + random::<f64>());
                 }
             }
         }

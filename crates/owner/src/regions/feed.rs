@@ -1,14 +1,15 @@
 //! What the catalogue says of one job, sorted by circuit. Each note is read once, and wakes only
 //! those who follow its circuit.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use regraft_job::Rounds;
 use regraft_job::announcement::{Announcement, Spare};
 use regraft_job::clock::JobClock;
 use regraft_node::{Catalogue, Client, GroupSpec};
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::spawn;
 use regraft_store::{GroupId, Wire};
 use tokio::sync::watch;
 
@@ -72,7 +73,7 @@ impl JobFeed {
             clock: JobClock::start(),
         });
         let (mut catalogue, kept) = (client.catalogue(), Arc::downgrade(&feed));
-        tokio::spawn(async move {
+        spawn(async move {
             while catalogue.changed().await.is_ok()
                 && let Some(feed) = kept.upgrade()
             {

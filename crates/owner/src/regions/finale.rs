@@ -5,16 +5,16 @@
 //! round is never announced, or the client knows its groups. It then halts every group,
 //! and closes those whose diffs have been [weighed](super::weighing).
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use parking_lot::Mutex;
 use regraft_diff::Rank;
 use regraft_job::Rounds;
 use regraft_job::announcement::Announcement;
 use regraft_node::{Client, GroupSpec};
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::sync::Mutex;
 use regraft_store::{GroupId, Wire};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;

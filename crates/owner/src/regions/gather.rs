@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::StreamExt;
@@ -17,6 +17,7 @@ use regraft_job::announcement::Entry;
 use regraft_job::link::StewardLink;
 use regraft_job::protocol::{Answer, Ask, Experience};
 use regraft_node::{Berth, Borrowed, GroupSpec};
+use regraft_runtime::time::Instant;
 use regraft_store::better;
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -129,7 +130,7 @@ impl Site {
         let mut until = began + SETTLING + slack;
         while Instant::now() < until
             && let Ok(Some(Answer::Quote(Some(quote)))) =
-                timeout_at(until.into(), link.ask(&Ask::Quote)).await
+                timeout_at(until, link.ask(&Ask::Quote)).await
         {
             if std::mem::replace(&mut cost, quote.cost) != quote.cost {
                 until = until.max(Instant::now() + DRAINING.1 + slack);

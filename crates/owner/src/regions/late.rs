@@ -8,9 +8,8 @@
 //! is placed again in the region that has its gates, and weighed like any other. Every coordinator
 //! does this in its turn, from the groups alone, and all come to the same diffs.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
@@ -20,10 +19,12 @@ use regraft_diff::{DiffId, GateId, Placed, Rank, root_id};
 use regraft_job::Round;
 use regraft_node::{Client, GroupHandle, GroupSpec, NodeName};
 use regraft_rules::Library;
+use regraft_runtime::collections::{HashMap, HashSet};
+use regraft_runtime::task::block_in_place;
+use regraft_runtime::time::Instant;
 use regraft_store::{Batch, GroupId, Record, Wire, better};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::calls::{ASK_LATE_GAIN, Pick};
@@ -128,7 +129,7 @@ struct Cutting {
 impl Cutting {
     /// It has no roots yet.
     fn of_counts(regions: impl Iterator<Item = Option<Counts>>) -> Self {
-        let mut totals = HashMap::<u32, u32>::new();
+        let mut totals = HashMap::<u32, u32>::default();
         let mut offset = |(wire, count)| {
             let total = totals.entry(wire).or_default();
             (wire, std::mem::replace(total, total.saturating_add(count)))
@@ -151,7 +152,7 @@ struct Whereabouts {
 
 impl Whereabouts {
     fn new(Cutting { offsets, roots }: Cutting, library: &Library) -> Self {
-        let (mut gates, mut root_ids) = (HashMap::<u32, Vec<_>>::new(), HashMap::new());
+        let (mut gates, mut root_ids) = (HashMap::<u32, Vec<_>>::default(), HashMap::default());
         for (place, root) in roots {
             root_ids.insert(place as u32, root_id(&root, library.id()));
             for (gate, index) in root.gates.iter().zip(0..) {
@@ -181,8 +182,11 @@ impl Whereabouts {
     /// The late diffs of the region at `old`, placed anew, by the place of their new region.
     fn transplant(&self, old: usize, late: LateGain) -> HashMap<u32, Vec<Placed>> {
         let spots = HashMap::<GateId, Option<Spot>>::from_iter(late.spots);
-        let (mut rewrites, mut moved) = (HashMap::new(), HashMap::<DiffId, (u32, DiffId)>::new());
-        let mut all = HashMap::<u32, Vec<Placed>>::new();
+        let (mut rewrites, mut moved) = (
+            HashMap::default(),
+            HashMap::<DiffId, (u32, DiffId)>::default(),
+        );
+        let mut all = HashMap::<u32, Vec<Placed>>::default();
         for record in late.batches.into_iter().flat_map(|batch| batch.records) {
             match record {
                 Record::Rewrite(rewrite) => drop(rewrites.insert(rewrite.id(), rewrite)),
@@ -247,7 +251,7 @@ impl Site {
             spec: spec.clone(),
             pick,
             carried: pick,
-            sent: HashSet::new(),
+            sent: HashSet::default(),
         }));
         let locate = |cutting| block_in_place(|| Whereabouts::new(cutting, &site.library));
         let whereabouts = OnceCell::new();

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use regraft_job::announcement::Entry;
 use regraft_job::{Round, Rounds};
 use regraft_node::GroupSpec;
-use tokio::task::block_in_place;
+use regraft_runtime::task::block_in_place;
 use tokio::time::sleep;
 
 use super::{Base, ROLL_CALL_GAP, Recut, Seams, Site};

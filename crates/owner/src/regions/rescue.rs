@@ -1,6 +1,5 @@
 //! Moves a circuit whose group is out of reach to a new one, when its job has no client to do so.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -11,8 +10,9 @@ use regraft_job::announcement::{Announcement, Entry, Part};
 use regraft_job::clock::JobClock;
 use regraft_job::{Plan, Round, Rounds};
 use regraft_node::{Client, Error, GroupSpec, NodeName};
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::task::{JoinSet, block_in_place};
 use regraft_store::{GroupId, quorum};
-use tokio::task::{JoinSet, block_in_place};
 
 use super::gather::Berths;
 use super::site::Unlisted;
@@ -93,7 +93,7 @@ impl Site {
         unsaved
             .iter()
             .for_each(|(group, _)| warn_of_no_spare(&home.name, group));
-        let mut outcomes = HashMap::new();
+        let mut outcomes = HashMap::default();
         for (group, outcome) in lost.iter().zip(spared) {
             match outcome {
                 Ok(outcome) => _ = outcomes.insert(group.id, outcome),

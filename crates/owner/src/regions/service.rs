@@ -1,17 +1,17 @@
 //! What a node does for regions: it tells what its replicas' circuits have become, and coordinates
 //! the circuits whose own groups it holds.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use regraft_circuit::Kind;
 use regraft_job::Round;
 use regraft_job::announcement::Announcement;
 use regraft_node::{GroupHandle, Host};
+use regraft_runtime::collections::{HashMap, HashSet};
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::{JoinSet, block_in_place, spawn, spawn_blocking};
 use regraft_store::{GroupId, Root, Wire};
-use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 
 use super::calls::{ASK_LATE_GAIN, ASK_OUTCOME, Pick, Reply};
 use super::late::LateGain;
@@ -26,7 +26,7 @@ pub struct RegionService(Mutex<HashMap<GroupId, GroupHandle>>);
 impl RegionService {
     /// Starts to coordinate, until the host stops. Must be called within a runtime.
     pub fn start(host: &Host) -> Self {
-        tokio::spawn(watch_for_rounds(host.clone()));
+        spawn(watch_for_rounds(host.clone()));
         Self::default()
     }
 
@@ -66,8 +66,8 @@ fn reply(group: &GroupHandle) -> Option<Vec<u8>> {
 
 async fn watch_for_rounds(host: Host) {
     let (mut catalogue, mut coordinators) = (host.client().catalogue(), JoinSet::new());
-    let (mut read, mut started) = (HashMap::<String, usize>::new(), HashSet::new());
-    let mut feeds = HashMap::<String, Weak<JobFeed>>::new();
+    let (mut read, mut started) = (HashMap::<String, usize>::default(), HashSet::default());
+    let mut feeds = HashMap::<String, Weak<JobFeed>>::default();
     loop {
         for (id, job) in catalogue.borrow_and_update().jobs() {
             let unread = read.insert(id.clone(), job.announcements.len());

@@ -5,15 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use parking_lot::Mutex;
 use regraft_circuit::{Circuit, Coupling};
 use regraft_job::Round;
 use regraft_job::announcement::Announcement;
 use regraft_node::{Bytes, Client, Error, GroupSpec, GroupStatus};
 use regraft_rules::Library;
+use regraft_runtime::random::random;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::{Handle, spawn_blocking};
 use regraft_store::{Input, Libraries, Root, Wire};
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::JobFeed;
@@ -58,7 +59,7 @@ pub(super) struct Unlisted<'a>(pub &'a Client, pub Vec<GroupSpec>);
 
 impl Unlisted<'_> {
     pub fn abandon(&mut self) {
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
+        let Some(runtime) = Handle::try_current() else {
             return;
         };
         for spec in self.1.drain(..) {
@@ -93,7 +94,7 @@ impl Site {
             frame,
             coupling: self.coupling.as_deref(),
         };
-        let (group, batches) = work_on(root.gates.len(), || input.pack(rand::random()));
+        let (group, batches) = work_on(root.gates.len(), || input.pack(random()));
         if let Some(local) = &self.local {
             local.lend(root, &batches);
         }

@@ -2,7 +2,6 @@
 //! [spare](super::spare). A note only says where to ask, since a restore can bring it back without its
 //! spare. A better selection proves nothing either, since it may have been reached another way.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use regraft_circuit::Circuit;
 use regraft_diff::{Rank, SelectionId};
 use regraft_job::announcement::Spare;
 use regraft_node::{Client, Error, GroupSpec, NodeName};
+use regraft_runtime::collections::HashSet;
 use regraft_store::{Best, Follow, GroupId, Refusal, Request, better, quorum};
 use tokio::time::{sleep, timeout};
 

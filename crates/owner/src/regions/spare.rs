@@ -10,8 +10,8 @@ use regraft_circuit::Circuit;
 use regraft_diff::Rank;
 use regraft_job::announcement::{Announcement, Spare};
 use regraft_node::{Error, GroupSpec};
+use regraft_runtime::task::spawn_blocking;
 use regraft_store::{Batch, Follow, GroupId, Root, Wire};
-use tokio::task::spawn_blocking;
 
 use super::rescue::AT_ONCE;
 use super::sources::Holding;

@@ -1,20 +1,23 @@
 //! Runs one replica's steward, with a clock, the replica, and a thread for each of its turns. While
 //! another replica's is in office, it watches that one instead.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use regraft_diff::{Selection, SelectionId};
 use regraft_job::link::cluster_grace_ms;
 use regraft_job::panics::{AFTER_PANIC, survive};
 use regraft_job::protocol::{Answer, Call, Quote, Tally, Term};
 use regraft_node::{Client, Error, GroupHandle};
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::random::random;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::JoinSet;
+use regraft_runtime::thread::Pool;
+use regraft_runtime::time::Instant;
 use regraft_store::{Batch, Record, Refusal, Replica, Reservation, Stop, Wire};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::probe::probe;
@@ -40,7 +43,7 @@ const RETRY: Duration = Duration::from_millis(200);
 /// What all of a node's stewards share.
 pub(super) struct Resources {
     pub client: Client,
-    pub threads: rayon::ThreadPool,
+    pub threads: Pool,
     pub takeovers: AtomicU64,
 }
 
@@ -138,7 +141,7 @@ impl StewardHost {
         let gates = group.status().input_cost.unwrap_or_default().gates as u64;
         let grace_ms = cluster_grace_ms(&resources.client);
         let host = Box::new(Self {
-            steward: Steward::new(rand::random()).with_grace(grace_ms),
+            steward: Steward::new(random()).with_grace(grace_ms),
             succession: Succession::new(
                 group.seat().0,
                 group.spec().replicas.len(),
@@ -151,7 +154,7 @@ impl StewardHost {
             epoch: Instant::now(),
             logged: Instant::now(),
             calls: Vec::new(),
-            replies: HashMap::new(),
+            replies: HashMap::default(),
             tickets: 0,
             read_notes: 0,
             heard_term: Term::default(),
@@ -227,7 +230,7 @@ impl StewardHost {
         work: fn(&mut Self) -> Result<(), Error>,
     ) -> Option<Box<Self>> {
         let ((done, returned), resources) = (oneshot::channel(), self.resources.clone());
-        resources.threads.spawn_fifo(move || {
+        resources.threads.spawn(move || {
             let outcome = survive(|| work(&mut self));
             let _stopping = done.send((self, outcome));
         });

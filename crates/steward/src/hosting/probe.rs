@@ -7,6 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use regraft_job::link::ask_node;
 use regraft_job::protocol::{Answer, Ask};
 use regraft_node::{Client, Error, GroupHandle};
+use regraft_runtime::time::Instant;
 use regraft_store::quorum;
 use tokio::time::timeout;
 
@@ -81,7 +82,7 @@ async fn has_majority(
     ask: &Ask,
     patience: Duration,
 ) -> bool {
-    let (spec, began) = (group.spec(), std::time::Instant::now());
+    let (spec, began) = (group.spec(), Instant::now());
     let others =
         (spec.seats()).filter(|(seat, _)| ![group.seat().0, probe.term.seat].contains(&seat.0));
     let echoes: FuturesUnordered<_> = others

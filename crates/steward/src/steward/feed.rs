@@ -1,10 +1,11 @@
 //! The capped feed that carries a circuit's best rewrites to its workers.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use regraft_circuit::Circuit;
 use regraft_diff::{Rewrite, RewriteId};
+use regraft_runtime::collections::HashMap;
 
 /// The most memory that one circuit's feed holds.
 const CAPACITY_BYTES: usize = 8 << 20;
