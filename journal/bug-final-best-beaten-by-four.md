@@ -21,4 +21,7 @@ a diff, so they confirm it here. Once the fifth is back, a fresh best that has i
 gain, even a stale answer either beats that result or goes back. Only a fifth that is waited for avoids this, or a result that is final on four disks, and each gives up
 going on with nodes down.
 
-**Test.** `known_issue_a_final_best_is_beaten_while_its_last_closed_replica_is_away` (sim).
+**What it says now.** A replica keeps the worst best that a confirmed closure names. Once it holds or has shown a better one, its answers count towards no fresh read. A reader
+does the same if its result beats a confirmed closure in any answer. So the better circuit is returned, marked stale for good. It costs one rank in each mark.
+
+**Test.** `a_final_best_that_is_beaten_while_its_last_closed_replica_is_away_reads_stale` (sim).

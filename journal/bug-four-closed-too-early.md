@@ -17,7 +17,7 @@ Deferring on every new disk would wake each closed group on all of its nodes, so
 **Cost.** Protocol regraft/8, and a new note. Such a replica saves two of them, which wakes its peers.
 
 **Limit.** A closure that is already in the log at a start is not deferred. That matters only if damage has taken an earlier selection from that log, or if the copy is of a disk
-that was replaced before its seat held the selection.
+that was replaced before its seat held the selection. [Both are fixed apart](bugs/closed-log-with-a-low-ceiling.md).
 
 **Tests.** `a_fresh_best_outlives_two_restores_and_a_closure_while_its_third_holder_is_away` (cluster); `four_that_take_a_closure_do_not_outvote_the_best_that_the_fifth_has`,
 `a_best_outlives_its_last_holder_telling_of_it_and_then_staying_away` and `a_fresh_best_outlives_two_restores_however_the_replicas_come_back` (sim). All fail without the fix.

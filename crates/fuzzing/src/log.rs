@@ -69,6 +69,10 @@ impl File for KeptLog {
     fn sync(&mut self) -> io::Result<()> {
         Ok(())
     }
+
+    fn reload(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A log of these payloads with the right checksums, so that changes reach what is inside.

@@ -28,6 +28,18 @@ pub struct Closure {
     pub is_confirmed: bool,
 }
 
+/// What a log says of its own ceiling, beyond the order of its records.
+///
+/// A closed log can have a lower ceiling than its seat once answered with: damage has taken a
+/// selection from before the closure, or the log is a copy of a disk that was since replaced.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CeilingRepair {
+    /// Whether the ceiling must be raised to the peers' when the replica has caught up.
+    pub is_due: bool,
+    /// What it has been raised to.
+    pub floor: Option<Rank>,
+}
+
 impl Wire for Closure {}
 
 impl Closure {

@@ -45,13 +45,14 @@ impl Depot {
         self.users.insert((id, user));
         if !self.blobs.contains_key(&id) {
             let mut file = self.file(id)?;
+            file.reload()?;
             let mut found = Frame::read(&*file, &mut 0)?.map(|frame| (None, frame));
             if found.is_none() {
                 let corrected = frame::correction(&*file, 0, MAX_BLOB_BYTES)?;
                 found = corrected.map(|(flip, frame)| (Some(flip), frame));
             }
             if let Some((flip, frame)) = found.filter(|at| BlobId::of(at.1.payload()) == id) {
-                // The process that wrote it may have died before its sync.
+                // The process that wrote it may have died before it synced the file's name.
                 match flip {
                     Some(flip) => flip.apply(&mut *file)?,
                     None => file.sync()?,
@@ -81,7 +82,7 @@ impl Depot {
     pub fn scrub(&mut self) -> io::Result<()> {
         for (id, blob) in self.blobs.clone() {
             let mut file = self.file(id)?;
-            file.refresh(0..file.size());
+            file.reload()?;
             if Frame::read(&*file, &mut 0)?.is_none_or(|frame| frame.payload() != &*blob) {
                 write(&mut *file, &blob)?;
             }

@@ -54,6 +54,11 @@ pub trait File: Send + Sync {
     /// Returns once everything written so far would survive a power loss.
     fn sync(&mut self) -> io::Result<()>;
 
+    /// Returns once reads give only what would survive a power loss. Call it before relying on bytes
+    /// that another handle wrote. A sync is not enough: after one has failed, the system keeps the
+    /// pages that it could not write, marks them clean, and lets every later sync succeed.
+    fn reload(&mut self) -> io::Result<()>;
+
     /// Says that what has been written will not be synced, and may go to the disk in the background.
     /// A later [`File::sync`] may then miss a failure.
     fn write_back(&mut self) {}
@@ -314,6 +319,16 @@ impl File for FolderFile {
         Ok(())
     }
 
+    fn reload(&mut self) -> io::Result<()> {
+        if self.size > 0 {
+            // Only clean pages can be dropped.
+            self.file()?.sync_data().map_err(unwritten)?;
+            #[cfg(target_os = "linux")]
+            rustix::fs::fadvise(self.file()?, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+        Ok(())
+    }
+
     fn write_back(&mut self) {
         if self.size >= SHORT_LIVED_BYTES.max(self.flushed + WRITE_BACK_BYTES) {
             self.flushed = self.size;
@@ -408,6 +423,10 @@ impl File for Vec<u8> {
     }
 
     fn sync(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn reload(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

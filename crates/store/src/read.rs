@@ -34,6 +34,8 @@ pub struct BestRead {
     rank: Option<Rank>,
     /// The best that a saved closure names, once any replica has told of a closure.
     named: Option<Option<Rank>>,
+    /// What confirmed closures name. A result that beats one of these is stale.
+    confirmed: Vec<Option<Rank>>,
 }
 
 /// A settled answer.
@@ -53,6 +55,7 @@ impl BestRead {
             settled: Vec::new(),
             rank: seen,
             named: None,
+            confirmed: Vec::new(),
         }
     }
 
@@ -71,6 +74,8 @@ impl BestRead {
                 closure,
             } => {
                 self.named = Some(better(self.named.flatten(), closure.and_then(|it| it.best)));
+                self.confirmed
+                    .extend(closure.filter(|it| it.is_confirmed).map(|it| it.best));
                 self.vote(seat, answer, ceiling, closure.is_some());
             }
             _ => {}
@@ -93,7 +98,8 @@ impl BestRead {
 
     /// The answers that know of nothing better than the result.
     fn level(&self) -> impl Iterator<Item = &Vote> {
-        let is_level = |vote: &&Vote| better(self.rank, vote.ceiling) == self.rank;
+        let is_sound = self.confirmed.iter().all(|&best| best == self.rank);
+        let is_level = move |vote: &&Vote| is_sound && better(self.rank, vote.ceiling) == self.rank;
         self.settled.iter().filter(is_level)
     }
 

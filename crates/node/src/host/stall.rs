@@ -83,6 +83,10 @@ impl File for Watched<Box<dyn File>> {
         self.1.time(|| self.0.sync())
     }
 
+    fn reload(&mut self) -> io::Result<()> {
+        self.1.time(|| self.0.reload())
+    }
+
     fn write_back(&mut self) {
         self.0.write_back();
     }
@@ -158,6 +162,10 @@ mod tests {
         fn sync(&mut self) -> io::Result<()> {
             self.call()
         }
+
+        fn reload(&mut self) -> io::Result<()> {
+            self.call()
+        }
     }
 
     #[test]
@@ -170,6 +178,7 @@ mod tests {
             file.overwrite(0, &[])?;
             file.truncate(0)?;
             file.sync()?;
+            file.reload()?;
         }
         assert!(stopwatch.0.lock().is_empty());
         Ok(())

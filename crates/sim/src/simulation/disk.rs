@@ -19,7 +19,8 @@ pub enum Failure {
     Power,
     /// A write stops part-way, and so does every later one until space is made.
     Full,
-    /// A sync reports an error.
+    /// A sync reports an error. As on Linux, what it should have appended can still be read, but no
+    /// later sync writes it.
     Sync,
 }
 
@@ -27,6 +28,31 @@ pub enum Failure {
 struct Contents {
     written: Vec<u8>,
     synced: Vec<u8>,
+    /// The parts of `written` that are only in the cache, and clean. The disk has zeros there.
+    unwritten: Vec<Range<usize>>,
+}
+
+impl Contents {
+    /// What a sync leaves on the disk.
+    fn flushed(&self) -> Vec<u8> {
+        let mut bytes = self.written.clone();
+        for span in &self.unwritten {
+            bytes[span.clone()].fill(0);
+        }
+        bytes
+    }
+
+    fn drop_clean_pages(&mut self) {
+        self.written = self.flushed();
+        self.unwritten.clear();
+    }
+
+    fn truncate(&mut self, size: usize) {
+        self.written.truncate(size);
+        for span in &mut self.unwritten {
+            *span = span.start.min(size)..span.end.min(size);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -76,6 +102,7 @@ impl SimDisk {
                 Contents {
                     written: synced.clone(),
                     synced,
+                    unwritten: Vec::new(),
                 },
             )
         };
@@ -111,6 +138,7 @@ impl SimDisk {
     /// with a hole where the disk wrote out of order.
     pub fn lose_power(&self, random: &mut Rng) {
         for (name, file) in &mut self.state().files {
+            file.drop_clean_pages();
             let same = file
                 .synced
                 .iter()
@@ -274,13 +302,29 @@ impl File for SimFile {
 
     fn truncate(&mut self, size: u64) -> io::Result<()> {
         self.disk.state().step(false)?;
-        self.with(|file| file.written.truncate(size as usize));
+        self.with(|file| file.truncate(size as usize));
         Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.disk.state().step(true)?;
-        self.with(|file| file.synced.clone_from(&file.written));
+        let outcome = self.disk.state().step(true);
+        let is_reported = self.disk.state().failed == Some(Failure::Sync);
+        self.with(|file| {
+            let appended = file.synced.len()..file.written.len();
+            if outcome.is_ok() {
+                file.synced = file.flushed();
+            } else if is_reported && !appended.is_empty() {
+                file.unwritten.push(appended);
+            }
+        });
+        outcome
+    }
+
+    fn reload(&mut self) -> io::Result<()> {
+        if self.with(|file| file.written != file.synced) {
+            self.sync()?;
+        }
+        self.with(Contents::drop_clean_pages);
         Ok(())
     }
 }

@@ -17,6 +17,7 @@ use super::{REPLICAS, World};
 /// All that clients have been told is saved.
 #[derive(Default)]
 pub struct History {
+    has_input: bool,
     /// In the order in which clients learned of them.
     diffs: Vec<DiffId>,
     diff_set: BTreeSet<DiffId>,
@@ -93,6 +94,7 @@ fn shown(replica: &mut Replica, history: &History) -> Result<Vec<bool>> {
     let notes: BTreeSet<Vec<u8>> = replica.notes(0)?.into_iter().collect();
     let mut shown: Vec<bool> = history.diffs.iter().map(|id| diffs.contains(id)).collect();
     shown.extend(history.notes.iter().map(|note| notes.contains(note)));
+    shown.extend(history.has_input.then(|| replica.origin().is_some()));
     for &to in history
         .selections
         .iter()
@@ -121,7 +123,8 @@ impl World {
                     self.history.selections.insert(selection.id());
                     self.history.best = better(self.history.best, Some(selection.rank()));
                 }
-                Record::Blob(_) | Record::Root(_) | Record::Library(_) | Record::Rewrite(_) => {}
+                Record::Root(_) => self.history.has_input = true,
+                Record::Blob(_) | Record::Library(_) | Record::Rewrite(_) => {}
             }
         }
         if self.random.u8(..16) == 0 {

@@ -330,8 +330,7 @@ fn a_fresh_best_outlives_two_restores_however_the_replicas_come_back() {
 }
 
 #[test]
-#[should_panic(expected = "the final best is beaten")]
-fn known_issue_a_final_best_is_beaten_while_its_last_closed_replica_is_away() {
+fn a_final_best_that_is_beaten_while_its_last_closed_replica_is_away_reads_stale() {
     let (mut group, first, later) = selected();
     let copies = [0, 1].map(|seat| group.disks[seat].image());
     group.cut_off = vec![3, 4];
@@ -350,6 +349,68 @@ fn known_issue_a_final_best_is_beaten_while_its_last_closed_replica_is_away() {
     group.wait(10_000);
     let (best, is_fresh, _) = read(&mut group, &[0, 1, 2, 3, 4]);
     assert!(best == first || !is_fresh, "the final best is beaten");
+    restart(&mut group);
+    assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (best, false, false));
+}
+
+/// Brings back a stopped group, the last holder of `best` last, and demands that no fresh read is worse.
+fn expect_best_to_outlive_closed_logs(mut group: Group, best: Option<Rank>, early_starts: usize) {
+    group.cut_off.clear();
+    for _ in 0..early_starts {
+        (0..4).for_each(|seat| group.start(seat));
+        group.wait(3_500);
+    }
+    for _ in 0..2 {
+        restart(&mut group);
+        let (rank, is_fresh, _) = read(&mut group, &[0, 1, 2]);
+        assert!(rank == best || !is_fresh, "a fresh best has gone back");
+        (0..5).for_each(|seat| group.replica(seat).sleep());
+        (0..5).for_each(|seat| group.replica(seat).wake().unwrap());
+        assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (best, true, true));
+    }
+}
+
+#[test]
+fn a_fresh_best_outlives_the_return_of_a_closed_disk_that_was_replaced() {
+    for early_starts in 0..3 {
+        let (mut group, first, later) = selected();
+        let best = Some(later.rank());
+        group.cut_off = vec![2];
+        assert!(!close(&mut group, 2, first, false));
+        let copy = group.disks[2].image();
+        group.destroy(2);
+        group.cut_off.clear();
+        group.start(2);
+        group.wait(1_000);
+
+        group.cut_off = vec![0, 1];
+        assert!((0..2).all(|seat| !close(&mut group, seat, first, false)));
+        group.save(2, Record::from(later).into()).unwrap();
+        assert_eq!(read(&mut group, &[2, 3, 4]), (best, true, false));
+        (0..5).for_each(|seat| group.cut_power(seat));
+        group.disks[2] = SimDisk::with_image(copy);
+        expect_best_to_outlive_closed_logs(group, best, early_starts);
+    }
+}
+
+#[test]
+fn a_fresh_best_outlives_damage_to_its_selection_in_a_closed_log() {
+    for early_starts in 0..3 {
+        let (mut group, first, later) = selected();
+        let best = Some(later.rank());
+        group.cut_off = vec![0, 1];
+        assert!((0..2).all(|seat| !close(&mut group, seat, first, false)));
+        let offset = group.disks[2].image()["log"].len();
+        group.save(3, Record::from(later).into()).unwrap();
+        assert_eq!(read(&mut group, &[2, 3, 4]), (best, true, false));
+
+        // A start forgets what was shown, so no closure comes to name it.
+        group.cut_off.clear();
+        restart(&mut group);
+        (0..5).for_each(|seat| group.cut_power(seat));
+        group.disks[2].edit("log", |log| log[offset..offset + 16].fill(0xaa));
+        expect_best_to_outlive_closed_logs(group, best, early_starts);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod bad_bytes;
 mod blackout;
 mod closing;
 mod damage;
+mod failed_sync;
 mod group;
 mod lack;
 mod libraries;

@@ -64,6 +64,10 @@ pub(crate) struct Mark {
     pub best: Option<Rank>,
     /// What the closures say together.
     pub closure: Option<Closure>,
+    /// The worst best that a confirmed closure names, if there is such a closure.
+    pub confirmed: Option<Option<Rank>>,
+    /// The best selection, whenever it came.
+    pub best_held: Option<Rank>,
     /// The start whose [`Deferral`] lets the ceiling rise.
     pub deferred_by: Option<StartId>,
     /// Whether there is a closure or a [`Halt`].
@@ -470,11 +474,28 @@ impl History {
             }
         }
         self.closures.push(closure);
+        if closure.is_confirmed
+            && (self.mark.confirmed).is_none_or(|it| better(it, closure.best) == it)
+        {
+            self.mark.confirmed = Some(closure.best);
+        }
         let all = (self.mark.closure).map_or(closure, |earlier| earlier.join(closure));
         (self.mark.closure, self.mark.is_halted) = (Some(all), true);
         self.mark.best = better(self.mark.best.filter(|_| !all.is_confirmed), all.best);
         self.mark.deferred_by.take_if(|_| all.is_confirmed);
         Ok(Outcome::New(None))
+    }
+
+    /// Raises the ceiling to `floor`, unless the best was found final. Tells whether `floor` is held.
+    pub fn raise_ceiling(&mut self, floor: Option<Rank>) -> Result<bool, CheckError> {
+        let Some((rooted, rank)) = self.rooted.as_deref().zip(floor) else {
+            return Ok(floor.is_none());
+        };
+        let is_held = rooted.selections.rank_of(rank.id)? == floor;
+        if is_held && self.mark.confirmed.is_none() {
+            self.mark.best = better(self.mark.best, floor);
+        }
+        Ok(is_held)
     }
 
     /// One that a lost disk wrote may come at any time, and must not free a ceiling that is fixed.
@@ -496,8 +517,9 @@ impl History {
         let Some(rank) = selections.add(ledger, selection, passed)? else {
             return Ok(Outcome::Duplicate);
         };
-        if is_open && rank.cost <= selections.root_cost {
-            self.mark.best = better(self.mark.best, Some(rank));
+        if rank.cost <= selections.root_cost {
+            self.mark.best_held = better(self.mark.best_held, Some(rank));
+            self.mark.best = better(self.mark.best, is_open.then_some(rank));
         }
         let digest = &mut self.mark.digest;
         digest.selections += 1;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Event;
 use crate::frame::{self, Flip, Frame, HEADER_BYTES};
 use crate::message::Entry;
-use crate::vector::{EntryId, Stream};
+use crate::vector::EntryId;
 use crate::{Batch, File, Record, Wire};
 
 /// Up to this size CRC-32 never takes two flipped bits for one, and takes worse damage for one in
@@ -41,7 +41,6 @@ pub(super) fn correction(
         matches!(at, Record::Note(_))
     });
     Ok(match Event::from_bytes(frame.payload()) {
-        Ok(Event::Start(_) | Event::Again { .. }) => Some(Correction::Apply(flip)),
         Ok(Event::Entry(entry)) => Batch::decode(&entry.batch).ok().map(|batch| {
             if length > SURE_BYTES && batch.records.iter().any(is_note) {
                 Correction::Guess(entry, (HEADER_BYTES + length) as u64)
@@ -49,6 +48,7 @@ pub(super) fn correction(
                 Correction::Apply(flip)
             }
         }),
+        Ok(_) => Some(Correction::Apply(flip)),
         Err(_) => None,
     })
 }
@@ -81,16 +81,13 @@ fn is_shaped_like_a_frame(bytes: &[u8]) -> bool {
     let length = frame::length(header);
     let rest = match tag {
         _ if length == 0 => None,
-        0 => postcard::take_from_bytes::<Stream>(fields)
-            .ok()
-            .map(|(_, rest)| (rest, 0)),
         1 => postcard::take_from_bytes::<EntryHead>(fields)
             .ok()
             .map(|(head, rest)| (rest, head.3 as usize)),
-        2 => postcard::take_from_bytes::<(EntryId, u64)>(fields)
+        // All other events are short.
+        _ => postcard::take_from_bytes::<Event>(&bytes[HEADER_BYTES..])
             .ok()
             .map(|(_, rest)| (rest, 0)),
-        _ => None,
     };
     rest.is_some_and(|(rest, batch)| 1 + fields.len() - rest.len() + batch == length)
 }

@@ -6,6 +6,7 @@
 //! Damage leaves a *gap* that readers step over. Later entries that need a lost one are *stranded*:
 //! they stay in a gap too. Once a peer has supplied what they lack, a later event points back to each.
 
+mod catalogue;
 mod damage;
 mod stranded;
 mod title;
@@ -16,11 +17,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::closure::CeilingRepair;
 use crate::disk::MAX_PADDING_BYTES;
 use crate::frame::{self, Flip, Frame, invalid};
 use crate::message::Entry;
 use crate::vector::{EntryId, Stream, Vector};
 use crate::{Batch, ClusterTag, File, GroupId, Wire};
+pub use catalogue::CatalogueLog;
 use damage::Correction;
 use stranded::Stranded;
 use title::Titles;
@@ -40,19 +43,20 @@ pub(crate) enum Event {
     Entry(Arc<Entry>),
     /// The entry `id` belongs here. Its frame is at `offset`, where it was stranded.
     Again { id: EntryId, offset: u64 },
+    /// News of this disk's ceiling. Since format 4.
+    Ceiling(CeilingRepair),
 }
 
 impl Wire for Event {}
 
 impl Event {
-    fn head(&self) -> EntryId {
+    /// What it adds to the log's vector.
+    fn head(&self) -> Option<EntryId> {
         match self {
-            Self::Start(stream) => EntryId {
-                stream: *stream,
-                number: 0,
-            },
-            Self::Entry(entry) => entry.id,
-            Self::Again { id, .. } => *id,
+            &Self::Start(stream) => Some(EntryId { stream, number: 0 }),
+            Self::Entry(entry) => Some(entry.id),
+            Self::Again { id, .. } => Some(*id),
+            Self::Ceiling(_) => None,
         }
     }
 }
@@ -113,12 +117,17 @@ pub(crate) struct Log {
     unusable: Vec<u64>,
     /// Where the scrub goes on.
     scrubbed: Position,
+    /// What the last [`Event::Ceiling`] says.
+    ceiling: CeilingRepair,
+    /// Whether there is an event that the format in the title may not have.
+    may_outgrow_title: bool,
     pub harm: Harm,
 }
 
 impl Log {
     /// Reads the file through. It corrects flipped bits, and cuts what follows the last good frame.
-    pub fn open(file: Box<dyn File>, group: GroupId, cluster: ClusterTag) -> io::Result<Self> {
+    pub fn open(mut file: Box<dyn File>, group: GroupId, cluster: ClusterTag) -> io::Result<Self> {
+        file.reload()?;
         let mut log = Self::empty(file, Titles::new(group, cluster));
         log.mend_title()?;
         log.scan(damage::LIKELY_BYTES)
@@ -182,6 +191,8 @@ impl Log {
             guesses: BTreeMap::new(),
             unusable: Vec::new(),
             scrubbed: Position::default(),
+            ceiling: CeilingRepair::default(),
+            may_outgrow_title: false,
             harm: Harm::default(),
         }
     }
@@ -228,7 +239,7 @@ impl Log {
         }
         let event = event(frame)?;
         let (entry, place) = match &event {
-            Event::Start(_) => (None, offset),
+            Event::Start(_) | Event::Ceiling(_) => (None, offset),
             Event::Entry(entry) => (Some(entry.clone()), offset),
             &Event::Again { id, offset } => (self.original(id, offset)?, offset),
         };
@@ -355,7 +366,7 @@ impl Log {
         let frame = self.mended_frame(&mut Position::at(offset))?;
         match event(&frame)? {
             Event::Entry(entry) => Ok(entry),
-            Event::Start(_) | Event::Again { .. } => Err(damaged()),
+            _ => Err(damaged()),
         }
     }
 
@@ -400,6 +411,10 @@ impl Log {
         &self.held
     }
 
+    pub fn ceiling(&self) -> CeilingRepair {
+        self.ceiling
+    }
+
     pub fn inspect(&self) -> io::Result<()> {
         self.file.inspect()
     }
@@ -419,7 +434,7 @@ impl Log {
             }
             let frame = self.frame(&mut at)?.ok_or_else(damaged)?;
             match event(&frame)? {
-                Event::Start(_) => {}
+                Event::Start(_) | Event::Ceiling(_) => {}
                 Event::Entry(entry) => return Ok(Some((entry, offset, at))),
                 Event::Again { id, offset } => {
                     let entry = self.original(id, offset)?.ok_or_else(damaged)?;
@@ -446,13 +461,13 @@ impl Log {
 
     pub fn append(&mut self, event: &Event) {
         self.index(event);
-        let (id, bytes) = (event.head(), event.to_bytes());
+        let bytes = event.to_bytes();
         let is_there = |log: &Self, offset| {
             let frame = log.frame(&mut Position::at(offset)).ok().flatten();
             frame.is_some_and(|frame| frame.payload() == bytes)
         };
-        match self.originals.remove(&id) {
-            Some(offset) if is_there(self, offset) => {
+        match event.head().and_then(|id| self.originals.remove_entry(&id)) {
+            Some((id, offset)) if is_there(self, offset) => {
                 self.put(&Event::Again { id, offset }.to_bytes())
             }
             _ => self.put(&bytes),
@@ -461,6 +476,9 @@ impl Log {
 
     pub fn sync(&mut self) -> io::Result<()> {
         self.write()?;
+        if std::mem::take(&mut self.may_outgrow_title) {
+            self.titles.upgrade(&mut *self.file)?;
+        }
         self.file.sync()
     }
 
@@ -513,7 +531,13 @@ impl Log {
         if self.signposts.last().is_none_or(far) {
             self.signposts.push((self.end, self.held.clone()));
         }
-        self.held.raise(event.head());
+        event
+            .head()
+            .into_iter()
+            .for_each(|head| self.held.raise(head));
+        if let Event::Ceiling(repair) = *event {
+            (self.ceiling, self.may_outgrow_title) = (repair, true);
+        }
     }
 
     fn frame(&self, at: &mut Position) -> io::Result<Option<Frame>> {

@@ -9,7 +9,9 @@ use crate::{ClusterTag, File, GroupId, Seat, Wire};
 
 /// The formats that name a group, the one that is written first. In format 1 a root's library is
 /// always in the log itself.
-const GROUP_FORMATS: [&[u8]; 2] = [b"regraft log 2\n", b"regraft log 1\n"];
+const GROUP_FORMATS: [&[u8]; 3] = [b"regraft log 2\n", b"regraft log 1\n", EXTENDED_FORMAT];
+/// Format 2 with more kinds of event. A log gets this title with the first of them.
+const EXTENDED_FORMAT: &[u8] = b"regraft log 4\n";
 /// The format of a catalogue's log, which names its cluster. All catalogues have one group ID.
 const CLUSTER_FORMAT: &[u8] = b"regraft log 3\n";
 
@@ -38,6 +40,18 @@ impl Titles {
 
     pub fn include(&self, payload: &[u8]) -> bool {
         self.0.iter().any(|title| title == payload)
+    }
+
+    /// Gives a circuit's log the title of [`EXTENDED_FORMAT`], without a sync.
+    pub fn upgrade(&self, file: &mut dyn File) -> io::Result<()> {
+        if let Some(title) = self.0.iter().find(|it| it.starts_with(EXTENDED_FORMAT))
+            && read(file)?.is_none_or(|found| found.payload() != title)
+        {
+            let mut bytes = Vec::new();
+            frame::put(&mut bytes, 0, title);
+            file.overwrite(0, &bytes)?;
+        }
+        Ok(())
     }
 
     /// Replaces the first frame of `file`, if it is long enough to have one. Tells whether it is.

@@ -3,16 +3,19 @@
 //! A selection that has counted is within the ceilings of a majority, and so of one of any peers that a
 //! replica can catch up from. So one that is catching up copies up to their ceilings before it takes
 //! its first closure. Otherwise it could join those that had the closure first, and outvote the rest.
-//! One that cannot wait for that writes a [`Deferral`] first.
+//! One that cannot wait for that writes a [`Deferral`] first. One that starts with a closure, on
+//! a disk that turns out to be damaged or old, [raises its ceiling](CeilingRepair) to theirs afterwards.
 
 use regraft_diff::Rank;
 
 use super::{Replica, Stop, decode};
+use crate::closure::CeilingRepair;
 use crate::deferral::Deferral;
 use crate::history::Mark;
+use crate::log::Event;
 use crate::message::Entry;
 use crate::roster::Heard;
-use crate::vector::Stream;
+use crate::vector::{Stream, Vector};
 use crate::{Closure, MAX_REPLICAS, Record, better};
 
 /// How often a closure is left out for a selection that no peer sends: for about two minutes.
@@ -25,6 +28,8 @@ pub(super) struct Ceilings {
     /// Whether a closure has been left out, and too few peers have told theirs since.
     pub are_awaited: bool,
     delays: u32,
+    /// Whether this start has caught up, and has made any repair that was due then.
+    is_repaired: bool,
 }
 
 impl Replica {
@@ -99,6 +104,52 @@ impl Replica {
         let by = Stream { seat, start };
         self.enter_own(Deferral { by, is_over }.into())?;
         Ok(true)
+    }
+
+    /// Notes that a repair is due if a peer has `synced` a start of this seat that the disk has missed.
+    /// Call it before that start is logged, since nothing shows afterwards that the disk was old.
+    pub(super) fn doubt_ceiling_if_old(&mut self, synced: &Vector) {
+        let (mark, roster) = (&self.history.mark, &self.roster);
+        let is_missed = |it: Stream| it.seat == roster.me().seat && !roster.held().lists(it);
+        if let Some(log) = &mut self.log
+            && !roster.status().caught_up
+            && (mark.closure).is_some_and(|it| !it.is_confirmed)
+            && synced.heads().any(|head| is_missed(head.stream))
+        {
+            let (is_due, floor) = (true, log.ceiling().floor);
+            log.append(&Event::Ceiling(CeilingRepair { is_due, floor }));
+        }
+    }
+
+    /// Makes the repair that is due, once the replica has caught up. No answer may count before.
+    pub(super) fn repair_ceiling(&mut self) -> Result<(), Stop> {
+        let Some(log) = self.log.as_ref().filter(|_| self.roster.status().caught_up) else {
+            return Ok(());
+        };
+        let (before, own) = (log.ceiling(), self.history.mark.best);
+        if std::mem::replace(&mut self.ceilings.is_repaired, true)
+            || (!before.is_due && log.harm.damaged_bytes == 0)
+            || (self.history.mark.closure).is_none_or(|it| it.is_confirmed)
+        {
+            return Ok(());
+        }
+        let told = self.ceilings.told.iter().flatten();
+        let (highest, mut floor) = (told.map(|it| it.1).fold(own, better), before.floor);
+        if highest != own {
+            self.rouse()?;
+            // What a peer has got since it was copied is younger than this start. What it had is held.
+            if !self.history.raise_ceiling(highest)? {
+                self.history.raise_ceiling(self.history.mark.best_held)?;
+            }
+            floor = self.history.mark.best;
+        }
+        let is_due = false;
+        let after = CeilingRepair { is_due, floor };
+        if let Some(log) = self.log.as_mut().filter(|_| after != before) {
+            log.append(&Event::Ceiling(after));
+            log.sync()?;
+        }
+        Ok(())
     }
 
     /// Fetches a closure that has waited for more peers, once they have spoken.

@@ -84,10 +84,19 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether a best that was found final has been beaten, by replicas that went on without the last
+    /// holder of its closure. Neither can then be vouched for.
+    fn is_final_best_beaten(&self) -> bool {
+        let Mark {
+            confirmed, best, ..
+        } = self.history.mark;
+        confirmed.is_some_and(|it| better(best, self.saved.best) != it)
+    }
+
     pub(super) fn best_answer(&self, settled: bool) -> Response {
         let answer = BestAnswer {
             best: self.saved.best,
-            settled,
+            settled: settled && !self.is_final_best_beaten(),
         };
         match self.is_closing() {
             false => Response::Best(answer),

@@ -206,6 +206,7 @@ impl Replica {
         let (before, machines) = (self.standing(), self.roster.machines());
         let latest = |at: &Self| at.roster.heard(from.seat).map(|heard| heard.from);
         let earlier = latest(self);
+        self.doubt_ceiling_if_old(&status.synced);
         for start in self.roster.hear(from, status) {
             self.append(&Event::Start(start));
         }

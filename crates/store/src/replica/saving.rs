@@ -126,6 +126,7 @@ impl Replica {
             self.roster.synced(self.has_stranded());
             self.announce();
         }
+        self.repair_ceiling()?;
         let (acknowledges, caught_up) = self.standing();
         let lacks_root = self.has_lost_root && self.history.mark.input_cost.is_none();
         let caught_up = caught_up && !self.has_stranded() && !lacks_root;

@@ -42,6 +42,7 @@ pub(super) fn replay(
         history.reached(end);
         proposed += u64::from(entry.proposed);
     }
+    history.raise_ceiling(log.ceiling().floor)?;
     Ok((proposed, resumed))
 }
 
