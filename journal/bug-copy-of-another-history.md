@@ -6,7 +6,7 @@
 
 **Cause.** The copy gets new keys and ports, but keeps the cluster's ID, which is all that a node checks of its folder. Its tombstone is then passed on like any entry.
 
-**Still open.** No fix was coded. A new ID would have to be written into every folder and catalogue at once. And `cluster up` cannot tell a copy from a folder that was moved, which would then refuse its own backups.
+**Left open at first.** No fix was coded. A new ID would have to be written into every folder and catalogue at once. And `cluster up` cannot tell a copy from a folder that was moved, which would then refuse its own backups.
 The manual says not to restore from such a copy.
 
-**Test.** `known_issue_a_copy_that_has_run_apart_brings_its_deletions_back`.
+**Fixed** by [checking tombstones before the catalogue opens](bugs/foreign-tombstones.md).

@@ -13,6 +13,7 @@ mod metrics;
 mod network;
 mod protocol;
 mod status;
+mod testimony;
 #[doc(hidden)]
 pub mod testing;
 mod transport;

@@ -6,6 +6,7 @@ use regraft_store::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::testimony::Testimony;
 use crate::{GroupStatus, Listing, Member, NodeName, NodeStatus};
 
 /// Why a client's request was not carried out, or is not known to have been.
@@ -148,6 +149,8 @@ pub(crate) enum Call {
     CatalogueRoom,
     /// Turns the first claim into one of so many bytes for the second. Answered by [`Answer::Fits`].
     Assign(GroupId, GroupId, u64),
+    /// Asks what its disk holds of the catalogue. Answered by [`Answer::Testimony`].
+    Testimony,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -163,6 +166,7 @@ pub(crate) enum Answer {
     Listing(Listing),
     Fits,
     Misplaced(Vec<Member>),
+    Testimony(Testimony),
 }
 
 /// The body of a reply.

@@ -1,5 +1,6 @@
 //! A node's data folder: a lock, the name of its owner, the libraries, and a folder for each replica.
 
+mod catalogue;
 mod inputs;
 mod libraries;
 mod listing;
@@ -119,10 +120,11 @@ impl DataFolder {
                  empty file `{OWNER_FILE}` will do"
             )));
         }
-        if let Some(mut log) = self.log(GroupId::CATALOGUE)?
-            && is_unmarked_catalogue(&*log)?
-        {
-            adopt_catalogue(&mut *log, self.cluster)?;
+        if let Some(mut log) = self.log(GroupId::CATALOGUE)? {
+            log.reload()?;
+            if is_unmarked_catalogue(&*log)? {
+                adopt_catalogue(&mut *log, self.cluster)?;
+            }
         }
         match write_private(&path, self.owner.as_bytes()) {
             // An earlier release kept no room back, but its file has a block to spare.

@@ -579,6 +579,9 @@ impl Driver {
                 || (self.group.host().0.data.iter()).for_each(|data| data.note_copied(group));
             self.group.stopwatch().time(note);
         }
+        if group == GroupId::CATALOGUE && new.ready && !old.ready {
+            (self.group.stopwatch()).time(|| self.group.host().end_vetting());
+        }
         if let (None, Some(_), Some(data)) =
             (old.input_cost, new.input_cost, &self.group.host().0.data)
         {

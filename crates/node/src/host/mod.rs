@@ -19,6 +19,7 @@ mod siting;
 mod stall;
 #[cfg(test)]
 mod tests;
+mod vetting;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -38,6 +39,7 @@ pub use serve::StartError;
 use crate::client::Connections;
 use crate::network::Network;
 use crate::protocol::{Answer, Call};
+use crate::testimony::Testimony;
 use crate::{Catalogue, Client, Error, GroupStatus, Listing, Member, NodeName, Reading};
 use data::DataFolder;
 use room::Room;
@@ -83,6 +85,8 @@ struct Shared {
     /// Whether all of its replicas have been caught up at once, with room to spare on its disk.
     has_had_room: AtomicBool,
     peers_room: Mutex<full::PeersRoom>,
+    /// What the catalogue's log held when it was vetted, until its replica is ready.
+    testimony: Mutex<Option<Testimony>>,
     /// Whether it has read the catalogue.
     joined: watch::Sender<bool>,
     /// Why the node has stopped, once it has.
@@ -139,6 +143,7 @@ impl Host {
             copying_turns: Arc::new(Semaphore::new(copying::AT_ONCE)),
             has_had_room: AtomicBool::new(false),
             peers_room: Mutex::default(),
+            testimony: Mutex::default(),
             joined: watch::Sender::new(false),
             stopped: watch::Sender::new(None),
         }));
@@ -297,6 +302,7 @@ impl Host {
             Call::Listing(group) => Ok(Answer::Listing(self.group(group)?.listing().clone())),
             Call::Misplaced(members) => Ok(Answer::Misplaced(self.misplaced(&members).await)),
             Call::CatalogueRoom => self.check_last_room().map(|()| Answer::Fits),
+            Call::Testimony => self.testimony().await.map(Answer::Testimony),
             Call::Status => Ok(Answer::Status(self.status())),
         };
         outcome.map_err(|error| match self.0.stopped.borrow().clone() {

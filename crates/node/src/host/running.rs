@@ -37,6 +37,16 @@ impl Host {
     /// Opens the replica of `driver`, and runs it.
     pub(super) fn launch(&self, driver: Driver) {
         let (opening, status) = (driver.opening(), driver.group().watch());
+        if driver.group().id() == GroupId::CATALOGUE && self.0.data.is_some() {
+            let (host, group) = (self.clone(), driver.group().clone());
+            return self.spawn(async move {
+                let vetted = host.vet_catalogue(&group).await;
+                pool::run(move || match vetted {
+                    Ok(()) => drive(driver),
+                    Err(cause) => host.fail(driver, Some(cause.into())),
+                });
+            });
+        }
         let work = move || drive(driver);
         match opening {
             Opening::Asleep => pool::run_in_background(work),

@@ -242,25 +242,3 @@ fn a_refused_start_leaves_an_earlier_releases_keys_and_ports() {
     expect_failure(cluster.try_up(1), 2, "cannot shrink");
     assert!(files() == before);
 }
-
-#[test]
-#[should_panic(expected = "the job is gone")]
-fn known_issue_a_copy_that_has_run_apart_brings_its_deletions_back() {
-    let cluster = Cluster::new(3);
-    let group = cluster.create_pairs(1);
-    expect_success(cluster.down());
-    let other = start_a_copy(&cluster);
-    succeed(&mut other.command(&["cluster", "delete", group.field("job")]));
-    expect_success(other.down());
-
-    std::fs::remove_dir_all(cluster.path("node0/data")).unwrap();
-    copy(&other.path("node0/data"), &cluster.path("node0/data"));
-    cluster.up(3);
-    for _ in 0..600 {
-        assert!(
-            !items(&cluster.status()["circuits"]).is_empty(),
-            "the job is gone"
-        );
-        std::thread::sleep(std::time::Duration::from_millis(100));
-    }
-}

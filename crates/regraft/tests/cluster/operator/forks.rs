@@ -1,36 +1,220 @@
-//! Copies from the history that a restore of the whole cluster has left behind.
+//! Copies from another history: one that a restore of the whole cluster has left behind, or one that
+//! has run apart. They delete no job, and bring back none that this cluster has deleted.
 
-use super::{copy, expect_success, items, wait};
-use crate::harness::{Cluster, succeed};
+use std::path::{Path, PathBuf};
 
-const NODES: [&str; 3] = ["node0", "node1", "node2"];
+use serde_json::Value;
+
+use super::{copy, expect_success, file_of, items, wait};
+use crate::harness::{Cluster, Group, eventually, succeed};
+
+/// How the restored nodes meet the others.
+#[derive(Clone, Copy, PartialEq)]
+enum Start {
+    /// The others never stop.
+    Last,
+    Together,
+    First,
+}
+
+/// Each way to start, with the size of the cluster and the number of restored nodes.
+const CASES: [(Start, usize, usize); 6] = [
+    (Start::Together, 3, 1),
+    (Start::Together, 3, 2),
+    (Start::Last, 3, 2),
+    (Start::First, 3, 2),
+    (Start::First, 5, 2),
+    (Start::Last, 5, 1),
+];
+
+/// The catalogue's nodes first.
+fn nodes(cluster: &Cluster) -> Vec<String> {
+    let file = file_of(cluster);
+    let mut names = Vec::from_iter(file.members().iter().map(|it| &it.name));
+    names.sort_by_key(|name| !file.catalogue_replicas().contains(name));
+    names.iter().map(ToString::to_string).collect()
+}
+
+fn folder(cluster: &Cluster, node: &str, name: &str) -> PathBuf {
+    cluster.path(node).join(name)
+}
+
+fn delete(cluster: &Cluster, group: &Group) {
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+}
+
+fn up(cluster: &Cluster) {
+    cluster.up(nodes(cluster).len());
+    expect_success(wait(cluster, "1m"));
+}
+
+fn back_up(cluster: &Cluster, name: &str) {
+    expect_success(cluster.down());
+    for node in nodes(cluster) {
+        copy(
+            &folder(cluster, &node, "data"),
+            &folder(cluster, &node, name),
+        );
+    }
+    up(cluster);
+}
+
+/// Has `fill` make the data folder of each of the `restored` nodes.
+fn restore(cluster: &Cluster, restored: &[String], start: Start, fill: impl Fn(&str, &Path)) {
+    match start {
+        Start::Last => restored.iter().for_each(|node| cluster.kill(node)),
+        _ => expect_success(cluster.down()),
+    }
+    for node in restored {
+        let data = folder(cluster, node, "data");
+        std::fs::remove_dir_all(&data).unwrap();
+        fill(node, &data);
+    }
+    if start == Start::First {
+        let mut running = Vec::from_iter(restored.iter().map(|node| cluster.run(node)));
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        let others = nodes(cluster)
+            .into_iter()
+            .filter(|it| !restored.contains(it));
+        running.extend(others.map(|node| cluster.run(&node)));
+        expect_success(wait(cluster, "1m"));
+    }
+    up(cluster);
+}
+
+fn copy_of<'a>(source: &'a Cluster, name: &'a str) -> impl Fn(&str, &Path) + 'a {
+    move |node, data| copy(&folder(source, node, name), data)
+}
+
+/// Demands that `kept` is whole and the only job, and that no disk holds `deleted`.
+fn expect_only(cluster: &Cluster, kept: &Group, saved: &[Value], deleted: &Group) {
+    let status = cluster.status();
+    let jobs = Vec::from_iter(items(&status["circuits"]).iter().map(|it| &it["job"]));
+    assert_eq!(jobs, [kept.field("job")]);
+    kept.expect_contents(&kept.replicas(), saved);
+    eventually("the deleted job's folders are gone", || {
+        (deleted.replicas().iter()).all(|node| !deleted.folder(node).exists())
+    });
+}
+
+/// Goes back from Tuesday, by when a job was deleted, to Monday, and deletes another. Then `act`s.
+fn after_a_whole_restore(size: usize, act: impl FnOnce(&Cluster, &[String])) {
+    let cluster = Cluster::new(size);
+    let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
+    let nodes = nodes(&cluster);
+    back_up(&cluster, "monday");
+    delete(&cluster, &kept);
+    expect_success(cluster.down());
+    for node in &nodes {
+        let [monday, tuesday, data] =
+            ["monday", "tuesday", "data"].map(|it| folder(&cluster, node, it));
+        std::fs::rename(&data, tuesday).unwrap();
+        copy(&monday, &data);
+    }
+    up(&cluster);
+    let saved = kept.save(&kept.cancellations(0..2));
+    delete(&cluster, &deleted);
+    act(&cluster, &nodes);
+    expect_only(&cluster, &kept, &saved, &deleted);
+}
 
 #[test]
-#[should_panic(expected = "the job is gone")]
-fn known_issue_a_copy_from_before_a_whole_restore_deletes_a_job_again() {
-    let cluster = Cluster::new(3);
-    let group = cluster.create_pairs(2);
-    let while_down = |nodes: &[&str], from: &str, to: &str| {
-        expect_success(cluster.down());
-        for node in nodes {
-            let [from, to] = [from, to].map(|folder| cluster.path(node).join(folder));
-            if to.exists() {
-                std::fs::remove_dir_all(&to).unwrap();
-            }
-            copy(&from, &to);
+fn a_copy_from_before_a_whole_restore_deletes_no_job_again() {
+    for (start, size, count) in CASES {
+        after_a_whole_restore(size, |cluster, nodes| {
+            restore(cluster, &nodes[..count], start, copy_of(cluster, "tuesday"));
+        });
+    }
+}
+
+#[test]
+fn nor_do_such_copies_on_every_node_two_at_a_time() {
+    after_a_whole_restore(7, |cluster, nodes| {
+        for pair in nodes.chunks(2) {
+            restore(cluster, pair, Start::Last, copy_of(cluster, "tuesday"));
         }
-        cluster.up(3);
-        expect_success(wait(&cluster, "1m"));
-    };
-    while_down(&NODES, "data", "monday");
-    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
-    while_down(&NODES, "data", "tuesday");
+    });
+}
 
-    while_down(&NODES, "monday", "data");
-    let saved = group.save(&group.cancellations(0..2));
-    group.expect_contents(&NODES, &saved);
+#[test]
+fn nor_do_the_very_folders_that_the_whole_restore_replaced() {
+    for (start, size) in [(Start::Last, 3), (Start::Together, 5)] {
+        after_a_whole_restore(size, |cluster, nodes| {
+            restore(cluster, &nodes[..2], start, |node, data| {
+                std::fs::rename(folder(cluster, node, "tuesday"), data).unwrap();
+            });
+        });
+    }
+}
 
-    while_down(&NODES[..1], "tuesday", "data");
-    let listed = items(&cluster.status()["circuits"]).len();
-    assert_eq!(listed, 1, "the job is gone");
+/// Makes the folders of a stopped cluster as 0.2.0 left them.
+fn unmark(cluster: &Cluster) {
+    for node in nodes(cluster) {
+        let file = format!("data/groups/{}/identity", "0".repeat(32));
+        std::fs::remove_file(folder(cluster, &node, &file)).unwrap();
+    }
+}
+
+fn restore_from_a_copy_that_has_run_apart(
+    (start, size, count): (Start, usize, usize),
+    age: fn(&Cluster),
+) {
+    let (cluster, other) = (Cluster::new(size), Cluster::unstarted());
+    let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
+    let saved = kept.save(&kept.cancellations(0..2));
+    delete(&cluster, &deleted);
+    expect_success(cluster.down());
+    copy(&cluster.path("."), &other.path(""));
+    up(&other);
+    delete(&other, &kept);
+    expect_success(other.down());
+    [&cluster, &other].into_iter().for_each(age);
+    if start == Start::Last {
+        up(&cluster);
+    }
+    restore(
+        &cluster,
+        &nodes(&cluster)[..count],
+        start,
+        copy_of(&other, "data"),
+    );
+    expect_only(&cluster, &kept, &saved, &deleted);
+}
+
+#[test]
+fn a_copy_that_has_run_apart_brings_no_deletion_back() {
+    for case in CASES {
+        restore_from_a_copy_that_has_run_apart(case, |_| ());
+    }
+}
+
+#[test]
+fn nor_does_one_that_an_earlier_release_has_run() {
+    for case in CASES {
+        restore_from_a_copy_that_has_run_apart(case, unmark);
+    }
+}
+
+#[test]
+fn a_deletion_outlives_old_copies_of_two_of_its_three_holders() {
+    for (start, age) in [
+        (Start::Together, unmark as fn(&Cluster)),
+        (Start::Together, |_| ()),
+        (Start::First, |_| ()),
+    ] {
+        let cluster = Cluster::new(3);
+        let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
+        back_up(&cluster, "monday");
+        let saved = kept.save(&kept.cancellations(0..2));
+        delete(&cluster, &deleted);
+        expect_success(cluster.down());
+        age(&cluster);
+        restore(
+            &cluster,
+            &nodes(&cluster)[..2],
+            start,
+            copy_of(&cluster, "monday"),
+        );
+        expect_only(&cluster, &kept, &saved, &deleted);
+    }
 }
