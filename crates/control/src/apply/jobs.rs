@@ -1,0 +1,92 @@
+//! Submitting, stopping and deleting jobs.
+
+use super::{Checked, require, require_at_most, require_short, require_valid};
+use crate::command::Refusal;
+use crate::ids::{CircuitId, ClusterEpoch, JobKey};
+use crate::index::Change;
+use crate::job::{Circuit, Job, Submission};
+use crate::state::State;
+
+const MAX_JOBS: usize = 100_000;
+const MAX_CIRCUITS: usize = 100_000;
+const MAX_OPTIONS_BYTES: usize = 64 << 10;
+
+impl State {
+    pub(super) fn begin_epoch(&mut self, epoch: ClusterEpoch) -> Checked {
+        if self.tables.submitted.contains_key(&epoch) {
+            return require(epoch == self.version().epoch, Refusal::Superseded);
+        }
+        self.tables.submitted.insert(epoch, 0);
+        self.tables.version.epoch = epoch;
+        Ok(())
+    }
+
+    fn count_circuits(&mut self, change: Change, job: JobKey, circuits: &[Circuit]) {
+        for (place, circuit) in (0..).zip(circuits) {
+            self.index
+                .count_circuit(change, CircuitId { job, place }, circuit);
+        }
+    }
+
+    pub(super) fn submit(&mut self, submission: Submission, names: Vec<String>) -> Checked<JobKey> {
+        if let Some(key) = self.job_with_id(&submission.id) {
+            let job = &self.jobs()[&key];
+            let is_retry =
+                job.submission == submission && job.circuits.iter().map(|it| &it.name).eq(&names);
+            return require_valid(is_retry, "another job has that ID").map(|()| key);
+        }
+        require_valid(!names.is_empty(), "a job needs a circuit")?;
+        require_at_most(self.jobs().len() + 1, MAX_JOBS, "jobs")?;
+        require_at_most(names.len(), MAX_CIRCUITS, "circuits")?;
+        require_at_most(
+            submission.options.len(),
+            MAX_OPTIONS_BYTES,
+            "bytes of options",
+        )?;
+        require_short(names.iter().chain([&submission.id]).chain(&submission.name))?;
+
+        let epoch = self.version().epoch;
+        let submitted = self.tables.submitted.entry(epoch).or_default();
+        let key = JobKey {
+            epoch,
+            number: *submitted,
+        };
+        *submitted = submitted.saturating_add(1);
+        let job = Job {
+            submission,
+            submitted_ms: self.now_ms(),
+            stopped_ms: None,
+            finished_ms: None,
+            circuits: names
+                .into_iter()
+                .map(|name| Circuit {
+                    name,
+                    ..Circuit::default()
+                })
+                .collect(),
+        };
+        self.count_circuits(Change::Add, key, &job.circuits);
+        self.tables.jobs.insert(key, job);
+        Ok(key)
+    }
+
+    pub(super) fn stop(&mut self, key: JobKey) -> Checked {
+        let now_ms = self.now_ms();
+        let job = self.tables.jobs.get_mut(&key).ok_or(Refusal::NoSuchJob)?;
+        if job.finished_ms.is_none() {
+            job.stopped_ms.get_or_insert(now_ms);
+        }
+        Ok(())
+    }
+
+    pub(super) fn delete(&mut self, key: JobKey) -> Checked {
+        let Some(job) = self.tables.jobs.remove(&key) else {
+            return require(self.job_register().is_deleted(key), Refusal::NoSuchJob);
+        };
+        self.count_circuits(Change::Remove, key, &job.circuits);
+        for group in self.index.groups_of_job(key) {
+            self.remove_group(group);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,151 @@
+//! What the log holds. It is stored, so variants and fields keep their order, and a new format gets a
+//! new variant.
+
+use regraft_store::{GroupId, Seat, Wire};
+use serde::{Deserialize, Serialize};
+
+use crate::group::NewGroup;
+use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId};
+use crate::job::{Best, Ending, Input, Round, Submission};
+use crate::node::{Condition, Profile};
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proposal {
+    /// Commands that are applied in order, each by itself.
+    V1 {
+        /// The cluster's time, as its leader has counted on from the last proposal. An earlier one
+        /// than that changes nothing.
+        now_ms: u64,
+        /// None, if only the time is to move.
+        commands: Vec<Command>,
+    },
+}
+
+impl Wire for Proposal {}
+
+/// Shows that a command comes from a circuit's current owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// The circuit.
+    pub circuit: CircuitId,
+    /// Its [epoch](crate::Circuit::epoch) when the owner was assigned.
+    pub epoch: u32,
+}
+
+/// One change. Any may be sent again after a lost answer, and then does nothing a second time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Follows a whole restore or a forced recovery, so that no forgotten job's key is given again.
+    BeginEpoch(ClusterEpoch),
+
+    /// Adds a node, or takes the new profile of one that has started again. Another data folder may take
+    /// over the name of a node that is down, with its seats.
+    Join(Profile),
+    /// Records what the leader hears of a node.
+    Mark(NodeId, Condition),
+    /// Has a node hand over its seats, its circuits and its vote.
+    Drain(NodeId),
+    /// Forgets a node that has no seat.
+    Remove(NodeId),
+
+    /// Seats a new group on these nodes.
+    Place(NewGroup, Vec<NodeId>),
+    /// Gives a seat to another node.
+    Reseat {
+        /// The group.
+        group: GroupId,
+        /// The seat.
+        seat: Seat,
+        /// The generation that it must still have.
+        generation: u32,
+        /// The new holder.
+        to: NodeId,
+    },
+    /// Adds a seat to a group that has fewer than five.
+    Widen(GroupId, NodeId),
+    /// Records whether a replica holds all that its group has saved.
+    Report {
+        /// The group.
+        group: GroupId,
+        /// The replica's seat.
+        seat: Seat,
+        /// The generation under which it holds that.
+        generation: u32,
+        /// Whether it does.
+        is_caught_up: bool,
+    },
+    /// Says that a former holder's log is merged into the group, or into its successor.
+    Release(GroupId, NodeId),
+    /// Has a new group stand for one that has lost its majority, whose holders all become former ones.
+    Succeed {
+        /// The old group.
+        lost: GroupId,
+        /// One that has been placed, and seeded from a survivor.
+        successor: GroupId,
+    },
+
+    /// Begins a job with circuits of these names. Its time runs from now.
+    Submit(Submission, Vec<String>),
+    /// Says that a circuit's input is saved, so that it can have an owner.
+    Upload(CircuitId, Input),
+    /// Brings a job's deadline forward to now.
+    Stop(JobKey),
+    /// Deletes a job with all of its groups.
+    Delete(JobKey),
+
+    /// Deposes the owner of this epoch, if there is one, for this node.
+    Assign(Fence, NodeId),
+    /// Cuts a circuit anew.
+    CommitRound(Fence, Round),
+    /// Reports a best. One that is no cheaper than the last changes nothing.
+    Improve(Fence, Best),
+    /// Ends a circuit, for good.
+    Finish(Fence, Ending),
+}
+
+/// What a command that is accepted returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Applied {
+    /// Nothing.
+    Done,
+    /// The node that has joined.
+    Node(NodeId),
+    /// The job that has been submitted.
+    Job(JobKey),
+}
+
+/// Why a command has changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
+pub enum Refusal {
+    #[error("there is no such node")]
+    NoSuchNode,
+    #[error("there is no such group")]
+    NoSuchGroup,
+    #[error("there is no such job")]
+    NoSuchJob,
+    #[error("a running node at {0} has that name")]
+    NameInUse(String),
+    #[error("the node still holds {0} replicas; drain it, or add a machine that can take them")]
+    StillHolds(usize),
+    #[error("the node is down, full or leaving, or holds the group already")]
+    Unfit,
+    #[error("too few nodes have room for {0} bytes")]
+    NoRoom(u64),
+    #[error("only {0} storing machines are up, and saving needs three")]
+    TooFewMachines(usize),
+    #[error("too few of the group's replicas are up and caught up to copy from")]
+    TooFewPeers,
+    #[error("another decision has come first")]
+    Superseded,
+    #[error("the circuit has finished")]
+    Finished,
+    #[error("the result is worse than a best that was reported")]
+    WorseThanBest,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// What came of a command.
+pub type Outcome = Result<Applied, Refusal>;

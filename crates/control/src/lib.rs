@@ -1,0 +1,40 @@
+//! Control decides the five things on which a whole cluster must agree: who is a member, where a group
+//! lives, which round is current, whether a job exists, and what its result is.
+//!
+//! ```text
+//! clients, owners, nodes ── commands ──┐
+//!                                      ▼
+//! heartbeats ──▶ Planner ── commands ──▶ the log ──▶ State::apply ──▶ Assignment, for each node
+//!                   ▲                                     │
+//!                   └─────────────── reads ───────────────┘
+//! ```
+//!
+//! Nothing here has a clock, a socket or a random number, and nothing holds a gate or a diff.
+//! [`State::apply`] only checks and records. Every choice, such as a group's nodes, is made on the
+//! leader and spelt out in its command, so a later release may choose otherwise and still replay the log.
+
+mod apply;
+mod assignment;
+mod command;
+mod group;
+mod health;
+mod ids;
+mod index;
+mod job;
+mod node;
+mod placement;
+mod planner;
+mod state;
+mod tables;
+
+pub use assignment::{Assignment, Duty, Holding, Ownership};
+pub use command::{Applied, Command, Fence, Outcome, Proposal, Refusal};
+pub use group::{Group, Holder, NewGroup, Stage};
+pub use health::Health;
+pub use ids::{CircuitId, ClusterEpoch, FolderId, JobKey, NodeId, Version};
+pub use job::{Best, Circuit, Ending, Input, Job, JobRegister, Pick, Round, Stored, Submission};
+pub use node::{Condition, Node, Profile};
+pub use placement::Placer;
+pub use planner::{Heartbeat, Planner, wanted_voters};
+pub use state::State;
+pub use tables::Settings;

@@ -1,0 +1,202 @@
+//! All that control has decided.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use regraft_store::{GroupId, Wire, quorum};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::command::Refusal;
+use crate::group::{Group, Holder};
+use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId, Version};
+use crate::index::{Change, Index};
+use crate::job::{Circuit, Job, JobRegister};
+use crate::node::Node;
+use crate::tables::{Settings, Tables};
+
+/// See the module. Two that began alike and have applied the same proposals are equal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct State {
+    pub(crate) tables: Tables,
+    pub(crate) index: Index,
+}
+
+/// A snapshot. A new format gets a new variant.
+#[derive(Serialize, Deserialize)]
+enum Snapshot<'a> {
+    V1(Cow<'a, Tables>),
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        Snapshot::V1(Cow::Borrowed(&self.tables)).serialize(out)
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
+        let Snapshot::V1(tables) = Snapshot::deserialize(source)?;
+        match tables.are_consistent() {
+            true => Ok(Self::of(tables.into_owned())),
+            false => Err(de::Error::custom("a snapshot contradicts itself")),
+        }
+    }
+}
+
+impl Wire for State {}
+
+impl State {
+    /// A cluster with no node and no job.
+    pub fn new(settings: Settings, epoch: ClusterEpoch) -> Self {
+        Self::of(Tables {
+            settings,
+            version: Version {
+                epoch,
+                proposals: 0,
+            },
+            now_ms: 0,
+            joined: 0,
+            submitted: BTreeMap::from([(epoch, 0)]),
+            nodes: BTreeMap::new(),
+            groups: BTreeMap::new(),
+            jobs: BTreeMap::new(),
+        })
+    }
+
+    fn of(tables: Tables) -> Self {
+        Self {
+            index: Index::of(&tables),
+            tables,
+        }
+    }
+
+    /// What the cluster was made with.
+    pub fn settings(&self) -> Settings {
+        self.tables.settings
+    }
+
+    /// How far it has got.
+    pub fn version(&self) -> Version {
+        self.tables.version
+    }
+
+    /// The cluster's time at the last proposal. It never goes back.
+    pub fn now_ms(&self) -> u64 {
+        self.tables.now_ms
+    }
+
+    /// The members.
+    pub fn nodes(&self) -> &BTreeMap<NodeId, Node> {
+        &self.tables.nodes
+    }
+
+    /// The groups of all jobs.
+    pub fn groups(&self) -> &BTreeMap<GroupId, Group> {
+        &self.tables.groups
+    }
+
+    /// The jobs that are not deleted.
+    pub fn jobs(&self) -> &BTreeMap<JobKey, Job> {
+        &self.tables.jobs
+    }
+
+    /// One member.
+    pub fn node(&self, id: NodeId) -> Result<&Node, Refusal> {
+        self.nodes().get(&id).ok_or(Refusal::NoSuchNode)
+    }
+
+    /// The member with this name.
+    pub fn node_named(&self, name: &str) -> Option<NodeId> {
+        self.nodes()
+            .iter()
+            .find(|(_, it)| it.profile.name == name)
+            .map(|(&id, _)| id)
+    }
+
+    /// One group.
+    pub fn group(&self, id: GroupId) -> Result<&Group, Refusal> {
+        self.groups().get(&id).ok_or(Refusal::NoSuchGroup)
+    }
+
+    /// The group that has the records of `id` now: itself, or its last successor.
+    pub fn resolve(&self, mut id: GroupId) -> GroupId {
+        while let Some(next) = self.groups().get(&id).and_then(|it| it.successor) {
+            id = next;
+        }
+        id
+    }
+
+    /// The job that its client calls `id`.
+    pub fn job_with_id(&self, id: &str) -> Option<JobKey> {
+        self.jobs()
+            .iter()
+            .find(|(_, it)| it.submission.id == id)
+            .map(|(&key, _)| key)
+    }
+
+    /// One circuit.
+    pub fn circuit(&self, id: CircuitId) -> Result<&Circuit, Refusal> {
+        let job = self.jobs().get(&id.job);
+        job.and_then(|it| it.circuits.get(id.place as usize))
+            .ok_or(Refusal::NoSuchJob)
+    }
+
+    /// Tells which jobs are deleted.
+    pub fn job_register(&self) -> JobRegister {
+        JobRegister {
+            submitted: self.tables.submitted.clone(),
+            kept: self.jobs().keys().copied().collect(),
+        }
+    }
+
+    /// Whether `node` owns no circuit and has no log that is needed, so that it can be switched off.
+    pub fn is_drained(&self, node: NodeId) -> bool {
+        let load = self.index.load(node);
+        load.groups.is_empty() && load.circuits.is_empty()
+    }
+
+    /// Whether a replica can be copied from.
+    pub(crate) fn is_serving(&self, holder: &Holder) -> bool {
+        holder.behind_since_ms.is_none() && self.nodes()[&holder.node].is_up()
+    }
+
+    pub(crate) fn serving(&self, group: &Group) -> usize {
+        group.seats.iter().filter(|it| self.is_serving(it)).count()
+    }
+
+    pub(crate) fn has_majority(&self, group: &Group) -> bool {
+        self.serving(group) >= quorum(group.seats.len())
+    }
+
+    /// The memory of `node` that is not set aside.
+    pub(crate) fn free_bytes(&self, node: NodeId) -> u64 {
+        let memory_bytes = self.nodes()[&node].profile.memory_bytes;
+        memory_bytes.saturating_sub(self.index.load(node).reserved_bytes())
+    }
+
+    pub(crate) fn insert_group(&mut self, id: GroupId, mut group: Group) {
+        group.changed = self.tables.version.proposals;
+        self.index.count_group(Change::Add, id, &group);
+        self.tables.groups.insert(id, group);
+    }
+
+    pub(crate) fn remove_group(&mut self, id: GroupId) -> Group {
+        let group = self.tables.groups.remove(&id).expect("it was looked up");
+        self.index.count_group(Change::Remove, id, &group);
+        group
+    }
+
+    pub(crate) fn edit_group(&mut self, id: GroupId, work: impl FnOnce(&mut Group)) {
+        let mut group = self.remove_group(id);
+        work(&mut group);
+        self.insert_group(id, group);
+    }
+
+    pub(crate) fn edit_circuit(&mut self, id: CircuitId, work: impl FnOnce(&mut Circuit)) {
+        let job = self.tables.jobs.get_mut(&id.job).expect("it was looked up");
+        let circuit = &mut job.circuits[id.place as usize];
+        self.index.count_circuit(Change::Remove, id, circuit);
+        work(circuit);
+        self.index.count_circuit(Change::Add, id, circuit);
+    }
+}

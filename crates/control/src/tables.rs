@@ -1,0 +1,79 @@
+//! What a snapshot stores. All else is derived from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use regraft_store::{GroupId, MAX_REPLICAS};
+use serde::{Deserialize, Serialize};
+
+use crate::group::Group;
+use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId, Version};
+use crate::job::{Circuit, Job};
+use crate::node::Node;
+
+/// No group or owner is larger, so no sum of sizes overflows.
+pub(crate) const MAX_BYTES: u64 = 1 << 40;
+
+/// What is chosen when a cluster is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How long a node is silent before its seats go to others.
+    pub repair_after_ms: u64,
+    /// Whether a cluster of fewer than three storing machines takes groups.
+    pub allows_few_hosts: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tables {
+    pub settings: Settings,
+    pub version: Version,
+    pub now_ms: u64,
+    /// How many nodes have ever joined.
+    pub joined: u64,
+    /// How many jobs each epoch of this history has had.
+    pub submitted: BTreeMap<ClusterEpoch, u64>,
+    pub nodes: BTreeMap<NodeId, Node>,
+    pub groups: BTreeMap<GroupId, Group>,
+    pub jobs: BTreeMap<JobKey, Job>,
+}
+
+impl Tables {
+    pub fn circuits(&self) -> impl Iterator<Item = (CircuitId, &Circuit)> {
+        self.jobs.iter().flat_map(|(&job, it)| {
+            (0..)
+                .map(move |place| CircuitId { job, place })
+                .zip(&it.circuits)
+        })
+    }
+
+    /// Whether all that they refer to exists, as it does after any commands.
+    pub fn are_consistent(&self) -> bool {
+        self.groups.values().all(|it| self.is_consistent_group(it))
+            && self
+                .circuits()
+                .all(|(_, it)| self.is_consistent_circuit(it))
+    }
+
+    fn is_consistent_group(&self, group: &Group) -> bool {
+        let holders = BTreeSet::from_iter(group.log_holders());
+        let next = |it: &&Group| self.groups.get(&it.successor?);
+        let line = std::iter::successors(Some(group), next).take(self.groups.len());
+        let last = line.take_while(|it| it.job == group.job).last();
+        holders.len() == group.seats.len() + group.former.len()
+            && holders.iter().all(|node| self.nodes.contains_key(node))
+            && group.seats.len() <= MAX_REPLICAS
+            && group.seats.is_empty() != group.is_kept_whole()
+            && last.is_some_and(|it| it.successor.is_none())
+            && group.bytes <= MAX_BYTES
+            && self.jobs.contains_key(&group.job)
+    }
+
+    fn is_consistent_circuit(&self, circuit: &Circuit) -> bool {
+        let can_be_owned = circuit.input.is_some() && circuit.ending.is_none();
+        (circuit.owner).is_none_or(|node| can_be_owned && self.nodes.contains_key(&node))
+            && circuit.input.is_none_or(|it| it.owner_bytes <= MAX_BYTES)
+            && circuit
+                .regions
+                .iter()
+                .all(|it| self.groups.contains_key(it))
+    }
+}

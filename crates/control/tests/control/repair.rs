@@ -1,0 +1,222 @@
+use regraft_control::*;
+use regraft_store::Seat;
+
+use crate::fleet::*;
+
+const SETTLED_MS: u64 = REPAIR_AFTER_MS + 30_000;
+
+fn busy(nodes: u64, zones: u64, groups: usize) -> Fleet {
+    let mut fleet = Fleet::new(nodes, zones);
+    fleet.night(&vec![10 * MIB; groups]);
+    assert_eq!(fleet.wait(5_000), []);
+    fleet
+}
+
+#[test]
+fn sixteen_of_24_nodes_die_two_at_a_time_and_every_group_is_whole_again() {
+    let mut fleet = busy(24, 0, 60);
+    for pair in fleet.live().chunks(2).take(8) {
+        fleet.silent.extend(pair);
+        fleet.wait(5_000);
+        assert!(fleet.state.health().short_groups > 0);
+        assert_eq!(fleet.state.health().groups_without_majority, 0);
+        fleet.night(&[MIB; 3]);
+        fleet.wait(SETTLED_MS);
+        assert_eq!(fleet.state.health(), Health::default());
+    }
+}
+
+#[test]
+fn a_short_partition_moves_nothing() {
+    let mut fleet = busy(24, 3, 60);
+    for _ in 0..3 {
+        fleet.silent.extend((0..24).step_by(3).map(NodeId));
+        assert_eq!(moves(&fleet.wait(REPAIR_AFTER_MS - 2_000)), []);
+        fleet.silent.clear();
+        assert_eq!(moves(&fleet.wait(3_000)), []);
+    }
+    assert_eq!(fleet.state.health(), Health::default());
+}
+
+#[test]
+fn a_new_or_paused_leader_listens_before_it_judges() {
+    for is_new in [true, false] {
+        let mut fleet = busy(12, 0, 20);
+        fleet.silent.insert(NodeId(0));
+        fleet.wait(5_000);
+        fleet.now_ms += 2 * REPAIR_AFTER_MS;
+        if is_new {
+            fleet.planner = Planner::new(fleet.now_ms);
+        }
+        fleet.silent.extend(fleet.live());
+        assert_eq!(fleet.wait(3_000), []);
+        fleet.silent.clear();
+        assert_eq!(
+            fleet.wait(SETTLED_MS),
+            [Command::Mark(NodeId(0), Condition::Up)]
+        );
+    }
+}
+
+#[test]
+fn a_change_of_leaders_does_not_put_repair_off() {
+    let mut fleet = busy(12, 0, 20);
+    fleet.silent.insert(NodeId(0));
+    for _ in 0..7 {
+        fleet.planner = Planner::new(fleet.now_ms);
+        fleet.wait(REPAIR_AFTER_MS / 6);
+    }
+    assert_eq!(fleet.state.health(), Health::default());
+}
+
+#[test]
+fn a_lost_zone_leaves_every_majority_and_its_successor_takes_its_part() {
+    let mut fleet = busy(24, 3, 60);
+    fleet.silent.extend((0..24).step_by(3).map(NodeId));
+    fleet.wait(5_000);
+    assert_eq!(fleet.state.health().groups_without_majority, 0);
+    fleet.wait(SETTLED_MS);
+    let lacking = Health {
+        groups_in_one_zone: 60,
+        lacking_zones: vec!["z0".into()],
+        ..Health::default()
+    };
+    assert_eq!(fleet.state.health(), lacking);
+    assert_eq!(fleet.most_seats_in_a_zone(), 3);
+
+    fleet.propose(
+        (24..48)
+            .step_by(3)
+            .map(|it| Command::Join(profile(it, 3)))
+            .collect(),
+    );
+    assert_eq!(moves(&fleet.wait(SETTLED_MS)).len(), 60);
+    assert_eq!(fleet.state.health(), Health::default());
+}
+
+#[test]
+fn copies_are_bounded_for_each_node_and_groups_at_risk_go_first() {
+    let mut fleet = Fleet::new(8, 0);
+    fleet.stuck.extend(fleet.live());
+    let job = fleet.submit(1);
+    for number in 0..200 {
+        let (group, first) = (fleet.new_group(job, Some(0), MIB), u64::from(number >= 10));
+        fleet
+            .run(Command::Place(
+                group,
+                (first..first + 5).map(NodeId).collect(),
+            ))
+            .unwrap();
+    }
+    let dead = [NodeId(0), NodeId(1)];
+    fleet.silent.extend(dead);
+    let lost = |group: &Group| group.nodes().filter(|it| dead.contains(it)).count();
+    let before = fleet.state.clone();
+    let moved = moves(&fleet.wait(SETTLED_MS));
+    assert!(moved[..10].iter().all(|it| lost(&before.groups()[it]) == 2));
+    for node in fleet.live() {
+        let seats = fleet.state.groups().values().flat_map(|it| &it.seats);
+        assert!(
+            seats
+                .filter(|it| it.node == node && it.behind_since_ms.is_some())
+                .count()
+                <= 8
+        );
+    }
+    assert_eq!(fleet.state.health().repairs, moved.len());
+    fleet.stuck.clear();
+    fleet.wait(SETTLED_MS);
+    assert_eq!(fleet.state.health(), Health::default());
+}
+
+#[test]
+fn a_node_that_never_catches_up_gives_its_seat_to_another() {
+    let mut fleet = busy(7, 0, 1);
+    let group = *fleet.state.groups().keys().next().unwrap();
+    fleet.silent.insert(fleet.nodes_of(group)[0]);
+    fleet.stuck.extend(fleet.live());
+    fleet.wait(SETTLED_MS);
+    fleet.stuck = [fleet.nodes_of(group)[0]].into();
+    fleet.wait(14 * 60_000);
+    assert_eq!(fleet.state.health().short_groups, 1);
+    fleet.wait(60_000);
+    assert_eq!(fleet.state.health(), Health::default());
+}
+
+#[test]
+fn a_group_without_a_majority_keeps_its_seats_and_gets_a_successor_that_all_merge_into() {
+    let mut fleet = busy(10, 0, 1);
+    let group = *fleet.state.groups().keys().next().unwrap();
+    let holders = fleet.nodes_of(group);
+    let to = fleet
+        .live()
+        .into_iter()
+        .find(|it| !holders.contains(it))
+        .unwrap();
+    fleet.silent.extend(&holders[..3]);
+    fleet.wait(10_000);
+    let reseat = Command::Reseat {
+        group,
+        seat: Seat(0),
+        generation: 0,
+        to,
+    };
+    assert_eq!(fleet.run(reseat), Err(Refusal::TooFewPeers));
+    assert_eq!(fleet.state.resolve(group), group);
+
+    fleet.wait(10_000);
+    let successor = fleet.state.resolve(group);
+    assert_eq!(fleet.state.health(), Health::default());
+    assert_eq!(fleet.state.groups()[&group].former, holders[..3]);
+    let told = fleet
+        .state
+        .assignment(holders[0], fleet.mirrors[&holders[0]].version)
+        .unwrap();
+    assert_eq!(told.groups[&group].duty, Duty::MergeInto(successor));
+    fleet.silent.clear();
+    fleet.wait(2_000);
+    assert_eq!(fleet.state.groups()[&group].former, []);
+}
+
+#[test]
+fn groups_grow_to_five_as_machines_join() {
+    let mut fleet = busy(3, 0, 20);
+    assert_eq!(fleet.state.health(), Health::default());
+    fleet.propose((3..6).map(|it| Command::Join(profile(it, 0))).collect());
+    assert_eq!(fleet.state.health().short_groups, 20);
+    fleet.wait(20_000);
+    assert!(fleet.state.groups().values().all(|it| it.seats.len() == 5));
+    assert_eq!(fleet.state.health(), Health::default());
+}
+
+#[test]
+fn drained_nodes_hand_over_one_seat_of_a_group_at_a_time() {
+    let mut fleet = busy(8, 0, 40);
+    let leaving = [0, 1, 2].map(NodeId);
+    fleet.propose(leaving.map(Command::Drain).into());
+    assert!(matches!(
+        fleet.run(Command::Remove(NodeId(0))),
+        Err(Refusal::StillHolds(_))
+    ));
+    for _ in 0..60 {
+        fleet.step();
+        for group in fleet.state.groups().values() {
+            assert!(
+                group
+                    .seats
+                    .iter()
+                    .filter(|it| it.behind_since_ms.is_some())
+                    .count()
+                    <= 1
+            );
+        }
+    }
+    for node in leaving {
+        assert!(fleet.state.is_drained(node));
+        fleet.run(Command::Remove(node)).unwrap();
+    }
+    assert_eq!(
+        (fleet.state.nodes().len(), fleet.state.health()),
+        (5, Health::default())
+    );
+}
