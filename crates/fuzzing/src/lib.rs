@@ -5,6 +5,7 @@
 //! few seconds, and `fuzz/run` hands the same targets to libFuzzer.
 
 mod bytes;
+mod control;
 mod jobs;
 mod lease;
 mod log;
@@ -50,4 +51,6 @@ pub const TARGETS: &[Target] = targets![
     jobs::catalogue: catalogue_seeds,
     jobs::announcement: announcement_seeds,
     jobs::rewrites: rewrites_seeds,
+    control::snapshot: snapshot_seeds,
+    control::proposal: proposal_seeds,
 ];

@@ -80,7 +80,7 @@ fn fewer_than_three_machines_take_groups_only_if_the_cluster_was_made_so() {
 #[test]
 fn nodes_fill_by_their_memory_until_nearly_all_of_it_is_used() {
     for nodes in [8, 9, 12, 23] {
-        let memory = |node: u64| if node % 2 == 0 { 100 } else { 300 };
+        let memory = |node: u64| if node.is_multiple_of(2) { 100 } else { 300 };
         let profiles = (0..nodes).map(|it| Profile {
             memory_bytes: memory(it),
             ..profile(it, 0)

@@ -1,0 +1,66 @@
+//! Control's snapshots and proposals.
+
+use regraft_control::{Command, NewGroup, Placer, Planner, Proposal, State};
+use regraft_store::{GroupId, Wire};
+
+const SNAPSHOT: &[u8] = include_bytes!("../../control/testdata/snapshot-1");
+
+fn stored() -> State {
+    State::from_bytes(SNAPSHOT).expect("a valid seed")
+}
+
+/// Does with `state` all that a leader does. It must read back the same before and after.
+fn lead(mut state: State) {
+    let mut planner = Planner::new(state.now_ms());
+    for _ in 0..6 {
+        assert_eq!(State::from_bytes(&state.to_bytes()).as_ref(), Ok(&state));
+        assert!(state.health().short_groups <= state.groups().len());
+        assert!(
+            state
+                .nodes()
+                .keys()
+                .all(|&it| state.assignment(it, None).is_ok())
+        );
+        let now_ms = state.now_ms().saturating_add(1_000);
+        let commands = planner.plan(&state, now_ms);
+        state.apply(Proposal::V1 { now_ms, commands });
+    }
+}
+
+pub fn snapshot_seeds() -> Vec<Vec<u8>> {
+    vec![SNAPSHOT.into()]
+}
+
+pub fn snapshot(bytes: &[u8]) -> bool {
+    State::from_bytes(bytes).map(lead).is_ok()
+}
+
+pub fn proposal_seeds() -> Vec<Vec<u8>> {
+    let state = stored();
+    let log: Vec<Proposal> =
+        postcard::from_bytes(include_bytes!("../../control/testdata/log-1")).expect("a valid seed");
+    let job = *state.jobs().keys().next().expect("it has jobs");
+    let group = NewGroup {
+        id: GroupId([1; 16]),
+        job,
+        circuit: Some(0),
+        bytes: 1,
+    };
+    let commands: Vec<Command> = Vec::from_iter(Placer::new(&state).place(group));
+    log.iter()
+        .chain([&Proposal::V1 {
+            now_ms: 0,
+            commands,
+        }])
+        .map(Wire::to_bytes)
+        .collect()
+}
+
+pub fn proposal(bytes: &[u8]) -> bool {
+    let apply = |proposal| {
+        let mut state = stored();
+        state.apply(proposal);
+        lead(state);
+    };
+    Proposal::from_bytes(bytes).map(apply).is_ok()
+}
