@@ -25,7 +25,7 @@ second try changes nothing, that no best, round or generation goes back, and tha
 
 ## Cost
 
-From the `scale` example, on one core of a busy machine, with three zones and one plan a second. It leaves out the network and the log.
+From the `night` example, on one core of a busy machine, with three zones and one plan a second. It leaves out the network and the log.
 
 | Nodes, groups | Placing all | A snapshot | A quiet second | A second of repair after a zone is lost |
 |---|--:|--:|--:|--:|

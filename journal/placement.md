@@ -7,7 +7,7 @@ A night on 400 machines that lost 40 lost the majority of five groups.
 
 ## Options
 
-Figures are from `cargo run --release -p regraft-control --example scale -- NODES GROUPS ZONES`: sizes spread evenly over the logarithm
+Figures are from `cargo run --release -p regraft-control --example night -- NODES GROUPS ZONES`: sizes spread evenly over the logarithm
 from 1,000 to 700,000 gates, largest first, and 2,000 random losses. The rows for random machines come from a separate script with the same sizes.
 "Hit" is the chance that the loss takes three replicas of some group.
 

@@ -1,6 +1,6 @@
 //! Measures control on a night's groups: its time and bytes, and what a random loss of machines takes.
 //!
-//!     cargo run --release -p regraft-control --example scale -- NODES CIRCUITS ZONES
+//!     cargo run --release -p regraft-control --example night -- NODES CIRCUITS ZONES
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -154,7 +154,7 @@ fn second(state: &mut State, planner: &mut Planner, now_ms: u64, has_lost_a_thir
 fn main() {
     let numbers: Result<Vec<u32>, _> = std::env::args().skip(1).map(|it| it.parse()).collect();
     let Ok(&[nodes, circuits, zones]) = numbers.as_deref() else {
-        eprintln!("usage: scale NODES CIRCUITS ZONES");
+        eprintln!("usage: night NODES CIRCUITS ZONES");
         std::process::exit(2);
     };
     let mut state = night(nodes.into(), circuits, zones.into());
