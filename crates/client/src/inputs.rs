@@ -78,7 +78,8 @@ pub(crate) fn list(paths: &[PathBuf], out: &Path) -> anyhow::Result<Vec<InputFil
     }
     inputs.sort_by(|a, b| (Reverse(a.gates), &a.name).cmp(&(Reverse(b.gates), &b.name)));
     refuse_clashes(&inputs, out)?;
-    files::create_folder(out).with_context(|| format!("cannot write in {}", out.display()))?;
+    (files::create_folder(out).and_then(|()| files::Lock::check_support(out)))
+        .with_context(|| format!("cannot write in {}", out.display()))?;
     // `new/..` names a folder only now that `new` exists.
     refuse_clashes(&inputs, out)?;
     Ok(inputs)

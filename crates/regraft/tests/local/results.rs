@@ -33,6 +33,23 @@ fn traced(desk: &Desk, options: &str, line: &str) -> bool {
 }
 
 #[test]
+fn no_result_is_named_without_its_lock() {
+    let desk = desk();
+    assert!(traced(&desk, "-f -o trace -y -e trace=flock", SHORT));
+    let (before, trace) = (pair(&desk), fs::read_to_string(desk.path("trace")).unwrap());
+    let mut words = trace.split(['<', '>']);
+    let lock = words.find(|it| it.contains(".regraft-lock-")).unwrap();
+    // First no lock works, and then all but the result's own.
+    for only in [String::new(), format!(" -P {lock}")] {
+        for error in ["EBADF", "ENOLCK", "ENOSYS"] {
+            let options = format!("-f -o trace -e inject=flock:error={error}{only}");
+            assert!(!traced(&desk, &options, LONG), "{options}");
+            assert!(pair(&desk) == before, "{options}");
+        }
+    }
+}
+
+#[test]
 fn a_kill_before_any_rename_leaves_a_pair_that_verifies_again_and_again() {
     let desk = desk();
     desk.succeed(SHORT);

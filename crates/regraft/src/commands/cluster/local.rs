@@ -35,7 +35,11 @@ const POLL: Duration = Duration::from_millis(25);
 pub fn up(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<()> {
     let enter = || {
         fs::create_dir_all(dir)?;
-        let turn = File::open(dir)?;
+        // NFS locks only what is open for writing. The file stays, since a full disk may refuse a new one.
+        let turn = File::options()
+            .append(true)
+            .create(true)
+            .open(dir.join(".lock"))?;
         turn.lock()?;
         fs::canonicalize(dir).map(|dir| (dir, turn))
     };
