@@ -1,5 +1,6 @@
 //! How much memory this process has: its machine's or its control group's, and its resource limits.
 
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
@@ -17,12 +18,13 @@ fn own_limits() -> [Option<u64>; 2] {
     [Resource::RLIMIT_AS, Resource::RLIMIT_DATA].map(soft)
 }
 
-/// Its share, as one of so many `sharers`, of the machine's memory and swap, or of its control group's
-/// limit. It shares a control group only if that has others in it.
+/// Its share, as one of so many `sharers`, of the machine's memory, or of its control group's limit.
+/// It shares a control group only if that has others in it. Swap does not count, since what is
+/// swapped out is not resident.
 pub fn resident_bytes(sharers: u64) -> Option<u64> {
     let mut system = System::new().ok()?;
     system.refresh_memory();
-    let machine = Some(system.total_memory() + system.total_swap()).filter(|&bytes| bytes > 0)?;
+    let machine = Some(system.total_memory()).filter(|&bytes| bytes > 0)?;
     let group = group_bytes(&mut system, sharers);
     Some((machine / sharers).min(group.unwrap_or(u64::MAX)))
 }
@@ -32,9 +34,30 @@ fn group_bytes(system: &mut System, sharers: u64) -> Option<u64> {
     let kind = ProcessRefreshKind::nothing().without_tasks().with_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, kind);
     let process = system.process(pid)?;
-    let limits = (process.cgroup_limits()).filter(|it| it.total_memory < system.total_memory())?;
-    let is_alone = limits.rss <= 2 * process.memory();
-    Some(limits.total_memory / if is_alone { 1 } else { sharers })
+    let limits = process.cgroup_limits();
+    let high = throttled_bytes(|path| std::fs::read_to_string(path).ok());
+    let least = (limits.iter().map(|it| it.total_memory).chain(high)).min();
+    let limit = least.filter(|&bytes| bytes < system.total_memory())?;
+    let is_alone = limits.is_some_and(|it| it.rss <= 2 * process.memory());
+    Some(limit / if is_alone { 1 } else { sharers })
+}
+
+/// The least `memory.high` of its control group and those above it, which is systemd's `MemoryHigh=`.
+/// Past it the kernel all but stops a process. `sysinfo` reads only `memory.max`.
+fn throttled_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
+    let groups = read(Path::new("/proc/self/cgroup"))?;
+    let group = Path::new(groups.lines().find_map(|line| line.strip_prefix("0::"))?);
+    let mounts = read(Path::new("/proc/self/mountinfo"))?;
+    let least_under = |mount: &str| {
+        let mut fields = mount.split(' ').skip(3);
+        // A container's mount may begin at its own group.
+        let (root, point) = (fields.next()?, Path::new(fields.next()?));
+        let levels = group.strip_prefix(root).ok()?.ancestors();
+        let limits = levels.filter_map(|level| read(&point.join(level).join("memory.high")));
+        limits.filter_map(|text| text.trim().parse().ok()).min()
+    };
+    let mounts = mounts.lines().filter(|line| line.contains(" - cgroup2 "));
+    mounts.filter_map(least_under).min()
 }
 
 /// What this process uses of one of its limits.
@@ -132,9 +155,40 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_least_memory_high_above_a_process_counts() {
+        let high = |root: &str, limits: &[(&str, &str)]| {
+            let mounts = format!(
+                "21 1 8:1 / / rw - ext4 /dev/sda1 rw\n30 21 0:26 {root} /cg rw shared:4 - cgroup2 cgroup2 rw\n"
+            );
+            let own = [
+                ("/proc/self/cgroup", "1:cpu:/other\n0::/slice/node\n"),
+                ("/proc/self/mountinfo", &*mounts),
+            ];
+            throttled_bytes(|path| {
+                let mut files = own.iter().chain(limits);
+                Some(files.find(|(name, _)| Path::new(name) == path)?.1.into())
+            })
+        };
+        let [top, slice, node] =
+            ["/cg", "/cg/slice", "/cg/slice/node"].map(|it| format!("{it}/memory.high"));
+        assert_eq!(high("/", &[(&slice, "max\n"), (&node, "max\n")]), None);
+        assert_eq!(high("/", &[(&slice, "900\n"), (&node, "max\n")]), Some(900));
+        assert_eq!(high("/", &[(&slice, "900\n"), (&node, "80\n")]), Some(80));
+        assert_eq!(
+            high("/slice/node", &[(&top, "70\n"), (&slice, "1\n")]),
+            Some(70)
+        );
+    }
+
+    #[test]
     fn a_process_has_no_more_than_its_machine_and_no_less_than_it_uses() {
         let (all, used) = (resident_bytes(1).unwrap(), crate::NodeStatus::of_process());
-        assert!((used.memory_bytes..1 << 50).contains(&all), "{all}");
+        let mut machine = System::new().unwrap();
+        machine.refresh_memory();
+        assert!(
+            (used.memory_bytes..=machine.total_memory()).contains(&all),
+            "{all}"
+        );
         assert!((all / 5..=all).contains(&resident_bytes(5).unwrap()));
     }
 }
