@@ -1,7 +1,11 @@
 #!/bin/bash
 # Starts a cluster on the allocation, optimises one batch on it, and stops it.
 #
-#   sbatch --nodes 40 optimize.sbatch INPUT OUT [TIME]
+#   sbatch --nodes 40 [--time MINUTES] optimize.sbatch INPUT OUT [TIME]
+#
+# TIME is 20m unless given, as in 90s or 1h30m. The allocation must be at least 4 minutes longer.
+# To end early with the best so far, use `scancel --batch --signal USR1 JOB`. A plain `scancel` stops
+# the nodes too, and kills the client after Slurm's KillWait, which may be too soon for a large batch.
 #
 # `regraft` must be on PATH, and the current folder on a file system that all machines share.
 # Replicas go to each machine's own disk, under $TMPDIR. The nodes have $REGRAFT_START_TIME to start, or 2m.
@@ -11,11 +15,29 @@
 #SBATCH --no-kill
 #SBATCH --mem 0
 #SBATCH --time 25
+#SBATCH --signal B:USR1@120
 
 set -euo pipefail
 input=${1:?usage: optimize.sbatch INPUT OUT [TIME]}
 out=${2:?usage: optimize.sbatch INPUT OUT [TIME]}
 time=${3:-20m}
+
+if ! [[ $time =~ ^(([0-9]+)d)?(([0-9]+)h)?(([0-9]+)m)?(([0-9]+)s)?$ ]]; then
+    echo "TIME must be like 90s, 20m or 1h30m, and not $time" >&2
+    exit 2
+fi
+parts=("${BASH_REMATCH[@]/#/10#0}")
+# Slurm's signal comes up to three minutes before the end.
+needed_seconds=$((((parts[2] * 24 + parts[4]) * 60 + parts[6] + 3) * 60 + parts[8]))
+# It is [[DAYS-]HOURS:]MINUTES:SECONDS, or a word if there is no limit.
+left=$(squeue --noheader --jobs "$SLURM_JOB_ID" --format %L)
+if [[ $left =~ ^((([0-9]+)-)?([0-9]+):)?([0-9]+):([0-9]+)$ ]]; then
+    parts=("${BASH_REMATCH[@]/#/10#0}")
+    if ((((parts[3] * 24 + parts[4]) * 60 + parts[5]) * 60 + parts[6] < needed_seconds)); then
+        echo "$time does not fit the allocation's $left: give sbatch --time $((needed_seconds / 60 + 2))" >&2
+        exit 2
+    fi
+fi
 
 dir=$(mktemp -d "$PWD/regraft-cluster.XXXXXX")
 stop() {
@@ -68,6 +90,9 @@ if ! start && grep -q '^cannot read the catalogue' "$dir/status"; then
     start --nodes "$count" --ntasks "$count" --nodelist "$names" || true
 fi
 
-# In the background, so that after `scancel` the trap waits while it writes its checked best so far.
+# In the background, so that traps run at once. After USR1 the nodes stay until it has written its
+# checked best so far.
 regraft optimize "$input" --cluster "$dir/cluster.toml" --time "$time" --out "$out" &
-wait $!
+client=$!
+trap 'trap "" USR1; kill -TERM "$client" || true; wait "$client"; exit $?' USR1
+wait "$client"

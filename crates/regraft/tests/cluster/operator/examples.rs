@@ -67,10 +67,47 @@ fn the_slurm_scripts_first_machine_searches_if_it_is_left_alone() {
     run_slurm_script(2);
 }
 
-/// On so many machines, of which `m0` never starts and `m1` runs the script.
+#[test]
+fn the_slurm_script_refuses_a_time_that_its_allocation_lacks() {
+    let dir = tempfile::tempdir().unwrap();
+    let output = slurm_script(dir.path(), 2, "1h08m").output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(said.contains("give sbatch --time 73"), "{said}");
+    assert_eq!(output.status.code(), Some(2));
+}
+
+#[test]
+fn slurms_early_signal_has_the_client_write_while_the_nodes_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut batch = slurm_script(dir.path(), 4, "20m");
+    let output = batch.env("WARN", "yes").output().unwrap();
+    assert_eq!(output.status.code(), Some(130), "{output:?}");
+    let report = std::fs::read(dir.path().join("out/report.json")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    let circuit = &report["circuits"][0];
+    assert_eq!(circuit["stopped"], "interrupted");
+    assert_eq!(circuit["stale"], false);
+    expect_only_a_result(dir.path());
+}
+
+/// With `WARN`, the script gets Slurm's early signal once its job has begun.
+const REGRAFT: &str = r#"
+[ "$1" != node ] || set -- "$@" --threads 1
+if [ "$1" = optimize ] && [ -n "$WARN" ]; then
+    { until "$PROGRAM" status --cluster "$4" | grep -q adder; do sleep 0.1; done; kill -USR1 $PPID; } &
+fi
+exec "$PROGRAM" "$@"
+"#;
+
 fn run_slurm_script(count: usize) {
     let dir = tempfile::tempdir().unwrap();
-    let path = |name| dir.path().join(name);
+    succeed(&mut slurm_script(dir.path(), count, "10s"));
+    expect_only_a_result(dir.path());
+}
+
+/// On so many machines, of which `m0` never starts and `m1` runs the script.
+fn slurm_script(dir: &std::path::Path, count: usize, time: &str) -> Command {
+    let path = |name| dir.join(name);
     let machines = (0..count).map(|number| {
         let address = regraft_node::testing::reserved_address();
         format!("echo NodeName=m{number} CPUTot=1 NodeAddr={address} State=ALLOCATED\n")
@@ -82,10 +119,8 @@ fn run_slurm_script(count: usize) {
         ("scontrol", &*String::from_iter(machines)),
         ("srun", SRUN),
         ("scancel", "xargs kill <tasks; rm tasks"),
-        (
-            "regraft",
-            r#"[ "$1" != node ] || set -- "$@" --threads 1; exec "$PROGRAM" "$@""#,
-        ),
+        ("squeue", "echo 24:58"),
+        ("regraft", REGRAFT),
     ] {
         let file = path("bin").join(name);
         std::fs::write(&file, format!("#!/bin/bash\n{script}")).unwrap();
@@ -98,8 +133,8 @@ fn run_slurm_script(count: usize) {
     );
     let mut batch = Command::new("bash");
     batch.arg(example("slurm/optimize.sbatch"));
-    batch.arg(example("adder.qasm")).args(["out", "10s"]);
-    batch.current_dir(&dir).env("TMPDIR", path("tmp")).envs([
+    batch.arg(example("adder.qasm")).args(["out", time]);
+    batch.current_dir(dir).env("TMPDIR", path("tmp")).envs([
         ("PATH", &*search),
         ("PROGRAM", PROGRAM),
         ("REGRAFT_START_TIME", "10s"),
@@ -108,13 +143,16 @@ fn run_slurm_script(count: usize) {
         ("SLURM_JOB_NUM_NODES", &count.to_string()),
         ("SLURMD_NODENAME", "m1"),
     ]);
-    succeed(&mut batch);
+    batch
+}
 
+fn expect_only_a_result(dir: &std::path::Path) {
+    let path = |name| dir.join(name);
     let mut verify = regraft();
     verify.arg("verify").arg(example("adder.qasm"));
     succeed(verify.args([path("out/adder.qasm"), path("out/adder.proof")]));
     assert_eq!(path("tmp").read_dir().unwrap().count(), 0);
-    assert_eq!(dir.path().read_dir().unwrap().count(), 3);
+    assert_eq!(dir.read_dir().unwrap().count(), 3);
 }
 
 #[test]
