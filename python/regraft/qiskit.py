@@ -2,9 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
-from functools import cache, partial, reduce
-from math import isclose
-from operator import add
+from functools import cache, partial
 from typing import Unpack
 
 from qiskit.circuit import (
@@ -30,6 +28,7 @@ from qiskit.transpiler import PropertySet, TransformationPass
 from regraft._api import Options
 from regraft._exchange import Angle, Builder, Exchange, pass_options
 from regraft._program import RegraftError
+from regraft._qiskit_phase import add_phase, as_linear, total
 
 __all__ = ["RegraftPass"]
 
@@ -44,8 +43,6 @@ _NAMES = {name: name for name in _SAME_NAME.split()} | {
     "rcccx": "rc3x",
 }
 _STANDARD = get_standard_gate_name_mapping()
-# Qiskit may expand a group, in time that is exponential in its size.
-_GROUP_PARAMETERS = 8
 
 
 class RegraftPass(TransformationPass):  # type: ignore[misc]
@@ -90,11 +87,10 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
             options["coupling"] = "input"
         exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
         parameters: set[ParameterExpression] = set()
-        rebuild = partial(_rebuild, blank, parameters)
-        builder = Builder(_total, _make_gate, CircuitInstruction, rebuild)
+        builder = Builder(total, _make_gate, CircuitInstruction, partial(_rebuild, blank))
         lines = _lines(dag, nodes, exchange, parameters)
         result, phase, self.property_set["regraft"] = exchange.run(lines, builder)
-        result.global_phase = _total([result.global_phase, *_grouped(phase)])
+        add_phase(result, phase, parameters, may_use_p=options.get("rules") in (None, "auto"))
         return result
 
 
@@ -113,7 +109,7 @@ def _lines(
     def text(angle: Angle) -> str:
         if not isinstance(angle, ParameterExpression):
             return exchange.linear(float(angle), [])
-        return exchange.linear(*_as_linear(angle))
+        return exchange.linear(*as_linear(angle))
 
     def noted(angle: Angle) -> Angle:
         """An expression that has folded to a number still has parameters, and may have no hash."""
@@ -190,39 +186,6 @@ def _parts(operation: Operation) -> Sequence[QuantumCircuit]:
     return []
 
 
-def _as_linear(angle: ParameterExpression) -> tuple[float, list[tuple[float, Angle]]]:
-    """The constant and the terms of `angle`. One that is not linear is a single term."""
-    parameters = sorted(angle.parameters, key=lambda parameter: parameter.name)
-    try:
-        terms = [(float(angle.gradient(parameter)), parameter) for parameter in parameters]
-        return float(angle.bind(dict.fromkeys(parameters, 0))), terms
-    except (TypeError, RuntimeError, ZeroDivisionError):
-        return 0.0, [(1.0, angle)]
-
-
-def _total(terms: list[Angle]) -> Angle:
-    """Adds one term at a time. Qiskit takes minutes to add two sums of a hundred terms."""
-    return reduce(add, terms)
-
-
-def _grouped(terms: Iterable[Angle]) -> Iterator[Angle]:
-    """The same sum in fewer terms, such as `(a + b + ...) * 0.5`. For each parameter that it binds,
-    Qiskit takes time that is quadratic in the terms."""
-    by_factor: dict[float, list[Angle]] = {}
-    for term in terms:
-        match _as_linear(term) if isinstance(term, ParameterExpression) else None:
-            # With no factor to enclose it, a group would be a sum that is added to a sum.
-            case (0, [(factor, parameter)]) if not isclose(abs(factor), 1):
-                by_factor.setdefault(factor, []).append(parameter)
-            case _:
-                yield term
-    for factor, parameters in by_factor.items():
-        # Qiskit's own order, which it is slow to restore: by name, and a vector's by index.
-        parameters.sort(key=lambda it: (it.name.partition("[")[0], len(it.name), it.name))
-        for start in range(0, len(parameters), _GROUP_PARAMETERS):
-            yield _total(parameters[start : start + _GROUP_PARAMETERS]) * factor
-
-
 def _make_gate(name: str, angles: list[Angle]) -> Gate:
     gate = _STANDARD[name]
     return gate.base_class(*angles) if angles else gate
@@ -230,14 +193,11 @@ def _make_gate(name: str, angles: list[Angle]) -> Gate:
 
 def _rebuild(
     circuit: QuantumCircuit,
-    parameters: set[ParameterExpression],
     instructions: Iterable[CircuitInstruction],
 ) -> QuantumCircuit:
-    """Fills the empty `circuit` with `instructions`, so that `parameters` can be bound in it."""
+    """Fills the empty `circuit` with `instructions`."""
     # Despite its name, `_append` is Qiskit's documented way to skip the checks of `append`.
     append = circuit._append
     for instruction in instructions:
         append(instruction)
-    if cancelled := parameters.difference(circuit.parameters):
-        circuit.global_phase = _total([circuit.global_phase, *(0 * each for each in cancelled)])
     return circuit

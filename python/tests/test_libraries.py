@@ -1,5 +1,6 @@
 """Both passes over what the frameworks' own libraries build, with unbound parameters."""
 
+import io
 import math
 import time
 from collections.abc import Callable
@@ -9,8 +10,8 @@ import pytest
 from pytket.circuit import Circuit, PauliExpBox, QControlBox
 from pytket.passes import DecomposeBoxes
 from pytket.pauli import Pauli
-from qiskit import QuantumCircuit
-from qiskit.circuit import Parameter, library
+from qiskit import QuantumCircuit, qpy
+from qiskit.circuit import Parameter, ParameterVector, library
 from qiskit.quantum_info import Operator, SparsePauliOp
 from sympy import Symbol, pi, sqrt
 
@@ -126,11 +127,40 @@ def test_a_phase_of_many_kinds_of_term_keeps_its_value() -> None:
     assert Operator(result.assign_parameters(values)) == Operator(circuit.assign_parameters(values))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True)
-def test_known_issue_the_global_phase_gathers_every_parameter() -> None:
-    """Qiskit is slow to compose such a phase, and cannot save a long one."""
-    result = qiskit.RegraftPass(tries=100)(library.z_feature_map(300))
-    assert len(getattr(result.global_phase, "parameters", ())) < 100
+def _with_gates_to_remove(circuit: QuantumCircuit) -> QuantumCircuit:
+    circuit.cx([0, 0], [1, 1])
+    return circuit
+
+
+@pytest.mark.parametrize(
+    "circuit",
+    [
+        library.z_feature_map(300),
+        library.n_local(20, "u", "cx", "linear"),
+        library.n_local(40, "h", "cp", "linear"),
+    ],
+    ids=["p", "u", "cp"],
+)
+def test_rotations_hold_the_phase_of_their_own_parameters(circuit: QuantumCircuit) -> None:
+    """Qiskit is slow to compose a phase of many parameters."""
+    result = qiskit.RegraftPass(tries=100)(_with_gates_to_remove(circuit))
+    assert len(getattr(result.global_phase, "parameters", ())) < 25
+    assert set(result.count_ops()) <= {"h", "x", "rz", "p", "cx"}
+
+
+@pytest.mark.parametrize("rules", [None, "rz-sx-x-cz"])
+@pytest.mark.parametrize("cancels", [False, True])
+def test_a_result_with_many_parameters_survives_qpy(rules: str | None, cancels: bool) -> None:
+    circuit, file = QuantumCircuit(2), io.BytesIO()
+    for angle in ParameterVector("x", 1500):
+        circuit.h(0)
+        circuit.p(2 * angle + 0.1, 0)
+        if cancels:
+            circuit.p(-2 * angle, 0)
+    qpy.dump(qiskit.RegraftPass(tries=100, rules=rules)(_with_gates_to_remove(circuit)), file)
+    (result,) = qpy.load(io.BytesIO(file.getvalue()))
+    values = np.random.default_rng(1).uniform(-4, 4, circuit.num_parameters)
+    assert Operator(result.assign_parameters(values)) == Operator(circuit.assign_parameters(values))
 
 
 @pytest.mark.parametrize("angle", [math.nan, math.inf])
