@@ -185,7 +185,8 @@ def test_conditioned_gates_are_held_to_a_list_of_pairs(is_boxed: bool) -> None:
 
 def test_rotations_of_several_qubits_need_no_pair() -> None:
     circuit = Circuit(3).add_gate(OpType.NPhasedX, [0.1, 0.2], [0, 1, 2])
-    circuit.add_gate(OpType.TwinPhasedX, [0.1, 0.2], [0, 2])
+    if hasattr(OpType, "TwinPhasedX"):
+        circuit.add_gate(OpType.TwinPhasedX, [0.1, 0.2], [0, 2])
     circuit.add_pauliexpbox(PauliExpBox([Pauli.Z, Pauli.I], 0.3), [0, 2])
     run, result = RegraftPass(tries=100, coupling=[(0, 1), (1, 2)]), circuit.copy()
     run.apply(result)
