@@ -11,6 +11,7 @@
 //!
 //! A replay is exact only in a build with `--cfg tokio_unstable`, which lets turmoil seed `select!`.
 
+mod connection;
 mod disk;
 mod machine;
 mod process;

@@ -1,12 +1,14 @@
 //! One run of a machine's program, from its start to its kill.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Weak;
 use std::task::{Context, Poll, Waker};
 
 use regraft_runtime::random::random_range;
 use tokio::runtime::Handle;
 
+use crate::connection::Dropped;
 use crate::machine::Machine;
 use crate::state;
 use crate::threads::Threads;
@@ -20,6 +22,7 @@ pub(crate) struct Process {
     pub machine: Rc<Machine>,
     pub runtime: Handle,
     pub threads: Threads,
+    pub dropped: Cell<Weak<Dropped>>,
     /// The tasks that were woken during a pause.
     held: RefCell<Vec<Waker>>,
 }
@@ -31,6 +34,7 @@ impl Process {
             machine,
             runtime: Handle::current(),
             threads: Threads::default(),
+            dropped: Cell::default(),
             held: RefCell::default(),
         });
         state::with(|state| state.processes.push(process.clone()));

@@ -16,6 +16,7 @@ use regraft_runtime::simulator::{BoxFuture, Listener, Simulator, Stream};
 use tokio::time::sleep;
 use turmoil::net::{TcpListener, TcpStream};
 
+use crate::connection::Connection;
 use crate::process::Process;
 use crate::threads::Thread;
 use crate::{Hardware, state};
@@ -112,7 +113,7 @@ impl Simulator for Seams {
         Box::pin(async move {
             // Turmoil's errors name the address, where a system's say what has happened.
             let stream = TcpStream::connect((host, port)).await;
-            Ok(Box::new(stream.map_err(|error| error.kind())?) as _)
+            Connection::boxed(stream.map_err(|error| error.kind())?)
         })
     }
 
@@ -154,7 +155,7 @@ impl Listener for Port {
     fn accept(&self) -> BoxFuture<'_, io::Result<(Box<dyn Stream>, SocketAddr)>> {
         Box::pin(async {
             let (stream, caller) = self.0.accept().await?;
-            Ok((Box::new(stream) as _, caller))
+            Ok((Connection::boxed(stream)?, caller))
         })
     }
 }
