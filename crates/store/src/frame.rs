@@ -159,3 +159,35 @@ pub(crate) fn cut(file: &mut dyn File, size: u64) -> io::Result<()> {
     }
     Ok(())
 }
+
+/// Frames for the logs of other crates.
+impl dyn File + '_ {
+    /// Adds a frame. Its `payload` must not be empty.
+    pub fn append_frame(&mut self, payload: &[u8]) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + payload.len());
+        put(&mut bytes, self.size(), payload);
+        self.append(&bytes)
+    }
+
+    /// Reads the payload of the frame at `offset` and steps over it, unless it is cut short or damaged.
+    pub fn read_frame(&self, offset: &mut u64) -> io::Result<Option<Vec<u8>>> {
+        Ok(Frame::read(self, offset)?.map(|frame| frame.payload().to_vec()))
+    }
+
+    /// Whether there is a good frame anywhere from `offset` on whose payload begins with `prefix`.
+    pub fn has_frame_from(&self, offset: u64, prefix: &[u8]) -> io::Result<bool> {
+        let mut rest = vec![0; self.size().saturating_sub(offset) as usize];
+        self.read(offset, &mut rest)?;
+        for (mut offset, bytes) in (offset..).zip(rest.windows(HEADER_BYTES + prefix.len())) {
+            if bytes.ends_with(prefix) && Frame::read(self, &mut offset)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Drops all frames, for good.
+    pub fn clear(&mut self) -> io::Result<()> {
+        cut(self, 0)
+    }
+}
