@@ -14,22 +14,27 @@
 //! f  ─H───●─────●───H──M
 //! ```
 //!
+//! A rotation of another qubit between two of its gates with this one counts as a gate of both:
+//! `cx a,d; rz(0.3) d; cx a,d` is how phase estimation controls a rotation by a reused qubit.
+//!
 //! See `journal/syndrome-extraction.md`.
 
 use num_complex::Complex64;
 use rustc_hash::FxHashMap;
 
+use crate::matrix::Matrix;
 use crate::simulate::matrix;
-use crate::{DenseWires, Effects, GateSet, Held, NonClifford, Program};
+use crate::{Circuit, DenseWires, Effect, Effects, GateSet, Held, NonClifford, Op, Program};
 
 /// How far from 1 the cosine between an axis and its image may be. It lets `1.571` pass for π/2.
 const TOLERANCE: f64 = 1e-7;
 
 /// An axis of the Bloch sphere, without its sign.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Axis {
     X,
     Y,
+    #[default]
     Z,
 }
 use Axis::{X, Y, Z};
@@ -72,41 +77,32 @@ fn coupled_axes(name: &str) -> Option<[Axis; 2]> {
     }
 }
 
-/// A stretch that has had only Clifford gates, up to its last two-qubit gate.
-#[derive(Clone)]
-struct Stretch {
-    /// The position and the other qubit of each two-qubit gate.
-    meetings: Vec<(u32, u32)>,
-    /// The one-qubit gates since. Only their product counts: compilers spell `x` as `u3(pi,0.3,0.3+pi)`.
-    run: Unitary,
-    /// The axis that all the meetings have coupled, unless they differ or the qubit began on it.
-    probe: Option<Axis>,
+/// A two-qubit gate, as one of its qubits sees it.
+#[derive(Clone, Copy)]
+struct Meeting {
+    position: u32,
+    other: u32,
+    /// The other qubit's [`Qubit::rotations`] by then.
+    rotations: u32,
 }
 
-impl Stretch {
-    const NEW: Stretch = Stretch {
-        meetings: Vec::new(),
-        run: IDENTITY,
-        probe: None,
-    };
-
-    fn meet(mut self, meeting: (u32, u32), axis: Option<Axis>) -> Option<Self> {
-        let images = images(std::mem::replace(&mut self.run, IDENTITY))?;
-        self.probe = match self.meetings.is_empty() {
-            true => axis.filter(|&it| it != images[Z as usize]),
-            false => axis.filter(|&it| Some(it) == self.probe.map(|it| images[it as usize])),
-        };
-        self.meetings.push(meeting);
-        Some(self)
-    }
-}
-
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Qubit {
-    /// `None` after a gate that is no Clifford gate.
-    stretch: Option<Stretch>,
+    /// The one-qubit gates since its last meeting. Only their product counts, since compilers may spell
+    /// a Clifford gate with other angles.
+    run: Option<Unitary>,
+    /// How many of its runs and meetings were no Clifford gates.
+    rotations: u32,
+    /// How many of them came before this stretch.
+    earlier_rotations: u32,
+    /// The meetings of this stretch.
+    meetings: Vec<Meeting>,
+    /// The axis that it began on or was last coupled by, as the runs since have turned it.
+    axis: Axis,
+    /// Whether this stretch has been coupled by one axis throughout, and began on another.
+    has_one_axis: bool,
     /// The meetings of the Clifford stretches that have ended in a measurement.
-    measured: Vec<(u32, u32)>,
+    measured: Vec<Meeting>,
     /// Whether the last of those read out a product of Pauli operators on the qubits that it met.
     is_probe: bool,
     is_measured: bool,
@@ -114,22 +110,59 @@ struct Qubit {
 }
 
 impl Qubit {
-    const NEW: Qubit = Qubit {
-        stretch: Some(Stretch::NEW),
-        measured: Vec::new(),
-        is_probe: false,
-        is_measured: false,
-        is_reset_or_reused: false,
-    };
+    fn turn(&mut self, gate: &Matrix) {
+        let run = self.run.unwrap_or(IDENTITY);
+        let row = |i: usize| [0, 1].map(|j| gate[i][0] * run[0][j] + gate[i][1] * run[1][j]);
+        self.run = Some([0, 1].map(row));
+        self.is_reset_or_reused |= self.is_measured;
+    }
 
-    fn measure(&mut self) {
-        self.is_measured = true;
-        if let Some(mut stretch) = self.stretch.replace(Stretch::NEW)
-            && let Some(images) = images(stretch.run)
-            && !stretch.meetings.is_empty()
-        {
-            self.is_probe = stretch.probe.is_some_and(|it| images[it as usize] != Z);
-            self.measured.append(&mut stretch.meetings);
+    fn end_run(&mut self) {
+        match self.run.take().map(images) {
+            Some(Some(images)) => self.axis = images[self.axis as usize],
+            Some(None) => self.rotations += 1,
+            None => {}
+        }
+    }
+
+    /// Its run must have ended. Returns whether `axis` is another than it had.
+    fn meet(&mut self, meeting: Meeting, axis: Option<Axis>) -> bool {
+        let is_new = axis.is_some_and(|it| std::mem::replace(&mut self.axis, it) != it);
+        self.has_one_axis = match self.meetings.is_empty() {
+            true => is_new,
+            false => self.has_one_axis && axis.is_some() && !is_new,
+        };
+        if self.rotations == self.earlier_rotations {
+            self.meetings.push(meeting);
+        }
+        self.is_reset_or_reused |= self.is_measured;
+        is_new
+    }
+
+    /// Begins a stretch. Returns the meetings of the last, unless it had or controlled a rotation.
+    fn restart(&mut self) -> Option<Vec<Meeting>> {
+        self.end_run();
+        self.axis = Z;
+        let (meetings, mut seen) = (std::mem::take(&mut self.meetings), FxHashMap::default());
+        let is_unturned =
+            |it: &Meeting| *seen.entry(it.other).or_insert(it.rotations) == it.rotations;
+        let earlier = std::mem::replace(&mut self.earlier_rotations, self.rotations);
+        (earlier == self.rotations && meetings.iter().all(is_unturned)).then_some(meetings)
+    }
+
+    fn undergo(&mut self, effect: Effect) {
+        if effect.measures {
+            self.end_run();
+            let is_probe = self.has_one_axis && self.axis != Z;
+            if let Some(meetings) = self.restart().filter(|it| !it.is_empty()) {
+                self.is_probe = is_probe;
+                self.measured.extend(meetings);
+            }
+            self.is_measured = true;
+        }
+        if effect.resets {
+            self.restart();
+            self.is_reset_or_reused = true;
         }
     }
 
@@ -137,71 +170,118 @@ impl Qubit {
     /// The output of a table look-up is a probe too, but meets its controls again and again.
     fn measures_a_parity(&self, all: &[Qubit]) -> bool {
         let mut counts = FxHashMap::<u32, usize>::default();
-        for &(_, other) in self.measured.iter().filter(|_| self.is_probe) {
-            *counts.entry(other).or_default() += 1;
+        for meeting in self.measured.iter().filter(|_| self.is_probe) {
+            *counts.entry(meeting.other).or_default() += 1;
         }
         counts.values().filter(|&&count| count == 1).count() >= 2
             && (counts.iter()).all(|(&other, &count)| count == 1 || all[other as usize].is_probe)
     }
 }
 
-/// What happens to each wire of `program` that has a gate.
-fn follow(program: &Program, gates: &GateSet, effects: &Effects) -> Vec<Qubit> {
-    let circuit = DenseWires::of(&program.circuit).narrow(&program.circuit);
-    let mut qubits = vec![Qubit::NEW; circuit.wires as usize];
+#[derive(Clone, Copy)]
+struct Wire {
+    /// The qubit that is on it.
+    qubit: u32,
+    /// The position of its last two-qubit gate, unless a fence has followed.
+    last: Option<u32>,
+    /// Whether the gates in a row on that pair have swapped it.
+    is_swapped: bool,
+}
+
+/// What happens to each qubit of `circuit`. If it `follows_swaps`, two qubits change wires where gates in
+/// a row couple both by new axes, as those of a swap do, also if a router has merged it with a gate.
+fn follow(
+    circuit: &Circuit,
+    gates: &GateSet,
+    effects: &Effects,
+    follows_swaps: bool,
+) -> Vec<Qubit> {
+    let mut qubits = vec![Qubit::default(); circuit.wires as usize];
+    let mut wires = Vec::from_iter((0..circuit.wires).map(|qubit| Wire {
+        qubit,
+        last: None,
+        is_swapped: false,
+    }));
     let (mut rest, mut rungs) = (circuit.gates.iter().zip(0..), Vec::new());
-    while let Some((gate, at)) = rest.next() {
-        let (op, wires) = (&gate.op, gate.wires());
+    while let Some((gate, position)) = rest.next() {
+        let (op, ends) = (&gate.op, gate.wires.map(|wire| wire as usize));
         if let Some(effect) = effects.at(op) {
             // A wide fence's ladder goes back up as it came down.
             rest.by_ref().take(rungs.len()).for_each(drop);
-            for wire in rungs.drain(..).chain(wires.iter().copied()) {
-                let qubit = &mut qubits[wire as usize];
-                if effect.measures {
-                    qubit.measure();
-                }
-                if effect.resets {
-                    (qubit.stretch, qubit.is_reset_or_reused) = (Some(Stretch::NEW), true);
-                }
+            for wire in rungs.drain(..).chain(gate.wires().iter().copied()) {
+                let wire = &mut wires[wire as usize];
+                wire.last = None;
+                qubits[wire.qubit as usize].undergo(effect);
             }
-            continue;
         } else if !op.kind.is_gate() {
-            rungs.push(wires[0]);
-            continue;
-        }
-        for (port, &wire) in wires.iter().enumerate() {
-            let qubit = &mut qubits[wire as usize];
-            qubit.is_reset_or_reused |= qubit.is_measured;
-            let Some(stretch) = &mut qubit.stretch else {
-                continue;
-            };
-            if gate.arity() == 1 {
-                let (next, run) = (matrix(gates, op.kind, op.angle.radians()), stretch.run);
-                let row =
-                    |i: usize| [0, 1].map(|j| next[i][0] * run[0][j] + next[i][1] * run[1][j]);
-                stretch.run = [0, 1].map(row);
-            } else {
-                let is_clifford = NonClifford::of_op(op, gates) == NonClifford::default();
-                let axis = coupled_axes(gates.name(op.kind)).map(|it| it[port]);
-                let stretch = qubit.stretch.take().filter(|_| is_clifford);
-                qubit.stretch = stretch.and_then(|it| it.meet((at, wires[1 - port]), axis));
+            rungs.push(gate.wires[0]);
+        } else if gate.arity() == 1 {
+            qubits[wires[ends[0]].qubit as usize].turn(&matrix(gates, op.kind, op.angle.radians()));
+        } else {
+            let [a, b] = ends.map(|end| wires[end]);
+            let (mut pair, is_in_a_row) =
+                ([a.qubit, b.qubit], a.last.is_some() && a.last == b.last);
+            let has_new_axes = couple(&mut qubits, pair, (op, position), gates);
+            if follows_swaps && is_in_a_row && has_new_axes && !a.is_swapped {
+                pair.reverse();
+            }
+            for (end, qubit) in ends.into_iter().zip(pair) {
+                wires[end] = Wire {
+                    qubit,
+                    last: Some(position),
+                    is_swapped: is_in_a_row && (has_new_axes || a.is_swapped),
+                };
             }
         }
     }
     qubits
 }
 
+/// Lets a `pair` of `qubits` meet. Returns whether both are coupled by new axes.
+fn couple(
+    qubits: &mut [Qubit],
+    pair: [u32; 2],
+    (op, position): (&Op, u32),
+    gates: &GateSet,
+) -> bool {
+    let is_rotation = NonClifford::of_op(op, gates) != NonClifford::default();
+    let rotations = pair.map(|qubit| {
+        let qubit = &mut qubits[qubit as usize];
+        qubit.end_run();
+        qubit.rotations += u32::from(is_rotation);
+        qubit.rotations
+    });
+    let axes = coupled_axes(gates.name(op.kind));
+    let meet = |port: usize| {
+        let meeting = Meeting {
+            position,
+            other: pair[1 - port],
+            rotations: rotations[1 - port],
+        };
+        qubits[pair[port] as usize].meet(meeting, axes.map(|it| it[port]))
+    };
+    [0, 1].map(meet) == [true; 2]
+}
+
 impl Held {
     /// The two-qubit gates that extract syndromes in `program`, which has been read into `gates`.
     pub fn syndrome_extraction(program: &Program, gates: &GateSet) -> Held {
-        let effects = Effects::of(&program.frame);
+        let effects = Effects::with_subroutines(&program.frame);
         if !effects.has_measurements() {
             return Held::default();
         }
-        let qubits = follow(program, gates, &effects);
-        let ancillas =
-            (qubits.iter()).filter(|it| it.is_reset_or_reused || it.measures_a_parity(&qubits));
-        let mut positions = Vec::from_iter(ancillas.flat_map(|it| &it.measured).map(|&(at, _)| at));
+        let circuit = DenseWires::of(&program.circuit).narrow(&program.circuit);
+        let mut positions = Vec::new();
+        // A router moves an ancilla with its swaps, but a code's own gates may look like them too.
+        for follows_swaps in [false, true] {
+            let all = follow(&circuit, gates, &effects, follows_swaps);
+            let ancillas =
+                (all.iter()).filter(|it| it.is_reset_or_reused || it.measures_a_parity(&all));
+            positions.extend(ancillas.flat_map(|it| &it.measured).map(|it| it.position));
+            if !all.iter().any(|it| it.is_reset_or_reused) {
+                break;
+            }
+        }
         positions.sort_unstable();
         positions.dedup();
         Held(positions)

@@ -56,6 +56,31 @@ fn one_round_of_parity_checks_needs_no_reset() {
 }
 
 #[test]
+fn phase_estimation_on_a_reused_qubit_is_free() {
+    let round = "h a; cx a,d[0]; u1(3*pi/8) d[0]; cx a,d[0]; h a; M a; reset a;";
+    assert_eq!(held(&round.repeat(2)).len(), 0);
+}
+
+#[test]
+fn an_ancilla_is_followed_through_a_routers_swaps() {
+    let body = "reset a; cx d[0],a; swap a,d[2]; cx d[1],d[2]; swap d[2],f; M f;";
+    assert_eq!(held(body).len(), 8);
+}
+
+#[test]
+fn a_subroutine_may_do_the_measuring() {
+    let text = "OPENQASM 3.0; include \"stdgates.inc\";
+        def m(qubit x0) -> bit { bit b; measure x0 -> b; return b; }
+        def mr(qubit x0) -> bit { bit b; b = m(x0); reset x0; return b; }
+        qubit[2] q; bit[1] c; cx q[0],q[1]; cx q[0],q[1]; c[0] = mr(q[1]);";
+    let program = read_qasm(text.as_bytes(), &GateSet::nam()).unwrap();
+    assert_eq!(
+        Held::syndrome_extraction(&program, &GateSet::nam()).len(),
+        2
+    );
+}
+
+#[test]
 fn other_circuits_are_free() {
     for body in [
         "h a; cx a,d[0]; cx a,d[1]; cx d[1],d[2]; M a; M d;",
