@@ -11,15 +11,16 @@ use regraft_circuit::Coupling;
 use regraft_diff::RewriteId;
 use regraft_job::announcement::{Entry, Part};
 use regraft_job::clock::{JobClock, is_client_gone};
-use regraft_job::link::StewardLink;
+use regraft_job::link::{Need, StewardLink};
 use regraft_job::pace::turn_ms;
-use regraft_job::protocol::{Experience, FeedCursor, FeedPage, Grant, Quote};
+use regraft_job::protocol::{Answer, Ask, Experience, FeedCursor, FeedPage, Grant, Quote};
 use regraft_node::{Client, GroupSpec};
 use regraft_search::Memory;
 use regraft_steward::untouched_rate;
 use regraft_store::Record;
 use tokio::sync::OnceCell;
 use tokio::task::AbortHandle;
+use tokio::time::timeout;
 
 use crate::choice::Prospect;
 use crate::search_period::SearchPeriod;
@@ -28,6 +29,7 @@ use crate::search_period::SearchPeriod;
 const MAX_SAVED_REWRITES: usize = 50_000;
 /// How much a point of the mean cut is worth, against a point of the batch's total.
 const MEAN_CUT_WEIGHT: f64 = 0.1;
+const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
 /// A quote older than this says nothing about where to go.
 const QUOTE_LIFE: Duration = Duration::from_secs(12);
 /// The time that a worker is taken to spend on a circuit that it has just asked for.
@@ -219,6 +221,22 @@ impl CircuitHandle {
         let last_ms =
             (self.search_period.lock().last_ms()).saturating_add(grace.as_millis() as u64);
         self.job.clock.now_ms() > last_ms || self.job.closed.load(Relaxed)
+    }
+
+    /// Asks the steward how the circuit is doing, and tells whether it answered.
+    ///
+    /// That counts as work, so a steward that does not answer is replaced. Workers go only where they
+    /// have heard a quote, so nobody else would miss one that has no workers.
+    pub async fn ask_quote(&self) -> bool {
+        let (hold_ms, crowd) = (0, self.crowd());
+        let answer = self
+            .link
+            .ask_for(&Ask::Quote, Need::Work { hold_ms, crowd });
+        let Ok(Some(Answer::Quote(quote))) = timeout(QUOTE_PATIENCE, answer).await else {
+            return false;
+        };
+        self.hear(quote);
+        true
     }
 
     pub fn hear(&self, quote: Option<Quote>) {

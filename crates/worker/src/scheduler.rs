@@ -32,7 +32,7 @@ const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
 const STEWARD_PATIENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(1));
 /// How long it waits for a circuit's setting, which is fetched on meanwhile.
 const SETTING_PATIENCE: Duration = Duration::from_secs(1);
-const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
+const FEED_PATIENCE: Duration = Duration::from_secs(10);
 const IDLE: Duration = Duration::from_millis(50);
 /// From so many workers on, a circuit of a cluster has a crowd.
 const CROWD: f64 = 8.0;
@@ -340,7 +340,7 @@ impl WorkerPool {
         }
         let sibling = sibling.filter(|_| self.client.cluster().is_some());
         if let Some((sibling, setting)) = sibling.cloned().zip(own.setting.get().cloned()) {
-            self.runtime.spawn(timeout(QUOTE_PATIENCE, async move {
+            self.runtime.spawn(timeout(FEED_PATIENCE, async move {
                 let ask = Ask::Call(Call::Feed(sibling.feed_cursor()));
                 if let Some(Answer::Feed(page)) = sibling.link.ask(&ask).await {
                     sibling.learn(page, &setting);
@@ -349,15 +349,8 @@ impl WorkerPool {
         }
     }
 
-    /// It counts as work, since a steward that is lost with all its workers has nobody else to miss it.
     fn ask_quote(&self, circuit: Arc<CircuitHandle>) {
-        let (hold_ms, crowd) = (0, circuit.crowd());
-        let need = Need::Work { hold_ms, crowd };
-        self.runtime.spawn(timeout(QUOTE_PATIENCE, async move {
-            if let Some(Answer::Quote(quote)) = circuit.link.ask_for(&Ask::Quote, need).await {
-                circuit.hear(quote);
-            }
-        }));
+        self.runtime.spawn(async move { circuit.ask_quote().await });
     }
 
     /// As if every node that searches had as many as this one.

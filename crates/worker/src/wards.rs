@@ -10,8 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use regraft_job::protocol::{Answer, Ask};
-use regraft_node::{GroupSpec, NodeName};
+use regraft_node::{GroupSpec, Member, NodeName};
 use tokio::time::{sleep, timeout};
 
 use crate::circuit::{CircuitHandle, OpenJob};
@@ -19,7 +18,6 @@ use crate::pool::WorkerPool;
 
 /// The bounds on the time between two rounds of questions.
 const ROUND: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(250));
-const PATIENCE: Duration = Duration::from_secs(2);
 /// The wards that are asked after in one round, for each search thread.
 const WARDS_A_THREAD: usize = 8;
 const WARDENS: usize = 12;
@@ -88,12 +86,12 @@ impl WorkerPool {
         }
     }
 
-    /// The nodes that search, sorted.
+    /// The nodes that search, sorted. This one may do so against the cluster file.
     pub(crate) fn searchers(&self) -> Vec<NodeName> {
         let cluster = self.client.cluster();
         let members = cluster.iter().flat_map(|cluster| cluster.members());
-        let mut searchers =
-            Vec::from_iter(members.filter(|it| it.search).map(|it| it.name.clone()));
+        let searches = |it: &&Member| it.search || (self.threads > 0 && it.name == self.node);
+        let mut searchers = Vec::from_iter(members.filter(searches).map(|it| it.name.clone()));
         searchers.sort_unstable();
         searchers
     }
@@ -122,9 +120,7 @@ impl WorkerPool {
 
     async fn ask_after(self: Arc<Self>, ward: Arc<CircuitHandle>) {
         *ward.asked_after.lock() = Some(Instant::now());
-        if let Ok(Some(Answer::Quote(quote))) = timeout(PATIENCE, ward.link.ask(&Ask::Quote)).await
-        {
-            ward.hear(quote);
+        if ward.ask_quote().await {
             // Within one job, each circuit's stays leave the others their share.
             if !ward.is_touched() && !self.serves(&ward.job) {
                 let (waited, notice) = (ward.opened.elapsed(), notice(&ward));
