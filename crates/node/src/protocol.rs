@@ -7,7 +7,7 @@ use regraft_store::{
 use serde::{Deserialize, Serialize};
 
 use crate::testimony::Testimony;
-use crate::{GroupStatus, Listing, Member, NodeName, NodeStatus};
+use crate::{GroupStatus, HeldGroup, Listing, Member, NodeName, NodeStatus};
 
 /// Why a client's request was not carried out, or is not known to have been.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -151,6 +151,10 @@ pub(crate) enum Call {
     Assign(GroupId, GroupId, u64),
     /// Asks what its disk holds of the catalogue. Answered by [`Answer::Testimony`].
     Testimony,
+    /// Asks which groups of this job, or of any, it holds. Answered by [`Answer::Census`].
+    Census(Option<String>),
+    /// Has it call its replicas' peers. Answered by [`Answer::Fits`].
+    TryLinks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -165,6 +169,7 @@ pub(crate) enum Answer {
     Greeting(StartId, Vec<BlobId>),
     Listing(Listing),
     Fits,
+    Census(Vec<HeldGroup>),
     Misplaced(Vec<Member>),
     Testimony(Testimony),
 }

@@ -8,7 +8,7 @@ use regraft_store::protocol::Vector;
 use regraft_store::{BestAnswer, GroupId, Stats};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeName;
+use crate::{Listing, NodeName};
 
 /// One node at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub struct NodeStatus {
     pub groups: Vec<GroupStatus>,
     /// Its replicas that have stopped, and why. They are not among `groups`.
     pub stopped: BTreeMap<GroupId, String>,
+    /// Why its disk can take nothing more, if it is to store anything.
+    pub disk_fault: Option<String>,
     /// For each of its groups that has any, the replicas that its cluster file does not list.
     pub strangers: BTreeMap<GroupId, Vec<NodeName>>,
     /// A hash of the names and addresses in its cluster file.
@@ -78,6 +80,15 @@ impl NodeStatus {
     }
 }
 
+/// A group of which a node has a replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldGroup {
+    /// The node's own copy of its entry in the catalogue.
+    pub listing: Listing,
+    /// Whether the replica is known to hold a diff.
+    pub has_diffs: bool,
+}
+
 /// Which entries one replica has at one moment. Unlike counts, these can be compared between replicas.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holdings {
@@ -100,6 +111,8 @@ pub struct GroupStatus {
     pub ready: bool,
     /// Whether it does so without having caught up, for want of one peer.
     pub stale: bool,
+    /// Whether its node reaches too few peers for a save, or what it holds has long waited for one.
+    pub cannot_save: bool,
     /// Grows whenever it knows more to be saved.
     pub version: u64,
     /// The cost of the input, once that is saved.
@@ -118,6 +131,7 @@ impl GroupStatus {
             id,
             ready: false,
             stale: false,
+            cannot_save: false,
             version: 0,
             input_cost: None,
             predates_input: false,

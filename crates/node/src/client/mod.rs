@@ -2,6 +2,7 @@
 
 mod berth;
 mod best;
+mod census;
 mod claims;
 mod failover;
 mod greeting;

@@ -313,7 +313,8 @@ impl DataFolder {
             // Only a folder can be entered, whoever asks.
             access(&self.groups.join("."), AccessFlags::W_OK)?;
         }
-        self.keep_reserve()
+        self.keep_reserve()?;
+        reserve::check_bytes(&self.path)
     }
 
     fn keep_reserve(&self) -> io::Result<()> {

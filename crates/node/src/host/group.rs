@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use regraft_store::protocol::Vector;
 use regraft_store::{
     Batch, GroupId, MAX_REPLICAS, Output, Proofs, Prover, Receipt, Refusal, Replica, Request,
-    Response, Seat, StartId, Stop, Token, Wire,
+    Response, SAVED_COPIES, Seat, StartId, Stop, Token, Wire,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -35,6 +35,9 @@ const CROWDED_ROUND: usize = 6;
 /// however little it holds.
 const CROWDED_PACE: Duration = Duration::from_millis(6);
 
+/// A replica cannot save if it has held unsaved records for so long, and seen nothing saved meanwhile.
+const SAVING_PATIENCE: Duration = Duration::from_secs(5);
+
 /// One of this node's replicas.
 #[derive(Clone)]
 pub struct GroupHandle(Arc<Shared>);
@@ -59,6 +62,8 @@ struct Shared {
     status: watch::Receiver<GroupStatus>,
     holdings: Mutex<Holdings>,
     stopwatch: Stopwatch,
+    /// Since when it has held unsaved records and seen nothing saved.
+    stuck: Mutex<Option<Instant>>,
     /// When it last had a request or a reader.
     used: Mutex<Instant>,
     /// When a client or a peer last called it or its service.
@@ -88,6 +93,7 @@ impl GroupHandle {
             used: Mutex::new(Instant::now()),
             called: Mutex::new(Instant::now()),
             counted: Mutex::default(),
+            stuck: Mutex::default(),
             start: host.start_for(opening),
             may_be_founded: host.has_joined() && !matches!(opening, Opening::Again(_)),
             failure: OnceLock::new(),
@@ -228,6 +234,7 @@ impl GroupHandle {
     /// which looks for itself at each sync.
     pub(super) fn inspect(&self) -> GroupStatus {
         let mut status = self.status();
+        status.cannot_save = self.cannot_save();
         if self.has_stalled() {
             return status;
         }
@@ -239,6 +246,13 @@ impl GroupHandle {
         status.ready &=
             self.0.failure.get().is_none() && data.is_none_or(|at| at.has_log(self.id()));
         status
+    }
+
+    /// See [`GroupStatus::cannot_save`].
+    fn cannot_save(&self) -> bool {
+        let dispensable = self.spec().replicas.len().saturating_sub(SAVED_COPIES);
+        self.host().client().absent(self.spec()).len() > dispensable
+            || (self.0.stuck.lock()).is_some_and(|since| since.elapsed() >= SAVING_PATIENCE)
     }
 
     pub(super) fn may_be_founded(&self) -> bool {
@@ -559,6 +573,7 @@ impl Driver {
             id: old.id,
             ready: replica.is_ready(),
             stale: replica.is_stale(),
+            cannot_save: false,
             version: replica.version(),
             input_cost: replica.input_cost(),
             predates_input: replica.input_cost().is_none() && data.is_none_or(never_had),
@@ -566,6 +581,11 @@ impl Driver {
             stats,
         };
         if new != old {
+            let mut stuck = self.group.0.stuck.lock();
+            let since = stuck.filter(|_| new.version == old.version);
+            *stuck =
+                (new.ready && stats.unsaved_bytes > 0).then(|| since.unwrap_or_else(Instant::now));
+            drop(stuck);
             self.note_changes(&old, &new);
             self.status.send_replace(new);
         }

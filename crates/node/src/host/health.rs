@@ -3,11 +3,16 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use regraft_store::{GroupId, Stop};
 
 use super::{DataFolder, GroupHandle, Host, holding, stall};
-use crate::{Cluster, GroupStatus, NodeName, NodeStatus};
+use crate::{Cluster, GroupStatus, HeldGroup, NodeName, NodeStatus};
+
+/// Long enough for a silent link to count as down.
+const LINK_PATIENCE: Duration = Duration::from_secs(7);
 
 impl Host {
     /// The node's figures now. A replica whose log is gone is not ready, and is opened again.
@@ -56,6 +61,8 @@ impl Host {
         status.groups.sort_by_key(|group| group.id);
         self.end_copying_if_done();
         self.note_room();
+        let holds_any = !(status.groups.is_empty() && status.stopped.is_empty());
+        status.disk_fault = self.disk_fault(holds_any);
         status.readings = self
             .service()
             .map(|service| service.readings())
@@ -68,6 +75,45 @@ impl Host {
             status.received_bytes = network.traffic.received_bytes.load(Relaxed);
         }
         status
+    }
+
+    fn disk_fault(&self, holds_any: bool) -> Option<String> {
+        let stores = self.network()?.cluster().member(self.name())?.store;
+        let data = self.0.data.as_ref().filter(|_| stores || holds_any)?;
+        data.check_room().err().map(|cause| cause.to_string())
+    }
+
+    /// Its replicas of the circuits of `job`, or of any job.
+    pub(super) fn census(&self, job: Option<&str>) -> Vec<HeldGroup> {
+        let is_asked = |it: &&GroupHandle| {
+            it.id() != GroupId::CATALOGUE && job.is_none_or(|job| it.listing().job == job)
+        };
+        let held = |group: &GroupHandle| HeldGroup {
+            listing: group.listing().clone(),
+            has_diffs: group.status().stats.held > 0,
+        };
+        let groups = self.0.groups.lock();
+        groups.open.values().filter(is_asked).map(held).collect()
+    }
+
+    /// See [`Client::try_links`](crate::Client::try_links).
+    pub(super) async fn try_links(&self) {
+        let client = self.client().with_patience(LINK_PATIENCE);
+        let replicas = |group: &GroupHandle| group.spec().replicas.clone();
+        let peers: HashSet<_> = self
+            .0
+            .groups
+            .lock()
+            .open
+            .values()
+            .flat_map(replicas)
+            .collect();
+        join_all(
+            peers
+                .iter()
+                .map(|peer| client.group_status(peer, GroupId::CATALOGUE)),
+        )
+        .await;
     }
 
     /// Does `work` on the libraries' files, and stops the node if a write fails.

@@ -303,6 +303,11 @@ impl Host {
             Call::Misplaced(members) => Ok(Answer::Misplaced(self.misplaced(&members).await)),
             Call::CatalogueRoom => self.check_last_room().map(|()| Answer::Fits),
             Call::Testimony => self.testimony().await.map(Answer::Testimony),
+            Call::Census(job) => Ok(Answer::Census(self.census(job.as_deref()))),
+            Call::TryLinks => {
+                self.try_links().await;
+                Ok(Answer::Fits)
+            }
             Call::Status => Ok(Answer::Status(self.status())),
         };
         outcome.map_err(|error| match self.0.stopped.borrow().clone() {

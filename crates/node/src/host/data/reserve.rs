@@ -55,6 +55,14 @@ pub(super) fn check_inodes(folder: &Path) -> io::Result<()> {
     }
 }
 
+/// Fails likewise if it is so full that a start would give the room up.
+pub(super) fn check_bytes(folder: &Path) -> io::Result<()> {
+    match free_bytes(folder) {
+        Some(..BYTES) => Err(no_room()),
+        _ => Ok(()),
+    }
+}
+
 /// Whether the room could be set aside with so much free.
 pub(super) fn is_ample(free_bytes: Option<u64>) -> bool {
     free_bytes.is_none_or(|bytes| bytes >= LEAST_FREE_BYTES)
