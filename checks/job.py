@@ -143,7 +143,10 @@ class Job:
         """Records what `fetch` writes, and returns the circuits among it."""
         self._fetches += 1
         out, start = self._folder / f"fetch{self._fetches}", self._record.now()
-        reply = self._client.program.ask("fetch", str(self.id()), "--out", out)
+        words = ("fetch", str(self.id()), "--out", out)
+        reply = self._client.program.ask(*words)
+        if "stored by a release before" in reply.stderr:
+            reply = self._client.program.ask(*words, "--inputs", self.inputs, "--coupling", "auto")
         ending = {"command": "fetch", "code": reply.code, "said": reply.stderr}
         self._note_results(out, start, self._record.now(), ending)
         return list(out.glob("*.qasm"))

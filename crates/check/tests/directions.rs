@@ -5,7 +5,7 @@ use std::sync::Arc;
 use regraft_check::{Checker, Draft, Spelling, Spliced, verify_circuits};
 use regraft_circuit::{Circuit, Directions, read_qasm};
 use regraft_diff::root_id;
-use regraft_rules::{Library, Turning};
+use regraft_rules::Library;
 
 fn read(library: &Library, gates: &str) -> Circuit {
     let source = format!("OPENQASM 2.0; qreg q[2]; {gates}");
@@ -22,7 +22,7 @@ fn spell(checker: &Checker, [input, found, along]: [&Circuit; 3]) -> (Spelling, 
         checker,
         || found.clone(),
         (|| Arc::new(input.clone()), cost),
-        (&Directions::of_circuit(along), Turning::Any),
+        &Directions::of_circuit(along),
         &mut proof,
     );
     let spliced = Spliced::new(input, library.gate_set());

@@ -77,10 +77,9 @@ impl Coupling {
         self.pairs == other.pairs
     }
 
-    /// The same pairs, with the directions that a result for `input` must keep to on them.
-    pub fn directed_for(&self, input: &Program) -> Coupling {
-        let directions = Directions::on_map(&input.circuit, &input.frame, self);
-        Coupling::listing(self.listed(&directions).collect())
+    /// The same pairs, in these `directions` and no others.
+    pub fn in_directions(&self, directions: &Directions) -> Coupling {
+        Coupling::listing(self.listed(directions).collect())
     }
 
     /// The pairs and directions among the qubits that have a new `number`.

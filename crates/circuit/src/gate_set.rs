@@ -56,7 +56,8 @@ struct Member {
 pub struct GateSet {
     members: Vec<Member>,
     routes: Routes,
-    pub(crate) omits_swaps: bool,
+    /// Whether files are not lowered, but outlined for their [`crate::WrittenDirections`].
+    pub(crate) gives_outline: bool,
 }
 
 impl GateSet {
@@ -86,17 +87,8 @@ impl GateSet {
         Ok(GateSet {
             members,
             routes: Routes::new(&names, definitions)?,
-            omits_swaps: false,
+            gives_outline: false,
         })
-    }
-
-    /// The same set, but a built-in gate that runs its pair both ways is left out instead of lowered.
-    /// What is then read shows a file's directions, and does not equal it.
-    pub fn omitting_swaps(self) -> GateSet {
-        GateSet {
-            omits_swaps: true,
-            ..self
-        }
     }
 
     /// The same set, but files are lowered only into the members called `names`, through

@@ -27,7 +27,7 @@ pub use gate_set::{GateSet, GateSetError, Part};
 pub use held::Held;
 pub use list::list_items;
 pub use qasm::{
-    Effect, Effects, Frame, Program, QasmError, Version, WrittenCounts, limits, read_input,
-    read_input_within, read_qasm, read_qasm_as_released, read_qasm_with_phase, write_qasm,
+    Effect, Effects, Frame, Program, QasmError, Version, WrittenCounts, WrittenDirections, limits,
+    read_input, read_input_within, read_qasm, read_qasm_with_phase, write_qasm,
 };
 pub use written_order::in_written_order;

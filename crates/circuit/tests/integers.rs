@@ -3,8 +3,7 @@
 mod common;
 
 use common::{read, written};
-use regraft_circuit::codec::Reader;
-use regraft_circuit::{Frame, GateSet, read_qasm_as_released};
+use regraft_circuit::GateSet;
 
 const BRAKET: &str = "OPENQASM 3.0;\nconst int N = 3; const float F = 2;\n";
 const STANDARD: &str = "OPENQASM 3.0;\ninclude \"stdgates.inc\"; const int N = 3;\n";
@@ -168,33 +167,6 @@ fn an_earlier_result_matches_only_if_braket_computes_the_same() {
             is_equal,
             "{own} {rest}"
         );
-    }
-}
-
-#[test]
-fn an_earlier_program_is_marked_if_it_does_not_tell_integers_from_floats() {
-    for (body, rest, is_marked) in [
-        ("rx(#/2)", LOOP, true),
-        ("inner(3*#)", LOOP, true),
-        ("inner(3.0)", "box { g(0.5) $0; }", true),
-        ("rx(#)", "inner(3.0) $0;", true),
-        ("rx(1.0*#/2)", LOOP, true),
-        ("rx(1.0*#/2)", "box { g(0.5) $0; }", false),
-        ("rx(2*#)", LOOP, false),
-        ("rx(#/2)", "box { g(1.0) $0; g(pi) $0; g(4) $0; }", false),
-        (
-            "rx(#)",
-            "for int i in [1:3] { inner(i) $0; } inner(0.5) $0;",
-            false,
-        ),
-    ] {
-        let source = format!("{BRAKET}{COPIED} {} {rest}", released(body));
-        let (earlier, _) = read_qasm_as_released(source.as_bytes(), &GateSet::nam()).unwrap();
-        assert_eq!(earlier.once_misspelt().is_some(), is_marked, "{source}");
-        let (mut own, mut bytes) = (read(&source).unwrap(), Vec::new());
-        own.frame.encode(&mut bytes);
-        own.frame = Frame::decode(&mut Reader::new(&bytes)).unwrap();
-        assert_eq!(own.once_misspelt(), None, "{source}");
     }
 }
 

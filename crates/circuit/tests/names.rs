@@ -433,12 +433,3 @@ fn a_released_result_is_refused_only_if_braket_would_capture_a_register() {
         assert_eq!(input.matches(&released), is_equal, "{head}{name}");
     }
 }
-
-#[test]
-fn a_released_program_in_which_braket_would_capture_a_register_is_marked() {
-    for (name, is_marked) in [("qubit_0", true), ("wire_0", false)] {
-        let body = format!("gate g qubit_0 {{ v qubit_0; }} qubit {name}; box {{ g {name}; }}");
-        let mark = read(&format!("{BARE}{body}")).unwrap().once_misread();
-        assert_eq!(mark.is_some(), is_marked);
-    }
-}

@@ -340,7 +340,7 @@ impl Destination {
         let begun = self.bridge.lock().take();
         match &earlier {
             Earlier::Valid(figures, _)
-            | Earlier::InOtherWords(figures, _)
+            | Earlier::InOtherWords(figures)
             | Earlier::OutOfOrder(figures)
                 if !examination.is_own
                     && cost(&figures.after) < own
@@ -360,14 +360,10 @@ impl Destination {
                     return Ok(Prepared::Kept(Figures::clone(figures)));
                 }
             }
-            Earlier::InOtherWords(figures, _) | Earlier::OutOfOrder(figures)
+            Earlier::InOtherWords(figures) | Earlier::OutOfOrder(figures)
                 if cost(&figures.after) < own =>
             {
-                let original = match &earlier {
-                    Earlier::InOtherWords(_, Some(released)) => released,
-                    _ => &self.original,
-                };
-                let file = earlier::reworded(original, &self.circuit);
+                let file = earlier::reworded(&self.original, &self.circuit);
                 let name = self.circuit.display();
                 let cause = || format!("the earlier {name} is cheaper, and cannot be written anew");
                 Synced::new(vec![file.with_context(cause)?])?.name()?;

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
 use regraft_check::{Lowered, ProofError, Summary, judge};
-use regraft_circuit::{Angle, GateSet, Program, read_qasm, read_qasm_as_released};
+use regraft_circuit::{Angle, GateSet, Program, read_qasm, read_qasm_with_phase};
 use regraft_files::{self as files, Staged};
 use regraft_owner::{Figures, Original, stage_checked};
 use regraft_report::Counts;
@@ -22,9 +22,8 @@ pub(crate) enum Earlier {
     /// A result for this input that verifies. If its file is a bridge, also the offset and the length
     /// of the proof that holds.
     Valid(Box<Figures>, Option<(u64, u64)>),
-    /// A result that verifies, but that the tool which reads the input may not take. Also the input as
-    /// an earlier release read it, if it is a result of that.
-    InOtherWords(Box<Figures>, Option<Arc<Original>>),
+    /// A result that verifies, but that the tool which reads the input may not take.
+    InOtherWords(Box<Figures>),
     /// A result that verifies, since its proof is from before measurements had to keep their order.
     OutOfOrder(Box<Figures>),
     /// A pair that does not verify or will not do, for this reason. Somebody may need it.
@@ -39,53 +38,12 @@ pub(crate) enum Earlier {
 pub(crate) fn count(original: &Original, circuit: &Path) -> Option<Counts> {
     let library = original.checker.library();
     let gates = library.result_gates();
-    let (program, _) = original
-        .read_result(&files::read(circuit).ok()?, gates)
-        .ok()?;
+    let program = read_qasm(&files::read(circuit).ok()?, gates).ok()?;
     Some(Counts::of(&program.circuit, gates))
 }
 
 /// Gives the verdict of `verify` on a pair. `claimed` gets the circuit's counts as soon as it is read.
 pub(crate) fn examine(
-    original: &Original,
-    paths: [&Path; 2],
-    claimed: &OnceLock<Counts>,
-) -> anyhow::Result<Earlier> {
-    let verdict = examine_as_read(original, paths, claimed)?;
-    if matches!(verdict, Earlier::Valid(..) | Earlier::InOtherWords(..)) {
-        return Ok(verdict);
-    }
-    let Some(released) = as_released(original) else {
-        return Ok(verdict);
-    };
-    Ok(match examine_as_read(&released, paths, claimed)? {
-        valid @ Earlier::Valid(..) => valid,
-        Earlier::InOtherWords(figures, _) => Earlier::InOtherWords(figures, Some(released.into())),
-        _ => verdict,
-    })
-}
-
-/// The input as an earlier release read its file, if that is at hand and gives another program.
-fn as_released(original: &Original) -> Option<Original> {
-    let path = original.source.as_deref().filter(|path| path.is_file())?;
-    let (text, library) = (files::read(path).ok()?, original.checker.library());
-    let (released, _) = read_qasm_as_released(&text, library.gate_set()).ok()?;
-    let is_own = |it: &Program| it.frame == original.frame && it.circuit == *original.circuit();
-    if is_own(&released) {
-        return None;
-    }
-    let own = read_qasm(&text, library.gate_set()).ok()?;
-    // Only today's reading has been held to the coupling.
-    if !is_own(&own) || original.coupling.is_some() && !released.has_pairs_of(&own) {
-        return None;
-    }
-    let (checker, coupling) = (original.checker.clone(), original.coupling.clone());
-    let mut released = Original::new(released, checker, coupling);
-    (released.source, released.is_read_as_released) = (Some(path.into()), true);
-    Some(released)
-}
-
-fn examine_as_read(
     original: &Original,
     [circuit, proof]: [&Path; 2],
     claimed: &OnceLock<Counts>,
@@ -93,14 +51,13 @@ fn examine_as_read(
     let read =
         |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
     let (text, file) = (read(circuit)?, read(proof)?);
-    let (mut is_against_the_input, mut doubt) = (false, None);
+    let mut is_against_the_input = false;
     let mut keeps_syndromes = true;
     let read_output = |gates: &GateSet| {
-        let output = original.read_result(&text, gates)?;
+        let output = read_qasm_with_phase(&text, gates)?;
         claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
         let against = original.directions().first_against(&output.0.circuit);
         is_against_the_input = against.is_some();
-        doubt = original.doubt_about(&output.0.circuit, gates);
         let held = &original.held;
         keeps_syndromes =
             held.is_empty() || held.are_kept_in(&output.0.circuit, &original.circuit());
@@ -124,9 +81,6 @@ fn examine_as_read(
             "is cheaper, but has changed the gates that extract syndromes".into(),
         ),
         Ok(Ok(accepted)) => {
-            if let Some(doubt) = doubt {
-                return Ok(Earlier::Unjudged(doubt));
-            }
             let (verified, part) = (accepted.verified, accepted.proof);
             let figures = Figures {
                 after: *claimed.get().expect("the circuit was read"),
@@ -144,7 +98,7 @@ fn examine_as_read(
             match accepted.is_written_alike {
                 true if !accepted.is_in_order => Earlier::OutOfOrder(Box::new(figures)),
                 true => Earlier::Valid(Box::new(figures), part),
-                false => Earlier::InOtherWords(Box::new(figures), None),
+                false => Earlier::InOtherWords(Box::new(figures)),
             }
         }
         Ok(Err(refused)) => match refused.error {
@@ -174,7 +128,7 @@ fn examine_as_read(
 pub(crate) fn reworded(original: &Original, path: &Path) -> anyhow::Result<Staged> {
     let library = original.checker.library();
     let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let (result, _) = original.read_result(&text, library.result_gates())?;
+    let (result, _) = read_qasm_with_phase(&text, library.result_gates())?;
     let mut file = Staged::new(path);
     stage_checked(&mut file, original, &result.circuit)?;
     Ok(file)
@@ -194,7 +148,7 @@ fn library_of(original: &Original) -> Arc<Library> {
 fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
     let own = original.checker.library();
     let program = Program {
-        frame: original.frame_to_match().clone(),
+        frame: original.frame.clone(),
         circuit: Arc::unwrap_or_clone(original.circuit()),
     };
     if own.is_lowered_for_search() == lowering.is_lowered_for_search() {
@@ -203,10 +157,7 @@ fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
     let path = original.source.as_deref().filter(|path| path.is_file());
     let path = path.context("its proof starts from other gates, and the input is not at hand")?;
     let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let read = |gates| match original.is_read_as_released {
-        true => read_qasm_as_released(&text, gates).map(|(program, _)| program),
-        false => read_qasm(&text, gates),
-    };
+    let read = |gates| read_qasm(&text, gates);
     let is_same = read(own.gate_set()).is_ok_and(|again| again == program);
     ensure!(is_same, "{} has changed", path.display());
     read(lowering.gate_set()).map_err(|error| anyhow!("{}: {error}", path.display()))

@@ -8,20 +8,21 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use regraft_circuit::{Circuit, Cost, Coupling, Directions, Held, Program};
+use regraft_circuit::{Circuit, Cost, Held, Program};
 use regraft_job::announcement::{Announcement, Entry};
 use regraft_job::{Rounds, is_region};
 use regraft_node::{Client, GroupSpec, Listing};
 use regraft_owner::regions::{Atlas, BestReader, CircuitBest, Lineage, Sources, rejoin};
 use regraft_owner::stored_frame::StoredFrame;
-use regraft_owner::{Original, Unlowered, reworded_frame};
+use regraft_owner::{Original, Unlowered};
 use regraft_report::{Failure, Report, StopReason};
-use regraft_rules::{Library, Turning};
+use regraft_rules::Library;
 use regraft_store::{Libraries, Root};
 use tokio::task::block_in_place;
 
 use crate::counters::last_counts;
 use crate::deadline::{Deadline, Task};
+use crate::job_files::{JobFiles, JobInput, Pairs, Source};
 use crate::memory::Turns;
 use crate::outcome::{Finished, conclude, failure};
 use crate::resources::Resources;
@@ -40,18 +41,27 @@ const COUNTER_PATIENCE: Duration = Duration::from_secs(3);
 /// Checks the best saved result of each circuit of `job`, and writes it into `out` with its proof
 /// and the reports. Needs a multi-threaded runtime.
 pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyhow::Result<Report> {
-    fetch_within(Deadline::default(), client, job, (out, force)).await
+    fetch_within(
+        Deadline::default(),
+        client,
+        job,
+        &JobFiles::default(),
+        (out, force),
+    )
+    .await
 }
 
 impl Standing {
-    /// Does [`fetch`]. The circuits that are unwritten a moment after an interruption fail.
+    /// Does [`fetch`], and checks the job against any `files`. The circuits that are unwritten a moment
+    /// after an interruption fail.
     pub async fn fetch(
         self: Arc<Self>,
         client: &Client,
         job: &str,
+        files: &JobFiles,
         (out, force): (&Path, bool),
     ) -> anyhow::Result<Report> {
-        fetch_within(Deadline::new(self, None), client, job, (out, force)).await
+        fetch_within(Deadline::new(self, None), client, job, files, (out, force)).await
     }
 }
 
@@ -59,6 +69,7 @@ async fn fetch_within(
     deadline: Deadline,
     client: &Client,
     job: &str,
+    files: &JobFiles,
     (out, force): (&Path, bool),
 ) -> anyhow::Result<Report> {
     let (started, deadline) = (Instant::now(), Arc::new(deadline));
@@ -70,6 +81,7 @@ async fn fetch_within(
         return Err(gap).context("cannot reach the cluster");
     }
     let (groups, failures) = groups_of(client, job)?;
+    let mut files = files.sources(job, out)?;
     regraft_files::create_folder(out)
         .with_context(|| format!("cannot write in {}", out.display()))?;
     let mut report = Report {
@@ -77,11 +89,6 @@ async fn fetch_within(
         failures,
         ..Report::default()
     };
-    if is_of_an_earlier_release(job) {
-        tracing::warn!(
-            "an earlier release read this job's inputs: verify the results against them"
-        );
-    }
     let libraries = Arc::new(Libraries::default());
     let cores = rayon::current_num_threads();
     let mut resources = Resources::new(out, groups.len().min(UNDER_WAY), cores, false, force)?;
@@ -93,11 +100,13 @@ async fn fetch_within(
         let (client, libraries, resources) = (client.clone(), libraries.clone(), resources.clone());
         let (job, file) = (job.to_owned(), name.clone());
         let lineage = atlas.lineage(spec);
+        let source = (files.as_mut()).map(|files| files.remove(&result_name(&name)));
         let work = async move {
+            let source = source.map(|it| it.context("its file is not among the --inputs"));
             fetch_one(
                 &client,
                 &libraries,
-                (Some(&job), &file),
+                (Some(&job), &file, source.transpose()?),
                 &lineage,
                 &resources,
             )
@@ -132,10 +141,11 @@ async fn fetch_within(
 }
 
 /// Writes the best that `reader` finds into `out`, under this `name`, and returns what it has written.
-/// As with `--force`, the caller must verify that against the input.
+/// The group of a job that [needs its files](crate::needs_its_files) must be given its `input`.
 pub async fn fetch_circuit(
     client: &Client,
     reader: &mut BestReader,
+    input: Option<&Path>,
     (out, name): (&Path, &str),
 ) -> anyhow::Result<(CircuitBest, Arc<Library>)> {
     let resources = Arc::new(Resources::new(
@@ -146,7 +156,18 @@ pub async fn fetch_circuit(
         true,
     )?);
     let (libraries, lineage) = (Libraries::default(), reader.survey().await);
-    let fetched = fetch_one(client, &libraries, (None, name), lineage, &resources).await;
+    let source = input.map(|path| Source {
+        path: path.into(),
+        pairs: Pairs::Stored,
+    });
+    let fetched = fetch_one(
+        client,
+        &libraries,
+        (None, name, source),
+        lineage,
+        &resources,
+    )
+    .await;
     let (finished, library, mut best) = fetched?;
     // A result may be spelt in other gates than those that were searched.
     let after = finished.report.after;
@@ -214,31 +235,8 @@ fn groups_of(client: &Client, id: &str) -> anyhow::Result<(Groups, Vec<Failure>)
     Ok((groups, failures))
 }
 
-/// Whether `job` has the short ID of the releases up to `e74ece1`: a second and four hex digits, or
-/// twelve from `store create`.
-fn is_of_an_earlier_release(job: &str) -> bool {
-    job.rsplit_once('-').is_some_and(|parts| match parts {
-        ("store", group) => group.len() == 12,
-        (second, random) => second.len() == "2026-01-01T000000".len() && random.len() == 4,
-    })
-}
-
-/// The pairs that an earlier release has `stored`. Under a library that hides directions they must
-/// carry those of `input`, and do not.
-pub(crate) fn with_directions(stored: Coupling, input: &Program, library: &Library) -> Coupling {
-    match library.hides_directions() {
-        true => stored.directed_for(input),
-        false => stored,
-    }
-}
-
-/// The directions of the one-way map that the `stored` pairs may have been, and all that stay in doubt.
-fn guess(stored: &Coupling, input: &Program, library: &Library) -> Option<[Directions; 2]> {
-    let (map, doubtful) = Directions::of_lost_order(input, library.gate_set(), stored)?;
-    Some([
-        Directions::on_map(&input.circuit, &input.frame, &map),
-        doubtful,
-    ])
+fn result_name(circuit: &str) -> String {
+    format!("{}.qasm", circuit.strip_suffix(".qasm").unwrap_or(circuit))
 }
 
 /// Reads a circuit's input. That of one which was cut at once is joined from its first round, whose
@@ -248,9 +246,10 @@ async fn subject_of(
     libraries: &Libraries,
     (name, spec, rounds): (String, &GroupSpec, &Rounds),
     (sources, known): (&Sources, &mut KnownRoots),
+    file: Option<Source>,
     resources: &Resources,
 ) -> anyhow::Result<Subject> {
-    let (home, spec) = (spec.id, &sources.of(client, spec, &[]).await);
+    let spec = &sources.of(client, spec, &[]).await;
     let root = client.root(spec).await?;
     let blobs = |ids| client.blobs(spec, ids);
     let (library, circuit, frame, coupling) = tokio::try_join!(
@@ -276,43 +275,21 @@ async fn subject_of(
         block_in_place(|| rejoin(&mut rest, &roots))?
     };
     let mut program = Program { circuit, frame };
-    let is_earlier = || {
-        let is_it = |it: &Listing| it.spec.id == home && is_of_an_earlier_release(&it.job);
-        client.catalogue().borrow().circuits().any(is_it)
-    };
     block_in_place(|| {
         let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
         let held = Held::release(&mut program.circuit, checker.library().gate_set());
-        let misread = program.once_misread().filter(|_| is_earlier());
-        if let Some(part) = misread.or_else(|| program.once_misspelt()) {
-            ensure!(
-                resources.force,
-                "an earlier release read its input, and may have misread {part}: optimise it again, \
-                 or fetch it with --force and verify it against the input"
-            );
-        }
-        let stored = Root::decode_coupling(&coupling)?;
-        let unordered = stored.as_ref().filter(|_| is_earlier());
-        let guess = unordered.and_then(|pairs| guess(pairs, &program, checker.library()));
-        let [guessed, doubtful] = guess.unwrap_or_default();
-        let directed = |pairs| match is_earlier() {
-            true => with_directions(pairs, &program, checker.library()),
-            false => pairs,
+        let mut input = JobInput {
+            program,
+            coupling: Root::decode_coupling(&coupling)?,
+            unlowered: unlowered.map(|it| Unlowered::new(checker.library(), it)),
         };
-        let coupling = stored.map(directed);
-        let unlowered = unlowered.map(|it| Unlowered::new(checker.library(), it));
-        let reworded = is_earlier().then(|| reworded_frame(&program, checker.library()));
-        let mut original = Original::new(program, checker, coupling.map(Arc::new));
-        original.held = held;
-        original.guessed = guessed;
-        if !resources.force {
-            original.doubtful = doubtful;
+        if let Some(file) = file {
+            input = file.check(input, checker.library())?;
         }
-        original.reworded_frame = reworded.flatten();
-        // What is saved is handed out whole, whichever release chose it.
-        (original.is_read_as_released, original.turning) = (is_earlier(), Turning::Any);
+        let mut original = Original::new(input.program, checker, input.coupling.map(Arc::new));
+        original.held = held;
         let mut subject = Subject::of(name, original, resources)?;
-        subject.checked.unlowered = unlowered;
+        subject.checked.unlowered = input.unlowered;
         Ok(subject)
     })
 }
@@ -335,7 +312,7 @@ async fn look_at(client: &Client, lineage: &Lineage) -> CircuitBest {
 async fn fetch_one(
     client: &Client,
     libraries: &Libraries,
-    (job, name): (Option<&str>, &str),
+    (job, name, file): (Option<&str>, &str, Option<Source>),
     lineage: &Lineage,
     resources: &Arc<Resources>,
 ) -> anyhow::Result<(Finished, Arc<Library>, CircuitBest)> {
@@ -344,13 +321,14 @@ async fn fetch_one(
         Path::new(name).file_name().is_some_and(|file| file == name),
         "that is not a file name"
     );
-    let name = format!("{}.qasm", name.strip_suffix(".qasm").unwrap_or(name));
+    let name = result_name(name);
     let (sources, mut known) = (lineage.sources.clone(), KnownRoots::new());
     let subject = subject_of(
         client,
         libraries,
         (name, spec, rounds),
         (&sources, &mut known),
+        file,
         resources,
     )
     .await?;

@@ -13,6 +13,7 @@ mod headroom;
 mod in_the_way;
 mod inputs;
 mod intake;
+mod job_files;
 mod lockstep;
 mod memory;
 mod optimize;
@@ -37,6 +38,7 @@ mod timetable;
 mod track;
 
 pub use fetch::{fetch, fetch_circuit};
+pub use job_files::{JobFiles, needs_its_files};
 pub use optimize::optimize;
 pub use options::{CouplingChoice, Limit, Options, Place, Syndromes};
 pub use standing::Standing;

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use regraft_circuit::{Coupling, GateSet, Program};
+use regraft_circuit::{Coupling, Program, QasmError};
 use regraft_node::Cluster;
-use regraft_rules::Library;
+use regraft_rules::{DirectedPairs, Library};
 
 /// Where a job runs.
 pub enum Place {
@@ -41,26 +41,21 @@ pub enum CouplingChoice {
 }
 
 impl CouplingChoice {
-    /// The pairs that a result for `input` may use. It is in the gates of `library`, and its file can be
-    /// `read` into others, to compare a map's directions with those that were written.
-    pub fn for_input<E>(
+    /// The pairs that a result for `input` may use. It is the file `source` in the gates of `library`.
+    pub fn for_input(
         &self,
         input: &Program,
         library: &Library,
-        read: impl FnOnce(&GateSet) -> Result<Program, E>,
-    ) -> Result<Option<Arc<Coupling>>, E> {
-        let read = |gates: &_| Ok(read(gates)?.circuit);
-        Ok(match self {
-            Self::Auto => Coupling::if_routed(input).map(Arc::new),
+        source: &[u8],
+    ) -> Result<Option<DirectedPairs>, QasmError> {
+        let direct = |pairs: &Coupling| library.direct(pairs, source, input);
+        match self {
+            Self::Auto => Coupling::if_routed(input).as_ref().map(direct),
             Self::All => None,
-            Self::Input => Some(Arc::new(Coupling::of_circuit(&input.circuit))),
-            Self::Fixed(map) => {
-                match library.is_written_against(map.directions(), &input.circuit, read)? {
-                    true => Some(Arc::new(map.undirected())),
-                    false => Some(map.clone()),
-                }
-            }
-        })
+            Self::Input => Some(direct(&Coupling::of_circuit(&input.circuit))),
+            Self::Fixed(map) => Some(direct(map)),
+        }
+        .transpose()
     }
 }
 

@@ -55,8 +55,6 @@ fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io
     case.extend((original.held.len() as u64).to_le_bytes());
     original.frame.encode(&mut case);
     (original.coupling.iter()).for_each(|coupling| coupling.encode(&mut case));
-    // A pair that was checked with no direction in doubt may have any of them.
-    case.extend((!original.doubtful.is_empty()).then_some(1));
     Ok(blake3::hash(&case).into())
 }
 

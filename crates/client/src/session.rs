@@ -155,23 +155,14 @@ impl Session {
                 .with_context(|| path.to_string())?,
             None => read(library.gate_set())?,
         };
-        let as_written = library
-            .gates_for_directions()
-            .as_ref()
-            .map(read)
-            .transpose()?;
         let unlowered = Unlowered::read(library, &program, read);
-        let mut coupling = (self.options.coupling).for_input(&program, library, read)?;
+        let pairs = (self.options.coupling).for_input(&program, library, &text);
+        let coupling = (pairs.with_context(|| path.to_string())?).map(|it| Arc::new(it.kept));
         drop(text);
         ensure!(
             fits_once_spelt(&program.circuit, library, self.growth, MAX_GATES),
             "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
         );
-        // The store's circuit may not show the directions, and a worker's tile may have lost them.
-        let binds_search = || !library.irreversible_kinds().is_empty();
-        if let Some(input) = (as_written.as_ref()).or_else(|| binds_search().then_some(&program)) {
-            coupling = coupling.map(|pairs| pairs.directed_for(input).into());
-        }
         if let CouplingChoice::Fixed(coupling) = &self.options.coupling {
             let pairs = Coupling::of_circuit(&program.circuit).pairs();
             if let Some((a, b)) = pairs.into_iter().find(|&(a, b)| !coupling.allows(a, b)) {

@@ -5,11 +5,11 @@
 mod coordinating;
 mod crowding;
 mod late;
-mod misread;
 mod restored;
 mod spares;
 mod stand_in;
 mod stories;
+mod unturned;
 
 use std::collections::{BTreeMap, HashSet};
 use std::path::Path;

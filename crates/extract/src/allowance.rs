@@ -25,11 +25,7 @@ impl Allowance {
         let saved = |&diff: &DiffIx| pool.entry(diff).effect.rotations_saved;
         let spare = (exchange.added.iter().map(saved)).fold(self.spare, |sum, it| sum + it);
         let spare = (exchange.removed.iter().map(saved)).fold(spare, |sum, it| sum - it);
-        // An earlier release may have saved a selection that is over the bound already.
-        let is_allowed = |new: i64, old: i64| new >= old.min(0);
-        (is_allowed(spare.t, self.spare.t)
-            && is_allowed(spare.other_rotations, self.spare.other_rotations))
-        .then_some(spare)
+        (spare.t >= 0 && spare.other_rotations >= 0).then_some(spare)
     }
 
     /// Remembers a diff that was refused.

@@ -9,7 +9,7 @@ use regraft_check::{
 };
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_circuit::{Angle, Circuit, Cost, Directions, Program, read_qasm};
-use regraft_rules::{Library, Turning};
+use regraft_rules::Library;
 
 use crate::sample::SAMPLE;
 
@@ -42,13 +42,7 @@ fn spell() -> Result<Spelt, Box<dyn std::error::Error>> {
     let (mut draft, mut proof) = (Draft::new(library, ledger.root_id()), Vec::new());
     let bare = (|| input.clone(), Cost::new(i64::MAX, 0));
     let (circuit, directions) = (|| Circuit::clone(&input), Directions::default());
-    let output = draft.spell(
-        ledger.checker(),
-        circuit,
-        bare,
-        (&directions, Turning::Clifford),
-        &mut proof,
-    )?;
+    let output = draft.spell(ledger.checker(), circuit, bare, &directions, &mut proof)?;
     draft.finish(&ledger, &Chosen::new(&ledger), &mut proof)?;
     Ok(Spelt {
         library: Arc::new(listed),

@@ -105,9 +105,8 @@ impl CheckedCircuit {
         self.survey.get_or_init(|| {
             let input = self.unlowered().map_or(self.original(), |it| &it.original);
             let (circuit, library) = (&input.circuit(), input.checker.library());
-            let way = self.original().way_for(|| circuit.clone());
             Survey {
-                before: Counts::of_input(circuit, library, way),
+                before: Counts::of_input(circuit, library, self.original().directions()),
                 pairs: Coupling::of_circuit(circuit),
             }
         })
@@ -251,12 +250,6 @@ impl CheckedCircuit {
                  --coupling all"
             );
         }
-        if let Some(doubt) = self.original().doubt_about(&circuit, gates) {
-            anyhow::bail!(
-                "the result {doubt}: optimise it again, or fetch it with --force and verify it with \
-                 --coupling"
-            );
-        }
         written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
     }
 
@@ -280,13 +273,13 @@ impl CheckedCircuit {
             Held::release(&mut circuit, checker.library().gate_set());
             circuit
         };
-        let way = self.original().way_for(|| joined().into());
+        let directions = self.original().directions();
         let before = &self.survey().before;
         let input = (
             || self.original().circuit(),
             Cost::new(before.two_qubit, before.gates),
         );
-        let spelt = file.append(|out| Ok(draft.spell(checker, joined, input, way, out)?))?;
+        let spelt = file.append(|out| Ok(draft.spell(checker, joined, input, directions, out)?))?;
         let is_input = spelt.as_ref().is_some_and(|it| it.is_input);
         if spelt.as_ref().is_some_and(|it| it.forgoes_a_gain) {
             self.has_forgone_a_gain.store(true, Ordering::Relaxed);

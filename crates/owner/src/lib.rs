@@ -19,6 +19,6 @@ pub use line::{Buffers, Line, Region};
 pub use original::Original;
 pub use pair::{Figures, Pair};
 pub use proof_writer::ProofWriter;
-pub use readback::{reworded_frame, stage_checked};
+pub use readback::stage_checked;
 pub use target::Target;
 pub use unlowered::Unlowered;

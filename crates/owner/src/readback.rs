@@ -4,12 +4,8 @@
 
 use anyhow::{Context, anyhow, ensure};
 use regraft_check::{MeasurementOrder, ProofError, compare};
-use regraft_circuit::{
-    Circuit, Effects, Frame, Program, in_written_order, read_qasm_as_released,
-    read_qasm_with_phase, write_qasm,
-};
+use regraft_circuit::{Circuit, Effects, in_written_order, read_qasm_with_phase, write_qasm};
 use regraft_files::{self as files, Staged};
-use regraft_rules::Library;
 
 use crate::original::Original;
 
@@ -43,35 +39,14 @@ fn check(
     circuit: &Circuit,
     order: Option<MeasurementOrder>,
 ) -> anyhow::Result<()> {
-    let read = original.read_result(&text, original.checker.library().result_gates());
+    let read = read_qasm_with_phase(&text, original.checker.library().result_gates());
     let (read, _) = read.map_err(|error| anyhow!("it cannot be read: {error}"))?;
     drop(text);
-    ensure!(
-        original.frame_to_match().matches(&read.frame),
-        ProofError::Frame
-    );
+    ensure!(original.frame.matches(&read.frame), ProofError::Frame);
     if read.circuit != *circuit {
         compare(circuit, &read.circuit).map_err(ProofError::Output)?;
     }
     Ok(order.map_or(Ok(()), |order| order.check(&read.circuit))?)
-}
-
-/// The frame of an input that an earlier release `stored`, if its text now reads as the same fences in
-/// other words, such as `euler` for `exp(1.0)`. The input's own text then does too.
-pub fn reworded_frame(stored: &Program, library: &Library) -> Option<Frame> {
-    let gates = stored.circuit.gates.iter();
-    let fences = Circuit {
-        wires: stored.circuit.wires,
-        gates: gates.filter(|it| !it.op.kind.is_gate()).cloned().collect(),
-    };
-    let mut text = Vec::new();
-    write_qasm(&stored.frame, &fences, library.gate_set(), &mut text).ok()?;
-    let readings = [read_qasm_with_phase, read_qasm_as_released].into_iter();
-    let mut programs = readings.filter_map(|read| read(&text, library.result_gates()).ok());
-    let (again, _) = programs.find(|(again, _)| {
-        again.circuit.wires == fences.wires && compare(&fences, &again.circuit).is_ok()
-    })?;
-    (!stored.frame.matches(&again.frame)).then_some(again.frame)
 }
 
 #[cfg(test)]
@@ -79,7 +54,8 @@ mod tests {
     use std::sync::Arc;
 
     use regraft_check::Checker;
-    use regraft_circuit::read_qasm;
+    use regraft_circuit::{Frame, Program, read_qasm};
+    use regraft_rules::Library;
 
     use super::*;
 

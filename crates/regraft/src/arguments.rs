@@ -3,9 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, anyhow};
-use regraft_circuit::{
-    Angle, Coupling, GateSet, Program, QasmError, read_qasm_as_released, read_qasm_with_phase,
-};
+use regraft_circuit::{Angle, Coupling, GateSet, Program, read_qasm_with_phase};
 use regraft_client::CouplingChoice;
 use regraft_rules::Library;
 
@@ -30,27 +28,12 @@ pub fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
 
 /// A lowered file, and the phase `p` for which `file = exp(i * p) * circuit`.
 pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, Angle)> {
-    lower(
-        read_qasm_with_phase,
-        path,
-        &read_file(path)?,
-        library.gate_set(),
-    )
+    lower(path, &read_file(path)?, library.gate_set())
 }
 
-type Reading = fn(&[u8], &GateSet) -> Result<(Program, Angle), QasmError>;
-
-/// The ways in which a proof's input may have been read. The second is tried if the first gives another input.
-pub const READINGS: [Reading; 2] = [read_qasm_with_phase, read_qasm_as_released];
-
-/// As [`read_program`], for one way to `read`, the `text` of `path`, and one gate set.
-pub fn lower(
-    read: Reading,
-    path: &Path,
-    text: &[u8],
-    gates: &GateSet,
-) -> anyhow::Result<(Program, Angle)> {
-    read(text, gates).map_err(|error| anyhow!("{}: {error}", path.display()))
+/// As [`read_program`], for the `text` of `path` and one gate set.
+pub fn lower(path: &Path, text: &[u8], gates: &GateSet) -> anyhow::Result<(Program, Angle)> {
+    read_qasm_with_phase(text, gates).map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 
 /// What a `--coupling` argument stands for.
@@ -64,5 +47,10 @@ pub fn read_coupling(path: &Path) -> anyhow::Result<CouplingChoice> {
     let text =
         std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let coupling = Coupling::parse(&text).with_context(|| path.display().to_string())?;
+    anyhow::ensure!(
+        !coupling.pairs().is_empty(),
+        "the coupling map {} lists no pair of qubits",
+        path.display()
+    );
     Ok(CouplingChoice::Fixed(coupling.into()))
 }

@@ -10,7 +10,7 @@ pub use html::render_html;
 use regraft_check::Summary;
 use regraft_circuit::{Circuit, Cost, Coupling, Directions, GateSet, NonClifford, WrittenCounts};
 pub use regraft_job::protocol::GainCounts;
-use regraft_rules::{Library, StageOff, Turning};
+use regraft_rules::{Library, StageOff};
 use serde::Serialize;
 
 /// The version of the report's layout.
@@ -224,10 +224,10 @@ impl Counts {
     }
 
     /// Counts a lowered input as a result would be spelt, but with every rotation that it came with.
-    pub fn of_input(circuit: &Circuit, library: &Library, way: (&Directions, Turning)) -> Self {
+    pub fn of_input(circuit: &Circuit, library: &Library, directions: &Directions) -> Self {
         // A lowered swap may go against a map.
-        let written = match way.0.first_against(circuit) {
-            Some(_) => Cow::Owned(library.spell(circuit, way, |_, _| {})),
+        let written = match directions.first_against(circuit) {
+            Some(_) => Cow::Owned(library.spell(circuit, directions, |_, _| {})),
             None => library.spelt(circuit),
         };
         Self {

@@ -10,7 +10,7 @@ use crate::sound::{phase_between, phase_counting};
 use crate::{MAX_GATES, MAX_WIRES, Pattern, Phase, Rule};
 
 /// The gates that have no direction, and are lowered to gates in both.
-pub(crate) const SWAPS: [&str; 2] = ["swap", "iswap"];
+const SWAPS: [&str; 2] = ["swap", "iswap"];
 
 /// The gates that the search works in. Rules may name those of them that are only defined.
 pub(crate) const SEARCH_GATES: [&str; 4] = ["h", "x", "rz", "cx"];
@@ -206,16 +206,6 @@ impl Header {
         directed
             .flat_map(|it| &it.body)
             .any(|gate| gate.wires() == [1, 0])
-    }
-
-    /// The declared gates, the [`SEARCH_GATES`] and `more`, with the standard definitions of all others.
-    pub fn gates_without_definitions(&self, more: &[&'static str]) -> GateSet {
-        let declared = self.meanings[..self.costs.len()].iter().map(|it| it.name);
-        let names = std::collections::BTreeSet::from_iter(
-            declared.chain(SEARCH_GATES).chain(more.iter().copied()),
-        );
-        let gates = Vec::from_iter(names.into_iter().map(|name| (name, 0)));
-        GateSet::new(&gates, "").expect("they are distinct library gates")
     }
 
     fn write_qasm_definitions(&self, out: &mut impl Write) -> fmt::Result {

@@ -2,6 +2,7 @@
 
 mod collection;
 mod derive;
+mod directions;
 mod expr;
 mod fusion;
 mod generate;
@@ -22,6 +23,7 @@ mod support;
 mod text;
 
 pub use derive::{Derivation, Deriver};
+pub use directions::DirectedPairs;
 pub use expr::{AngleExpr, MAX_VARIABLES, Phase};
 pub use fusion::{Fusion, MAX_FUSED_GATES};
 pub use generate::generate;
@@ -33,5 +35,4 @@ pub use needs::needed_rules;
 pub use normal::{NoRule, Normaliser};
 pub use rule::{MAX_GATES, MAX_WIRES, Pattern, Rule, RuleIx, Step};
 pub use source::{MAX_TEXT_BYTES, from_file, generate_from};
-pub use spell::Turning;
 pub use support::StageOff;

@@ -5,12 +5,12 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use regraft_circuit::{Circuit, Directions, Gate, GateSet, Kind};
+use regraft_circuit::{Circuit, GateSet, Kind};
 
-use crate::header::{Header, SWAPS};
+use crate::header::Header;
 use crate::lemma::Appendix;
 use crate::text::{self, MAGIC, VERSION};
-use crate::{Definition, Lemma, Rule, RuleIx, Turning};
+use crate::{Definition, Lemma, Rule, RuleIx};
 
 /// The most rules in a library.
 pub const MAX_RULES: usize = 1 << 20;
@@ -259,45 +259,6 @@ impl Library {
         let gates = &self.gate_set;
         let has_cost = |kind| gates.arity(kind) == 1 && gates.cost(kind).two_qubit > 0;
         self.is_lowered_for_search() && gates.kinds().any(has_cost)
-    }
-
-    /// Whether lowering may turn a gate round, so that a lowered input does not show its own directions.
-    pub fn hides_directions(&self) -> bool {
-        !self.is_lowered_for_search() && self.header.reverses_a_gate()
-    }
-
-    /// If it [hides directions](Library::hides_directions), a gate set that shows them.
-    pub fn gates_for_directions(&self) -> Option<GateSet> {
-        (self.hides_directions()).then(|| self.header.gates_without_definitions(&[]))
-    }
-
-    /// Whether a file has a gate that is written against `directions`. It has been `lowered` into this
-    /// library's gates, and can be `read` into others. A swap that is lowered counts for nothing,
-    /// unless the library has only symmetric gates, and no rule that turns one.
-    pub fn is_written_against<E>(
-        &self,
-        directions: &Directions,
-        lowered: &Circuit,
-        read: impl FnOnce(&GateSet) -> Result<Circuit, E>,
-    ) -> Result<bool, E> {
-        if directions.is_empty() {
-            return Ok(false);
-        }
-        if !self.hides_directions() {
-            let is_against = directions.first_against(lowered).is_some();
-            let matters = || (self.gate_set.kinds()).any(|it| self.gate_set.is_asymmetric(it));
-            let can_turn = || self.reversals(Turning::Clifford).next().is_some();
-            if !(is_against && (matters() || can_turn())) {
-                return Ok(is_against);
-            }
-        }
-        let gates = self
-            .header
-            .gates_without_definitions(&SWAPS)
-            .omitting_swaps();
-        let counts = |name| !SWAPS.contains(&name) || self.gate_set.kind(name).is_some();
-        let is_against = |it: &Gate| directions.is_against(it) && counts(gates.name(it.op.kind));
-        Ok(read(&gates)?.gates.iter().any(is_against))
     }
 
     /// The library's own definitions of gates outside its gate set.

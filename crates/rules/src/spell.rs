@@ -20,15 +20,6 @@ const MAX_WAITING: usize = 16;
 /// merges without a bound take quadratic time.
 const MAX_MOVED_ANGLE_BYTES: usize = 256;
 
-/// The rules that may turn a gate round.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Turning {
-    /// Those that add no non-Clifford rotation. The search relies on no other.
-    Clifford,
-    /// Failing those, any. A best that an earlier release saved may rely on one.
-    Any,
-}
-
 /// A gate, and the number by which steps name it.
 type Numbered = (Gate, u32);
 
@@ -116,7 +107,7 @@ impl Library {
     pub fn spell(
         &self,
         circuit: &Circuit,
-        (directions, turning): (&Directions, Turning),
+        directions: &Directions,
         record: impl FnMut(Step, u32),
     ) -> Circuit {
         let wires = DenseWires::of(circuit);
@@ -147,7 +138,7 @@ impl Library {
                 gate.wires == [defined.wires[1], defined.wires[0]] && gate.arity() == 2
             });
         }
-        for index in self.reversals(turning).filter(|_| !directions.is_empty()) {
+        for index in self.reversals().filter(|_| !directions.is_empty()) {
             let rule = &self.rules()[index.0 as usize];
             speller.reversals[usize::from(rule.left[0].kind.0)] = Some(Known::new(index, rule));
         }
@@ -168,9 +159,9 @@ impl Library {
         })
     }
 
-    /// For each kind of gate, the shortest rule or lemma that turns it round with one-qubit gates.
-    /// One that adds no non-Clifford rotation comes first.
-    pub fn reversals(&self, turning: Turning) -> impl Iterator<Item = RuleIx> {
+    /// For each kind of gate, the shortest rule or lemma that turns it round with one-qubit
+    /// Clifford gates.
+    pub fn reversals(&self) -> impl Iterator<Item = RuleIx> {
         let is_clifford = move |gate: &Pattern| {
             gate.angle.as_constant().is_some_and(|turns| {
                 let op = Op::new(gate.kind, Angle::from_turns(turns));
@@ -191,10 +182,9 @@ impl Library {
         let kinds = gates.kinds().filter(|&it| gates.arity(it) == 2);
         kinds.filter_map(move |kind| {
             let rules = self.unfused_rules().iter().zip(0..);
-            let fitting = rules.filter(|(rule, _)| turns(rule, kind));
-            let (rule, index) =
-                fitting.min_by_key(|(rule, _)| (adds_rotations(rule), rule.right.len()))?;
-            (turning == Turning::Any || !adds_rotations(rule)).then_some(RuleIx(index))
+            let fitting = rules.filter(|(rule, _)| turns(rule, kind) && !adds_rotations(rule));
+            let (_, index) = fitting.min_by_key(|(rule, _)| rule.right.len())?;
+            Some(RuleIx(index))
         })
     }
 
@@ -210,8 +200,7 @@ impl Library {
             let Rule { left, right, .. } = &self.rules()[index.0 as usize];
             (cost(right) <= cost(left)).then_some(left[0].kind)
         };
-        let reversible =
-            Vec::from_iter(self.reversals(Turning::Clifford).filter_map(turned_freely));
+        let reversible = Vec::from_iter(self.reversals().filter_map(turned_freely));
         let mut kinds = Vec::from_iter(gates.kinds());
         kinds.retain(|&it| gates.arity(it) == 2 && !reversible.contains(&it));
         // A gate that is only defined is turned round once it is unfolded.
@@ -223,7 +212,7 @@ impl Library {
 
     /// A lowered circuit as a result would be written, with no steps.
     pub fn spelt<'a>(&self, circuit: &'a Circuit) -> Cow<'a, Circuit> {
-        let unturned = (&Directions::default(), Turning::Clifford);
+        let unturned = &Directions::default();
         match self.is_lowered_for_search() {
             true => Cow::Owned(self.spell(circuit, unturned, |_, _| {})),
             false => Cow::Borrowed(circuit),

@@ -5,7 +5,7 @@ use std::io;
 
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
 use regraft_circuit::{Angle, AngleSum, Circuit, Cost, Directions};
-use regraft_rules::{Library, Phase, RuleIx, Step, Turning};
+use regraft_rules::{Library, Phase, RuleIx, Step};
 
 use super::ProofError;
 use super::format::{ProofFile, SPELLING, pack, total};
@@ -29,14 +29,14 @@ pub(super) struct Spelt {
 pub(super) fn spell(
     checker: &Checker,
     circuit: &Circuit,
-    way @ (directions, turning): (&Directions, Turning),
+    directions: &Directions,
 ) -> io::Result<Spelt> {
     let library = checker.library();
     let ordered = Replay::new(circuit, 0).circuit();
     let ordered = ordered.expect("a list of gates has no cycle");
     let (mut columns, mut steps, mut last_old) = (Vec::new(), 0, 0);
     let (mut graph, mut checked) = (Replay::new(&ordered, 0), Ok(()));
-    let circuit = library.spell(&ordered, way, |Step { rule, anchor }, numbered| {
+    let circuit = library.spell(&ordered, directions, |Step { rule, anchor }, numbered| {
         if checked.is_ok() {
             checked = checker.step(&mut graph, steps, Step { rule, anchor }, &mut |_| {});
         }
@@ -67,11 +67,7 @@ pub(super) fn spell(
         blocks,
         steps: steps as u64,
         used: (library.spelling_rules())
-            .chain(
-                library
-                    .reversals(turning)
-                    .filter(|_| !directions.is_empty()),
-            )
+            .chain(library.reversals().filter(|_| !directions.is_empty()))
             .map(|it| it.0 as usize)
             .collect(),
     })

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Angle, Coupling, GateSet, Program};
+use regraft_circuit::{Angle, Coupling, Frame, GateSet, Program};
 use regraft_diff::root_id;
 use regraft_rules::Library;
 
@@ -54,6 +54,13 @@ pub struct Refused {
     pub is_of_another_library: bool,
 }
 
+/// Holds the kept statements of an output to a `map`. They may have a standard gate for the input's own.
+fn check_fences(map: &Coupling, frames @ [_, output]: [&Frame; 2]) -> Result<(), ProofError> {
+    map.check_fences(output)?;
+    let against = map.directions().first_new_in_fences(frames);
+    against.map_or(Ok(()), |[a, b]| Err(ProofError::Direction(a, b)))
+}
+
 /// Judges `file` by the listed rules of `library`. The output is read once, and the input once for
 /// each library whose gates it is lowered into, of which there are at most two.
 ///
@@ -97,8 +104,8 @@ pub fn judge<'a, E: Send>(
         let (checker, coupling) = (Checker::new(edition), input.coupling.as_deref());
         let (frame, map) = (&input.program.frame, coupling.filter(|_| input.is_on_a_map));
         let verdict = verify(&checker, &input.program, &output, proof, coupling);
-        let fences = || map.map_or(Ok(()), |map| map.check_fences(&output.frame));
-        match verdict.and_then(|verified| Ok(fences().map(|()| verified)?)) {
+        let fences = || map.map_or(Ok(()), |map| check_fences(map, [frame, &output.frame]));
+        match verdict.and_then(|verified| fences().map(|()| verified)) {
             Ok(mut verified) => {
                 verified.phase = &(&input.phase + &verified.phase) - &output_phase;
                 return Ok(Ok(Accepted {

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
 use regraft_circuit::{Circuit, Cost, Directions};
 use regraft_diff::{DiffId, Rewrite, RewriteId};
-use regraft_rules::{Library, Turning};
+use regraft_rules::Library;
 
 use super::format;
 use super::lemmas::Lemmas;
@@ -165,7 +165,7 @@ impl Draft {
         checker: &Checker,
         circuit: impl FnOnce() -> Circuit,
         (input, input_cost): (impl FnOnce() -> Arc<Circuit>, Cost),
-        way @ (directions, _): (&Directions, Turning),
+        directions: &Directions,
         mut out: impl Write,
     ) -> io::Result<Option<Spelling>> {
         let written = &mut self.written;
@@ -184,7 +184,7 @@ impl Draft {
         if !is_lowered && directions.first_against(&circuit).is_none() {
             return as_it_is(circuit, false, false);
         }
-        let mut spelt = spell(checker, &circuit, way)?;
+        let mut spelt = spell(checker, &circuit, directions)?;
         let cost = written.library.gate_set().cost_of(&spelt.circuit);
         let is_against = directions.first_against(&spelt.circuit).is_some();
         let is_input = cost > input_cost || is_against;
@@ -195,7 +195,7 @@ impl Draft {
             if !is_lowered && directions.first_against(&input).is_none() {
                 return as_it_is(Arc::unwrap_or_clone(input), true, forgoes_a_gain);
             }
-            spelt = spell(checker, &input, way)?;
+            spelt = spell(checker, &input, directions)?;
         }
         written.rewrites(&[], &mut out)?;
         written.emit(&spelt.blocks, &mut out)?;

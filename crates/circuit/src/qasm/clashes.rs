@@ -159,11 +159,6 @@ fn has_token(mut cursor: Cursor, offset: usize, is_it: impl Fn(&str, &Cursor) ->
     false
 }
 
-/// Whether the file of `cursor` has `word` from there on.
-pub(super) fn has_word(mut cursor: Cursor, word: &str) -> bool {
-    std::iter::from_fn(|| (cursor.peek() != Token::End).then(|| cursor.take())).any(|it| it == word)
-}
-
 /// Whether the file of `cursor` has `name` and a bracket anywhere before `offset`.
 fn is_called_before(cursor: Cursor, name: &str, offset: usize) -> bool {
     has_token(cursor, offset, |word, next| {

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use super::clashes::has_word;
 use super::definition::{Body, Definition, Wording};
 use super::dialect::Dialect;
 use super::equivalence::phase_over;
@@ -20,8 +19,6 @@ pub(super) const OWN_SUFFIX: &str = "_custom";
 /// The same for a gate that no include has, and that the file defines with another phase after it has
 /// called the standard one.
 const LATER_SUFFIX: &str = "_redefined";
-/// The same for a gate that is in no result, and leaves its name to another.
-const UNKEPT_SUFFIX: &str = "_unkept";
 
 /// Which of a file's own gates are taken for the standard gates that they equal.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,9 +27,7 @@ pub(super) enum Aliasing {
     Exact,
     /// Also those with another phase that keep their names in a result.
     Unrenamed,
-    /// Also all others with another phase.
-    WithPhases,
-    /// Also those such as `rz_custom`, which a result may have renamed.
+    /// Also all others with another phase, and those such as `rz_custom`, which a result may have renamed.
     WithRenamed,
 }
 
@@ -102,10 +97,8 @@ impl<'a> Reader<'a> {
         let phase = standard.and_then(|standard| {
             let phase = phase_of_alias(&written, standard, version)?;
             // The file may have spelt the gate for a device that lacks the standard one's pairs.
-            has_own_pairs = !cursor.is_released
-                && self.gate_set.kind(&standard.name).is_none()
-                && !written.pairs().has_unknown
-                && !standard.pairs().known.is_subset(&written.pairs().known);
+            has_own_pairs = self.gate_set.kind(&standard.name).is_none()
+                && (written.pairs_in(Wording::Standard)).lack_one_of(standard.pairs());
             if self.would_spoil_in_braket(&written, standard) {
                 return None;
             }
@@ -123,9 +116,13 @@ impl<'a> Reader<'a> {
             (!is_authors && (is_exact || self.aliasing != Aliasing::Exact)).then_some(phase)
         });
         self.has_undone_a_renaming |= plain.is_some() && phase.is_some();
+        let is_for_a_device =
+            phase.is_some() && standard.is_some_and(|it| written.pairs().lack_one_of(it.pairs()));
         // The result must be able to name both this gate and the standard one, if they differ.
         let is_in_the_way = match &phase {
-            Some(phase) => is_included(name, version) && !phase.is_zero(),
+            Some(phase) => {
+                is_included(name, version) && !phase.is_zero() || is_for_a_device && plain.is_none()
+            }
             None => {
                 is_included(name, version)
                     || self.gate_set.kind(name).is_some()
@@ -143,24 +140,15 @@ impl<'a> Reader<'a> {
                     || written.dependencies().into_iter().any(is_called_here))
         });
         let own = Arc::get_mut(&mut written).expect("nothing has called it yet");
-        own.twin = twin;
+        (own.twin, own.is_for_a_device) = (twin, is_for_a_device);
         let own_name = &mut own.name;
         if is_in_the_way {
             own_name.push_str(OWN_SUFFIX);
         } else if would_change_earlier_calls {
             own_name.push_str(LATER_SUFFIX);
         }
-        // The releases up to `e74ece1` never wrote an alias, so it took no other gate's name.
-        let must_yield = cursor.is_released && phase.is_some() && own_name != name;
-        if self.yielding.contains(&start) {
-            own_name.push_str(UNKEPT_SUFFIX);
-        } else if self.written_names.contains(own_name) {
-            self.denied_names.push(own_name.clone());
-            own.is_displaced = !cursor.is_released;
-        }
-        while must_yield && has_word(cursor.clone(), own_name)
-            || !self.written_names.insert(own_name.clone())
-        {
+        own.is_displaced = self.written_names.contains(own_name);
+        while !self.written_names.insert(own_name.clone()) {
             own_name.push_str(OWN_SUFFIX);
         }
         let phase = phase.filter(|_| self.aliasing != Aliasing::Unrenamed || own_name == name);

@@ -37,6 +37,9 @@ pub(super) struct Definition {
     pub has_copied_part: bool,
     /// Whether another gate has the name by which a result would be seen to hold a standard gate.
     pub is_displaced: bool,
+    /// Whether it equals a standard gate, and avoids a pair or a direction which that one runs. It is
+    /// lowered as the standard gate, but kept statements keep it, and results keep to its directions.
+    pub is_for_a_device: bool,
     /// The standard gate that it spells exactly on other pairs, and that stands for it under a control.
     pub twin: Option<Arc<Definition>>,
     /// The positions of the qubits on which a file's own gate runs no gate, in order.
@@ -45,7 +48,8 @@ pub(super) struct Definition {
     pub has_gphase: bool,
     /// The lines that its file has before it.
     pub annotations: String,
-    pairs: OnceLock<Pairs>,
+    /// By [`Wording`].
+    pairs: [OnceLock<Pairs>; 2],
 }
 
 /// Which of two gates that are equal up to a phase a text names.
@@ -219,9 +223,10 @@ impl Definition {
             is_plain: false,
             has_copied_part,
             is_displaced: false,
+            is_for_a_device: false,
             twin: None,
             annotations: String::new(),
-            pairs: OnceLock::new(),
+            pairs: Default::default(),
         }
     }
 
@@ -238,7 +243,12 @@ impl Definition {
 
     /// The pairs of its qubits that it runs two-qubit gates on.
     pub fn pairs(&self) -> &Pairs {
-        self.pairs.get_or_init(|| Pairs::of_gate(self))
+        self.pairs_in(Wording::Own)
+    }
+
+    /// The same in a `wording`. The standard one has the pairs that it is lowered to.
+    pub fn pairs_in(&self, wording: Wording) -> &Pairs {
+        self.pairs[wording as usize].get_or_init(|| Pairs::of_gate(self, wording))
     }
 
     /// Those `operands` of a call that are not [idle](Definition::idle).
@@ -247,12 +257,6 @@ impl Definition {
             !matches!(self.body, Body::Barrier) && self.idle.binary_search(position).is_err()
         };
         operands.iter().zip(0..).filter(is_busy).map(|(&it, _)| it)
-    }
-
-    /// Whether it is a built-in gate that runs its one pair both ways.
-    pub fn is_like_a_swap(&self) -> bool {
-        self.origin != Origin::File
-            && matches!(&*self.name, "swap" | "iswap" | "pswap" | "dcx" | "Rxxyyzz")
     }
 
     /// The position among the standard gates, if it is one.

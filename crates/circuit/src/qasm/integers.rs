@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-pub(super) use files::{compute_alike, gate_in_doubt};
+pub(super) use files::compute_alike;
 use typing::{Type, Typing};
 
 use super::expression::Meaning;
@@ -31,8 +31,6 @@ pub(super) enum Suspects {
     LoweredIntoCopies,
     /// Every argument.
     All,
-    /// Those in text that an earlier release wrote from values, where `3.0` may have been `3`.
-    Rewritten,
 }
 
 /// One of a file's own gates.
@@ -98,10 +96,12 @@ impl<'a> OwnGates<'a> {
             self.known.clear();
         }
         self.calls_left = MAX_CALLS;
-        let is_rewritten = suspects != Suspects::Rewritten || files::may_be_flat(statement);
-        let typing = Typing::new(types, suspects == Suspects::Rewritten && is_rewritten);
-        let place = (None, is_rewritten);
-        self.walk(Cursor::new(statement), place, typing, suspects)
+        self.walk(
+            Cursor::new(statement),
+            (None, true),
+            Typing::new(types),
+            suspects,
+        )
     }
 
     /// Goes through the calls at `cursor`, which are `inside` a gate or in a statement.
@@ -158,9 +158,7 @@ impl<'a> OwnGates<'a> {
         }
         self.calls_left -= 1;
         let is_rewritten = !gate.is_copied || suspects == Suspects::All;
-        let was_rewritten = is_rewritten && suspects == Suspects::Rewritten;
-        let arguments = Vec::from_iter(key.1.iter().map(|it| it.suspected_if(was_rewritten)));
-        let typing = Typing::new(types, was_rewritten).given(&gate.parameters, &arguments);
+        let typing = Typing::new(types).given(&gate.parameters, &key.1);
         let place = (Some((position, &*gate)), is_rewritten);
         let findings = self.walk(gate.body.clone(), place, typing, suspects);
         if findings.iter().any(|(_, it)| *it == Finding::Unknown) {

@@ -117,8 +117,6 @@ pub(super) struct Cursor<'a> {
     /// Whether expressions take `%`, and `/` with a remainder, on whole numbers that are not negative.
     /// A statement that has them is always copied, so this is only for finding its qubits.
     pub divides_whole_numbers: bool,
-    /// Whether the text is [read as released](super::read_qasm_as_released).
-    pub is_released: bool,
 }
 
 impl<'a> Cursor<'a> {
@@ -132,7 +130,6 @@ impl<'a> Cursor<'a> {
             is_not_flat: false,
             version: Version::Two,
             divides_whole_numbers: false,
-            is_released: false,
         };
         cursor.take();
         cursor

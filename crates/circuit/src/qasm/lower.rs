@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::definition::{Body, Call, Definition, Origin};
 use super::limits::{LONG_ANGLE_BYTES, MAX_CALLS_IN_GATE, MAX_GATES, MAX_PHASES, MAX_TERMS};
 use super::modifier::Modified;
+use super::outline;
 use super::routes::{Route, as_eighths};
 use crate::matrix::Shape;
 use crate::real::{Rational, Real, RealError};
@@ -95,12 +96,14 @@ impl Template {
             &(0..gate.qubits as u32).collect::<Wires>(),
         )?;
         // A library gate stays as written, so that every circuit reads back as itself.
-        if !matches!(
-            gate_set
-                .routes()
-                .of(gate.synonym().unwrap_or(gate.resolved())),
-            Some(Route::Native(_))
-        ) {
+        if !gate_set.gives_outline
+            && !matches!(
+                gate_set
+                    .routes()
+                    .of(gate.synonym().unwrap_or(gate.resolved())),
+                Some(Route::Native(_))
+            )
+        {
             self.drop_zero_rotations(gate_set);
         }
         Ok(())
@@ -113,6 +116,9 @@ impl Template {
         arguments: &[Real],
         wires: &[u32],
     ) -> Result<(), LowerError> {
+        if gate_set.gives_outline && outline::mark(gate, wires, gate_set, &mut self.gates) {
+            return Ok(());
+        }
         match gate_set.routes().of(gate) {
             Some(&Route::Native(kind)) => {
                 return self.push_native(gate_set, kind, arguments, wires);
@@ -132,7 +138,6 @@ impl Template {
                     return self.add_rotation_phase(&arguments[0]);
                 }
             }
-            None if gate_set.omits_swaps && gate.is_like_a_swap() => return Ok(()),
             None => {}
         }
         match &gate.body {
@@ -149,6 +154,9 @@ impl Template {
                     &wires,
                 )
             }),
+            Body::Alias { written, .. } if gate_set.gives_outline && written.is_for_a_device => {
+                self.expand(gate_set, written, arguments, wires)
+            }
             Body::Alias { target, phase, .. } => {
                 self.add_phase(|| phase.substitute_freely(arguments))?;
                 self.expand(gate_set, target, arguments, wires)

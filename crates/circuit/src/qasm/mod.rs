@@ -22,10 +22,10 @@ mod integers;
 mod lexer;
 pub mod limits;
 mod lower;
-mod misread;
 mod modifier;
 mod namespace;
 mod needed;
+mod outline;
 mod pairs;
 mod reader;
 mod registers;
@@ -41,9 +41,8 @@ mod writer;
 pub use effects::{Effect, Effects};
 pub use frame::{Frame, Program, WrittenCounts};
 pub(crate) use lexer::is_identifier;
-pub use reader::{
-    read_input, read_input_within, read_qasm, read_qasm_as_released, read_qasm_with_phase,
-};
+pub use outline::WrittenDirections;
+pub use reader::{read_input, read_input_within, read_qasm, read_qasm_with_phase};
 pub(crate) use routes::Routes;
 pub(crate) use standard::standard_signature;
 pub use writer::write_qasm;

@@ -9,6 +9,7 @@ use super::expression::{Names, arguments, whole_number};
 use super::lexer::{Cursor, Token};
 use super::limits::MAX_WIRES;
 use super::lower::{LowerError, Template, Wires};
+use super::outline::is_like_a_swap;
 use super::standard::STANDARD;
 use super::{Result, Version};
 use crate::GateSet;
@@ -133,10 +134,11 @@ impl Modified<'_> {
         if let Body::Modified { modifier, target } = &gate.body {
             return self.unwrap(modifier, target, template, gate_set);
         }
-        if controls == 0 && !self.is_inverted {
+        // An inverse runs the same pairs the same way round.
+        if controls == 0 && (!self.is_inverted || gate_set.gives_outline) {
             return template.expand(gate_set, gate, self.arguments, self.wires);
         }
-        if controls == 0 && gate_set.omits_swaps && gate.is_like_a_swap() {
+        if gate_set.gives_outline && is_like_a_swap(gate) {
             return Ok(());
         }
         if let Some(gate) = gate.twin.as_ref().filter(|_| controls > 0) {

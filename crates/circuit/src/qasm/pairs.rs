@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use super::definition::{Body, Definition};
+use super::definition::{Body, Definition, Wording};
 use super::modifier::Modifier;
 use super::registers::Operand;
 
@@ -29,17 +29,24 @@ impl Pairs {
     };
 
     /// The pairs of `gate`, as positions among its qubits.
-    pub(super) fn of_gate(gate: &Definition) -> Pairs {
+    pub(super) fn of_gate(gate: &Definition, wording: Wording) -> Pairs {
         let mut pairs = Pairs::default();
         match (&gate.body, gate.qubits) {
             (Body::Barrier, _) | (_, 0 | 1) => {}
             (Body::Calls(calls), _) => {
                 for call in calls {
-                    pairs.add(call.target.pairs(), |position| call.qubits[position]);
+                    pairs.add(call.target.pairs_in(wording), |position| {
+                        call.qubits[position]
+                    });
                     if pairs.known.len() > MAX_GATE_PAIRS {
                         return Pairs::UNKNOWN;
                     }
                 }
+            }
+            (Body::Alias { written, .. }, _)
+                if wording == Wording::Own && written.is_for_a_device =>
+            {
+                pairs = written.pairs().clone();
             }
             (Body::Alias { target, .. }, _)
             | (
@@ -48,12 +55,17 @@ impl Pairs {
                     target,
                 },
                 _,
-            ) => pairs = target.pairs().clone(),
+            ) => pairs = target.pairs_in(wording).clone(),
             (Body::Copied(..), 2) => pairs.known = [(0, 1), (1, 0)].into(),
             (_, 2) => pairs.known = [(0, 1)].into(),
             _ => pairs = Pairs::UNKNOWN,
         }
         pairs
+    }
+
+    /// Whether these are known to lack one of `other`.
+    pub(super) fn lack_one_of(&self, other: &Pairs) -> bool {
+        !self.has_unknown && !other.known.is_subset(&self.known)
     }
 
     fn add(&mut self, other: &Pairs, wire: impl Fn(usize) -> u32) {

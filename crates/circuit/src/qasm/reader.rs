@@ -63,21 +63,12 @@ pub fn read_qasm_with_phase(source: &[u8], gate_set: &GateSet) -> Result<(Progra
         .map(|reading| (reading.program, reading.phase))
 }
 
-/// As [`read_qasm_with_phase`], but into the gates that releases up to `e74ece1` gave where those were
-/// also right: a gate with the name of some bits is a fence, one such as `h_custom` is the file's own,
-/// and a file whose names Braket resolves in its own way is a standard one.
-pub fn read_qasm_as_released(source: &[u8], gate_set: &GateSet) -> Result<(Program, Angle)> {
-    read(source, gate_set, Purpose::Released, MAX_GATES)
-        .map(|reading| (reading.program, reading.phase))
-}
-
 /// What a file is read for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     Circuit,
     Input,
     Phase,
-    Released,
 }
 
 /// All that reading a file finds.
@@ -86,8 +77,6 @@ struct Reading {
     phase: Angle,
     /// Why the file can have no valid result.
     clash: Option<QasmError>,
-    /// The offsets of the gates that are not kept, and have a name that a later gate was denied.
-    needless_rivals: Vec<usize>,
 }
 
 impl Reading {
@@ -98,8 +87,7 @@ impl Reading {
 
 fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Result<Reading> {
     let room = if room < MAX_GATES { room } else { usize::MAX };
-    let is_released = purpose == Purpose::Released;
-    let tracks_phase = is_released || purpose == Purpose::Phase;
+    let tracks_phase = purpose == Purpose::Phase;
     let most_long_angle_bytes = match purpose {
         Purpose::Input => max_long_angle_bytes(source.len()),
         _ => usize::MAX,
@@ -110,22 +98,17 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Res
     refuse_ambiguous_comments(text)?;
     let text = text.trim_start_matches('\u{feff}');
     let mut cursor = Cursor::new(text);
-    cursor.is_released = is_released;
     let (stated, minor_version) = header(&mut cursor)?;
     let read_as = |version| {
         let mut registers = Registers::default();
-        let mut aliasing = match is_released {
-            true => Aliasing::WithPhases,
-            false => Aliasing::WithRenamed,
-        };
-        let (mut may_be_brakets, mut yielding) = (true, Vec::new());
+        let mut aliasing = Aliasing::WithRenamed;
+        let mut may_be_brakets = true;
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
             let mut reader = Reader::new(source, version, gate_set, tracks_phase, room);
             (reader.registers, reader.aliasing) = (registers, aliasing);
-            reader.integers = Integers::new(may_be_brakets, is_released);
-            reader.yielding.clone_from(&yielding);
+            reader.integers = Integers::new(may_be_brakets);
             reader.limit_long_angles(most_long_angle_bytes);
             reader.read_all(text, &mut cursor)?;
             // A result declares its registers first, and must be read just as its input is.
@@ -139,12 +122,6 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Res
                     // Such a gate cannot stand for a standard one under a modifier, but it can be kept.
                     (Err(_), Some(stricter)) => {
                         (registers, aliasing) = (Registers::default(), stricter)
-                    }
-                    // Earlier releases gave names only to the gates that they wrote.
-                    (Ok(it), _)
-                        if is_released && yielding.is_empty() && !it.needless_rivals.is_empty() =>
-                    {
-                        (registers, yielding) = (Registers::default(), it.needless_rivals)
                     }
                     (reading, _) => return reading,
                 }
@@ -241,10 +218,6 @@ pub(super) struct Reader<'a> {
     pub own_gates: Vec<(usize, &'a str, Arc<Definition>)>,
     /// The names that those have in a result.
     pub written_names: FxHashSet<String>,
-    /// The names that a gate was denied, since an earlier one has them.
-    pub denied_names: Vec<String>,
-    /// The offsets of gates that no result keeps, and that leave their names to later ones.
-    pub yielding: Vec<usize>,
     pub aliasing: Aliasing,
     pub integers: Integers<'a>,
     /// Whether a gate such as `rz_custom` has been taken for a standard one.
@@ -303,10 +276,8 @@ impl<'a> Reader<'a> {
             has_include: false,
             own_gates: Vec::new(),
             written_names: FxHashSet::default(),
-            denied_names: Vec::new(),
-            yielding: Vec::new(),
             aliasing: Aliasing::WithRenamed,
-            integers: Integers::new(true, false),
+            integers: Integers::new(true),
             has_undone_a_renaming: false,
             disputed_name: None,
             has_bits_named_as_a_gate: false,

@@ -371,11 +371,10 @@ impl StatementReader<'_, '_> {
 pub(super) fn begins_with_bits(cursor: &Cursor, registers: &Registers) -> bool {
     cursor.version == Version::Three
         && registers.holds(cursor.text()) == Some(Holds::Bits)
-        && (cursor.is_released
-            || !matches!(
-                cursor.peek_second(),
-                Token::Name | Token::HardwareQubit | Token::OpenRound
-            ))
+        && !matches!(
+            cursor.peek_second(),
+            Token::Name | Token::HardwareQubit | Token::OpenRound
+        )
 }
 
 /// Checks that each repetition of a call of `gate` has the qubits that it takes.

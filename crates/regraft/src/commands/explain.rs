@@ -10,7 +10,7 @@ use regraft_check::{
 use regraft_rules::Library;
 
 use super::verify::{EXIT_INVALID, complain};
-use crate::arguments::{READINGS, lower, read_file};
+use crate::arguments::{lower, read_file};
 use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
@@ -37,17 +37,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let library = edition_for(library, proof);
     let (source, lowering) = (read_file(&args.input)?, lowering_for(&library, proof));
     let checker = Checker::new(library);
-    let explain_by = |read| {
-        let (input, _) = lower(read, &args.input, &source, lowering.gate_set())?;
-        let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
-        anyhow::Ok(match args.lemma {
-            Some(number) => explain_lemma(&checker, &input.circuit, proof, number),
-            None => explain(&checker, &input.circuit, proof, args.diff, wire_name),
-        })
-    };
-    let text = match explain_by(READINGS[0])? {
-        other @ Err(ProofError::OtherInput) => explain_by(READINGS[1]).unwrap_or(other),
-        text => text,
+    let (input, _) = lower(&args.input, &source, lowering.gate_set())?;
+    let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
+    let text = match args.lemma {
+        Some(number) => explain_lemma(&checker, &input.circuit, proof, number),
+        None => explain(&checker, &input.circuit, proof, args.diff, wire_name),
     };
     match text {
         Ok(text) => {

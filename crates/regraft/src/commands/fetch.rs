@@ -5,11 +5,12 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Instant;
 
-use regraft_client::Standing;
+use regraft_client::{JobFiles, Standing};
 
 use super::cluster::Target;
 use super::optimize::{interrupt_on_signal, sum_up};
 use crate::allocator;
+use crate::arguments::read_coupling;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,6 +21,13 @@ pub struct Args {
     /// The folder for results, proofs and reports
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// The job's input files, or folders of them, to check it against. A job of a release before 0.2.0
+    /// needs them
+    #[arg(long, value_name = "INPUT", num_args = 1..)]
+    inputs: Vec<PathBuf>,
+    /// With --inputs: what `optimize` was given. Such a job needs it if it kept a circuit on its pairs
+    #[arg(long, value_name = "FILE|input|all|auto", requires = "inputs")]
+    coupling: Option<PathBuf>,
     /// Replace what is in DIR, even a cheaper result or a file that regraft did not write
     #[arg(long)]
     force: bool,
@@ -32,10 +40,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allocator::unmap_when_freed();
     allocator::spare_address_space();
     allocator::wait_when_refused();
+    let files = JobFiles {
+        inputs: args.inputs,
+        coupling: args.coupling.as_deref().map(read_coupling).transpose()?,
+    };
     let standing = Arc::new(Standing::new(Instant::now()));
     args.target.run(async |client| {
         let signals = tokio::spawn(interrupt_on_signal(standing.clone())?);
-        let report = (standing.fetch(&client, &args.job, (&args.out, args.force))).await;
+        let report = (standing.fetch(&client, &args.job, &files, (&args.out, args.force))).await;
         // Here, while signals are still heard.
         sum_up(report, signals.is_finished(), &args.out, args.json)
     })

@@ -6,15 +6,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use regraft_check::{
-    Accepted, Lowered, ProofError, Verified, edition_for, judge, lowering_for, proof_count,
-};
-use regraft_circuit::{Angle, Cost, Directions, GateSet, Program};
+use anyhow::anyhow;
+use regraft_check::{Accepted, Lowered, ProofError, Verified, edition_for, judge, lowering_for};
+use regraft_circuit::{Angle, Cost, Directions, Program, read_qasm};
 use regraft_client::CouplingChoice;
-use regraft_rules::{Library, Turning};
+use regraft_rules::Library;
 use serde_json::json;
 
-use crate::arguments::{READINGS, lower, read_coupling, read_file};
+use crate::arguments::{lower, read_coupling, read_file};
 use crate::outlet::Stdout;
 
 /// The exit code for a proof that does not hold.
@@ -57,74 +56,49 @@ pub fn verdict(
     coupling: &CouplingChoice,
 ) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
     let (file, text) = (read_file(proof)?, read_file(input)?);
-    let read_input = |read, lowering: &Library| {
-        let (program, phase) = lower(read, input, &text, lowering.gate_set())?;
-        let is_on_a_map = matches!(coupling, CouplingChoice::Fixed(_));
-        let again = |gates: &_| lower(read, input, &text, gates).map(|it| it.0);
+    let pairs_for = |program: &Program, lowering: &Library| {
+        let pairs = coupling.for_input(program, lowering, &text);
+        pairs.map_err(|error| anyhow!("{}: {error}", input.display()))
+    };
+    let read_input = |lowering: &Library| {
+        let (program, phase) = lower(input, &text, lowering.gate_set())?;
         Ok(Lowered {
-            coupling: coupling.for_input(&program, lowering, again)?,
-            is_on_a_map,
+            coupling: pairs_for(&program, lowering)?.map(|it| it.required.into()),
+            is_on_a_map: matches!(coupling, CouplingChoice::Fixed(_)),
             program,
             phase,
         })
     };
     let result = read_file(output)?;
-    let [own, released] = READINGS;
-    let read_output = |read, gates: &_| lower(read, output, &result, gates);
-    let verdict = judge(
-        library,
-        &file,
-        |it| read_input(own, it),
-        |it| read_output(own, it),
-    );
-    // A result in which Braket resolves a name in its own way gets no verdict by any reading.
-    let as_released = || {
-        let read_output = |it: &_| read_output(own, it).and_then(|_| read_output(released, it));
-        judge(library, &file, |it| read_input(released, it), read_output)
+    let read_output = |gates: &_| lower(output, &result, gates);
+    let mut accepted = match judge(library, &file, read_input, read_output)? {
+        Ok(accepted) => accepted,
+        Err(refused) => return Ok(Err(refused.error)),
     };
-    let may_be_released = match &verdict {
-        Ok(Ok(_)) => false,
-        Ok(Err(refused)) => {
-            refused.is_for_another_input
-                || matches!(refused.error, ProofError::Frame)
-                || proof_count(&file) > 1
-        }
-        Err(_) => true,
-    };
-    let verdict = match (may_be_released.then(as_released), verdict) {
-        (Some(Ok(Ok(accepted))), _) => Ok(accepted),
-        (Some(Ok(Err(second))), Ok(Err(first)))
-            if first.is_for_another_input && !second.is_for_another_input =>
-        {
-            Err(second)
-        }
-        (_, verdict) => verdict?,
-    };
-    Ok(verdict.map_err(|it| it.error).map(|mut it| {
-        it.verified.before = reported_cost(library, &it, |gates| Some(own(&text, gates).ok()?.0));
-        (it.verified, it.has_phase)
-    }))
-}
-
-/// What the input costs as a report counts it: in the declared gates if that is cheaper, and else turned
-/// to the directions of its pairs. Its file can be `read` into other gates.
-fn reported_cost(
-    library: &Arc<Library>,
-    accepted: &Accepted,
-    read: impl Fn(&GateSet) -> Option<Program>,
-) -> Cost {
     let edition = edition_for(library.listed(), accepted.proof);
     let lowering = lowering_for(&edition, accepted.proof);
+    let program = &accepted.input.program;
+    let directions = pairs_for(program, &lowering)?
+        .map(|pairs| lowering.directions_on(&pairs.kept, &program.circuit, &program.frame))
+        .unwrap_or_default();
+    accepted.verified.before = reported_cost([&edition, &lowering], &accepted, &directions, &text);
+    Ok(Ok((accepted.verified, accepted.has_phase)))
+}
+
+/// What the input, whose file has this `text`, costs as a report counts it: in the declared gates if
+/// that is cheaper, and else turned to `directions`.
+fn reported_cost(
+    [edition, lowering]: [&Library; 2],
+    accepted: &Accepted,
+    directions: &Directions,
+    text: &[u8],
+) -> Cost {
     let (input, unturned) = (&accepted.input.program, accepted.verified.before);
-    let directions = accepted.input.coupling.as_ref().map(|map| {
-        let as_written = lowering.gates_for_directions().as_ref().and_then(&read);
-        let shown = as_written.as_ref().unwrap_or(input);
-        Directions::on_map(&shown.circuit, &shown.frame, map)
-    });
-    let directions = directions.unwrap_or_default();
     let keeps_to_them = |it: &Program| directions.first_against(&it.circuit).is_none();
     if lowering.may_lower_at_a_loss()
-        && let Some(unlowered) = read(lowering.result_gates()).filter(keeps_to_them)
+        && let Some(unlowered) = read_qasm(text, lowering.result_gates())
+            .ok()
+            .filter(keeps_to_them)
         && let cost = lowering.result_gates().cost_of(&unlowered.circuit)
         && cost < unturned
     {
@@ -136,8 +110,8 @@ fn reported_cost(
     // A proof has no lemma that turns a gate, unless its result needed one.
     let whole = edition.with_lemmas();
     let is_alike = whole.is_lowered_for_search() == lowering.is_lowered_for_search();
-    let turner = if is_alike { &whole } else { &*lowering };
-    let turned = turner.spell(&input.circuit, (&directions, Turning::Clifford), |_, _| {});
+    let turner = if is_alike { &whole } else { lowering };
+    let turned = turner.spell(&input.circuit, directions, |_, _| {});
     turner.gate_set().cost_of(&turned)
 }
 

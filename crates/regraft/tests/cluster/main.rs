@@ -3,6 +3,7 @@
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod clocks;
 mod durability;
+mod earlier_jobs;
 mod extraction;
 mod faults;
 mod freshness;

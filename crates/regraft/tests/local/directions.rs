@@ -1,9 +1,11 @@
 //! A result runs on the device whose map and one-way gates its input keeps to.
 
+mod written;
+
 use std::fs;
 use std::path::Path;
 
-use regraft_circuit::{Coupling, Directions, Gate, GateSet, read_qasm};
+use regraft_circuit::{Gate, GateSet, read_qasm};
 use serde_json::Value;
 
 use crate::harness::{Desk, stderr};
@@ -108,17 +110,6 @@ fn an_inverted_swap_or_its_like_shows_nothing_about_a_maps_directions() {
 }
 
 #[test]
-#[should_panic(expected = "a swap frees its pair")]
-fn known_issue_without_a_map_a_swap_makes_its_pair_two_way() {
-    let desk = Desk::new();
-    let body = "cx q[0],q[1]; barrier q; swap q[0],q[1];";
-    desk.write("a.qasm", &format!("OPENQASM 2.0; qreg q[2]; {body}"));
-    desk.succeed("optimize a.qasm --out out --tries 0 --coupling input");
-    let text = desk.read("out/a.qasm");
-    assert!(!text.contains("cx q[1],q[0];"), "a swap frees its pair");
-}
-
-#[test]
 fn a_standard_gate_that_a_file_spells_for_its_device_stays_on_it() {
     let ccz = "gate ccz a,b,c { t a; t b; t c; cx a,b; tdg b; cx b,c; t c; cx a,b; cx b,c; tdg c; \
                cx a,b; cx b,c; tdg c; cx a,b; cx b,c; }";
@@ -153,7 +144,7 @@ fn a_standard_gate_that_a_file_spells_for_its_device_stays_on_it() {
 #[test]
 fn an_earlier_result_with_the_standard_gates_pairs_is_not_kept() {
     let desk = Desk::new();
-    let case = "tests/local/reading/equal/own-one-way-swap";
+    let case = "tests/local/reading/read-otherwise/own-one-way-swap";
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join(case);
     fs::create_dir(desk.path("out")).unwrap();
     for (from, to) in [
@@ -167,33 +158,6 @@ fn an_earlier_result_with_the_standard_gates_pairs_is_not_kept() {
     desk.succeed("optimize a.qasm --out out --tries 0 --coupling input");
     assert!(!desk.read("out/a.qasm").contains("cx qubit_1,qubit_0;"));
     assert_eq!(desk.read("out/a.qasm.unproved-1"), earlier);
-}
-
-#[test]
-#[should_panic(expected = "it goes against the device")]
-fn known_issue_an_own_spelling_of_a_library_gate_loses_its_direction() {
-    let desk = Desk::new();
-    let own = "gate cx a,b { h a; h b; CX b,a; h a; h b; }";
-    desk.write(
-        "a.qasm",
-        &format!("OPENQASM 2.0; {own} qreg q[2]; cx q[1],q[0];"),
-    );
-    desk.write("map", "0 1\n");
-    desk.succeed("optimize a.qasm --out out --tries 0 --coupling map");
-    assert_eq!(
-        two_qubit_gates(&desk, "out"),
-        ["cx q[0],q[1];"],
-        "it goes against the device"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the map is taken to be two-way")]
-fn known_issue_an_earlier_job_with_a_dcx_is_taken_for_a_two_way_devices() {
-    let gates = GateSet::nam();
-    let input = read_qasm(b"OPENQASM 2.0; qreg q[2]; dcx q[0],q[1];", &gates).unwrap();
-    let guess = Directions::of_lost_order(&input, &gates, &Coupling::parse("0 1\n").unwrap());
-    assert!(guess.is_some(), "the map is taken to be two-way");
 }
 
 #[test]

@@ -95,13 +95,11 @@ impl Extraction {
         lender: &mut L,
         mut review: Review,
     ) -> Result<bool, L::Error> {
-        let mut is_cheaper = review.beats(&self.extractor);
+        let is_cheaper = review.extractor.cost() < self.extractor.cost();
         let is_joined = match self.head {
             Some(head) if is_cheaper => review.join(lender, head)?,
             _ => false,
         };
-        // The store takes a selection that is over the bound only after a parent that is.
-        is_cheaper &= is_joined || review.is_within_bound();
         if is_cheaper {
             self.head = self.head.filter(|_| is_joined);
             (self.extractor, self.is_first) = (review.into_extractor(), false);

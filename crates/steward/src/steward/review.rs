@@ -7,7 +7,6 @@
 //! A rival, child or sequel may come after any number of other diffs. So a review freezes and forgets
 //! nothing: old diffs are [shelved](Extractor::with_shelf), and read again when they bear on a choice.
 
-use regraft_circuit::NonClifford;
 use regraft_diff::{DiffId, MAX_SELECTION_DIFFS, Rank, Selection};
 use regraft_extract::Extractor;
 use regraft_job::pace::review_ms;
@@ -68,20 +67,10 @@ pub(super) fn doubts(extractor: &Extractor) -> u64 {
     stats.stale + stats.unreached + stats.doubtful
 }
 
-/// By how many rotations a graph with so many to `spare` is over its root's.
-fn excess(spare: NonClifford) -> NonClifford {
-    NonClifford {
-        t: (-spare.t).max(0),
-        other_rotations: (-spare.other_rotations).max(0),
-    }
-}
-
 pub(super) struct Review {
     pub extractor: Extractor,
     /// Those of the diffs that have been read, by number.
     ids: Vec<DiffId>,
-    /// The rotations that it may add to the root's.
-    loan: NonClifford,
 }
 
 impl Review {
@@ -91,41 +80,13 @@ impl Review {
         Ok(origin.map(|it| Self {
             extractor: Extractor::of_root(it.library, &it.circuit, it.id, seed).with_shelf(),
             ids: Vec::new(),
-            loan: NonClifford::default(),
         }))
-    }
-
-    /// Lets one that has just begun go as far over the root's rotations as `rival` is. An earlier release
-    /// may have chosen such diffs, and a review without them would lose to it.
-    fn matching(mut self, rival: &Extractor) -> Self {
-        self.loan = excess(rival.spare_rotations());
-        self.extractor = self.extractor.with_spare_rotations(self.loan);
-        self
-    }
-
-    /// How many rotations it has fewer than the root.
-    fn spare(&self) -> NonClifford {
-        self.extractor.spare_rotations() - self.loan
-    }
-
-    /// Whether it has no more rotations than the root.
-    pub fn is_within_bound(&self) -> bool {
-        excess(self.spare()) == NonClifford::default()
-    }
-
-    /// Whether it is cheaper than `rival`, and no further over the root's rotations than that is by now.
-    pub fn beats(&self, rival: &Extractor) -> bool {
-        let (own, most) = (excess(self.spare()), excess(rival.spare_rotations()));
-        self.extractor.cost() < rival.cost()
-            && own.t <= most.t
-            && own.other_rotations <= most.other_rotations
     }
 
     /// Its extractor, to go on with.
     pub fn into_extractor(mut self) -> Extractor {
         self.extractor.close_shelf();
-        let spare = self.spare();
-        self.extractor.with_spare_rotations(spare)
+        self.extractor
     }
 
     /// Weighs more of the first `saved` diffs, and tells whether that was the last of them. After an
@@ -224,7 +185,7 @@ impl Steward {
             return Ok(());
         };
         let review = match review {
-            None => Review::begin(lender, self.name)?.map(|it| it.matching(&extraction.extractor)),
+            None => Review::begin(lender, self.name)?,
             review => review,
         };
         let Some(mut review) = review else {

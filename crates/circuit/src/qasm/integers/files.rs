@@ -29,27 +29,6 @@ pub(in crate::qasm) fn compute_alike(frames: [&Frame; 2]) -> bool {
     ours == theirs && (ours.iter().flatten()).all(|(_, it)| *it != Finding::Unknown)
 }
 
-/// A gate that Braket may compute otherwise than it did the input's, if a release that wrote arguments
-/// from their values made this `frame`.
-pub(in crate::qasm) fn gate_in_doubt(frame: &Frame) -> Option<&str> {
-    if frame.manner.dialect != Dialect::Braket {
-        return None;
-    }
-    let (mut gates, types) = (own_gates(frame), declared_types(frame));
-    let types = |name: &str| types.get(name).copied();
-    frame.texts.statements.iter().find_map(|text| {
-        let (number, _) = *gates.findings(text, Suspects::Rewritten, &types).first()?;
-        let from_there = text.split(';').skip(number).flat_map(words);
-        (from_there.chain(words(text))).find(|word| gates.gates.contains_key(word))
-    })
-}
-
-/// Whether `statement` is of a kind that is not always copied.
-pub(super) fn may_be_flat(statement: &str) -> bool {
-    let first = Cursor::new(statement).text();
-    !is_among("for while switch box def { @ # pragma", first)
-}
-
 fn own_gates(frame: &Frame) -> OwnGates<'_> {
     let mut gates = OwnGates::default();
     for (text, position) in frame.texts.declarations.iter().zip(0..) {
@@ -105,7 +84,7 @@ fn declaration<'a>(
     }
     let name = (cursor.peek() == Token::Name).then(|| cursor.take())?;
     let types = |name: &str| known.get(name).copied();
-    let (mut ahead, mut typing) = (cursor.clone(), Typing::new(&types, false));
+    let (mut ahead, mut typing) = (cursor.clone(), Typing::new(&types));
     ahead.take();
     let found = if is_loop && ahead.peek() != Token::Name {
         // Braket does not convert a loop's values to the type of its variable.

@@ -48,8 +48,6 @@ impl Type {
 pub(super) struct Typing<'t> {
     pub types: Types<'t>,
     parameters: Option<(&'t Positions<'t>, &'t [Type])>,
-    /// Whether `3.0` may stand for `3`, and `1.0*t` for `t`.
-    doubts_floats: bool,
     has_operation: bool,
     /// The last operands, in words that do not depend on brackets, on the names of parameters, or on the
     /// order of two factors or terms.
@@ -58,11 +56,10 @@ pub(super) struct Typing<'t> {
 }
 
 impl<'t> Typing<'t> {
-    pub fn new(types: Types<'t>, doubts_floats: bool) -> Self {
+    pub fn new(types: Types<'t>) -> Self {
         Self {
             types,
             parameters: None,
-            doubts_floats,
             has_operation: false,
             shapes: Vec::new(),
             depth: 0,
@@ -184,13 +181,7 @@ impl<'t> Typing<'t> {
         let text = cursor.text();
         match cursor.peek() {
             Token::Integer => self.leaf(text, Type::integer(cursor.take().parse().ok())),
-            Token::Decimal => {
-                let whole = (cursor.take().strip_suffix(".0")).and_then(|it| it.parse().ok());
-                match whole.filter(|_| self.doubts_floats) {
-                    Some(whole) => self.leaf(text, Type::integer(Some(whole)).suspected_if(true)),
-                    None => self.leaf(text, Type::Float),
-                }
-            }
+            Token::Decimal => self.leaf(cursor.take(), Type::Float),
             Token::OpenRound => match &self.operands(cursor)[..] {
                 &[inner] => inner,
                 operands => self.call("", operands),

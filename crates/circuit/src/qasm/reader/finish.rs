@@ -29,14 +29,11 @@ impl Reader<'_> {
             long_angle_bytes: _,
         } = std::mem::take(&mut self.lowered);
         let version = cursor.version;
-        let mut dialect = self.final_dialect(&fences);
+        let dialect = self.final_dialect(&fences);
         if dialect == Dialect::Braket
             && let Some((offset, cause)) = self.first_dispute(cursor)
         {
-            if !cursor.is_released {
-                return Err(cursor.error_at(offset, cause));
-            }
-            dialect = Dialect::Standard;
+            return Err(cursor.error_at(offset, cause));
         }
         let totals = self.registers.totals();
         let wires = totals[0] + totals[1] + u32::from(fences.has_variables);
@@ -92,13 +89,10 @@ impl Reader<'_> {
             standard_texts: (standard_texts != texts).then_some(standard_texts),
             has_own_phases,
             has_wide_gate,
-            is_spelt: dialect == Dialect::Braket
-                && !cursor.is_released
-                && own.iter().any(|gate| !dialect.knows(gate)),
+            is_spelt: dialect == Dialect::Braket && own.iter().any(|gate| !dialect.knows(gate)),
             pairs,
         };
 
-        let needless_rivals = self.needless_rivals(&own);
         let clash = self.first_clash(cursor, dialect, &own);
         let [busy, phased] = match (dialect, preamble, self.used.finish()) {
             (_, Preamble::Bare, [busy, _]) => [busy, Vec::new()],
@@ -126,20 +120,7 @@ impl Reader<'_> {
             program: Program { circuit, frame },
             phase: phase.total(),
             clash: clash.map(|(offset, cause)| cursor.error_at(offset, cause)),
-            needless_rivals,
         })
-    }
-
-    /// See [`Reading::needless_rivals`].
-    fn needless_rivals(&self, kept: &Gates) -> Vec<usize> {
-        let rivals = self.own_gates.iter().filter(|(.., gate)| {
-            let name = match &gate.body {
-                Body::Alias { written, .. } => &written.name,
-                _ => &gate.name,
-            };
-            self.denied_names.contains(name) && kept.iter().all(|it| it.name != *name)
-        });
-        rivals.map(|(offset, ..)| *offset).collect()
     }
 
     /// The names inside the `kept` definitions, in the file's own wording.

@@ -11,26 +11,22 @@ pub(in crate::qasm) struct Integers<'a> {
     gates: OwnGates<'a>,
     /// Whether a file with no include is taken for Braket's, whose every gate keeps them.
     may_be_brakets: bool,
-    /// Whether a copied gate of any other file gets floats, as it did in earlier releases. The
-    /// specification makes no difference.
-    is_released: bool,
     has_copied_gate: bool,
     has_copied_for_braket: bool,
 }
 
 impl<'a> Integers<'a> {
-    pub fn new(may_be_brakets: bool, is_released: bool) -> Self {
+    pub fn new(may_be_brakets: bool) -> Self {
         Self {
             gates: OwnGates::default(),
             may_be_brakets,
-            is_released,
             has_copied_gate: false,
             has_copied_for_braket: false,
         }
     }
 
     pub fn for_another_reading(&self) -> Self {
-        Self::new(self.may_be_brakets, self.is_released)
+        Self::new(self.may_be_brakets)
     }
 
     /// Adds the `gate` that has been read from `source`.
@@ -53,7 +49,7 @@ impl Reader<'_> {
         let is_brakets = integers.may_be_brakets && self.dialect == Dialect::Braket;
         let suspects = if is_brakets {
             Suspects::Lowered
-        } else if integers.has_copied_gate && !integers.is_released {
+        } else if integers.has_copied_gate {
             Suspects::LoweredIntoCopies
         } else {
             return Ok(());
@@ -74,10 +70,7 @@ impl Reader<'_> {
         standard: &Definition,
     ) -> bool {
         let is_brakets = self.integers.may_be_brakets && self.dialect == Dialect::Braket;
-        if !is_brakets
-            || self.integers.is_released
-            || !lowers_to(self.gate_set, &standard.name, self.dialect)
-        {
+        if !is_brakets || !lowers_to(self.gate_set, &standard.name, self.dialect) {
             return false;
         }
         let call = format!("{}({})", gate.name, vec!["0.5"; gate.parameters].join(","));
@@ -91,7 +84,6 @@ impl Reader<'_> {
     /// other spelling. Such a gate must have a name of its own too.
     pub(in crate::qasm) fn would_hide_in_braket(&mut self, name: &str) -> bool {
         let hides = self.integers.may_be_brakets
-            && !self.integers.is_released
             && self.dialect == Dialect::Braket
             && STANDARD.get(name).is_none()
             && name != self.dialect.spelling("cx")

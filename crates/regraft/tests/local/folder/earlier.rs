@@ -118,8 +118,9 @@ fn an_earlier_releases_page_is_copied_once() {
 }
 
 #[test]
-fn a_cheaper_result_of_the_input_as_an_earlier_release_read_it_is_kept() {
-    let cases = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/local/reading/equal");
+fn a_cheaper_result_of_the_input_as_an_earlier_release_read_it_is_copied() {
+    let cases =
+        std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/local/reading/read-otherwise");
     for case in ["teleported", "teleported-without-braces"] {
         let desk = Desk::new();
         desk.write("out/a.qasm", "");
@@ -136,8 +137,12 @@ fn a_cheaper_result_of_the_input_as_an_earlier_release_read_it_is_kept() {
                     .status
                     .success()
             );
-            assert_eq!(desk.report("out")["circuits"][0]["kept"], true, "{case}");
-            assert_eq!(names(&desk, "out"), PLAIN);
+            for ending in ["qasm", "proof"] {
+                let earlier = fs::read(cases.join(case).join(format!("output.{ending}")));
+                let copy = fs::read(desk.path(&format!("out/a.{ending}.unproved-1")));
+                assert_eq!(copy.unwrap(), earlier.unwrap(), "{case}");
+            }
+            assert_eq!(names(&desk, "out").len(), PLAIN.len() + 2);
             desk.succeed("verify a.qasm out/a.qasm out/a.proof");
         }
     }

@@ -68,44 +68,13 @@ fn settle(steward: &mut Steward, row: &mut Row, from_ms: u64) -> (i64, i64) {
 }
 
 #[test]
-fn a_better_rival_is_chosen_and_the_rotations_that_it_frees_are_not_spent_again() {
+fn it_stands_until_a_selection_within_the_bound_is_cheaper() {
     let folder = tempfile::tempdir().unwrap();
     let (mut row, mut steward) = (over_the_bound(folder.path()), Steward::new(1));
-    row.apply(1, 0, &[[0, 1]; 4], &[]);
-    assert_eq!(settle(&mut steward, &mut row, 0), (12, -8));
     trade(&mut row, 20);
-    assert_eq!(settle(&mut steward, &mut row, 3 * QUIET_MS), (12, -8));
-}
-
-#[test]
-fn a_cheaper_review_loses_to_a_best_that_has_come_within_the_bound_meanwhile() {
-    let folder = tempfile::tempdir().unwrap();
-    let mut row = over_the_bound(folder.path());
-    let mut begin = || Review::begin(&mut row.replica, 0).unwrap().unwrap();
-    let (within, over, review) = (begin().extractor, begin().extractor, begin());
-    let over = over.with_spare_rotations(NonClifford {
-        t: -10,
-        other_rotations: 0,
-    });
-    let mut review = review.matching(&over);
-    assert!(review.advance(&mut row.replica, 5).unwrap());
-    assert!(review.beats(&over) && !review.beats(&within));
-}
-
-#[test]
-fn a_review_over_the_bound_is_dropped_if_it_cannot_follow_the_best() {
-    let folder = tempfile::tempdir().unwrap();
-    let (mut row, mut steward) = (over_the_bound(folder.path()), Steward::new(1));
-    row.apply(1, 0, &[[0, 1]; 4], &[]);
-    work(&mut steward, &mut row, 0);
-    let extraction = steward.extraction.as_mut().unwrap();
-    let review = Review::begin(&mut row.replica, 0).unwrap().unwrap();
-    let mut review = review.matching(&extraction.extractor);
-    assert!(review.advance(&mut row.replica, 6).unwrap() && review.beats(&extraction.extractor));
-    extraction.head = None;
-    assert!(
-        !extraction
-            .conclude_review(&mut row.replica, review)
-            .unwrap()
-    );
+    assert_eq!(settle(&mut steward, &mut row, 0), (14, -10));
+    for at in [0, 4, 8] {
+        row.apply(1, at, &[[0, 1]; 4], &[]);
+    }
+    assert_eq!(settle(&mut steward, &mut row, 3 * QUIET_MS), (12, 0));
 }
