@@ -59,7 +59,7 @@ impl Memory {
     }
 
     /// Another for the same library, which knows no rewrite and shares none with this one.
-    pub(crate) fn blank(&self) -> Self {
+    pub fn blank(&self) -> Self {
         Self::of(
             self.library.clone(),
             self.matcher.clone(),

@@ -22,5 +22,6 @@ mod world;
 
 pub use disk::Image;
 pub use machine::{Hardware, MachineId};
+pub use process::machine_name;
 pub use state::{elapsed, record};
 pub use world::{Cut, World};

@@ -78,3 +78,8 @@ impl Process {
         self.held.take().into_iter().for_each(Waker::wake);
     }
 }
+
+/// The name of the machine whose code is running, if any is.
+pub fn machine_name() -> Option<String> {
+    Some(Process::try_current()?.machine.name.clone())
+}

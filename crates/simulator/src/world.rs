@@ -166,6 +166,8 @@ impl World {
         machine.is_running.set(false);
         machine.is_paused.set(false);
         let process = Process::find(|process| process.machine.id == id);
+        // Tasks are dropped in no fixed order, so what they draw meanwhile must not count.
+        let random = state::with(|state| state.random.clone());
         let kill_threads = || {
             if let Some(process) = &process {
                 let _within = process.runtime.enter();
@@ -179,7 +181,10 @@ impl World {
         drop(within);
         // Those that were started as its tasks were dropped.
         kill_threads();
-        state::with(|state| state.processes.retain(|it| it.machine.id != id));
+        state::with(|state| {
+            state.processes.retain(|it| it.machine.id != id);
+            state.random = random;
+        });
     }
 
     /// Ends the process without a word to its peers, and loses some of what has not been synced.
