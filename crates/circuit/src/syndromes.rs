@@ -19,6 +19,8 @@
 //!
 //! See `journal/syndrome-extraction.md`.
 
+use std::f64::consts::FRAC_1_SQRT_2;
+
 use num_complex::Complex64;
 use rustc_hash::FxHashMap;
 
@@ -26,43 +28,36 @@ use crate::matrix::Matrix;
 use crate::simulate::matrix;
 use crate::{Circuit, DenseWires, Effect, Effects, GateSet, Held, NonClifford, Op, Program};
 
-/// How far from 1 the cosine between an axis and its image may be. It lets `1.571` pass for π/2.
-const TOLERANCE: f64 = 1e-7;
+/// By how many radians two axes may miss being parallel or perpendicular. It lets `1.571` pass for π/2.
+const TOLERANCE: f64 = 1e-3;
 
-/// An axis of the Bloch sphere, without its sign.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Axis {
-    X,
-    Y,
-    #[default]
-    Z,
+/// An axis of the Bloch sphere, as the state at either of its ends.
+#[derive(Clone, Copy)]
+struct Axis([Complex64; 2]);
+
+const HALF: Complex64 = Complex64::new(FRAC_1_SQRT_2, 0.0);
+const X: Axis = Axis([HALF, HALF]);
+const Y: Axis = Axis([HALF, Complex64::new(0.0, FRAC_1_SQRT_2)]);
+const Z: Axis = Axis([Complex64::ONE, Complex64::ZERO]);
+
+impl Default for Axis {
+    fn default() -> Self {
+        Z
+    }
 }
-use Axis::{X, Y, Z};
 
-type Unitary = [[Complex64; 2]; 2];
-const IDENTITY: Unitary = [
-    [Complex64::ONE, Complex64::ZERO],
-    [Complex64::ZERO, Complex64::ONE],
-];
+impl Axis {
+    fn turn(&mut self, gate: &Matrix) {
+        self.0 = [0, 1].map(|row| gate[row][0] * self.0[0] + gate[row][1] * self.0[1]);
+    }
 
-/// Where `unitary` takes X, Y and Z, if it is a Clifford gate.
-fn images([[a, b], [c, d]]: Unitary) -> Option<[Axis; 3]> {
-    let axis_of = |up: Complex64, down: Complex64| {
-        let (across, norm) = (2.0 * up.conj() * down, up.norm_sqr() + down.norm_sqr());
-        let parts = [
-            (X, across.re),
-            (Y, across.im),
-            (Z, up.norm_sqr() - down.norm_sqr()),
-        ];
-        let is_whole = |(_, part): &(Axis, f64)| part.abs() > (1.0 - TOLERANCE) * norm;
-        parts.into_iter().find(is_whole).map(|(axis, _)| axis)
-    };
-    let i = Complex64::I;
-    Some([
-        axis_of(a + b, c + d)?,
-        axis_of(a + i * b, c + i * d)?,
-        axis_of(a, c)?,
-    ])
+    /// Whether `other` is perpendicular to it or parallel. `None` if it is neither.
+    fn is_across(self, other: Axis) -> Option<bool> {
+        let overlap = self.0[0].conj() * other.0[0] + self.0[1].conj() * other.0[1];
+        let cosine = (2.0 * overlap.norm_sqr() - 1.0).abs();
+        let is_across = cosine < TOLERANCE;
+        (is_across || cosine > 1.0 - TOLERANCE * TOLERANCE / 2.0).then_some(is_across)
+    }
 }
 
 /// The axes by which the two-qubit gate `name` couples its qubits, if each has just one.
@@ -88,17 +83,16 @@ struct Meeting {
 
 #[derive(Clone, Default)]
 struct Qubit {
-    /// The one-qubit gates since its last meeting. Only their product counts, since compilers may spell
-    /// a Clifford gate with other angles.
-    run: Option<Unitary>,
-    /// How many of its runs and meetings were no Clifford gates.
+    /// How many rotations it has had that are no Clifford gates.
     rotations: u32,
     /// How many of them came before this stretch.
     earlier_rotations: u32,
     /// The meetings of this stretch.
     meetings: Vec<Meeting>,
-    /// The axis that it began on or was last coupled by, as the runs since have turned it.
+    /// The axis that it began on or was last coupled by, as the gates since have turned it.
     axis: Axis,
+    /// The one before, which is perpendicular to it, unless a rotation came between them.
+    earlier_axis: Option<Axis>,
     /// Whether this stretch has been coupled by one axis throughout, and began on another.
     has_one_axis: bool,
     /// The meetings of the Clifford stretches that have ended in a measurement.
@@ -111,38 +105,41 @@ struct Qubit {
 
 impl Qubit {
     fn turn(&mut self, gate: &Matrix) {
-        let run = self.run.unwrap_or(IDENTITY);
-        let row = |i: usize| [0, 1].map(|j| gate[i][0] * run[0][j] + gate[i][1] * run[1][j]);
-        self.run = Some([0, 1].map(row));
+        self.axis.turn(gate);
+        self.earlier_axis.iter_mut().for_each(|it| it.turn(gate));
         self.is_reset_or_reused |= self.is_measured;
     }
 
-    fn end_run(&mut self) {
-        match self.run.take().map(images) {
-            Some(Some(images)) => self.axis = images[self.axis as usize],
-            Some(None) => self.rotations += 1,
-            None => {}
+    /// Is coupled or measured by `axis`, and returns whether that is a new one. Only the angles between
+    /// such axes show a rotation, since compilers spell Clifford gates with other angles, and split
+    /// them around a gate that they commute with: `rz(0.3) a; cz a,d; rz(-0.3) a`.
+    fn align(&mut self, axis: Axis) -> bool {
+        let last = std::mem::replace(&mut self.axis, axis);
+        let is_across = last.is_across(axis);
+        if is_across == Some(false) {
+            return false;
         }
+        let fits = |it: Axis| it.is_across(axis).is_some();
+        let is_clifford = is_across.is_some() && self.earlier_axis.is_none_or(fits);
+        self.rotations += u32::from(!is_clifford);
+        self.earlier_axis = is_clifford.then_some(last);
+        true
     }
 
-    /// Its run must have ended. Returns whether `axis` is another than it had.
-    fn meet(&mut self, meeting: Meeting, axis: Option<Axis>) -> bool {
-        let is_new = axis.is_some_and(|it| std::mem::replace(&mut self.axis, it) != it);
+    fn meet(&mut self, meeting: Meeting, is_new: bool) {
         self.has_one_axis = match self.meetings.is_empty() {
             true => is_new,
-            false => self.has_one_axis && axis.is_some() && !is_new,
+            false => self.has_one_axis && !is_new,
         };
         if self.rotations == self.earlier_rotations {
             self.meetings.push(meeting);
         }
         self.is_reset_or_reused |= self.is_measured;
-        is_new
     }
 
     /// Begins a stretch. Returns the meetings of the last, unless it had or controlled a rotation.
     fn restart(&mut self) -> Option<Vec<Meeting>> {
-        self.end_run();
-        self.axis = Z;
+        (self.axis, self.earlier_axis) = (Z, None);
         let (meetings, mut seen) = (std::mem::take(&mut self.meetings), FxHashMap::default());
         let is_unturned =
             |it: &Meeting| *seen.entry(it.other).or_insert(it.rotations) == it.rotations;
@@ -152,8 +149,7 @@ impl Qubit {
 
     fn undergo(&mut self, effect: Effect) {
         if effect.measures {
-            self.end_run();
-            let is_probe = self.has_one_axis && self.axis != Z;
+            let is_probe = self.align(Z) && self.has_one_axis;
             if let Some(meetings) = self.restart().filter(|it| !it.is_empty()) {
                 self.is_probe = is_probe;
                 self.measured.extend(meetings);
@@ -245,22 +241,29 @@ fn couple(
     gates: &GateSet,
 ) -> bool {
     let is_rotation = NonClifford::of_op(op, gates) != NonClifford::default();
-    let rotations = pair.map(|qubit| {
-        let qubit = &mut qubits[qubit as usize];
-        qubit.end_run();
+    let (name, ends) = (gates.name(op.kind), pair.map(|it| it as usize));
+    let are_new = [0, 1].map(|port| {
+        let qubit = &mut qubits[ends[port]];
         qubit.rotations += u32::from(is_rotation);
-        qubit.rotations
+        coupled_axes(name).is_none_or(|axes| qubit.align(axes[port]))
     });
-    let axes = coupled_axes(gates.name(op.kind));
-    let meet = |port: usize| {
+    for port in 0..2 {
         let meeting = Meeting {
             position,
             other: pair[1 - port],
-            rotations: rotations[1 - port],
+            rotations: qubits[ends[1 - port]].rotations,
         };
-        qubits[pair[port] as usize].meet(meeting, axes.map(|it| it[port]))
-    };
-    [0, 1].map(meet) == [true; 2]
+        qubits[ends[port]].meet(meeting, are_new[port]);
+    }
+    // `ecr` also flips its first qubit.
+    if let Some(Axis(state)) = qubits[ends[0]]
+        .earlier_axis
+        .as_mut()
+        .filter(|_| name == "ecr")
+    {
+        state.reverse();
+    }
+    are_new == [true; 2]
 }
 
 impl Held {

@@ -23,6 +23,10 @@ fn clifford_ancillas_that_are_reset_or_reused_are_held() {
     for (body, count) in [
         ("reset a; cx d[0],a; cx d[0],a; M a;", 2),
         ("cx d[0],a; cx d[0],a; M a; reset a;", 2),
+        (
+            "reset a; h a; rz(0.3) a; cz a,d[0]; rz(-0.3) a; cx f,a; M a;",
+            2,
+        ),
         ("cx d[0],a; M a; cx d[0],a; M a;", 2),
         ("cx d[0],a; M a; if(ca==1) x a; cx d[0],a; M a;", 2),
         ("cx d[0],a; M a; if(cd==1) reset a;", 1),
@@ -33,7 +37,7 @@ fn clifford_ancillas_that_are_reset_or_reused_are_held() {
         ),
         ("reset a; t d[0]; cx d[0],d[1]; cx d[0],a; M a; M d;", 1),
         (
-            "t a; cx d[0],a; M a; reset a; cx d[1],a; M a; cx d[2],a;",
+            "rx(0.3) a; cx d[0],a; M a; reset a; cx d[1],a; M a; cx d[2],a;",
             1,
         ),
     ] {
@@ -90,6 +94,7 @@ fn other_circuits_are_free() {
         "reset a; h a; cu1(pi/2) a,d[0]; h a; M a; reset a;",
         "reset a; cx d[0],a; cx d[1],a; t a; h a; M a;",
         "reset a; cx d[0],a; cx d[1],a; reset a; M a;",
+        "reset a; h a; t a; cz a,d[0]; h a; M a;",
         "cx d[0],a; cx d[0],a; barrier a,d,f; reset f; M a;",
     ] {
         assert_eq!(held(body).len(), 0, "{body}");
