@@ -13,7 +13,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{Angle, Circuit, Gate, GateSet, Kind, Op};
+use crate::{Angle, Circuit, Cost, Gate, GateSet, Kind, Op};
 
 /// A held gate's fence has this bit in its angle, and no statement's has. Stored circuits rely on it.
 const MARK: u64 = 1 << 31;
@@ -35,6 +35,13 @@ pub(crate) fn held_op(fence: &Op) -> Option<Op> {
     let kind = Kind((turns >> KIND_SHIFT) as u8);
     let op = Op::new(kind, Angle::from_turns(turns & QUARTER_TURNS));
     (fence_for(&op)? == *fence).then_some(op)
+}
+
+impl GateSet {
+    /// What the gates of `circuit` cost that a diff may consume: [`GateSet::cost_of`], less the held ones.
+    pub fn unheld_cost_of(&self, circuit: &Circuit) -> Cost {
+        circuit.gates.iter().map(|it| self.cost(it.op.kind)).sum()
+    }
 }
 
 /// The held gates of one circuit, by their rising positions. Each is a Clifford gate on two qubits.

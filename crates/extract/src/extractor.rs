@@ -58,6 +58,8 @@ pub struct Extractor {
     pool: Pool,
     max_pool_bytes: usize,
     best: Best,
+    /// The cost of the gates that are held as fences.
+    held: Cost,
     /// How the best graph and the sweep number the wires.
     wires: DenseWires,
     allowance: Allowance,
@@ -107,6 +109,7 @@ impl Extractor {
         let best = Best::new(&mut pool, circuit, gates, &nodes);
         let changes = Changes::new(base, library.gate_set().cost_of(circuit));
         Extractor {
+            held: changes.cost() - library.gate_set().unheld_cost_of(circuit),
             library,
             pool,
             max_pool_bytes: POOL_BYTES + POOL_BYTES_FOR_EACH_GATE * best.graph.len(),
@@ -170,9 +173,14 @@ impl Extractor {
         self.changes.cost()
     }
 
+    /// That cost without the held gates, as a tile of the whole graph counts it.
+    pub fn unheld_cost(&self) -> Cost {
+        self.cost() - self.held
+    }
+
     /// The gates in the best graph, without fences and placeholders.
     pub fn gate_count(&self) -> usize {
-        self.cost().gates as usize
+        self.unheld_cost().gates as usize
     }
 
     /// What became of the diffs offered so far.

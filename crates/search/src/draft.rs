@@ -53,7 +53,7 @@ impl Draft {
         coupling: Option<Arc<Coupling>>,
     ) -> Self {
         let Snapshot { circuit, ids } = gates;
-        let cost = library.gate_set().cost_of(&circuit);
+        let cost = library.gate_set().unheld_cost_of(&circuit);
         let [tile, public] = [(); 2].map(|()| Tokened::laid_out(&circuit, nodes));
         let irreversible =
             (coupling.as_ref()).map_or_else(Vec::new, |_| library.irreversible_kinds());

@@ -204,7 +204,7 @@ impl Worker {
             .checker
             .library()
             .gate_set()
-            .cost_of(&tile.gates.circuit);
+            .unheld_cost_of(&tile.gates.circuit);
         if terms.is_some_and(|it| it.is_fresh) {
             let (name, ms) = (&circuit.entry.name, circuit.job.clock.now_ms());
             tracing::debug!(name, ms, cost.gates, is_opening, "a first pass begins");

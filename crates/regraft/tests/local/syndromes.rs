@@ -1,6 +1,6 @@
 //! Syndrome extraction keeps its two-qubit gates in their order, unless `--syndromes free` is given.
 
-use crate::harness::Desk;
+use crate::harness::{Desk, HEADER};
 
 /// Three rounds of the Steane code's checks, on the ancilla `a[0]` with the flag `a[1]`.
 fn steane(between_rounds: &str) -> String {
@@ -62,6 +62,25 @@ fn ancillas_and_flags_keep_their_gates_while_the_others_go() {
         let report = &desk.report("out")["circuits"][0];
         let [before, after] = ["before", "after"].map(|it| &report[it]["two_qubit"]);
         assert_eq!([before, after, &report["syndrome_gates"]], [114, 108, 108]);
+    }
+}
+
+#[test]
+fn circuits_of_many_tiles_are_searched_around_their_held_gates_until_nothing_is_left() {
+    let desk = Desk::new();
+    let round = "cx q[0],q[2];\ncx q[1],q[2];\nmeasure q[2] -> c[0];\nreset q[2];\n";
+    for (name, more) in [
+        ("bare", ""),
+        ("turned", "h q[0];"),
+        ("padded", "cx q[0],q[1]; cx q[0],q[1];"),
+    ] {
+        let rounds = format!("{more}{round}").repeat(5000);
+        desk.write(&format!("in/{name}.qasm"), &format!("{HEADER}{rounds}"));
+    }
+    desk.succeed("optimize in --out out --time 5m --threads 4");
+    for circuit in desk.report("out")["circuits"].as_array().unwrap() {
+        assert_eq!(circuit["stopped"], "exhausted", "{circuit}");
+        assert_eq!(circuit["after"]["two_qubit"], 10_000);
     }
 }
 

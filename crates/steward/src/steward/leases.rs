@@ -246,7 +246,7 @@ impl Leases {
                 Decision::Cut
             };
         };
-        let (best, is_outsize) = (extractor.cost(), lease.is_outsize(terms, extractor));
+        let (best, is_outsize) = (extractor.unheld_cost(), lease.is_outsize(terms, extractor));
         if lease.terms.is_whole {
             let stays_whole = terms.tile_gates >= extractor.gate_count();
             return match cost < best {
