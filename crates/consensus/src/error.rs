@@ -14,6 +14,9 @@ pub enum Error {
     /// The command takes so many bytes.
     #[error("a command of {0} bytes is over the limit of {MAX_COMMAND_BYTES}")]
     TooLarge(usize),
+    /// The lead can only be handed to another voter.
+    #[error("that node is not another voter")]
+    NotAnotherVoter,
     /// A cluster cannot be founded while this founder is silent.
     #[error("{0} does not answer, and may hold a cluster")]
     Unheard(Peer),

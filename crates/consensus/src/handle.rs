@@ -16,7 +16,7 @@ use crate::node::{Node, Running};
 use crate::protocol::Members;
 use crate::raft::Command;
 use crate::storage::{Files, encode};
-use crate::{Error, Follower, Peer, Role, Stamp, StateMachine, Status, Transport, View};
+use crate::{Error, Follower, NodeId, Peer, Role, Stamp, StateMachine, Status, Transport, View};
 
 /// The most that one encoded command may take.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
@@ -169,8 +169,20 @@ impl<M: StateMachine> Consensus<M> {
     }
 
     /// Has the leader ask the voter `to` to take over at once, as before a planned stop.
-    pub async fn hand_over(&self, to: crate::NodeId) -> Result<(), Error> {
-        let asked = self.leading()?.raft.trigger().transfer_leader(to).await;
+    pub async fn hand_over(&self, to: NodeId) -> Result<(), Error> {
+        let running = self.leading()?;
+        if to == self.node.id()
+            || self
+                .node
+                .status
+                .borrow()
+                .voters
+                .iter()
+                .all(|it| it.id != to)
+        {
+            return Err(Error::NotAnotherVoter);
+        }
+        let asked = running.raft.trigger().transfer_leader(to).await;
         asked.map_err(|_| self.refusal())
     }
 

@@ -21,6 +21,7 @@
 //! The decisions behind these are the pure functions of [`protocol`].
 
 mod error;
+pub mod fuzzing;
 mod handle;
 mod machine;
 mod message;

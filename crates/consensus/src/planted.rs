@@ -13,7 +13,7 @@ pub enum Bug {
     LeaveOutOneMore,
     /// Pass the gate on the answers to the announcement, without asking again.
     AskOnce,
-    /// Keep one's own log at the gate.
+    /// Keep one's own log at the gate, if it looks whole.
     KeepOwnLog,
     /// Keep one's own vote at the gate.
     KeepOwnVote,

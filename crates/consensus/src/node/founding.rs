@@ -1,16 +1,13 @@
 //! The two ways to begin a history without a majority's consent. Neither happens by itself.
 
 use openraft::vote::RaftTerm;
-use regraft_runtime::random::random;
 use tokio::time::sleep;
 
 use super::Node;
 use super::startup::Contacts;
-use crate::protocol::{
-    Epoch, History, LogId, Members, Membership, Obstacle, Pass, Standing, Survey, Term, Vote,
-};
+use crate::protocol::{Epoch, LogId, Members, Obstacle, Pass, Standing, Survey, Term, Vote};
 use crate::raft::HEARTBEAT;
-use crate::storage::{Condition, Entry, Head, Payload, Record, Snapshot};
+use crate::storage::{Condition, Entry, Payload, Record, Snapshot};
 use crate::{Error, Peer};
 
 impl Node {
@@ -21,27 +18,10 @@ impl Node {
         self.check_blank(&founders).await?;
         let _turn = self.take_turn().await;
         self.check_blank(&founders).await?;
-        let (vote, mut history) = (self.usurp(Term::default()), History::default());
-        let since = LogId {
-            epoch: vote.epoch,
-            index: 0,
-        };
-        assert!(history.push(since));
-        history.commit(since);
-        let membership = Membership {
-            since,
-            members: founders.into(),
-        };
-        let head = Head {
-            id: random(),
-            history,
-            membership,
-        };
+        let vote = self.usurp(Term::default());
         self.storage.write([Record::Vote(vote)])?;
-        self.storage.install(Snapshot {
-            head,
-            state: state.into(),
-        })?;
+        self.storage
+            .install(Snapshot::first(vote.epoch, founders, state))?;
         self.has_caller.notify_one();
         Ok(self.storage.sync().await?)
     }

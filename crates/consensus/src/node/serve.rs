@@ -10,7 +10,7 @@ use super::{Node, Running};
 use crate::message::{Answer, Call, Envelope, RaftRequest, Reply, Request};
 use crate::protocol::{LogId, NodeId, Report, Standing, Start, Vote};
 use crate::raft::Types;
-use crate::storage::{Chunk, Condition, Log, Record, decode};
+use crate::storage::{Chunk, Log, Record, decode};
 use crate::{Peer, Role};
 
 impl Node {
@@ -53,20 +53,13 @@ impl Node {
             self.storage.write([Record::Start(asker, start)])?;
             self.storage.sync().await?;
         }
+        // In this order, so that no log from before the gate is said to be caught up.
         let has_caught_up = self.state.lock().has_caught_up;
-        Ok(self.storage.read(|log| Report {
-            process: self.process,
-            standing: match log.condition {
-                _ if has_caught_up => Standing::CaughtUp,
-                Condition::Whole => Standing::Unsure,
-                Condition::Damaged => Standing::Damaged,
-                Condition::Blank => Standing::Blank,
-            },
-            vote: log.vote,
-            history: log.history.clone(),
-            membership: log.membership().cloned(),
-            starts: log.starts.clone(),
-        }))
+        let mut report = self.storage.read(|log| log.report(self.process));
+        if has_caught_up {
+            report.standing = Standing::CaughtUp;
+        }
+        Ok(report)
     }
 
     async fn serve_raft(&self, request: RaftRequest) -> Option<Reply> {

@@ -112,7 +112,7 @@ impl Node {
                 start,
             };
             match self.call(&peer, probe).await? {
-                Reply::Report(report) => Some((peer.id, report)),
+                Reply::Report(report) if report.is_valid() => Some((peer.id, report)),
                 _ => None,
             }
         };

@@ -56,7 +56,7 @@ impl From<&Survey> for Pass {
             let heeded = move |id: &NodeId| *id == survey.me || !bug.is_planted();
             (survey.reports.iter()).filter_map(move |(id, report)| heeded(id).then_some(report))
         };
-        let (source, latest) = match Bug::KeepOwnLog.is_planted() {
+        let (source, latest) = match Bug::KeepOwnLog.is_planted() && !survey.own().is_lost() {
             true => (survey.me, survey.own()),
             false => survey.latest(),
         };

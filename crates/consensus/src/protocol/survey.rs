@@ -42,6 +42,16 @@ pub struct Report {
 }
 
 impl Report {
+    /// Whether a node could have made it, as need not be so once it has been decoded.
+    pub fn is_valid(&self) -> bool {
+        let fits = |it: &Membership| it.members.is_valid() && self.history.contains(it.since);
+        self.history.is_valid()
+            && self
+                .membership
+                .as_ref()
+                .map_or(self.history.length() == 0, fits)
+    }
+
     /// Whether the disk is known to be lost.
     pub fn is_lost(&self) -> bool {
         self.standing < Standing::Unsure

@@ -36,10 +36,10 @@ pub struct Files {
 
 /// What one file was found to hold.
 #[derive(Default)]
-struct Contents {
+pub struct Contents {
     /// `None` unless its base is complete.
     generation: Option<u64>,
-    log: Log,
+    pub log: Log,
     is_damaged: bool,
 }
 
@@ -77,7 +77,7 @@ impl Files {
         self.generation = self.generation.saturating_add(1);
         let [new, old] = &mut self.files;
         new.clear()?;
-        new.append_frame(&[TITLE, &encode(&(self.node, self.generation))].concat())?;
+        new.append_frame(&header(self.node, self.generation))?;
         payloads(BASE, records).try_for_each(|payload| new.append_frame(&payload))?;
         new.sync()?;
         new.append_frame(BATCH)?;
@@ -88,9 +88,17 @@ impl Files {
     /// Adds `records`, and syncs.
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
         let file = &mut *self.files[0];
-        payloads(BATCH, records)
+        batches(records)
             .try_for_each(|payload| file.append_frame(&payload).and_then(|()| file.sync()))
     }
+}
+
+pub fn header(node: NodeId, generation: u64) -> Vec<u8> {
+    [TITLE, &encode(&(node, generation))].concat()
+}
+
+pub fn batches(records: &[Record]) -> impl Iterator<Item = Vec<u8>> {
+    payloads(BATCH, records)
 }
 
 fn payloads(kind: &[u8], records: &[Record]) -> impl Iterator<Item = Vec<u8>> {
@@ -104,7 +112,7 @@ fn payloads(kind: &[u8], records: &[Record]) -> impl Iterator<Item = Vec<u8>> {
     })
 }
 
-fn read(file: &dyn File, node: NodeId) -> io::Result<Contents> {
+pub fn read(file: &dyn File, node: NodeId) -> io::Result<Contents> {
     let (mut contents, mut offset) = (Contents::default(), 0);
     if let Some(header) = file.read_frame(&mut offset)? {
         let generation = read_header(&header, node)?;

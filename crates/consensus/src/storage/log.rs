@@ -9,7 +9,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Assembly, CHUNK_BYTES, Chunk, Snapshot, ensure};
-use crate::protocol::{History, LogId, Members, Membership, NodeId, Start, Starts, Vote};
+use crate::protocol::{
+    History, LogId, Members, Membership, NodeId, Report, Standing, Start, Starts, Vote,
+};
 
 /// One place in the log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,6 +178,22 @@ impl Log {
             .chain(entries.cloned().map(Record::Entry))
             .chain(self.history.committed().map(Record::Commit))
             .collect()
+    }
+
+    /// What `process` says of it at the gate.
+    pub fn report(&self, process: u64) -> Report {
+        Report {
+            process,
+            standing: match self.condition {
+                Condition::Whole => Standing::Unsure,
+                Condition::Damaged => Standing::Damaged,
+                Condition::Blank => Standing::Blank,
+            },
+            vote: self.vote,
+            history: self.history.clone(),
+            membership: self.membership().cloned(),
+            starts: self.starts.clone(),
+        }
     }
 
     fn snapshot_length(&self) -> u64 {

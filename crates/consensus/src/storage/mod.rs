@@ -1,8 +1,10 @@
 //! A node's log: changed at once in memory, and synced in order and in batches.
 
-mod files;
+pub mod files;
 mod log;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::time::Duration;

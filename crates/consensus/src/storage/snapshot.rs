@@ -3,10 +3,11 @@
 use std::io;
 
 use bytes::Bytes;
+use regraft_runtime::random::random;
 use serde::{Deserialize, Serialize};
 
 use super::ensure;
-use crate::protocol::{History, LogId, Membership};
+use crate::protocol::{Epoch, History, LogId, Members, Membership};
 
 /// About the most that one call or frame carries, of a snapshot or of entries.
 pub const CHUNK_BYTES: usize = 512 << 10;
@@ -38,6 +39,25 @@ pub struct Chunk {
 }
 
 impl Snapshot {
+    /// Entry 0 of a new cluster.
+    pub fn first(epoch: Epoch, founders: Members, state: Vec<u8>) -> Self {
+        let (since, mut history) = (LogId { epoch, index: 0 }, History::default());
+        assert!(history.push(since));
+        history.commit(since);
+        let membership = Membership {
+            since,
+            members: founders.into(),
+        };
+        Self {
+            head: Head {
+                id: random(),
+                history,
+                membership,
+            },
+            state: state.into(),
+        }
+    }
+
     /// The last entry that it stands for.
     pub fn last(&self) -> LogId {
         self.head.history.last().expect("a snapshot is never empty")

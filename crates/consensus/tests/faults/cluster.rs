@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use regraft_consensus::{Role, Status};
-use regraft_simulator::{Hardware, MachineId, World};
+use regraft_simulator::{Hardware, Image, MachineId, World};
 
 use crate::program::{self, Board, Node, peers};
 
@@ -92,6 +92,16 @@ impl Cluster {
         machines
             .into_iter()
             .for_each(|it| self.world.start(self.machines[it]));
+    }
+
+    pub fn image(&self, machine: usize) -> Image {
+        self.world.disk_image(self.machines[machine]).unwrap()
+    }
+
+    pub fn restart_on(&mut self, machine: usize, image: &Image) -> Result<()> {
+        self.world.replace_disk(self.machines[machine], image)?;
+        self.start([machine]);
+        Ok(())
     }
 
     pub fn cut_power(&mut self, machines: impl IntoIterator<Item = usize>) -> Result<()> {

@@ -5,6 +5,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "each world has a real thread")]
 
+mod ambush;
 mod cluster;
 mod folder;
 mod program;
@@ -53,8 +54,34 @@ fn random_faults_lose_nothing_and_end() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for_seeds(1, |seed| {
-        assert_eq!(storm::run(seed + 3)?, storm::run(seed + 3)?);
+    for_seeds(7, |seed| {
+        assert_eq!(storm::run(seed)?, storm::run(seed)?);
         Ok(())
     });
+}
+
+#[test]
+fn an_ambush_loses_nothing() {
+    for_seeds(8, ambush::run);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn planted_bugs_are_caught() {
+    use regraft_consensus::planted::{Bug, plant};
+
+    let storm: fn(u64) -> Result<()> = |seed| storm::run(seed).map(drop);
+    for (bug, run) in [
+        (Bug::AcknowledgeBeforeSync, storm),
+        (Bug::AdmitAnyHistory, storm),
+        (Bug::LeaveOutOneMore, ambush::run),
+        (Bug::KeepOwnLog, ambush::run),
+        (Bug::KeepOldAcknowledgements, ambush::run),
+    ] {
+        plant(Some(bug));
+        let caught = seeds(100).find_map(|seed| Some((seed, run(seed).err()?)));
+        let (seed, error) = caught.unwrap_or_else(|| panic!("{bug:?} was not caught"));
+        println!("{bug:?}, seed {seed}: {error:#}");
+    }
+    plant(None);
 }

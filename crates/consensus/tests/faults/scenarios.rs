@@ -9,16 +9,6 @@ use crate::for_seeds;
 use crate::program::{List, Record, peers};
 
 impl Cluster {
-    fn image(&self, machine: usize) -> Image {
-        self.world.disk_image(self.machines[machine]).unwrap()
-    }
-
-    fn restart_on(&mut self, machine: usize, image: &Image) -> Result<()> {
-        self.world.replace_disk(self.machines[machine], image)?;
-        self.start([machine]);
-        Ok(())
-    }
-
     fn stamp(&mut self) -> Result<Stamp> {
         Ok(self.ask(self.leader().unwrap(), async |node| {
             node.read(|view| view.stamp).await
@@ -243,6 +233,8 @@ fn the_lead_is_handed_over_and_all_voters_are_replaced() {
         let mut cluster = Cluster::running(seed, 7, 3)?;
         let old = cluster.leader().unwrap();
         let (new, absent) = ((old + 1) % 3, (old + 2) % 3);
+        let refusal = cluster.ask(old, async |node| node.hand_over(NodeId(6)).await)?;
+        assert_eq!(refusal, Err(Error::NotAnotherVoter));
         cluster.ask(old, async move |node| {
             node.hand_over(NodeId(new as u64)).await
         })??;
@@ -312,6 +304,32 @@ fn a_large_snapshot_is_sent_by_the_leader_and_fetched_at_the_gate() {
                     == ballast
             );
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_failed_sync_stops_its_node_until_it_is_started_again() {
+    for_seeds(2, |seed| {
+        let mut cluster = Cluster::running(seed, 3, 3)?;
+        let failing = (cluster.leader().unwrap() + seed as usize) % 3;
+        for is_failing in [true, false] {
+            cluster
+                .world
+                .change_hardware(cluster.machines[failing], |it| {
+                    it.is_disk_failing = is_failing
+                });
+            cluster.progress()?;
+            let refusal = cluster.ask(failing, async |node| node.read(|_| ()).await)?;
+            assert_eq!(refusal, Err(Error::Stopped("the disk has failed".into())));
+        }
+        cluster.world.kill(cluster.machines[failing]);
+        cluster.start([failing]);
+        cluster.settle()?;
+        cluster.ask(failing, async |node| node.stop().await)?;
+        let image = cluster.image(failing);
+        cluster.progress()?;
+        assert_eq!(cluster.image(failing), image);
         Ok(())
     });
 }

@@ -262,7 +262,7 @@ impl Cluster {
                     source,
                 },
             ) => {
-                let membership = Some(survey.reports[&source].membership.clone()?);
+                let membership = survey.reports[&source].membership.clone();
                 node.disk = Disk {
                     vote,
                     history,
