@@ -62,8 +62,8 @@ pub struct Assignment {
     pub peers: BTreeMap<NodeId, Profile>,
     /// All that it owns.
     pub circuits: Vec<Ownership>,
-    /// Tells which jobs are deleted.
-    pub jobs: JobRegister,
+    /// Tells which jobs are deleted, if that has changed.
+    pub jobs: Option<JobRegister>,
 }
 
 impl Wire for Assignment {}
@@ -111,7 +111,7 @@ impl State {
             groups,
             peers,
             circuits: circuits.collect(),
-            jobs: self.job_register(),
+            jobs: (self.tables.jobs_changed > known).then(|| self.job_register()),
         })
     }
 

@@ -36,7 +36,7 @@ pub struct Fence {
 /// One change. Any may be sent again after a lost answer, and then does nothing a second time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Follows a whole restore or a forced recovery, so that no forgotten job's key is given again.
+    /// A leader's first command. If a restore has made control forget a job, its key is not given again.
     BeginEpoch(ClusterEpoch),
 
     /// Adds a node, or takes the new profile of one that has started again. Another data folder may take

@@ -17,7 +17,8 @@ impl NodeId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FolderId(pub u64);
 
-/// A random name for a stretch of history. A whole restore or a forced recovery begins a new one.
+/// A random name for a stretch of history. Each leader begins one, since from inside a whole restore looks
+/// like a blackout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClusterEpoch(pub u64);
 

@@ -56,6 +56,7 @@ impl State {
             },
             now_ms: 0,
             joined: 0,
+            jobs_changed: 0,
             submitted: BTreeMap::from([(epoch, 0)]),
             nodes: BTreeMap::new(),
             groups: BTreeMap::new(),
@@ -139,6 +140,11 @@ impl State {
         let job = self.jobs().get(&id.job);
         job.and_then(|it| it.circuits.get(id.place as usize))
             .ok_or(Refusal::NoSuchJob)
+    }
+
+    /// Whether any circuit has yet to finish.
+    pub fn has_running_circuit(&self) -> bool {
+        !self.index.running.is_empty()
     }
 
     /// Tells which jobs are deleted.

@@ -31,6 +31,8 @@ pub(crate) struct Tables {
     pub joined: u64,
     /// How many jobs each epoch of this history has had.
     pub submitted: BTreeMap<ClusterEpoch, u64>,
+    /// The count of proposals when a job was last submitted or deleted.
+    pub jobs_changed: u64,
     pub nodes: BTreeMap<NodeId, Node>,
     pub groups: BTreeMap<GroupId, Group>,
     pub jobs: BTreeMap<JobKey, Job>,

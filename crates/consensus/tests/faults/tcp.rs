@@ -43,12 +43,24 @@ pub async fn serve<M: StateMachine>(
     node: Arc<Consensus<M>>,
     address: SocketAddr,
 ) -> io::Result<()> {
+    let answer = move |request: Vec<u8>| {
+        let node = node.clone();
+        async move { node.answer(&request).await }
+    };
+    serve_with(answer, address).await
+}
+
+pub async fn serve_with<F: Future<Output = Vec<u8>> + Send>(
+    answer: impl Fn(Vec<u8>) -> F + Clone + Send + 'static,
+    address: SocketAddr,
+) -> io::Result<()> {
     let listener = TcpListener::bind(address)?;
     loop {
-        let (mut stream, node) = (listener.accept().await?.0, node.clone());
+        let (mut stream, answer) = (listener.accept().await?.0, answer.clone());
         spawn(async move {
             while let Ok(request) = receive(&mut stream).await {
-                _ = send(&mut stream, &node.answer(&request).await).await;
+                let reply = answer(request).await;
+                _ = send(&mut stream, &reply).await;
             }
         });
     }

@@ -16,12 +16,14 @@ impl State {
         if self.tables.submitted.contains_key(&epoch) {
             return require(epoch == self.version().epoch, Refusal::Superseded);
         }
+        self.tables.submitted.retain(|_, jobs| *jobs > 0);
         self.tables.submitted.insert(epoch, 0);
         self.tables.version.epoch = epoch;
         Ok(())
     }
 
-    fn count_circuits(&mut self, change: Change, job: JobKey, circuits: &[Circuit]) {
+    fn count_job(&mut self, change: Change, job: JobKey, circuits: &[Circuit]) {
+        self.tables.jobs_changed = self.tables.version.proposals;
         for (place, circuit) in (0..).zip(circuits) {
             self.index
                 .count_circuit(change, CircuitId { job, place }, circuit);
@@ -65,7 +67,7 @@ impl State {
                 })
                 .collect(),
         };
-        self.count_circuits(Change::Add, key, &job.circuits);
+        self.count_job(Change::Add, key, &job.circuits);
         self.tables.jobs.insert(key, job);
         Ok(key)
     }
@@ -83,7 +85,7 @@ impl State {
         let Some(job) = self.tables.jobs.remove(&key) else {
             return require(self.job_register().is_deleted(key), Refusal::NoSuchJob);
         };
-        self.count_circuits(Change::Remove, key, &job.circuits);
+        self.count_job(Change::Remove, key, &job.circuits);
         for group in self.index.groups_of_job(key) {
             self.remove_group(group);
         }

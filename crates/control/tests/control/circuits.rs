@@ -245,7 +245,7 @@ fn a_job_that_a_restore_has_made_control_forget_is_not_deleted() {
     );
     let told = fleet.state.assignment(NodeId(0), read).unwrap();
     assert_eq!(
-        [old, forgotten, new].map(|it| told.jobs.is_deleted(it)),
+        [old, forgotten, new].map(|it| told.jobs.as_ref().unwrap().is_deleted(it)),
         [true, false, true]
     );
 }

@@ -20,8 +20,9 @@ impl Mirror {
     pub fn follow(&mut self, assignment: Assignment) {
         self.version = Some(assignment.version);
         self.groups.extend(assignment.groups);
-        self.groups
-            .retain(|_, it| !assignment.jobs.is_deleted(it.job));
+        if let Some(jobs) = assignment.jobs {
+            self.groups.retain(|_, it| !jobs.is_deleted(it.job));
+        }
     }
 }
 
