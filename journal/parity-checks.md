@@ -22,7 +22,8 @@ That leaves 4,774 cx. The same move with controls and targets exchanged then tak
 - The first version stopped at 7,050, because the gates that it had made anew were not taken again.
 - A sum is made as early and unmade as late as the order of the gates allows, so that later checks lose no round.
 
-Like any exact optimisation of such a circuit, this keeps what it computes and not its tolerance of faults.
+Like any exact optimisation of such a circuit, this keeps what it computes and not its tolerance of faults. So it now
+[serves only `--syndromes free`](syndrome-extraction.md).
 
 ## Ising chains
 

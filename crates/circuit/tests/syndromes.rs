@@ -141,3 +141,11 @@ fn another_result_must_have_the_held_gates_in_their_order() {
         );
     }
 }
+
+/// With no reset and no second round, nothing tells it from any other Clifford circuit.
+#[test]
+#[should_panic(expected = "the cat state is free")]
+fn known_issue_a_cat_state_that_is_never_reset_is_not_held() {
+    let body = "h a; cx a,f; cx a,d[0]; cx f,d[1]; h a; h f; M a; M f;";
+    assert_eq!(held(body).len(), 3, "the cat state is free");
+}
