@@ -6,12 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use regraft_runtime::random::{random, random_range};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, RngExt, SeedableRng};
 
 /// All that a file or a folder holds. By default, an empty folder.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,14 +40,22 @@ impl Image {
         entries.collect::<io::Result<_>>().map(Self::Folder)
     }
 
+    /// Makes `path` hold just this. Files that are there already stay the same files.
     fn write(&self, path: &Path) -> io::Result<()> {
-        match self {
-            Self::File(bytes) => fs::write(path, bytes),
-            Self::Folder(entries) => {
-                fs::create_dir(path)?;
-                (entries.iter()).try_for_each(|(name, image)| image.write(&path.join(name)))
+        let entries = match self {
+            Self::File(bytes) if fs::read(path).is_ok_and(|old| old == *bytes) => return Ok(()),
+            Self::File(bytes) => return fs::write(path, bytes),
+            Self::Folder(entries) => entries,
+        };
+        fs::create_dir_all(path)?;
+        for old in fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()? {
+            match (entries.get(&old.file_name()), old.path().is_dir()) {
+                (Some(Self::Folder(_)), true) | (Some(Self::File(_)), false) => {}
+                (_, true) => fs::remove_dir_all(old.path())?,
+                (_, false) => fs::remove_file(old.path())?,
             }
         }
+        (entries.iter()).try_for_each(|(name, image)| image.write(&path.join(name)))
     }
 }
 
@@ -69,8 +79,7 @@ struct Tracked {
 pub(crate) struct BegunSync(Inode, Contents, u64);
 
 pub(crate) struct Disk {
-    /// Holds the folder. That has a new name each time that it is replaced, so that no path or lock which
-    /// a killed process has left can reach the next.
+    /// Holds the folder, and those that it has replaced, so that no new file gets the inode of one of theirs.
     parent: PathBuf,
     replacements: u32,
     tracked: BTreeMap<Inode, Tracked>,
@@ -95,7 +104,7 @@ impl Disk {
     }
 
     pub fn folder(&self) -> PathBuf {
-        self.parent.join(self.replacements.to_string())
+        self.parent.join("disk")
     }
 
     /// What a running program would read.
@@ -103,11 +112,18 @@ impl Disk {
         Image::read(&self.folder())
     }
 
-    /// Makes `image` all that it holds, and all of that synced.
-    pub fn replace(&mut self, image: &Image) -> io::Result<()> {
-        fs::remove_dir_all(self.folder())?;
-        self.tracked.clear();
+    /// Takes the folder away, with all of its files.
+    pub fn retire(&mut self) -> io::Result<()> {
         self.replacements += 1;
+        fs::rename(
+            self.folder(),
+            self.parent.join(self.replacements.to_string()),
+        )
+    }
+
+    /// Makes `image` all that it holds, and all of that synced.
+    pub fn restore(&mut self, image: &Image) -> io::Result<()> {
+        self.tracked.clear();
         image.write(&self.folder())?;
         let root = self.track(&self.folder())?;
         self.sync_tree(root)
@@ -166,28 +182,34 @@ impl Disk {
         Ok(Contents::Folder(names))
     }
 
-    /// What a loss of power might leave. If `keeps_some` is false, that is only what has been synced.
-    pub fn remains(&mut self, keeps_some: bool) -> io::Result<Image> {
+    /// What a loss of power might leave. With no `luck`, that is only what has been synced.
+    pub fn remains(&mut self, luck: Option<u64>) -> io::Result<Image> {
         let root = self.track(&self.folder())?;
-        self.remains_of(root, keeps_some)
+        self.remains_of(root, luck)
     }
 
-    fn remains_of(&mut self, inode: Inode, keeps_some: bool) -> io::Result<Image> {
+    fn remains_of(&mut self, inode: Inode, luck: Option<u64>) -> io::Result<Image> {
         let synced = self.tracked[&inode].synced.clone();
-        let written = match keeps_some {
-            true => self.read(inode)?,
-            false => synced.clone(),
+        let written = match luck {
+            Some(_) => self.read(inode)?,
+            None => synced.clone(),
         };
         match (synced, written) {
             (Contents::File(synced), Contents::File(written)) => {
-                Ok(Image::File(tear(synced, written)))
+                let random = Xoshiro256PlusPlus::seed_from_u64(luck.unwrap_or(0));
+                Ok(Image::File(tear(synced, written, random)))
             }
             (Contents::Folder(synced), Contents::Folder(written)) => {
                 let mut entries = BTreeMap::new();
                 for name in BTreeSet::from_iter(synced.keys().chain(written.keys())) {
                     let (old, new) = (synced.get(name), written.get(name));
-                    if let Some(&kept) = if old == new || random() { old } else { new } {
-                        entries.insert(name.clone(), self.remains_of(kept, keeps_some)?);
+                    let luck = luck.map(|luck| luck_of(name, luck));
+                    if let Some(&kept) = if luck.is_some_and(|it| it % 2 == 0) {
+                        new
+                    } else {
+                        old
+                    } {
+                        entries.insert(name.clone(), self.remains_of(kept, luck)?);
                     }
                 }
                 Ok(Image::Folder(entries))
@@ -197,14 +219,21 @@ impl Disk {
     }
 }
 
+/// That of the entry `name`, in a folder with this `luck`. A temporary file's name begins with a dot, and the
+/// rest of it differs from run to run.
+fn luck_of(name: &OsString, luck: u64) -> u64 {
+    let name = Some(name).filter(|it| !it.as_encoded_bytes().starts_with(b"."));
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((luck, name))
+}
+
 /// A file with none, all or the first part of the changes from `synced` to `written`.
-fn tear(mut synced: Vec<u8>, written: Vec<u8>) -> Vec<u8> {
+fn tear(mut synced: Vec<u8>, written: Vec<u8>, mut random: impl Rng) -> Vec<u8> {
     if synced == written {
         return synced;
     }
     let same = synced.iter().zip(&written).take_while(|(a, b)| a == b);
-    let reached = random_range(same.count()..=written.len());
-    match random_range(0..4) {
+    let reached = random.random_range(same.count()..=written.len());
+    match random.random_range(0..4) {
         0 => written,
         1 => {
             synced.resize(synced.len().max(reached), 0);

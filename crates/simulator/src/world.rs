@@ -12,6 +12,7 @@ use std::task::ready;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use regraft_runtime::random::random;
 use tempfile::TempDir;
 
 use crate::disk::Disk;
@@ -189,16 +190,26 @@ impl World {
 
     /// Ends the process without a word to its peers, and loses some of what has not been synced.
     pub fn cut_power(&mut self, id: MachineId) -> Result<()> {
-        let remains = self.machines[id.0].disk.borrow_mut().remains(true)?;
+        let remains = self.machines[id.0]
+            .disk
+            .borrow_mut()
+            .remains(Some(random()))?;
         self.machines[id.0].has_power.set(false);
         self.wire_all(id);
-        self.replace_disk(id, &remains)
+        self.roll_back_disk(id, &remains)
     }
 
-    /// Kills the process, and makes `image` all that the disk holds.
+    /// Kills the process, and makes `image` all that the disk holds, in new files, as a restore from copies does.
     pub fn replace_disk(&mut self, id: MachineId, image: &Image) -> Result<()> {
         self.kill(id);
-        Ok(self.machines[id.0].disk.borrow_mut().replace(image)?)
+        self.machines[id.0].disk.borrow_mut().retire()?;
+        Ok(self.machines[id.0].disk.borrow_mut().restore(image)?)
+    }
+
+    /// The same, but files keep their inodes, as after a return to a snapshot.
+    pub fn roll_back_disk(&mut self, id: MachineId, image: &Image) -> Result<()> {
+        self.kill(id);
+        Ok(self.machines[id.0].disk.borrow_mut().restore(image)?)
     }
 
     /// A copy of the disk as a program would read it.
@@ -208,7 +219,7 @@ impl World {
 
     /// A copy of only what has been synced.
     pub fn synced_image(&self, id: MachineId) -> Result<Image> {
-        Ok(self.machines[id.0].disk.borrow_mut().remains(false)?)
+        Ok(self.machines[id.0].disk.borrow_mut().remains(None)?)
     }
 
     /// Stops the process as SIGSTOP does, or lets it go on. Its clock runs meanwhile.
