@@ -10,10 +10,10 @@ Those protocols hold a third of all bugs found. One log can decide all five. Thi
 | Question | Chosen | Against |
 |---|---|---|
 | Where are nodes chosen? | On the leader. A command names its nodes, and `apply` only checks them. | Choosing inside `apply` needs no retries. But then the placer is part of the stored format, and a better one would replay an old log into another state. |
-| Time | Each proposal carries the cluster's time, which only rises. | A `Tick` each second is a sync on nine disks for ever, in an idle cluster too. |
+| Time | Each proposal carries the cluster's time, which only rises. An empty one follows after a second while a job runs, and else after a minute. | A tick each second is a sync on nine disks for ever, in an idle cluster too. |
 | Heartbeats | They stay in the leader's memory. Only a change is logged, with the time at which a node fell silent. | With nothing logged, each new leader would begin the wait for repair again, and frequent elections would put it off for good. |
 | A new or paused leader | It listens for four seconds before it judges anyone. | After an outage of control, a node that came back meanwhile would lose all its seats at once. |
-| Deleted jobs | Jobs are numbered within each cluster epoch. A job is deleted if its number has been given and it is not listed. | Tombstones grew to 19 MB. "Not listed means deleted" needs none, but after a restore it deletes every job that control has forgotten. |
+| Deleted jobs | Jobs are numbered within an epoch, which each leader draws anew. A job is deleted if its number has been given and it is not listed. | Tombstones grew to 19 MB. "Not listed means deleted" needs none, but after a restore it deletes every job that control has forgotten. |
 | Rounds | A round replaces any consecutive regions, and names them, which makes it a compare-and-swap. | Rounds of the whole circuit are a special case. They would pause 60 million gates to move one seam. |
 | A lost majority | Its first survivor seeds a successor, and all of its holders merge their logs into that. | Leaving it to the owner does not cover finished results, which have none. |
 | A seat that moves | The old holder stays listed until it has merged its log. A drain moves one seat at a time, and only of a whole group. | Dropping it at once leaves a record that three had saved on two disks. |
@@ -22,6 +22,20 @@ Those protocols hold a third of all bugs found. One log can decide all five. Thi
 
 Every command may come late or twice. A seeded test sends random ones so, among deaths and returns. It checks that a refusal changes nothing, that a
 second try changes nothing, that no best, round or generation goes back, and that all groups are whole once the faults stop.
+
+## On the log
+
+The leader has one proposal under way at a time. So it places and plans on the latest state, and all that is asked meanwhile shares one sync.
+A heartbeat is answered from the leader's own state. Only a node's first to each leader asks the other voters, to check that the node's history is the cluster's.
+
+Five scenarios run the real log, planner and links on simulated machines, with replicas that copy at once. Each passed 60 seeds: all nine first voters die
+two at a time; the leader's zone goes; a leader is killed, paused and cut off, and a client is served again within 5 s; a blackout that one machine of eight does not
+survive; and folders from an undone history return.
+
+**A wrong guess:** the epoch was first to change only at a restore. But nobody announces a whole restore, and from inside it looks like a blackout.
+
+**Not settled:** after a forced recovery, every node that had read a lost decision counts as foreign, though its replicas are sound. Recovery must take those nodes' word
+for their seats before it can be offered to operators.
 
 ## Cost
 

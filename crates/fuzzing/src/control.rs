@@ -1,6 +1,7 @@
-//! Control's snapshots and proposals.
+//! Control's snapshots, proposals and calls.
 
 use regraft_control::{Command, NewGroup, Placer, Planner, Proposal, State};
+use regraft_controller::{Answer, Reply, Request};
 use regraft_store::{GroupId, Wire};
 
 const SNAPSHOT: &[u8] = include_bytes!("../../control/testdata/snapshot-1");
@@ -63,4 +64,25 @@ pub fn proposal(bytes: &[u8]) -> bool {
         lead(state);
     };
     Proposal::from_bytes(bytes).map(apply).is_ok()
+}
+
+pub fn call_seeds() -> Vec<Vec<u8>> {
+    let state = stored();
+    let (&key, job) = state.jobs().first_key_value().expect("it has jobs");
+    let submit = Command::Submit(job.submission.clone(), vec!["a.qasm".into()]);
+    let reply = Reply {
+        answer: Ok(Answer::Job(key, job.clone().into())),
+        addresses: vec!["a:1".into()],
+    };
+    vec![Request::Propose(vec![submit]).to_bytes(), reply.to_bytes()]
+}
+
+pub fn control_call(bytes: &[u8]) -> bool {
+    fn reads_back<T: Wire>(bytes: &[u8]) -> bool {
+        let again = |bytes: &[u8]| T::from_bytes(bytes).map(|it| it.to_bytes());
+        again(bytes)
+            .map(|once| assert_eq!(again(&once), Ok(once)))
+            .is_ok()
+    }
+    reads_back::<Request>(bytes) | reads_back::<Reply>(bytes)
 }

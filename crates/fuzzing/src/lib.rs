@@ -56,4 +56,5 @@ pub const TARGETS: &[Target] = targets![
     jobs::rewrites: rewrites_seeds,
     control::snapshot: snapshot_seeds,
     control::proposal: proposal_seeds,
+    control::control_call: call_seeds,
 ];
