@@ -4,7 +4,7 @@ mod common;
 
 use common::{assert_same_matrix, device_gates, read, read_in, written};
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Frame, GateSet};
+use regraft_circuit::{Frame, GateSet, read_input};
 
 fn result(source: &str, gate_set: &GateSet) -> String {
     let program = read_in(source, gate_set).unwrap();
@@ -67,6 +67,27 @@ fn a_qubit_that_an_own_gate_leaves_idle_gets_no_gate_for_braket() {
         ),
         "OPENQASM 3.0; gate no_gate qubit_0 {  } no_gate $5; x $1;"
     );
+}
+
+#[test]
+fn a_control_that_braket_would_not_put_on_a_phase_is_refused() {
+    let own = "qubit[2] q; gate f a { gphase(1); x a; } gate g a { f a; }";
+    for (include, body, is_refused) in [
+        ("", "ctrl @ f q[0],q[1];", true),
+        (
+            "",
+            "gate k a,b { negctrl @ inv @ g a,b; } k q[0],q[1];",
+            true,
+        ),
+        ("", "ctrl @ gphase(1) q[0]; inv @ g q[1];", false),
+        ("include \"stdgates.inc\";", "ctrl @ f q[0],q[1];", false),
+    ] {
+        let source = format!("OPENQASM 3; {include} {own} {body}");
+        let input = read_input(source.as_bytes(), &GateSet::nam());
+        assert_eq!(input.is_err(), is_refused, "{body}");
+        // An earlier result of it can still be verified.
+        read(&source).unwrap();
+    }
 }
 
 #[test]

@@ -119,7 +119,33 @@ impl Reader<'_> {
         let hiding = (self.namespace.loose_hidings().next())
             .filter(|_| dialect == Dialect::Braket)
             .map(|it| disputed(it.offset, it.name));
-        values.chain(gates).chain(hiding).min()
+        let phase = (dialect == Dialect::Braket).then(|| self.first_controlled_phase(cursor));
+        (values.chain(gates).chain(hiding).chain(phase.flatten())).min()
+    }
+
+    /// The first control on a gate of the file that has a `gphase`. Braket leaves that phase
+    /// uncontrolled, so it would run the input and its result as different circuits.
+    fn first_controlled_phase(&self, cursor: &Cursor) -> Option<Clash> {
+        let (start, ..) = self.own_gates.iter().find(|(.., gate)| gate.has_gphase)?;
+        let (mut cursor, mut is_controlled) = (cursor.clone(), false);
+        cursor.go_back_to(*start);
+        while cursor.peek() != Token::End {
+            let (word, name) = (cursor.take(), cursor.text());
+            let has_phase = || self.scope.get(name).is_some_and(|it| it.has_gphase);
+            match word {
+                "ctrl" | "negctrl" => is_controlled = true,
+                ";" => is_controlled = false,
+                "@" if is_controlled && self.scope.defines(name) && has_phase() => {
+                    let cause = format!(
+                        "`{name}` has a `gphase`, which Braket alone would leave without the \
+                         control: take it out of the gate, or include stdgates.inc"
+                    );
+                    return Some((cursor.start(), cause));
+                }
+                _ => {}
+            }
+        }
+        None
     }
 
     /// The first name for which Braket gives the file of `cursor` another meaning than other readers.

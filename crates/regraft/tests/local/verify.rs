@@ -192,6 +192,9 @@ fn a_coupling_is_checked_when_given() {
         ("2 1\n", 0, "valid"),
         ("0 1\n", 1, "qubits 1 and 2"),
         ("0\n", 2, "line 1"),
+        ("", 2, "map pairs lists no pair"),
+        ("# none\n", 2, "map pairs lists no pair"),
+        ("[]", 2, "map pairs lists no pair"),
     ] {
         files.0.write("pairs", pairs);
         assert_ends(files.verify("--coupling pairs"), code, words);

@@ -1,0 +1,63 @@
+# Whatever read the input reads the result
+
+**The problem.** A result was written for one presumed tool, and `verify` cannot see how another reads it. PennyLane refused an added include and `cnot`, Braket's bit strings
+grew, and PyZX read `rz(pi/2+0.3)` as 0.8π with no error.
+
+**How it was measured.** `python/tests/readers.py` has nine readers give each file's qubits and gate matrices, and compares the images of one random state. It does not compare
+measurements or conditioned gates. The 111 inputs were 8 from QASMBench, 13 earlier problem files, and 90 seeded ones: exports of six tools and random files with no include.
+
+| Reader | Inputs that it reads | Same at `d82d189` | Same at `69a72187` |
+|---|---:|---:|---:|
+| Qiskit 2.6: version 2, strict and legacy; version 3 | 14, 43, 25 | 14, 42, 25 | 14, 42, 25 |
+| pytket 2.18 | 50 | 50 | 50 |
+| Cirq 1.7 | 58 | 58 | 58 |
+| Braket: circuits, and the simulator | 22, 22 | 21, 21 | 21, 21 |
+| PennyLane | 18 | 0 | 18 |
+| PyZX 0.10 | 78 | 49 | 76 |
+
+Four of the five misses are one OpenQASM 2 file that redefines `rz`: Qiskit's legacy mode and PyZX misread that input, and Braket has no `qelib1.inc` for its result. The fifth is
+Braket's export, below. Of the 21 small cases in `test_readers.py`, 18 failed with `d82d189`. All 111 of its results still verify: lowering is unchanged, and a new spelling is only a fence's
+own wording.
+
+## An angle with both π and radians
+
+PyZX evaluates `pi` as 1, and takes the value for half turns if the text has `pi` anywhere.
+
+| Option | Outcome |
+|---|---|
+| One rounded decimal | Not exact, so the proof would not lead to the file |
+| Two rotations | Exact, but a third of the gates of a `u3` circuit have such an angle, and all users would get them twice |
+| **`3.141592653589793/2+0.3`** | Every release reads those digits as π. A reader that works in floats gets the same bits as from `pi`. The file of that `u3` circuit grows by 21%. |
+
+The manual had said that PyZX has no exact spelling. That overlooked our own reading of decimals.
+
+## Files with no include
+
+| Option for `cx`, where Braket and PennyLane both read the input | Outcome |
+|---|---|
+| `cnot` | PennyLane and PyZX refuse it. |
+| `ctrl @ x` | PyZX refuses it, and `sx` has no such spelling that reads back as itself. |
+| Define `cnot` | PennyLane misplaces a defined gate whose operand has an index. |
+| **Define `cx` from `h` and `cz`** | PennyLane prefers its own `cx`, and the others use the definition. |
+
+What Braket has exported keeps `cnot`, since its devices may take no definition; no device was tried. That is a known issue. A result that has lost every name that Braket lacks would read back as Braket's, so it has
+one unused definition that calls `id`. Letting `verify` accept the other dialect would have needed that too, wherever Braket resolves a name in its own way.
+
+## Idle qubits
+
+Braket's two readers differ. Its circuits count a barrier's qubits, and its simulator counts all operands of a gate that has a `gphase`. So a bare barrier stays bare, such an operand gets a gate that is only
+`gphase(0.0)`, and an unused highest hardware qubit gets an empty gate. A barrier inside a gate is still a known issue.
+
+The comparison also found that Braket drops the control from a `gphase` inside a controlled gate, so that it ran input and result as different circuits. A fence would have changed lowering, so such a Braket file is refused.
+
+## The Qiskit pass's global phase
+
+QPY loaded a `global_phase` of 1,000 parameters (55 kB), and not one of 1,300 (72 kB). The same sum as a gate's angle loaded at 3,000.
+
+| Option | Outcome |
+|---|---|
+| Drop the phase | The pass promises the same matrix. |
+| Always `GlobalPhaseGate` | More instructions, and the reference parser refuses Qiskit's OpenQASM 3 for them. It is kept for what QPY could not hold. |
+| **`p` for some `rz`** | No more gates. `n_local` with 2,700 parameters has none in its phase, where it had 1,800, and binds in 0.01 s, not 1.8 to 2.1 s. The pass took 0.9 to 1.1 s, against 0.8 to 1.0 s. |
+
+The first version left all 100 parameters of `zz_feature_map` in the phase, since a product of parameters did not match its own multiple.
