@@ -139,6 +139,8 @@ pub fn config(seat: u8, seats: u8, start: StartId) -> Config {
         machines: regraft_store::Machines::apart(seats.into()),
         cluster: regraft_store::ClusterTag::default(),
         secret: [1; 16],
+        generations: Default::default(),
+        are_seats_confirmed: true,
         is_disk_new: true,
         start,
         libraries: LIBRARIES.clone(),

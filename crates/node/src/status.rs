@@ -154,7 +154,11 @@ impl GroupStatus {
     /// its status between each sync and the acknowledgement of that.
     pub(crate) fn settled_best(&self) -> Option<BestAnswer> {
         let (best, settled) = (self.best, self.stats.unsaved_bytes == 0);
-        (self.ready && !self.stale && settled).then_some(BestAnswer { best, settled })
+        (self.ready && !self.stale && settled).then_some(BestAnswer {
+            best,
+            settled,
+            generations: self.stats.generations,
+        })
     }
 
     /// The cost of the best selection, or of the input if there is none.

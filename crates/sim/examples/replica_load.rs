@@ -38,6 +38,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             machines: regraft_store::Machines::apart(1),
             cluster: regraft_store::ClusterTag::default(),
             secret: [1; 16],
+            generations: Default::default(),
+            are_seats_confirmed: true,
             is_disk_new: true,
             start,
             libraries,

@@ -127,3 +127,123 @@ fn following_one_replica_through_a_blackout_finds_the_bugs_in_catching_up() {
         (checker.spawn_dfs().join()).assert_any_discovery("it never catches up without the record");
     }
 }
+
+mod reseating {
+    use regraft_sim::model::Reseating;
+    use regraft_sim::model::reseating::Action::{self, Acknowledge, CatchUp, Move};
+    use regraft_store::Seat;
+    use stateright::{Checker, HasDiscoveries, Model};
+
+    fn bounds(moves: u8, restarts: u8, impatient: bool) -> Reseating {
+        let mut bounds = Reseating::default();
+        (bounds.moves, bounds.restarts) = (moves, restarts);
+        (bounds.quick, bounds.impatient) = (true, impatient);
+        bounds
+    }
+
+    fn holds(bounds: Reseating) {
+        let checker = bounds.checker().threads(4).spawn_dfs();
+        checker.join().assert_properties();
+    }
+
+    fn finds(bounds: Reseating, property: &'static str) {
+        let checker = (bounds.checker()).finish_when(HasDiscoveries::AnyOf([property].into()));
+        let path = checker.spawn_dfs().join().assert_any_discovery(property);
+        println!("{bounds:?}: {:?}", path.into_actions());
+    }
+
+    /// Whether `property` is true after those of `actions` that are possible. A search would take long.
+    fn after(bounds: Reseating, actions: &[Action], property: &'static str) -> bool {
+        let step = |state, action: &Action| {
+            let mut possible = Vec::new();
+            bounds.actions(&state, &mut possible);
+            let action = possible.into_iter().find(|it| it == action);
+            action
+                .and_then(|it| bounds.next_state(&state, it))
+                .unwrap_or(state)
+        };
+        let last = actions.iter().fold(bounds.init_states().remove(0), step);
+        (bounds.property(property).condition)(&bounds, &last)
+    }
+
+    #[test]
+    fn two_seats_may_move_at_any_moments() {
+        holds(bounds(2, 0, false));
+    }
+
+    #[test]
+    fn any_holder_may_go_back_to_an_old_disk_and_go_on_stale_while_a_seat_moves() {
+        holds(bounds(1, 1, true));
+    }
+
+    #[test]
+    fn control_must_not_move_a_third_seat() {
+        let mut bounds = bounds(3, 0, false);
+        let moves = [0, 1, 2].map(|seat| Move(Seat(seat)));
+        let actions = [moves, [0, 1, 2].map(|former| Acknowledge(former, 0))].concat();
+        assert!(after(bounds, &actions, Reseating::ONE_COPY));
+        bounds.moves_a_third = true;
+        assert!(!after(bounds, &actions, Reseating::ONE_COPY));
+    }
+
+    #[test]
+    fn control_must_not_count_a_stale_seat_as_whole() {
+        let mut bounds = bounds(2, 0, true);
+        bounds.counts_stale_seats = true;
+        finds(bounds, Reseating::THREE_COPIES);
+    }
+
+    #[cfg(debug_assertions)]
+    #[test]
+    fn a_former_holders_word_must_be_void() {
+        let mut bounds = bounds(1, 0, false);
+        bounds.bug = Some(regraft_store::planted::Bug::CountFormerHolders);
+        finds(bounds, Reseating::THREE_COPIES);
+        finds(bounds, Reseating::FRESH_READ);
+    }
+
+    #[cfg(debug_assertions)]
+    #[test]
+    fn going_on_stale_must_wait_for_control() {
+        let restore = |at| Action::Restart(at, regraft_sim::model::Fate::RolledBack, false);
+        let actions = [
+            Move(Seat(0)),
+            CatchUp(5, vec![1, 2, 3]),
+            restore(1),
+            restore(2),
+            CatchUp(1, vec![0, 2, 4]),
+            CatchUp(2, vec![0, 1, 4]),
+            Acknowledge(0, 0),
+            Acknowledge(1, 0),
+            Acknowledge(2, 0),
+        ];
+        let mut bounds = bounds(1, 2, true);
+        assert!(after(bounds, &actions, Reseating::THREE_COPIES));
+        bounds.bug = Some(regraft_store::planted::Bug::SkipSeatConfirmation);
+        assert!(!after(bounds, &actions, Reseating::THREE_COPIES));
+    }
+
+    #[cfg(debug_assertions)]
+    #[test]
+    fn catching_up_from_all_peers_must_wait_for_control() {
+        let restore = |at| Action::Restart(at, regraft_sim::model::Fate::RolledBack, false);
+        let actions = [
+            Move(Seat(0)),
+            CatchUp(5, vec![1, 2, 3]),
+            Move(Seat(1)),
+            CatchUp(6, vec![2, 3, 5]),
+            restore(1),
+            restore(2),
+            restore(3),
+            CatchUp(1, vec![0, 2, 3, 4]),
+            CatchUp(2, vec![0, 1, 4]),
+            Acknowledge(0, 0),
+            Acknowledge(1, 0),
+            Acknowledge(2, 0),
+        ];
+        let mut bounds = bounds(2, 3, false);
+        assert!(after(bounds, &actions, Reseating::THREE_COPIES));
+        bounds.bug = Some(regraft_store::planted::Bug::SkipSeatConfirmation);
+        assert!(!after(bounds, &actions, Reseating::THREE_COPIES));
+    }
+}

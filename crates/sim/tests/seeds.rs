@@ -24,8 +24,16 @@ fn seeds_with_read_errors_and_lost_libraries_keep_every_promise() {
 }
 
 #[test]
+fn seeds_whose_seats_move_keep_every_promise() {
+    let run = |half: u64| simulate(2 * half, false).unwrap_or_else(|error| panic!("{error:#}"));
+    let tallies: Vec<Tally> = (300..500).into_par_iter().map(run).collect();
+    let mean = |count: fn(&Tally) -> u64| tallies.iter().map(count).sum::<u64>() / 200;
+    assert!(mean(|run| run.moves) >= 2 && mean(|run| run.diffs) >= 50);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..20 {
+    for seed in (0..20).chain(600..610) {
         assert_eq!(
             simulate(seed, false).unwrap(),
             simulate(seed, false).unwrap()
@@ -63,6 +71,16 @@ mod planted {
     #[test]
     fn trusting_four_of_five_is_caught() {
         is_caught(Bug::TrustFourOfFive, "promise 1");
+    }
+
+    #[test]
+    fn counting_a_former_holder_is_caught() {
+        plant(Some(Bug::CountFormerHolders));
+        // Two holders of one seat also keep some runs from converging, which would show less.
+        let seeds = (600..1_000).step_by(2);
+        let mut errors = seeds.filter_map(|seed| super::simulate(seed, false).err());
+        let error = errors.find(|error| format!("{error:#}").contains("promise 1"));
+        println!("{:#}", error.expect("no seed lost a record"));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Allowance, ClusterTag, GroupId, Libraries, Machines, Seat, StartId};
+use crate::{Allowance, ClusterTag, Generations, GroupId, Libraries, Machines, Seat, StartId};
 
 /// Who a replica is.
 #[derive(Clone)]
@@ -11,6 +11,11 @@ pub struct Config {
     pub group: GroupId,
     /// Its place in the group.
     pub seat: Seat,
+    /// What its node knows of the seats' generations. That of its own seat is the one that it was given.
+    pub generations: Generations,
+    /// Whether those were current at some moment after `start` was drawn. Until they are known to
+    /// be, [now or later](crate::Replica::reseat), it catches up only from caught-up peers.
+    pub are_seats_confirmed: bool,
     /// The machines of the group's replicas.
     pub machines: Machines,
     /// What tells this cluster's catalogue from another's, since they have one group ID.

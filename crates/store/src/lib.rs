@@ -13,6 +13,7 @@ mod deferral;
 mod depot;
 mod disk;
 mod frame;
+mod generations;
 mod halt;
 mod history;
 mod ids;
@@ -38,11 +39,15 @@ pub use batch::{BATCH_WEIGHT, Batch, MAX_BATCH_WEIGHT};
 pub use closure::Closure;
 pub use config::{Config, Limits};
 pub use disk::{Disk, File, Folder, MemoryDisk};
+pub use generations::Generations;
 pub use halt::Halt;
 pub use history::Origin;
 pub use ids::{BlobId, ClusterTag, GroupId, MAX_REPLICAS, Seat, StartId, quorum};
 pub use libraries::Libraries;
-pub use log::{CatalogueLog, adopt_catalogue, catalogue_owner, first_seat, is_unmarked_catalogue};
+pub use log::{
+    Adoption, CatalogueLog, FormerLog, adopt_catalogue, catalogue_owner, first_seat,
+    is_unmarked_catalogue,
+};
 pub use machines::{Machines, Neighbours, SAVED_COPIES};
 pub use memory::{Allowance, Memory, NoMemory, Reservation};
 pub use message::Message;

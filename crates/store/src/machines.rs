@@ -9,7 +9,7 @@ use crate::{MAX_REPLICAS, Seat};
 pub const SAVED_COPIES: usize = 3;
 
 /// The machine of each seat of a group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Machines {
     seats: u8,
     /// For each seat, the first seat that is on the same machine.
@@ -19,7 +19,7 @@ pub struct Machines {
 }
 
 /// The seats on one machine, a bit for each.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Neighbours(u8);
 
 impl Machines {

@@ -8,7 +8,7 @@ use serde_bytes::ByteBuf;
 
 use crate::abridging::Abridgement;
 use crate::vector::{EntryId, Stream, Vector};
-use crate::{BlobId, Neighbours, Seat};
+use crate::{BlobId, Generations, Neighbours, Seat};
 
 /// A message between two replicas of one group. Any may be lost, late or repeated.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -45,6 +45,8 @@ pub(crate) enum Body {
     /// The acknowledgement of everything on the sender's disk.
     Status {
         status: Status,
+        /// That of its generations.
+        checksum: u32,
         abridgement: Abridgement,
         answer_wanted: bool,
         /// Whether the sender holds a closure.
@@ -81,6 +83,8 @@ pub(crate) enum Body {
 pub struct Status {
     /// The entries and starts on its disk.
     pub synced: Vector,
+    /// The generations on its disk.
+    pub generations: Generations,
     /// Until this is true, `synced` is something to copy from and not an acknowledgement.
     pub acknowledges: bool,
     /// Whether `synced` has all that an earlier start on this seat has helped to save.

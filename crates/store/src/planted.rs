@@ -23,6 +23,10 @@ pub enum Bug {
     TrustFourOfFive,
     /// Catch up from all peers on copies that were made before some of them started.
     MixCopiesOfAnyAge,
+    /// Count the acknowledgements and answers of a replica whose seat is known to have moved.
+    CountFormerHolders,
+    /// Go on without three caught-up peers, though control has not said who holds the seats.
+    SkipSeatConfirmation,
 }
 
 #[cfg(debug_assertions)]

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use regraft_diff::Rank;
 use serde::{Deserialize, Serialize};
 
-use crate::{BestAnswer, Response, Seat, quorum};
+use crate::{BestAnswer, Generations, Response, Seat, quorum};
 
 /// What a client reports as a circuit's best.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub fn better(a: Option<Rank>, b: Option<Rank>) -> Option<Rank> {
 pub struct BestRead {
     needed: usize,
     settled: Vec<Vote>,
+    /// The highest that any answer has told of.
+    generations: Generations,
     rank: Option<Rank>,
     /// The best that a saved closure names, once any replica has told of a closure.
     named: Option<Option<Rank>>,
@@ -42,6 +44,7 @@ pub struct BestRead {
 #[derive(Debug, Clone, Copy)]
 struct Vote {
     seat: Seat,
+    generations: Generations,
     ceiling: Option<Rank>,
     is_closed: bool,
 }
@@ -53,6 +56,7 @@ impl BestRead {
         Self {
             needed: quorum(size),
             settled: Vec::new(),
+            generations: Generations::default(),
             rank: seen,
             named: None,
             confirmed: Vec::new(),
@@ -84,9 +88,17 @@ impl BestRead {
 
     fn vote(&mut self, seat: Seat, answer: BestAnswer, ceiling: Option<Rank>, is_closed: bool) {
         self.rank = better(self.rank, answer.best);
-        if answer.settled && self.settled.iter().all(|vote| vote.seat != seat) {
+        self.generations.join(&answer.generations);
+        let is_current = |seat, told: &Generations| !self.generations.replaces(seat, told);
+        self.settled
+            .retain(|vote| is_current(vote.seat, &vote.generations));
+        if answer.settled
+            && is_current(seat, &answer.generations)
+            && self.settled.iter().all(|vote| vote.seat != seat)
+        {
             self.settled.push(Vote {
                 seat,
+                generations: answer.generations,
                 ceiling,
                 is_closed,
             });

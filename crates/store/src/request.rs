@@ -5,7 +5,8 @@ use regraft_diff::{DiffId, GateId, Rank, SelectionId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{Batch, BlobId, Closure, RecordId, Root, Seat, StartId};
+use crate::vector::Vector;
+use crate::{Adoption, Batch, BlobId, Closure, Generations, RecordId, Root, Seat, StartId};
 
 /// The caller's name for a request. Each request gets exactly one reply, under its token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,6 +43,8 @@ pub enum Request {
     Digest,
     /// Answered by [`Response::Notes`] at once, with those that the replica knows to be saved.
     SavedNotes(Option<Cursor>),
+    /// Answered by [`Response::Adopted`] at once. See [`FormerLog`](crate::FormerLog).
+    Adopt(Adoption),
 }
 
 impl Request {
@@ -91,6 +94,15 @@ pub enum Response {
         /// What the saved closures say, if there is one. Only another can then raise the ceiling.
         closure: Option<Closure>,
     },
+    /// The replica has taken what it can of a former holder's entries.
+    Adopted {
+        /// What it holds now.
+        held: Vector,
+        /// Whether three holders have acknowledged the whole of that log.
+        is_saved: bool,
+        /// The generations of those holders.
+        generations: Generations,
+    },
 }
 
 /// Why a request was not carried out. Some records of a refused batch may be saved all the same.
@@ -129,12 +141,14 @@ pub struct Receipt {
 }
 
 /// One replica's answer to [`Request::Best`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BestAnswer {
     /// The best saved selection, or `None` for the bare root.
     pub best: Option<Rank>,
     /// Whether `best` is as good as any selection that the replica held when asked, saved or not.
     pub settled: bool,
+    /// What the replica knows of moves. They void the answers of former holders.
+    pub generations: Generations,
 }
 
 /// A place in the list of one replica in one start. Anywhere else it means the list's beginning.
@@ -155,6 +169,8 @@ pub struct Page<T> {
     pub next: Cursor,
     /// Whether more items are ready now.
     pub more: bool,
+    /// A page counts towards a majority only if no other [replaces](Generations::replaces) its seat.
+    pub generations: Generations,
     /// Whether the replica [may lack saved records](crate::Replica::is_stale).
     pub stale: bool,
 }

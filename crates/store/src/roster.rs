@@ -6,10 +6,10 @@ use crate::machines::SAVED_COPIES;
 use crate::message::Status;
 use crate::planted::Bug;
 use crate::vector::{EntryId, Stream, Vector};
-use crate::{MAX_REPLICAS, Machines, Neighbours, Seat, quorum};
+use crate::{Generations, MAX_REPLICAS, Machines, Neighbours, Seat, quorum};
 
 /// What one start of a replica holds, and what it has heard from its peers.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Roster {
     me: Stream,
     /// As this replica's node has them.
@@ -18,6 +18,12 @@ pub struct Roster {
     /// sooner. `None` if it has not spoken since this node learnt of one.
     neighbours: [Option<Neighbours>; MAX_REPLICAS],
     held: Vector,
+    /// The generation under which it holds its seat.
+    generation: u32,
+    /// The highest that it knows of, synced or not.
+    generations: Generations,
+    /// See [`Config::are_seats_confirmed`](crate::Config).
+    are_seats_confirmed: bool,
     own: Status,
     /// Whether it has waited long enough for its last peer.
     is_impatient: bool,
@@ -26,7 +32,7 @@ pub struct Roster {
 }
 
 /// What a replica has heard from the latest start of one peer.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Heard {
     /// The start.
     pub from: Stream,
@@ -47,6 +53,7 @@ impl Roster {
         });
         let own = Status {
             synced: Vector::default(),
+            generations: Generations::default(),
             acknowledges: Bug::SkipCatchUp.is_planted(),
             caught_up: Bug::SkipCatchUp.is_planted(),
             stranded: false,
@@ -59,10 +66,50 @@ impl Roster {
             machines,
             neighbours: [Some(Neighbours::default()); MAX_REPLICAS],
             held,
+            generation: 0,
+            generations: Generations::default(),
+            are_seats_confirmed: true,
             own,
             is_impatient: false,
             peers: vec![None; machines.size()],
         }
+    }
+
+    /// The same start, in a group whose seats may have moved.
+    pub fn seated(mut self, generations: Generations, are_confirmed: bool) -> Self {
+        self.generation = generations.of(self.me.seat);
+        (self.generations, self.are_seats_confirmed) = (generations, are_confirmed);
+        self
+    }
+
+    /// The highest generations that the replica knows of.
+    pub fn generations(&self) -> Generations {
+        self.generations
+    }
+
+    /// Whether its seat is known to have moved. It must then say nothing more.
+    pub fn is_replaced(&self) -> bool {
+        self.generations.of(self.me.seat) > self.generation && !Bug::CountFormerHolders.is_planted()
+    }
+
+    /// Takes anyone's word that seats have moved, and forgets all that their former holders have said.
+    pub fn learn(&mut self, generations: &Generations) {
+        self.generations.join(generations);
+        for peer in &mut self.peers {
+            peer.take_if(|it| (self.generations).replaces(it.from.seat, &it.status.generations));
+        }
+    }
+
+    /// Takes generations that were current at some moment after this start.
+    pub fn confirm_seats(&mut self, generations: &Generations) {
+        self.learn(generations);
+        self.are_seats_confirmed = true;
+        self.try_to_catch_up();
+    }
+
+    /// Whether all that it holds and knows has reached the disk.
+    pub fn is_synced(&self) -> bool {
+        self.own.synced == self.held && self.own.generations == self.generations
     }
 
     /// This start.
@@ -133,6 +180,7 @@ impl Roster {
     pub fn synced(&mut self, stranded: bool) {
         self.own.stranded = stranded && !self.own.caught_up;
         self.own.synced.clone_from(&self.held);
+        self.own.generations = self.generations;
         self.try_to_catch_up();
     }
 
@@ -176,6 +224,10 @@ impl Roster {
         for &stream in &news {
             self.held.raise(EntryId { stream, number: 0 });
         }
+        self.learn(&status.generations);
+        if self.generations.replaces(from.seat, &status.generations) {
+            return news;
+        }
         let heard = match &mut self.peers[from.seat.index()] {
             Some(heard) if heard.from == from => heard,
             // A start can know only of starts of its own seat that came before it.
@@ -187,6 +239,7 @@ impl Roster {
             }),
         };
         heard.status.synced.join(&status.synced);
+        heard.status.generations.join(&status.generations);
         heard.status.acknowledges |= status.acknowledges;
         heard.status.caught_up |= status.caught_up;
         heard.status.stranded &= status.stranded;
@@ -197,11 +250,13 @@ impl Roster {
             let knows_more = |head: EntryId| !target.synced.lists(head.stream);
             target.stranded
                 || target.is_short
+                || target.generations != heard.status.generations
                 || (heard.status.caught_up && !target.caught_up)
                 || heard.status.synced.heads().any(knows_more)
         };
         if !self.own.caught_up
             && heard.status.synced.lists(self.me)
+            && heard.status.generations.of(self.me.seat) == self.generation
             && heard.target.as_ref().is_none_or(outranks)
         {
             heard.target = Some(heard.status.clone());
@@ -242,10 +297,9 @@ impl Roster {
     pub fn could_catch_up_from(&self, usable: impl Fn(&Heard) -> bool) -> bool {
         let peers = self.current().filter(|heard| usable(heard));
         let targets = Vec::from_iter(peers.filter_map(|heard| heard.target.as_ref()));
-        let knows_all = |target: &&Status| self.current().all(|it| target.synced.lists(it.from));
         let (size, trusted) = (self.peers.len(), targets.iter().filter(|it| it.caught_up));
         trusted.count() > size - quorum(size)
-            || (targets.len() == size - 1 && targets.iter().all(knows_all))
+            || (targets.len() == size - 1 && targets.iter().all(|it| self.knows_all(it)))
     }
 
     /// Whether the peers that have spoken since this start would be enough to go on stale.
@@ -253,10 +307,16 @@ impl Roster {
         self.may_go_on_with(self.current().filter(|it| it.target.is_some()).count())
     }
 
+    fn trusts_seats(&self) -> bool {
+        self.are_seats_confirmed || Bug::SkipSeatConfirmation.is_planted()
+    }
+
     /// Whether copies from so many peers will do to go on stale.
     fn may_go_on_with(&self, peers: usize) -> bool {
         let size = self.peers.len();
-        self.is_impatient && peers >= size - 1 - usize::from(size > SAVED_COPIES)
+        self.is_impatient
+            && self.trusts_seats()
+            && peers >= size - 1 - usize::from(size > SAVED_COPIES)
     }
 
     /// The peers whose word still counts. A status that does not list some start of its own seat
@@ -270,12 +330,21 @@ impl Roster {
         })
     }
 
+    /// Whether `target` is from after every peer's start, and every known move.
+    fn knows_all(&self, target: &Status) -> bool {
+        target.generations == self.generations
+            && self.current().all(|it| target.synced.lists(it.from))
+    }
+
     /// Caught up means copied from enough caught-up peers to meet every majority, or from all peers.
     ///
     /// In the second case each copy must be from after all the others' starts. Otherwise a record
     /// could slip past: to a peer that has been copied, from one that is then lost before its turn.
     /// And a saved record must not fit in the parts of the disks that cannot be read, and on those
     /// that have been replaced. A copy that is known to lack one counts for nothing.
+    ///
+    /// Former holders and old disks can make up a whole group that knows of no move. So only
+    /// caught-up peers will do until the seats are confirmed.
     fn try_to_catch_up(&mut self) {
         // A start of a seat that it does not know shows that the group has grown without it.
         let is_unknown = |head: EntryId| head.stream.seat.index() >= self.peers.len();
@@ -288,8 +357,10 @@ impl Roster {
         for target in self.current().filter_map(|heard| heard.target.as_ref()) {
             // What this replica holds may free a peer's stranded entries, so that peer must have it.
             let is_all = !target.stranded || target.synced.holds_all(&self.own.synced);
-            if is_all && !target.is_short && self.own.synced.covers(&target.synced) {
-                let knows_all = self.current().all(|heard| target.synced.lists(heard.from));
+            let is_copied = self.own.synced.covers(&target.synced)
+                && self.own.generations.covers(&target.generations);
+            if is_all && !target.is_short && is_copied {
+                let knows_all = self.knows_all(target);
                 copied += 1;
                 unreadable |= target.unreadable;
                 lacking += may_lack(target);
@@ -298,7 +369,9 @@ impl Roster {
             }
         }
         let size = self.peers.len();
-        let has_seen_all = recent == size - 1 && (!unreadable || lacking < SAVED_COPIES.min(size));
+        let has_moved = self.generations != Generations::default();
+        let may_be_elsewhere = (unreadable || has_moved) && lacking >= SAVED_COPIES.min(size);
+        let has_seen_all = recent == size - 1 && self.trusts_seats() && !may_be_elsewhere;
         if trusted > size - quorum(size) || has_seen_all {
             self.found();
         } else if self.may_go_on_with(copied) {

@@ -339,8 +339,7 @@ impl Host {
         if group.may_have_lost_input() {
             match request {
                 Request::Best => {
-                    let (best, settled) = (None, false);
-                    return Ok(Answer::Store(Response::Best(BestAnswer { best, settled })));
+                    return Ok(Answer::Store(Response::Best(BestAnswer::default())));
                 }
                 Request::Digest => {
                     return Ok(Answer::Store(Response::StaleDigest(Digest::default())));

@@ -74,6 +74,9 @@ impl Host {
             machines,
             cluster: data.cluster,
             secret: network.keys.secret,
+            // No seat of a node moves.
+            generations: Default::default(),
+            are_seats_confirmed: true,
             is_disk_new: data.is_new_to(group.id()),
             start: group.start(),
             libraries,

@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::time::Instant;
 
 use clap::Parser;
-use regraft_sim::model::{Bounds, Straggler};
+use regraft_sim::model::{Bounds, Reseating, Straggler};
 use stateright::{Checker, Model};
 
 /// Checks saving, catch-up and reading the best, exhaustively.
@@ -29,6 +29,9 @@ struct Args {
     /// Leave out the read of the best.
     #[arg(long)]
     no_read: bool,
+    /// How often a seat moves to another node, while its former holder runs on.
+    #[arg(long, conflicts_with_all = ["blackout", "late", "no_read"])]
+    moves: Option<u8>,
     /// Instead: a blackout after the save, with replicas going on stale in any order.
     #[arg(long, exclusive = true)]
     straggler: bool,
@@ -38,6 +41,12 @@ fn main() -> std::io::Result<()> {
     let args = Args::parse();
     if args.straggler {
         return check(Straggler::default());
+    }
+    if let Some(moves) = args.moves {
+        let mut bounds = Reseating::default();
+        (bounds.moves, bounds.restarts) = (moves, args.restarts);
+        (bounds.quick, bounds.impatient) = (args.quick, args.impatient);
+        return check(bounds);
     }
     let mut bounds = Bounds::default();
     (bounds.restarts, bounds.blackout, bounds.late_statuses) =

@@ -34,6 +34,7 @@ fn main() -> ExitCode {
     total("seeds passed", |_| 1);
     total("faults", |tally| tally.faults);
     total("disks lost", |tally| tally.lost_disks);
+    total("seats moved", |tally| tally.moves);
     total("starts", |tally| tally.starts);
     total("diffs resumed from an index", |tally| tally.resumed);
     total("diffs saved", |tally| tally.diffs);

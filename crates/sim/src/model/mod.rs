@@ -8,6 +8,7 @@
 //! answer are one step, and only [`Bounds::late_statuses`] messages arrive late. The simulation has
 //! none of these limits.
 
+pub mod reseating;
 mod straggler;
 mod symmetry;
 
@@ -19,6 +20,7 @@ use regraft_store::protocol::{EntryId, Roster, Status, Stream, Vector};
 use regraft_store::{BestAnswer, BestRead, Machines, Seat, StartId, quorum};
 use stateright::{Model, Property};
 
+pub use self::reseating::Reseating;
 pub use self::straggler::Straggler;
 
 const REPLICAS: usize = 5;
@@ -236,6 +238,7 @@ impl State {
                 BestAnswer {
                     best: None,
                     settled: true,
+                    ..BestAnswer::default()
                 },
             );
         }

@@ -83,6 +83,7 @@ impl Model for Straggler {
                     synced.raise(EntryId { stream, number: 0 });
                 }
                 let status = Status {
+                    generations: Default::default(),
                     synced,
                     acknowledges,
                     ..Status::default()

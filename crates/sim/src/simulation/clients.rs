@@ -8,11 +8,12 @@ use regraft_check::Checker;
 use regraft_diff::{Rank, Snapshot};
 use regraft_job::Follower;
 use regraft_store::{
-    Batch, Best, BestRead, Cursor, Follow, Listed, Record, Refusal, Request, Response, Seat, Token,
-    Wire, better,
+    Batch, Best, BestRead, Cursor, Follow, Generations, Listed, Record, Refusal, Request, Response,
+    Seat, Token, Wire, better,
 };
 
 use super::network::{Host, Packet};
+use super::reseating::holder;
 use super::workload::Workload;
 use super::{HOSTS, REPLICAS, World};
 
@@ -86,6 +87,8 @@ pub struct Clients {
     /// When each replica was last down, and when two disks were last lost at once.
     pub down_ms: [u64; REPLICAS],
     pub two_lost_ms: Option<u64>,
+    /// What each has heard from control, and so where it calls.
+    pub generations: [Generations; CLIENTS],
 }
 
 impl Clients {
@@ -110,6 +113,7 @@ impl Clients {
             unsaved: 0,
             down_ms: [0; REPLICAS],
             two_lost_ms: None,
+            generations: Default::default(),
         }
     }
 }
@@ -261,7 +265,7 @@ impl World {
         Ok(())
     }
 
-    pub(super) fn call(&mut self, host: Host, task: Task) {
+    pub(super) fn call(&mut self, host: Host, mut task: Task) {
         let any = self.random.usize(..REPLICAS);
         let (seat, request) = match &task {
             Task::Found(seat) => (*seat, Request::Found(self.founders.clone())),
@@ -273,6 +277,13 @@ impl World {
             Task::List { seat, cursor, .. } => (*seat, Request::Contents(*cursor)),
             Task::Merges => (any, Request::Merges),
         };
+        let to = holder(seat, &self.clients.generations[host - REPLICAS]);
+        if let Task::List { known, .. } = &mut task
+            && to != self.machines[seat].host
+        {
+            // That is of the current holder's start.
+            *known = 0;
+        }
         self.clients.serial += 1;
         let token = Token(self.clients.serial);
         self.clients.calls.insert(
@@ -285,7 +296,7 @@ impl World {
         );
         let packet = Packet::Request(token, request.to_bytes());
         self.network
-            .send(host, seat, packet, self.now_ms, &mut self.random);
+            .send(host, to, packet, self.now_ms, &mut self.random);
     }
 
     /// Founding goes on for the whole run, so that it reaches nodes that have since been wiped.

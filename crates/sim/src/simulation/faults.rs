@@ -36,6 +36,8 @@ pub enum Fault {
     LoseLibraries,
     /// A start at which the end of the log gives read errors.
     ReadErrors,
+    /// A seat goes to a new machine, whatever the state of the old one.
+    MoveSeat,
 }
 
 impl Fault {
@@ -62,6 +64,8 @@ impl Fault {
     /// Those that hide data and leave it whole. Every seed from [`Self::FIRST_HIDING_SEED`] on has them.
     pub const HIDING: [Self; 2] = [Self::LoseLibraries, Self::ReadErrors];
     pub const FIRST_HIDING_SEED: u64 = 400;
+    /// Seats move in every even seed from this one on.
+    pub const FIRST_MOVING_SEED: u64 = 600;
 }
 
 impl World {
@@ -128,13 +132,21 @@ impl World {
                 | Fault::Scribble
                 | Fault::LoseLibraries
                 | Fault::ReadErrors
+                | Fault::MoveSeat
         );
-        if loses_disk && others_lost.count() >= MAX_LOST_DISKS {
+        if (loses_disk && others_lost.count() >= MAX_LOST_DISKS)
+            || (fault == Fault::MoveSeat && !self.control.may_move())
+        {
             return;
         }
         self.trace(format_args!("{fault:?} at replica {seat}"));
         self.tally.faults += 1;
         self.tally.lost_disks += u64::from(loses_disk);
+        let later = self
+            .all_machines()
+            .map(|it| it.host)
+            .filter(|&it| it >= HOSTS);
+        let hosts = Vec::from_iter((0..HOSTS).chain(later));
         let (machine, random) = (&mut self.machines[seat], &mut self.random);
         machine.lost |= loses_disk;
         match fault {
@@ -147,17 +159,19 @@ impl World {
                 };
             }
             Fault::CutOneWay => {
-                let inward = random.bool();
-                let others = (0..HOSTS).filter(|_| random.u8(..4) > 0);
+                let (inward, host) = (random.bool(), machine.host);
+                let others = hosts.into_iter().filter(|_| random.u8(..4) > 0);
                 self.network
                     .cuts
-                    .extend(others.map(|other| if inward { (other, seat) } else { (seat, other) }));
+                    .extend(others.map(|other| if inward { (other, host) } else { (host, other) }));
             }
             Fault::Partition => {
-                let sides: Vec<bool> = (0..HOSTS).map(|_| random.bool()).collect();
-                let pairs = (0..HOSTS).flat_map(|a| (0..HOSTS).map(move |b| (a, b)));
-                self.network.cuts = pairs.filter(|&(a, b)| sides[a] != sides[b]).collect();
+                let (left, right): (Vec<_>, Vec<_>) =
+                    hosts.into_iter().partition(|_| random.bool());
+                let pairs = itertools::iproduct!(left, right);
+                self.network.cuts = pairs.flat_map(|(a, b)| [(a, b), (b, a)]).collect();
             }
+            Fault::MoveSeat => self.move_seat(seat),
             Fault::Pause => machine.busy_until_ms = self.now_ms + random.u64(..1_000),
             Fault::ClockJump => machine.clock_offset_ms = random.u64(..100_000),
             Fault::Kill => machine.kill(),
@@ -178,6 +192,9 @@ impl World {
                     .choice(&machine.backups)
                     .filter(|_| fault == Fault::RollBack);
                 machine.disk = SimDisk::with_image(backup.map_or_else(Image::new, Image::clone));
+                // What its node had heard of the other seats goes back too.
+                machine.generations.0 =
+                    std::array::from_fn(|it| machine.generations.0[it] * u32::from(it == seat));
                 machine.kill();
             }
             Fault::FlipBit => {

@@ -10,12 +10,13 @@ use regraft_diff::{Selection, SelectionId, Snapshot};
 use regraft_job::protocol::{Grant, LeaseAsk};
 use regraft_steward::Steward;
 use regraft_store::{
-    Config, GroupId, Libraries, Limits, Message, Output, Record, Refusal, Replica, Request,
-    Response, Seat, StartId, Stop, Token, Wire,
+    Config, Generations, GroupId, Libraries, Limits, Message, Output, Record, Refusal, Replica,
+    Request, Response, Seat, StartId, Stop, Token, Wire,
 };
 
 use super::disk::{Failure, Image, SimDisk};
 use super::network::{Host, Packet};
+use super::reseating::holder;
 
 /// The token of the steward's saves has this bit set.
 const STEWARD: u64 = 1 << 63;
@@ -31,6 +32,8 @@ pub fn config(group: GroupId, seat: usize, size: usize, start: u64, limits: &Lim
         machines: regraft_store::Machines::apart(size),
         cluster: regraft_store::ClusterTag::default(),
         secret: [1; 16],
+        generations: Default::default(),
+        are_seats_confirmed: true,
         is_disk_new: true,
         start,
         libraries: LIBRARIES.clone(),
@@ -72,6 +75,11 @@ pub struct Process {
 
 #[derive(Default)]
 pub struct Machine {
+    pub host: Host,
+    /// What its node has heard from control, and so where it sends.
+    pub generations: Generations,
+    /// Whether control is yet to confirm the seats to this start.
+    pub awaits_control: bool,
     pub process: Option<Process>,
     pub disk: SimDisk,
     /// Earlier states of the disk, to roll back to.
@@ -92,7 +100,15 @@ pub struct Machine {
 impl Machine {
     pub fn start(&mut self, config: Config, random: &mut Rng) -> Result<()> {
         let start = config.start;
-        let opened = open(config, &self.disk);
+        self.awaits_control = !config.are_seats_confirmed;
+        let generations = self.generations;
+        let opened = open(
+            Config {
+                generations,
+                ..config
+            },
+            &self.disk,
+        );
         // Read errors pass, and the scrub then has the replica start again.
         self.rotten = self.disk.is_blind();
         self.disk.blind(None);
@@ -184,17 +200,18 @@ impl Machine {
         let outputs = process.replica.take_outputs();
         outputs
             .into_iter()
-            .filter_map(|output| process.act(output).transpose())
+            .filter_map(|output| process.act(output, &self.generations).transpose())
             .collect()
     }
 
-    /// A replica may stop only because of something that was done to its disk.
+    /// A replica may stop only because of something that was done to its disk or its seat.
     fn halt(&mut self, stop: Stop, random: &mut Rng) -> Result<()> {
         let is_invalid = |error: &std::io::Error| {
             let cause = error.get_ref().and_then(|it| it.downcast_ref());
             matches!(cause, Some(CheckError::Invalid(_)))
         };
         match (self.disk.take_failed(), &stop) {
+            (_, Stop::Replaced) => self.kill(),
             (Some(Failure::Power), Stop::Disk(_)) => self.lose_power(random),
             (Some(_), Stop::Disk(_)) => self.kill(),
             (None, Stop::Disk(_)) if (self.lost || self.flipped) && stop.calls_for_a_restart() => {
@@ -242,11 +259,11 @@ impl Process {
         Ok(())
     }
 
-    fn act(&mut self, output: Output) -> Result<Option<Act>> {
+    fn act(&mut self, output: Output, generations: &Generations) -> Result<Option<Act>> {
         let (token, response) = match output {
             Output::Send(seat, message) => {
                 return Ok(Some(Act::Send(
-                    seat.index(),
+                    holder(seat.index(), generations),
                     Packet::Peer(message.to_bytes()),
                 )));
             }

@@ -10,13 +10,14 @@ mod faults;
 mod machine;
 mod network;
 mod promises;
+mod reseating;
 mod workload;
 
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use regraft_store::{Limits, Record, Response, StartId, Wire};
+use regraft_store::{Config, Limits, Record, Response, StartId, Wire};
 
 use clients::{Clients, Task};
 pub use disk::{Failure, SimDisk};
@@ -25,6 +26,7 @@ use machine::{Act, Machine};
 pub use machine::{config, open};
 use network::{Network, Packet};
 use promises::History;
+use reseating::Control;
 pub use workload::Workload;
 
 const REPLICAS: usize = 5;
@@ -40,6 +42,8 @@ pub struct Tally {
     pub faults: u64,
     /// Disks wiped, rolled back or damaged.
     pub lost_disks: u64,
+    /// Seats that moved to another machine. Each is also a lost disk.
+    pub moves: u64,
     /// Starts of a replica.
     pub starts: u64,
     /// Diffs that a start took from an earlier one's index.
@@ -110,7 +114,9 @@ struct World {
     climate: Climate,
     workload: Workload,
     network: Network,
+    /// The current holder of each seat.
     machines: [Machine; REPLICAS],
+    control: Control,
     founders: Vec<StartId>,
     clients: Clients,
     history: History,
@@ -127,7 +133,11 @@ pub fn simulate(seed: u64, tracing: bool) -> Result<Tally> {
         healed: false,
         climate: Climate::new(&mut random),
         network: Network::default(),
-        machines: Default::default(),
+        machines: std::array::from_fn(|host| Machine {
+            host,
+            ..Machine::default()
+        }),
+        control: Control::default(),
         founders: Vec::new(),
         clients: Clients::new(&workload),
         history: History::default(),
@@ -137,6 +147,10 @@ pub fn simulate(seed: u64, tracing: bool) -> Result<Tally> {
     };
     if seed >= Fault::FIRST_HIDING_SEED {
         world.climate.faults.extend(Fault::HIDING);
+    }
+    if seed >= Fault::FIRST_MOVING_SEED && seed.is_multiple_of(2) {
+        world.climate.faults.extend([Fault::MoveSeat; 3]);
+        world.control.lag_ms = Some(10 << world.random.u8(..8));
     }
     world
         .run()
@@ -188,19 +202,27 @@ impl World {
         self.trace(format_args!("replica {seat} starts"));
         self.tally.starts += 1;
         self.history.note_start(seat);
-        let config = config(
-            self.workload.group,
-            seat,
-            REPLICAS,
-            self.random.u64(1..),
-            &self.climate.limits,
-        );
+        let config = self.config(seat);
         self.machines[seat].start(config, &mut self.random)?;
         self.tally.resumed += self.machines[seat]
             .process
             .as_ref()
             .map_or(0, |at| at.replica.stats().resumed);
         Ok(())
+    }
+
+    /// The settings for a new start.
+    fn config(&mut self, seat: usize) -> Config {
+        let (group, start) = (self.workload.group, self.random.u64(1..));
+        Config {
+            are_seats_confirmed: self.control.lag_ms.is_none(),
+            ..config(group, seat, REPLICAS, start, &self.climate.limits)
+        }
+    }
+
+    /// The current holders, and then the former ones.
+    fn all_machines(&mut self) -> impl Iterator<Item = &mut Machine> {
+        self.machines.iter_mut().chain(&mut self.control.former)
     }
 
     fn step(&mut self) -> Result<()> {
@@ -210,16 +232,26 @@ impl World {
                 Packet::Reply(token, bytes) => {
                     self.take_reply(token, Response::from_bytes(&bytes)?)?
                 }
-                _ if self.machines[to].process.is_none() => {}
-                _ => self.machines[to].inbox.push((from, packet)),
+                _ => {
+                    let is_there = |it: &&mut Machine| it.host == to && it.process.is_some();
+                    if let Some(machine) = self.all_machines().find(is_there) {
+                        machine.inbox.push((from, packet));
+                    }
+                }
             }
         }
-        for seat in 0..REPLICAS {
-            for act in self.machines[seat].step(self.now_ms, &mut self.random)? {
+        self.run_control()?;
+        for place in 0..REPLICAS + self.control.former.len() {
+            let machine = match place.checked_sub(REPLICAS) {
+                Some(place) => &mut self.control.former[place],
+                None => &mut self.machines[place],
+            };
+            let host = machine.host;
+            for act in machine.step(self.now_ms, &mut self.random)? {
                 match act {
                     Act::Send(to, packet) => {
                         self.network
-                            .send(seat, to, packet, self.now_ms, &mut self.random)
+                            .send(host, to, packet, self.now_ms, &mut self.random)
                     }
                     Act::Saved(selection) => self.note_saved(&[Record::from(selection)])?,
                 }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use fastrand::Rng;
 use regraft_store::Token;
 
-/// A machine. The replicas are the first five; each client has one of its own.
+/// A machine. The replicas are the first five; each client has one of its own. Later holders
+/// of the seats come after those.
 pub type Host = usize;
 
 /// What crosses the network, in its real encoding.

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_diff::{DiffId, Rank, SelectionId};
 use regraft_store::{
-    Follow, Limits, Listed, Merges, Output, Record, Replica, Request, Response, Token, better,
-    quorum,
+    Config, Follow, Limits, Listed, Merges, Output, Record, Replica, Request, Response, Token,
+    better, quorum,
 };
 
 use super::disk::SimDisk;
@@ -141,7 +141,10 @@ impl World {
         for machine in &self.machines {
             let disk = SimDisk::with_image(machine.disk.image());
             let mut replica = open(
-                config(self.workload.group, 0, 1, 0, &Limits::default()),
+                Config {
+                    generations: self.control.generations,
+                    ..config(self.workload.group, 0, 1, 0, &Limits::default())
+                },
                 &disk,
             )?;
             replica.trust_disk();

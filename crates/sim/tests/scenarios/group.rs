@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use fastrand::Rng;
 use regraft_sim::simulation::{SimDisk, config, open};
 use regraft_store::{
-    Batch, Digest, GroupId, Limits, Message, Output, Receipt, Refusal, Replica, Request, Response,
-    StartId, Token, Wire,
+    Batch, Config, Digest, Generations, GroupId, Limits, Message, Output, Receipt, Refusal,
+    Replica, Request, Response, StartId, Token, Wire,
 };
 
 pub struct Group {
@@ -15,6 +15,9 @@ pub struct Group {
     pub replicas: Vec<Option<Replica>>,
     pub disks: Vec<SimDisk>,
     pub starts: Vec<StartId>,
+    /// What each start is told of moves.
+    pub generations: Generations,
+    pub are_seats_confirmed: bool,
     /// Seats that run but can neither send nor hear.
     pub cut_off: Vec<usize>,
     /// A seat whose answers to fetches are lost.
@@ -35,6 +38,8 @@ impl Group {
             replicas: (0..size).map(|_| None).collect(),
             disks: (0..size).map(|_| SimDisk::default()).collect(),
             starts: vec![StartId(0); size],
+            generations: Generations::default(),
+            are_seats_confirmed: true,
             cut_off: Vec::new(),
             loses_pages: None,
             messages: 0,
@@ -67,6 +72,11 @@ impl Group {
             self.serial,
             &self.limits,
         );
+        let config = Config {
+            generations: self.generations,
+            are_seats_confirmed: self.are_seats_confirmed,
+            ..config
+        };
         self.replicas[seat] = Some(open(config, &self.disks[seat]).unwrap());
     }
 

@@ -13,6 +13,7 @@ mod machines;
 mod merges;
 mod narrow;
 mod recovery;
+mod reseating;
 mod saving;
 mod sleep;
 mod widening;

@@ -191,6 +191,7 @@ fn a_read_gets_a_held_selection_saved_or_says_that_it_could_not() {
     assert_eq!(
         best(&mut group),
         BestAnswer {
+            generations: Default::default(),
             best: None,
             settled: false
         }
@@ -199,6 +200,7 @@ fn a_read_gets_a_held_selection_saved_or_says_that_it_could_not() {
     assert_eq!(
         best(&mut group),
         BestAnswer {
+            generations: Default::default(),
             best: Some(selection.rank()),
             settled: true
         }

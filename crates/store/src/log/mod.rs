@@ -8,6 +8,7 @@
 
 mod catalogue;
 mod damage;
+mod former;
 mod stranded;
 mod title;
 
@@ -22,9 +23,10 @@ use crate::disk::MAX_PADDING_BYTES;
 use crate::frame::{self, Flip, Frame, invalid};
 use crate::message::Entry;
 use crate::vector::{EntryId, Stream, Vector};
-use crate::{Batch, ClusterTag, File, GroupId, Wire};
+use crate::{Batch, ClusterTag, File, Generations, GroupId, Wire};
 pub use catalogue::CatalogueLog;
 use damage::Correction;
+pub use former::{Adoption, FormerLog};
 use stranded::Stranded;
 use title::Titles;
 pub use title::{adopt_catalogue, catalogue_owner, first_seat, is_unmarked_catalogue};
@@ -45,6 +47,8 @@ pub(crate) enum Event {
     Again { id: EntryId, offset: u64 },
     /// News of this disk's ceiling. Since format 4.
     Ceiling(CeilingRepair),
+    /// Seats have moved. Since format 4; before the first, all are in generation 0.
+    Generations(Generations),
 }
 
 impl Wire for Event {}
@@ -56,7 +60,7 @@ impl Event {
             &Self::Start(stream) => Some(EntryId { stream, number: 0 }),
             Self::Entry(entry) => Some(entry.id),
             Self::Again { id, .. } => Some(*id),
-            Self::Ceiling(_) => None,
+            Self::Ceiling(_) | Self::Generations(_) => None,
         }
     }
 }
@@ -119,6 +123,7 @@ pub(crate) struct Log {
     scrubbed: Position,
     /// What the last [`Event::Ceiling`] says.
     ceiling: CeilingRepair,
+    generations: Generations,
     /// Whether there is an event that the format in the title may not have.
     may_outgrow_title: bool,
     pub harm: Harm,
@@ -192,6 +197,7 @@ impl Log {
             unusable: Vec::new(),
             scrubbed: Position::default(),
             ceiling: CeilingRepair::default(),
+            generations: Generations::default(),
             may_outgrow_title: false,
             harm: Harm::default(),
         }
@@ -239,7 +245,7 @@ impl Log {
         }
         let event = event(frame)?;
         let (entry, place) = match &event {
-            Event::Start(_) | Event::Ceiling(_) => (None, offset),
+            Event::Start(_) | Event::Ceiling(_) | Event::Generations(_) => (None, offset),
             Event::Entry(entry) => (Some(entry.clone()), offset),
             &Event::Again { id, offset } => (self.original(id, offset)?, offset),
         };
@@ -411,6 +417,10 @@ impl Log {
         &self.held
     }
 
+    pub fn generations(&self) -> Generations {
+        self.generations
+    }
+
     pub fn ceiling(&self) -> CeilingRepair {
         self.ceiling
     }
@@ -434,7 +444,7 @@ impl Log {
             }
             let frame = self.frame(&mut at)?.ok_or_else(damaged)?;
             match event(&frame)? {
-                Event::Start(_) | Event::Ceiling(_) => {}
+                Event::Start(_) | Event::Ceiling(_) | Event::Generations(_) => {}
                 Event::Entry(entry) => return Ok(Some((entry, offset, at))),
                 Event::Again { id, offset } => {
                     let entry = self.original(id, offset)?.ok_or_else(damaged)?;
@@ -535,9 +545,12 @@ impl Log {
             .head()
             .into_iter()
             .for_each(|head| self.held.raise(head));
-        if let Event::Ceiling(repair) = *event {
-            (self.ceiling, self.may_outgrow_title) = (repair, true);
+        match event {
+            Event::Ceiling(repair) => self.ceiling = *repair,
+            Event::Generations(generations) => self.generations.join(generations),
+            _ => return,
         }
+        self.may_outgrow_title = true;
     }
 
     fn frame(&self, at: &mut Position) -> io::Result<Option<Frame>> {

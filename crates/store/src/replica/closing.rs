@@ -97,6 +97,7 @@ impl Replica {
         let answer = BestAnswer {
             best: self.saved.best,
             settled: settled && !self.is_final_best_beaten(),
+            generations: self.roster.generations(),
         };
         match self.is_closing() {
             false => Response::Best(answer),

@@ -14,6 +14,7 @@ mod library;
 mod peers;
 mod reads;
 mod repair;
+mod reseating;
 mod salvage;
 mod saving;
 mod sleep;
@@ -33,8 +34,9 @@ use crate::planted::Bug;
 use crate::roster::Roster;
 use crate::vector::{EntryId, Stream, Vector};
 use crate::{
-    Batch, ClusterTag, Config, Disk, GroupId, Halt, Libraries, Limits, Machines, MemoryDisk,
-    Message, NoMemory, Prover, RecordId, Refusal, Request, Response, Seat, StartId, Token,
+    Batch, ClusterTag, Config, Disk, Generations, GroupId, Halt, Libraries, Limits, Machines,
+    MemoryDisk, Message, NoMemory, Prover, RecordId, Refusal, Request, Response, Seat, StartId,
+    Token,
 };
 
 /// Something for the caller to send.
@@ -56,6 +58,9 @@ pub enum Stop {
     /// itself. This replica is likely to be the faulty one.
     #[error("a record that a replica accepted fails its check here: {0}")]
     Disagreement(Refusal),
+    /// Its seat has a later holder. It stops again at every start: [merge its log](crate::FormerLog).
+    #[error("its seat has moved to another node")]
+    Replaced,
 }
 
 impl Stop {
@@ -83,7 +88,7 @@ impl Stop {
     pub fn lacks_memory(&self) -> Option<&NoMemory> {
         match self {
             Self::Disk(error) => NoMemory::of(error),
-            Self::Disagreement(_) => None,
+            Self::Disagreement(_) | Self::Replaced => None,
         }
     }
 }
@@ -157,6 +162,8 @@ pub struct Stats {
     pub faulty_peers: u64,
     /// The diffs that this start took from the last one's index, without checking them again.
     pub resumed: u64,
+    /// The highest generations that it knows of.
+    pub generations: Generations,
 }
 
 /// One replica. Set its clock, feed it, send its outputs, call [`Replica::sync`], and send its
@@ -209,7 +216,10 @@ impl Replica {
     pub fn open(config: Config, mut disk: Box<dyn Disk>) -> Result<Self, Stop> {
         let log = Log::open(disk.open("log")?, config.group, config.cluster)?;
         let history = History::new(config.clone(), disk);
+        let logged = log.generations();
         let mut replica = Self::new(config, history, Some(log));
+        replica.roster.learn(&logged);
+        replica.keep_seat()?;
         replica.load()?;
         Ok(replica)
     }
@@ -223,6 +233,8 @@ impl Replica {
         let config = Config {
             group,
             seat: Seat(0),
+            generations: Generations::default(),
+            are_seats_confirmed: true,
             machines: Machines::apart(1),
             cluster: ClusterTag::default(),
             secret: [0; 16],
@@ -243,7 +255,8 @@ impl Replica {
             seat: config.seat,
             start: config.start,
         };
-        let mut roster = Roster::new(me, config.machines, Vector::default());
+        let mut roster = Roster::new(me, config.machines, Vector::default())
+            .seated(config.generations, config.are_seats_confirmed);
         if config.is_disk_new {
             roster.begin_empty();
         }
@@ -301,6 +314,7 @@ impl Replica {
             }
             Request::Save(_) if is_idle => replica.admit(token, Batch::default()),
             Request::Save(batch) => replica.admit(token, batch),
+            Request::Adopt(adoption) => replica.adopt(token, adoption),
             read => match replica.read(token, read) {
                 Err(stop) if stop.lacks_memory().is_some() => {
                     replica.push_back(token);
@@ -446,6 +460,7 @@ impl Replica {
             has_lost_saved: self.has_lost_saved(),
             lacking_blobs: self.library.blobs() as u64,
             faulty_peers: self.peers.faulty() as u64,
+            generations: self.roster.generations(),
             ..self.counts
         }
     }
@@ -457,10 +472,12 @@ impl Replica {
     }
 
     fn found(&mut self, token: Token, starts: &[StartId]) {
-        // A group that is new has had no earlier start on this seat.
+        // A group that is new has had no earlier start on this seat, and no move.
         let me = self.roster.me();
         let is_earlier = |head: EntryId| head.stream.seat == me.seat && head.stream != me;
-        let may_be_new = self.is_loaded && !self.roster.held().heads().any(is_earlier);
+        let may_be_new = self.is_loaded
+            && self.roster.generations() == Generations::default()
+            && !self.roster.held().heads().any(is_earlier);
         if may_be_new && !self.roster.status().caught_up && starts.contains(&self.roster.me().start)
         {
             self.roster.found();

@@ -117,6 +117,7 @@ impl Replica {
                 self.send(
                     seat,
                     Body::Status {
+                        checksum: status.generations.checksum(),
                         status,
                         abridgement,
                         neighbours: self.roster.own_neighbours(),
@@ -141,6 +142,7 @@ impl Replica {
             _ if self.library.is_blocking() => {}
             Body::Status {
                 mut status,
+                checksum,
                 abridgement,
                 neighbours,
                 answer_wanted,
@@ -148,6 +150,14 @@ impl Replica {
                 is_halted,
                 unnamed,
             } => {
+                if checksum != status.generations.checksum() {
+                    return Ok(());
+                }
+                self.roster.learn(&status.generations);
+                self.keep_seat()?;
+                if (self.roster.generations()).replaces(from.seat, &status.generations) {
+                    return Ok(());
+                }
                 if !(self.peers.abridging).restore(from, abridgement, &mut status.synced) {
                     self.nudge(from.seat);
                     return Ok(());
@@ -210,7 +220,8 @@ impl Replica {
         for start in self.roster.hear(from, status) {
             self.append(&Event::Start(start));
         }
-        if earlier.is_some() && latest(self) != earlier {
+        let has_had_another = earlier.is_some() || status.generations.of(from.seat) > 0;
+        if has_had_another && latest(self) != earlier {
             self.forget_fetch(from.seat);
             self.peers.list[from.seat.index()].is_faulty = false;
         }
@@ -225,7 +236,7 @@ impl Replica {
     }
 
     /// Checks and logs a peer's entry, and all that waited for it; or parks it. An entry
-    /// with no `sender` is from this replica's own disk.
+    /// with no `sender` is from this replica's own disk, or a former holder's.
     pub(super) fn accept(&mut self, sender: Option<Seat>, entry: Arc<Entry>) -> Result<(), Stop> {
         let mut ready = vec![(sender, entry)];
         while let Some((sender, entry)) = ready.pop() {

@@ -174,7 +174,9 @@ impl Replica {
             }
             Request::Contents(cursor) => Some(Response::Contents(self.contents(cursor)?)),
             Request::Digest => Some(Response::Digest(saved.digest)),
-            Request::Found(_) | Request::Save(_) => unreachable!("these are not reads"),
+            Request::Found(_) | Request::Save(_) | Request::Adopt(_) => {
+                unreachable!("these are not reads")
+            }
         };
         self.reply(
             token,
@@ -260,6 +262,7 @@ impl Replica {
             items,
             next: Cursor { start, position },
             more: position < count,
+            generations: self.roster.generations(),
             stale: !self.fresh,
         })
     }

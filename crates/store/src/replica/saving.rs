@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::{Replica, Stop};
 use crate::history::Mark;
+use crate::log::Event;
 use crate::planted::Bug;
 use crate::vector::Vector;
 use crate::{Cursor, Receipt, Refusal, Response, Seat, Token};
@@ -108,10 +109,13 @@ impl Replica {
 
     fn sync_log(&mut self) -> Result<(), Stop> {
         self.seal();
-        let news = self.roster.status().synced != *self.roster.held();
+        let news = !self.roster.is_synced();
         if let Some(log) = &mut self.log
             && (news || Bug::AcknowledgeBeforeSync.is_planted())
         {
+            if log.generations() != self.roster.generations() {
+                log.append(&Event::Generations(self.roster.generations()));
+            }
             log.sync()?;
             self.history.reached(log.end());
         }
@@ -120,7 +124,7 @@ impl Replica {
 
     /// Vouches for all that is held, which must be on disk.
     pub(super) fn acknowledge(&mut self) -> Result<(), Stop> {
-        let news = self.roster.status().synced != *self.roster.held();
+        let news = !self.roster.is_synced();
         if news {
             (self.roster).set_short(self.roster.status().is_short && self.is_short());
             self.roster.synced(self.has_stranded());

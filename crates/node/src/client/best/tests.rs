@@ -38,7 +38,11 @@ impl Handler for StandIn {
             std::future::pending::<()>().await;
         }
         let (best, settled) = (None, true);
-        let answer = BestAnswer { best, settled };
+        let answer = BestAnswer {
+            best,
+            settled,
+            ..Default::default()
+        };
         let response = match Call::from_bytes(&body).unwrap() {
             Call::Store(_, Request::Save(_)) => {
                 let is_confirmed = false;

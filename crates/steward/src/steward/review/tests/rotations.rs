@@ -35,6 +35,8 @@ fn over_the_bound(folder: &Path) -> Row {
         machines: Machines::apart(1),
         cluster: ClusterTag::default(),
         secret: [0; 16],
+        generations: Default::default(),
+        are_seats_confirmed: true,
         is_disk_new: false,
         start: StartId(1),
         libraries: Arc::default(),

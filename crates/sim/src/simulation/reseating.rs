@@ -1,0 +1,93 @@
+//! Control's part: seats move, and each node and client hears of that in its own time.
+//!
+//! A former holder runs on until it hears, and may come back with any disk and its old assignment.
+
+use anyhow::Result;
+use regraft_store::{Generations, Machines, Seat};
+
+use super::disk::SimDisk;
+use super::machine::Machine;
+use super::network::Host;
+use super::{HOSTS, REPLICAS, World};
+
+/// The machine that holds `seat` by these `generations`.
+pub fn holder(seat: usize, generations: &Generations) -> Host {
+    seat + HOSTS * generations.0[seat] as usize
+}
+
+#[derive(Default)]
+pub struct Control {
+    pub generations: Generations,
+    /// How long its news takes, on average. With `None` no seat moves, and every start knows that.
+    pub lag_ms: Option<u64>,
+    pub former: Vec<Machine>,
+    /// The seats that have been caught up at some time.
+    has_been_whole: [bool; REPLICAS],
+}
+
+impl Control {
+    /// A seat that has never been whole is not among the lost disks, but would be a third new one.
+    pub fn may_move(&self) -> bool {
+        !self.has_been_whole.contains(&false)
+    }
+}
+
+impl World {
+    pub(super) fn move_seat(&mut self, seat: usize) {
+        let generations = self.control.generations.with_moved(Seat(seat as u8));
+        let successor = Machine {
+            host: holder(seat, &generations),
+            generations,
+            lost: true,
+            ..Machine::default()
+        };
+        let former = std::mem::replace(&mut self.machines[seat], successor);
+        self.control.generations = generations;
+        self.control.former.push(former);
+        self.clients.down_ms[seat] = self.now_ms;
+        self.tally.moves += 1;
+    }
+
+    /// One millisecond of news from control, and of the former holders' fates.
+    pub(super) fn run_control(&mut self) -> Result<()> {
+        let Some(lag_ms) = self.control.lag_ms else {
+            return Ok(());
+        };
+        let (current, lag_ms) = (
+            self.control.generations,
+            if self.healed { 20 } else { lag_ms },
+        );
+        for (seat, machine) in self.machines.iter_mut().enumerate() {
+            let Some(replica) = machine.process.as_mut().map(|it| &mut it.replica) else {
+                continue;
+            };
+            self.control.has_been_whole[seat] |= replica.is_ready() && !replica.is_stale();
+            if (machine.generations != current || machine.awaits_control)
+                && self.random.u64(..lag_ms) == 0
+            {
+                (machine.generations, machine.awaits_control) = (current, false);
+                replica.reseat(current, Machines::apart(REPLICAS));
+            }
+        }
+        for known in &mut self.clients.generations {
+            if self.random.u64(..lag_ms) == 0 {
+                *known = current;
+            }
+        }
+        if self.healed {
+            self.control.former.clear();
+        } else if !self.control.former.is_empty() && self.random.u8(..200) == 0 {
+            let mut machine =
+                (self.control.former).swap_remove(self.random.usize(..self.control.former.len()));
+            let backup = self
+                .random
+                .choice(&machine.backups)
+                .filter(|_| self.random.bool());
+            machine.disk = SimDisk::with_image(backup.cloned().unwrap_or(machine.disk.image()));
+            machine.kill();
+            machine.start(self.config(machine.host % HOSTS), &mut self.random)?;
+            self.control.former.push(machine);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! Seats that move to other nodes.
+
+use regraft_sim::simulation::{SimDisk, config, open};
+use regraft_store::{
+    FormerLog, Generations, Halt, Machines, Output, Record, Refusal, Replica, Request, Seat, Stop,
+    Token,
+};
+
+use crate::{Group, five, load};
+
+/// Starts `seat` on an empty disk, and tells no peer. Returns the former holder and its disk.
+fn reseat(group: &mut Group, seat: usize) -> (Replica, SimDisk) {
+    let former = group.replicas[seat].take().unwrap();
+    let disk = std::mem::take(&mut group.disks[seat]);
+    group.generations = group.generations.with_moved(Seat(seat as u8));
+    group.start(seat);
+    (former, disk)
+}
+
+/// Offers the log on `disk` to `seat` for a while, and tells whether it may be deleted.
+fn merge(group: &mut Group, mut disk: SimDisk, seat: usize) -> bool {
+    let mut log = FormerLog::open(&mut disk, group.id, group.generations).unwrap();
+    (0..30).any(|_| {
+        group.wait(100);
+        let request = log.request(1).unwrap();
+        log.take(group.ask(seat, request).unwrap())
+    })
+}
+
+fn format(disk: &SimDisk) -> String {
+    String::from_utf8_lossy(&disk.image()["log"][8..21]).into()
+}
+
+#[test]
+fn every_seat_moves_twice_two_at_a_time_and_nothing_is_lost() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    assert_eq!(format(&group.disks[4]), "regraft log 2");
+    for round in 0..5 {
+        reseat(&mut group, 2 * round % 5);
+        reseat(&mut group, (2 * round + 1) % 5);
+        group.save((2 * round + 2) % 5, writer.batch(5)).unwrap();
+        assert_eq!(group.agreed().diffs, 5 * (round as u64 + 1));
+        assert_eq!(format(&group.disks[4]), "regraft log 4");
+    }
+    assert_eq!(group.replica(0).stats().generations, Generations([2; 5]));
+}
+
+#[test]
+fn a_replica_remembers_a_move_that_its_node_has_forgotten() {
+    let mut group = five(&load());
+    reseat(&mut group, 0);
+    group.agreed();
+    let moved = std::mem::take(&mut group.generations);
+    group.cut_power(1);
+    group.start(1);
+    assert_eq!(group.replica(1).stats().generations, moved);
+}
+
+#[test]
+fn a_former_holder_helps_to_save_nothing_and_stops_when_it_hears_a_peer() {
+    let load = load();
+    let mut group = five(&load);
+    let (mut former, disk) = reseat(&mut group, 0);
+    group.agreed();
+    group.cut_off = vec![0, 3, 4];
+    former.request(Token(0), Request::Save(load.writer(0).batch(5)));
+    former.sync().unwrap();
+    for output in former.take_outputs() {
+        if let Output::Send(seat @ Seat(1 | 2), message) = output {
+            group.replica(seat.index()).receive(message);
+        }
+    }
+    group.wait(1_000);
+    let stats = group.replica(1).stats();
+    assert_eq!((stats.held, stats.saved), (5, 0));
+
+    group.replica(1).nudge(Seat(0));
+    for output in group.replica(1).take_outputs() {
+        if let Output::Send(Seat(0), message) = output {
+            former.receive(message);
+        }
+    }
+    assert!(matches!(former.sync(), Err(Stop::Replaced)) && former.take_outputs().is_empty());
+    let mut again = open(config(group.id, 0, 5, 1_000, &group.limits), &disk).unwrap();
+    again.reseat(group.generations, Machines::apart(5));
+    assert!(matches!(again.sync(), Err(Stop::Replaced)));
+}
+
+#[test]
+fn a_late_founder_does_not_spare_a_new_holder_its_catching_up() {
+    let mut group = five(&load());
+    group.cut_off = vec![0];
+    reseat(&mut group, 0);
+    let found = Request::Found(group.starts.clone());
+    assert_eq!(group.ask(0, found).err(), Some(Refusal::Unknown));
+}
+
+#[test]
+fn without_control_two_replicas_may_restart_and_three_wait() {
+    let mut group = five(&load());
+    group.are_seats_confirmed = false;
+    (0..2).for_each(|seat| group.start(seat));
+    group.agreed();
+    (0..3).for_each(|seat| group.start(seat));
+    group.wait(10_000);
+    assert!((0..3).all(|seat| !group.replica(seat).is_ready()));
+    (group.replica(0)).reseat(Generations::default(), Machines::apart(5));
+    group.agreed();
+}
+
+#[test]
+fn a_former_holders_log_is_merged_into_a_halted_group_before_it_may_go() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    let offset = group.disks[0].image()["log"].len();
+    group.save(0, writer.batch(5)).unwrap();
+    group.cut_off = vec![0];
+    for _ in 0..3 {
+        assert!(group.save(0, writer.batch(5)).is_err());
+    }
+    group.save(1, Record::from(Halt).into()).unwrap();
+    let (_, disk) = reseat(&mut group, 0);
+    // That strands the three entries which no other disk has.
+    disk.edit("log", |log| log[offset..offset + 16].fill(0xaa));
+
+    group.cut_off = vec![0, 3, 4];
+    assert!(!merge(&mut group, disk.clone(), 1));
+    group.cut_off.clear();
+    group.wait(5_000);
+    assert!(merge(&mut group, disk, 1));
+    assert_eq!(group.agreed().diffs, 20);
+}
+
+#[test]
+fn three_new_holders_never_catch_up_and_the_last_copy_is_merged_but_kept() {
+    let load = load();
+    let mut group = five(&load);
+    group.cut_off = vec![3, 4];
+    group.save(0, load.writer(0).batch(5)).unwrap();
+    let [(_, disk), ..] = [0, 1, 2].map(|seat| reseat(&mut group, seat));
+    group.cut_off.clear();
+    group.wait(20_000);
+    assert!((0..3).all(|seat| !group.replica(seat).is_ready()));
+    assert!(!merge(&mut group, disk, 3));
+    assert!((0..5).all(|seat| group.replica(seat).stats().held == 5));
+}
