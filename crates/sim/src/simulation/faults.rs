@@ -134,7 +134,7 @@ impl World {
                 | Fault::ReadErrors
                 | Fault::MoveSeat
         );
-        if (loses_disk && others_lost.count() >= MAX_LOST_DISKS)
+        if (loses_disk && (others_lost.count() >= MAX_LOST_DISKS || self.control.is_split()))
             || (fault == Fault::MoveSeat && !self.control.may_move())
         {
             return;

@@ -127,7 +127,7 @@ impl World {
                 Record::Blob(_) | Record::Library(_) | Record::Rewrite(_) => {}
             }
         }
-        if self.random.u8(..16) == 0 {
+        if self.random.u8(..16) == 0 || self.control.is_split() {
             self.count_copies()
         } else {
             Ok(())
