@@ -4,7 +4,7 @@ Qiskit stalls in `compose` on a `global_phase` of 60 parameters, and saves one o
 to QPY that it cannot load. But p(a) is exp(ia/2) rz(a), so the rotations can hold most of it.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import reduce
 from itertools import compress
@@ -83,6 +83,11 @@ def _moved_into_rotations(circuit: QuantumCircuit, phase: _Sum) -> tuple[float, 
     places = [at for at in places if data[at].is_standard_gate()]
     linear = [as_linear(data[at].params[0]) for at in places]
     angles = [terms for _, terms in linear]
+    # An angle that is not linear came into the phase as one term, with a half for each use.
+    counts = Counter(atom for terms in angles for _, atom in terms if not atom.is_symbol())
+    for atom, count in counts.items():
+        if factor := phase.pop(atom * (count / 2), 0.0):
+            _shift(phase, [(factor, atom)], count / 2)
     attempts = (_descend(phase.copy(), angles, start) for start in (False, True))
     rest, chosen = min(attempts, key=lambda attempt: len(attempt[0]))
     for at in compress(places, chosen):

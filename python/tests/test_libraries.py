@@ -138,8 +138,9 @@ def _with_gates_to_remove(circuit: QuantumCircuit) -> QuantumCircuit:
         library.z_feature_map(300),
         library.n_local(20, "u", "cx", "linear"),
         library.n_local(40, "h", "cp", "linear"),
+        library.zz_feature_map(100, entanglement="linear"),
     ],
-    ids=["p", "u", "cp"],
+    ids=["p", "u", "cp", "products"],
 )
 def test_rotations_hold_the_phase_of_their_own_parameters(circuit: QuantumCircuit) -> None:
     """Qiskit is slow to compose a phase of many parameters."""
