@@ -21,7 +21,8 @@ class Options(TypedDict, total=False):
     tries: int | None
     """Instead of a time: tries for each circuit, with results that repeat."""
     rules: StrPath | None
-    """A rule library: a file, or the name of a built-in one."""
+    """A rule library: a file, or the name of a built-in one. With none or `"auto"`, a circuit in a
+    device's gates comes back in them, and none comes back worse than it was written."""
     coupling: Coupling
     """The allowed qubit pairs: the pairs, a file, `"input"` for those that each input uses, or
     `"all"`. With none or `"auto"`, an input that may be routed stays on its own pairs. A pair

@@ -60,6 +60,11 @@ def pass_options(options: Options) -> Options:
     return options
 
 
+def names_a_library(options: Options) -> bool:
+    """Whether results must be in the gates of one library, even if that makes them larger."""
+    return options.get("rules") not in (None, "auto")
+
+
 def _optimize_once(source: Path, out: Path, options: Options) -> CircuitReport:
     """Optimises a pass's circuit. Its job on a cluster is of no use afterwards, and is deleted."""
     cluster, listed = options.get("cluster"), source.with_name("job")
@@ -180,10 +185,11 @@ class Exchange(Generic[Operation]):
 
     def run(
         self, lines: Iterable[str], builder: Builder[Gate, Operation, Result]
-    ) -> tuple[Result, list[Angle], CircuitReport]:
+    ) -> tuple[Result | None, list[Angle], CircuitReport]:
         """Optimises the circuit of `lines`, and builds the result while its proof is checked.
 
-        Returns the result, the terms to add to its global phase, and the report.
+        Returns the result, the terms to add to its global phase, and the report. There is no
+        result if the circuit is best left as it is.
         """
         options = self._options
         with TemporaryDirectory(prefix="regraft-") as folder, ThreadPoolExecutor(1) as checker:
@@ -191,6 +197,8 @@ class Exchange(Generic[Operation]):
             with _collector_paused():
                 source.write_text(self._text(lines), encoding="utf-8")
             report = _optimize_once(source, Path(folder, "out"), options)
+            if report.unchanged and not names_a_library(options):
+                return None, [], report
             verdict = checker.submit(
                 verify,
                 source,

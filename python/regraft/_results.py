@@ -28,6 +28,11 @@ class CircuitReport:
     proof: Path
     before: Counts
     after: Counts
+    library: str
+    """The name of the built-in rule library that it had, or the ID of another."""
+    unchanged: str | None
+    """Why the result is the input, if the best found was worse: `more_two_qubit_gates`,
+    `larger_or_deeper` or `against_a_direction`."""
     coupling: str
     """The qubit pairs that the result was allowed: `all`, those of its `input`, or a `map`'s."""
     new_qubit_pairs: int
@@ -49,6 +54,8 @@ class CircuitReport:
             proof=output.with_suffix(".proof"),
             before=Counts.from_json(circuit["before"]),
             after=Counts.from_json(circuit["after"]),
+            library=circuit["library"],
+            unchanged=circuit["unchanged"],
             coupling=circuit["coupling"],
             new_qubit_pairs=circuit["new_qubit_pairs"],
             syndrome_gates=circuit["syndrome_gates"],

@@ -22,7 +22,7 @@ from sympy import Add, Expr
 
 from regraft import _pytket_graph
 from regraft._api import Options
-from regraft._exchange import Angle, Builder, Exchange, pass_options
+from regraft._exchange import Angle, Builder, Exchange, names_a_library, pass_options
 
 __all__ = ["RegraftPass"]
 
@@ -39,6 +39,8 @@ _DEVICE_REGISTERS = {"node", "gridNode", "ringNode"}
 
 # What spans qubits without coupling them. By name, since not every pytket has them all.
 _UNCOUPLED = {"Barrier", "NPhasedX", "TwinPhasedX"}
+
+_ENTANGLERS = {OpType.XXPhase, OpType.YYPhase, OpType.ZZPhase}
 
 _PLAIN = "H X Y Z S Sdg T Tdg V Vdg SX SXdg CX CY CZ CH CS CSdg CSX ECR SWAP ZZMax CCX CSWAP BRIDGE"
 _SAME_NAME = f"{_PLAIN} Rx Ry Rz U1 U2 U3 TK1 CRx CRy CRz CU1 CU3"
@@ -68,6 +70,7 @@ def RegraftPass(**options: Unpack[Options]) -> BasePass:
     Common gates come back in the gates of the rule library. Every other operation, and any that is
     in a named group, stays as it is. Units, symbols, the implicit permutation and the global phase
     are kept. The options are those of `regraft.optimize`, but `time` is 10 seconds unless given.
+    By default a circuit in a device's gates stays in them, and one that would get worse is left.
     A circuit that has been placed counts as routed, so by default it stays on its own pairs.
     """
     settled = pass_options(options)
@@ -84,11 +87,14 @@ def _optimize(circuit: Circuit, options: Options) -> Circuit:
     is_wide = circuit.n_qubits + circuit.n_bits >= _WIDE
     # The graph is that of a rebased circuit, in which a YYPhase goes the other way.
     turned = set() if options.get("coupling") == "all" else {OpType.YYPhase}
-    from_graph = is_wide and _pytket_graph.is_listable(circuit, set(_NAMES) - turned)
+    # Nor does it show the gates that a device may run as one.
+    hidden = turned if names_a_library(options) else _ENTANGLERS
+    from_graph = is_wide and _pytket_graph.is_listable(circuit, set(_NAMES) - hidden)
+    original = circuit.copy() if from_graph else circuit
     lines = (_lines_of_graph if from_graph else _lines_of_commands)(circuit, exchange)
     builder = Builder(_total, _make_gate, _place, partial(_rebuild, circuit))
     result, phase, _ = exchange.run(lines, builder)
-    return result.add_phase(_total([circuit.phase, *phase]))
+    return original if result is None else result.add_phase(_total([circuit.phase, *phase]))
 
 
 def _lines_of_commands(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:

@@ -26,7 +26,7 @@ from qiskit.exceptions import QiskitError
 from qiskit.transpiler import PropertySet, TransformationPass
 
 from regraft._api import Options
-from regraft._exchange import Angle, Builder, Exchange, pass_options
+from regraft._exchange import Angle, Builder, Exchange, names_a_library, pass_options
 from regraft._program import RegraftError
 from regraft._qiskit_phase import add_phase, as_linear, total
 
@@ -48,8 +48,9 @@ _STANDARD = get_standard_gate_name_mapping()
 class RegraftPass(TransformationPass):  # type: ignore[misc]
     """Cuts the two-qubit gates of a circuit, and checks the proof that it is still the same.
 
-    Standard gates come back in the gates of the rule library. Every other operation stays as it
-    is. Registers, layout, unbound parameters and the global phase are kept.
+    Standard gates come back in the gates of the rule library, which by default are the device's if
+    the circuit is in those. A circuit that would get worse comes back as it is. Every other
+    operation stays. Registers, layout, unbound parameters and the global phase are kept.
 
     The options are those of `regraft.optimize`, but `time` is 10 seconds unless given, and a
     circuit that has a layout counts as routed, so by default it stays on the pairs that it uses.
@@ -71,17 +72,19 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         self.property_set = properties
         # A new graph lists its nodes as the circuit did. Turning it back would sort them by qubit.
         dag = circuit_to_dag(circuit)
-        return self._optimize(dag, dag.op_nodes(), circuit.copy_empty_like())
+        result = self._optimize(dag, dag.op_nodes(), circuit.copy_empty_like())
+        return circuit.copy() if result is None else result
 
     def run(self, dag: DAGCircuit) -> DAGCircuit:
         blank = dag_to_circuit(dag.copy_empty_like())
         result = self._optimize(dag, dag.topological_op_nodes(), blank)
-        return circuit_to_dag(result, copy_operations=False)
+        return dag if result is None else circuit_to_dag(result, copy_operations=False)
 
     def _optimize(
         self, dag: DAGCircuit, nodes: Iterable[DAGOpNode], blank: QuantumCircuit
-    ) -> QuantumCircuit:
-        """Fills `blank` with the result for `dag`, whose `nodes` are in a causal order."""
+    ) -> QuantumCircuit | None:
+        """Fills `blank` with the result for `dag`, whose `nodes` are in a causal order. Gives none
+        if `dag` is best left as it is."""
         options = self._options.copy()
         if self.property_set["layout"] is not None and options.get("coupling") in (None, "auto"):
             options["coupling"] = "input"
@@ -89,8 +92,11 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         parameters: set[ParameterExpression] = set()
         builder = Builder(total, _make_gate, CircuitInstruction, partial(_rebuild, blank))
         lines = _lines(dag, nodes, exchange, parameters)
-        result, phase, self.property_set["regraft"] = exchange.run(lines, builder)
-        add_phase(result, phase, parameters, may_use_p=options.get("rules") in (None, "auto"))
+        result, phase, report = exchange.run(lines, builder)
+        self.property_set["regraft"] = report
+        if result is not None:
+            may_use_p = not names_a_library(options) and report.library == "h-x-rz-cx"
+            add_phase(result, phase, parameters, may_use_p=may_use_p)
         return result
 
 

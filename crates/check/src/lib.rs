@@ -32,8 +32,8 @@ pub use error::{CheckError, Difference, Invalid, Mismatch};
 pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, RewriteIx};
 pub use proof::{
     Accepted, Draft, Lowered, MAX_BRIDGED_PROOFS, MeasurementOrder, Numbered, Numbering,
-    ProofError, Refused, RuleUse, Spelling, Spliced, Summary, Verified, bridge_header, edition_for,
-    explain, explain_lemma, is_proof_file, judge, lowering_for, proof_count, proofs_in, verify,
+    ProofError, Refused, RuleUse, Spliced, Summary, Verified, bridge_header, edition_for, explain,
+    explain_lemma, is_proof_file, judge, library_of, lowering_for, proof_count, proofs_in, verify,
     verify_circuits, write_proof,
 };
 pub use shelf::{Key, MemoryShelf, Shelf, Spill, Table};

@@ -22,8 +22,8 @@ pub use measurements::MeasurementOrder;
 pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};
 pub use verdict::{Accepted, Lowered, Refused, judge};
-pub use verify::{Verified, edition_for, lowering_for, verify, verify_circuits};
-pub use write::{Draft, Spelling, write_proof};
+pub use verify::{Verified, edition_for, library_of, lowering_for, verify, verify_circuits};
+pub use write::{Draft, write_proof};
 
 use regraft_circuit::OffMap;
 use regraft_circuit::codec::DecodeError;

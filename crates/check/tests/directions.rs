@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use regraft_check::{Checker, Draft, Spelling, Spliced, verify_circuits};
+use regraft_check::{Checker, Draft, Spliced, verify_circuits};
 use regraft_circuit::{Circuit, Directions, read_qasm};
 use regraft_diff::root_id;
 use regraft_rules::Library;
@@ -14,14 +14,12 @@ fn read(library: &Library, gates: &str) -> Circuit {
 }
 
 /// Spells what was `found` for a device that has the gates of `along`. The proof has no diffs.
-fn spell(checker: &Checker, [input, found, along]: [&Circuit; 3]) -> (Spelling, Vec<u8>) {
+fn spell(checker: &Checker, [input, found, along]: [&Circuit; 3]) -> (Circuit, Vec<u8>) {
     let (library, mut proof) = (checker.library(), Vec::new());
     let mut draft = Draft::new(library.clone(), root_id(input, library.id()));
-    let cost = library.gate_set().cost_of(input);
     let spelt = draft.spell(
         checker,
         || found.clone(),
-        (|| Arc::new(input.clone()), cost),
         &Directions::of_circuit(along),
         &mut proof,
     );
@@ -31,7 +29,7 @@ fn spell(checker: &Checker, [input, found, along]: [&Circuit; 3]) -> (Spelling, 
 }
 
 #[test]
-fn the_input_is_handed_out_if_a_gate_cannot_be_turned_round() {
+fn a_gate_that_cannot_be_turned_round_is_left_for_the_caller_to_see() {
     let text = "regraft-rules 1\ngate rz cost 0\ngate cx cost 1\n\
         cx 0 1; rz(a) 1; cx 0 1 -> cx 1 0; rz(a) 0; cx 1 0\n";
     let library = Arc::new(Library::parse(text).unwrap());
@@ -40,7 +38,10 @@ fn the_input_is_handed_out_if_a_gate_cannot_be_turned_round() {
         read(&library, &format!("{cx} rz(0.3) q[{b}]; {cx}"))
     });
     let (spelt, _) = spell(&Checker::new(library), [&input, &found, &input]);
-    assert!(spelt.is_input && spelt.circuit == input);
+    assert_eq!(
+        Directions::of_circuit(&input).first_against(&spelt),
+        Some([1, 0])
+    );
 }
 
 /// The jobs of b029919 have such libraries.
@@ -52,6 +53,6 @@ fn a_gate_that_a_library_without_lemmas_has_turned_round_verifies() {
     let [input, along] = ["cx q[0],q[1];", "cx q[1],q[0];"].map(|it| read(&library, it));
     let checker = Checker::new(library);
     let (spelt, proof) = spell(&checker, [&input, &input, &along]);
-    assert_eq!(spelt.circuit.gates.len(), 5);
-    verify_circuits(&checker, &input, &spelt.circuit, &proof, None).unwrap();
+    assert_eq!(spelt.gates.len(), 5);
+    verify_circuits(&checker, &input, &spelt, &proof, None).unwrap();
 }

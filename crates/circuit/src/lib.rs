@@ -7,6 +7,7 @@ mod cost;
 mod coupling;
 mod dense_wires;
 mod directions;
+mod extent;
 mod gate_set;
 mod held;
 mod list;
@@ -23,11 +24,13 @@ pub use cost::{Cost, NonClifford};
 pub use coupling::{Coupling, CouplingError, OffMap};
 pub use dense_wires::DenseWires;
 pub use directions::Directions;
+pub use extent::Extent;
 pub use gate_set::{GateSet, GateSetError, Part};
 pub use held::Held;
 pub use list::list_items;
 pub use qasm::{
-    Effect, Effects, Frame, Program, QasmError, Version, WrittenCounts, WrittenDirections, limits,
-    read_input, read_input_within, read_qasm, read_qasm_with_phase, write_qasm,
+    Effect, Effects, Frame, Program, QasmError, Version, Vocabulary, WrittenCounts,
+    WrittenDirections, limits, read_as_written, read_input, read_input_within, read_qasm,
+    read_qasm_with_phase, read_with_vocabulary, write_qasm, written_extent,
 };
 pub use written_order::in_written_order;

@@ -81,10 +81,6 @@ pub(crate) struct Destination {
     is_due: AtomicBool,
 }
 
-fn cost(counts: &Counts) -> Cost {
-    Cost::new(counts.two_qubit, counts.gates)
-}
-
 impl Destination {
     /// Fails if a file of either name is plainly no result.
     pub fn new(resources: &Resources, name: &str, original: Original) -> anyhow::Result<Self> {
@@ -183,7 +179,7 @@ impl Destination {
         let vouched = is_open.then(|| seal::vouched(&self.original, self.paths()));
         let vouched = vouched.flatten().map(Box::new);
         // An untouched result that is no cheaper is replaced whatever the verdict.
-        if let Some(figures) = vouched.clone().filter(|it| cost(&it.after) >= own) {
+        if let Some(figures) = vouched.clone().filter(|it| it.after.cost() >= own) {
             return Ok(Earlier::Valid(figures, None));
         }
         let wait = |task| {
@@ -209,7 +205,7 @@ impl Destination {
                 let count = || earlier::count(&self.original, &self.circuit);
                 let claimed = examination.claimed.get().copied().or_else(count);
                 ensure!(
-                    claimed.is_some_and(|claimed| cost(&claimed) >= own),
+                    claimed.is_some_and(|claimed| claimed.cost() >= own),
                     "{cause} before the earlier {} was verified; it may be cheaper, so it stays",
                     self.circuit.display()
                 );
@@ -222,7 +218,7 @@ impl Destination {
                 return Ok(Earlier::Valid(Box::new(figures), None));
             }
             ensure!(
-                (examination.claimed.get()).is_none_or(|claimed| cost(claimed) >= own),
+                (examination.claimed.get()).is_none_or(|claimed| claimed.cost() >= own),
                 "the earlier {} {reason}; it is cheaper, so it stays. Give another --out, or \
                  --force to replace it",
                 self.circuit.display()
@@ -301,7 +297,10 @@ impl Destination {
 
     /// Gives `pair` its names, durably. If a cheaper result stays instead, returns its figures.
     pub fn publish(self: &Arc<Self>, pair: Pair) -> anyhow::Result<Option<Figures>> {
-        let figures = Box::new(pair.figures.clone());
+        let figures = Box::new(Figures {
+            is_checkpoint: true,
+            ..pair.figures.clone()
+        });
         let published = self.prepare(pair).and_then(|prepared| match prepared {
             Prepared::Kept(earlier) => Ok(Some(earlier)),
             Prepared::New(files, _lock) => {
@@ -326,7 +325,7 @@ impl Destination {
             let _costs_at_most_a_copy = seal::put(proof, circuit)
                 .and_then(|()| seal::vouch(&self.original, [circuit, proof], &pair.figures));
         }
-        let own = cost(&pair.figures.after);
+        let own = pair.figures.after.cost();
         // The slow look is taken without the lock, so that other clients do not wait for it.
         let (examination, earlier, lock) = loop {
             let examination = self.examination();
@@ -343,7 +342,7 @@ impl Destination {
             | Earlier::InOtherWords(figures)
             | Earlier::OutOfOrder(figures)
                 if !examination.is_own
-                    && cost(&figures.after) < own
+                    && figures.after.cost() < own
                     && self.alone_adds_rotations(&figures.after, &pair.figures.after) =>
             {
                 self.set_aside("is cheaper, but has more T gates or rotations than its input")?;
@@ -351,17 +350,17 @@ impl Destination {
             Earlier::Valid(figures, _) => {
                 // A checkpoint may be spelt in fewer gates than what follows it. The clock must not
                 // decide the bytes of a run of tries, so there it stays only for what it replaced.
-                let (there, mut replaced) = (cost(&figures.after), self.replaced.lock());
+                let (there, mut replaced) = (figures.after.cost(), self.replaced.lock());
                 if !examination.is_own {
                     *replaced = Some(replaced.map_or(there, |least| least.min(there)));
                 }
-                let would_rise = self.deadline.time().is_some() && there.two_qubit < own.two_qubit;
-                if would_rise || (there < own && replaced.is_some_and(|least| least < own)) {
+                let is_timed = self.deadline.time().is_some();
+                if there < own && (is_timed || replaced.is_some_and(|least| least < own)) {
                     return Ok(Prepared::Kept(Figures::clone(figures)));
                 }
             }
             Earlier::InOtherWords(figures) | Earlier::OutOfOrder(figures)
-                if cost(&figures.after) < own =>
+                if figures.after.cost() < own =>
             {
                 let file = earlier::reworded(&self.original, &self.circuit);
                 let name = self.circuit.display();
@@ -374,7 +373,7 @@ impl Destination {
                 self.set_aside("is written in another dialect, or with other definitions")?;
             }
             Earlier::OfUseIfCheaper(_)
-                if (examination.claimed.get()).is_some_and(|there| cost(there) >= own) => {}
+                if (examination.claimed.get()).is_some_and(|there| there.cost() >= own) => {}
             Earlier::Unproved(reason)
             | Earlier::Unjudged(reason)
             | Earlier::OfUseIfCheaper(reason) => {

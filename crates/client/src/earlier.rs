@@ -52,12 +52,16 @@ pub(crate) fn examine(
         |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
     let (text, file) = (read(circuit)?, read(proof)?);
     let mut is_against_the_input = false;
-    let mut keeps_syndromes = true;
+    let (mut keeps_syndromes, mut is_no_result) = (true, false);
     let read_output = |gates: &GateSet| {
         let output = read_qasm_with_phase(&text, gates)?;
         claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
         let against = original.directions().first_against(&output.0.circuit);
         is_against_the_input = against.is_some();
+        // An input that was returned in its own gates is written again if that is still best.
+        let is_unlowered =
+            output.0.frame.written().gates < gates.cost_of(&output.0.circuit).gates as u64;
+        is_no_result = is_unlowered || original.objection_to(&output.0.circuit)?.is_some();
         let held = &original.held;
         keeps_syndromes =
             held.is_empty() || held.are_kept_in(&output.0.circuit, &original.circuit());
@@ -74,6 +78,9 @@ pub(crate) fn examine(
     };
     let verdict = judge(&library_of(original), &file, read_input, read_output);
     Ok(match verdict {
+        Ok(Ok(_)) if is_no_result => {
+            Earlier::OfUseIfCheaper("is worse than its input as that is written".into())
+        }
         Ok(Ok(_)) if is_against_the_input => {
             Earlier::Unproved("has a gate in a direction that the device may lack".into())
         }
@@ -85,6 +92,8 @@ pub(crate) fn examine(
             let figures = Figures {
                 after: *claimed.get().expect("the circuit was read"),
                 new_qubit_pairs: verified.new_pairs,
+                unchanged: None,
+                is_checkpoint: false,
                 proof: Summary {
                     bytes: file.len() as u64,
                     diffs: verified.diffs,
@@ -153,6 +162,9 @@ fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
     };
     if own.is_lowered_for_search() == lowering.is_lowered_for_search() {
         return Ok(program);
+    }
+    if let Some(text) = original.text() {
+        return Ok(read_qasm(&text?, lowering.gate_set())?);
     }
     let path = original.source.as_deref().filter(|path| path.is_file());
     let path = path.context("its proof starts from other gates, and the input is not at hand")?;

@@ -14,7 +14,7 @@ use regraft_job::{Rounds, is_region};
 use regraft_node::{Client, GroupSpec, Listing};
 use regraft_owner::regions::{Atlas, BestReader, CircuitBest, Lineage, Sources, rejoin};
 use regraft_owner::stored_frame::StoredFrame;
-use regraft_owner::{Original, Unlowered};
+use regraft_owner::{Baseline, Original};
 use regraft_report::{Failure, Report, StopReason};
 use regraft_rules::Library;
 use regraft_store::{Libraries, Root};
@@ -241,14 +241,13 @@ fn result_name(circuit: &str) -> String {
 
 /// Reads a circuit's input. That of one which was cut at once is joined from its first round, whose
 /// roots are left in `known`.
-async fn subject_of(
+async fn original_of(
     client: &Client,
     libraries: &Libraries,
-    (name, spec, rounds): (String, &GroupSpec, &Rounds),
+    (spec, rounds): (&GroupSpec, &Rounds),
     (sources, known): (&Sources, &mut KnownRoots),
     file: Option<Source>,
-    resources: &Resources,
-) -> anyhow::Result<Subject> {
+) -> anyhow::Result<Original> {
     let spec = &sources.of(client, spec, &[]).await;
     let root = client.root(spec).await?;
     let blobs = |ids| client.blobs(spec, ids);
@@ -259,6 +258,7 @@ async fn subject_of(
         blobs(&root.coupling)
     )?;
     let StoredFrame {
+        mut baseline,
         unlowered,
         frame,
         regions: mut rest,
@@ -281,16 +281,27 @@ async fn subject_of(
         let mut input = JobInput {
             program,
             coupling: Root::decode_coupling(&coupling)?,
-            unlowered: unlowered.map(|it| Unlowered::new(checker.library(), it)),
+            written: None,
         };
         if let Some(file) = file {
             input = file.check(input, checker.library())?;
         }
         let mut original = Original::new(input.program, checker, input.coupling.map(Arc::new));
         original.held = held;
-        let mut subject = Subject::of(name, original, resources)?;
-        subject.checked.unlowered = input.unlowered;
-        Ok(subject)
+        if let Some((text, gates)) = input.written.filter(|_| baseline.is_lowered()) {
+            baseline = Baseline::new(&original, (&text, &gates), true)?;
+        } else if let Some(declared) = unlowered {
+            let keeps_to_them = original
+                .directions()
+                .first_against(&declared.circuit)
+                .is_none();
+            if keeps_to_them {
+                baseline =
+                    Baseline::of_declared(&declared, original.checker.library().result_gates())?;
+            }
+        }
+        original.baseline = baseline;
+        Ok(original)
     })
 }
 
@@ -323,15 +334,18 @@ async fn fetch_one(
     );
     let name = result_name(name);
     let (sources, mut known) = (lineage.sources.clone(), KnownRoots::new());
-    let subject = subject_of(
+    let original = original_of(
         client,
         libraries,
-        (name, spec, rounds),
+        (spec, rounds),
         (&sources, &mut known),
         file,
-        resources,
-    )
-    .await?;
+    );
+    let mut original = original.await?;
+    if job.is_none() {
+        original.baseline.ignore_depth();
+    }
+    let subject = block_in_place(|| Subject::of(name, original, resources))?;
     subject.whole().spec.get_or_init(|| spec.clone());
     let following = Following {
         client: client.clone(),
@@ -370,8 +384,8 @@ async fn fetch_one(
             "job {job} was deleted"
         );
     }
-    let report =
-        block_in_place(|| subject.publish(subject.stage()?, StopReason::Fetched, freshness))?;
+    let pair = block_in_place(|| subject.stage())?;
+    let report = block_in_place(|| subject.publish(pair, StopReason::Fetched, freshness))?;
     let (before, after) = (report.before.non_clifford, report.after.non_clifford);
     if after.t > before.t || after.other_rotations > before.other_rotations {
         tracing::warn!(

@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use regraft_circuit::{GateSet, Program, read_input_within};
+use regraft_circuit::{GateSet, Program, Vocabulary, read_input_within};
 
 use crate::headroom::Headroom;
 use crate::inputs::InputFile;
@@ -89,7 +89,12 @@ impl Intake {
 
     /// Lowers `text` to `gates`, and fails as soon as it has too many: for the process, or for the `turn_gates`
     /// that the caller has room for.
-    pub fn read(&self, text: &[u8], gates: &GateSet, turn_gates: usize) -> anyhow::Result<Program> {
+    pub fn read(
+        &self,
+        text: &[u8],
+        gates: &GateSet,
+        turn_gates: usize,
+    ) -> anyhow::Result<(Program, Vocabulary)> {
         let room = self.most_gates.min(turn_gates);
         let mut program = read_input_within(text, gates, self.shared_gates.min(room))?;
         if program.is_none() && self.shared_gates < room {

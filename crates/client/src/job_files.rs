@@ -10,8 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use regraft_circuit::{Coupling, Program, read_qasm};
-use regraft_owner::Unlowered;
+use regraft_circuit::{Coupling, Program, Vocabulary, read_with_vocabulary};
 use regraft_rules::Library;
 
 use crate::inputs;
@@ -83,7 +82,8 @@ pub(crate) enum Pairs {
 pub(crate) struct JobInput {
     pub program: Program,
     pub coupling: Option<Coupling>,
-    pub unlowered: Option<Unlowered>,
+    /// The text of its file and the gates in that, if the file was given.
+    pub written: Option<(Vec<u8>, Vocabulary)>,
 }
 
 impl Source {
@@ -92,8 +92,8 @@ impl Source {
         let path = self.path.display();
         let text =
             regraft_files::read(&self.path).with_context(|| format!("cannot read {path}"))?;
-        let read = |gates: &_| read_qasm(&text, gates).map_err(|error| anyhow!("{path}: {error}"));
-        let program = read(library.gate_set())?;
+        let read = read_with_vocabulary(&text, library.gate_set());
+        let (program, vocabulary) = read.map_err(|error| anyhow!("{path}: {error}"))?;
         ensure!(
             program.circuit == stored.program.circuit,
             "the job does not hold the circuit in {path}: either that is another file, or the release \
@@ -104,7 +104,7 @@ impl Source {
         let direct = |pairs| library.direct(&pairs, &text, &program);
         Ok(JobInput {
             coupling: pairs.map(direct).transpose()?.map(|it| it.kept),
-            unlowered: Unlowered::read(library, &program, read),
+            written: Some((text, vocabulary)),
             program,
         })
     }

@@ -14,6 +14,7 @@ mod in_the_way;
 mod inputs;
 mod intake;
 mod job_files;
+mod libraries;
 mod lockstep;
 mod memory;
 mod optimize;

@@ -228,8 +228,8 @@ impl Bench {
     ) -> anyhow::Result<StopReason> {
         let (original, standing) = (subject.original(), &session.standing);
         let memory = Arc::new(Memory::new(original.checker.library().clone()));
-        session
-            .rewrites
+        (session.libraries.get(original.checker.library()))
+            .rewrites()
             .iter()
             .for_each(|rewrite| memory.learn(rewrite.clone()));
         let mut searcher = Searcher::new(memory, session.options.seed);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use regraft_job::learned::Learned;
 use regraft_node::{Client, Host};
 use regraft_report::Report;
+use regraft_rules::Library;
 
 use crate::deadline::{Deadline, Task};
 use crate::inputs::InputFile;
@@ -52,7 +53,6 @@ async fn see_through(
         ),
         (Place::Here, Limit::Time(time)) => {
             let host = Host::in_process();
-            host.libraries().stock(&session.checker)?;
             regraft_service::serve(&host, session.options.threads)?;
             let (stopping, standing) = (host.clone(), session.standing.clone());
             let watch = tokio::spawn(async move { standing.halt(stopping.stopped().await) });
@@ -75,7 +75,12 @@ async fn see_through(
             anyhow::bail!("a budget of tries needs a run on one machine")
         }
     };
-    report.name_library(&session.options.library);
+    report.name_library(
+        &session
+            .libraries
+            .commonest()
+            .unwrap_or_else(Library::builtin),
+    );
     if !session.options.force {
         // One may have come while the job ran.
         own_reports::refuse_others(&session.options.out)?;
@@ -83,7 +88,7 @@ async fn see_through(
     let earnings = outcome::conclude(&mut report, outcomes, &session.options.out)?;
     if let Some(learned) = learned {
         let has_time = || session.resources.deadline.cause(Task::Wait).is_none();
-        learned.save(earnings, session.checker.library(), has_time)?;
+        learned.save(earnings, has_time)?;
     }
     Ok(report)
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use regraft_circuit::{Coupling, Program, QasmError};
 use regraft_node::Cluster;
+use regraft_rules::RulesChoice;
 use regraft_rules::{DirectedPairs, Library};
 
 /// Where a job runs.
@@ -77,8 +78,8 @@ pub struct Options {
     pub inputs: Vec<PathBuf>,
     /// The folder for results, proofs and reports.
     pub out: PathBuf,
-    /// The rules.
-    pub library: Arc<Library>,
+    /// The rules, with their lemmas.
+    pub rules: RulesChoice,
     /// Where to run.
     pub place: Place,
     /// When to stop.

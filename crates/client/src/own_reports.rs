@@ -48,7 +48,7 @@ outlines! {
     }
     Sample { seconds two_qubit }
     Circuit {
-        name coupling new_qubit_pairs syndrome_gates search_seconds rounds regions stopped stale kept
+        name library unchanged coupling new_qubit_pairs syndrome_gates search_seconds rounds regions stopped stale kept
         fault;
         written: Written, before: Counts, after: Counts, diffs: Diffs, gain: Gain, proof: Proof,
         stages: HashMap<String, Stage>

@@ -1,8 +1,7 @@
 //! What the circuits of one client share: the output folder, the cores and the memory.
 
-use std::collections::HashMap;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,7 +16,6 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit, onesh
 use crate::checkpoints::Budget;
 use crate::deadline::{Deadline, Task};
 use crate::headroom::Headroom;
-use crate::options::Syndromes;
 use crate::own_reports;
 
 /// How much of all ledgers' entries stays in memory.
@@ -56,10 +54,6 @@ pub(crate) struct Resources {
     /// Whether to replace whatever is there.
     pub force: bool,
     pub deadline: Arc<Deadline>,
-    /// The input file of each result, by name, if the inputs are files.
-    pub sources: HashMap<String, PathBuf>,
-    /// Whether the circuits that are read have their syndrome extraction held.
-    pub syndromes: Syndromes,
     pub checkpoints: Arc<Budget>,
     pub headroom: Arc<Headroom>,
     /// They spill to a file in `out` that has no name. The usual folder for such files is often in memory.
@@ -152,8 +146,6 @@ impl Resources {
             force,
             checkpoints: Budget::new(cores),
             deadline,
-            sources: HashMap::new(),
-            syndromes: Syndromes::default(),
             examiner: Arc::new(Examiner {
                 cores,
                 pool: OnceLock::new(),

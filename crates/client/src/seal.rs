@@ -53,6 +53,7 @@ fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io
     case.extend(hash(proof)?.as_bytes());
     case.extend(figures);
     case.extend((original.held.len() as u64).to_le_bytes());
+    case.extend(original.baseline.terms());
     original.frame.encode(&mut case);
     (original.coupling.iter()).for_each(|coupling| coupling.encode(&mut case));
     Ok(blake3::hash(&case).into())
@@ -94,6 +95,8 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
             non_clifford,
         },
         new_qubit_pairs,
+        unchanged: None,
+        is_checkpoint: false,
         proof: Summary {
             bytes,
             diffs,

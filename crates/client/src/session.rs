@@ -5,18 +5,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use regraft_check::Checker;
 use regraft_circuit::limits::MAX_GATES;
-use regraft_circuit::{Coupling, read_input};
-use regraft_diff::Rewrite;
+use regraft_circuit::{Coupling, GateSet, Held, Program, Vocabulary, read_input_within};
 use regraft_job::learned::Learned;
-use regraft_owner::Unlowered;
+use regraft_owner::{Baseline, Original};
+use regraft_rules::RulesChoice;
 
 use crate::deadline::{Deadline, Task};
 use crate::inputs::{self, InputFile, fits_once_spelt};
 use crate::intake::{self, Intake};
+use crate::libraries::{JobLibraries, JobLibrary};
 use crate::memory::{self, Memory};
-use crate::options::{CouplingChoice, Options, Place};
+use crate::options::{CouplingChoice, Options, Place, Syndromes};
 use crate::readers::Readers;
 use crate::resources::Resources;
 use crate::standing::Standing;
@@ -28,15 +28,11 @@ const REWRITE_CHECKS_PER_TIME: u32 = 3;
 /// What the work on every circuit of one job shares.
 pub(crate) struct Session {
     pub options: Options,
-    pub checker: Arc<Checker>,
-    /// The library's [`inputs::growth`].
-    pub growth: usize,
+    pub libraries: JobLibraries,
     /// What bounds a batch that is held all at once.
     pub memory: Option<Memory>,
     /// A lone input has none.
     pub intake: Option<Intake>,
-    /// What [`Options::rewrites`] held.
-    pub rewrites: Vec<Arc<Rewrite>>,
     pub standing: Arc<Standing>,
     pub resources: Arc<Resources>,
 }
@@ -50,24 +46,31 @@ impl Session {
         time: Option<Duration>,
     ) -> anyhow::Result<(Arc<Self>, Vec<InputFile>, Option<Learned>)> {
         let inputs = inputs::list(&options.inputs, &options.out)?;
-        let checker = Arc::new(Checker::new(options.library.clone()));
+        let libraries = JobLibraries::default();
+        if let RulesChoice::Named(library) = &options.rules {
+            libraries.get(library);
+        }
         let learned = options.rewrites.as_deref();
-        let mut learned =
-            (learned.map(|path| Learned::load(path, checker.library()))).transpose()?;
+        let mut learned = (learned.map(|path| Learned::load(path, &options.rules))).transpose()?;
         let goes_on = || {
             let has_time =
                 time.is_none_or(|time| standing.elapsed() < time / REWRITE_CHECKS_PER_TIME);
             has_time && !standing.interrupted.load(Relaxed)
         };
-        let rewrites = learned.as_mut().map(|it| it.check(&checker, goes_on));
+        if let Some(learned) = &mut learned {
+            for library in learned.libraries().iter().map(|it| libraries.get(it)) {
+                library
+                    .rewrites
+                    .get_or_init(|| learned.check(&library.checker, goes_on));
+            }
+        }
         let (circuits, keeps_steps) = (inputs.len(), learned.is_some());
         // A lone input endangers no other, so it is tried whatever its size.
         let is_held_at_once = time.is_some() && circuits > 1;
         let memory = (is_held_at_once.then(|| Memory::for_batch(&mut options))).flatten();
         let intake = (memory::for_reading(memory.as_ref()).filter(|_| circuits > 1))
             .map(|(bytes, bytes_per_gate)| Intake::new(bytes, bytes_per_gate, options.threads));
-        let source = |input: &InputFile| (input.name.clone(), input.path.clone());
-        let mut resources = Resources::within(
+        let resources = Resources::within(
             deadline,
             &options.out,
             circuits,
@@ -75,16 +78,12 @@ impl Session {
             keeps_steps,
             options.force,
         )?;
-        resources.sources = inputs.iter().map(source).collect();
-        resources.syndromes = options.syndromes;
         let session = Self {
             memory,
             intake,
             resources: Arc::new(resources),
-            growth: inputs::growth(&options.library),
             options,
-            checker,
-            rewrites: rewrites.unwrap_or_default(),
+            libraries,
             standing,
         };
         Ok((Arc::new(session), inputs, learned))
@@ -140,6 +139,40 @@ impl Session {
         Ok((subject, took))
     }
 
+    /// Lowers `text` for the library that its gates call for. Also returns when that would have begun, had
+    /// the library been known and loaded.
+    fn lower_into_its_library(
+        &self,
+        text: &[u8],
+        most_gates: usize,
+    ) -> anyhow::Result<(Program, Vocabulary, Arc<JobLibrary>, Instant)> {
+        let read = |gates: &GateSet| {
+            let began = Instant::now();
+            let (program, vocabulary) = match &self.intake {
+                Some(intake) => intake.read(text, gates, most_gates)?,
+                None => read_input_within(text, gates, MAX_GATES)?.expect("it has all the room"),
+            };
+            anyhow::Ok((program, vocabulary, began.elapsed()))
+        };
+        let rules = &self.options.rules;
+        let (mut program, vocabulary, mut took) = match rules {
+            RulesChoice::Named(library) => read(library.gate_set())?,
+            // The default library's gates, so that only a device's circuit is read twice.
+            RulesChoice::Auto => read(&GateSet::nam())?,
+        };
+        let library = rules.for_circuit(&vocabulary);
+        if matches!(rules, RulesChoice::Auto) && vocabulary.device_entangler().is_some() {
+            drop(program);
+            (program, _, took) = read(library.gate_set())?;
+        }
+        Ok((
+            program,
+            vocabulary,
+            self.libraries.get(&library),
+            Instant::now() - took,
+        ))
+    }
+
     /// Lowers the `text` of `input` into the library's gates. Also returns how long that took.
     fn lower(
         &self,
@@ -147,20 +180,15 @@ impl Session {
         text: Vec<u8>,
         most_gates: usize,
     ) -> anyhow::Result<(Subject, Duration)> {
-        let (path, began) = (input.path.display(), Instant::now());
-        let library = &self.options.library;
-        let read = |gates: &_| read_input(&text, gates).map_err(|error| anyhow!("{path}: {error}"));
-        let program = match &self.intake {
-            Some(it) => (it.read(&text, library.gate_set(), most_gates))
-                .with_context(|| path.to_string())?,
-            None => read(library.gate_set())?,
-        };
-        let unlowered = Unlowered::read(library, &program, read);
+        let path = input.path.display();
+        let lowered = self.lower_into_its_library(&text, most_gates);
+        let (program, vocabulary, job_library, began) =
+            lowered.with_context(|| path.to_string())?;
+        let library = job_library.checker.library();
         let pairs = (self.options.coupling).for_input(&program, library, &text);
         let coupling = (pairs.with_context(|| path.to_string())?).map(|it| Arc::new(it.kept));
-        drop(text);
         ensure!(
-            fits_once_spelt(&program.circuit, library, self.growth, MAX_GATES),
+            fits_once_spelt(&program.circuit, library, job_library.growth, MAX_GATES),
             "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
         );
         if let CouplingChoice::Fixed(coupling) = &self.options.coupling {
@@ -174,14 +202,18 @@ impl Session {
         }
         let share = (self.memory.as_ref()).map(|it| it.take(program.circuit.gates.len()));
         let share = share.transpose().with_context(|| path.to_string())?;
-        let mut subject = Subject::new(
-            input.name.clone(),
-            program,
-            self.checker.clone(),
-            coupling,
-            &self.resources,
-        )?;
-        (subject.memory, subject.checked.unlowered) = (share, unlowered);
+        let held = match self.options.syndromes {
+            Syndromes::Keep => Held::syndrome_extraction(&program, library.gate_set()),
+            Syndromes::Free => Held::default(),
+        };
+        let mut original = Original::new(program, job_library.checker.clone(), coupling);
+        let is_named = matches!(self.options.rules, RulesChoice::Named(_));
+        original.baseline = Baseline::new(&original, (&text, &vocabulary), is_named)?;
+        drop(text);
+        (original.held, original.source) = (held, Some(input.path.clone()));
+        let mut subject = Subject::of(input.name.clone(), original, &self.resources)?;
+        subject.memory = share;
+        job_library.circuits.fetch_add(1, Relaxed);
         self.standing
             .before
             .fetch_add(subject.input_cost.two_qubit, Relaxed);

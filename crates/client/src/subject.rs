@@ -4,8 +4,6 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use regraft_check::Checker;
-use regraft_circuit::{Coupling, Held, Program};
 use regraft_owner::regions::Freshness;
 use regraft_owner::{CheckedCircuit, Original, Pair};
 use regraft_report::{CircuitReport, StopReason};
@@ -14,7 +12,6 @@ use crate::account::Account;
 use crate::destination::Destination;
 use crate::headroom::Unwritten;
 use crate::memory::Share;
-use crate::options::Syndromes;
 use crate::resources::Resources;
 use crate::retained::RetainedRegions;
 
@@ -39,21 +36,15 @@ impl Deref for Subject {
 }
 
 impl Subject {
+    #[cfg(test)]
     pub fn new(
         name: String,
-        program: Program,
-        checker: Arc<Checker>,
-        coupling: Option<Arc<Coupling>>,
+        program: regraft_circuit::Program,
+        checker: Arc<regraft_check::Checker>,
+        coupling: Option<Arc<regraft_circuit::Coupling>>,
         resources: &Resources,
     ) -> anyhow::Result<Self> {
-        let held = match resources.syndromes {
-            Syndromes::Keep => Held::syndrome_extraction(&program, checker.library().gate_set()),
-            Syndromes::Free => Held::default(),
-        };
-        let mut original = Original::new(program, checker, coupling);
-        original.held = held;
-        original.source = resources.sources.get(&name).cloned();
-        Self::of(name, original, resources)
+        Self::of(name, Original::new(program, checker, coupling), resources)
     }
 
     pub fn of(name: String, original: Original, resources: &Resources) -> anyhow::Result<Self> {

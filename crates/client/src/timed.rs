@@ -129,8 +129,7 @@ pub(crate) async fn run(
             staying,
             &session.resources.disk,
             session.resources.syncs_at_once,
-        )
-        .with_spelling(session.options.library.is_lowered_for_search()),
+        ),
         feed,
         ender,
         closing: EarlyFinish::new(inputs.len(), staying),
@@ -447,13 +446,21 @@ impl Job {
             client: self.client.clone(),
             job: self.id.as_str().into(),
             feed: self.feed.clone(),
-            library: session.options.library.clone(),
+            library: original.checker.library().clone(),
             coupling: original.coupling.clone(),
             local: self.local.clone(),
             shortage: shortage.clone(),
         };
-        let rewrites = if rank < REWRITE_HOLDERS {
-            &session.rewrites[..]
+        let library = session.libraries.get(&site.library);
+        if let Some(local) = &self.local {
+            let stock = async || tokio::task::block_in_place(|| local.stock(&library.checker));
+            library.is_stocked.get_or_try_init(stock).await?;
+        }
+        if site.library.is_lowered_for_search() {
+            self.timetable.expect_spelling();
+        }
+        let rewrites = if library.submitted.fetch_add(1, Relaxed) < REWRITE_HOLDERS {
+            library.rewrites()
         } else {
             &[]
         };

@@ -160,8 +160,7 @@ pub(crate) struct Timetable {
     staying: f64,
     is_cut_off: OnceCell<()>,
     write_share: f64,
-    /// [`SPELLING`], or one.
-    spelling: f64,
+    is_spelt: OnceCell<()>,
     guessed: Load,
     /// As it bears on writing, and on the last diffs.
     read: Mutex<[Read; 2]>,
@@ -192,7 +191,7 @@ impl Timetable {
             staying: inputs.len() as f64,
             is_cut_off: OnceCell::new(),
             write_share: WRITE_SHARE + if learns { LEARN_SHARE } else { 0.0 },
-            spelling: 1.0,
+            is_spelt: OnceCell::new(),
             guessed,
             read: Mutex::default(),
         }
@@ -225,7 +224,7 @@ impl Timetable {
         let [read, _] = *self.read.lock();
         let gates = read.gates.total + (self.guessed.total - read.guessed).max(0.0);
         let trips = (self.round_trip.get()).map_or(Duration::ZERO, |&trip| trip * JOB_TRIPS);
-        let lemmas = LEMMAS_TIME * u32::from(self.spelling > 1.0);
+        let lemmas = LEMMAS_TIME * u32::from(self.is_spelt.get().is_some());
         let time = self.time.saturating_sub(trips + lemmas);
         is_ample(time, self.circuits as usize, gates as u64)
     }
@@ -314,7 +313,11 @@ impl Timetable {
         let [for_writing, for_drain] = *self.read.lock();
         let (seconds, writing_s) = (
             self.time.as_secs_f64(),
-            self.writing_s(for_writing, self.cores, self.spelling),
+            self.writing_s(
+                for_writing,
+                self.cores,
+                self.is_spelt.get().map_or(1.0, |()| SPELLING),
+            ),
         );
         let write_s = LEAST_S + self.cluster_s / 2.0 + self.write_share * seconds + writing_s;
         let sync_s = self.sync_s();
@@ -371,10 +374,9 @@ impl Timetable {
         self
     }
 
-    /// Keeps time back for spelling the results, if they `are_spelt`.
-    pub fn with_spelling(self, are_spelt: bool) -> Self {
-        let spelling = if are_spelt { SPELLING } else { 1.0 };
-        Self { spelling, ..self }
+    /// Keeps time back for spelling the results.
+    pub fn expect_spelling(&self) {
+        let _known_already = self.is_spelt.set(());
     }
 
     /// How often to look for a better selection.
@@ -400,7 +402,9 @@ pub(crate) mod tests {
         let (expands, far) = (table(), table());
         expands.note_read(10, 2_000_000, Duration::ZERO, false);
         far.note_round_trip(Duration::from_millis(150));
-        assert!(!expands.is_ample() && !far.is_ample() && !table().with_spelling(true).is_ample());
+        let spelt = table();
+        spelt.expect_spelling();
+        assert!(!expands.is_ample() && !far.is_ample() && !spelt.is_ample());
     }
 
     #[test]

@@ -172,7 +172,7 @@ fn run_night(folder: &Path) -> Option<Report> {
         regions: None,
         inputs: vec![input],
         out: folder.join("out"),
-        library: SAMPLE.checker.library().clone(),
+        rules: regraft_rules::RulesChoice::Named(SAMPLE.checker.library().clone()),
         place: Place::Here,
         limit: Limit::Tries(200),
         threads: 1,

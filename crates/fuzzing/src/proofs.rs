@@ -8,7 +8,7 @@ use regraft_check::{
     judge, verify_circuits, write_proof,
 };
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
-use regraft_circuit::{Angle, Circuit, Cost, Directions, Program, read_qasm};
+use regraft_circuit::{Angle, Circuit, Directions, Program, read_qasm};
 use regraft_rules::Library;
 
 use crate::sample::SAMPLE;
@@ -40,15 +40,12 @@ fn spell() -> Result<Spelt, Box<dyn std::error::Error>> {
     let checker = Arc::new(Checker::new(library.clone()));
     let ledger = Ledger::new(checker, input.clone(), None, MemoryShelf::default());
     let (mut draft, mut proof) = (Draft::new(library, ledger.root_id()), Vec::new());
-    let bare = (|| input.clone(), Cost::new(i64::MAX, 0));
     let (circuit, directions) = (|| Circuit::clone(&input), Directions::default());
-    let output = draft.spell(ledger.checker(), circuit, bare, &directions, &mut proof)?;
+    let output = draft.spell(ledger.checker(), circuit, &directions, &mut proof)?;
     draft.finish(&ledger, &Chosen::new(&ledger), &mut proof)?;
     Ok(Spelt {
         library: Arc::new(listed),
-        output: output
-            .ok_or("the library is lowered for the search")?
-            .circuit,
+        output: output.ok_or("the library is lowered for the search")?,
         proof,
     })
 }

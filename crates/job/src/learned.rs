@@ -4,8 +4,12 @@
 //! name (not in version 1), and then rewrites in the order of their first use: a later one often fits
 //! only on what an earlier one has made. Lemmas are numbered anew for each edition and each release, so
 //! they are found again by their gates.
+//!
+//! A file for any other number of libraries than one is of version 3. After its magic line, it has for
+//! each library a length and a file of version 2.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -20,7 +24,7 @@ use regraft_check::{Checker, RewriteIx};
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_diff::{Rewrite, RewriteId, Step};
 use regraft_files::{self as files, Lock, Staged};
-use regraft_rules::{Library, LibraryId, Rule, RuleIx};
+use regraft_rules::{Library, LibraryId, Rule, RuleIx, RulesChoice};
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::fs::modified;
 use regraft_runtime::thread::{self, Pool};
@@ -30,8 +34,9 @@ use regraft_store::MAX_BLOB_BYTES;
 use crate::Follower;
 
 const MAGIC: &[u8] = b"regraft rewrites 2\n";
+const MAGIC_OF_SEVERAL: &[u8] = b"regraft rewrites 3\n";
 const MAGIC_WITHOUT_LEMMAS: &[u8] = b"regraft rewrites 1\n";
-/// The most bytes of rewrites, which leaves room in 16 MiB for the lemmas.
+/// The most bytes of one library's rewrites, which leaves room in 16 MiB for the lemmas.
 const MAX_FILE_BYTES: usize = (16 << 20) - (512 << 10);
 /// No release has written a larger file.
 const MAX_READ_BYTES: u64 = 64 << 20;
@@ -41,6 +46,8 @@ const LOCK_WAIT: Duration = Duration::from_secs(3);
 const LEAST_LOCK_WAIT: Duration = Duration::from_millis(200);
 /// Reading and merging a full file, which another run may leave there at any moment.
 const MERGING_TIME: Duration = Duration::from_millis(300);
+/// No machine decodes rewrites more slowly.
+const LEAST_BYTES_PER_S: f64 = 4e6;
 const DAMAGED: &str = "is damaged";
 const UNUSABLE: &str = "has rewrites that do not hold";
 /// One long proof must not crowd out hundreds of short ones.
@@ -111,12 +118,22 @@ fn encoded(rewrite: &Rewrite) -> Option<Vec<u8>> {
     (bytes.len() <= MAX_REWRITE_BYTES).then_some(bytes)
 }
 
+/// The part of a file that is for one library.
+struct Section {
+    library: Arc<Library>,
+    rewrites: Vec<Arc<Rewrite>>,
+}
+
+/// By the ID of the listed library.
+type Sections = BTreeMap<LibraryId, Section>;
+
 /// A file of rewrites, from its loading to its saving.
 pub struct Learned {
     /// With links followed.
     path: PathBuf,
     /// What it held. Only those that [`Learned::check`] returns are known to be true.
-    earlier: Vec<Arc<Rewrite>>,
+    earlier: Sections,
+    rules: RulesChoice,
     /// The hash of the file as it was read.
     hash: blake3::Hash,
     /// Why the file must be copied before it is replaced, if it must.
@@ -142,7 +159,9 @@ fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
         Ok(file) if !file.is_file() || file.len() > MAX_READ_BYTES => bail!(not_ours()),
         _ => std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?,
     };
-    let is_ours = bytes.starts_with(MAGIC) || bytes.starts_with(MAGIC_WITHOUT_LEMMAS);
+    let is_ours = [MAGIC, MAGIC_OF_SEVERAL, MAGIC_WITHOUT_LEMMAS]
+        .iter()
+        .any(|it| bytes.starts_with(it));
     ensure!(is_ours || bytes.is_empty(), not_ours());
     Ok(bytes)
 }
@@ -183,43 +202,70 @@ fn write_beside(path: &Path, bytes: &[u8]) -> anyhow::Result<PathBuf> {
     unreachable!("there is no end to the names")
 }
 
-/// The rewrites of a file for an edition of `library`, and what is wrong with it.
-fn parse(bytes: &[u8], library: &Arc<Library>) -> (Vec<Arc<Rewrite>>, Option<&'static str>) {
-    let mut reader = Reader::new(&bytes[MAGIC.len()..]);
-    let Ok(id) = reader.array() else {
-        return (Vec::new(), Some(DAMAGED));
+/// The sections of a file that are for editions of the libraries of `rules`, and what is wrong with it.
+fn parse(bytes: &[u8], rules: &RulesChoice) -> (Sections, Option<&'static str>) {
+    let mut sections = Sections::new();
+    let Some(mut rest) = bytes.strip_prefix(MAGIC_OF_SEVERAL).map(Reader::new) else {
+        let flaw = parse_section(bytes, rules, &mut sections).err();
+        return (sections, flaw);
     };
-    let Some(edition) = library.edition(LibraryId(id)) else {
-        return (Vec::new(), Some("was made with another rule library"));
-    };
-    let numbers = match bytes.starts_with(MAGIC) {
-        true => read_lemmas(&mut reader, &edition, library),
-        false => Some(HashMap::default()),
-    };
-    let Some(mut numbers) = numbers else {
-        return (Vec::new(), Some(DAMAGED));
+    let mut flaw = None;
+    while !rest.is_empty() {
+        let Ok(bytes) = rest.bytes() else {
+            return (sections, Some(DAMAGED));
+        };
+        flaw = flaw.or(parse_section(bytes, rules, &mut sections).err());
+    }
+    (sections, flaw)
+}
+
+/// Adds what can be used of one library's file to `sections`. Fails with what is wrong with the rest.
+fn parse_section(
+    bytes: &[u8],
+    rules: &RulesChoice,
+    sections: &mut Sections,
+) -> Result<(), &'static str> {
+    let mut reader = Reader::new(bytes.get(MAGIC.len()..).ok_or(DAMAGED)?);
+    let id = LibraryId(reader.array().or(Err(DAMAGED))?);
+    let library = (rules.with_edition(id)).ok_or("was made with another rule library")?;
+    let edition = library.edition(id).expect("it was found by that");
+    let mut numbers = match bytes.starts_with(MAGIC) {
+        true => read_lemmas(&mut reader, &edition, &library).ok_or(DAMAGED)?,
+        false => HashMap::default(),
     };
     numbers.retain(|then, now| then != now);
-    let (mut rewrites, mut flaw) = (Vec::new(), None);
+    let (rewrites, mut outcome) = (rewrites_for(&library, sections), Ok(()));
     while !reader.is_empty() {
-        let Ok(rewrite) = Rewrite::decode(&mut reader) else {
-            return (rewrites, Some(DAMAGED));
-        };
-        match renumbered(rewrite, &numbers) {
+        match renumbered(Rewrite::decode(&mut reader).or(Err(DAMAGED))?, &numbers) {
             Some(rewrite) if library.may_hold_all(rewrite.after()) => rewrites.push(rewrite.into()),
-            _ => flaw = Some(UNUSABLE),
+            _ => outcome = Err(UNUSABLE),
         }
     }
-    (rewrites, flaw)
+    outcome
+}
+
+/// Those in the section for `library`, which is begun if there is none.
+fn rewrites_for<'a>(
+    library: &Arc<Library>,
+    sections: &'a mut Sections,
+) -> &'a mut Vec<Arc<Rewrite>> {
+    let begin = || Section {
+        library: library.clone(),
+        rewrites: Vec::new(),
+    };
+    &mut sections
+        .entry(library.listed_id())
+        .or_insert_with(begin)
+        .rewrites
 }
 
 impl Learned {
     /// Reads the file. A missing or empty one is made now, so that a path that cannot be written is
     /// found before the search and not after.
-    pub fn load(path: &Path, library: &Arc<Library>) -> anyhow::Result<Self> {
+    pub fn load(path: &Path, rules: &RulesChoice) -> anyhow::Result<Self> {
         let (path, mut bytes) = (followed(path), read(path)?);
         if bytes.is_empty() {
-            bytes = file_of(library, &[]);
+            bytes = joined(Vec::new());
             // Another run may be saving there just now.
             if let Some(_lock) = lock(&path, || false)?
                 && read(&path)?.is_empty()
@@ -228,33 +274,56 @@ impl Learned {
             }
         }
         let began = Instant::now();
-        let (earlier, flaw) = parse(&bytes, library);
+        let (earlier, flaw) = parse(&bytes, rules);
+        // Loading its libraries is not repeated.
+        let most = Duration::from_secs_f64(bytes.len() as f64 / LEAST_BYTES_PER_S);
         Ok(Self {
             hash: blake3::hash(&bytes),
-            took: began.elapsed(),
+            took: began.elapsed().min(most),
+            rules: rules.clone(),
             path,
             earlier,
             flaw,
         })
     }
 
-    /// Checks the rewrites in their order while it `goes_on`. Returns those that hold, and forgets
-    /// those that do not.
+    /// The libraries that it has rewrites for.
+    pub fn libraries(&self) -> Vec<Arc<Library>> {
+        self.earlier.values().map(|it| it.library.clone()).collect()
+    }
+
+    /// Checks the rewrites for the library of `checker` in their order while it `goes_on`. Returns those
+    /// that hold, and forgets those that do not.
     pub fn check(&mut self, checker: &Checker, goes_on: impl Fn() -> bool) -> Vec<Arc<Rewrite>> {
         const AT_ONCE: usize = 64;
 
-        let (mut held, mut unchecked) = (Vec::new(), &self.earlier[..]);
+        let earlier = rewrites_for(checker.library(), &mut self.earlier);
+        let (mut held, mut unchecked) = (Vec::new(), &earlier[..]);
         while !unchecked.is_empty() && goes_on() {
             let some;
             (some, unchecked) = unchecked.split_at(unchecked.len().min(AT_ONCE));
             let holds = |rewrite: &&Arc<Rewrite>| checker.check(Arc::clone(rewrite)).is_ok();
             held.par_extend(some.par_iter().filter(holds).cloned());
         }
-        if held.len() + unchecked.len() < self.earlier.len() {
+        if held.len() + unchecked.len() < earlier.len() {
             self.flaw.get_or_insert(UNUSABLE);
-            self.earlier = [&held, unchecked].concat();
+            *earlier = [&held, unchecked].concat();
         }
         held
+    }
+
+    /// The file with the best of `earnings`, of what `others` have saved, and of what it held.
+    fn merged(&mut self, mut earnings: Earnings, mut others: Sections) -> Vec<u8> {
+        let ids = earnings.0.keys().chain(others.keys());
+        for library in ids.filter_map(|&id| self.rules.with_edition(id)) {
+            rewrites_for(&library, &mut self.earlier);
+        }
+        let file = |(id, Section { library, rewrites }): (&LibraryId, &Section)| {
+            let earned = earnings.0.remove(id).unwrap_or_default();
+            let best = best_of(earned, rewrites, rewrites_for(library, &mut others));
+            file_of(library, &best)
+        };
+        joined(self.earlier.iter().map(file).collect())
     }
 
     /// What to keep back for [`Learned::save`], which goes over the same rewrites as reading did, and
@@ -266,14 +335,9 @@ impl Learned {
     /// Writes those that earned most, then those that other runs have saved meanwhile, and then as many
     /// of the earlier ones as still fit. A file that holds what could not be used is copied first.
     /// Another run that is saving is waited for while this one `has_time`.
-    pub fn save(
-        self,
-        earnings: Earnings,
-        library: &Arc<Library>,
-        has_time: impl Fn() -> bool,
-    ) -> anyhow::Result<()> {
+    pub fn save(mut self, earnings: Earnings, has_time: impl Fn() -> bool) -> anyhow::Result<()> {
         let Some(_lock) = lock(&self.path, has_time)? else {
-            let bytes = file_of(library, &earnings.best_with(&self.earlier, &[]));
+            let bytes = self.merged(earnings, Sections::new());
             let beside = write_beside(&self.path, &bytes)?;
             let (path, beside) = (self.path.display(), beside.display());
             tracing::warn!("another process holds {path}; this run's rewrites are in {beside}");
@@ -281,11 +345,11 @@ impl Learned {
         };
         let there = read(&self.path)?;
         let (others, flaw) = match blake3::hash(&there) == self.hash {
-            true => (Vec::new(), self.flaw),
-            false if there.is_empty() => (Vec::new(), None),
-            false => parse(&there, library),
+            true => (Sections::new(), self.flaw),
+            false if there.is_empty() => (Sections::new(), None),
+            false => parse(&there, &self.rules),
         };
-        let bytes = file_of(library, &earnings.best_with(&self.earlier, &others));
+        let bytes = self.merged(earnings, others);
         if let Some(flaw) = flaw {
             let [copy] = files::set_aside([&self.path], "replaced")?;
             let (path, copy) = (self.path.display(), copy.display());
@@ -296,6 +360,16 @@ impl Learned {
         Pool::shared().spawn(move || drop(self));
         Ok(())
     }
+}
+
+/// The one file for those of some libraries.
+fn joined(mut files: Vec<Vec<u8>>) -> Vec<u8> {
+    if files.len() == 1 {
+        return files.remove(0);
+    }
+    let mut bytes = MAGIC_OF_SEVERAL.to_vec();
+    files.iter().for_each(|file| put_bytes(&mut bytes, file));
+    bytes
 }
 
 /// The file for these `rewrites`.
@@ -328,8 +402,11 @@ pub fn from_notes(checker: &Checker, notes: &[Vec<u8>]) -> Vec<Arc<Rewrite>> {
 
 /// Encoded rewrites in the order of first use, with the two-qubit gates that each has removed from a
 /// job's results.
+type Earned = IndexMap<RewriteId, (i64, Vec<u8>)>;
+
+/// What rewrites have earned, by the ID of their listed library.
 #[derive(Default)]
-pub struct Earnings(IndexMap<RewriteId, (i64, Vec<u8>)>);
+pub struct Earnings(BTreeMap<LibraryId, Earned>);
 
 impl Earnings {
     /// The best of the rewrites in one result, as many as fit in `room_bytes`.
@@ -358,48 +435,52 @@ impl Earnings {
             kept.push((index, (ledger.rewrite_id(RewriteIx(index))?, (gain, bytes))));
         }
         kept.sort_unstable_by_key(|&(index, _)| index);
-        Ok(Self(kept.into_iter().map(|(_, earner)| earner).collect()))
+        let earned = kept.into_iter().map(|(_, earner)| earner).collect();
+        Ok(Self([(ledger.library().listed_id(), earned)].into()))
     }
 
     /// Adds another result's.
     pub fn add(&mut self, other: Self) {
-        for (id, (gain, rewrite)) in other.0 {
-            self.0.entry(id).or_insert((0, rewrite)).0 += gain;
+        for (library, earned) in other.0 {
+            let own = self.0.entry(library).or_default();
+            for (id, (gain, rewrite)) in earned {
+                own.entry(id).or_insert((0, rewrite)).0 += gain;
+            }
         }
     }
+}
 
-    /// Those that earned most, then those that only `others` has, and then as many of the `earlier` ones
-    /// as still fit, in their order.
-    fn best_with(self, earlier: &[Arc<Rewrite>], others: &[Arc<Rewrite>]) -> Vec<Arc<Rewrite>> {
-        // An earlier one is at hand, and a new one is decoded only if it is kept.
-        let entry = |rewrite: &Arc<Rewrite>| {
-            let bytes = encoded(rewrite)?.len();
-            Some((rewrite.id(), (-1, bytes, Either::Left(rewrite.clone()))))
-        };
-        let mut all: IndexMap<_, _> = earlier.iter().filter_map(entry).collect();
-        for (id, (_, bytes, rewrite)) in others.iter().filter_map(entry) {
-            all.entry(id).or_insert((0, bytes, rewrite));
-        }
-        for (id, (gain, bytes)) in self.0 {
-            all.entry(id)
-                .or_insert((0, bytes.len(), Either::Right(bytes)))
-                .0 = gain;
-        }
-        let mut ranked: Vec<_> = all.into_values().enumerate().collect();
-        ranked.sort_by_key(|(_, (gain, ..))| Reverse(*gain));
-        let mut room = MAX_FILE_BYTES;
-        let mut kept: Vec<_> = (ranked.into_iter())
-            .map_while(|(place, (_, bytes, rewrite))| {
-                room = room.checked_sub(bytes)?;
-                Some((place, rewrite))
-            })
-            .collect();
-        kept.sort_unstable_by_key(|&(place, _)| place);
-        let decode = |bytes: Vec<u8>| decoded(&bytes).next().map(Arc::new);
-        (kept.into_par_iter())
-            .filter_map(|(_, rewrite)| rewrite.either(Some, decode))
-            .collect()
+/// Those that earned most, then those that only `others` has, and then as many of the `earlier` ones
+/// as still fit, in their order.
+fn best_of(earned: Earned, earlier: &[Arc<Rewrite>], others: &[Arc<Rewrite>]) -> Vec<Arc<Rewrite>> {
+    // An earlier one is at hand, and a new one is decoded only if it is kept.
+    let entry = |rewrite: &Arc<Rewrite>| {
+        let bytes = encoded(rewrite)?.len();
+        Some((rewrite.id(), (-1, bytes, Either::Left(rewrite.clone()))))
+    };
+    let mut all: IndexMap<_, _> = earlier.iter().filter_map(entry).collect();
+    for (id, (_, bytes, rewrite)) in others.iter().filter_map(entry) {
+        all.entry(id).or_insert((0, bytes, rewrite));
     }
+    for (id, (gain, bytes)) in earned {
+        all.entry(id)
+            .or_insert((0, bytes.len(), Either::Right(bytes)))
+            .0 = gain;
+    }
+    let mut ranked: Vec<_> = all.into_values().enumerate().collect();
+    ranked.sort_by_key(|(_, (gain, ..))| Reverse(*gain));
+    let mut room = MAX_FILE_BYTES;
+    let mut kept: Vec<_> = (ranked.into_iter())
+        .map_while(|(place, (_, bytes, rewrite))| {
+            room = room.checked_sub(bytes)?;
+            Some((place, rewrite))
+        })
+        .collect();
+    kept.sort_unstable_by_key(|&(place, _)| place);
+    let decode = |bytes: Vec<u8>| decoded(&bytes).next().map(Arc::new);
+    (kept.into_par_iter())
+        .filter_map(|(_, rewrite)| rewrite.either(Some, decode))
+        .collect()
 }
 
 #[cfg(test)]
@@ -423,7 +504,8 @@ mod tests {
         let path = folder.path().join("rewrites");
         std::fs::write(&path, file_of(&earlier, std::slice::from_ref(&rewrite))).unwrap();
         let later = Checker::new(Arc::new(later.with_lemmas()));
-        let loaded = (Learned::load(&path, later.library()).unwrap()).check(&later, || true);
+        let loaded = (Learned::load(&path, &RulesChoice::Named(later.library().clone())).unwrap())
+            .check(&later, || true);
         assert_eq!(loaded[0].id(), rewrite.id());
         assert_ne!(loaded[0].steps(), rewrite.steps());
     }
@@ -443,11 +525,9 @@ mod tests {
         );
         let file = file_of(&library, &[step_by(&library, RuleIx(0))]);
         std::fs::write(&path, &file).unwrap();
-        let mut learned = Learned::load(&path, &library).unwrap();
+        let mut learned = Learned::load(&path, &RulesChoice::Auto).unwrap();
         assert!(learned.check(&checker, || false).is_empty());
-        learned
-            .save(Earnings::default(), &library, || true)
-            .unwrap();
+        learned.save(Earnings::default(), || true).unwrap();
         assert_eq!(std::fs::read(&path).unwrap(), file);
         assert_eq!(folder.path().read_dir().unwrap().count(), 1);
     }
@@ -456,18 +536,14 @@ mod tests {
     fn runs_that_share_a_file_keep_what_each_other_learned() {
         let (library, folder) = (Library::builtin(), tempfile::tempdir().unwrap());
         let path = folder.path().join("rewrites");
-        let runs = (0..6).map(|rule| (rule, Learned::load(&path, &library).unwrap()));
+        let runs = (0..6).map(|rule| (rule, Learned::load(&path, &RulesChoice::Auto).unwrap()));
         std::thread::scope(|scope| {
             for (rule, learned) in Vec::from_iter(runs) {
                 let library = &library;
-                scope.spawn(move || {
-                    learned
-                        .save(earned_by(library, rule), library, || true)
-                        .unwrap()
-                });
+                scope.spawn(move || learned.save(earned_by(library, rule), || true).unwrap());
             }
         });
-        let saved = Learned::load(&path, &library).unwrap().earlier;
+        let saved = rewrites_in(&path);
         for rule in (0..6).map(RuleIx) {
             let id = step_by(&library, rule).id();
             assert!(saved.iter().any(|it| it.id() == id), "{rule:?} is lost");
@@ -478,7 +554,7 @@ mod tests {
     #[test]
     fn a_run_that_starts_from_nothing_keeps_time_back_for_what_others_save() {
         let folder = tempfile::tempdir().unwrap();
-        let learned = Learned::load(&folder.path().join("rewrites"), &Library::builtin());
+        let learned = Learned::load(&folder.path().join("rewrites"), &RulesChoice::Auto);
         assert!(learned.unwrap().saving_time() >= MERGING_TIME);
     }
 
@@ -486,12 +562,10 @@ mod tests {
     fn a_run_saves_beside_a_file_that_a_stopped_process_holds() {
         let (library, folder) = (Library::builtin(), tempfile::tempdir().unwrap());
         let path = folder.path().join("rewrites");
-        let learned = Learned::load(&path, &library).unwrap();
+        let learned = Learned::load(&path, &RulesChoice::Auto).unwrap();
         let _held = Lock::try_take(&Lock::path_for(&path)).unwrap();
-        learned
-            .save(earned_by(&library, 0), &library, || true)
-            .unwrap();
-        let count = |path: &Path| Learned::load(path, &library).unwrap().earlier.len();
+        learned.save(earned_by(&library, 0), || true).unwrap();
+        let count = |path: &Path| rewrites_in(path).len();
         assert_eq!(count(&path), 0);
         assert_eq!(count(&path.with_extension("unmerged-1")), 1);
     }
@@ -531,7 +605,40 @@ mod tests {
 
     fn earned_by(library: &Library, rule: u32) -> Earnings {
         let rewrite = step_by(library, RuleIx(rule));
-        Earnings([(rewrite.id(), (1, encoded(&rewrite).unwrap()))].into())
+        let earned = [(rewrite.id(), (1, encoded(&rewrite).unwrap()))];
+        Earnings([(library.listed_id(), earned.into())].into())
+    }
+
+    fn rewrites_in(path: &Path) -> Vec<Arc<Rewrite>> {
+        let sections = Learned::load(path, &RulesChoice::Auto).unwrap().earlier;
+        sections.into_values().flat_map(|it| it.rewrites).collect()
+    }
+
+    #[test]
+    fn each_library_gets_its_own_rewrites_back_and_any_cut_is_noticed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, rules) = (folder.path().join("rewrites"), RulesChoice::Auto);
+        let libraries = ["rz-sx-x-ecr", "rz-sx-x-cx"].map(|it| Library::named(it).unwrap());
+        for (library, rule) in libraries.iter().zip(2..) {
+            let learned = Learned::load(&path, &rules).unwrap();
+            learned.save(earned_by(library, rule), || true).unwrap();
+        }
+        let bytes = std::fs::read(&path).unwrap();
+        let (sections, flaw) = parse(&bytes, &rules);
+        assert_eq!(flaw, None);
+        for (library, rule) in libraries.iter().zip(2..) {
+            let ids = Vec::from_iter(
+                sections[&library.listed_id()]
+                    .rewrites
+                    .iter()
+                    .map(|it| it.id()),
+            );
+            assert_eq!(ids, [step_by(library, RuleIx(rule)).id()]);
+        }
+        for end in MAGIC.len() + 1..bytes.len() {
+            let (sections, flaw) = parse(&bytes[..end], &rules);
+            assert!(flaw == Some(DAMAGED) || sections.len() == 1, "{end}");
+        }
     }
 
     #[test]
@@ -540,7 +647,7 @@ mod tests {
                     define x = sx 0; sx 0\nsx 0; sx 0 -> x 0\n";
         let library = Arc::new(Library::parse(text).unwrap());
         let file = file_of(&library, &[step_by(&library, RuleIx(0))]);
-        let (rewrites, flaw) = parse(&file, &library);
-        assert!(rewrites.is_empty() && flaw == Some(UNUSABLE));
+        let (sections, flaw) = parse(&file, &RulesChoice::Named(library.clone()));
+        assert!(sections[&library.listed_id()].rewrites.is_empty() && flaw == Some(UNUSABLE));
     }
 }

@@ -5,21 +5,22 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use regraft_check::{Draft, ProofError, Spliced};
+use regraft_check::{Draft, ProofError};
 use regraft_circuit::{Circuit, Cost, Coupling, Held};
 use regraft_files::Staged;
 use regraft_job::{CheckedPage, Follower};
-use regraft_report::{CircuitReport, Counts, DiffCounts, GainCounts, Pairs, StopReason};
+use regraft_report::{CircuitReport, Counts, DiffCounts, GainCounts, Pairs, StopReason, Unchanged};
 use regraft_store::{Batch, Follow, GroupId, Input};
 
+use crate::baseline::stage_baseline;
 use crate::line::{Buffers, Line, Region};
 use crate::original::Original;
 use crate::pair::{Figures, Pair};
 use crate::proof_writer::ProofWriter;
 use crate::readback::stage_checked;
 use crate::regions::Freshness;
+use crate::stored_frame::StoredFrame;
 use crate::target::Target;
-use crate::unlowered::Unlowered;
 
 /// For fewer gates, waking another thread takes longer than the work.
 const PARALLEL_GATES: usize = 10_000;
@@ -43,21 +44,12 @@ pub struct CheckedCircuit {
     target: Arc<dyn Target>,
     /// The cost of the lowered input.
     pub input_cost: Cost,
-    survey: OnceLock<Survey>,
+    input_pairs: OnceLock<Coupling>,
     /// Its proof so far.
     pub proof_writer: ProofWriter,
     lines: Mutex<Lines>,
-    /// The result to beat, if lowering the input made it dearer.
-    pub unlowered: Option<Unlowered>,
     /// Whether the input has been staged in place of a cheaper graph.
     has_forgone_a_gain: AtomicBool,
-}
-
-/// What the report compares a result with.
-struct Survey {
-    before: Counts,
-    /// The pairs of qubits that the input uses.
-    pairs: Coupling,
 }
 
 struct Lines {
@@ -94,35 +86,22 @@ impl CheckedCircuit {
             proof_writer: ProofWriter::new(target.clone(), buffers.waiting_bytes),
             target,
             input_cost,
-            survey: OnceLock::new(),
+            input_pairs: OnceLock::new(),
             lines: Mutex::new(lines),
-            unlowered: None,
             has_forgone_a_gain: AtomicBool::new(false),
         }
     }
 
-    fn survey(&self) -> &Survey {
-        self.survey.get_or_init(|| {
-            let input = self.unlowered().map_or(self.original(), |it| &it.original);
-            let (circuit, library) = (&input.circuit(), input.checker.library());
-            Survey {
-                before: Counts::of_input(circuit, library, self.original().directions()),
-                pairs: Coupling::of_circuit(circuit),
-            }
-        })
-    }
-
-    /// The unlowered input, if it may be handed out.
-    fn unlowered(&self) -> Option<&Unlowered> {
-        let directions = self.original().directions();
-        let keeps_to = |it: &&Unlowered| directions.first_against(&it.original.circuit()).is_none();
-        self.unlowered.as_ref().filter(keeps_to)
+    /// The pairs of qubits that the input uses.
+    fn input_pairs(&self) -> &Coupling {
+        (self.input_pairs).get_or_init(|| Coupling::of_circuit(&self.original().circuit()))
     }
 
     /// Goes over the input for what its result will need. The search need not wait for that.
     pub fn prepare(&self) {
         self.proof_writer.begin();
-        self.survey();
+        self.input_pairs();
+        let _staging_tells = self.original().counts();
     }
 
     /// The input.
@@ -178,12 +157,9 @@ impl CheckedCircuit {
         region.update(|follower| follower.take_checked(page))
     }
 
-    /// The frame, after the unlowered input if there is one.
+    /// What its group holds as the frame.
     pub fn encoded_frame(&self) -> Vec<u8> {
-        let mut frame = Vec::new();
-        (self.unlowered.iter()).for_each(|it| it.encode(&mut frame));
-        self.original().frame.encode(&mut frame);
-        frame
+        StoredFrame::encode(&self.original().baseline, &self.original().frame)
     }
 
     /// The circuit's group, and the records that begin it.
@@ -215,17 +191,23 @@ impl CheckedCircuit {
         Circuit { wires, gates }
     }
 
-    /// Stages a result of `input`, and reads it back. Also returns the counts and the new pairs of qubits.
-    fn stage_circuit(
-        &self,
-        input: &Original,
-        circuit: Circuit,
-    ) -> anyhow::Result<(Staged, Counts, u64)> {
-        let (gates, mut file) = (
-            input.checker.library().gate_set(),
-            Staged::new(self.target.circuit_path()),
-        );
-        let is_new = |&(a, b): &(u32, u32)| !self.survey().pairs.allows(a, b);
+    /// Why the spelt `circuit` must give way to the input, if it must.
+    fn objection_to(&self, circuit: &Circuit) -> anyhow::Result<Option<Unchanged>> {
+        let input = self.original();
+        let objection = input.objection_to(circuit)?;
+        if objection.is_some() || input.directions().first_against(circuit).is_none() {
+            return Ok(objection);
+        }
+        let gains = input.checker.library().gate_set().cost_of(circuit) < input.counts()?.cost();
+        self.has_forgone_a_gain.fetch_or(gains, Ordering::Relaxed);
+        Ok(Some(Unchanged::AgainstADirection))
+    }
+
+    /// Stages a result, and reads it back. Also returns the counts and the new pairs of qubits.
+    fn stage_circuit(&self, circuit: Circuit) -> anyhow::Result<(Staged, Counts, u64)> {
+        let (input, mut file) = (self.original(), Staged::new(self.target.circuit_path()));
+        let gates = input.checker.library().gate_set();
+        let is_new = |&(a, b): &(u32, u32)| !self.input_pairs().allows(a, b);
         let size = circuit.gates.len();
         let (written, (after, pairs)) = join(
             size,
@@ -242,13 +224,6 @@ impl CheckedCircuit {
         let is_off = |&&(a, b): &&(u32, u32)| coupling.is_some_and(|it| !it.allows(a, b));
         if let Some(&(a, b)) = pairs.iter().find(is_off) {
             anyhow::bail!(ProofError::Coupling(a, b));
-        }
-        if let Some([a, b]) = self.original().directions().first_against(&circuit) {
-            anyhow::bail!(
-                "the result has a gate from qubit {a} to {b}, a direction that the device may lack, \
-                 and the library has no rule that turns it round with Clifford gates; add one, or give \
-                 --coupling all"
-            );
         }
         written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
     }
@@ -274,21 +249,15 @@ impl CheckedCircuit {
             circuit
         };
         let directions = self.original().directions();
-        let before = &self.survey().before;
-        let input = (
-            || self.original().circuit(),
-            Cost::new(before.two_qubit, before.gates),
-        );
-        let spelt = file.append(|out| Ok(draft.spell(checker, joined, input, directions, out)?))?;
-        let is_input = spelt.as_ref().is_some_and(|it| it.is_input);
-        if spelt.as_ref().is_some_and(|it| it.forgoes_a_gain) {
-            self.has_forgone_a_gain.store(true, Ordering::Relaxed);
-        }
-        let end = |mut out: &mut dyn std::io::Write| {
-            if is_input {
-                let bare = Spliced::new(&self.original().circuit(), checker.library().gate_set());
-                return Ok(draft.end(bare, out)?);
+        let spelt = file.append(|out| Ok(draft.spell(checker, joined, directions, out)?))?;
+        let write = || {
+            let circuit = spelt.unwrap_or_else(joined);
+            match self.objection_to(&circuit)? {
+                Some(objection) => Ok(Err(objection)),
+                None => self.stage_circuit(circuit).map(Ok),
             }
+        };
+        let end = |mut out: &mut dyn std::io::Write| {
             let mut spliced = line.spliced(self.original());
             for (region, follower) in line.regions.iter().zip(&followers) {
                 let region = (&region.root, follower.ledger(), follower.chosen());
@@ -296,20 +265,12 @@ impl CheckedCircuit {
             }
             Ok(draft.end(spliced, out)?)
         };
-        let size = self.size();
-        let (circuit, proof) = join(
-            size,
-            || self.stage_circuit(self.original(), spelt.map_or_else(joined, |it| it.circuit)),
-            || file.append(end),
-        );
-        let (mut staged, mut proof) = (circuit?, proof?);
-        let cost = Cost::new(staged.1.two_qubit, staged.1.gates);
-        if let Some(input) = self.unlowered().filter(|it| it.cost < cost) {
-            let circuit = Arc::unwrap_or_clone(input.original.circuit());
-            staged = self.stage_circuit(&input.original, circuit)?;
-            (file, proof) = input.stage_proof(self.target.proof_path())?;
-        }
-        let (circuit, after, new_qubit_pairs) = staged;
+        let (circuit, proof) = join(self.size(), write, || file.append(end));
+        let (circuit, after, new_qubit_pairs) = match circuit? {
+            Ok(staged) => staged,
+            Err(objection) => return stage_baseline(&*self.target, objection),
+        };
+        let proof = proof?;
         let length = file.part().map(std::fs::metadata).transpose()?;
         anyhow::ensure!(
             length.is_some_and(|it| it.len() == proof.bytes),
@@ -318,11 +279,7 @@ impl CheckedCircuit {
         Ok(Pair {
             circuit,
             proof: file,
-            figures: Figures {
-                after,
-                new_qubit_pairs,
-                proof,
-            },
+            figures: Figures::new(after, new_qubit_pairs, proof),
         })
     }
 
@@ -350,11 +307,16 @@ impl CheckedCircuit {
         freshness: Freshness,
     ) -> CircuitReport {
         tracing::debug!(name = self.name, "written");
-        let (kept, chosen) = (earlier.is_some(), own.proof.diffs);
+        let (kept, chosen) = (
+            earlier.as_ref().is_some_and(|it| !it.is_checkpoint),
+            own.proof.diffs,
+        );
         let Figures {
             after,
             new_qubit_pairs,
             proof,
+            unchanged,
+            ..
         } = earlier.unwrap_or(own);
         if self.has_forgone_a_gain() {
             tracing::warn!(
@@ -367,9 +329,17 @@ impl CheckedCircuit {
         CircuitReport {
             name: self.name.clone(),
             written: self.original().frame.written(),
-            before: self.survey().before,
+            library: self.original().checker.library().name(),
+            unchanged,
+            before: if proof.steps == 0 && unchanged.is_some() {
+                after
+            } else {
+                self.original()
+                    .counts()
+                    .expect("its result was compared with them")
+            },
             after,
-            coupling: Pairs::of(self.original().coupling.as_ref(), &self.survey().pairs),
+            coupling: Pairs::of(self.original().coupling.as_ref(), self.input_pairs()),
             new_qubit_pairs,
             syndrome_gates: self.original().held.len() as u64,
             diffs: DiffCounts {

@@ -2,6 +2,7 @@
 //!
 //! It trusts no replica, and knows nothing of a batch or its output folder.
 
+mod baseline;
 pub mod blocking;
 mod checked;
 mod line;
@@ -12,8 +13,8 @@ mod readback;
 pub mod regions;
 pub mod stored_frame;
 mod target;
-mod unlowered;
 
+pub use baseline::Baseline;
 pub use checked::CheckedCircuit;
 pub use line::{Buffers, Line, Region};
 pub use original::Original;
@@ -21,4 +22,3 @@ pub use pair::{Figures, Pair};
 pub use proof_writer::ProofWriter;
 pub use readback::stage_checked;
 pub use target::Target;
-pub use unlowered::Unlowered;

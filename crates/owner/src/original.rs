@@ -9,6 +9,8 @@ use regraft_circuit::{Circuit, Coupling, Directions, Frame, Held, Program};
 use regraft_diff::{DiffId, root_id};
 use regraft_store::Root;
 
+use crate::baseline::Baseline;
+
 enum Gates {
     Listed(Arc<Circuit>),
     /// In an eighth of the memory.
@@ -25,6 +27,8 @@ pub struct Original {
     pub coupling: Option<Arc<Coupling>>,
     /// The gates that the search must leave.
     pub held: Held,
+    /// What its result must be no worse than.
+    pub baseline: Baseline,
     /// How many gates it has, once lowered.
     pub size: usize,
     /// The file that it was read from, unless it came from the store.
@@ -44,6 +48,7 @@ impl Original {
             held: Held::default(),
             size: program.circuit.gates.len(),
             source: None,
+            baseline: Baseline::default(),
             root_id: OnceLock::new(),
             directions: OnceLock::new(),
             gates: Mutex::new(Gates::Listed(Arc::new(program.circuit))),

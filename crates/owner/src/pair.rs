@@ -2,7 +2,7 @@
 
 use regraft_check::Summary;
 use regraft_files::Staged;
-use regraft_report::Counts;
+use regraft_report::{Counts, Unchanged};
 
 /// What the report says of a pair of files.
 #[derive(Clone)]
@@ -13,6 +13,23 @@ pub struct Figures {
     pub new_qubit_pairs: u64,
     /// The size of the proof.
     pub proof: Summary,
+    /// Why the circuit is the input, if it stands in for a worse one.
+    pub unchanged: Option<Unchanged>,
+    /// Whether this run has written the pair before.
+    pub is_checkpoint: bool,
+}
+
+impl Figures {
+    /// Those of a result that stands for itself.
+    pub fn new(after: Counts, new_qubit_pairs: u64, proof: Summary) -> Self {
+        Self {
+            after,
+            new_qubit_pairs,
+            proof,
+            unchanged: None,
+            is_checkpoint: false,
+        }
+    }
 }
 
 /// A result that is written, and has no names yet.

@@ -4,7 +4,9 @@
 
 use anyhow::{Context, anyhow, ensure};
 use regraft_check::{MeasurementOrder, ProofError, compare};
-use regraft_circuit::{Circuit, Effects, in_written_order, read_qasm_with_phase, write_qasm};
+use regraft_circuit::{
+    Circuit, Effects, Frame, GateSet, Program, in_written_order, read_qasm_with_phase, write_qasm,
+};
 use regraft_files::{self as files, Staged};
 
 use crate::original::Original;
@@ -28,21 +30,45 @@ pub fn stage_checked(
     } else {
         write(circuit)?;
     }
-    let text = files::read(file.part().expect("it was written"));
-    let text = text.context("cannot read its result back")?;
-    check(text, original, circuit, order).context("its result would not verify, and is not written")
+    let expected = (frame, circuit, library.result_gates());
+    check(read_back(file)?, expected, order)
+        .context("its result would not verify, and is not written")
+}
+
+/// Writes an `input` in these `gates` into `file`: as it is `written` if that is given, and in its own
+/// order. The inner error says that the file does not read as that input.
+pub(crate) fn stage_unlowered(
+    file: &mut Staged,
+    written: Option<Program>,
+    input: &Program,
+    gates: &GateSet,
+) -> anyhow::Result<anyhow::Result<()>> {
+    let Program { frame, circuit } = written.as_ref().unwrap_or(input);
+    file.append(|mut out| Ok(write_qasm(frame, circuit, gates, &mut out)?))?;
+    drop(written);
+    let effects = Effects::of(&input.frame);
+    let order =
+        (effects.has_measurements()).then(|| MeasurementOrder::of(&input.circuit, &effects));
+    Ok(check(
+        read_back(file)?,
+        (&input.frame, &input.circuit, gates),
+        order,
+    ))
+}
+
+fn read_back(file: &Staged) -> anyhow::Result<Vec<u8>> {
+    files::read(file.part().expect("it was written")).context("cannot read its result back")
 }
 
 fn check(
     text: Vec<u8>,
-    original: &Original,
-    circuit: &Circuit,
+    (frame, circuit, gates): (&Frame, &Circuit, &GateSet),
     order: Option<MeasurementOrder>,
 ) -> anyhow::Result<()> {
-    let read = read_qasm_with_phase(&text, original.checker.library().result_gates());
+    let read = read_qasm_with_phase(&text, gates);
     let (read, _) = read.map_err(|error| anyhow!("it cannot be read: {error}"))?;
     drop(text);
-    ensure!(original.frame.matches(&read.frame), ProofError::Frame);
+    ensure!(frame.matches(&read.frame), ProofError::Frame);
     if read.circuit != *circuit {
         compare(circuit, &read.circuit).map_err(ProofError::Output)?;
     }

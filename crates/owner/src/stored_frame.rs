@@ -1,15 +1,21 @@
-//! What a group's root holds as its frame: the unlowered input if there is one, the frame of the lowered
-//! input, and, if that was cut at once, the region of each gate.
+//! What a group's root holds as its frame: the baseline unless it is the lowered input, the frame of the
+//! lowered input, and, if that was cut at once, the region of each gate.
 
 use regraft_circuit::codec::{DecodeError, Reader};
 use regraft_circuit::{Circuit, Frame, Program};
 
-/// Comes before an unlowered input. No frame has this format.
+use crate::baseline::Baseline;
+
+/// Comes before a baseline. No frame has this format.
+const BASELINE_FORMAT: u8 = 129;
+/// Comes before the frame and the circuit that releases up to 0.2.0 stored in its place.
 const UNLOWERED_FORMAT: u8 = 128;
 
 /// See the module.
 pub struct StoredFrame<'a> {
-    /// The input in the declared gates, if that is cheaper than once lowered.
+    /// What a result must be no worse than.
+    pub baseline: Baseline,
+    /// What an earlier release has stored instead: see [`Baseline::of_declared`].
     pub unlowered: Option<Program>,
     /// The frame of the lowered input.
     pub frame: Frame,
@@ -18,22 +24,31 @@ pub struct StoredFrame<'a> {
 }
 
 impl<'a> StoredFrame<'a> {
-    /// Appends an unlowered input, for the frame of the lowered one to follow.
-    pub fn put_unlowered(frame: &Frame, circuit: &Circuit, out: &mut Vec<u8>) {
-        out.push(UNLOWERED_FORMAT);
-        frame.encode(out);
-        circuit.encode(out);
+    /// All but the regions.
+    pub fn encode(baseline: &Baseline, frame: &Frame) -> Vec<u8> {
+        let mut out = Vec::new();
+        if let Some(baseline) = baseline.encoded() {
+            out.push(BASELINE_FORMAT);
+            out.extend(baseline);
+        }
+        frame.encode(&mut out);
+        out
     }
 
     /// Reads any released format.
     pub fn decode(stored: &'a [u8]) -> Result<Self, DecodeError> {
-        let after_mark = stored.strip_prefix(&[UNLOWERED_FORMAT]);
-        let (mut rest, mut unlowered) = (Reader::new(after_mark.unwrap_or(stored)), None);
-        if after_mark.is_some() {
-            let (frame, circuit) = (Frame::decode(&mut rest)?, Circuit::decode(&mut rest)?);
-            unlowered = Some(Program { circuit, frame });
+        let (mut baseline, mut unlowered) = (Baseline::default(), None);
+        let mut rest = Reader::new(stored);
+        match rest.byte()? {
+            BASELINE_FORMAT => baseline = Baseline::decode(&mut rest)?,
+            UNLOWERED_FORMAT => {
+                let (frame, circuit) = (Frame::decode(&mut rest)?, Circuit::decode(&mut rest)?);
+                unlowered = Some(Program { circuit, frame });
+            }
+            _ => rest = Reader::new(stored),
         }
         Ok(Self {
+            baseline,
             unlowered,
             frame: Frame::decode(&mut rest)?,
             regions: rest,

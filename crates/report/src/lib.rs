@@ -3,7 +3,6 @@
 mod html;
 mod words;
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 pub use html::render_html;
@@ -23,7 +22,7 @@ pub struct Report {
     pub version: u32,
     /// The name by which `fetch` finds the job. Absent without a cluster.
     pub job: Option<String>,
-    /// The ID of the rule library.
+    /// The ID of the rule library, or of the one that most circuits had.
     pub library: String,
     /// The parts of the search that it could not support.
     pub stages_off: Vec<StageOff>,
@@ -95,6 +94,18 @@ pub struct Counts {
     pub non_clifford: NonClifford,
 }
 
+/// How the best result is worse than its input, which is written instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unchanged {
+    /// It has more two-qubit gates.
+    MoreTwoQubitGates,
+    /// It removes no two-qubit or T gate, and has more gates or a greater depth.
+    LargerOrDeeper,
+    /// It has a gate in a direction that the device may lack, which the library cannot turn round.
+    AgainstADirection,
+}
+
 /// The pairs of qubits that a result was allowed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -149,12 +160,16 @@ pub enum StopReason {
 pub struct CircuitReport {
     /// The input's file name.
     pub name: String,
+    /// The name of its library if that is built in, and else the ID.
+    pub library: String,
     /// The input as written.
     pub written: WrittenCounts,
     /// The input, lowered into the library's gates.
     pub before: Counts,
     /// The result.
     pub after: Counts,
+    /// Why the result is the input, if the best that was found is worse.
+    pub unchanged: Option<Unchanged>,
     /// The pairs of qubits that the result was allowed.
     pub coupling: Pairs,
     /// Pairs of qubits that share a gate in the result, and none in the input.
@@ -223,13 +238,14 @@ impl Counts {
         }
     }
 
+    /// What results are ranked by.
+    pub fn cost(&self) -> Cost {
+        Cost::new(self.two_qubit, self.gates)
+    }
+
     /// Counts a lowered input as a result would be spelt, but with every rotation that it came with.
     pub fn of_input(circuit: &Circuit, library: &Library, directions: &Directions) -> Self {
-        // A lowered swap may go against a map.
-        let written = match directions.first_against(circuit) {
-            Some(_) => Cow::Owned(library.spell(circuit, directions, |_, _| {})),
-            None => library.spelt(circuit),
-        };
+        let written = library.written(circuit, directions);
         Self {
             non_clifford: NonClifford::of(circuit, library.gate_set()),
             ..Self::of(&written, library.gate_set())

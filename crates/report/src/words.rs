@@ -1,6 +1,8 @@
 //! The sentences that the summary and `report.html` share.
 
-use crate::{CircuitReport, Pairs, Report};
+use regraft_rules::Library;
+
+use crate::{CircuitReport, Pairs, Report, Unchanged};
 
 /// A sentence names at most this many circuits.
 const NAMES_SHOWN: usize = 5;
@@ -21,7 +23,9 @@ pub fn grouped(number: impl Into<i128>) -> String {
 impl CircuitReport {
     /// Whether the result has more two-qubit gates than the file, which had no wider ones.
     fn rose(&self) -> bool {
-        self.written.wider == 0 && self.after.two_qubit > self.written.two_qubit as i64
+        self.unchanged.is_none()
+            && self.written.wider == 0
+            && self.after.two_qubit > self.written.two_qubit as i64
     }
 }
 
@@ -33,12 +37,24 @@ impl Report {
         let (before, after) = (totals.two_qubit_before, totals.two_qubit_after);
         let (written, wider) = (totals.two_qubit_written as i64, totals.wider_written);
         let cut = 100.0 * (before - after) as f64 / before.max(1) as f64;
-        let rose = !self.is_weighted && wider == 0 && after > written;
+        let rose = !self.is_weighted
+            && wider == 0
+            && after > written
+            && self.circuits.iter().all(|it| it.unchanged.is_none());
         let (lowered, left) = (grouped(before), grouped(after));
         let mut text = if self.is_weighted {
             format!("{lowered} -> {left} in the library's costs ({cut:.1}% less)")
         } else if wider == 0 && written == before {
             format!("{lowered} -> {left} two-qubit gates ({cut:.1}% fewer)")
+        } else if self
+            .circuits
+            .iter()
+            .all(|it| it.unchanged == Some(Unchanged::MoreTwoQubitGates))
+        {
+            format!(
+                "{0} -> {0} two-qubit gates, which would lower to {lowered}",
+                grouped(written)
+            )
         } else {
             let wide = match wider {
                 0 => String::new(),
@@ -69,6 +85,17 @@ impl Report {
         let remarks = [
             self.naming("more two-qubit gates than were written", |circuit| {
                 is_batch && !self.is_weighted && circuit.rose()
+            }),
+            self.naming(
+                "returned as written, since the best result has more two-qubit gates (name a library with --rules to get it)",
+                |circuit| circuit.unchanged == Some(Unchanged::MoreTwoQubitGates),
+            ),
+            self.naming(
+                "returned unchanged, since the best result removes no two-qubit or T gate and is larger or deeper",
+                |circuit| circuit.unchanged == Some(Unchanged::LargerOrDeeper),
+            ),
+            self.naming("in a device's gates", |circuit| {
+                Library::builtin_names().skip(1).any(|name| name == circuit.library)
             }),
             self.naming("kept on their own qubit pairs", |circuit| {
                 circuit.coupling == Pairs::Input

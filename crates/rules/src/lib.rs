@@ -34,5 +34,5 @@ pub use library::{Library, LibraryError, LibraryId, MAX_RULES};
 pub use needs::needed_rules;
 pub use normal::{NoRule, Normaliser};
 pub use rule::{MAX_GATES, MAX_WIRES, Pattern, Rule, RuleIx, Step};
-pub use source::{MAX_TEXT_BYTES, from_file, generate_from};
+pub use source::{MAX_TEXT_BYTES, RulesChoice, from_file, generate_from};
 pub use support::StageOff;

@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use regraft_circuit::{Circuit, GateSet, Kind};
+use regraft_circuit::{Circuit, GateSet, Kind, Vocabulary};
 
 use crate::header::Header;
 use crate::lemma::Appendix;
@@ -52,7 +52,7 @@ pub enum LibraryError {
 pub struct LibraryId(pub [u8; 16]);
 
 impl LibraryId {
-    fn of(text: &blake3::Hasher) -> Self {
+    pub(crate) fn of(text: &blake3::Hasher) -> Self {
         let mut id = Self([0; 16]);
         text.finalize_xof().fill(&mut id.0);
         id
@@ -79,6 +79,8 @@ pub struct Library {
     /// How much of `text` comes before the appendix, and the hash of that.
     listed_text: (usize, LibraryId),
     id: LibraryId,
+    /// [`Library::listed`], if that is another and has been asked for.
+    listed: OnceLock<Arc<Library>>,
     /// The rule or lemma for each need, once one has been asked for.
     pub(crate) needs: OnceLock<Vec<Option<RuleIx>>>,
 }
@@ -120,6 +122,7 @@ impl Library {
             listed_text: (text.len(), id),
             text,
             id,
+            listed: OnceLock::new(),
             needs: OnceLock::new(),
         })
     }
@@ -149,14 +152,19 @@ impl Library {
             appendix,
             text,
             listed_text: self.listed_text,
+            listed: OnceLock::new(),
             needs: OnceLock::new(),
         })
     }
 
     /// The library as its user lists it, with no lemma.
     pub fn listed(self: &Arc<Self>) -> Arc<Library> {
-        self.edition(self.listed_id())
-            .expect("a library starts with its listed rules")
+        let edition =
+            || (self.edition(self.listed_id())).expect("a library starts with its listed rules");
+        match self.id == self.listed_id() {
+            true => self.clone(),
+            false => self.listed.get_or_init(edition).clone(),
+        }
     }
 
     /// The ID of [`Library::listed`].
@@ -251,6 +259,17 @@ impl Library {
     /// inputs are [lowered for the search](Library::is_lowered_for_search).
     pub fn result_gates(&self) -> &GateSet {
         &self.result_gates
+    }
+
+    /// Whether a file in these `gates` is written for the declared ones, and yet is searched in others.
+    pub fn respells(&self, gates: &Vocabulary) -> bool {
+        let is_declared = |name| {
+            self.gate_set
+                .kind(name)
+                .is_some_and(|it| self.header.is_declared(it))
+        };
+        let is_for_device = is_declared("sx") && gates.device_entangler().is_some_and(is_declared);
+        self.is_lowered_for_search() && (is_for_device || gates.is_within(&self.result_gates))
     }
 
     /// Whether an input may cost less in the [declared gates](Library::result_gates) than once it is

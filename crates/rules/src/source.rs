@@ -5,7 +5,9 @@ use std::io::{self, Read};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use crate::{Library, LibraryError, generate};
+use regraft_circuit::Vocabulary;
+
+use crate::{Library, LibraryError, LibraryId, generate};
 
 /// The most bytes in a file of rules.
 pub const MAX_TEXT_BYTES: usize = 256 << 20;
@@ -15,6 +17,7 @@ struct Builtin {
     name: &'static str,
     recipe: &'static str,
     text: &'static str,
+    id: OnceLock<LibraryId>,
     loaded: OnceLock<Arc<Library>>,
     with_lemmas: OnceLock<Arc<Library>>,
 }
@@ -25,6 +28,7 @@ macro_rules! builtin {
             name: $name,
             recipe: include_str!(concat!("../libraries/", $name, ".recipe")),
             text: include_str!(concat!("../libraries/", $name, ".rules")),
+            id: OnceLock::new(),
             loaded: OnceLock::new(),
             with_lemmas: OnceLock::new(),
         }
@@ -32,10 +36,11 @@ macro_rules! builtin {
 }
 
 /// The default comes first.
-static BUILTINS: [Builtin; 3] = [
+static BUILTINS: [Builtin; 4] = [
     builtin!("h-x-rz-cx"),
     builtin!("rz-sx-x-cz"),
     builtin!("rz-sx-x-ecr"),
+    builtin!("rz-sx-x-cx"),
 ];
 
 impl Builtin {
@@ -43,6 +48,18 @@ impl Builtin {
         BUILTINS
             .iter()
             .find(|builtin| name.as_os_str() == builtin.name)
+    }
+
+    /// Its text is canonical, so this takes no parsing.
+    fn id(&self) -> LibraryId {
+        *(self.id).get_or_init(|| LibraryId::of(blake3::Hasher::new().update(self.text.as_bytes())))
+    }
+
+    /// The one that is the library `id`, or a later edition of it.
+    fn with_edition(id: LibraryId) -> Option<&'static Self> {
+        let is_it = |it: &&Self| it.id() == id;
+        let has_it = |it: &&Self| it.library().edition(id).is_some();
+        (BUILTINS.iter().find(is_it)).or_else(|| BUILTINS.iter().find(has_it))
     }
 
     fn library(&self) -> Arc<Library> {
@@ -56,6 +73,62 @@ impl Builtin {
     }
 }
 
+/// How each circuit gets its library. A built-in one is loaded when it is first asked for.
+#[derive(Clone, Debug, Default)]
+pub enum RulesChoice {
+    /// The built-in library for a device's gates if the circuit is written in those, and else the default.
+    #[default]
+    Auto,
+    /// This one, whatever the circuit.
+    Named(Arc<Library>),
+}
+
+impl RulesChoice {
+    /// What a `--rules` argument stands for. A named library has no lemmas yet.
+    pub fn resolve(argument: &Path) -> Result<Self, LibraryError> {
+        match argument.as_os_str() == "auto" {
+            true => Ok(Self::Auto),
+            false => Library::resolve(Some(argument)).map(Self::Named),
+        }
+    }
+
+    /// The same for a search, which needs [lemmas](Library::with_lemmas).
+    pub fn with_lemmas(self) -> Self {
+        match self {
+            Self::Auto => Self::Auto,
+            Self::Named(library) => Self::Named(library.with_lemmas().into()),
+        }
+    }
+
+    /// The library by which a circuit in these gates is searched.
+    pub fn for_circuit(&self, gates: &Vocabulary) -> Arc<Library> {
+        let for_device = |gate| Builtin::named(format!("rz-sx-x-{gate}").as_ref());
+        match self {
+            Self::Auto => (gates.device_entangler().and_then(for_device))
+                .unwrap_or(&BUILTINS[0])
+                .library_with_lemmas(),
+            Self::Named(library) => library.clone(),
+        }
+    }
+
+    /// The one among [those](RulesChoice::for_circuit) that has the [edition](Library::edition) `id`.
+    pub fn with_edition(&self, id: LibraryId) -> Option<Arc<Library>> {
+        match self {
+            Self::Auto => Builtin::with_edition(id).map(Builtin::library_with_lemmas),
+            Self::Named(library) => (id == library.listed_id() || library.edition(id).is_some())
+                .then(|| library.clone()),
+        }
+    }
+
+    /// The library by which to check a proof that names the library `id`, if it names any.
+    pub fn for_proof(&self, id: Option<LibraryId>) -> Arc<Library> {
+        match self {
+            Self::Auto => (id.and_then(Builtin::with_edition).unwrap_or(&BUILTINS[0])).library(),
+            Self::Named(library) => library.clone(),
+        }
+    }
+}
+
 impl Library {
     /// The built-in library for `h`, `x`, `rz` and `cx`, [with lemmas](Library::with_lemmas).
     pub fn builtin() -> Arc<Library> {
@@ -65,6 +138,12 @@ impl Library {
     /// The names of the built-in libraries, the default first.
     pub fn builtin_names() -> impl Iterator<Item = &'static str> {
         BUILTINS.iter().map(|builtin| builtin.name)
+    }
+
+    /// Its name if it is built in, and else the ID of its listed rules.
+    pub fn name(&self) -> String {
+        let builtin = BUILTINS.iter().find(|it| it.id() == self.listed_id());
+        builtin.map_or_else(|| self.listed_id().to_string(), |it| it.name.into())
     }
 
     /// The built-in library with this name, as it is listed.

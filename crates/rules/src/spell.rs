@@ -219,6 +219,14 @@ impl Library {
         }
     }
 
+    /// The same, turned to `directions`. A lowered swap may go against those.
+    pub fn written<'a>(&self, circuit: &'a Circuit, directions: &Directions) -> Cow<'a, Circuit> {
+        match directions.first_against(circuit) {
+            Some(_) => Cow::Owned(self.spell(circuit, directions, |_, _| {})),
+            None => self.spelt(circuit),
+        }
+    }
+
     /// The rules and lemmas that [`Library::spell`] may use. With fewer it would leave more gates.
     pub fn spelling_rules(&self) -> impl Iterator<Item = RuleIx> {
         let unfoldings = self.header.unfoldings();

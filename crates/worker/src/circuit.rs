@@ -15,6 +15,7 @@ use regraft_job::link::{Need, StewardLink};
 use regraft_job::pace::turn_ms;
 use regraft_job::protocol::{Answer, Ask, Experience, FeedCursor, FeedPage, Grant, Quote};
 use regraft_node::{Client, GroupSpec};
+use regraft_rules::LibraryId;
 use regraft_search::Memory;
 use regraft_steward::untouched_rate;
 use regraft_store::Record;
@@ -40,6 +41,9 @@ const LATE_TILE_LIFE: Duration = Duration::from_secs(5);
 /// memory while the circuit's replicas are away.
 const MAX_UNSAVED: usize = 4;
 
+/// A group whose notes hold rewrites, and their library once that is known.
+type RewriteHolder = (GroupSpec, Arc<tokio::sync::OnceCell<Option<LibraryId>>>);
+
 /// A job that has been announced.
 pub(crate) struct OpenJob {
     pub id: Arc<str>,
@@ -51,9 +55,9 @@ pub(crate) struct OpenJob {
     /// The latest reading of its time that its client has saved.
     pub client_ms: AtomicU64,
     /// The groups that hold the rewrites that the job starts from.
-    pub rewrite_holders: Mutex<Vec<GroupSpec>>,
-    /// Set once those have been asked for.
-    pub primed: AtomicBool,
+    pub rewrite_holders: Mutex<Vec<RewriteHolder>>,
+    /// The libraries for which those have been asked for.
+    pub primed: Mutex<HashSet<LibraryId>>,
 }
 
 impl OpenJob {
@@ -71,7 +75,7 @@ impl OpenJob {
             closed: AtomicBool::new(false),
             end_ms: AtomicU64::new(0),
             rewrite_holders: Mutex::default(),
-            primed: AtomicBool::new(false),
+            primed: Mutex::default(),
         }
     }
 }
@@ -145,7 +149,9 @@ impl CircuitHandle {
         // A job's gates are guessed from the sizes of its files.
         let is_alone = part.job_circuits <= 1 && !entry.name.contains('/');
         if entry.has_rewrites {
-            job.rewrite_holders.lock().push(entry.spec.clone());
+            job.rewrite_holders
+                .lock()
+                .push((entry.spec.clone(), Arc::default()));
         }
         Self {
             job,

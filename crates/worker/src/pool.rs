@@ -11,7 +11,7 @@ use regraft_job::announcement::Announcement;
 use regraft_job::learned;
 use regraft_job::protocol::{Ask, Term, WORKERS_READING};
 use regraft_node::{Client, GroupSpec, Host, NodeName, Reading};
-use regraft_rules::Library;
+use regraft_rules::{Library, LibraryId};
 use regraft_search::Memory;
 use regraft_steward::Stewards;
 use regraft_store::{Libraries, Root, Wire};
@@ -339,18 +339,23 @@ impl WorkerPool {
         Ok(memories.entry(root.library).or_insert(known).clone())
     }
 
-    /// Learns the rewrites that the client sent with the job, once, from any group that has them.
+    /// Learns the rewrites that the client sent with the job, once for each library, from any group
+    /// that has them.
     async fn prime(&self, circuit: &CircuitHandle, setting: &Setting) {
-        if circuit.job.primed.load(Relaxed) {
+        let (job, library) = (&circuit.job, setting.checker.library().id());
+        if job.primed.lock().contains(&library) {
             return;
         }
-        let holders = circuit.job.rewrite_holders.lock().clone();
-        let Some(holder) = rand::seq::IteratorRandom::choose(holders.iter(), &mut rand::rng())
-        else {
-            return;
-        };
-        if !circuit.job.primed.swap(true, Relaxed) {
-            let client = self.client.with_patience(Duration::from_secs(5));
+        let client = self.client.with_patience(Duration::from_secs(5));
+        let mut holders = job.rewrite_holders.lock().clone();
+        rand::seq::SliceRandom::shuffle(&mut holders[..], &mut rand::rng());
+        for (holder, its_library) in &holders {
+            let ask = async || Some(LibraryId(client.root(holder).await.ok()?.library));
+            if *its_library.get_or_init(ask).await != Some(library) {
+                continue;
+            } else if !job.primed.lock().insert(library) {
+                return;
+            }
             let mut notes = client.notes(holder).await.unwrap_or_default();
             notes.retain(|note| Term::from_note(note).is_none());
             let Setting {
@@ -362,6 +367,7 @@ impl WorkerPool {
                     .for_each(|rewrite| memory.learn(rewrite))
             };
             let _panicked = tokio::task::spawn_blocking(learn).await;
+            return;
         }
     }
 

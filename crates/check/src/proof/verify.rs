@@ -6,7 +6,7 @@ use hashbrown::HashSet;
 use regraft_circuit::codec::Reader;
 use regraft_circuit::{Angle, Circuit, Cost, Coupling, Effects, Kind, Program};
 use regraft_diff::root_id;
-use regraft_rules::Library;
+use regraft_rules::{Library, LibraryId};
 
 use super::ProofError;
 use super::format::{Placement, ProofFile, decode_sides, total};
@@ -57,6 +57,11 @@ pub(super) struct Placer<'a> {
     placements: Vec<u64>,
     ready: Vec<Option<Ready>>,
     ready_gates: usize,
+}
+
+/// The listed library that a proof names, if it can be read.
+pub fn library_of(proof: &[u8]) -> Option<LibraryId> {
+    Some(ProofFile::read(proof).ok()?.listed())
 }
 
 /// The edition of `library` that a proof names, or else `library` itself.

@@ -53,16 +53,6 @@ pub struct Draft {
     written: Written,
 }
 
-/// The circuit to hand out.
-pub struct Spelling {
-    /// In the declared gates.
-    pub circuit: Circuit,
-    /// Whether it is the input's, so that the proof must have no diffs.
-    pub is_input: bool,
-    /// Whether it is the input's only because a gate of a cheaper circuit cannot be turned round.
-    pub forgoes_a_gain: bool,
-}
-
 #[derive(Clone)]
 struct Written {
     library: Arc<Library>,
@@ -157,51 +147,28 @@ impl Draft {
     /// If the search worked in gates that the library only defines, spells the `circuit` that the diffs
     /// lead to in the declared ones, and writes the steps. Likewise if it has gates that go against
     /// `directions`, which are turned round. The result is then the circuit to hand out.
-    ///
-    /// If that would cost more than the `input` does, or a gate cannot be turned, it is the input, and no
-    /// diff is to be placed.
     pub fn spell(
         &mut self,
         checker: &Checker,
         circuit: impl FnOnce() -> Circuit,
-        (input, input_cost): (impl FnOnce() -> Arc<Circuit>, Cost),
         directions: &Directions,
         mut out: impl Write,
-    ) -> io::Result<Option<Spelling>> {
+    ) -> io::Result<Option<Circuit>> {
         let written = &mut self.written;
         let is_lowered = written.library.is_lowered_for_search();
         if !is_lowered && directions.is_empty() {
             return Ok(None);
         }
-        let as_it_is = |circuit, is_input, forgoes_a_gain| {
-            Ok(Some(Spelling {
-                circuit,
-                is_input,
-                forgoes_a_gain,
-            }))
-        };
         let circuit = circuit();
         if !is_lowered && directions.first_against(&circuit).is_none() {
-            return as_it_is(circuit, false, false);
+            return Ok(Some(circuit));
         }
-        let mut spelt = spell(checker, &circuit, directions)?;
-        let cost = written.library.gate_set().cost_of(&spelt.circuit);
-        let is_against = directions.first_against(&spelt.circuit).is_some();
-        let is_input = cost > input_cost || is_against;
-        let forgoes_a_gain = cost < input_cost && is_against;
-        if is_input {
-            let input = input();
-            // A definition may have reversed the input's own gates.
-            if !is_lowered && directions.first_against(&input).is_none() {
-                return as_it_is(Arc::unwrap_or_clone(input), true, forgoes_a_gain);
-            }
-            spelt = spell(checker, &input, directions)?;
-        }
+        let spelt = spell(checker, &circuit, directions)?;
         written.rewrites(&[], &mut out)?;
         written.emit(&spelt.blocks, &mut out)?;
         written.used.extend(spelt.used);
         written.steps += spelt.steps;
-        as_it_is(spelt.circuit, is_input, forgoes_a_gain)
+        Ok(Some(spelt.circuit))
     }
 
     /// Writes the diffs, which this draft must have placed, and the proof's end.

@@ -7,6 +7,7 @@ use super::modifier::Modifier;
 use super::pairs::Pairs;
 use super::spelling::Spelling;
 use super::standard::{WRITTEN_ECR, is_included};
+use super::vocabulary::Makeup;
 use super::{Version, comma_list};
 use crate::real::{Real, RealError};
 
@@ -31,6 +32,7 @@ pub(super) struct Definition {
     pub depth: u32,
     /// Whether it is, or calls, a standard gate on three qubits or more.
     pub has_wide_gate: bool,
+    pub makeup: Makeup,
     /// Whether its file has it just as [`Definition::text`] would write it. It then stays so.
     pub is_plain: bool,
     /// Whether it is copied, or calls a gate that is.
@@ -208,6 +210,7 @@ impl Definition {
         };
         Definition {
             idle: body.idle(qubits),
+            makeup: Makeup::of(name, qubits, &body),
             has_gphase,
             name: name.to_owned(),
             parameters,
@@ -234,6 +237,10 @@ impl Definition {
         let has_wide_gate = self.qubits > 2 && matches!(self.body, Body::Calls(_));
         Definition {
             origin,
+            makeup: match origin {
+                Origin::Standard(position) => self.makeup.at(position),
+                _ => self.makeup,
+            },
             has_wide_gate,
             idle: Vec::new(),
             has_gphase: matches!(self.body, Body::GlobalPhase),

@@ -36,15 +36,20 @@ mod standard;
 mod statement;
 mod subscript;
 mod verbatim;
+mod vocabulary;
 mod writer;
 
 pub use effects::{Effect, Effects};
 pub use frame::{Frame, Program, WrittenCounts};
 pub(crate) use lexer::is_identifier;
 pub use outline::WrittenDirections;
-pub use reader::{read_input, read_input_within, read_qasm, read_qasm_with_phase};
+pub use reader::{
+    read_as_written, read_input, read_input_within, read_qasm, read_qasm_with_phase,
+    read_with_vocabulary, written_extent,
+};
 pub(crate) use routes::Routes;
 pub(crate) use standard::standard_signature;
+pub use vocabulary::Vocabulary;
 pub use writer::write_qasm;
 
 /// A version of OpenQASM.

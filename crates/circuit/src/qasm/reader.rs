@@ -1,5 +1,6 @@
 //! Reads a file, statement by statement, into a lowered circuit and its frame.
 
+mod as_written;
 mod finish;
 mod integers;
 mod pieces;
@@ -11,6 +12,8 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use smallvec::SmallVec;
 
+use as_written::CallMeter;
+pub use as_written::{read_as_written, read_with_vocabulary, written_extent};
 use integers::Integers;
 use used::UsedQubits;
 
@@ -27,9 +30,10 @@ use super::registers::{Operand, Registers, rounds};
 use super::scope::{Scope, check_qubits};
 use super::statement::{Statement, StatementReader, begins_with_bits};
 use super::verbatim::{Copier, Copy};
+use super::vocabulary::Vocabulary;
 use super::{QasmError, Result, Version};
 use crate::real::Function;
-use crate::{Angle, AngleSum, Circuit, Gate, GateSet};
+use crate::{Angle, AngleSum, Circuit, Extent, Gate, GateSet};
 
 /// Reads OpenQASM 2, or OpenQASM 3, and lowers it to the gates of `gate_set`.
 pub fn read_qasm(source: &[u8], gate_set: &GateSet) -> Result<Program> {
@@ -39,15 +43,18 @@ pub fn read_qasm(source: &[u8], gate_set: &GateSet) -> Result<Program> {
 /// As [`read_qasm`], for a file that is to get a result. Also refuses the names that the language
 /// forbids, those that would clash in the result, and more long angles than a search can hold.
 pub fn read_input(source: &[u8], gate_set: &GateSet) -> Result<Program> {
-    read(source, gate_set, Purpose::Input, MAX_GATES)?.into_input()
+    Ok(read(source, gate_set, Purpose::Input, MAX_GATES)?
+        .into_input()?
+        .0)
 }
 
 /// As [`read_input`], with memory for only so many gates. Gives `None` as soon as it needs more `room`.
+/// Also says which gates the file is written in.
 pub fn read_input_within(
     source: &[u8],
     gate_set: &GateSet,
     room: usize,
-) -> Result<Option<Program>> {
+) -> Result<Option<(Program, Vocabulary)>> {
     match read(source, gate_set, Purpose::Input, room) {
         Err(error) if lacks_room(&error) => Ok(None),
         reading => reading?.into_input().map(Some),
@@ -69,19 +76,24 @@ enum Purpose {
     Circuit,
     Input,
     Phase,
+    AsWritten,
+    Extent,
 }
 
 /// All that reading a file finds.
 struct Reading {
     program: Program,
     phase: Angle,
+    vocabulary: Vocabulary,
+    /// That of its calls, if they were measured.
+    extent: Extent,
     /// Why the file can have no valid result.
     clash: Option<QasmError>,
 }
 
 impl Reading {
-    fn into_input(self) -> Result<Program> {
-        self.clash.map_or(Ok(self.program), Err)
+    fn into_input(self) -> Result<(Program, Vocabulary)> {
+        self.clash.map_or(Ok((self.program, self.vocabulary)), Err)
     }
 }
 
@@ -110,6 +122,8 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Res
             (reader.registers, reader.aliasing) = (registers, aliasing);
             reader.integers = Integers::new(may_be_brakets);
             reader.limit_long_angles(most_long_angle_bytes);
+            reader.keeps_calls = purpose == Purpose::AsWritten;
+            reader.lowered.meter = (purpose == Purpose::Extent).then(CallMeter::default);
             reader.read_all(text, &mut cursor)?;
             // A result declares its registers first, and must be read just as its input is.
             let has_missed_a_register =
@@ -205,6 +219,9 @@ struct Lowered {
     phase: AngleSum,
     written: WrittenCounts,
     has_wide_gate: bool,
+    vocabulary: Vocabulary,
+    /// Is there if the calls are measured.
+    meter: Option<CallMeter>,
     long_angle_bytes: usize,
 }
 
@@ -234,6 +251,8 @@ pub(super) struct Reader<'a> {
     pub declarations: Vec<String>,
     /// Indexed by a hash of the head.
     recent: Vec<Recent<'a>>,
+    /// Whether calls stay as they are written.
+    keeps_calls: bool,
     calls_expanded: u64,
     /// How many of the last statements were calls that made no fence.
     calls_in_a_row: u64,
@@ -287,6 +306,7 @@ impl<'a> Reader<'a> {
             namespace: Namespace::default(),
             declarations: Vec::new(),
             recent: vec![empty; slots.min(MAX_SLOTS)],
+            keeps_calls: false,
             calls_expanded: 0,
             calls_in_a_row: 0,
             most_gates: MAX_GATES,
@@ -417,6 +437,10 @@ impl<'a> Reader<'a> {
             .template
             .fill(self.gate_set, &gate, &arguments)
             .map_err(|error| cursor.error(error))?;
+        if self.keeps_calls {
+            let kept = (recent.template).keep_as_written(self.gate_set, &gate, &arguments);
+            kept.map_err(|error| cursor.error(error))?;
+        }
         self.calls_expanded += gate.calls;
         if self.calls_expanded > MAX_CALLS_IN_FILE {
             let cause = format!(
@@ -477,9 +501,14 @@ impl<'a> Reader<'a> {
             if is_bare {
                 self.used.add(gate, template, &wires);
             }
-            (self.lowered)
-                .append(template, &wires, &self.registers, (cursor.version, is_bare))
+            let (first, lowered) = (self.lowered.gates.len(), &mut self.lowered);
+            (lowered.append(template, &wires, &self.registers, (cursor.version, is_bare)))
                 .map_err(|error| cursor.error(error))?;
+            let two_qubit = || template.gates.iter().filter(|it| it.arity() == 2).count();
+            lowered.vocabulary.note(gate, two_qubit);
+            if let Some(meter) = &mut lowered.meter {
+                meter.add(&lowered.gates, first, &wires);
+            }
         }
         self.calls_in_a_row = (calls + 1) * u64::from(template.fences.is_empty());
         Ok(())

@@ -108,12 +108,11 @@ async fn a_cut_circuit_without_its_first_round_has_no_fresh_best() {
     let (client, empty) = (host.client(), Arc::new(Circuit::new(input.circuit.wires)));
     let root = client.root(&world.home).await.unwrap();
     let of_cut = client.blobs(&world.home, &root.frame).await.unwrap();
-    let mut unlowered = Vec::new();
-    regraft_owner::stored_frame::StoredFrame::put_unlowered(
-        &input.frame,
-        &input.circuit,
-        &mut unlowered,
-    );
+    // As release 0.2.0 stored it.
+    let mut unlowered = vec![128];
+    input.frame.encode(&mut unlowered);
+    input.circuit.encode(&mut unlowered);
+
     for (frame, is_stale) in [(following.subject.encoded_frame(), false), (of_cut, true)] {
         for frame in [[&unlowered[..], &frame].concat(), frame] {
             let home = world.site.found("b.qasm", &empty, &frame).await.unwrap();

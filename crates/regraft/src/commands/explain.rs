@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use regraft_check::{
-    Checker, ProofError, edition_for, explain, explain_lemma, lowering_for, proofs_in,
+    Checker, ProofError, edition_for, explain, explain_lemma, library_of, lowering_for, proofs_in,
 };
-use regraft_rules::Library;
+use regraft_rules::RulesChoice;
 
 use super::verify::{EXIT_INVALID, complain};
 use crate::arguments::{lower, read_file};
@@ -25,16 +25,17 @@ pub struct Args {
     /// Show the steps of this lemma instead, by the number that a diff's steps give it
     #[arg(long, value_name = "N", conflicts_with = "diff")]
     lemma: Option<u32>,
-    /// The rule library that the job used: a file, or the name of a built-in one
-    #[arg(long, value_name = "FILE")]
-    rules: Option<PathBuf>,
+    /// The rule library that the job used: a file, or the name of a built-in one. With `auto`, the
+    /// built-in one that the proof names
+    #[arg(long, value_name = "FILE|NAME|auto", default_value = "auto")]
+    rules: PathBuf,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let library = Library::resolve(args.rules.as_deref())?;
+    let rules = RulesChoice::resolve(&args.rules)?;
     let file = read_file(&args.proof)?;
     let proof = proofs_in(&file).next().unwrap_or_default();
-    let library = edition_for(library, proof);
+    let library = edition_for(rules.for_proof(library_of(proof)), proof);
     let (source, lowering) = (read_file(&args.input)?, lowering_for(&library, proof));
     let checker = Checker::new(library);
     let (input, _) = lower(&args.input, &source, lowering.gate_set())?;

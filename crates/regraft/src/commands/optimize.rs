@@ -11,7 +11,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use regraft_client::{Limit, Options, Place, Standing, Syndromes};
 use regraft_node::Cluster;
 use regraft_report::Report;
-use regraft_rules::Library;
+use regraft_rules::{Library, RulesChoice};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -39,9 +39,10 @@ pub struct Args {
     /// Instead of a time: tries for each circuit, such as 20M, with results that repeat byte for byte
     #[arg(long, value_name = "N", value_parser = parse_count, conflicts_with_all = ["time", "cluster"])]
     tries: Option<usize>,
-    /// A rule library: a file, or the name of a built-in one
-    #[arg(long, value_name = "FILE")]
-    rules: Option<PathBuf>,
+    /// A rule library: a file, or the name of a built-in one. With `auto`, a circuit in a device's gates
+    /// comes back in them, and none comes back worse than it was written
+    #[arg(long, value_name = "FILE|NAME|auto", default_value = "auto")]
+    rules: PathBuf,
     /// Run on the cluster that this file describes
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
@@ -167,7 +168,7 @@ async fn see_through(
     let loading = async {
         // Only a file can stall or be huge. A built-in library is late just if the machine is busy.
         let (rules, began) = (args.rules.clone(), Instant::now());
-        let builtin = spawn_blocking(move || load_builtin(rules.as_deref())).await?;
+        let builtin = spawn_blocking(move || load_builtin(&rules)).await?;
         let left = time.unwrap_or(MAX_TIME).saturating_sub(began.elapsed());
         let rest = spawn_blocking(move || load(args, builtin, threads));
         let loaded = timeout(left.max(LEAST_LOADING_TIME), rest).await;
@@ -183,25 +184,21 @@ async fn see_through(
     Ok((report, signals.is_finished()))
 }
 
-/// The library that `rules` names, with its lemmas, unless that is a file.
-fn load_builtin(rules: Option<&Path>) -> Option<Library> {
-    let library = match rules {
-        Some(name) => Library::named(name.to_str()?)?,
-        None => Library::builtin().listed(),
-    };
-    Some(library.with_lemmas())
+/// The choice that `rules` stands for, with its lemmas, unless that is a file.
+fn load_builtin(rules: &Path) -> Option<RulesChoice> {
+    Some(RulesChoice::Named(Library::named(rules.to_str()?)?).with_lemmas())
 }
 
 /// Reads the files that the options name.
-fn load(args: Args, builtin: Option<Library>, threads: usize) -> anyhow::Result<Options> {
-    let library = match builtin {
-        Some(library) => library,
-        None => Library::resolve(args.rules.as_deref())?.with_lemmas(),
+fn load(args: Args, builtin: Option<RulesChoice>, threads: usize) -> anyhow::Result<Options> {
+    let rules = match builtin {
+        Some(rules) => rules,
+        None => RulesChoice::resolve(&args.rules)?.with_lemmas(),
     };
     let options = Options {
         inputs: args.inputs,
         out: args.out,
-        library: library.into(),
+        rules,
         place: match &args.cluster {
             Some(path) => Place::Cluster(Box::new(Cluster::load(path)?)),
             None => Place::Here,
@@ -217,8 +214,10 @@ fn load(args: Args, builtin: Option<Library>, threads: usize) -> anyhow::Result<
         force: args.force,
         regions: args.regions,
     };
-    let stages_off = options.library.stages_off();
-    if !stages_off.is_empty() {
+    if let RulesChoice::Named(library) = &options.rules
+        && let stages_off = library.stages_off()
+        && !stages_off.is_empty()
+    {
         let stages = super::rules::list_stages_off(&stages_off);
         display::note(format_args!(
             "warning: the library cannot support the whole search\n{}",

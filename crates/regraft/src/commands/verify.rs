@@ -7,10 +7,13 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::anyhow;
-use regraft_check::{Accepted, Lowered, ProofError, Verified, edition_for, judge, lowering_for};
-use regraft_circuit::{Angle, Cost, Directions, Program, read_qasm};
+use regraft_check::{
+    Accepted, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, edition_for, judge, library_of,
+    lowering_for, proofs_in,
+};
+use regraft_circuit::{Angle, Cost, Directions, Program, read_as_written, read_with_vocabulary};
 use regraft_client::CouplingChoice;
-use regraft_rules::Library;
+use regraft_rules::{Library, RulesChoice};
 use serde_json::json;
 
 use crate::arguments::{lower, read_coupling, read_file};
@@ -27,9 +30,10 @@ pub struct Args {
     output: PathBuf,
     /// The proof that they are equal
     proof: PathBuf,
-    /// The rule library that the job used: a file, or the name of a built-in one
-    #[arg(long, value_name = "FILE")]
-    rules: Option<PathBuf>,
+    /// The rule library that the job used: a file, or the name of a built-in one. With `auto`, the
+    /// built-in one that the proof names
+    #[arg(long, value_name = "FILE|NAME|auto", default_value = "auto")]
+    rules: PathBuf,
     /// Also require two-qubit gates to lie on the pairs that this value allows `optimize`
     #[arg(long, value_name = "FILE|input|all|auto", default_value = "all")]
     coupling: PathBuf,
@@ -51,27 +55,74 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// The verdict on three files, and whether its phase is the one between them.
 pub fn verdict(
-    library: &Arc<Library>,
+    rules: &RulesChoice,
     [input, output, proof]: [&Path; 3],
     coupling: &CouplingChoice,
 ) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
     let (file, text) = (read_file(proof)?, read_file(input)?);
+    // The two ends of a bridge may have been found with different built-in libraries.
+    let proofs = proofs_in(&file).take(MAX_BRIDGED_PROOFS);
+    let mut libraries = Vec::from_iter(proofs.map(|it| rules.for_proof(library_of(it))));
+    libraries.dedup_by_key(|it| it.id());
+    let result = read_file(output)?;
+    let by = |library| {
+        verdict_by(
+            library,
+            [(input, &text), (output, &result)],
+            &file,
+            coupling,
+        )
+    };
+    let latest = by(&libraries[0]);
+    if let Ok(Ok(_)) = latest {
+        return latest;
+    }
+    let earlier = libraries[1..]
+        .iter()
+        .map(by)
+        .find(|it| matches!(it, Ok(Ok(_))));
+    earlier.unwrap_or(latest)
+}
+
+/// The same by one `library`, for the paths and texts of the circuits and the bytes of the proof.
+fn verdict_by(
+    library: &Arc<Library>,
+    [(input, text), (output, result)]: [(&Path, &[u8]); 2],
+    file: &[u8],
+    coupling: &CouplingChoice,
+) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
     let pairs_for = |program: &Program, lowering: &Library| {
-        let pairs = coupling.for_input(program, lowering, &text);
+        let pairs = coupling.for_input(program, lowering, text);
         pairs.map_err(|error| anyhow!("{}: {error}", input.display()))
     };
-    let read_input = |lowering: &Library| {
-        let (program, phase) = lower(input, &text, lowering.gate_set())?;
+    let read_input = |lowering: &Library, is_directed| {
+        let (program, phase) = lower(input, text, lowering.gate_set())?;
         Ok(Lowered {
-            coupling: pairs_for(&program, lowering)?.map(|it| it.required.into()),
+            coupling: pairs_for(&program, lowering)?.map(|it| match is_directed {
+                true => it.required.into(),
+                false => it.required.undirected().into(),
+            }),
             is_on_a_map: matches!(coupling, CouplingChoice::Fixed(_)),
             program,
             phase,
         })
     };
-    let result = read_file(output)?;
-    let read_output = |gates: &_| lower(output, &result, gates);
-    let mut accepted = match judge(library, &file, read_input, read_output)? {
+    let read_output = |gates: &_| lower(output, result, gates);
+    let judged = |is_directed| judge(library, file, |it| read_input(it, is_directed), read_output);
+    let is_the_input = || {
+        let [ours, theirs] =
+            [text, result].map(|it| read_as_written(it, library.result_gates()).ok());
+        ours.zip(theirs)
+            .is_some_and(|(a, b)| a.circuit == b.circuit && a.frame.is_written_like(&b.frame))
+    };
+    let verdict = match judged(true)? {
+        // The input in its own gates runs wherever it ran, though a `swap` in it lowers to both directions.
+        Err(it) if matches!(it.error, ProofError::Direction(..)) && is_the_input() => {
+            judged(false)?
+        }
+        verdict => verdict,
+    };
+    let mut accepted = match verdict {
         Ok(accepted) => accepted,
         Err(refused) => return Ok(Err(refused.error)),
     };
@@ -81,12 +132,12 @@ pub fn verdict(
     let directions = pairs_for(program, &lowering)?
         .map(|pairs| lowering.directions_on(&pairs.kept, &program.circuit, &program.frame))
         .unwrap_or_default();
-    accepted.verified.before = reported_cost([&edition, &lowering], &accepted, &directions, &text);
+    accepted.verified.before = reported_cost([&edition, &lowering], &accepted, &directions, text);
     Ok(Ok((accepted.verified, accepted.has_phase)))
 }
 
 /// What the input, whose file has this `text`, costs as a report counts it: in the declared gates if
-/// that is cheaper, and else turned to `directions`.
+/// it is written for those or is cheaper in them, and else turned to `directions`.
 fn reported_cost(
     [edition, lowering]: [&Library; 2],
     accepted: &Accepted,
@@ -94,13 +145,15 @@ fn reported_cost(
     text: &[u8],
 ) -> Cost {
     let (input, unturned) = (&accepted.input.program, accepted.verified.before);
+    if accepted.verified.steps == 0 {
+        return unturned;
+    }
     let keeps_to_them = |it: &Program| directions.first_against(&it.circuit).is_none();
-    if lowering.may_lower_at_a_loss()
-        && let Some(unlowered) = read_qasm(text, lowering.result_gates())
-            .ok()
-            .filter(keeps_to_them)
-        && let cost = lowering.result_gates().cost_of(&unlowered.circuit)
-        && cost < unturned
+    if lowering.is_lowered_for_search()
+        && let Ok((declared, gates)) = read_with_vocabulary(text, lowering.result_gates())
+        && let cost = lowering.result_gates().cost_of(&declared.circuit)
+        && (lowering.respells(&gates)
+            || lowering.may_lower_at_a_loss() && cost < unturned && keeps_to_them(&declared))
     {
         return cost;
     }
@@ -116,9 +169,9 @@ fn reported_cost(
 }
 
 fn check(args: &Args) -> anyhow::Result<ExitCode> {
-    let library = Library::resolve(args.rules.as_deref())?;
+    let rules = RulesChoice::resolve(&args.rules)?;
     let files = [&args.input, &args.output, &args.proof].map(PathBuf::as_path);
-    let verdict = verdict(&library, files, &read_coupling(&args.coupling)?)?;
+    let verdict = verdict(&rules, files, &read_coupling(&args.coupling)?)?;
 
     let mut out = Stdout;
     match &verdict {

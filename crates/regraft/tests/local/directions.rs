@@ -96,6 +96,10 @@ fn an_inverted_swap_or_its_like_shows_nothing_about_a_maps_directions() {
         desk.write("a.qasm", &format!("{head} {gate} q[1],q[0];"));
         desk.write("map", "0 1\n");
         desk.succeed("optimize a.qasm --out out --tries 1k --coupling map");
+        desk.succeed("verify a.qasm out/a.qasm out/a.proof --coupling map");
+        desk.succeed(
+            "optimize a.qasm --out out --force --tries 1k --coupling map --rules h-x-rz-cx",
+        );
         let gates = two_qubit_gates(&desk, "out");
         let is_listed = |it: &String| it.ends_with(" q[0],q[1];");
         assert!(

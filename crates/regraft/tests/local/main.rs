@@ -10,6 +10,7 @@ mod large_angles;
 mod large_inputs;
 mod limits;
 mod measurements;
+mod no_worse;
 mod properties;
 mod reading;
 mod regions;

@@ -82,7 +82,10 @@ fn the_summary_claims_no_cut_when_the_gates_of_the_file_rose() {
     let desk = Desk::new();
     let body = "rzz(0.1) q[0],q[1]; rzz(0.2) q[0],q[1]; rzz(0.3) q[2],q[3];";
     desk.write("in/a.qasm", &format!("{HEADER}{body}"));
-    let said = summary(&desk, "optimize in --out out --tries 200000");
+    let said = summary(
+        &desk,
+        "optimize in --out out --tries 200000 --rules h-x-rz-cx",
+    );
     let expected =
         "3 two-qubit gates were written, which lower to 6; 4 are left (1 more than written)";
     assert!(
@@ -96,7 +99,10 @@ fn the_summary_claims_no_cut_when_the_gates_of_the_file_rose() {
         "in/b.qasm",
         &format!("{HEADER}{}", "ccx q[0],q[1],q[2];".repeat(2)),
     );
-    let said = summary(&desk, "optimize in --out batch --tries 200000");
+    let said = summary(
+        &desk,
+        "optimize in --out batch --tries 200000 --rules h-x-rz-cx",
+    );
     assert!(
         said.starts_with("3 two-qubit and 2 wider gates were written, which lower to 18; 4 are")
     );

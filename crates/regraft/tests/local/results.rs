@@ -262,7 +262,7 @@ fn a_cheaper_result_with_more_t_gates_than_its_input_is_set_aside() {
     )
     .unwrap();
     desk.succeed(VERIFY);
-    let run = desk.run("optimize in --out out --tries 1k --json");
+    let run = desk.run("optimize in --out out --tries 1k --json --rules h-x-rz-cx");
     let report: serde_json::Value = serde_json::from_slice(&run.stdout).unwrap();
     assert_eq!(report["circuits"][0]["after"]["t"], 0);
     assert!(run.status.success() && stderr(&run).contains("more T gates"));

@@ -234,7 +234,7 @@ fn a_phase_that_depends_on_a_symbol_has_no_number() {
     let desk = Desk::new();
     let text = "OPENQASM 3.0; input float[64] a; qubit[1] q; rx(a) q[0]; p(a) q[0];";
     desk.write("a.qasm", text);
-    desk.succeed("optimize a.qasm --out out --tries 1000");
+    desk.succeed("optimize a.qasm --out out --tries 1000 --rules h-x-rz-cx");
     let verdict = desk.run("verify a.qasm out/a.qasm out/a.proof --json");
     let verdict: Value = serde_json::from_slice(&verdict.stdout).unwrap();
     assert_eq!(verdict["global_phase"], "a/2");

@@ -19,6 +19,8 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         },
         before: counts(before),
         after: counts(after),
+        library: String::new(),
+        unchanged: None,
         coupling: Pairs::All,
         new_qubit_pairs: 0,
         syndrome_gates: 0,

@@ -26,6 +26,8 @@ impl Reader<'_> {
             phase,
             written,
             has_wide_gate,
+            vocabulary,
+            meter,
             long_angle_bytes: _,
         } = std::mem::take(&mut self.lowered);
         let version = cursor.version;
@@ -119,6 +121,8 @@ impl Reader<'_> {
         Ok(Reading {
             program: Program { circuit, frame },
             phase: phase.total(),
+            vocabulary,
+            extent: meter.unwrap_or_default().extent(),
             clash: clash.map(|(offset, cause)| cursor.error_at(offset, cause)),
         })
     }

@@ -42,6 +42,8 @@ impl<'a> Reader<'a> {
             && rayon::current_num_threads() > 1
             && self.dialect != Dialect::Braket
             && self.recent[0].template.phase.is_none()
+            && self.lowered.meter.is_none()
+            && !self.keeps_calls
         {
             self.read_pieces(text, &first, cursor);
         }
@@ -131,6 +133,7 @@ impl<'a> Reader<'a> {
         own.written.wider += more.written.wider;
         own.long_angle_bytes += more.long_angle_bytes;
         own.has_wide_gate |= more.has_wide_gate;
+        own.vocabulary.join(more.vocabulary);
         self.calls_expanded += piece.calls_expanded;
     }
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, ensure};
 use regraft_client::CouplingChoice;
-use regraft_rules::Library;
+use regraft_rules::{Library, RulesChoice};
 use tempfile::{NamedTempFile, TempDir};
 
 use super::Files;
@@ -102,7 +102,7 @@ impl<'a> Scratch<'a> {
         let stem = fetched.strip_suffix(".qasm").unwrap_or(fetched);
         let proof = self.path().join(format!("{stem}.proof"));
         verdict(
-            library,
+            &RulesChoice::Named(library.clone()),
             [&files.input, &circuit, &proof],
             &CouplingChoice::All,
         )?
