@@ -1,12 +1,12 @@
 //! The two ways to begin a history without a majority's consent. Neither happens by itself.
 
 use openraft::vote::RaftTerm;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Node;
 use super::startup::Contacts;
 use crate::protocol::{Epoch, LogId, Members, Obstacle, Pass, Standing, Survey, Term, Vote};
-use crate::raft::HEARTBEAT;
+use crate::raft::{HEARTBEAT, LEASE};
 use crate::storage::{Condition, Entry, Payload, Record, Snapshot};
 use crate::{Error, Peer};
 
@@ -16,14 +16,33 @@ impl Node {
             return Err(Error::NotFirstFounder);
         }
         self.check_blank(&founders).await?;
-        let _turn = self.take_turn().await;
+        let turn = self.take_turn().await;
         self.check_blank(&founders).await?;
         let vote = self.usurp(Term::default());
         self.storage.write([Record::Vote(vote)])?;
         self.storage
-            .install(Snapshot::first(vote.epoch, founders, state))?;
+            .install(Snapshot::first(vote.epoch, founders.clone(), state))?;
         self.has_caller.notify_one();
-        Ok(self.storage.sync().await?)
+        self.storage.sync().await?;
+        drop(turn);
+        _ = timeout(LEASE, self.stand_once_all_run(&founders)).await;
+        Ok(())
+    }
+
+    /// Spares a new cluster the wait for its first election timeout.
+    async fn stand_once_all_run(&self, founders: &Members) -> Option<()> {
+        loop {
+            let reports = self
+                .survey(founders.peers().collect(), None)
+                .await
+                .ok()?
+                .reports;
+            sleep(HEARTBEAT / 10).await;
+            if reports.values().all(|it| it.standing == Standing::CaughtUp) {
+                let running = self.running().filter(|it| it.leader().is_none())?;
+                return running.raft.trigger().elect(false).await.ok();
+            }
+        }
     }
 
     async fn check_blank(&self, founders: &Members) -> Result<(), Error> {
