@@ -6,7 +6,12 @@ mod bounds;
 mod cluster;
 mod symmetry;
 
+use std::mem::discriminant;
+
+use rand::prelude::*;
+use rayon::prelude::*;
 use regraft_consensus::NodeId;
+use regraft_consensus::planted::Bug;
 use stateright::{Checker, Model};
 
 use bounds::Action::{Call, ChangeMembers, Probe, Restart, Stand, Survey, Write};
@@ -161,18 +166,43 @@ fn seven_become_nine() {
         late_answers: 2,
         ..ONE_OF_FIVE
     };
-    let checker = bounds.checker().threads(4).target_state_count(5_000_000);
-    checker
-        .spawn_simulation(0, stateright::UniformChooser)
-        .join()
-        .assert_no_discovery(SAFETY);
+    let losses = |bounds, walks: u64| {
+        (0..walks)
+            .into_par_iter()
+            .filter(|&seed| loses_on_a_walk(bounds, seed))
+            .count()
+    };
+    assert_eq!(losses(bounds, 20_000), 0);
+    if cfg!(debug_assertions) {
+        let caught = losses(
+            Bounds {
+                bug: Some(Bug::KeepOwnLog),
+                ..bounds
+            },
+            20_000,
+        );
+        println!("{caught} walks catch a planted bug");
+        assert!(caught > 0);
+    }
+}
+
+/// Draws each kind of step equally often. stateright's own walks would be nearly all surveys.
+fn loses_on_a_walk(bounds: Bounds, seed: u64) -> bool {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let step = |state: &_| {
+        let mut actions = Vec::new();
+        bounds.actions(state, &mut actions);
+        let kinds = actions.chunk_by(|a, b| discriminant(a) == discriminant(b));
+        let action = *kinds.choose(&mut rng)?.choose(&mut rng)?;
+        bounds.next_state(state, action).or(Some(state.clone()))
+    };
+    let mut states = std::iter::successors(bounds.init_states().pop(), step).take(500);
+    states.any(|state| state.cluster.has_lost_a_commit())
 }
 
 #[cfg(debug_assertions)]
 #[test]
 fn each_rule_is_needed() {
-    use regraft_consensus::planted::Bug;
-
     for (bug, bounds) in [
         (Bug::LeaveOutOneMore, ONE_OF_FIVE),
         (Bug::AskOnce, SLIP),
