@@ -3,9 +3,10 @@
 //! It is a group of notes like any other. Its entries commute, so whoever has read the same notes
 //! has the same view, in whatever order they came.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use regraft_runtime::collections::HashSet;
 use regraft_store::{BlobId, GroupId, MAX_REPLICAS, Seat, Wire};
 use serde::{Deserialize, Serialize};
 

@@ -4,6 +4,8 @@
 //! a cluster, [`Host::in_process`] gives both with one replica for each group and no sockets.
 //! Searching and extraction plug in as a [`Service`].
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod catalogue;
 mod client;
 mod cluster;

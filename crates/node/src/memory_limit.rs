@@ -131,11 +131,10 @@ impl Gauge {
             let kib = status.split_once(name)?.1.split_whitespace().next()?;
             Some(kib.parse::<u64>().ok()? << 10)
         };
-        let resident = || Some(memory_stats::memory_stats()?.physical_mem as u64);
         let used = [
             field("VmSize:"),
             field("VmData:"),
-            field("VmRSS:").or_else(resident),
+            field("VmRSS:").or_else(regraft_runtime::memory::resident_bytes),
         ];
         let usages = used
             .into_iter()

@@ -1,13 +1,14 @@
 //! One process's links to the nodes of a cluster.
 
-use std::collections::HashMap;
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::runtime::Handle;
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::Handle;
+use regraft_runtime::time::Instant;
 
 use crate::cluster::{Keys, Role};
 use crate::transport::{Health, Link, Traffic};

@@ -74,8 +74,7 @@ impl NodeStatus {
             status.cpu_seconds =
                 (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6;
         }
-        status.memory_bytes =
-            memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64);
+        status.memory_bytes = regraft_runtime::memory::resident_bytes().unwrap_or(0);
         status
     }
 }

@@ -17,6 +17,13 @@ pub fn reserved_address() -> SocketAddr {
     reserve().expect("a port is free")
 }
 
+/// Writes Ed25519 keys for a cluster that is yet to be made in `dir`. Their handshakes take far less time
+/// than those of the usual keys, and a simulated cluster makes hundreds.
+pub fn write_quick_keys(dir: &std::path::Path) -> Result<(), crate::ClusterError> {
+    let new_key = || rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519);
+    crate::cluster::keys::generate_with(&dir.join("keys"), new_key)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

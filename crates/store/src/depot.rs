@@ -3,7 +3,7 @@
 //! Each is a file of one frame, named by the blob's ID. A replica takes a root only when its log or
 //! this depot has the library on disk.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -13,9 +13,9 @@ use crate::{BlobId, Disk, File, GroupId, MAX_BLOB_BYTES};
 pub(crate) struct Depot {
     disk: Box<dyn Disk>,
     /// Those that have been used since the start. Each is synced.
-    blobs: HashMap<BlobId, Arc<[u8]>>,
+    blobs: BTreeMap<BlobId, Arc<[u8]>>,
     /// Each blob with each group that has asked for it or brought it, or with `None` for the node itself.
-    users: HashSet<(BlobId, Option<GroupId>)>,
+    users: BTreeSet<(BlobId, Option<GroupId>)>,
 }
 
 impl Depot {
@@ -25,10 +25,10 @@ impl Depot {
     }
 
     /// Forgets the blobs that only deleted groups have used. Returns the names of the others' files.
-    pub fn forget_unused(&mut self, is_deleted: impl Fn(GroupId) -> bool) -> HashSet<String> {
+    pub fn forget_unused(&mut self, is_deleted: impl Fn(GroupId) -> bool) -> BTreeSet<String> {
         self.users
             .retain(|(_, user)| !user.is_some_and(&is_deleted));
-        let used: HashSet<BlobId> = self.users.iter().map(|&(id, _)| id).collect();
+        let used: BTreeSet<BlobId> = self.users.iter().map(|&(id, _)| id).collect();
         self.blobs.retain(|id, _| used.contains(id));
         used.into_iter().map(file_name).collect()
     }

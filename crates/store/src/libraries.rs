@@ -1,6 +1,6 @@
 //! The rule libraries of one process, stored, parsed and compiled once for all of its replicas.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::error::Error;
 use std::io::{self, Read};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -101,7 +101,7 @@ impl Libraries {
     pub fn prune(
         &self,
         is_deleted: impl Fn(GroupId) -> bool,
-        remove: impl FnOnce(&HashSet<String>, &HashSet<String>) -> io::Result<()>,
+        remove: impl FnOnce(&BTreeSet<String>, &BTreeSet<String>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut depot = self.depot();
         let used = depot.forget_unused(|_| false);

@@ -1,12 +1,13 @@
 //! Checks after the run: nothing lost, nothing stored twice, nothing shown before its parents.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use regraft_node::{Client, Error, NodeName};
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::time::Instant;
 use regraft_store::{Request, Response, quorum};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Scenario;
 use crate::writers::Run;
@@ -67,7 +68,7 @@ async fn check_digest(client: &Client, run: &Run, node: &NodeName) -> anyhow::Re
 
 /// A replica lists its diffs in the order in which it began to show them.
 async fn check_order(client: &Client, run: &Run, node: &NodeName) -> anyhow::Result<()> {
-    let (mut shown, mut cursor) = (HashSet::new(), None);
+    let (mut shown, mut cursor) = (HashSet::default(), None);
     loop {
         let Response::Contents(page) = client
             .ask(node, run.spec.id, Request::Contents(cursor))

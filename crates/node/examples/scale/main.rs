@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
 use regraft_node::{Client, Cluster};
+use regraft_runtime::random::random;
 use regraft_sim::load::{Load, Shape};
 
 use writers::Run;
@@ -95,7 +96,7 @@ async fn main() -> anyhow::Result<()> {
     let cluster = Cluster::load(&args.cluster)?;
     let client = Client::connect(&cluster)?;
     let load = Load::new(args.shape());
-    let (id, batches) = load.pack(rand::random());
+    let (id, batches) = load.pack(random());
     let job = format!("scale-{}", &id.to_string()[..12]);
     let spec = client.found(&job, "load", id).await?;
     for batch in batches {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hdrhistogram::Histogram;
 use regraft_node::{Client, GroupStatus, NodeStatus};
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+use regraft_runtime::time::Instant;
+use tokio::time::{MissedTickBehavior, interval_at, sleep};
 
 use crate::writers::Run;
 

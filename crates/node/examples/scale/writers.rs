@@ -1,19 +1,21 @@
 //! The writers, and their record of what they sent.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
 use futures_util::future::try_join_all;
 use hdrhistogram::Histogram;
-use parking_lot::Mutex;
 use regraft_diff::{DiffId, Placed};
 use regraft_node::{Client, Cluster, Error, GroupSpec};
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::JoinSet;
+use regraft_runtime::time::Instant;
 use regraft_sim::load::{Load, Writer};
 use regraft_store::{Batch, Record, Refusal};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep_until;
 
 use crate::{Args, Scenario};
 

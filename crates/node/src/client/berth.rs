@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use parking_lot::Mutex;
+use regraft_runtime::random::random;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::{AbortHandle, spawn};
 use regraft_store::GroupId;
-use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
 use super::Client;
@@ -42,12 +43,12 @@ impl Drop for Berth {
 impl Client {
     /// Finds a berth for a group of so many `gates`. It makes one attempt, which fails where founding would.
     pub async fn reserve(&self, gates: u64) -> Result<Berth, Error> {
-        let (id, bytes) = (GroupId(rand::random()), plain_replica_bytes(gates));
+        let (id, bytes) = (GroupId(random()), plain_replica_bytes(gates));
         let mut claims = Claims::new(self, id, None);
         let (spec, _) = self.place(&claims, bytes).await?;
         claims.keep_only(&spec.replicas);
         let (client, nodes) = (self.clone(), spec.replicas.clone());
-        let renewal = tokio::spawn(async move {
+        let renewal = spawn(async move {
             let renew = |node| client.call(node, Call::Assign(id, id, bytes));
             loop {
                 sleep(CLAIM_LIFE / 4).await;

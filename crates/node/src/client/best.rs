@@ -1,11 +1,12 @@
 //! Reading a group's best selection, and making it final.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use regraft_diff::Rank;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 use regraft_store::{Best, BestRead, Closure, Record, Refusal, Request, Response, better};
 use tokio::time::timeout;
 

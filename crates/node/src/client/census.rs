@@ -1,8 +1,8 @@
 //! Asking the nodes themselves what they hold and whom they reach.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
+use regraft_runtime::collections::HashMap;
 use regraft_store::{GroupId, Wire, quorum};
 
 use super::Client;
@@ -25,7 +25,7 @@ impl Client {
         let client = self.with_patience(self.patience.min(CENSUS_PATIENCE));
         let (members, call) = (cluster.members(), Call::Census(job.map(Into::into)));
         let calls = members.iter().map(|it| client.call(&it.name, call.clone()));
-        let mut groups = HashMap::<GroupId, HeldGroup>::new();
+        let mut groups = HashMap::<GroupId, HeldGroup>::default();
         for answer in without_stragglers(calls, quorum(members.len())).await {
             let Ok(Answer::Census(held)) = answer else {
                 continue;

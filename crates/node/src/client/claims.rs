@@ -1,13 +1,15 @@
 //! The memory that a founder has [claimed](crate::host::room) for a new group, or a coordinator for a cut.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use parking_lot::Mutex;
 use regraft_circuit::Circuit;
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::random::random;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::Handle;
 use regraft_store::{GroupId, MAX_REPLICAS};
 
 use super::jobs::without_stragglers;
@@ -69,7 +71,7 @@ impl Claims {
 
     /// Gives back the claims on all but these nodes.
     pub fn keep_only(&mut self, kept: &[NodeName]) {
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
+        let Some(runtime) = Handle::try_current() else {
             return;
         };
         for node in self.nodes.get_mut().extract_if(|node| !kept.contains(node)) {
@@ -145,7 +147,7 @@ impl Client {
         };
         let stores = cluster.members().iter().filter(|it| it.store).count();
         let share = bytes * MAX_REPLICAS as u64 / stores.max(MAX_REPLICAS) as u64;
-        let sample = cluster.replicas(&rand::random::<[u8; 16]>(), |_| Fitness::Prompt);
+        let sample = cluster.replicas(&random::<[u8; 16]>(), |_| Fitness::Prompt);
         let calls = (sample.iter()).map(|node| self.call(node, Call::Afford(share)));
         let answers = without_stragglers(calls, 1).await;
         let mut refusals = (answers.into_iter().filter_map(Result::err))

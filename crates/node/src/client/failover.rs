@@ -3,13 +3,14 @@
 //! Every request may be repeated, so a replica that falls silent is not waited for: the next one
 //! is asked as well, and the first answer wins.
 
-use std::collections::HashSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::random::{random_range, rng};
 use regraft_store::{Record, Refusal, Request, Response, Wire, quorum};
 use tokio::time::{sleep, timeout};
 
@@ -37,7 +38,7 @@ impl Backoff {
     }
 
     pub async fn pause(&mut self) {
-        sleep(self.0.mul_f64(rand::random_range(0.5..1.0))).await;
+        sleep(self.0.mul_f64(random_range(0.5..1.0))).await;
         self.0 = LAST_PAUSE.min(self.0 * 2);
     }
 }
@@ -88,7 +89,7 @@ impl Client {
         let mut backoff = Backoff::new();
         let mut failures = Failures {
             last: Error::TimedOut,
-            not_lacking: HashSet::new(),
+            not_lacking: HashSet::default(),
         };
         let rounds = async {
             loop {
@@ -224,10 +225,10 @@ impl Client {
         // The first seat also extracts, so it has the least time to spare.
         let first = favourite
             .or_else(own)
-            .unwrap_or_else(|| rand::random_range(1..size.max(2)));
+            .unwrap_or_else(|| random_range(1..size.max(2)));
         let mut seats: Vec<_> = (0..size).map(|step| (first + step) % size).collect();
         // Writers that leave a dead replica spread over the others.
-        rand::seq::SliceRandom::shuffle(seats.get_mut(1..).unwrap_or_default(), &mut rand::rng());
+        rand::seq::SliceRandom::shuffle(seats.get_mut(1..).unwrap_or_default(), &mut rng());
         seats.sort_by_cached_key(|&seat| {
             let node = &group.replicas[seat];
             (self.health(node), self.is_narrow(node) == Some(true))

@@ -1,15 +1,15 @@
 //! What a client learns of a node before it places a group there: its start, its libraries, and
 //! whether its link is too narrow. Short calls pass such a link as quickly as any other.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::time::Instant;
 use regraft_store::{BlobId, MAX_REPLICAS, StartId};
-use tokio::time::Instant;
 
 use super::Client;
 use super::failover::Backoff;

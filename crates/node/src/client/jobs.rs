@@ -1,6 +1,5 @@
 //! The client's work on the catalogue: founding groups, and announcing, reading and deleting jobs.
 
-use std::collections::HashMap;
 use std::iter::zip;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -10,9 +9,12 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_circuit::Circuit;
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::task::spawn;
+use regraft_runtime::time::Instant;
 use regraft_store::{GroupId, MAX_REPLICAS, Refusal, SAVED_COPIES, StartId, Wire, quorum};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{timeout, timeout_at};
 
 use super::Client;
 use super::claims::Claims;
@@ -93,7 +95,7 @@ impl Client {
             // Each is a task, so that a node which is not waited for is told all the same.
             let tell = |node: &NodeName| {
                 let (client, node, call) = (self.clone(), node.clone(), call.clone());
-                let task = tokio::spawn(async move { client.call(&node, call).await });
+                let task = spawn(async move { client.call(&node, call).await });
                 async { task.await.unwrap_or(Err(Error::TimedOut)) }
             };
             let needed = quorum(spec.replicas.len());
@@ -171,9 +173,9 @@ impl Client {
         bytes: u64,
     ) -> Result<(GroupSpec, Vec<StartId>), Error> {
         let id = claims.group;
-        let mut starts: HashMap<NodeName, Result<StartId, Error>> = HashMap::new();
+        let mut starts: HashMap<NodeName, Result<StartId, Error>> = HashMap::default();
         let mut replicas = vec![NodeName::local()];
-        let mut roll = HashMap::new();
+        let mut roll = HashMap::default();
         // Each turn asks a node that has not been asked, so they end.
         loop {
             if let Some(cluster) = self.cluster() {

@@ -10,7 +10,6 @@ mod input;
 mod jobs;
 mod notes;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -18,7 +17,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::stream;
 use futures_util::{StreamExt, TryStreamExt};
-use parking_lot::Mutex;
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::sync::Mutex;
 use regraft_store::{
     Batch, BlobId, Cursor, Follow, Followed, GroupId, Receipt, Record, Refusal, Request, Response,
     Root, Wire,

@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use regraft_runtime::random::random;
+use regraft_runtime::sync::Mutex;
 use regraft_store::{Cursor, GroupId, MAX_REPLICAS, Refusal, Request, Response, quorum};
 use tokio::time::sleep;
 
@@ -142,7 +143,7 @@ impl Client {
             // Those who turn away spread over the others.
             let best = held
                 .zip(0..)
-                .max_by_key(|&(notes, _)| (notes, rand::random::<u32>()));
+                .max_by_key(|&(notes, _)| (notes, random::<u32>()));
             most = best.unwrap_or_default();
         }
     }

@@ -9,12 +9,13 @@ use std::time::{Duration, SystemTime};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::KeyUsagePurpose::{CrlSign, DigitalSignature, KeyCertSign};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use regraft_runtime::time::wall_clock;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::{ClusterError, write_private};
@@ -63,28 +64,35 @@ impl Role {
     }
 }
 
+type NewKey = fn() -> Result<KeyPair, rcgen::Error>;
+
 /// Writes a fresh set of keys into `dir`.
 pub(super) fn generate(dir: &Path) -> Result<(), ClusterError> {
+    generate_with(dir, KeyPair::generate)
+}
+
+/// The same, with each key made by `new_key`.
+pub(crate) fn generate_with(dir: &Path, new_key: NewKey) -> Result<(), ClusterError> {
     let mut folder = std::fs::DirBuilder::new();
     if let Some(parent) = dir.parent() {
         (folder.recursive(true).create(parent)).map_err(|e| ClusterError::at(parent, e))?;
     }
     (folder.mode(0o700).create(dir)).map_err(|e| ClusterError::at(dir, e))?;
-    for (name, text) in key_files().map_err(|e| ClusterError::at(dir, e))? {
+    for (name, text) in key_files(new_key).map_err(|e| ClusterError::at(dir, e))? {
         let path = dir.join(name);
         write_private(&path, text.as_bytes()).map_err(|e| ClusterError::at(&path, e))?;
     }
     Ok(())
 }
 
-fn key_files() -> Result<Vec<(&'static str, String)>, rcgen::Error> {
+fn key_files(new_key: NewKey) -> Result<Vec<(&'static str, String)>, rcgen::Error> {
     let mut params = CertificateParams::default();
     params
         .distinguished_name
         .push(DnType::CommonName, "regraft cluster");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyCertSign, CrlSign];
-    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+    let authority = CertifiedIssuer::self_signed(params, new_key()?)?;
     let mut files = vec![(AUTHORITY_FILE, authority.pem())];
     for (role, uses) in [
         (Role::Node, vec![ServerAuth, ClientAuth]),
@@ -98,7 +106,7 @@ fn key_files() -> Result<Vec<(&'static str, String)>, rcgen::Error> {
         params.key_usages = vec![DigitalSignature];
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &authority)?;
         files.push((role.file_name(), certificate.pem() + &key.serialize_pem()));
     }
@@ -117,7 +125,7 @@ pub(crate) struct Keys {
 
 impl Keys {
     pub(super) fn load(dir: &Path, role: Role) -> Result<Self, ClusterError> {
-        Self::load_with(dir, role, KeyClock(SystemTime::now))
+        Self::load_with(dir, role, KeyClock(wall_clock))
     }
 
     fn load_with(dir: &Path, role: Role, clock: KeyClock) -> Result<Self, ClusterError> {
@@ -169,20 +177,20 @@ impl Keys {
     }
 
     /// Shakes hands with a node.
-    pub async fn connect(
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
-        socket: TcpStream,
-    ) -> std::io::Result<client::TlsStream<TcpStream>> {
+        socket: S,
+    ) -> std::io::Result<client::TlsStream<S>> {
         let name =
             ServerName::try_from(Role::Node.certificate_name()).map_err(std::io::Error::other)?;
         self.connector.connect(name, socket).await
     }
 
     /// Shakes hands with a caller, and tells which key it showed. Only for the nodes' own keys.
-    pub async fn accept(
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
-        socket: TcpStream,
-    ) -> std::io::Result<(server::TlsStream<TcpStream>, Role)> {
+        socket: S,
+    ) -> std::io::Result<(server::TlsStream<S>, Role)> {
         let stream = self.acceptor.accept(socket).await?;
         let shown = stream
             .get_ref()
@@ -209,7 +217,7 @@ mod tests {
     #[should_panic(expected = "a key is still accepted after a century")]
     #[allow(deprecated, reason = "the provider that nodes use")]
     fn known_issue_keys_never_expire() {
-        let files = key_files().unwrap();
+        let files = key_files(KeyPair::generate).unwrap();
         let certificate = |name| {
             let (_, text) = files.iter().find(|(file, _)| *file == name).unwrap();
             CertificateDer::from_pem_slice(text.as_bytes()).unwrap()

@@ -1,19 +1,22 @@
 //! The cluster file: which nodes there are, where they listen and what they do.
 
 mod hosts;
-mod keys;
+pub(crate) mod keys;
 mod placement;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashSet;
 use std::fmt;
 use std::io::Write;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::fs::{read_dir, sync_all};
+use regraft_runtime::net::resolve;
+use regraft_runtime::random::random;
 use regraft_store::{MAX_REPLICAS, Machines, SAVED_COPIES};
 use serde::{Deserialize, Serialize};
 
@@ -159,10 +162,7 @@ impl Member {
         let ip = if self.is_on_loopback() {
             self.host.parse().unwrap_or(Ipv4Addr::LOCALHOST.into())
         } else {
-            let found = (self.host.as_str(), self.port).to_socket_addrs();
-            all_interfaces(&Vec::from_iter(
-                found.into_iter().flatten().map(|it| it.ip()),
-            ))
+            all_interfaces(&resolve(&self.host))
         };
         SocketAddr::new(ip, self.port)
     }
@@ -241,7 +241,7 @@ impl Cluster {
             },
             None => Contents {
                 version: FORMAT_VERSION,
-                id: format!("{:016x}", rand::random::<u64>()),
+                id: format!("{:016x}", random::<u64>()),
                 allow_few_hosts,
                 catalogue: choose_replicas(&members, CATALOGUE_KEY, &[], |_| Fitness::Prompt),
                 members,
@@ -274,7 +274,7 @@ impl Cluster {
     /// Keys that are there may be the only copy of another cluster's, so they are never replaced.
     fn provide_keys(&self) -> Result<(), ClusterError> {
         let dir = self.keys_dir();
-        if !dir.read_dir().is_ok_and(|mut files| files.next().is_some()) {
+        if read_dir(&dir).unwrap_or_default().is_empty() {
             return self.renew_keys();
         }
         let keys = self.keys(Role::Node).and(self.keys(Role::Client));
@@ -377,7 +377,7 @@ impl Contents {
         if self.members.len() > MAX_NODES {
             return Err(format!("a cluster has at most {MAX_NODES} nodes"));
         }
-        let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
+        let (mut names, mut addresses) = (HashSet::default(), HashSet::default());
         for Member {
             name,
             host,
@@ -420,7 +420,7 @@ pub(crate) fn write_private(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
     std::fs::create_dir_all(dir)?;
     let mut file = tempfile::NamedTempFile::new_in(dir)?;
     file.write_all(bytes)?;
-    file.as_file().sync_all()?;
+    sync_all(file.as_file())?;
     file.persist(&path)?;
-    std::fs::File::open(dir)?.sync_all()
+    sync_all(&std::fs::File::open(dir)?)
 }

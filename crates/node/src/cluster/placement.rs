@@ -1,7 +1,6 @@
 //! Chooses the nodes of a new group.
 
-use std::collections::{HashMap, HashSet};
-
+use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 
 use super::{Member, NodeName};
@@ -36,7 +35,7 @@ pub(super) fn choose_replicas(
         .iter()
         .filter(|member| fitness(&member.name) == Fitness::Prompt);
     let on_shared = on_shared.map(|member| member.machine());
-    let mut allowed = HashSet::new();
+    let mut allowed = HashSet::default();
     for machine in on_shared.filter(|machine| shared.contains(machine)) {
         if allowed.len() == SHARED_MACHINES {
             break;
@@ -48,7 +47,7 @@ pub(super) fn choose_replicas(
         let is_crowded = shared.contains(&machine) && !allowed.contains(&machine);
         (fitness(&member.name), is_crowded)
     });
-    let mut seen: HashMap<String, usize> = HashMap::new();
+    let mut seen: HashMap<String, usize> = HashMap::default();
     let mut turns: Vec<(usize, &NodeName)> = Vec::new();
     for member in ranked {
         let earlier = seen.entry(member.machine()).or_default();
@@ -147,7 +146,7 @@ mod tests {
     fn replicas_are_spread_over_hosts() {
         for (hosts, size) in [(1, 3), (2, 5), (3, 3), (4, 4), (5, 5), (9, 5)] {
             let members = members(hosts, 3);
-            let mut used = HashSet::new();
+            let mut used = HashSet::default();
             for key in 0..100u8 {
                 let chosen = choose_replicas(&members, &[key], &[], |_| Fitness::Prompt);
                 let on: HashSet<_> = chosen.iter().map(|name| &name.as_str()[..2]).collect();
@@ -163,7 +162,7 @@ mod tests {
         for (hosts, most) in [(5, 5), (6, 4), (7, 3), (8, 2), (12, 2)] {
             let members = members(hosts, 2);
             let catalogue = choose_replicas(&members, b"catalogue", &[], |_| Fitness::Prompt);
-            let (shared, mut used) = (machines(&members, &catalogue), HashSet::new());
+            let (shared, mut used) = (machines(&members, &catalogue), HashSet::default());
             for key in 0..=u8::MAX {
                 let chosen = choose_replicas(&members, &[key], &catalogue, |_| Fitness::Prompt);
                 let on = machines(&members, &chosen);

@@ -15,7 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use nix::unistd::{AccessFlags, access};
-use parking_lot::Mutex;
+use regraft_runtime::fs::{modified, read_dir, sync_all};
+use regraft_runtime::sync::Mutex;
 use regraft_store::{
     ClusterTag, Disk, Folder, GroupId, Libraries, adopt_catalogue, catalogue_owner, first_seat,
     is_unmarked_catalogue,
@@ -73,9 +74,8 @@ impl DataFolder {
             lock: Mutex::new(lock),
         };
         data.claim(cluster, name)?;
-        let is_empty = |mut groups: fs::ReadDir| groups.next().is_none();
         let is_emptied = cluster.catalogue_replicas().contains(name)
-            && fs::read_dir(&data.groups).is_ok_and(is_empty);
+            && read_dir(&data.groups).is_ok_and(|groups| groups.is_empty());
         if is_emptied || !data.groups.exists() {
             data.begin_copying()?;
         }
@@ -84,8 +84,8 @@ impl DataFolder {
             .watch(Folder::open(path.join(LIBRARIES_FOLDER))?);
         data.libraries = Arc::new(Libraries::default().on(libraries));
         data.make_private()?;
-        File::open(path)?.sync_all()?;
-        File::open(path.join(".."))?.sync_all()?;
+        sync_all(&File::open(path)?)?;
+        sync_all(&File::open(path.join(".."))?)?;
         Ok(data)
     }
 
@@ -132,7 +132,7 @@ impl DataFolder {
                 let mut file = File::options().write(true).open(&path)?;
                 file.write_all(self.owner.as_bytes())?;
                 file.set_len(self.owner.len() as u64)?;
-                file.sync_all()
+                sync_all(&file)
             }
             outcome => outcome,
         }
@@ -143,14 +143,10 @@ impl DataFolder {
         if !self.groups.try_exists()? {
             return Ok(false);
         }
-        let folders = fs::read_dir(&self.groups)?.map(|entry| Ok(entry?.path()));
         let is_doubtful = |folder: &PathBuf| {
             folder.join(LOG_FILE).exists() && !listing::is_of(folder, self.cluster)
         };
-        Ok(folders
-            .collect::<io::Result<Vec<_>>>()?
-            .iter()
-            .any(is_doubtful))
+        Ok((read_dir(&self.groups)?.iter()).any(|entry| is_doubtful(&entry.path())))
     }
 
     /// The node that began the logs.
@@ -180,7 +176,7 @@ impl DataFolder {
             LIBRARIES_FOLDER,
         ];
         let is_own = |entry: fs::DirEntry| own.iter().any(|name| entry.file_name() == *name);
-        let is_all_own = fs::read_dir(&self.path)?.all(|entry| entry.is_ok_and(is_own));
+        let is_all_own = read_dir(&self.path)?.into_iter().all(is_own);
         let parts = [GROUPS_FOLDER, LIBRARIES_FOLDER].map(|name| self.path.join(name));
         for folder in parts.iter().chain(is_all_own.then_some(&self.path)) {
             let mode = fs::metadata(folder)?.permissions().mode();
@@ -244,9 +240,9 @@ impl DataFolder {
     /// The groups that have a folder here with an intact listing, the newest first.
     pub fn listings(&self) -> io::Result<Vec<Listing>> {
         let mut listings = Vec::new();
-        for entry in fs::read_dir(&self.groups)? {
-            let folder = entry?.path();
-            let made = fs::metadata(folder.join(listing::FILE)).and_then(|file| file.modified());
+        for entry in read_dir(&self.groups)? {
+            let folder = entry.path();
+            let made = modified(&folder.join(listing::FILE));
             listings.extend(made.ok().zip(listing::read(&folder, self.cluster)));
         }
         listings.sort_by_key(|(made, _)| Reverse(*made));

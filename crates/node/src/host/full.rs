@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use regraft_runtime::time::Instant;
 use regraft_store::{Batch, GroupId, Record, SAVED_COPIES, Stop, Wire};
 
 use super::data::no_room;

@@ -1,10 +1,11 @@
 //! The handle by which others reach one replica, and the loop that drives it.
 
-use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::sync::{Mutex, MutexGuard};
+use regraft_runtime::time::Instant;
 use regraft_store::protocol::Vector;
 use regraft_store::{
     Batch, GroupId, MAX_REPLICAS, Output, Proofs, Prover, Receipt, Refusal, Replica, Request,
@@ -12,13 +13,13 @@ use regraft_store::{
 };
 use tokio::sync::{oneshot, watch};
 
+use super::Host;
 use super::data::DataFolder;
 use super::inbox::{Inbox, Input};
-use super::pool::{self, Alarm};
+use super::pool::Alarm;
 use super::running::Opening;
 use super::siting::Siting;
 use super::stall::Stopwatch;
-use super::{Host, assistants};
 use crate::protocol::PeerMessage;
 use crate::transport::Link;
 use crate::{Error, GroupSpec, GroupStatus, Holdings, Listing};
@@ -112,7 +113,7 @@ impl GroupHandle {
             status: sender,
             peers,
             siting: None,
-            callers: HashMap::new(),
+            callers: HashMap::default(),
             next_token: 0,
             epoch: Instant::now(),
             introduced: false,
@@ -302,7 +303,7 @@ impl GroupHandle {
         let must_wait = self.0.replica.is_locked();
         self.inbox().push(input)?;
         if let Some((prover, proofs)) = self.0.prover.get().zip(proofs).filter(|_| must_wait) {
-            assistants::prove(prover, proofs);
+            self.host().0.assistants.prove(prover, proofs);
         }
         Ok(())
     }
@@ -400,7 +401,7 @@ impl Driver {
     /// Opens the replica if need be, and runs it while it has work and no other waits for a thread.
     pub fn run(&mut self) -> Result<Pause, Stop> {
         let shared = self.group.0.clone();
-        self.alarm.take().into_iter().for_each(pool::cancel);
+        self.cancel_alarm();
         if shared.prover.get().is_none() {
             self.siting = Siting::new(&shared.host, self.group.spec());
             let machines = self.siting.as_ref().map(|siting| siting.machines);
@@ -427,10 +428,10 @@ impl Driver {
             }
             let crowded = inputs.len() >= CROWDED_ROUND && shared.host.network().is_some();
             self.round(inputs)?;
-            if pool::has_waiting() {
+            if shared.host.pool().has_waiting() {
                 break;
             }
-            let has_room = pool::has_room();
+            let has_room = shared.host.pool().has_room();
             if crowded && has_room && !shared.inbox.is_backed_up() {
                 self.pace(began + CROWDED_PACE)?;
             }
@@ -454,8 +455,15 @@ impl Driver {
         let shared = self.group.0.clone();
         shared.replica.lock().iter_mut().for_each(Replica::rest);
         let wake = move || _ = shared.inbox.push(Input::Woken);
-        self.alarm = self.due.map(|due| pool::set_alarm(due, wake));
+        let pool = self.group.host().pool();
+        self.alarm = self.due.map(|due| pool.set_alarm(due, wake));
         Pause::Idle
+    }
+
+    fn cancel_alarm(&mut self) {
+        if let Some(alarm) = self.alarm.take() {
+            self.group.host().pool().cancel(alarm);
+        }
     }
 
     /// Takes on the seats that the cluster file has added to the catalogue.
@@ -619,7 +627,7 @@ impl Driver {
 
 impl Drop for Driver {
     fn drop(&mut self) {
-        self.alarm.take().into_iter().for_each(pool::cancel);
+        self.cancel_alarm();
         self.group.inbox().close();
         self.status.send_modify(|status| status.ready = false);
         *self.group.0.replica.lock() = None;

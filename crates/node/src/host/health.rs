@@ -1,11 +1,12 @@
 //! What a node says of its replicas, which must be true of their files at the moment of asking.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use regraft_runtime::collections::HashSet;
 use regraft_store::{GroupId, Stop};
 
 use super::{DataFolder, GroupHandle, Host, holding, stall};

@@ -6,12 +6,13 @@
 //! stops, since it would need more peers to catch up again than to go on. It answers `Busy` to what does
 //! not fit, and copies nothing while its peers' records do not.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use regraft_runtime::time::Instant;
 use regraft_store::{Memory, Reservation};
 
 use super::running::Opening;
-use super::{GroupHandle, Host, pool};
+use super::{GroupHandle, Host};
 use crate::{Error, Listing};
 
 /// Why a running replica is not ready.
@@ -47,7 +48,7 @@ impl Host {
             return self.open(&listing, opening);
         }
         let host = self.clone();
-        pool::set_alarm(Instant::now() + LOOK_GAP, move || {
+        self.pool().set_alarm(Instant::now() + LOOK_GAP, move || {
             host.open_with_room(listing, opening, bytes);
         });
     }

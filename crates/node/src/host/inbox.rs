@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use regraft_runtime::sync::{Condvar, Mutex};
+use regraft_runtime::time::Instant;
 use regraft_store::{Message, Refusal, Request, Response, Seat};
 use tokio::sync::oneshot;
 
@@ -116,8 +117,8 @@ impl Inbox {
     pub fn new() -> Self {
         Self {
             lanes: Mutex::new(Some(Default::default())),
-            filled: Condvar::new(),
-            has_status: Condvar::new(),
+            filled: Condvar::default(),
+            has_status: Condvar::default(),
             stirred: Mutex::new(None),
             pushed_back: AtomicU64::new(0),
         }

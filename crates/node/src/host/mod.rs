@@ -21,14 +21,15 @@ mod stall;
 mod tests;
 mod vetting;
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use parking_lot::Mutex;
+use regraft_runtime::collections::{HashMap, HashSet};
+use regraft_runtime::random::random;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 use regraft_store::protocol::Vector;
 use regraft_store::{BestAnswer, Digest, GroupId, Libraries, Refusal, Request, Response, StartId};
 use tokio::sync::{Semaphore, watch};
@@ -41,7 +42,9 @@ use crate::network::Network;
 use crate::protocol::{Answer, Call};
 use crate::testimony::Testimony;
 use crate::{Catalogue, Client, Error, GroupStatus, Listing, Member, NodeName, Reading};
+use assistants::Assistants;
 use data::DataFolder;
+use pool::Pool;
 use room::Room;
 use running::{AWAKE_AT_START, Opening};
 use siting::Siting;
@@ -80,6 +83,8 @@ struct Shared {
     data: Option<DataFolder>,
     groups: Mutex<Groups>,
     plug: Mutex<Plug>,
+    pool: Pool,
+    assistants: Assistants,
     copying_turns: Arc<Semaphore>,
     room: Room,
     /// Whether all of its replicas have been caught up at once, with room to spare on its disk.
@@ -131,7 +136,7 @@ impl Host {
             room: Room::new(ceiling.unwrap_or(u64::MAX)),
             home: (network.as_ref()).and_then(|network| network.cluster().member(&name).cloned()),
             name,
-            start: StartId(rand::random()),
+            start: StartId(random()),
             started: Instant::now(),
             libraries: data
                 .as_ref()
@@ -140,6 +145,8 @@ impl Host {
             data,
             groups: Mutex::default(),
             plug: Mutex::default(),
+            pool: Pool::new(),
+            assistants: Assistants::new(),
             copying_turns: Arc::new(Semaphore::new(copying::AT_ONCE)),
             has_had_room: AtomicBool::new(false),
             peers_room: Mutex::default(),
@@ -147,7 +154,7 @@ impl Host {
             joined: watch::Sender::new(false),
             stopped: watch::Sender::new(None),
         }));
-        if let Err(cause) = pool::start() {
+        if let Err(cause) = host.pool().start() {
             host.stop(format!("cannot start a thread: {cause}"));
         }
         host.open_catalogue(Opening::Awake);
@@ -212,6 +219,12 @@ impl Host {
         self.stop("it was shut down".into());
     }
 
+    /// Shuts down a host whose threads will never run again, and frees the work that waits for them.
+    pub fn dismantle(&self) {
+        self.shut_down();
+        self.pool().clear();
+    }
+
     fn stop(&self, cause: String) {
         self.0
             .stopped
@@ -245,6 +258,10 @@ impl Host {
             });
         }
         Ok(self.0.start)
+    }
+
+    fn pool(&self) -> &Pool {
+        &self.0.pool
     }
 
     fn network(&self) -> Option<&Arc<Network>> {

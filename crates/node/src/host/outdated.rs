@@ -1,9 +1,9 @@
 //! Telling that this node's cluster file is older than a caller's.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use regraft_runtime::collections::HashMap;
 use regraft_store::{GroupId, SAVED_COPIES};
 
 use super::Host;

@@ -1,22 +1,19 @@
-//! The threads that all replicas of a process share, and their alarms.
+//! The threads that all replicas of a node share, and their alarms.
 //!
 //! Threads start as they are needed and end when they are not. If the system refuses one, the work
 //! waits for those that there are.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::LazyLock;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use regraft_runtime::sync::{Condvar, Mutex, MutexGuard};
+use regraft_runtime::time::Instant;
+use regraft_runtime::{cpu, thread};
 
-/// More than there are cores, since most of a replica's time goes in waiting for syncs.
-static MAX_THREADS: LazyLock<usize> = LazyLock::new(|| {
-    thread::available_parallelism()
-        .map_or(1, usize::from)
-        .max(32)
-});
+/// A pool may have so many threads, or one for each core. Most of a replica's time goes in waiting for syncs.
+const SURE_THREADS: usize = 32;
 /// How many threads may be busy with work that can wait.
 const MAX_BACKGROUND: usize = 4;
 /// How long a thread with nothing to do stays, unless it is the last.
@@ -24,146 +21,185 @@ const IDLE: Duration = Duration::from_secs(5);
 
 type Work = Box<dyn FnOnce() + Send>;
 
+/// Its threads end when it is dropped.
+pub(super) struct Pool {
+    shared: Arc<Shared>,
+    max_threads: usize,
+}
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    queued: Condvar,
+    alarms: Mutex<Alarms>,
+    alarm_set: Condvar,
+}
+
+#[derive(Default)]
 struct Queue {
     urgent: VecDeque<Work>,
     background: VecDeque<Work>,
     threads: usize,
     busy: usize,
     busy_in_background: usize,
+    is_closed: bool,
 }
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue {
-    urgent: VecDeque::new(),
-    background: VecDeque::new(),
-    threads: 0,
-    busy: 0,
-    busy_in_background: 0,
-});
-static QUEUED: Condvar = Condvar::new();
-
-static ALARMS: Mutex<(BTreeMap<Alarm, Work>, u64)> = Mutex::new((BTreeMap::new(), 0));
-static ALARM_SET: Condvar = Condvar::new();
+#[derive(Default)]
+struct Alarms {
+    due: BTreeMap<Alarm, Work>,
+    serial: u64,
+    is_closed: bool,
+}
 
 /// Names work that is due later.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Alarm(Instant, u64);
 
-/// Starts the two threads without which nothing would run, unless they are there.
-pub(super) fn start() -> io::Result<()> {
-    let mut queue = QUEUE.lock();
-    if queue.threads == 0 {
-        thread::Builder::new().name("alarms".into()).spawn(ring)?;
-        queue.add_thread()?;
+impl Pool {
+    pub fn new() -> Self {
+        Self {
+            shared: Arc::default(),
+            max_threads: SURE_THREADS.max(cpu::cores()),
+        }
     }
-    Ok(())
-}
 
-/// Runs `work` soon.
-pub(super) fn run(work: impl FnOnce() + Send + 'static) {
-    let mut queue = QUEUE.lock();
-    queue.urgent.push_back(Box::new(work));
-    queue.find_a_thread();
-}
-
-/// Runs `work` on one of a few threads.
-pub(super) fn run_in_background(work: impl FnOnce() + Send + 'static) {
-    let mut queue = QUEUE.lock();
-    queue.background.push_back(Box::new(work));
-    queue.find_a_thread();
-}
-
-/// Does `work`, which must be brief, at `due`.
-pub(super) fn set_alarm(due: Instant, work: impl FnOnce() + Send + 'static) -> Alarm {
-    let (alarms, serial) = &mut *ALARMS.lock();
-    *serial += 1;
-    let alarm = Alarm(due, *serial);
-    if alarms
-        .first_key_value()
-        .is_none_or(|first| alarm < *first.0)
-    {
-        ALARM_SET.notify_one();
+    /// Starts the two threads without which nothing would run.
+    pub fn start(&self) -> io::Result<()> {
+        let shared = self.shared.clone();
+        thread::spawn("alarms", move || shared.ring())?;
+        self.add_thread(&mut self.shared.queue.lock())
     }
-    alarms.insert(alarm, Box::new(work));
-    alarm
+
+    /// Runs `work` soon.
+    pub fn run(&self, work: impl FnOnce() + Send + 'static) {
+        let mut queue = self.shared.queue.lock();
+        queue.urgent.push_back(Box::new(work));
+        self.find_a_thread(&mut queue);
+    }
+
+    /// Runs `work` on one of a few threads.
+    pub fn run_in_background(&self, work: impl FnOnce() + Send + 'static) {
+        let mut queue = self.shared.queue.lock();
+        queue.background.push_back(Box::new(work));
+        self.find_a_thread(&mut queue);
+    }
+
+    /// Does `work`, which must be brief, at `due`.
+    pub fn set_alarm(&self, due: Instant, work: impl FnOnce() + Send + 'static) -> Alarm {
+        let mut alarms = self.shared.alarms.lock();
+        alarms.serial += 1;
+        let alarm = Alarm(due, alarms.serial);
+        if alarms.due.keys().next().is_none_or(|first| alarm < *first) {
+            self.shared.alarm_set.notify_one();
+        }
+        alarms.due.insert(alarm, Box::new(work));
+        alarm
+    }
+
+    pub fn cancel(&self, alarm: Alarm) {
+        let _dropped_unlocked = self.shared.alarms.lock().due.remove(&alarm);
+    }
+
+    /// Drops all work that has not begun.
+    pub fn clear(&self) {
+        let _alarms = std::mem::take(&mut self.shared.alarms.lock().due);
+        let _urgent = std::mem::take(&mut self.shared.queue.lock().urgent);
+        let _background = std::mem::take(&mut self.shared.queue.lock().background);
+    }
+
+    /// Whether a thread may wait for a moment, with no other work held up by that.
+    pub fn has_room(&self) -> bool {
+        let queue = self.shared.queue.lock();
+        queue.urgent.is_empty() && queue.busy <= self.max_threads / 4
+    }
+
+    /// Whether work waits for a thread.
+    pub fn has_waiting(&self) -> bool {
+        let queue = self.shared.queue.lock();
+        queue.busy + queue.urgent.len() > queue.threads
+    }
+
+    /// Each of them holds what they share.
+    #[cfg(test)]
+    pub fn live_threads(&self) -> usize {
+        Arc::strong_count(&self.shared) - 1
+    }
+
+    fn find_a_thread(&self, queue: &mut Queue) {
+        let wanted = queue.busy + queue.urgent.len() + queue.background_ready();
+        if !self.shared.queued.notify_one()
+            && queue.threads < wanted.min(self.max_threads)
+            && let Err(cause) = self.add_thread(queue)
+        {
+            tracing::debug!(%cause, "replicas go on with the threads that they have");
+        }
+    }
+
+    fn add_thread(&self, queue: &mut Queue) -> io::Result<()> {
+        let shared = self.shared.clone();
+        thread::spawn("replica", move || shared.serve())?;
+        queue.threads += 1;
+        Ok(())
+    }
 }
 
-pub(super) fn cancel(alarm: Alarm) {
-    let _dropped_unlocked = ALARMS.lock().0.remove(&alarm);
-}
-
-/// Whether a thread may wait for a moment, with no other work held up by that.
-pub(super) fn has_room() -> bool {
-    let queue = QUEUE.lock();
-    queue.urgent.is_empty() && queue.busy <= *MAX_THREADS / 4
-}
-
-/// Whether work waits for a thread.
-pub(super) fn has_waiting() -> bool {
-    let queue = QUEUE.lock();
-    queue.busy + queue.urgent.len() > queue.threads
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.shared.queue.lock().is_closed = true;
+        self.shared.alarms.lock().is_closed = true;
+        while self.shared.queued.notify_one() || self.shared.alarm_set.notify_one() {}
+    }
 }
 
 impl Queue {
     fn background_ready(&self) -> usize {
         (MAX_BACKGROUND - self.busy_in_background).min(self.background.len())
     }
-
-    fn find_a_thread(&mut self) {
-        let wanted = self.busy + self.urgent.len() + self.background_ready();
-        if !QUEUED.notify_one()
-            && self.threads < wanted.min(*MAX_THREADS)
-            && let Err(cause) = self.add_thread()
-        {
-            tracing::debug!(%cause, "replicas go on with the threads that they have");
-        }
-    }
-
-    fn add_thread(&mut self) -> io::Result<()> {
-        thread::Builder::new().name("replica".into()).spawn(serve)?;
-        self.threads += 1;
-        Ok(())
-    }
 }
 
-fn serve() {
-    let mut queue = QUEUE.lock();
-    let mut has_waited = false;
-    loop {
-        let in_background = usize::from(queue.background_ready() > 0 && queue.urgent.is_empty());
-        let work = match in_background {
-            0 => queue.urgent.pop_front(),
-            _ => queue.background.pop_front(),
-        };
-        if let Some(work) = work {
-            queue.busy += 1;
-            queue.busy_in_background += in_background;
-            MutexGuard::unlocked(&mut queue, work);
-            queue.busy -= 1;
-            queue.busy_in_background -= in_background;
-            has_waited = false;
-        } else if queue.threads == 1 {
-            QUEUED.wait(&mut queue);
-        } else if has_waited {
-            queue.threads -= 1;
-            return;
-        } else {
-            has_waited = QUEUED.wait_for(&mut queue, IDLE).timed_out();
-        }
-    }
-}
-
-fn ring() {
-    let mut alarms = ALARMS.lock();
-    loop {
-        match alarms.0.first_entry() {
-            None => ALARM_SET.wait(&mut alarms),
-            Some(first) if first.key().0 <= Instant::now() => {
-                let work = first.remove();
-                MutexGuard::unlocked(&mut alarms, work);
+impl Shared {
+    fn serve(&self) {
+        let mut queue = self.queue.lock();
+        let mut has_waited = false;
+        while !queue.is_closed {
+            let in_background =
+                usize::from(queue.background_ready() > 0 && queue.urgent.is_empty());
+            let work = match in_background {
+                0 => queue.urgent.pop_front(),
+                _ => queue.background.pop_front(),
+            };
+            if let Some(work) = work {
+                queue.busy += 1;
+                queue.busy_in_background += in_background;
+                MutexGuard::unlocked(&mut queue, work);
+                queue.busy -= 1;
+                queue.busy_in_background -= in_background;
+                has_waited = false;
+            } else if queue.threads == 1 {
+                self.queued.wait(&mut queue);
+            } else if has_waited {
+                queue.threads -= 1;
+                return;
+            } else {
+                has_waited = !self.queued.wait_for(&mut queue, IDLE);
             }
-            Some(first) => {
-                let due = first.key().0;
-                ALARM_SET.wait_until(&mut alarms, due);
+        }
+    }
+
+    fn ring(&self) {
+        let mut alarms = self.alarms.lock();
+        while !alarms.is_closed {
+            match alarms.due.first_entry() {
+                None => self.alarm_set.wait(&mut alarms),
+                Some(first) if first.key().0 <= Instant::now() => {
+                    let work = first.remove();
+                    MutexGuard::unlocked(&mut alarms, work);
+                }
+                Some(first) => {
+                    let due = first.key().0;
+                    self.alarm_set.wait_until(&mut alarms, due);
+                }
             }
         }
     }

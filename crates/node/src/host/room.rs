@@ -7,18 +7,20 @@
 //! Search adds to that by more than can be foreseen. So a node that is measured to be near its ceiling
 //! also takes no further diffs from workers, until it has room again.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use regraft_circuit::Circuit;
+use regraft_runtime::collections::{HashMap, HashSet};
+use regraft_runtime::memory;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::spawn_blocking;
+use regraft_runtime::time::Instant;
 use regraft_store::{Batch, GroupId, MAX_REPLICAS, Record, Reservation};
-use tokio::task::spawn_blocking;
 
 use super::{GroupHandle, Host};
-use crate::{Cluster, Error, Member, NodeStatus, memory_limit};
+use crate::{Cluster, Error, Member, memory_limit};
 
 /// What a node takes with no circuit: its code, its libraries and the rewrites that it has met.
 const BASE_BYTES: u64 = 256 << 20;
@@ -53,12 +55,15 @@ const UNCALLED: (Duration, Duration) = (Duration::from_secs(3), Duration::from_s
 
 /// How much of the node `own` may be resident.
 pub(super) fn ceiling_bytes(cluster: &Cluster, own: &Member) -> u64 {
-    // Nodes on one host share its memory, but no circuit is on more than its replicas.
-    let neighbours = cluster.members().iter().filter(|it| it.host == own.host);
-    let resident = memory_limit::resident_bytes(neighbours.count().clamp(1, MAX_REPLICAS) as u64);
-    let used = |mapped: u64| mapped.saturating_sub(MAPPED_BYTES).max(mapped / 2);
-    let limits = [resident, memory_limit::mapped_bytes().map(used)];
-    limits.into_iter().flatten().min().unwrap_or(u64::MAX)
+    memory::limit_bytes(|| {
+        // Nodes on one host share its memory, but no circuit is on more than its replicas.
+        let neighbours = cluster.members().iter().filter(|it| it.host == own.host);
+        let resident =
+            memory_limit::resident_bytes(neighbours.count().clamp(1, MAX_REPLICAS) as u64);
+        let used = |mapped: u64| mapped.saturating_sub(MAPPED_BYTES).max(mapped / 2);
+        let limits = [resident, memory_limit::mapped_bytes().map(used)];
+        limits.into_iter().flatten().min().unwrap_or(u64::MAX)
+    })
 }
 
 /// About the memory of a replica whose input has so many `gates`, with no long angle.
@@ -163,7 +168,7 @@ impl Room {
     fn resident(&self) -> u64 {
         let mut resident = self.resident.lock();
         resident.take_if(|(_, at)| at.elapsed() >= MEASUREMENT_LIFE);
-        let measure = || (NodeStatus::of_process().memory_bytes, Instant::now());
+        let measure = || (memory::resident_bytes().unwrap_or(0), Instant::now());
         resident.get_or_insert_with(measure).0
     }
 
@@ -262,8 +267,8 @@ impl Host {
     }
 
     /// Tells the node all the `jobs` whose search has ended. Their groups give way to others.
-    pub fn set_ended_jobs(&self, jobs: HashSet<Arc<str>>) {
-        *self.0.room.ended.lock() = jobs;
+    pub fn set_ended_jobs(&self, jobs: impl IntoIterator<Item = Arc<str>>) {
+        *self.0.room.ended.lock() = jobs.into_iter().collect();
     }
 
     /// The memory that this node's replicas leave to its search. While some have yet to be read or
@@ -382,7 +387,8 @@ impl Host {
 
     fn make_room_soon(&self, uncalled: Duration) {
         let host = self.clone();
-        super::pool::run_in_background(move || host.make_room(READING, uncalled));
+        self.pool()
+            .run_in_background(move || host.make_room(READING, uncalled));
     }
 
     /// The replicas that are awake, and closed or of a job that has ended.

@@ -1,14 +1,16 @@
 //! A replica's life on its node: opened, driven whenever it has input, and opened again after damage.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use regraft_runtime::random::random;
+use regraft_runtime::thread::catch_panic;
+use regraft_runtime::time::Instant;
 use regraft_store::{Allowance, Config, GroupId, Limits, Machines, Replica, StartId, Stop};
 
 use super::data::no_room;
 use super::group::{Driver, Pause};
-use super::{GroupHandle, Host, pool};
+use super::{GroupHandle, Host};
 
 /// How many of its newest groups a node that starts keeps in memory.
 pub(super) const AWAKE_AT_START: usize = if cfg!(test) { 1 } else { 16 };
@@ -41,17 +43,16 @@ impl Host {
             let (host, group) = (self.clone(), driver.group().clone());
             return self.spawn(async move {
                 let vetted = host.vet_catalogue(&group).await;
-                pool::run(move || match vetted {
+                group.host().pool().run(move || match vetted {
                     Ok(()) => drive(driver),
                     Err(cause) => host.fail(driver, Some(cause.into())),
                 });
             });
         }
-        let work = move || drive(driver);
         match opening {
-            Opening::Asleep => pool::run_in_background(work),
-            Opening::Copying => self.start_in_turn(status, || pool::run(work)),
-            _ => pool::run(work),
+            Opening::Asleep => self.pool().run_in_background(|| drive(driver)),
+            Opening::Copying => self.start_in_turn(status, || drive_soon(driver)),
+            _ => drive_soon(driver),
         }
     }
 
@@ -108,7 +109,7 @@ impl Host {
     pub(super) fn start_for(&self, opening: Opening) -> StartId {
         match opening {
             Opening::Awake | Opening::Listed | Opening::Asleep | Opening::Copying => self.0.start,
-            Opening::Again(_) => StartId(rand::random()),
+            Opening::Again(_) => StartId(random()),
         }
     }
 
@@ -148,7 +149,7 @@ impl Host {
         if self.0.data.is_some() {
             let (host, wait) = (self.clone(), (2 * waited).clamp(FIRST_RETRY, LAST_RETRY));
             let bytes = lack.map_or(0, |lack| lack.0);
-            pool::set_alarm(Instant::now() + wait, move || {
+            self.pool().set_alarm(Instant::now() + wait, move || {
                 host.open_with_room(listing, Opening::Again(wait), bytes);
             });
         }
@@ -167,12 +168,17 @@ impl Host {
     }
 }
 
+fn drive_soon(driver: Driver) {
+    let host = driver.group().host().clone();
+    host.pool().run(|| drive(driver));
+}
+
 /// Runs `driver` on this thread for as long as it has work, and then leaves it with its inbox.
 pub(super) fn drive(mut driver: Driver) {
     let group = driver.group().clone();
-    let outcome = catch_unwind(AssertUnwindSafe(|| driver.run()));
+    let outcome = catch_panic(|| driver.run());
     match outcome {
-        Ok(Ok(Pause::Idle)) => return group.inbox().when_stirred(|| pool::run(|| drive(driver))),
+        Ok(Ok(Pause::Idle)) => return group.inbox().when_stirred(|| drive_soon(driver)),
         Ok(Ok(Pause::Closed)) => drop(driver),
         Ok(Err(stop)) => group.host().fail(driver, Some(stop)),
         Err(_) => group.host().fail(driver, None),

@@ -3,10 +3,11 @@
 use std::io;
 use std::time::Duration;
 
+use regraft_runtime::time::Instant;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::{GroupHandle, Host, pool};
+use super::{GroupHandle, Host};
 
 /// How much is read at a time, and the pause after it: 4 MiB or 500 small logs a second at most.
 const SLICE_BYTES: u64 = 64 << 10;
@@ -44,7 +45,7 @@ impl Host {
             sleep(rest).await;
             let began = Instant::now();
             let host = self.clone();
-            pool::run_in_background(move || {
+            self.pool().run_in_background(move || {
                 host.note_room();
                 if let Err(cause) = host.tend_libraries(|| host.libraries().scrub()) {
                     tracing::warn!(%cause, "cannot scrub the rule libraries");
@@ -59,7 +60,8 @@ impl Host {
                 let slices = group.status().stats.disk_bytes / SLICE_BYTES + 1;
                 for _ in 0..slices {
                     let (group, (done, more)) = (group.clone(), oneshot::channel());
-                    pool::run_in_background(move || _ = done.send(group.scrub(SLICE_BYTES)));
+                    self.pool()
+                        .run_in_background(move || _ = done.send(group.scrub(SLICE_BYTES)));
                     if !more.await.unwrap_or(false) {
                         break;
                     }

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use regraft_runtime::net::TcpListener;
 use regraft_store::{GroupId, Wire};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::timeout;
 
 use super::Host;
@@ -24,8 +24,6 @@ use crate::protocol::{Call, Outcome, PeerMessage};
 use crate::transport::{self, Handler, Link};
 use crate::{Cluster, ClusterError, Error, MAX_MESSAGE_BYTES, NodeName, metrics};
 
-/// Room for every node of a large cluster to connect at once.
-const LISTEN_BACKLOG: u32 = 4096;
 /// The longest that a call holds its place on a connection.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -134,17 +132,7 @@ impl Host {
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener, StartError> {
-    let bind = || {
-        let socket = if address.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
-        }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
-    };
-    bind().map_err(|cause| StartError::Listen(address, cause))
+    TcpListener::bind(address).map_err(|cause| StartError::Listen(address, cause))
 }
 
 impl Handler for Host {

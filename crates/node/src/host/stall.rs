@@ -3,9 +3,10 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 use regraft_store::{Disk, File};
 
 /// A replica counts as away while a call to its disk has taken so long.

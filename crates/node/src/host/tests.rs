@@ -240,6 +240,5 @@ async fn idle_groups_hold_no_file_and_no_thread() {
     let is_log = |path: &std::path::PathBuf| path.starts_with(dir.path()) && path.ends_with("log");
     let files = || entries("/proc/self/fd").flat_map(fs::read_link);
     until(|| files().filter(is_log).count() == 0).await;
-    let names = || entries("/proc/self/task").flat_map(|task| fs::read(task.join("comm")));
-    until(|| names().filter(|name| name == b"replica\n").count() <= 32).await;
+    until(|| host.pool().live_threads() <= 32).await;
 }

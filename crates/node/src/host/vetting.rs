@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::data::DataFolder;
 use super::running::Opening;
-use super::{GroupHandle, Host, pool};
+use super::{GroupHandle, Host};
 use crate::catalogue::Entry;
 use crate::protocol::{Answer, Call};
 use crate::testimony::{Provenance, Testimony};
@@ -132,7 +132,8 @@ async fn on_disk<T: Send + 'static>(
     work: impl FnOnce(&DataFolder) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     let (group, (done, outcome)) = (group.clone(), oneshot::channel());
-    pool::run(move || {
+    let host = group.host().clone();
+    host.pool().run(move || {
         let data = (group.host().0.data.as_ref()).expect("only a log on disk is vetted");
         let work = || data.hold_on().and_then(|()| work(data));
         let _may_have_stopped = done.send(group.stopwatch().time(work));

@@ -3,12 +3,12 @@
 //! A chunk is: its kind (1 byte), whether more follows (1 byte), its lane (8 bytes), its length
 //! (4 bytes), and that many bytes. Numbers are big-endian.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
 use bytes::{Buf, BufMut, Bytes};
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::time::Instant;
 use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
 
 use super::outbox::LARGE_QUEUE_BYTES;
@@ -91,7 +91,7 @@ impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
         Self {
             source: BufReader::new(source),
             traffic,
-            partial: HashMap::new(),
+            partial: HashMap::default(),
             partial_bytes: 0,
         }
     }

@@ -3,24 +3,25 @@
 //! Silence is counted in our own ticks and not read off a clock, so a process that was itself
 //! paused or starved does not blame its peers.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::net::TcpStream;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::Handle;
+use regraft_runtime::time::Instant;
 use tokio::io::AsyncRead;
-use tokio::net::TcpStream;
-use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{sleep, timeout_at};
 
 use super::frame::{CONTROL_LANE, Frame, FrameReader, Kind, Lane};
 use super::outbox::Outbox;
 use super::pulse::Pulse;
-use super::{MAX_MESSAGE_BYTES, Traffic, tune};
+use super::{MAX_MESSAGE_BYTES, Traffic};
 use crate::cluster::Keys;
 
 const TICK: Duration = Duration::from_millis(25);
@@ -295,7 +296,6 @@ impl Link {
         let address =
             (self.locate)().ok_or_else(|| io::Error::other("it is not in the cluster file"))?;
         let socket = TcpStream::connect(address).await?;
-        tune(&socket)?;
         let stream = self.keys.connect(socket).await;
         let (source, sink) = tokio::io::split(stream.map_err(naming_another_release)?);
         let _open = self.traffic.opened();
@@ -429,7 +429,7 @@ impl Session {
         });
         Arc::new(Self {
             outbox,
-            calls: Mutex::new(Some(HashMap::new())),
+            calls: Mutex::new(Some(HashMap::default())),
             next_lane: AtomicU64::new(CONTROL_LANE + 1),
             heard: AtomicBool::new(false),
         })

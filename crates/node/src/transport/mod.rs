@@ -14,9 +14,10 @@ mod server;
 mod tests;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 
 pub(crate) use link::{Arrivals, Health, Link, LinkError};
 pub(crate) use server::{Handler, accept_all, serve};
@@ -54,12 +55,4 @@ impl Traffic {
         self.open_connections.fetch_add(1, Ordering::Relaxed);
         Open(&self.open_connections)
     }
-}
-
-/// Sends small writes at once, and keeps bulk data in our queues, where small messages can pass
-/// it, and not in the kernel's.
-fn tune(socket: &tokio::net::TcpStream) -> std::io::Result<()> {
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(socket).set_tcp_notsent_lowat(256 << 10)?;
-    socket.set_nodelay(true)
 }

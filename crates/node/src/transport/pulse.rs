@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use regraft_runtime::time::Instant;
 
 /// The least silence before a ping.
 const MIN_GAP: Duration = Duration::from_millis(50);

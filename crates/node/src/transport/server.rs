@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use regraft_runtime::net::{TcpListener, TcpStream};
+use regraft_runtime::task::{JoinSet, spawn};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::Traffic;
 use super::frame::{CONTROL_LANE, Frame, FrameReader, Kind};
 use super::outbox::Outbox;
-use super::{Traffic, tune};
 use crate::cluster::{Keys, PROTOCOL, Role};
 
 const MAX_CONNECTIONS: usize = 16_384;
@@ -101,7 +101,6 @@ impl Drop for CloseOnDrop {
 
 impl<H: Handler> Server<H> {
     async fn converse(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
-        tune(&socket)?;
         let (stream, role) = timeout(HANDSHAKE_TIMEOUT, self.keys.accept(socket)).await??;
         let _open = self.traffic.opened();
         if stream.get_ref().1.alpn_protocol() != Some(PROTOCOL) {
@@ -155,7 +154,7 @@ impl<H: Handler> Server<H> {
 
     fn start_call(&self, call: Frame, outbox: Arc<Outbox>, permit: OwnedSemaphorePermit) {
         let handler = self.handler.clone();
-        tokio::spawn(async move {
+        spawn(async move {
             let body = handler.answer(call.body).await;
             outbox
                 .push(Frame {

@@ -55,7 +55,9 @@ impl Fixture {
     }
 
     fn serve(&self) -> (JoinHandle<std::convert::Infallible>, mpsc::Receiver<Bytes>) {
-        let listener = TcpListener::from_std(self.listener.try_clone().unwrap()).unwrap();
+        let listener =
+            regraft_runtime::net::TcpListener::from_std(self.listener.try_clone().unwrap())
+                .unwrap();
         let (sender, heard) = mpsc::channel(100);
         let name = "a".parse().unwrap();
         (
@@ -79,7 +81,7 @@ impl Fixture {
             locate,
             keys,
             Arc::default(),
-            tokio::runtime::Handle::current(),
+            regraft_runtime::task::Handle::current(),
         )
     }
 }

@@ -3,9 +3,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
+use regraft_runtime::net::TcpListener;
+use regraft_runtime::task::spawn;
 use regraft_store::{BestAnswer, GroupId, Receipt, Wire};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
 
 use super::*;
 use crate::cluster::Role;
@@ -91,9 +92,9 @@ async fn a_majority_closes_a_group_though_two_replicas_fall_silent_after_the_clo
             closure: Arc::clone(&closure),
             has_heard: Arc::default(),
         };
-        let listener = TcpListener::bind(address).await.unwrap();
+        let listener = TcpListener::bind(address).unwrap();
         let (name, keys) = (network.full_name(name), cluster.keys(Role::Node).unwrap());
-        tokio::spawn(serve(listener, name, keys, Arc::default(), replica));
+        spawn(serve(listener, name, keys, Arc::default(), replica));
     }
     let id: GroupId = "1".repeat(32).parse().unwrap();
     assert_eq!(client.close(&GroupSpec { id, replicas }).await, Ok(None));

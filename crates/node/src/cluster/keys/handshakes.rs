@@ -1,6 +1,6 @@
 //! Who gets through a handshake with the right key.
 
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
 

@@ -32,6 +32,7 @@ impl DataFolder {
             return Provenance::New;
         }
         // A copy that keeps its times is born after its last change, until a node runs on it.
+        #[expect(clippy::disallowed_methods, reason = "it is the same in every run")]
         let is_born_late = || {
             let file = fs::metadata(self.catalogue_file(LOG_FILE))?;
             io::Result::Ok(file.created()? > file.modified()?)

@@ -4,12 +4,12 @@
 //! than their group. This list, which is kept outside the groups' folders, tells the two apart. A folder
 //! without an intact list may have held anything that is older than its start.
 
-use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use parking_lot::Mutex;
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::sync::Mutex;
 use regraft_store::GroupId;
 
 use crate::cluster::write_private;

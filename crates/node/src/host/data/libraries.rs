@@ -4,9 +4,11 @@
 //! goes only if a deleted group is known to have had it. An empty file beside it says so across a
 //! restart, from before that group's folder is removed until the next pruning.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::{fs, io};
 
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::fs::read_dir;
 use regraft_store::GroupId;
 
 use super::{DataFolder, LIBRARIES_FOLDER, private_file};
@@ -32,17 +34,16 @@ impl DataFolder {
         caught_up: &[GroupId],
     ) -> io::Result<()> {
         let known: HashSet<_> = caught_up.iter().map(|&group| self.path_of(group)).collect();
-        for entry in fs::read_dir(&self.groups)? {
-            let entry = entry?;
+        for entry in read_dir(&self.groups)? {
             if entry.path().is_dir() && !known.contains(&entry.path()) {
                 return Ok(());
             }
         }
         let folder = self.path.join(LIBRARIES_FOLDER);
-        let remove = |asked_for: &HashSet<String>, needed: &HashSet<String>| {
-            let names = fs::read_dir(&folder)?
-                .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-                .collect::<io::Result<HashSet<_>>>()?;
+        let remove = |asked_for: &BTreeSet<String>, needed: &BTreeSet<String>| {
+            let names = (read_dir(&folder)?.iter())
+                .map(|entry| entry.file_name().to_string_lossy().into_owned())
+                .collect::<BTreeSet<_>>();
             let is_released = |name: &&String| {
                 asked_for.contains(*name) || names.contains(&format!("{name}{NOTE_SUFFIX}"))
             };

@@ -7,6 +7,10 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use regraft_runtime::random::random;
+
 pub(super) const FILE: &str = "reserve";
 const BYTES: u64 = 1 << 20;
 /// What must be free to set it aside: enough that the next start does not give it up at once.
@@ -42,7 +46,7 @@ pub(super) fn keep(folder: &Path, free_bytes: Option<u64>) -> io::Result<()> {
     }
     // Zeros would take no room on a disk that compresses.
     let mut bytes = vec![0; BYTES as usize];
-    rand::fill(&mut bytes[..]);
+    SmallRng::seed_from_u64(random()).fill_bytes(&mut bytes);
     let written = super::private_file(&path)?.write_all(&bytes);
     written.inspect_err(|_| _ = fs::remove_file(&path))
 }

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use regraft_runtime::task::spawn_blocking;
+use regraft_runtime::time::Instant;
 use regraft_store::{Cursor, GroupId, Refusal, quorum};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::host::{GroupHandle, Host};
 use crate::network::Network;
@@ -67,7 +69,7 @@ impl Host {
                 data.inputs.begin(older);
             }
         };
-        tokio::task::spawn_blocking(begin);
+        spawn_blocking(begin);
     }
 
     /// Whether a replica is here that the catalogue does not know, as after a restore from copies of

@@ -1,5 +1,7 @@
 //! Room that is claimed before its group is known.
 
+use regraft_runtime::task::spawn;
+
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -68,7 +70,7 @@ async fn a_founder_waits_for_a_dead_ones_claim_and_keeps_no_room_meanwhile() {
     hosts[0].claim(dead, bytes).await.unwrap();
 
     let client = hosts[1].client().with_patience(Duration::from_secs(600));
-    let founding = tokio::spawn(async move { client.found_with("job", "a", waiting, bytes).await });
+    let founding = spawn(async move { client.found_with("job", "a", waiting, bytes).await });
     sleep(Duration::from_secs(1)).await;
     until(|| hosts[2].0.room.claim(other, bytes)).await;
     assert!(!founding.is_finished(), "the refusal is final");

@@ -43,7 +43,7 @@ async fn a_library_goes_with_the_last_job_that_has_it() {
 async fn no_library_is_removed_while_a_folder_is_unread_or_away() {
     let dir = tempfile::tempdir().unwrap();
     let host = start(dir.path());
-    let deleted = HashSet::from([fill(&host, 0).await.id]);
+    let deleted = HashSet::from_iter([fill(&host, 0).await.id]);
     let data = host.0.data.as_ref().unwrap();
     let [unread, libraries] = ["groups/unread", "libraries"].map(|name| data.path().join(name));
     let files = || fs::read_dir(&libraries).unwrap().count();

@@ -2,6 +2,7 @@
 
 use std::sync::mpsc;
 
+use regraft_runtime::task::spawn;
 use regraft_store::Batch;
 
 use super::*;
@@ -113,7 +114,7 @@ async fn a_passing_lack_of_memory_leaves_the_last_three_replicas_their_majority(
     assert!(group.status().is_caught_up());
     // A peer's entry would wake it too.
     let note = Batch::from(regraft_store::Record::Note(vec![7]));
-    let saving = tokio::spawn(async move { first.save(note).await });
+    let saving = spawn(async move { first.save(note).await });
     until(|| waits_for_memory(small, id)).await;
 
     small.0.room.pretend(false);

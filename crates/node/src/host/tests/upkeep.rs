@@ -1,5 +1,8 @@
 //! A node knows the state of its files, and follows the cluster file.
 
+use regraft_runtime::task::block_in_place;
+use regraft_runtime::time::Instant;
+
 use super::*;
 use crate::Client;
 
@@ -128,9 +131,9 @@ async fn a_replica_is_away_while_its_disk_stalls() {
     let (handle, runtime) = (host.group(id).unwrap(), tokio::runtime::Handle::current());
     let read = || host.carry_out(Call::Store(id, Request::Best));
     let look = || (handle.inspect(), host.status(), runtime.block_on(read()));
-    let began = std::time::Instant::now() - stall::STALL;
+    let began = Instant::now() - stall::STALL;
     let stalled = || handle.with(|_| Ok(handle.stopwatch().time_from(began, look)));
-    let (roll_call, status, best) = tokio::task::block_in_place(stalled).unwrap();
+    let (roll_call, status, best) = block_in_place(stalled).unwrap();
     assert!(!roll_call.ready && best.is_err());
     assert!(!status.is_ready() && status.stopped[&id].contains("stalled"));
     assert!(is_ready(&host, id) && read().await.is_ok());
@@ -152,7 +155,7 @@ async fn more_reads_at_once_than_a_connection_takes_are_all_fresh() {
     let reads = Vec::from_iter((0..2_000).map(|_| client.read_best(&spec, None)));
     let mut reads = std::pin::pin!(futures_util::future::join_all(reads));
     let mut pile_up = || runtime.block_on(timeout(Duration::from_millis(300), &mut reads));
-    let early = tokio::task::block_in_place(|| handle.with(|_| Ok(pile_up())));
+    let early = block_in_place(|| handle.with(|_| Ok(pile_up())));
     assert!(early.unwrap().is_err());
     let fresh = reads.await.into_iter().flatten().filter(|best| !best.stale);
     assert_eq!(fresh.count(), 2_000);
