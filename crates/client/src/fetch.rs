@@ -244,7 +244,7 @@ fn result_name(circuit: &str) -> String {
 async fn original_of(
     client: &Client,
     libraries: &Libraries,
-    (spec, rounds): (&GroupSpec, &Rounds),
+    (name, spec, rounds): (&str, &GroupSpec, &Rounds),
     (sources, known): (&Sources, &mut KnownRoots),
     file: Option<Source>,
 ) -> anyhow::Result<Original> {
@@ -278,6 +278,14 @@ async fn original_of(
     block_in_place(|| {
         let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
         let held = Held::release(&mut program.circuit, checker.library().gate_set());
+        if held.is_empty()
+            && !Held::syndrome_extraction(&program, checker.library().gate_set()).is_empty()
+        {
+            tracing::warn!(
+                "{name}: its job did not keep its syndrome extraction, so a code may have lost its \
+                 distance; optimise it again if faults matter"
+            );
+        }
         let mut input = JobInput {
             program,
             coupling: Root::decode_coupling(&coupling)?,
@@ -337,7 +345,7 @@ async fn fetch_one(
     let original = original_of(
         client,
         libraries,
-        (spec, rounds),
+        (&name, spec, rounds),
         (&sources, &mut known),
         file,
     );

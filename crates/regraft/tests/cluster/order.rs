@@ -40,3 +40,20 @@ fn a_job_and_its_fetch_keep_syndrome_extraction_and_final_measurements() {
         run(&["fetch", report["job"].as_str().unwrap()]);
     }
 }
+
+#[test]
+fn fetch_warns_of_a_job_that_did_not_keep_syndrome_extraction() {
+    let cluster = Cluster::searching(5);
+    let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
+    let text =
+        "OPENQASM 2.0; qreg q[3]; creg c[1]; cx q[0],q[2]; cx q[1],q[2]; measure q[2] -> c[0];";
+    fs::write(&input, text).unwrap();
+    for (choice, warns) in [("keep", false), ("free", true)] {
+        let mut job = cluster.command(&["optimize", "--time=30s", "--json", "--syndromes", choice]);
+        let run = succeed(job.arg(&input).arg("--out").arg(&out));
+        let report: Value = serde_json::from_slice(&run.stdout).unwrap();
+        let mut fetch = cluster.command(&["fetch", report["job"].as_str().unwrap()]);
+        let said = String::from_utf8(succeed(fetch.arg("--out").arg(&out)).stderr).unwrap();
+        assert_eq!(said.contains("may have lost its distance"), warns, "{said}");
+    }
+}
