@@ -187,9 +187,24 @@ mod reseating {
     }
 
     #[test]
-    fn control_must_not_count_a_stale_seat_as_whole() {
+    fn a_new_holder_must_not_count_before_it_has_caught_up() {
+        use Action::Answer;
+
         let mut bounds = bounds(2, 0, true);
-        bounds.counts_stale_seats = true;
+        let actions = [
+            Move(Seat(0)),
+            Move(Seat(1)),
+            CatchUp(5, vec![2, 3, 6]),
+            Acknowledge(2, 5),
+            Acknowledge(3, 5),
+            Acknowledge(5, 5),
+            Answer(0),
+            Answer(1),
+            Answer(4),
+        ];
+        assert!(after(bounds, &actions, Reseating::FRESH_READ));
+        bounds.rushes_new_holders = true;
+        assert!(!after(bounds, &actions, Reseating::FRESH_READ));
         finds(bounds, Reseating::THREE_COPIES);
     }
 

@@ -2,11 +2,11 @@
 
 use std::fmt::Debug;
 use std::hash::Hash;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use regraft_sim::model::{Bounds, Reseating, Straggler};
-use stateright::{Checker, Model};
+use stateright::{Checker, HasDiscoveries, Model, UniformChooser};
 
 /// Checks saving, catch-up and reading the best, exhaustively.
 #[derive(Parser)]
@@ -32,6 +32,9 @@ struct Args {
     /// How often a seat moves to another node, while its former holder runs on.
     #[arg(long, conflicts_with_all = ["blackout", "late", "no_read"])]
     moves: Option<u8>,
+    /// Take random walks for so many seconds, for bounds that are too large to explore.
+    #[arg(long)]
+    sample: Option<u64>,
     /// Instead: a blackout after the save, with replicas going on stale in any order.
     #[arg(long, exclusive = true)]
     straggler: bool,
@@ -40,23 +43,23 @@ struct Args {
 fn main() -> std::io::Result<()> {
     let args = Args::parse();
     if args.straggler {
-        return check(Straggler::default());
+        return check(Straggler::default(), None);
     }
     if let Some(moves) = args.moves {
         let mut bounds = Reseating::default();
         (bounds.moves, bounds.restarts) = (moves, args.restarts);
         (bounds.quick, bounds.impatient) = (args.quick, args.impatient);
-        return check(bounds);
+        return check(bounds, args.sample);
     }
     let mut bounds = Bounds::default();
     (bounds.restarts, bounds.blackout, bounds.late_statuses) =
         (args.restarts, args.blackout, args.late);
     (bounds.quick, bounds.impatient) = (args.quick, args.impatient);
     bounds.no_read = args.no_read;
-    check(bounds)
+    check(bounds, args.sample)
 }
 
-fn check<M>(model: M) -> std::io::Result<()>
+fn check<M>(model: M, sample_s: Option<u64>) -> std::io::Result<()>
 where
     M: Model + Send + Sync + 'static,
     M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
@@ -64,7 +67,18 @@ where
 {
     let began = Instant::now();
     let threads = std::thread::available_parallelism()?.get();
-    let checker = model.checker().threads(threads).spawn_dfs().join();
+    let checker = model
+        .checker()
+        .threads(threads)
+        .finish_when(HasDiscoveries::AnyFailures);
+    if let Some(seconds) = sample_s {
+        let checker = checker.timeout(Duration::from_secs(seconds));
+        let checker = checker.spawn_simulation(0, UniformChooser).join();
+        println!("{} steps", checker.state_count());
+        checker.assert_properties();
+        return Ok(());
+    }
+    let checker = checker.spawn_dfs().join();
     println!(
         "{} states in {:.0} s",
         checker.unique_state_count(),

@@ -21,12 +21,13 @@ pub struct Reseating {
     pub restarts: u8,
     /// Leaves out most states: a replica catches up in one step, and a restart always rolls back.
     pub quick: bool,
-    /// Whether replicas go on as soon as they have copied from all peers but one, whatever their disks.
+    /// Whether replicas go on as soon as they have copied from all peers but one. A new holder does
+    /// so only if it has once caught up.
     pub impatient: bool,
     /// A mistake of control: it moves a seat while two others are not whole.
     pub moves_a_third: bool,
-    /// Another: it counts a seat as whole once its replica acknowledges, though that may be stale.
-    pub counts_stale_seats: bool,
+    /// Another mistake: a new holder goes on stale like any replica, and control then counts it as whole.
+    pub rushes_new_holders: bool,
     /// The bug to give the replicas.
     #[cfg(debug_assertions)]
     pub bug: Option<regraft_store::planted::Bug>,
@@ -54,6 +55,7 @@ struct Process {
     roster: Roster,
     /// Its own generation, and 0 for the other seats.
     assignment: Generations,
+    has_caught_up: bool,
     /// What it knew when it told a read, begun after the save, that it holds nothing.
     denial: Option<Generations>,
 }
@@ -117,7 +119,7 @@ impl State {
         let (held, logged, is_new) = match fate {
             Fate::Kept => (old.held().clone(), old.generations(), old.status().is_new),
             Fate::Wiped => (Vector::default(), Generations::default(), true),
-            Fate::RolledBack => (founding(), Generations::default(), false),
+            Fate::RolledBack => (founding(), Generations::default(), !process.has_caught_up),
         };
         process.open(Stream { seat, start }, held, logged);
         if is_new {
@@ -126,7 +128,7 @@ impl State {
         if is_confirmed {
             process.roster.confirm_seats(&self.generations);
         }
-        if bounds.impatient {
+        if bounds.impatient && (process.has_caught_up || bounds.rushes_new_holders) {
             process.roster.stop_waiting();
         }
         process.roster.synced(false);
@@ -177,7 +179,8 @@ impl State {
                 self.is_current(&self.processes[at]),
             );
             let (process, status) = (&mut self.processes[at], old.status());
-            let is_whole = status.caught_up || (bounds.counts_stale_seats && status.acknowledges);
+            process.has_caught_up |= status.caught_up && !old.is_replaced();
+            let is_whole = status.caught_up || (bounds.rushes_new_holders && status.acknowledges);
             self.lost[process.seat().index()] &= !(is_current && is_whole);
             if old.is_replaced() || (status.caught_up && (self.saved || !decides(process))) {
                 process.open(old.me(), old.held().clone(), old.generations());
@@ -250,6 +253,7 @@ impl Model for Reseating {
         let founder = |seat| Process {
             roster: roster(first_start(seat), founding(), true),
             assignment: Generations::default(),
+            has_caught_up: true,
             denial: None,
         };
         let mut state = State {
@@ -305,6 +309,7 @@ impl Model for Reseating {
             Action::Move(seat) => {
                 let mut process = next.holders().find(|it| it.seat() == seat)?.clone();
                 (process.assignment, process.denial) = (process.assignment.with_moved(seat), None);
+                process.has_caught_up = false;
                 next.generations = next.generations.with_moved(seat);
                 next.processes.push(process);
                 next.start(state.processes.len(), Fate::Wiped, true, self);

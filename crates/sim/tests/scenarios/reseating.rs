@@ -145,3 +145,18 @@ fn three_new_holders_never_catch_up_and_the_last_copy_is_merged_but_kept() {
     assert!(!merge(&mut group, disk, 3));
     assert!((0..5).all(|seat| group.replica(seat).stats().held == 5));
 }
+
+#[test]
+fn a_new_holder_goes_on_stale_only_if_it_has_once_caught_up() {
+    for has_caught_up in [false, true] {
+        let mut group = five(&load());
+        group.cut_off = Vec::from_iter((!has_caught_up).then_some(4));
+        let _former = [0, 1].map(|seat| reseat(&mut group, seat));
+        group.wait(1_000);
+        group.cut_off = vec![4];
+        // Their logs are no longer empty, so their nodes do not call the disks new.
+        (0..2).for_each(|seat| group.start(seat));
+        group.wait(10_000);
+        assert!((0..2).all(|seat| group.replica(seat).is_ready() == has_caught_up));
+    }
+}

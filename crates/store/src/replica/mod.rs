@@ -58,7 +58,7 @@ pub enum Stop {
     /// itself. This replica is likely to be the faulty one.
     #[error("a record that a replica accepted fails its check here: {0}")]
     Disagreement(Refusal),
-    /// Its seat has a later holder. It stops again at every start: [merge its log](crate::FormerLog).
+    /// Its seat has a later holder. Do not open it again, but [merge its log](crate::FormerLog).
     #[error("its seat has moved to another node")]
     Replaced,
 }
@@ -213,10 +213,11 @@ pub struct Replica {
 impl Replica {
     /// Reads the log on `disk`. The replica answers "unknown" until it has caught up, which begins
     /// with the first [`Replica::sync`].
-    pub fn open(config: Config, mut disk: Box<dyn Disk>) -> Result<Self, Stop> {
+    pub fn open(mut config: Config, mut disk: Box<dyn Disk>) -> Result<Self, Stop> {
         let log = Log::open(disk.open("log")?, config.group, config.cluster)?;
         let history = History::new(config.clone(), disk);
         let logged = log.generations();
+        config.is_disk_new |= logged.of(config.seat) < config.generations.of(config.seat);
         let mut replica = Self::new(config, history, Some(log));
         replica.roster.learn(&logged);
         replica.keep_seat()?;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::{Replica, Stop};
 use crate::history::Mark;
-use crate::log::Event;
+use crate::log::Log;
 use crate::planted::Bug;
 use crate::vector::Vector;
 use crate::{Cursor, Receipt, Refusal, Response, Seat, Token};
@@ -109,13 +109,10 @@ impl Replica {
 
     fn sync_log(&mut self) -> Result<(), Stop> {
         self.seal();
-        let news = !self.roster.is_synced();
+        let news = self.log_generations() || !self.roster.is_synced();
         if let Some(log) = &mut self.log
             && (news || Bug::AcknowledgeBeforeSync.is_planted())
         {
-            if log.generations() != self.roster.generations() {
-                log.append(&Event::Generations(self.roster.generations()));
-            }
             log.sync()?;
             self.history.reached(log.end());
         }
@@ -129,6 +126,10 @@ impl Replica {
             (self.roster).set_short(self.roster.status().is_short && self.is_short());
             self.roster.synced(self.has_stranded());
             self.announce();
+        }
+        // It may have caught up just now.
+        if self.log_generations() {
+            self.log.iter_mut().try_for_each(Log::sync)?;
         }
         self.repair_ceiling()?;
         let (acknowledges, caught_up) = self.standing();
