@@ -10,3 +10,6 @@ Two stewards had each leased a first pass, so that review may have had very larg
 **What failed.** [Twice the time for a last review](bug-last-review-had-no-slack.md) is not enough.
 
 **Still open.** Only that scenario shows it, and not in every run, so it has no test that is expected to fail.
+
+**Not reproduced later.** Three runs of `d82d189` and five of a later build all held, two or three at a time on three to five cores of a busy machine. In the one whose review was
+traced, that weighed 13,000 diffs in about 0.2 s. `REGRAFT_LOG=regraft_steward=debug,regraft_steward::steward::review=trace` shows each of its turns.

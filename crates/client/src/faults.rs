@@ -1,6 +1,7 @@
 //! Finds the fault that kept a circuit from being searched, if it was not mere lack of time.
 
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -14,6 +15,10 @@ use regraft_store::{GroupId, SAVED_COPIES, quorum};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+use super::outcome::Finished;
+use regraft_owner::Line;
+/// A group that could not save at so many roll calls in a row is at fault.
+const STUCK_CALLS: u32 = 2;
 const THREAD_PROBE_GAP: Duration = Duration::from_millis(250);
 /// A node tells of its disk only once it has read the catalogue, which it may never do.
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
@@ -41,6 +46,25 @@ pub(crate) fn overload(is_sent: bool, shortage: Option<&Error>) -> String {
         false => ("it was never sent", "this machine or the cluster is"),
     };
     format!("{what}, though the job had the time: {who} too busy or too slow")
+}
+
+/// The fault of a circuit whose search has ended on `line`, if a group of that could not save by then.
+pub(super) fn stuck_group(line: &Line) -> Option<String> {
+    let region = (line.regions.iter()).find(|it| it.stuck_calls.load(Relaxed) >= STUCK_CALLS)?;
+    let nodes = Vec::from_iter(region.spec().replicas.iter().map(NodeName::as_str));
+    Some(format!(
+        "too few replicas can save, though most of {} answer",
+        nodes.join(", ")
+    ))
+}
+
+/// The fault of a circuit that had ample time, if diffs were found and its stale result has none.
+pub(super) fn lost_gain(finished: &Finished) -> Option<String> {
+    if finished.report.diffs.saved > 0 {
+        return Some("none of its saved diffs was chosen and checked in time".into());
+    }
+    let has_found = finished.workers.iter().any(|worker| worker.diffs > 0);
+    has_found.then(|| "none of the diffs that were found could be saved".into())
 }
 
 /// What the client has found of one node.
@@ -122,7 +146,7 @@ impl Inquest {
         let is_lost = tallies.iter().any(|tally| tally.has_lost_first_pass);
         let all = || groups.iter().copied().chain([cluster.catalogue_replicas()]);
         let unsaving = || surveys().find_map(|survey| all().find_map(|it| survey.lost_saving(it)));
-        (fault.or(symptom).or_else(unsaving)).or_else(|| is_lost.then(|| LOST_FIRST_PASS.into()))
+        (fault.or_else(unsaving).or(symptom)).or_else(|| is_lost.then(|| LOST_FIRST_PASS.into()))
     }
 }
 

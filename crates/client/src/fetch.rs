@@ -11,8 +11,10 @@ use futures_util::{StreamExt, stream};
 use regraft_circuit::{Circuit, Cost, Held, Program};
 use regraft_job::announcement::{Announcement, Entry};
 use regraft_job::{Rounds, is_region};
-use regraft_node::{Client, GroupSpec, Listing};
-use regraft_owner::regions::{Atlas, BestReader, CircuitBest, Lineage, Sources, rejoin};
+use regraft_node::{Client, GroupSpec, Job, Listing};
+use regraft_owner::regions::{
+    Atlas, BestReader, CircuitBest, Lineage, Loss, Sources, UNSEARCHED_JOB, rejoin,
+};
 use regraft_owner::stored_frame::StoredFrame;
 use regraft_owner::{Baseline, Original};
 use regraft_report::{Failure, Report, StopReason};
@@ -74,13 +76,20 @@ async fn fetch_within(
 ) -> anyhow::Result<Report> {
     let (started, deadline) = (Instant::now(), Arc::new(deadline));
     // A minority of the catalogue will do for stale results, if it knows the job.
-    let atlas = async { Ok(Atlas::read(client).await) };
+    let atlas = async { Ok(Atlas::read(client, Some(job), &client.census(Some(job)).await).await) };
     let mut atlas = (deadline.within(Task::Wait, "the catalogue was read", atlas)).await?;
-    let is_known = client.catalogue().borrow().jobs().contains_key(job);
+    let has_notes =
+        |it: &Job| it.deleted || !it.announcements.is_empty() || job.starts_with(UNSEARCHED_JOB);
+    let is_known = client
+        .catalogue()
+        .borrow()
+        .jobs()
+        .get(job)
+        .is_some_and(has_notes);
     if let Some(gap) = atlas.gap.clone().filter(|_| !is_known) {
         return Err(gap).context("cannot reach the cluster");
     }
-    let (groups, failures) = groups_of(client, job)?;
+    let (groups, failures) = groups_of(client, job, atlas.audit.lacks_entries(job))?;
     let mut files = files.sources(job, out)?;
     regraft_files::create_folder(out)
         .with_context(|| format!("cannot write in {}", out.display()))?;
@@ -131,6 +140,16 @@ async fn fetch_within(
     if let Some((_, library, _)) = fetched.iter().flatten().next() {
         report.name_library(library);
     }
+    let gone_back = fetched
+        .iter()
+        .flatten()
+        .filter(|(.., best)| best.has_gone_back);
+    report
+        .failures
+        .extend(gone_back.map(|(Finished { report, .. }, ..)| Failure {
+            name: report.name.clone(),
+            error: Loss::Result(report.name.clone()).describe(job),
+        }));
     report.seconds = Some(started.elapsed().as_secs_f64());
     let outcomes = fetched
         .into_iter()
@@ -178,8 +197,12 @@ pub async fn fetch_circuit(
 /// The group of each circuit by name, and its gates if they have been announced.
 type Groups = BTreeMap<String, (GroupSpec, Option<u64>)>;
 
-/// Also returns the inputs that have no group.
-fn groups_of(client: &Client, id: &str) -> anyhow::Result<(Groups, Vec<Failure>)> {
+/// Also returns the inputs that have no group, and says so if the catalogue `lacks_entries` of the job.
+fn groups_of(
+    client: &Client,
+    id: &str,
+    lacks_entries: bool,
+) -> anyhow::Result<(Groups, Vec<Failure>)> {
     let catalogue = client.catalogue();
     let catalogue = catalogue.borrow();
     let Some(job) = catalogue.jobs().get(id) else {
@@ -208,12 +231,13 @@ fn groups_of(client: &Client, id: &str) -> anyhow::Result<(Groups, Vec<Failure>)
             | Announcement::Elapsed(_)
             | Announcement::Ended(_)
             | Announcement::Founded(..)
+            | Announcement::Reached(_)
             | Announcement::Spare(_) => {}
         }
     }
     // An input is sent once it is announced. Until then its group may be partial, and gets no search.
     for Listing { name, spec, .. } in job.circuits.iter().filter(|it| !is_region(it)) {
-        if !names.contains(name) {
+        if lacks_entries || !names.contains(name) {
             groups
                 .entry(name.clone())
                 .or_insert_with(|| (spec.clone(), None));
@@ -231,6 +255,10 @@ fn groups_of(client: &Client, id: &str) -> anyhow::Result<(Groups, Vec<Failure>)
     failures.extend((unnamed > 0).then(|| Failure {
         name: String::new(),
         error: format!("{unnamed} of the job's {expected} inputs are not in the store"),
+    }));
+    failures.extend(lacks_entries.then(|| Failure {
+        name: String::new(),
+        error: Loss::Entries.describe(id),
     }));
     Ok((groups, failures))
 }

@@ -8,8 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
+use regraft_circuit::Cost;
 use regraft_job::announcement::{Announcement, Entry, Part};
 use regraft_job::protocol::Tally;
 use regraft_job::{Demand, Plan};
@@ -17,7 +18,7 @@ use regraft_node::Client;
 use regraft_owner::blocking::{in_background, work_on};
 use regraft_owner::regions::{Base, Ender, Freshness, JobFeed, Shortage, Site};
 use regraft_report::{Report, Sample, StopReason};
-use regraft_store::{Libraries, Wire};
+use regraft_store::{GroupId, Libraries, Wire};
 use tokio::sync::{OnceCell, Semaphore, SetOnce, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -25,7 +26,7 @@ use tokio::time::timeout;
 use self::checkpointing::keep_writing;
 use crate::counters::last_counts;
 use crate::early_finish::{EarlyFinish, STAYING, Ticket};
-use crate::faults::{Inquest, excuse_lost_first_passes, overload};
+use crate::faults::{Inquest, excuse_lost_first_passes, lost_gain, overload, stuck_group};
 use crate::inputs::InputFile;
 use crate::outcome::{Finished, Outcome, failure};
 use crate::readers::Readers;
@@ -50,6 +51,8 @@ const REWRITE_HOLDERS: usize = 8;
 const LARGE_JOB_GATES: u64 = 500_000;
 /// So many file names of the greatest length fit into one note.
 const MAX_NOTE_NAMES: usize = 1024;
+/// Likewise for circuits with their costs.
+const MAX_NOTE_COSTS: usize = 16_384;
 /// Each note makes every node go over all open circuits, so a huge batch has few.
 const NOTE_GAP_PER_CIRCUIT: Duration = Duration::from_micros(20);
 /// Results wait for the notes that end their circuits.
@@ -75,6 +78,8 @@ struct Job {
     workers: OnceCell<usize>,
     /// Why the last note could not be announced, until one is.
     unannounced: Mutex<Option<String>>,
+    /// The own group and the result's cost of each circuit that has gained.
+    reached: Mutex<Vec<(GroupId, Cost)>>,
     readers: Readers,
     uploads: Semaphore,
     /// Saved circuits, with the end of their search.
@@ -145,6 +150,7 @@ pub(crate) async fn run(
         inquest: Inquest::default(),
         workers: OnceCell::new(),
         unannounced: Mutex::default(),
+        reached: Mutex::default(),
         readers: Readers::new(session.options.threads),
         uploads: Semaphore::new(UPLOADS),
         saved,
@@ -340,23 +346,34 @@ impl Job {
         let line = subject.line();
         groups.extend(line.regions.iter().filter_map(|it| it.spec.get().cloned()));
         let groups = Vec::from_iter(groups);
+        let stuck = stuck_group(&line).filter(|_| freshness.is_stale());
         drop(line);
+        let home = subject.whole().spec.get().map(|spec| spec.id);
+        let gained = Some(subject.cost()).filter(|&cost| cost < subject.input_cost);
+        self.reached.lock().extend(home.zip(gained));
         let (mut finished, tallies) = self.write(subject, ticket, stopped, freshness).await?;
+        let lost_gain = lost_gain(&finished);
         let report = &mut finished.report;
+        // Whatever was searched, nothing shows that there was nothing to gain.
+        let is_fruitless = self.local.is_none() && freshness.is_stale() && gained.is_none();
         is_searched |= tallies.iter().any(|tally| tally.experience.is_some());
         is_searched &= tallies.iter().all(|tally| tally.fault.is_none());
         is_searched |= report.diffs.chosen > 0;
         report.fault = match stopped {
             StopReason::Interrupted => standing.fault.get().cloned(),
-            StopReason::Deadline if !is_searched => {
+            StopReason::Deadline if !is_searched || is_fruitless => {
                 let symptom = symptom.or_else(|| self.unannounced.lock().clone());
                 let (inquest, circuit) = (&self.inquest, (&groups[..], &tallies[..]));
                 let cause = inquest.cause(&self.client, self.spare_time(), circuit, symptom);
                 let is_sent = !groups.is_empty();
                 let had_time = self.client.cluster().is_some() && self.timetable.is_ample();
-                (cause.await)
-                    .or_else(|| had_time.then(|| overload(is_sent, shortage.lock().as_ref())))
+                let unexplained = || match is_searched {
+                    true => lost_gain,
+                    false => Some(overload(is_sent, shortage.lock().as_ref())),
+                };
+                (cause.await.or(stuck)).or_else(|| unexplained().filter(|_| had_time))
             }
+            StopReason::Deadline => stuck,
             _ => None,
         };
         if report.fault.is_some() {
@@ -515,16 +532,22 @@ impl Job {
         self.local.is_none() && self.session.standing.job().is_none()
     }
 
-    /// Stops the workers, if it can be done quickly. Otherwise they stop at the end of the search.
+    /// Stops the workers and saves the results' costs, if it can be done quickly. Otherwise they stop at
+    /// the end of the search.
     async fn close(&self) {
         self.is_open.wait().await;
         if self.is_unknown() {
             return;
         }
-        let closing = self
-            .client
-            .announce(&self.id, Announcement::Closed.to_bytes().into());
-        if !matches!(timeout(self.spare_time(), closing).await, Ok(Ok(()))) {
+        let reached = std::mem::take(&mut *self.reached.lock());
+        let costs = reached
+            .chunks(MAX_NOTE_COSTS)
+            .map(|it| Announcement::Reached(it.into()));
+        let announce = |note: Announcement| self.client.announce(&self.id, note.to_bytes().into());
+        let closing = try_join_all(Vec::from_iter(
+            costs.chain([Announcement::Closed]).map(announce),
+        ));
+        if !matches!(timeout(self.spare_time(), closing).await, Ok(Ok(_))) {
             tracing::debug!("the job could not be closed");
         }
     }

@@ -15,7 +15,7 @@ use regraft_job::{CheckedPage, Follower};
 use regraft_node::{Client, GroupSpec};
 use regraft_owner::Region;
 use regraft_owner::blocking::work_on;
-use regraft_owner::regions::{ROLL_CALL_GAP, Sources, is_out_of_reach};
+use regraft_owner::regions::{ROLL_CALL_GAP, Sources, is_out_of_reach, is_stuck};
 use regraft_store::Follow;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -386,14 +386,20 @@ impl Track {
     }
 }
 
-/// Returns once most replicas of `region` have long been away while the catalogue's were not, if there
-/// is still time to go on elsewhere.
+/// Returns once most replicas of `region` have long been away or unable to save while the catalogue's
+/// were not, if there is still time to go on elsewhere.
 async fn lost(following: &Following, region: &Region, is_heard: &AtomicBool, search_end: Instant) {
     let (spec, missed) = (region.spec(), &region.missed_calls);
     while following.client.cluster().is_some() && Instant::now() + 2 * ROLL_CALL_GAP < search_end {
+        let best = region.best();
         sleep(ROLL_CALL_GAP.max(8 * following.least_pause())).await;
-        let is_away =
-            !is_heard.swap(false, Relaxed) && is_out_of_reach(&following.client, spec).await;
+        let is_stuck = region.best() == best && is_stuck(&following.client, spec).await;
+        match is_stuck {
+            true => _ = region.stuck_calls.fetch_add(1, Relaxed),
+            false => region.stuck_calls.store(0, Relaxed),
+        }
+        let is_doubted = !is_heard.swap(false, Relaxed) || is_stuck;
+        let is_away = is_doubted && is_out_of_reach(&following.client, spec).await;
         if !is_away {
             missed.store(0, Relaxed);
         } else if missed.fetch_add(1, Relaxed) + 1 >= ROLL_CALLS {

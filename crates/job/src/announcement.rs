@@ -1,5 +1,6 @@
 //! What a client says about its job in the catalogue.
 
+use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_node::{GroupSpec, Job};
 use regraft_store::{GroupId, Wire};
@@ -27,6 +28,8 @@ pub enum Announcement {
     Founded(GroupId, Vec<GroupSpec>),
     /// A group was out of reach, and its client has saved a copy.
     Spare(Spare),
+    /// The client has written results of these costs, as searched, for the circuits whose own groups these are.
+    Reached(Vec<(GroupId, Cost)>),
 }
 
 /// A group with the root of another, and with the records that lead to one of its selections.

@@ -41,6 +41,8 @@ pub struct Region {
     reached: Mutex<(Option<Rank>, Cost)>,
     /// How many roll calls in a row its group has missed, in whichever rounds.
     pub missed_calls: AtomicU32,
+    /// At how many in a row it has answered, and been unable to save.
+    pub stuck_calls: AtomicU32,
 }
 
 impl Region {
@@ -69,6 +71,7 @@ impl Region {
             follower: LazyLock::new(Box::new(follower)),
             reached: Mutex::new((None, cost)),
             missed_calls: AtomicU32::new(0),
+            stuck_calls: AtomicU32::new(0),
         })
     }
 

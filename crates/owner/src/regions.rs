@@ -5,6 +5,7 @@
 //! its parent's regions they were cut from. Rounds only accumulate and each region's best only
 //! improves, so the circuit's best, which is the least sum over any round, never gets worse.
 
+mod audit;
 mod best;
 mod calls;
 mod coordinator;
@@ -23,6 +24,7 @@ mod sources;
 mod spare;
 mod weighing;
 
+pub use audit::{Audit, Loss};
 pub use best::{Atlas, Lineage};
 pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB, provable_rounds};
 pub use coordinator::{Action, Coordinator, Report};
@@ -31,7 +33,7 @@ pub use feed::{Course, JobFeed};
 pub use finale::{End, Ender, Finale};
 pub use home::{pack_home, rejoin};
 pub use recut::{Base, Outcome, Recut, Seams};
-pub use rescue::{ROLL_CALL_GAP, is_out_of_reach};
+pub use rescue::{ROLL_CALL_GAP, is_out_of_reach, is_stuck};
 pub use service::RegionService;
 pub use site::{Shortage, Site, WAITS, fetch_root, insist};
 pub use sources::Sources;

@@ -202,7 +202,10 @@ impl Board {
                     }
                     posting.ended.extend(groups);
                 }
-                Announcement::Inputs(_) | Announcement::Founded(..) | Announcement::Spare(_) => {}
+                Announcement::Inputs(_)
+                | Announcement::Founded(..)
+                | Announcement::Spare(_)
+                | Announcement::Reached(_) => {}
             }
         }
         if has_news {

@@ -88,17 +88,17 @@ async fn pass_over_a_round(lacks_root: bool, has_empty_spare: bool) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_round_whose_root_is_lost_is_not_the_best() {
-    assert!(!pass_over_a_round(true, false).await);
+    assert!(pass_over_a_round(true, false).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_round_whose_pick_is_lost_is_not_the_best() {
-    assert!(!pass_over_a_round(false, false).await);
+    assert!(pass_over_a_round(false, false).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_spare_that_a_restore_has_emptied_stands_in_for_nothing() {
-    assert!(!pass_over_a_round(false, true).await);
+    assert!(pass_over_a_round(false, true).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -181,7 +181,7 @@ async fn a_group_that_has_lost_its_root_does_not_hide_its_spare() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_round_that_loses_every_log_leaves_a_mark_and_a_restore_does_not() {
+async fn a_round_that_loses_every_log_or_is_undone_by_a_restore_leaves_a_mark() {
     let (folder, out) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (dir, path) = (folder.path(), |name: &str| folder.path().join(name));
     let host = start(dir, "data").await;
@@ -237,11 +237,11 @@ async fn a_round_that_loses_every_log_leaves_a_mark_and_a_restore_does_not() {
         fs::remove_dir_all(path(name).join(&lost)).unwrap();
     }
     fs::remove_file(path("replaced/inputs")).unwrap();
-    for (name, is_stale) in [("restored", false), ("wiped", true), ("replaced", true)] {
+    for name in ["restored", "wiped", "replaced"] {
         let again = format!("{name} again");
         for data in [name, &again] {
             let host = start(dir, data).await;
-            assert_eq!(read(&host).await, (earlier, is_stale), "{data}");
+            assert_eq!(read(&host).await, (earlier, true), "{data}");
             host.shut_down();
             if data == name {
                 copy(&path(name), &path(&again));

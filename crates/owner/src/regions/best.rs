@@ -3,7 +3,7 @@
 //! A read is fresh on positive evidence alone: a majority of the catalogue, read for this answer,
 //! and a majority of every group that the circuit has had, whose diffs are [weighed](super::weighing).
 //! A job's own result also needs evidence that [nothing more can count](super::finale). A timeout or an
-//! error is no evidence.
+//! error is no evidence. Nor is a read fresh if anything shows that the job has [lost](Audit) a part.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,13 +14,13 @@ use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_job::announcement::Announcement;
 use regraft_job::{Round, Rounds, is_region};
-use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, Listing};
+use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, HeldGroup, Listing};
 use regraft_store::GroupId;
 
-use super::Sources;
 use super::home::may_be_packed_home;
 use super::sources::{Holding, Losses};
 use super::weighing::{Root, Shown, ask_for_root, read_weighed_best};
+use super::{Audit, Sources};
 
 /// How the job of a group begins that no worker searches, and that therefore has no rounds.
 pub const UNSEARCHED_JOB: &str = "store-";
@@ -56,6 +56,8 @@ pub struct CircuitBest {
     pub has_rounds: bool,
     /// Why no replica at all answered, if none did.
     pub silence: Option<Error>,
+    /// Whether a better result was written, which no group has any more.
+    pub has_gone_back: bool,
     freshness: Freshness,
 }
 
@@ -76,6 +78,7 @@ impl CircuitBest {
             cost: best.map(|(_, cost)| cost).or(own),
             has_rounds: rounds.current().is_some(),
             silence: None,
+            has_gone_back: false,
             regions,
             freshness,
         }
@@ -108,13 +111,21 @@ pub struct Atlas {
     sources: Sources,
     /// Why it may lack some.
     pub gap: Option<Error>,
+    /// What it is seen to have lost.
+    pub audit: Audit,
 }
 
 impl Atlas {
     /// Reads the catalogue.
-    pub async fn read(client: &Client) -> Self {
-        let gap = client.read_catalogue().await.err();
-        Self::of(&client.catalogue().borrow(), gap)
+    /// It audits `job`, or every job, by a `census` of that.
+    pub async fn read(client: &Client, job: Option<&str>, census: &[HeldGroup]) -> Self {
+        let (gap, catalogue) = (client.read_catalogue().await.err(), client.catalogue());
+        let catalogue = catalogue.borrow();
+        let is_audited = |(id, _): &(&String, _)| gap.is_none() && job.is_none_or(|job| job == *id);
+        Self {
+            audit: Audit::of(catalogue.jobs().iter().filter(is_audited), census),
+            ..Self::of(&catalogue, gap)
+        }
     }
 
     fn of(catalogue: &Catalogue, gap: Option<Error>) -> Self {
@@ -127,6 +138,7 @@ impl Atlas {
             rounds: Rounds::of_all(catalogue),
             sources: notes.filter_map(spare).collect(),
             gap,
+            audit: Audit::default(),
         }
     }
 
@@ -135,7 +147,8 @@ impl Atlas {
         Lineage {
             rounds: self.rounds.remove(&home.id).unwrap_or_default(),
             sources: self.sources.clone(),
-            is_complete: self.gap.is_none(),
+            is_complete: self.gap.is_none() && !self.audit.may_lack_rounds(home.id),
+            reached: self.audit.reached(home.id),
             home,
         }
     }
@@ -170,6 +183,8 @@ pub struct Lineage {
     pub sources: Sources,
     /// Whether there is evidence that these are all.
     is_complete: bool,
+    /// The cost of the result that its client has written, if that is known.
+    reached: Option<Cost>,
 }
 
 impl Lineage {
@@ -248,16 +263,24 @@ impl Lineage {
         let rounds = provable.as_ref().unwrap_or(&self.rounds);
         let is_vouched = |it: &&GroupSpec| shown.get(&it.id).is_some_and(|it| !it.best.stale);
         let is_vouched = provable.is_some() && rounds.groups(&self.home).iter().all(is_vouched);
-        // A round that is passed over may have been the best, unless a restore has undone it.
+        // A round that is passed over may have been the best, unless a restore has undone it and
+        // the job's result is known.
+        let is_none_missed =
+            rounds.iter().count() == self.rounds.iter().count() || self.reached.is_some();
         let is_whole = |it: &&GroupSpec| shown.get(&it.id).is_none_or(|it| it.root != Root::Lost);
         let is_known =
             self.is_complete && is_vouched && are_losses_known && groups.iter().all(is_whole);
         let own = seen.get(&self.home.id);
-        let freshness = Freshness::of(is_known && !self.may_lack_first_round(client, own).await);
+        let is_known = is_known && is_none_missed && !self.may_lack_first_round(client, own).await;
+        let best = CircuitBest::new((self.home.id, rounds), seen, Freshness::default());
+        let is_worse = |reached| best.cost.is_none_or(|cost| cost > reached);
+        let has_gone_back = is_known && self.reached.is_some_and(is_worse);
         let errors: Option<Vec<Error>> = reads.into_iter().map(Result::err).collect();
         CircuitBest {
             silence: errors.and_then(|mut errors| errors.pop()),
-            ..CircuitBest::new((self.home.id, rounds), seen, freshness)
+            has_gone_back,
+            freshness: Freshness::of(is_known && !has_gone_back),
+            ..best
         }
     }
 }
@@ -268,6 +291,8 @@ pub struct BestReader {
     catalogue_patience: Duration,
     extraction_patience: Duration,
     listing: Option<Listing>,
+    /// One will do, since the client keeps whatever the catalogue shows or loses later.
+    census: Option<Vec<HeldGroup>>,
     /// It keeps the rounds that a tombstone takes out of the catalogue.
     lineage: Lineage,
     last: CircuitBest,
@@ -281,11 +306,13 @@ impl BestReader {
             catalogue_patience,
             extraction_patience: client.patience(),
             listing: None,
+            census: None,
             lineage: Lineage {
                 home: group.clone(),
                 rounds: Rounds::default(),
                 sources: Sources::default(),
                 is_complete: false,
+                reached: None,
             },
             last: CircuitBest::default(),
         }
@@ -322,11 +349,17 @@ impl BestReader {
         let stands_alone = |it: &Listing| is_region(it) || it.job.starts_with(UNSEARCHED_JOB);
         let mut is_complete = self.listing.as_ref().is_some_and(stands_alone);
         if !is_complete {
-            let now = Atlas::read(&client)
+            let job = self.listing.as_ref().map(|it| it.job.as_str());
+            let census = match &self.census {
+                Some(census) => census,
+                None => self.census.insert(client.census(job).await),
+            };
+            let now = Atlas::read(&client, job, census)
                 .await
                 .lineage(self.lineage.home.clone());
             self.lineage.rounds.merge(now.rounds);
             self.lineage.sources = now.sources;
+            self.lineage.reached = now.reached;
             let catalogue = client.catalogue();
             let catalogue = catalogue.borrow();
             let listed = catalogue.circuits().find(|it| it.spec.id == now.home.id);

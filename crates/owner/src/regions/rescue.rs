@@ -23,14 +23,18 @@ pub const ROLL_CALL_GAP: Duration = Duration::from_secs(3);
 /// How many groups of one circuit are called, or copied, at once.
 pub(super) const AT_ONCE: usize = 16;
 
-/// Whether most replicas of `group` are away, though most of the catalogue's are not. A deleted
-/// group is not.
+/// Whether most replicas of `group` are away or cannot save, though most of the catalogue's can. A
+/// deleted group is not.
 pub async fn is_out_of_reach(client: &Client, group: &GroupSpec) -> bool {
     let client = &client.with_patience(ROLL_CALL_GAP);
     let is_present = async |nodes: &[NodeName], group| {
         let statuses = join_all(nodes.iter().map(|node| client.group_status(node, group))).await;
         let is_deleted = statuses.contains(&Err(Error::Deleted));
-        is_deleted || statuses.iter().flatten().filter(|it| it.ready).count() >= quorum(nodes.len())
+        let saving = statuses
+            .iter()
+            .flatten()
+            .filter(|it| it.ready && !it.cannot_save);
+        is_deleted || saving.count() >= quorum(nodes.len())
     };
     match client.cluster() {
         Some(cluster) if !is_present(&group.replicas, group.id).await => {
@@ -38,6 +42,23 @@ pub async fn is_out_of_reach(client: &Client, group: &GroupSpec) -> bool {
         }
         _ => false,
     }
+}
+
+/// Whether most replicas of `group` answer, but too few of them can save.
+pub async fn is_stuck(client: &Client, group: &GroupSpec) -> bool {
+    let client = client.with_patience(ROLL_CALL_GAP);
+    let statuses = join_all(
+        group
+            .replicas
+            .iter()
+            .map(|node| client.group_status(node, group.id)),
+    )
+    .await;
+    let (ready, majority) = (
+        statuses.iter().flatten().filter(|it| it.ready),
+        quorum(group.replicas.len()),
+    );
+    ready.clone().count() >= majority && ready.filter(|it| !it.cannot_save).count() < majority
 }
 
 impl Site {

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use regraft_node::{Cluster, GroupSpec, NodeName, NodeStatus};
-use regraft_store::{GroupId, SAVED_COPIES};
+use regraft_store::{GroupId, SAVED_COPIES, quorum};
+use serde::Serialize;
 
 /// Something to do, the most pressing kind first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -17,6 +18,8 @@ enum Step<'a> {
     /// For a group with too few replicas to be on enough machines.
     AllowFewHosts,
     Start(&'a NodeName),
+    /// Of a node whose replica answers and cannot save, though enough others answer.
+    MendLinks(&'a NodeName),
 }
 
 /// The groups that suffer until one step is taken.
@@ -28,13 +31,23 @@ struct Harm {
     stuck: bool,
 }
 
+/// One thing to do.
+#[derive(Serialize)]
+#[serde(transparent)]
+pub struct Advice {
+    pub text: String,
+    /// Whether `--wait` waits for it.
+    #[serde(skip)]
+    pub is_pressing: bool,
+}
+
 /// One line for each step without which some of `groups` lack a replica for good, cannot save, or
 /// cannot tell that what they show is the latest. `nodes` are those that answer.
 pub fn advice(
     cluster: &Cluster,
     groups: &[&GroupSpec],
     nodes: &HashMap<&NodeName, &NodeStatus>,
-) -> Vec<String> {
+) -> Vec<Advice> {
     let mut harms: BTreeMap<Step, Harm> = BTreeMap::new();
     for GroupSpec { id, replicas } in groups {
         let machines = |nodes: &[NodeName]| cluster.machines_of(nodes).count();
@@ -55,17 +68,31 @@ pub fn advice(
                 .is_some_and(|it| it.strangers.contains_key(id))
         };
         let copies = replicas.iter().filter(is_outdated).map(Step::CopyFile);
-        for step in returns.chain(copies).chain(spreading(cluster, replicas)) {
+        let is_cut_off = |name: &&NodeName| serving(name).is_some_and(|it| it.cannot_save);
+        let cut_off = Vec::from_iter(replicas.iter().filter(is_cut_off).map(Step::MendLinks));
+        let mut repairs = spreading(cluster, replicas);
+        if repairs.is_empty() && !stuck && ready.len() - cut_off.len() < quorum(replicas.len()) {
+            repairs = cut_off;
+        }
+        let stuck = stuck || !repairs.is_empty();
+        for step in returns.chain(copies).chain(repairs) {
             let harm = harms.entry(step).or_default();
             harm.catalogue |= *id == GroupId::CATALOGUE;
             harm.others += usize::from(*id != GroupId::CATALOGUE);
             harm.stuck |= stuck;
         }
     }
-    let widening = cluster.can_widen_catalogue().then(|| {
-        "run `cluster init` again: the catalogue is on fewer machines than it could be".to_owned()
+    let widening = cluster.can_widen_catalogue().then(|| Advice {
+        text: "run `cluster init` again: the catalogue is on fewer machines than it could be"
+            .into(),
+        is_pressing: false,
     });
-    harms.into_iter().map(line).chain(widening).collect()
+    let advise = |(step, harm): (Step, Harm)| Advice {
+        // Nodes are moved one at a time, with a wait between.
+        is_pressing: harm.stuck && !matches!(step, Step::Move(_) | Step::AllowFewHosts),
+        text: line(step, harm),
+    };
+    harms.into_iter().map(advise).chain(widening).collect()
 }
 
 /// The steps that let a group save, if its `replicas` are on too few machines for that.
@@ -88,7 +115,7 @@ fn spreading<'a>(cluster: &Cluster, replicas: &'a [NodeName]) -> Vec<Step<'a>> {
     nodes.into_iter().take(lacking).map(Step::Move).collect()
 }
 
-fn line((step, harm): (Step, Harm)) -> String {
+fn line(step: Step, harm: Harm) -> String {
     let circuits = match harm.others {
         0 => None,
         1 => Some("1 circuit".into()),
@@ -106,6 +133,9 @@ fn line((step, harm): (Step, Harm)) -> String {
         }
         Step::Move(name) => format!("move {name} to a machine of its own: {too_few}"),
         Step::AllowFewHosts => format!("run `cluster init` with --allow-few-hosts: {too_few}"),
+        Step::MendLinks(name) => {
+            format!("mend the links between {name} and its peers: saves wait in {victims}")
+        }
         Step::Start(name) if harm.stuck => {
             format!("start or replace {name}: without it saves wait in {victims}")
         }

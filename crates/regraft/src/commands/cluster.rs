@@ -116,6 +116,7 @@ async fn delete(client: &Client, job: &str) -> anyhow::Result<()> {
     let whole = client.read_catalogue().await;
     if !client.catalogue().borrow().jobs().contains_key(job) {
         whole.context("cannot read the catalogue")?;
+        client.census(Some(job)).await;
     }
     ensure!(
         client.catalogue().borrow().jobs().contains_key(job),

@@ -9,19 +9,19 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join_all};
 use regraft_circuit::Cost;
 use regraft_job::{Rounds, is_region};
 use regraft_node::{
     Catalogue, Client, Cluster, Error, GroupSpec, GroupStatus, Listing, Member, NodeName,
     NodeStatus,
 };
-use regraft_owner::regions::{SPARE_SUFFIX, provable_rounds};
+use regraft_owner::regions::{Audit, SPARE_SUFFIX, provable_rounds};
 use regraft_store::GroupId;
 use serde::Serialize;
 
 use self::readiness::State;
-use super::advice::advice;
+use super::advice::{Advice, advice};
 use super::cluster::Target;
 use crate::display::note;
 use crate::outlet::Stdout;
@@ -39,7 +39,7 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-    /// First wait, at most this long, until every node is ready; exit with 1 if one is not
+    /// First wait, at most this long, until every node is ready and can save; exit with 1 if not, or if a job has lost data
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     wait: Option<Duration>,
 }
@@ -48,8 +48,8 @@ pub struct Args {
 struct Overview {
     /// Why the list of circuits may be incomplete.
     catalogue_error: Option<String>,
-    /// Which machines to start or replace, and why.
-    advice: Vec<String>,
+    /// Which machines to start or replace, which jobs have lost something, and why.
+    advice: Vec<Advice>,
     nodes: Vec<NodeRow>,
     circuits: Vec<CircuitRow>,
     /// Nodes that hold kept data, but are not in the cluster file.
@@ -57,7 +57,7 @@ struct Overview {
 }
 
 impl Overview {
-    /// What keeps the cluster from having every copy of what it has saved.
+    /// What keeps the cluster from saving, or from having every copy of what it has saved.
     fn shortcomings(&self) -> Vec<String> {
         let unready = self.nodes.iter().filter(|node| node.state != State::Ready);
         let nodes = unready.map(|node| {
@@ -68,7 +68,12 @@ impl Overview {
             .map(|name| format!("{name} holds kept jobs, but is not in the cluster file"));
         let catalogue = (self.catalogue_error.iter())
             .map(|error| format!("cannot read the catalogue in full: {error}"));
-        nodes.chain(missing).chain(catalogue).collect()
+        let pressing = (self.advice.iter().filter(|it| it.is_pressing)).map(|it| it.text.clone());
+        nodes
+            .chain(missing)
+            .chain(catalogue)
+            .chain(pressing)
+            .collect()
     }
 }
 
@@ -120,6 +125,17 @@ struct CircuitRow {
     groups: Vec<GroupRow>,
 }
 
+impl CircuitRow {
+    /// Its own group and the cost of its best, if every replica that may know better has answered.
+    fn certain_best(&self) -> Option<(String, Cost)> {
+        let is_whole = |group: &GroupRow| group.ready_replicas == group.replicas.len();
+        let best = self
+            .best_cost
+            .filter(|_| self.groups.iter().all(is_whole))?;
+        Some((self.own.group.clone(), best))
+    }
+}
+
 #[derive(Clone, Serialize)]
 struct GroupRow {
     group: String,
@@ -136,10 +152,17 @@ struct Samples {
 }
 
 impl Samples {
-    async fn take(client: &Client, cluster: &Cluster, node: &NodeName) -> Result<Self, Error> {
+    async fn take(
+        client: &Client,
+        cluster: &Cluster,
+        node: &NodeName,
+        tries_links: bool,
+    ) -> Result<Self, Error> {
         let before = client.status(node).await?;
         let gap = tokio::time::sleep(SAMPLE_GAP);
-        let (misplaced, ()) = tokio::join!(client.misplaced(node, &before), gap);
+        let trial = OptionFuture::from(tries_links.then(|| client.try_links(node)));
+        let (misplaced, tried, ()) = tokio::join!(client.misplaced(node, &before), trial, gap);
+        tried.transpose()?;
         Ok(Self {
             misplaced: misplaced?,
             before,
@@ -236,7 +259,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn survey_when_ready(client: &Client, wait: Option<Duration>) -> anyhow::Result<Overview> {
     let began = Instant::now();
     loop {
-        let overview = survey(client).await?;
+        let overview = survey(client, wait.is_some()).await?;
         if wait.is_none_or(|wait| began.elapsed() >= wait) || overview.shortcomings().is_empty() {
             return Ok(overview);
         }
@@ -244,16 +267,16 @@ async fn survey_when_ready(client: &Client, wait: Option<Duration>) -> anyhow::R
     }
 }
 
-async fn survey(client: &Client) -> anyhow::Result<Overview> {
+async fn survey(client: &Client, tries_links: bool) -> anyhow::Result<Overview> {
     let cluster = client.cluster().context("there is no cluster")?;
     let members = cluster.members();
     let sampling = join_all(
         members
             .iter()
-            .map(|member| Samples::take(client, &cluster, &member.name)),
+            .map(|member| Samples::take(client, &cluster, &member.name, tries_links)),
     );
     let reader = client.with_patience(CATALOGUE_PATIENCE);
-    let (mut samples, catalogue) = tokio::join!(sampling, reader.read_catalogue());
+    let (mut samples, audit) = tokio::join!(sampling, audit(&reader));
     // Of a node that is down, nobody can tell which address is right.
     let running = members.iter().zip(&samples).filter(|(_, it)| it.is_ok());
     let running = BTreeSet::from_iter(running.map(|(member, _)| &member.name));
@@ -294,15 +317,41 @@ async fn survey(client: &Client) -> anyhow::Result<Overview> {
             it.name
         ))
     });
+    let certain: HashMap<_, _> = circuits
+        .iter()
+        .filter_map(CircuitRow::certain_best)
+        .collect();
+    let best = |home: GroupId| certain.get(&home.to_string()).copied();
+    let losses = (audit
+        .iter()
+        .flat_map(|it| it.losses(&listings, statuses, best)))
+    .map(|(job, loss)| {
+        let loss = loss.describe(job);
+        format!(
+            "{}; restore it, or fetch what is left and delete the job",
+            loss.escape_debug()
+        )
+    });
+    let pressing = misled.chain(losses).map(|text| Advice {
+        text,
+        is_pressing: true,
+    });
     Ok(Overview {
-        advice: misled
+        advice: pressing
             .chain(advice(&cluster, &groups, &latest.collect()))
             .collect(),
-        catalogue_error: catalogue.err().map(|error| error.to_string()),
+        catalogue_error: audit.err().map(|error| error.to_string()),
         nodes,
         circuits,
         missing_nodes: held.into_keys().cloned().collect(),
     })
+}
+
+/// Reads the catalogue, and compares it with what the nodes hold.
+async fn audit(client: &Client) -> Result<Audit, Error> {
+    let census = client.census(None).await;
+    client.read_catalogue().await?;
+    Ok(Audit::of(client.catalogue().borrow().jobs(), &census))
 }
 
 /// The groups of each node that has any.

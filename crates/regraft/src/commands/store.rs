@@ -138,6 +138,9 @@ impl Group {
         let id: GroupId = self.group.parse()?;
         let whole = client.read_catalogue().await;
         let catalogue = client.catalogue();
+        if whole.is_ok() && catalogue.borrow().circuits().all(|it| it.spec.id != id) {
+            client.census(None).await;
+        }
         let catalogue = catalogue.borrow();
         let mut listings = catalogue.jobs().values().flat_map(|job| &job.circuits);
         let listing = listings.find(|it| it.spec.id == id);

@@ -7,6 +7,7 @@ mod full;
 mod growing;
 mod local;
 mod logging;
+mod losses;
 mod readiness;
 mod retiring;
 mod vanishing;

@@ -1,5 +1,7 @@
 //! A fault that keeps a circuit from being searched never looks like success.
 
+mod stewards;
+
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::{Command, Output, Stdio};
@@ -10,6 +12,7 @@ use regraft_store::GroupId;
 use serde_json::Value;
 
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
+use crate::jobs::Job;
 use crate::jobs::shortage::claim_all_but;
 
 fn optimize(cluster: &Cluster, time: &str) -> Command {
@@ -229,13 +232,57 @@ fn replicas_that_cannot_call_their_peers_are_named() {
 }
 
 #[test]
-#[should_panic(expected = "it is never moved")]
-fn known_issue_a_group_that_answers_and_cannot_save_is_not_moved() {
+fn a_group_that_answers_and_cannot_save_is_moved() {
     let said = String::from_utf8(optimize_on_mute_replicas().stderr).unwrap();
     assert!(
         said.contains("it goes on from its checked best"),
         "it is never moved"
     );
+}
+
+/// Five nodes with so many search `threads` each, which [`isolate`] can part.
+fn partable(threads: &str) -> (Vec<Node>, Cluster) {
+    let cluster = Cluster::new(5);
+    assert!(cluster.down().status.success());
+    let nodes = Vec::from_iter((0..5).map(|node| {
+        let (node, file) = (format!("node{node}"), cluster.path("cluster.toml"));
+        std::fs::copy(file, cluster.path(&format!("{node}.toml"))).unwrap();
+        start_apart(&cluster, &node, threads, &format!("{node}/data"))
+    }));
+    succeed(&mut cluster.command(&["status", "--wait=60s"]));
+    (nodes, cluster)
+}
+
+/// Leaves each node answering clients, and reaching no other node.
+fn isolate(cluster: &Cluster) -> Vec<TcpListener> {
+    Vec::from_iter((0..5).flat_map(|node| write_island(cluster, &format!("node{node}"))))
+}
+
+#[test]
+fn a_group_that_stops_saving_after_its_first_gain_and_cannot_move_is_a_fault() {
+    let (_nodes, cluster) = partable("1");
+    let mut job = Job::start_with(&cluster, &["--time=40s"]);
+    job.improves_on(i64::MAX);
+    let _silent = isolate(&cluster);
+    assert_eq!(job.client.wait().unwrap().code(), Some(1));
+    let fault = job.verified()["fault"].to_string();
+    assert!(fault.contains("too few replicas can save"), "{fault}");
+}
+
+#[test]
+fn a_wait_fails_while_idle_nodes_cannot_reach_each_other() {
+    let (_nodes, cluster) = partable("0");
+    let _silent = isolate(&cluster);
+    eventually("the wait fails", || {
+        let output = cluster.command(&["status", "--wait=0s"]).output().unwrap();
+        output.status.code() == Some(1)
+            && String::from_utf8_lossy(&output.stderr).contains("saves wait in the catalogue")
+    });
+    for node in 0..5 {
+        let own = cluster.path(&format!("node{node}.toml"));
+        std::fs::copy(cluster.path("cluster.toml"), own).unwrap();
+    }
+    succeed(&mut cluster.command(&["status", "--wait=60s"]));
 }
 
 #[test]

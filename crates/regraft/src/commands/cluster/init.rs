@@ -77,6 +77,7 @@ fn check_departures(old: &Cluster, new: &Cluster) -> anyhow::Result<()> {
     };
     let listings = Target::of(old.path()).run(async |client| {
         client.read_catalogue().await?;
+        client.census(None).await;
         let catalogue = client.catalogue();
         Ok(Vec::from_iter(catalogue.borrow().circuits().cloned()))
     });

@@ -12,6 +12,8 @@ pub enum State {
     /// It serves, but may lack what only a node that is down has.
     Stale,
     Recovering,
+    /// It has all that it should hold, but its disk can take nothing more.
+    Full,
     Down,
 }
 
@@ -21,6 +23,7 @@ impl fmt::Display for State {
             Self::Ready => "ready",
             Self::Stale => "stale",
             Self::Recovering => "recovering",
+            Self::Full => "full",
             Self::Down => "down",
         })
     }
@@ -62,6 +65,11 @@ pub fn judge(
         (State::Stale, Some(cause))
     } else if !node.is_ready() {
         recovering("it has not read the catalogue in full".into())
+    } else if let Some(cause) = &node.disk_fault {
+        (
+            State::Full,
+            Some(format!("its disk cannot be written: {cause}")),
+        )
     } else {
         (State::Ready, None)
     }

@@ -37,7 +37,7 @@ pub fn render(overview: &Overview) -> String {
         ];
         parts.push(table(&header, overview.circuits.iter().map(circuit_cells)));
     }
-    parts.extend(overview.advice.iter().cloned());
+    parts.extend(overview.advice.iter().map(|it| it.text.clone()));
     parts.extend(overview.nodes.iter().filter_map(stopped_replicas));
     parts.join("\n\n")
 }

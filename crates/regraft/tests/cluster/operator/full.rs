@@ -22,6 +22,14 @@ const STEPS: &str = r#"
     newest_group() { ls -d small/groups/* | tail -n 1; }
     fill() { cat /dev/zero > "$1" || true; }
     fill_but() { fill small/filler && truncate -s "-$1" small/filler; }
+    # $1 nodes are ready but for their room, and nothing else is wrong.
+    await_full() {
+        for attempt in $(seq 60); do
+            ask status --wait 0s 2> said || true
+            if test "$(grep -c 'is full' said) $(wc -l < said)" = "$1 $1"; then return; fi
+        done
+        false
+    }
     await_no_space() { until ask status --json | grep -q 'no space'; do kill -0 $alone; done; }
 "#;
 
@@ -101,6 +109,25 @@ fn a_node_with_no_inode_left_stays_up_and_comes_back_when_a_job_is_deleted() {
 }
 
 #[test]
+fn a_wait_fails_while_a_disk_is_full_though_no_replica_has_stopped() {
+    run(r#"
+        place node0 small
+        up 5
+        fill small/filler
+        for start in running restarted; do
+            code=0
+            ask status --wait 2s 2> said || code=$?
+            test $code -eq 1
+            grep 'node0 is full.*no space' said
+            crash node0
+            up 5 || true
+        done
+        rm small/filler
+        ask status --wait 1m
+    "#);
+}
+
+#[test]
 fn a_full_disk_of_an_earlier_release_is_upgraded() {
     run(r#"
         place node0 small
@@ -111,7 +138,7 @@ fn a_full_disk_of_an_earlier_release_is_upgraded() {
         fill small/filler
 
         start_alone
-        ask status --wait 2m
+        await_full 1
         grep 'format 3' small/owner
     "#);
 }
@@ -132,7 +159,7 @@ fn a_node_catches_up_though_two_of_its_peers_are_nearly_full() {
 
         crash node2
         up 5 || true
-        ask status --wait 1m
+        await_full 2
     "#);
 }
 

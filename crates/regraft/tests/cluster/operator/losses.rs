@@ -1,0 +1,162 @@
+//! More disks are lost than the promises allow. What is left never passes for all that there was.
+
+use std::process::Output;
+
+use serde_json::Value;
+
+use super::{copy, expect_failure, expect_success, file_of, wait};
+use crate::harness::{Cluster, eventually, exchange, strings, succeed};
+use crate::jobs::{Job, best};
+
+const LOST: &str = "the cluster has lost part of job";
+
+fn catalogue(cluster: &Cluster) -> Vec<String> {
+    let file = file_of(cluster);
+    Vec::from_iter(file.catalogue_replicas().iter().map(|it| it.to_string()))
+}
+
+fn replicas(circuit: &Value) -> Vec<String> {
+    serde_json::from_value(circuit["replicas"].clone()).unwrap()
+}
+
+/// Stops `nodes` together, does `work` on the folders `data` and `backup` of each, and starts them.
+fn while_down(cluster: &Cluster, nodes: &[String], work: fn(&std::path::Path, &std::path::Path)) {
+    nodes.iter().for_each(|node| cluster.kill(node));
+    for folder in nodes.iter().map(|node| cluster.path(node)) {
+        work(&folder.join("data"), &folder.join("backup"));
+    }
+    cluster.up(file_of(cluster).members().len());
+}
+
+fn restart(cluster: &Cluster) {
+    expect_success(cluster.down());
+    cluster.up(file_of(cluster).members().len());
+}
+
+fn wipe(cluster: &Cluster, nodes: &[String]) {
+    while_down(cluster, nodes, |data, _| {
+        std::fs::remove_dir_all(data).unwrap()
+    });
+}
+
+fn roll_back(cluster: &Cluster, nodes: &[String]) {
+    while_down(cluster, nodes, |data, backup| {
+        std::fs::remove_dir_all(data).unwrap();
+        copy(backup, data);
+    });
+}
+
+fn fetch(cluster: &Cluster, circuit: &Value) -> Output {
+    let out = tempfile::tempdir().unwrap();
+    let job = circuit["job"].as_str().unwrap();
+    let mut command = cluster.command(&["fetch", job, "--json", "--timeout=5s"]);
+    command.arg("--out").arg(out.path()).output().unwrap()
+}
+
+/// No reader takes what is left of `circuit` for its best.
+#[track_caller]
+fn expect_loss(cluster: &Cluster, circuit: &Value) {
+    let fetched = fetch(cluster, circuit);
+    let report: Value = serde_json::from_slice(&fetched.stdout).unwrap_or_default();
+    assert_ne!(report["circuits"][0]["stale"], false, "it is called fresh");
+    expect_failure(fetched, 1, LOST);
+    let mut read = cluster.command(&["store", "best", circuit["group"].as_str().unwrap()]);
+    assert_eq!(exchange(&mut read, &[])[0]["stale"], true);
+    expect_failure(wait(cluster, "3s"), 1, LOST);
+}
+
+fn expect_ready_once_deleted(cluster: &Cluster, circuit: &Value) {
+    succeed(&mut cluster.command(&["cluster", "delete", circuit["job"].as_str().unwrap()]));
+    expect_success(wait(cluster, "1m"));
+}
+
+/// Has the circuit of `job` move to a new group and gain there, and ends the job.
+fn move_and_finish(cluster: &Cluster, job: &mut Job, circuit: &Value) {
+    let mut away = strings(&circuit["replicas"]);
+    away.retain(|node| catalogue(cluster).iter().all(|it| it != node));
+    away[..3].iter().for_each(|node| cluster.kill(node));
+    eventually("it moves", || cluster.status()["circuits"][0]["round"] == 1);
+    cluster.up(file_of(cluster).members().len());
+    job.improves_on(best(&cluster.status()["circuits"][0]));
+    job.interrupt();
+    expect_success(wait(cluster, "1m"));
+}
+
+#[test]
+fn a_wiped_catalogue_is_noticed_before_and_after_its_circuits_are_listed_again() {
+    let cluster = Cluster::searching(8);
+    let mut job = Job::start(&cluster);
+    let circuit = job.improves_on(i64::MAX);
+    job.interrupt();
+    wipe(&cluster, &catalogue(&cluster));
+    expect_loss(&cluster, &circuit);
+    restart(&cluster);
+    expect_loss(&cluster, &circuit);
+    expect_ready_once_deleted(&cluster, &circuit);
+}
+
+#[test]
+fn a_cut_job_that_the_catalogue_has_lost_can_be_deleted() {
+    let cluster = Cluster::searching(8);
+    let mut job = Job::start_with(&cluster, &["--time=10m", "--regions=3"]);
+    let circuit = job.improves_on(i64::MAX);
+    job.interrupt();
+    wipe(&cluster, &catalogue(&cluster));
+    expect_loss(&cluster, &circuit);
+    expect_ready_once_deleted(&cluster, &circuit);
+}
+
+#[test]
+fn a_catalogue_that_has_gone_back_to_before_a_move_is_noticed() {
+    let cluster = Cluster::searching(11);
+    let mut job = Job::start(&cluster);
+    let circuit = job.improves_on(i64::MAX);
+    while_down(&cluster, &catalogue(&cluster), copy);
+    move_and_finish(&cluster, &mut job, &circuit);
+    roll_back(&cluster, &catalogue(&cluster));
+    expect_loss(&cluster, &circuit);
+    restart(&cluster);
+    expect_loss(&cluster, &circuit);
+}
+
+#[test]
+fn a_group_that_has_gone_back_to_before_its_final_result_is_noticed() {
+    let cluster = Cluster::searching(8);
+    let mut job = Job::start(&cluster);
+    let circuit = job.improves_on(i64::MAX);
+    while_down(&cluster, &replicas(&circuit), copy);
+    // The first gain may be of diffs that the copies hold.
+    let soon = job.improves_on(best(&cluster.status()["circuits"][0]));
+    job.improves_on(best(&soon));
+    job.interrupt();
+    expect_success(wait(&cluster, "1m"));
+    roll_back(&cluster, &replicas(&circuit));
+    expect_loss(&cluster, &circuit);
+    expect_ready_once_deleted(&cluster, &circuit);
+}
+
+#[test]
+fn a_wiped_group_is_noticed_though_its_client_was_killed() {
+    let cluster = Cluster::searching(8);
+    let mut job = Job::start(&cluster);
+    let circuit = job.improves_on(i64::MAX);
+    job.client.kill().unwrap();
+    wipe(&cluster, &replicas(&circuit));
+    expect_failure(fetch(&cluster, &circuit), 1, "a.qasm");
+    expect_failure(wait(&cluster, "3s"), 1, LOST);
+    expect_ready_once_deleted(&cluster, &circuit);
+}
+
+#[test]
+#[should_panic(expected = "it is called fresh")]
+fn known_issue_a_group_that_goes_back_is_not_noticed_if_its_client_was_killed() {
+    let cluster = Cluster::new(8);
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
+    job.client.kill().unwrap();
+    while_down(&cluster, &replicas(&circuit), copy);
+    let store = |action| cluster.command(&["store", action, circuit["group"].as_str().unwrap()]);
+    assert_eq!(exchange(&mut store("save"), &[diff])[0]["status"], "saved");
+    job.improves_on(i64::MAX);
+    roll_back(&cluster, &replicas(&circuit));
+    expect_loss(&cluster, &circuit);
+}
