@@ -1,6 +1,7 @@
 """Optimises and verifies OpenQASM files."""
 
 import os
+import warnings
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -69,6 +70,9 @@ def optimize(
     Raises:
         CircuitsFailedError: some inputs could not be read or searched. The others are done.
         RegraftError: nothing could be done.
+
+    Warns:
+        RuntimeWarning: the time ran out before some input was searched, or some result is stale.
     """
     return optimize_listed(inputs, out, options, None)
 
@@ -86,6 +90,13 @@ def optimize_listed(
         report = Report.from_json(run("optimize", paths, flags), Path(out))
     if report.failures or any(circuit.fault for circuit in report.circuits):
         raise CircuitsFailedError(report)
+    for count, what in (
+        (sum(each.had_no_time for each in report.circuits), "had no search before time ran out"),
+        (sum(each.stale for each in report.circuits), "are stale, and may lack saved gain"),
+    ):
+        if count:
+            message = f"{count} of {len(report.circuits)} circuits {what}"
+            warnings.warn(message, RuntimeWarning, stacklevel=3)
     return report
 
 

@@ -44,6 +44,8 @@ class CircuitReport:
     """The result is checked, but the cluster may hold a better one."""
     fault: str | None
     """What kept the circuit from being searched, if anything did."""
+    had_no_time: bool
+    """The time ran out, with no fault, before any search of it was reported."""
 
     @classmethod
     def from_json(cls, circuit: Json, folder: Path) -> Self:
@@ -62,6 +64,9 @@ class CircuitReport:
             stopped=circuit["stopped"],
             stale=circuit["stale"],
             fault=circuit.get("fault"),
+            had_no_time=circuit["stopped"] == "deadline"
+            and circuit["search_seconds"] is None
+            and circuit["diffs"]["saved"] + circuit["diffs"]["chosen"] == 0,
         )
 
 
