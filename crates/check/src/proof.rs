@@ -105,8 +105,8 @@ pub enum ProofError {
     Coupling(u32, u32),
     /// The output has a gate against a direction of the map, and the input has none.
     #[error(
-        "the output has a gate from qubit {0} to {1}, and the map lists only `{1} {0}`; \
-         if the device runs both directions, list both"
+        "the output has a gate from qubit {0} to {1}, and the map lists only `{1} {0}`, or the \
+         input runs only that; if the device runs both directions, give a map that lists both"
     )]
     Direction(u32, u32),
     /// A kept statement is not known to keep to the map.

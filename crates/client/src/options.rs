@@ -49,12 +49,17 @@ impl CouplingChoice {
         library: &Library,
         source: &[u8],
     ) -> Result<Option<DirectedPairs>, QasmError> {
-        let direct = |pairs: &Coupling| library.direct(pairs, source, input);
+        let direct = |pairs: &Coupling| {
+            // With no map, only the input shows what the device runs.
+            let kept = library.direct(pairs, source, input)?.kept;
+            let required = kept.clone();
+            Ok(DirectedPairs { required, kept })
+        };
         match self {
             Self::Auto => Coupling::if_routed(input).as_ref().map(direct),
             Self::All => None,
             Self::Input => Some(direct(&Coupling::of_circuit(&input.circuit))),
-            Self::Fixed(map) => Some(direct(map)),
+            Self::Fixed(map) => Some(library.direct(map, source, input)),
         }
         .transpose()
     }

@@ -103,6 +103,10 @@ pub fn judge<'a, E: Send>(
         };
         let (checker, coupling) = (Checker::new(edition), input.coupling.as_deref());
         let (frame, map) = (&input.program.frame, coupling.filter(|_| input.is_on_a_map));
+        // Without a map, a result before version 4 could use both ways a pair that has a swap.
+        let is_early = || ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
+        let two_way = (coupling.filter(|_| map.is_none() && is_early())).map(Coupling::undirected);
+        let coupling = two_way.as_ref().or(coupling);
         let verdict = verify(&checker, &input.program, &output, proof, coupling);
         let fences = || map.map_or(Ok(()), |map| check_fences(map, [frame, &output.frame]));
         match verdict.and_then(|verified| fences().map(|()| verified)) {

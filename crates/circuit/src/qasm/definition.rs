@@ -42,6 +42,8 @@ pub(super) struct Definition {
     /// Whether it equals a standard gate, and avoids a pair or a direction which that one runs. It is
     /// lowered as the standard gate, but kept statements keep it, and results keep to its directions.
     pub is_for_a_device: bool,
+    /// If it is a modifier on such a gate, the same modifier on the file's own definition.
+    pub own_wording: Option<Arc<Definition>>,
     /// The standard gate that it spells exactly on other pairs, and that stands for it under a control.
     pub twin: Option<Arc<Definition>>,
     /// The positions of the qubits on which a file's own gate runs no gate, in order.
@@ -227,6 +229,7 @@ impl Definition {
             has_copied_part,
             is_displaced: false,
             is_for_a_device: false,
+            own_wording: None,
             twin: None,
             annotations: String::new(),
             pairs: Default::default(),
@@ -318,6 +321,7 @@ impl Definition {
         match (&self.body, wording) {
             (Body::Alias { written, .. }, Wording::Own) if written.name != self.name => written,
             (Body::Alias { written, .. }, _) if written.is_displaced => written,
+            (Body::Modified { .. }, Wording::Own) => self.own_wording.as_ref().unwrap_or(self),
             _ => self.resolved(),
         }
     }

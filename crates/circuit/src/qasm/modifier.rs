@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use super::definition::{Body, Call, Definition, Origin};
+use super::definition::{Body, Call, Definition, Origin, Wording};
 use super::expression::{Names, arguments, whole_number};
 use super::lexer::{Cursor, Token};
 use super::limits::MAX_WIRES;
@@ -91,11 +91,17 @@ impl Modifier {
         };
         let name = format!("{text} @ {}", target.name);
         let (parameters, qubits) = (target.parameters, target.qubits + controls);
+        let is_for_a_device = target.own_wording.is_some()
+            || matches!(&target.body, Body::Alias { written, .. } if written.is_for_a_device);
+        let own_wording = (is_for_a_device && !target.hides_a_phase)
+            .then(|| self.clone().apply(target.worded(Wording::Own).clone()));
         let body = Body::Modified {
             modifier: self,
             target,
         };
-        Arc::new(Definition::new(&name, parameters, qubits, body))
+        let mut gate = Definition::new(&name, parameters, qubits, body);
+        gate.own_wording = own_wording;
+        Arc::new(gate)
     }
 
     /// What stands for `gate` where copied text names it. Under a modifier its phase counts.

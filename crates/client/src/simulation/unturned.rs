@@ -1,7 +1,7 @@
-//! A saved best that the library cannot turn to its input's directions.
+//! Stored jobs whose best cannot be written as it is: the library cannot turn it, or it is dearer than the input.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use regraft_circuit::{Coupling, Program, read_qasm};
 use regraft_diff::{GateId, Placed, Selection, Step, fold_steps, root_id};
@@ -12,6 +12,7 @@ use regraft_store::{Batch, Input, Record};
 
 use super::{fetch, stand_in};
 use crate::fetch::fetch_circuit;
+use crate::{JobFiles, Standing};
 
 async fn save_program(
     host: &Host,
@@ -67,4 +68,28 @@ async fn a_saved_best_against_the_inputs_direction_is_turned_by_clifford_gates_o
         let exported = fetch_circuit(&client, &mut reader, None, (folder.path(), "b.qasm")).await;
         assert_eq!(exported.unwrap().0.freshness().is_stale(), expected.1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_earlier_jobs_result_is_no_dearer_than_its_input() {
+    let rules = "regraft-rules 1\ngate rz cost 0\ngate sx cost 1\ngate x cost 1\ngate cx cost 10\n\
+        gate cz cost 10\ndefine h = rz(pi/2) 0; sx 0; rz(pi/2) 0\ncx 0 1; cx 0 1 -> nothing\n";
+    let (library, _) = Library::parse(rules).unwrap().completed().unwrap();
+    let library = library.with_lemmas();
+    let text = b"OPENQASM 2.0; qreg q[2]; cz q[0],q[1];";
+    let program = read_qasm(text, library.gate_set()).unwrap();
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (job, input) = ("2026-01-02T030405-ab12", folder.path().join("a.qasm"));
+    std::fs::write(&input, text).unwrap();
+    let (client, _) = save_program(&host, job, (&library, &program), None).await;
+    let files = JobFiles {
+        inputs: vec![input],
+        coupling: None,
+    };
+    let (standing, out) = (
+        Arc::new(Standing::new(Instant::now())),
+        folder.path().join("out"),
+    );
+    let report = standing.fetch(&client, job, &files, (&out, false)).await;
+    assert_eq!(report.unwrap().circuits[0].after.two_qubit, 10);
 }

@@ -107,7 +107,7 @@ fn an_inverted_swap_or_its_like_shows_nothing_about_a_maps_directions() {
             "{gate}: {gates:?}"
         );
         desk.succeed("verify a.qasm out/a.qasm out/a.proof --coupling map");
-        desk.succeed("optimize a.qasm --out free --tries 0 --coupling all");
+        desk.succeed("optimize a.qasm --out free --tries 0 --coupling all --rules h-x-rz-cx");
         let refused = desk.run("verify a.qasm free/a.qasm free/a.proof --coupling map");
         assert!(stderr(&refused).contains("the map lists only"), "{gate}");
     }

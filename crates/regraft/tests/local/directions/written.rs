@@ -1,5 +1,7 @@
 //! Inputs whose lowered gates go where their written gates do not. The device runs only from 0 to 1.
 
+use std::path::Path;
+
 use regraft_circuit::{GateSet, read_qasm};
 
 use crate::harness::{Desk, assert_success, stderr};
@@ -111,6 +113,60 @@ fn a_kept_statement_keeps_an_own_spelling_of_a_library_gate() {
     ] {
         let body = format!("qreg q[2]; creg m[1]; {gate} q[1],q[0]; if(m==0) {gate} q[1],q[0];");
         expect_forwards(&format!("OPENQASM 2.0; {own} {body}"));
+    }
+}
+
+#[test]
+fn an_own_spelling_keeps_its_direction_with_the_default_options() {
+    for body in [
+        "cx q[1],q[0];",
+        "cx q[1],q[0]; cx q[1],q[0]; cx q[1],q[0];",
+        "sx q[0]; cx q[1],q[0];",
+    ] {
+        for (own, body) in [
+            (OWN_CX, body.to_owned()),
+            (OWN_ECR, body.replace("cx", "ecr")),
+        ] {
+            let desk = desk_with(&format!("OPENQASM 2.0; {own} qreg q[2]; {body}"));
+            for coupling in ["auto", "map"] {
+                let result = result(&desk, "auto", coupling);
+                // Under another name, a definition is not taken for the standard gate.
+                let opened = result.replace("_custom", "_own");
+                assert!(!goes_backwards(&opened), "{body}\n{result}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_kept_statement_keeps_it_under_a_modifier() {
+    for kept in [
+        "if (m) inv @ cx q[1],q[0];",
+        "if (m) pow(3) @ inv @ cx q[1],q[0];",
+        "box { inv @ cx q[1],q[0]; }",
+        "gate g a,b { inv @ cx a,b; } if (m) g q[1],q[0];",
+    ] {
+        let head = format!("OPENQASM 3.0; include \"stdgates.inc\"; {OWN_CX}");
+        let desk = desk_with(&format!("{head} qubit[2] q; bit m; cx q[1],q[0]; {kept}"));
+        let result = result(&desk, RULES[0], "map");
+        assert!(
+            result.contains("@ cx_custom ") && result.contains("gate cx_custom "),
+            "{result}"
+        );
+    }
+}
+
+#[test]
+fn without_a_map_verify_holds_only_a_new_result_to_the_inputs_directions() {
+    // Release 0.2.0 wrote the pair.
+    let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/local/directions/two-way-swap");
+    let desk = desk_with(&std::fs::read_to_string(case.join("a.qasm")).unwrap());
+    desk.succeed("optimize a.qasm --out result --tries 0 --coupling all --rules h-x-rz-cx");
+    for coupling in ["input", "auto"] {
+        let verify = format!("verify a.qasm result/a.qasm result/a.proof --coupling {coupling}");
+        assert_eq!(desk.run(&verify).status.code(), Some(1));
+        let released = desk.command(&verify).current_dir(&case).output().unwrap();
+        assert_success(&verify, &released);
     }
 }
 
