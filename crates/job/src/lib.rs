@@ -7,6 +7,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod announcement;
+pub mod builtin;
 pub mod clock;
 pub mod cpu;
 mod follower;

@@ -8,6 +8,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
+use regraft_runtime::fs::{sync_all, sync_data};
+
 use crate::chores::{self, Chore};
 use crate::frame::invalid;
 
@@ -283,7 +285,7 @@ impl File for FolderFile {
         if self.path.is_some() && written.as_ref().is_err_and(is_full) {
             // The part that did fit would keep its room, and look like damage.
             self.truncate(self.size)?;
-            self.file()?.sync_data().map_err(unwritten)?;
+            sync_data(self.file()?).map_err(unwritten)?;
         }
         written?;
         self.size += bytes.len() as u64;
@@ -306,13 +308,13 @@ impl File for FolderFile {
         if news > 0 && self.size > self.padded && self.sync_bytes < SMALL_SYNC_BYTES {
             self.pad()?;
         }
-        self.file()?.sync_data().map_err(unwritten)?;
+        sync_data(self.file()?).map_err(unwritten)?;
         // A file that has been removed or replaced still takes writes, which no start will find.
         self.inspect()?;
         // After the file, so that one commit of the file system's journal serves all three.
         if let Some(path) = self.path.as_ref().filter(|_| !self.is_anchored) {
             for folder in path.ancestors().skip(1).take(2) {
-                fs::File::open(folder)?.sync_all().map_err(unwritten)?;
+                sync_all(&fs::File::open(folder)?).map_err(unwritten)?;
             }
             self.is_anchored = true;
         }
@@ -322,7 +324,7 @@ impl File for FolderFile {
     fn reload(&mut self) -> io::Result<()> {
         if self.size > 0 {
             // Only clean pages can be dropped.
-            self.file()?.sync_data().map_err(unwritten)?;
+            sync_data(self.file()?).map_err(unwritten)?;
             #[cfg(target_os = "linux")]
             rustix::fs::fadvise(self.file()?, 0, None, rustix::fs::Advice::DontNeed)?;
         }

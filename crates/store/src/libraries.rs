@@ -3,11 +3,12 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::error::Error;
 use std::io::{self, Read};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Weak};
 
 use regraft_check::Checker;
 use regraft_circuit::Circuit;
 use regraft_rules::Library;
+use regraft_runtime::sync::{Mutex, MutexGuard};
 
 use crate::depot::Depot;
 use crate::root::packed;
@@ -68,7 +69,7 @@ impl Libraries {
         let blobs = packed(checker.library());
         let ids = blobs.iter().map(|(_, blob)| self.depot().put(blob, None));
         let ids = ids.collect::<io::Result<_>>()?;
-        let mut kept = self.checkers.lock().expect("no holder panics");
+        let mut kept = self.checkers.lock();
         kept.truncate(KEPT - 1);
         kept.push_front((ids, checker.clone()));
         Ok(())
@@ -110,7 +111,7 @@ impl Libraries {
 
     /// A turn to ask peers for `blobs`, unless enough of this node's replicas have one.
     pub(crate) fn turn_to_ask(&self, blobs: &[BlobId]) -> Option<Turn> {
-        let mut turns = self.turns.lock().expect("no holder panics");
+        let mut turns = self.turns.lock();
         turns.retain(|_, held| held.strong_count() > 0);
         let held = turns.entry(blobs.to_vec()).or_default();
         (held.strong_count() < ASKERS).then(|| {
@@ -121,7 +122,7 @@ impl Libraries {
     }
 
     pub(crate) fn depot(&self) -> MutexGuard<'_, Depot> {
-        self.depot.lock().expect("no holder panics")
+        self.depot.lock()
     }
 
     /// The checker for the library in the joined blobs of [`Root::library_text`](crate::Root). The
@@ -129,7 +130,7 @@ impl Libraries {
     pub fn checker(&self, blobs: &[u8]) -> Result<Arc<Checker>, String> {
         let ids: Vec<_> = blobs.chunks(MAX_BLOB_BYTES).map(BlobId::of).collect();
         // The lock is held while parsing, so that a batch's groups do not all parse at once.
-        let mut kept = self.checkers.lock().expect("no holder panics");
+        let mut kept = self.checkers.lock();
         if let Some((_, checker)) = kept.iter().find(|(known, _)| *known == ids) {
             return Ok(checker.clone());
         }
@@ -145,7 +146,7 @@ impl Libraries {
 
     /// The checker for the library in the blobs `ids`, if it is at hand.
     pub fn cached(&self, ids: &[BlobId]) -> Option<Arc<Checker>> {
-        let kept = self.checkers.lock().expect("no holder panics");
+        let kept = self.checkers.lock();
         let found = kept.iter().find(|(known, _)| known == ids);
         found.map(|(_, checker)| checker.clone())
     }
@@ -154,7 +155,7 @@ impl Libraries {
     /// copy. `packed` must be what [`Input::pack`](crate::Input::pack) made of it.
     pub fn lend(&self, circuit: &Arc<Circuit>, packed: &[Batch]) {
         if let Some(Record::Root(root)) = packed.last().and_then(|batch| batch.records.last()) {
-            let mut lent = self.lent.lock().expect("no holder panics");
+            let mut lent = self.lent.lock();
             if lent.len() == lent.capacity() {
                 lent.retain(|_, circuit| circuit.strong_count() > 0);
                 let room = lent.len();
@@ -166,11 +167,7 @@ impl Libraries {
 
     /// The circuit that `blobs` encode, if it has been lent.
     pub(crate) fn lent(&self, blobs: &[BlobId]) -> Option<Arc<Circuit>> {
-        self.lent
-            .lock()
-            .expect("no holder panics")
-            .get(blobs)?
-            .upgrade()
+        self.lent.lock().get(blobs)?.upgrade()
     }
 }
 

@@ -1,11 +1,9 @@
 //! What the workers of one process know about one circuit.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use regraft_check::Checker;
 use regraft_circuit::Coupling;
 use regraft_diff::RewriteId;
@@ -16,11 +14,15 @@ use regraft_job::pace::turn_ms;
 use regraft_job::protocol::{Answer, Ask, Experience, FeedCursor, FeedPage, Grant, Quote};
 use regraft_node::{Client, GroupSpec};
 use regraft_rules::LibraryId;
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::random::random_range;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::AbortHandle;
+use regraft_runtime::time::Instant;
 use regraft_search::Memory;
 use regraft_steward::untouched_rate;
 use regraft_store::Record;
 use tokio::sync::OnceCell;
-use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
 use crate::choice::Prospect;
@@ -355,7 +357,7 @@ impl CircuitHandle {
         state.arriving -= 1;
         match grant {
             None => {
-                return state.silent_until = Some(now + turn.mul_f64(rand::random_range(0.1..0.5)));
+                return state.silent_until = Some(now + turn.mul_f64(random_range(0.1..0.5)));
             }
             Some(Grant::Wait | Grant::Standby { .. } | Grant::Recall) => {
                 state.full_until = Some(now + turn)

@@ -6,14 +6,15 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use regraft_diff::{GateId, Placed};
 use regraft_job::link::Need;
 use regraft_job::protocol::{Answer, Ask, Beat, Call, Claim, LeaseName, LeaseTerms};
 use regraft_runtime::cpu::ThreadClock;
-use tokio::runtime::Handle;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::Handle;
+use regraft_runtime::time::Instant;
 use tokio::time::sleep_until;
 
 use crate::circuit::CircuitHandle;
@@ -105,7 +106,7 @@ impl Holding {
 async fn beat(holding: Weak<Holding>, interrupt: Arc<AtomicBool>) -> Option<()> {
     loop {
         let due = holding.upgrade()?.next_beat();
-        sleep_until(due.into()).await;
+        sleep_until(due).await;
         let holding = holding
             .upgrade()
             .filter(|it| !it.circuit.job.closed.load(Relaxed))?;

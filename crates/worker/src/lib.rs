@@ -1,5 +1,7 @@
 //! A worker: one thread that leases tiles, searches them and publishes what it finds.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod board;
 mod choice;
 mod circuit;

@@ -3,15 +3,16 @@
 //! Its first [wardens](super::wards) see to that, and so do its own replicas' nodes. A move needs one
 //! of those to be running, so no choice of dead nodes leaves a circuit that could move unwatched.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
 use rand::seq::SliceRandom;
 use regraft_node::{GroupSpec, NodeName};
 use regraft_owner::regions::{JobFeed, ROLL_CALL_GAP, Site, is_out_of_reach};
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::random::rng;
+use regraft_runtime::task::JoinSet;
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::circuit::CircuitHandle;
@@ -27,7 +28,7 @@ const MISSED_FOR_SENIOR: usize = 3;
 const MAX_SENIORS: usize = 2;
 const ROLL_CALLS_AT_ONCE: usize = 64;
 /// Each move holds its circuit in memory.
-static MOVES: Semaphore = Semaphore::const_new(4);
+const MOVES_AT_ONCE: usize = 4;
 
 /// A circuit that is out of reach. It is forgotten, and its move ends, when it is back or over.
 #[derive(Default)]
@@ -55,11 +56,12 @@ fn seniors(group: &GroupSpec, searchers: &[NodeName], node: &NodeName) -> Option
 impl WorkerPool {
     /// Runs until the node stops.
     pub(crate) async fn watch_orphans(self: Arc<Self>) {
-        let mut missed = HashMap::<_, Absence>::new();
+        let mut missed = HashMap::<_, Absence>::default();
+        let turns = Arc::new(Semaphore::new(MOVES_AT_ONCE));
         while !missed.is_empty() || self.wait_for_work().await {
             sleep(ROLL_CALL_GAP).await;
             let mut orphans = self.orphans();
-            orphans.shuffle(&mut rand::rng());
+            orphans.shuffle(&mut rng());
             orphans.sort_by_key(|(orphan, _)| !missed.contains_key(&orphan.entry.spec.id));
             orphans.truncate(ROLL_CALLS_AT_ONCE);
             let calls = (orphans.iter()).map(|(it, seniors)| self.roll_call(it, seniors));
@@ -74,7 +76,10 @@ impl WorkerPool {
                 absence.calls += 1;
                 if absence.calls >= limit && absence.moving.is_empty() && orphan.is_open() {
                     let is_first = absence.attempts == 0;
-                    (absence.moving).spawn(self.clone().move_on(orphan.clone(), is_first));
+                    let moving = self
+                        .clone()
+                        .move_on(orphan.clone(), is_first, turns.clone());
+                    absence.moving.spawn(moving);
                 }
                 missed.insert(group, absence);
             }
@@ -104,8 +109,13 @@ impl WorkerPool {
         Some(MISSED_ROLL_CALLS + MISSED_FOR_SENIOR * running.min(MAX_SENIORS))
     }
 
-    async fn move_on(self: Arc<Self>, orphan: Arc<CircuitHandle>, is_first: bool) {
-        let _turn = MOVES.acquire().await;
+    async fn move_on(
+        self: Arc<Self>,
+        orphan: Arc<CircuitHandle>,
+        is_first: bool,
+        turns: Arc<Semaphore>,
+    ) {
+        let _turn = turns.acquire().await;
         if let Err(cause) = self.rescue(&orphan, is_first).await {
             tracing::debug!("cannot move {}: {cause:#}", orphan.entry.name);
         }

@@ -3,17 +3,18 @@
 //! Whatever has queued up behind a slow save or a busy steward goes out together, so a backlog
 //! costs one round trip and not one for each harvest.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use regraft_diff::{GateId, Placed, RewriteId};
 use regraft_job::link::{Need, cluster_grace_ms};
 use regraft_job::pace::turn_ms;
 use regraft_job::protocol::{Answer, Call, Progress, Shipment};
 use regraft_node::Error;
+use regraft_runtime::collections::{HashMap, HashSet};
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 use regraft_store::{Batch, GroupId, Record, Refusal};
 use tokio::sync::oneshot;
 use tokio::time::sleep;

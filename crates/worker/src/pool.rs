@@ -1,21 +1,26 @@
 //! The workers of one process, and what they share.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use regraft_check::Checker;
 use regraft_job::announcement::Announcement;
+use regraft_job::builtin;
 use regraft_job::learned;
 use regraft_job::protocol::{Ask, Term, WORKERS_READING};
 use regraft_node::{Client, GroupSpec, Host, NodeName, Reading};
-use regraft_rules::{Library, LibraryId};
+use regraft_rules::LibraryId;
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::cpu;
+use regraft_runtime::random::rng;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::{Handle, spawn, spawn_blocking};
+use regraft_runtime::thread::lower_priority;
+use regraft_runtime::time::Instant;
 use regraft_search::Memory;
 use regraft_steward::Stewards;
 use regraft_store::{Libraries, Root, Wire};
-use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::board::Board;
@@ -113,13 +118,13 @@ impl WorkerPool {
             lots: AtomicUsize::new(0),
             chore: watch::Sender::new(|| ()),
         });
-        tokio::spawn(pool.clone().follow_catalogue(host.clone()));
+        spawn(pool.clone().follow_catalogue(host.clone()));
         if threads > 0 && pool.client.cluster().is_some() {
-            tokio::spawn(pool.clone().prepare_builtin());
-            tokio::spawn(pool.clone().watch_wards());
+            spawn(pool.clone().prepare_builtin());
+            spawn(pool.clone().watch_wards());
         }
         if pool.client.cluster().is_some() {
-            tokio::spawn(pool.clone().watch_orphans());
+            spawn(pool.clone().watch_orphans());
         }
         pool
     }
@@ -205,17 +210,13 @@ impl WorkerPool {
 
     /// Lowers the calling thread's priority, if it could hold up the store.
     fn give_way(&self) {
-        let spare_core =
-            std::thread::available_parallelism().is_ok_and(|cores| cores.get() > self.threads);
+        let spare_core = cpu::cores() > self.threads;
         let niceness = match self.client.cluster() {
             Some(_) => NODE_NICENESS,
             None if spare_core => 0,
             None => LOCAL_NICENESS,
         };
-        // Other systems would lower the whole process.
-        if cfg!(target_os = "linux")
-            && let Err(cause) = rustix::process::nice(niceness)
-        {
+        if let Err(cause) = lower_priority(niceness) {
             tracing::debug!(%cause, "search runs at the process's own priority");
         }
     }
@@ -237,9 +238,7 @@ impl WorkerPool {
             if self.keeps_time() {
                 for (job, reading_ms) in board.overdue_readings() {
                     let (client, note) = (self.client.clone(), Announcement::Elapsed(reading_ms));
-                    tokio::spawn(
-                        async move { client.announce(&job, note.to_bytes().into()).await },
-                    );
+                    spawn(async move { client.announce(&job, note.to_bytes().into()).await });
                 }
             }
             let mut circuits = Vec::from_iter(board.circuits.values().cloned());
@@ -309,11 +308,14 @@ impl WorkerPool {
         Ok(setting.clone())
     }
 
-    /// Compiles the usual library while the node is idle, so that no job waits for it.
+    /// Compiles the usual library while the node is idle, so that no job waits for it. Its replicas
+    /// share it.
     async fn prepare_builtin(self: Arc<Self>) {
         let mut memories = self.memories.lock().await;
-        let build = || knowledge(Arc::new(Checker::new(Library::builtin())));
-        if let Ok(known) = tokio::task::spawn_blocking(build).await {
+        let libraries = self.libraries.clone();
+        let _left_to_the_first_job = spawn_blocking(move || libraries.stock(builtin::checker()));
+        let build = || (builtin::checker().clone(), builtin::memory());
+        if let Ok(known) = spawn_blocking(build).await {
             memories.insert(known.0.library().id().0, known);
         }
     }
@@ -332,7 +334,7 @@ impl WorkerPool {
             let checker = libraries.checker(&text).map_err(anyhow::Error::msg)?;
             anyhow::Ok(knowledge(checker))
         };
-        let known = tokio::task::spawn_blocking(build).await??;
+        let known = spawn_blocking(build).await??;
         // Memories outlive their jobs, so that a night starts from the last, until another library
         // needs the room.
         memories.retain(|_, (_, memory)| Arc::strong_count(memory) > 1);
@@ -348,7 +350,7 @@ impl WorkerPool {
         }
         let client = self.client.with_patience(Duration::from_secs(5));
         let mut holders = job.rewrite_holders.lock().clone();
-        rand::seq::SliceRandom::shuffle(&mut holders[..], &mut rand::rng());
+        rand::seq::SliceRandom::shuffle(&mut holders[..], &mut rng());
         for (holder, its_library) in &holders {
             let ask = async || Some(LibraryId(client.root(holder).await.ok()?.library));
             if *its_library.get_or_init(ask).await != Some(library) {
@@ -366,7 +368,7 @@ impl WorkerPool {
                     .into_iter()
                     .for_each(|rewrite| memory.learn(rewrite))
             };
-            let _panicked = tokio::task::spawn_blocking(learn).await;
+            let _panicked = spawn_blocking(learn).await;
             return;
         }
     }

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use regraft_circuit::Cost;
 use regraft_job::cpu::timed;
 use regraft_job::pace::TRIES_PER_MS;
 use regraft_job::protocol::Progress;
+use regraft_runtime::cpu;
+use regraft_runtime::time::Instant;
 use regraft_search::{Budget, Deadline, Searcher, TileSearch};
 
 use crate::circuit::CircuitHandle;
@@ -71,16 +73,21 @@ impl TileRun {
         self.search
             .allow_stay((stay_ms as u64).saturating_mul(TRIES_PER_MS));
         let grace = MAX_GRACE.min(GRACE_LEASES * self.lease);
+        let tries = cpu::tries_in(left.min(time));
         let budget = Budget {
-            until: Some(Deadline {
-                due: now + left.min(time),
-                latest: now + left.min(time + grace),
+            until: tries.is_none().then_some(Deadline {
+                due: (now + left.min(time)).into(),
+                latest: (now + left.min(time + grace)).into(),
             }),
-            tries: None,
+            tries,
             credits: MAX_RUN_WINS,
             stop,
         };
-        let (tries, search_s) = timed(|| self.search.improve(searcher, budget));
+        let (tries, search_s) = timed(|| {
+            let tries = self.search.improve(searcher, budget);
+            cpu::spend(tries, stop);
+            tries
+        });
         *self.unreported_s.get_or_insert(0.0) += search_s;
         if let Some(holding) = self
             .holding

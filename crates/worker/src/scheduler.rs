@@ -6,7 +6,7 @@ mod stuck;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use regraft_circuit::Cost;
@@ -14,6 +14,8 @@ use regraft_job::link::{Need, cluster_grace_ms};
 use regraft_job::pace::{TRIES_PER_MS, first_turns, race_tries, turn_ms};
 use regraft_job::protocol::{Answer, Ask, Call, Grant, LeaseAsk, Offer, Quote};
 use regraft_node::Client;
+use regraft_runtime::random::{random, rng};
+use regraft_runtime::time::Instant;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::asks::Asks;
@@ -297,7 +299,7 @@ impl WorkerPool {
             .unzip();
         let is_crowd = current.is_none() && refusals == 0 && self.all_workers() >= 2 * usable.len();
         let lot = is_crowd.then(|| self.even_lot()).flatten();
-        let (at, would_wait) = choose(&prospects, refusals, lot.unwrap_or_else(rand::random))?;
+        let (at, would_wait) = choose(&prospects, refusals, lot.unwrap_or_else(random))?;
         Some((usable[at].clone(), would_wait))
     }
 
@@ -309,7 +311,7 @@ impl WorkerPool {
         let count = searchers.clone().count();
         let place = searchers.position(|it| it.name == self.node)?;
         let stretch = self.lots.fetch_add(1, Relaxed) % self.threads * count + place;
-        Some((stretch as f64 + rand::random::<f64>()) / (count * self.threads) as f64)
+        Some((stretch as f64 + random::<f64>()) / (count * self.threads) as f64)
     }
 
     /// Asks, in the background, how one circuit drawn by size and one drawn evenly are doing, and
@@ -323,7 +325,7 @@ impl WorkerPool {
             return;
         }
         *sampled = Instant::now();
-        let rng = &mut rand::rng();
+        let rng = &mut rng();
         // Each new peer costs a connection, so one region stands for all of its input.
         let is_sibling = |it: &&Arc<CircuitHandle>| it.is_sibling_of(own);
         let sibling = circuits.iter().filter(is_sibling).choose(rng);
@@ -475,6 +477,7 @@ mod tests {
     use regraft_job::clock::JobClock;
     use regraft_job::protocol::LeaseTerms;
     use regraft_node::{Host, NodeName};
+    use regraft_runtime::task::spawn;
     use regraft_steward::Stewards;
     use regraft_store::GroupId;
 
@@ -533,7 +536,7 @@ mod tests {
         circuit.search_period.lock().extend(3_600_000);
         let circuit = Arc::new(circuit);
         let fetching = circuit.clone();
-        tokio::spawn(async move { _ = fetching.setting.get_or_init(std::future::pending).await });
+        spawn(async move { _ = fetching.setting.get_or_init(std::future::pending).await });
         assert!(circuit.prospect(0, false).is_some());
 
         let lease = pool.lease(&circuit, LeaseAsk::default(), None);

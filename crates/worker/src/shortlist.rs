@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use regraft_runtime::random::random_range;
+
 use crate::circuit::CircuitHandle;
 
 /// Of more than twice this many circuits, a worker compares this many of the largest and as many others.
@@ -24,10 +26,7 @@ pub(crate) fn shortlist<'a>(
         return circuits.into();
     }
     let (largest, others) = circuits.split_at(SHORTLIST);
-    let stretch = others
-        .iter()
-        .cycle()
-        .skip(rand::random_range(0..others.len()));
+    let stretch = others.iter().cycle().skip(random_range(0..others.len()));
     let is_new = |it: &&Arc<CircuitHandle>| current.is_none_or(|held| !Arc::ptr_eq(it, held));
     let new = largest.iter().chain(stretch.take(SHORTLIST)).filter(is_new);
     new.chain(current).cloned().collect()

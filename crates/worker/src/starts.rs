@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use tokio::task::{JoinHandle, spawn_blocking};
+use regraft_runtime::task::{JoinHandle, spawn_blocking};
+use regraft_runtime::time::wall_clock;
 
 const FILE: &str = "job-starts";
 /// A start that has moved by less is not written again.
@@ -26,7 +27,8 @@ pub(crate) struct JobStarts {
 
 /// Turns starts into ages, and ages into starts.
 fn before_now(times: &Times) -> Times {
-    let now_ms = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()).as_millis() as u64;
+    let now = wall_clock().duration_since(SystemTime::UNIX_EPOCH);
+    let now_ms = now.unwrap_or_default().as_millis() as u64;
     let turn = |(job, &ms): (&String, &u64)| (job.clone(), now_ms.saturating_sub(ms));
     times.iter().map(turn).collect()
 }

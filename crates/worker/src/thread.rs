@@ -1,12 +1,15 @@
 //! A search thread. It takes the steps that its tile's [`Cycle`] orders.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use regraft_job::cpu::CoreShare;
 use regraft_job::panics::{AFTER_PANIC, survive};
 use regraft_job::protocol::{Grant, LeaseTerms, Quote};
+use regraft_runtime::sync::Queue;
+use regraft_runtime::thread;
+use regraft_runtime::time::Instant;
 use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats};
 
 use crate::circuit::OpenJob;
@@ -60,9 +63,9 @@ pub(crate) fn spawn(
     name: String,
     extra_worker: Option<ExtraWorker>,
 ) -> std::io::Result<()> {
-    let (pool, thread) = (pool.clone(), std::thread::Builder::new());
+    let pool = pool.clone();
     let work = move || work(&pool, &name, extra_worker);
-    thread.name("search".into()).spawn(work).map(drop)
+    thread::spawn("search", work)
 }
 
 fn work(pool: &Arc<WorkerPool>, name: &str, extra_worker: Option<ExtraWorker>) {
@@ -84,7 +87,7 @@ fn work(pool: &Arc<WorkerPool>, name: &str, extra_worker: Option<ExtraWorker>) {
         if let Some(circuit) = worker.post.circuit.lock().take() {
             pool.report_fault(&circuit, &cause);
         }
-        std::thread::sleep(AFTER_PANIC);
+        thread::sleep(AFTER_PANIC);
     }
     pool.discharge(&worker.post);
 }
@@ -139,7 +142,7 @@ impl Worker {
     /// Does chores, and in time rests, until some circuit is open. False once the node has stopped.
     async fn idle(&mut self) -> bool {
         let mut chore = self.pool.chore.subscribe();
-        let rest_at = tokio::time::Instant::now() + REST_AFTER;
+        let rest_at = Instant::now() + REST_AFTER;
         loop {
             tokio::select! {
                 biased;
@@ -241,11 +244,11 @@ impl Worker {
 
     /// Works on a tile until another is granted, or no circuit is open.
     fn serve(&mut self, mut run: TileRun, mut cycle: Cycle) -> Option<Leased> {
-        let ((sender, answers), interrupt) = (mpsc::channel(), self.post.interrupt.clone());
+        let (answers, interrupt) = (Arc::new(Queue::default()), self.post.interrupt.clone());
         let (mut published, mut pause) = (None, Duration::ZERO);
         loop {
             interrupt.store(false, SeqCst);
-            let answer = answers.recv_timeout(std::mem::take(&mut pause));
+            let answer = answers.pop_within(std::mem::take(&mut pause));
             if run
                 .holding
                 .take_if(|holding| holding.is_revoked())
@@ -258,7 +261,7 @@ impl Worker {
                 cycle.end_by(end.duration_since(self.epoch).as_millis() as u64);
             }
             match answer {
-                Ok(Some(Leased {
+                Some(Some(Leased {
                     grant: Grant::Extend { search_ms },
                     quote,
                     stay,
@@ -274,11 +277,11 @@ impl Worker {
                     let is_exhausted = run.search.is_exhausted();
                     cycle.extend(search_ms, quote.backlog_ms > 0, is_exhausted, self.now_ms());
                 }
-                Ok(Some(Leased {
+                Some(Some(Leased {
                     grant: Grant::Recall,
                     ..
                 })) => cycle.recall(),
-                Ok(next) => {
+                Some(next) => {
                     let stays = next
                         .as_ref()
                         .is_some_and(|it| Arc::ptr_eq(&it.circuit, &run.circuit));
@@ -287,7 +290,7 @@ impl Worker {
                     }
                     return next;
                 }
-                Err(_) => {}
+                None => {}
             }
             let facts = run.facts(self.id);
             let is_in_first_pass = cycle.is_leased() && !facts.has_had_first_pass;
@@ -317,7 +320,7 @@ impl Worker {
                 }
                 Step::Ask => {
                     (self.pool.choices).fetch_add(self.extra_worker.is_none().into(), Relaxed);
-                    self.ask(&run, published.take(), sender.clone());
+                    self.ask(&run, published.take(), answers.clone());
                 }
             }
         }
@@ -333,12 +336,7 @@ impl Worker {
     }
 
     /// Asks for the next lease, whose arrival interrupts the search.
-    fn ask(
-        &self,
-        run: &TileRun,
-        published: Option<Delivery>,
-        answers: mpsc::Sender<Option<Leased>>,
-    ) {
+    fn ask(&self, run: &TileRun, published: Option<Delivery>, answers: Arc<Queue<Option<Leased>>>) {
         let held = run.holding.clone().map(|holding| Held {
             published: published.filter(|_| holding.terms.is_whole),
             holding,
@@ -351,7 +349,7 @@ impl Worker {
         let (pool, asker, interrupt) =
             (self.pool.clone(), self.asker(), self.post.interrupt.clone());
         self.pool.runtime.spawn(async move {
-            let _gone = answers.send(pool.next_lease(asker, from).await);
+            answers.push(pool.next_lease(asker, from).await);
             interrupt.store(true, SeqCst);
         });
     }

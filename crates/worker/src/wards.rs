@@ -8,9 +8,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use regraft_node::{GroupSpec, Member, NodeName};
+use regraft_runtime::task::spawn;
+use regraft_runtime::time::Instant;
 use tokio::time::{sleep, timeout};
 
 use crate::circuit::{CircuitHandle, OpenJob};
@@ -76,7 +78,7 @@ impl WorkerPool {
             // Each on its own, so that one which is out of reach holds up no other.
             for (ward, _) in wards {
                 ward.is_asked_after.store(true, Relaxed);
-                tokio::spawn(self.clone().ask_after(ward));
+                spawn(self.clone().ask_after(ward));
             }
             let least = (ROUND_PER_CIRCUIT * self.circuits().len() as u32).clamp(ROUND.0, ROUND.1);
             let pause = soonest.unwrap_or(ROUND.1).clamp(least, ROUND.1);

@@ -2,13 +2,10 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
-use regraft_check::Checker;
 use regraft_node::{Cluster, Host, NodeName, NodeStatus};
-use regraft_rules::Library;
 use regraft_service::Serving;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -85,12 +82,6 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
     let listed = searcher.map_or(0, |member| member.threads.unwrap_or(cores));
     let threads = args.threads.map_or(listed, usize::from);
     let serving = regraft_service::serve(&host, threads)?;
-    if threads > 0 {
-        // Its workers load the usual library anyway, and its replicas can share that.
-        let libraries = host.libraries().clone();
-        let stock = move || libraries.stock(&Arc::new(Checker::new(Library::builtin())));
-        let _left_to_the_first_job = tokio::task::spawn_blocking(stock);
-    }
     note(format_args!(
         "node {} is running with {threads} search threads",
         args.name

@@ -1,11 +1,12 @@
 //! The five replicas of the simulated circuit, and their stewards.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use regraft_circuit::Circuit;
 use regraft_job::protocol::{Answer, Call, GainCounts, Tally, Term};
 use regraft_rules::Library;
+use regraft_runtime::collections::HashMap;
 use regraft_steward::{Finding, Steward, Succession, Ticket};
 use regraft_store::{Batch, Input, Output, Record, Replica, Request, Response, Token};
 
@@ -72,7 +73,7 @@ impl Group {
             seats: (0..SEATS as u8).map(seat).collect(),
             term: Term::default(),
             selected_ms: 0,
-            answers: HashMap::new(),
+            answers: HashMap::default(),
             tickets: 0,
             replica: Replica::in_memory(id, Arc::default()),
             backlog: VecDeque::new(),

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures_util::future::{FutureExt, select_all};
 use regraft_job::protocol::Grant;
-use tokio::task::JoinHandle;
-use tokio::time::Instant;
+use regraft_runtime::task::JoinHandle;
+use regraft_runtime::time::Instant;
 
 use super::{LEASE_TIMEOUT, Leased};
 use crate::circuit::CircuitHandle;
