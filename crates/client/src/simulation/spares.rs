@@ -42,10 +42,11 @@ async fn announce_from_a_lost_pick(world: &mut World) {
     world.site.announce(round).await.unwrap();
 }
 
-async fn fresh_best(world: &World) -> Cost {
+/// A best `is_stale` once a round has been passed over, since that may have been better.
+async fn read_best(world: &World, is_stale: bool) -> Cost {
     let mut reader = BestReader::new(&world.site.client, &world.home, Duration::MAX);
     let best = reader.read().await;
-    assert!(!best.freshness().is_stale());
+    assert_eq!(best.freshness().is_stale(), is_stale);
     best.cost.unwrap()
 }
 
@@ -53,20 +54,20 @@ async fn fresh_best(world: &World) -> Cost {
 async fn a_better_selection_does_not_hide_that_a_pick_is_lost() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let mut world = searched(&host, folder.path()).await;
-    let saved = fresh_best(&world).await;
+    let saved = read_best(&world, false).await;
     announce_from_a_lost_pick(&mut world).await;
-    assert_eq!(fresh_best(&world).await, saved);
+    assert_eq!(read_best(&world, true).await, saved);
     let fetched = fetch(&world.site.client, "job", folder.path(), true).await;
     host.shut_down();
     let fetched = &fetched.unwrap().circuits[0];
-    assert!(!fetched.stale && fetched.after.two_qubit == saved.two_qubit);
+    assert!(fetched.stale && fetched.after.two_qubit == saved.two_qubit);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_cuts_a_circuit_anew_whose_round_has_no_proof() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let mut world = searched(&host, folder.path()).await;
-    let (saved, first) = (fresh_best(&world).await, world.rounds().current_id());
+    let (saved, first) = (read_best(&world, false).await, world.rounds().current_id());
     announce_from_a_lost_pick(&mut world).await;
     let _regions = regraft_service::serve(&host, 0).unwrap();
     let mut news = world.site.feed.watch(world.home.id);
@@ -88,21 +89,21 @@ async fn a_node_cuts_a_circuit_anew_whose_round_has_no_proof() {
     let fetched = fetch(&world.site.client, "job", folder.path(), true).await;
     host.shut_down();
     let fetched = &fetched.unwrap().circuits[0];
-    assert!(!fetched.stale && fetched.after.two_qubit < saved.two_qubit);
+    assert!(fetched.stale && fetched.after.two_qubit < saved.two_qubit);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_round_whose_parent_a_restore_has_undone_does_not_count_and_is_replaced() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let mut world = searched(&host, folder.path()).await;
-    let (saved, first) = (fresh_best(&world).await, world.rounds().current_id());
+    let (saved, first) = (read_best(&world, false).await, world.rounds().current_id());
     let mut orphan = cheaper_round(&mut world).await;
     (orphan.number, orphan.parent) = (3, Some(orphan.id()));
     world.site.announce(orphan).await.unwrap();
-    assert_eq!(fresh_best(&world).await, saved);
+    assert_eq!(read_best(&world, true).await, saved);
     let fetched = fetch(&world.site.client, "job", folder.path(), true).await;
     let fetched = &fetched.unwrap().circuits[0];
-    assert!(!fetched.stale && fetched.after.two_qubit == saved.two_qubit);
+    assert!(fetched.stale && fetched.after.two_qubit == saved.two_qubit);
 
     world.site.mend(&world.home, &world.rounds()).await.unwrap();
     host.shut_down();

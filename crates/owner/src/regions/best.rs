@@ -121,7 +121,9 @@ impl Atlas {
     pub async fn read(client: &Client, job: Option<&str>, census: &[HeldGroup]) -> Self {
         let (gap, catalogue) = (client.read_catalogue().await.err(), client.catalogue());
         let catalogue = catalogue.borrow();
-        let is_audited = |(id, _): &(&String, _)| gap.is_none() && job.is_none_or(|job| job == *id);
+        // One process has no disks to lose.
+        let is_auditable = gap.is_none() && client.cluster().is_some();
+        let is_audited = |(id, _): &(&String, _)| is_auditable && job.is_none_or(|job| job == *id);
         Self {
             audit: Audit::of(catalogue.jobs().iter().filter(is_audited), census),
             ..Self::of(&catalogue, gap)
