@@ -27,6 +27,14 @@ pub enum Bug {
     CountFormerHolders,
     /// Go on without three caught-up peers, though control has not said who holds the seats.
     SkipSeatConfirmation,
+    /// A client takes one replica's best for fresh.
+    TrustOneReplica,
+    /// A host keeps the replicas of a deleted job.
+    KeepDeletedGroups,
+    /// A steward does not save its selections.
+    DropSelections,
+    /// A worker does not search while it waits for a lease.
+    IdleWithoutLease,
 }
 
 #[cfg(debug_assertions)]
@@ -34,20 +42,23 @@ thread_local! {
     static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
 }
 
-/// Gives `bug`, or none, to every replica that this thread runs.
+/// Gives `bug`, or none, to all that this thread runs.
 #[cfg(debug_assertions)]
 pub fn plant(bug: Option<Bug>) {
     PLANTED.set(bug);
 }
 
 impl Bug {
+    /// Whether this thread has it.
     #[cfg(debug_assertions)]
-    pub(crate) fn is_planted(self) -> bool {
+    pub fn is_planted(self) -> bool {
         PLANTED.get() == Some(self)
     }
 
+    /// Whether this thread has it.
     #[cfg(not(debug_assertions))]
-    pub(crate) fn is_planted(self) -> bool {
+    #[inline]
+    pub fn is_planted(self) -> bool {
         false
     }
 }

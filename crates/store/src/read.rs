@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use regraft_diff::Rank;
 use serde::{Deserialize, Serialize};
 
+use crate::planted::Bug;
 use crate::{BestAnswer, Generations, Response, Seat, quorum};
 
 /// What a client reports as a circuit's best.
@@ -54,7 +55,10 @@ impl BestRead {
     /// the result of this client's last read.
     pub fn new(size: usize, seen: Option<Rank>) -> Self {
         Self {
-            needed: quorum(size),
+            needed: match Bug::TrustOneReplica.is_planted() {
+                true => 1,
+                false => quorum(size),
+            },
             settled: Vec::new(),
             generations: Generations::default(),
             rank: seen,

@@ -4,6 +4,7 @@
 //! answer comes. So a slow steward costs little, and a worker that is cut off stays useful.
 
 use regraft_job::protocol::LeaseTerms;
+use regraft_store::planted::Bug;
 
 /// How long a worker that holds a whole circuit waits for the next lease before it searches on.
 const PATIENCE_MS: u64 = 1_000;
@@ -198,7 +199,9 @@ impl Cycle {
                     },
                     _,
                 ) if may_publish => return Step::Publish,
-                (Phase::Asking { .. }, _) if facts.is_exhausted || is_over => {
+                (Phase::Asking { .. }, _)
+                    if facts.is_exhausted || is_over || Bug::IdleWithoutLease.is_planted() =>
+                {
                     return Step::Wait(PATIENCE_MS);
                 }
                 (Phase::Asking { from_ms, .. }, _) => {

@@ -30,6 +30,7 @@ use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
+use regraft_store::planted::Bug;
 use regraft_store::protocol::Vector;
 use regraft_store::{BestAnswer, Digest, GroupId, Libraries, Refusal, Request, Response, StartId};
 use tokio::sync::{Semaphore, watch};
@@ -432,7 +433,7 @@ impl Host {
         let data = self.0.data.as_ref().filter(|_| !self.has_joined());
         // The newest first, since those may be of a running job.
         for (place, (listing, deleted)) in changes.into_iter().rev().enumerate() {
-            if deleted {
+            if deleted && !Bug::KeepDeletedGroups.is_planted() {
                 self.delete(listing.spec.id)
             } else if place >= AWAKE_AT_START && data.is_some_and(|at| !at.has_log(listing.spec.id))
             {

@@ -16,6 +16,7 @@ use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
 use regraft_runtime::thread::Pool;
 use regraft_runtime::time::Instant;
+use regraft_store::planted::Bug;
 use regraft_store::{Batch, Record, Refusal, Replica, Reservation, Stop, Wire};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -196,7 +197,9 @@ impl StewardHost {
                 if self.has_work() {
                     self = self.on_thread(Self::turn).await?;
                 }
-                if let Some(selection) = self.proposal.take() {
+                if let Some(selection) = self.proposal.take()
+                    && !Bug::DropSelections.is_planted()
+                {
                     self.background.spawn(save(self.group.clone(), selection));
                 }
                 self.call_roll();
