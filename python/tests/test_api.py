@@ -105,10 +105,11 @@ def test_both_passes_run_on_a_cluster_and_leave_no_job(cluster: Path) -> None:
     circuit = QuantumCircuit(2)
     circuit.rzz(0.25, 0, 1)
     circuit.rzz(0.5, 0, 1)
+    circuit.rzz(0.125, 0, 1)
     result = qiskit.RegraftPass(time=5, cluster=cluster)(circuit)
     assert result.count_ops()["cx"] == 2
     assert Operator(result) == Operator(circuit)
-    other = Circuit(2).ZZPhase(0.25, 0, 1).ZZPhase(0.5, 0, 1)
+    other = Circuit(2).ZZPhase(0.25, 0, 1).ZZPhase(0.5, 0, 1).ZZPhase(0.125, 0, 1)
     unitary = other.get_unitary()
     pytket.RegraftPass(time=5, cluster=cluster).apply(other)
     assert other.n_2qb_gates() == 2

@@ -87,6 +87,7 @@ def test_unbound_parameters_pass_through_openqasm_3(tmp_path: Path) -> None:
     circuit = QuantumCircuit(2)
     circuit.rzz(theta[0] / 3, 0, 1)
     circuit.rzz(2 * gamma - 0.1, 0, 1)
+    circuit.rzz(0.2, 0, 1)
     circuit.ry(theta[1] * gamma, 0)
     source = qasm3.dumps(circuit)
     result, values = qasm3.loads(optimized(source, tmp_path)), np.array([0.3, 7.1, -2.2])

@@ -64,6 +64,7 @@ def test_unbound_parameters_merge_and_stay_bindable() -> None:
     circuit = QuantumCircuit(2, global_phase=a / 3)
     circuit.rzz(a, 0, 1)
     circuit.rzz(vector[0] / 2 - a + 1, 0, 1)
+    circuit.rzz(0.2, 0, 1)
     circuit.rz(gone, 0)
     circuit.rz(-gone, 0)
     for angle in [a * vector[1], a.sin(), abs(a), 1 / a, a**2, a - a]:

@@ -51,6 +51,8 @@ struct Source {
     is_as_written: bool,
     /// Whether it is counted as it lowers into the declared gates, and not by way of the search's.
     is_counted_unspelt: bool,
+    /// Whether it has no T gates as it stands, whatever it lowers to.
+    has_no_t: bool,
     /// See [`Vocabulary::surplus`]. It is 0 unless the input stands as written.
     surplus: u64,
 }
@@ -96,6 +98,7 @@ impl Baseline {
             compressed: zstd::bulk::compress(text, COMPRESSION_LEVEL)?.into(),
             is_as_written,
             is_counted_unspelt,
+            has_no_t: is_as_written && gates.has_only_incidental_t(),
             surplus: if is_as_written { gates.surplus } else { 0 },
         }))
     }
@@ -108,6 +111,7 @@ impl Baseline {
             compressed: zstd::bulk::compress(&text, COMPRESSION_LEVEL)?.into(),
             is_as_written: false,
             is_counted_unspelt: true,
+            has_no_t: false,
             surplus: 0,
         }))
     }
@@ -145,6 +149,7 @@ impl Baseline {
         let mut out = vec![
             source.is_as_written.into(),
             source.is_counted_unspelt.into(),
+            source.has_no_t.into(),
         ];
         put_varint(&mut out, source.surplus);
         put_bytes(&mut out, &source.compressed);
@@ -156,6 +161,7 @@ impl Baseline {
         Ok(Self::of(Source {
             is_as_written: reader.byte()? != 0,
             is_counted_unspelt: reader.byte()? != 0,
+            has_no_t: reader.byte()? != 0,
             surplus: reader.u32()?.into(),
             compressed: reader.bytes()?.into(),
         }))
@@ -195,7 +201,7 @@ impl Original {
         let before = self.counts()?.cost();
         let is_spelt =
             self.checker.library().is_lowered_for_search() || !self.directions().is_empty();
-        Ok(cost < before && (is_spelt || cost.two_qubit == before.two_qubit - self.surplus()))
+        Ok(cost < before && (is_spelt || cost.two_qubit == before.two_qubit))
     }
 
     /// How many of its two-qubit gates must go before a result has as few as it was written with.
@@ -223,13 +229,15 @@ impl Original {
     pub fn objection_to(&self, result: &Circuit) -> anyhow::Result<Option<Unchanged>> {
         let (before, gates) = (self.counts()?, self.checker.library().result_gates());
         let (cost, written) = (gates.cost_of(result), before.two_qubit - self.surplus());
-        if cost.two_qubit != written {
-            return Ok((cost.two_qubit > written).then_some(Unchanged::MoreTwoQubitGates));
+        // A device's own gates are given up only for fewer.
+        if cost.two_qubit != written || self.surplus() > 0 {
+            return Ok((cost.two_qubit >= written).then_some(Unchanged::MoreTwoQubitGates));
         }
+        let has_t = !(self.baseline.source.as_ref()).is_some_and(|it| it.has_no_t);
         let is_as_written = (self.baseline.source.as_ref()).is_some_and(|it| it.is_as_written);
         let is_worse = if cost > before.cost() {
             true
-        } else if NonClifford::of(result, gates).t < before.non_clifford.t {
+        } else if has_t && NonClifford::of(result, gates).t < before.non_clifford.t {
             false
         } else {
             // The count alone mostly decides, and saves reading the file again.

@@ -146,7 +146,13 @@ impl CheckedCircuit {
     /// The two-qubit gates that have gone since the last call.
     pub fn newly_removed(&self) -> i64 {
         let mut lines = self.lines.lock();
-        let cost = lines.best().cost().two_qubit;
+        let (best, input) = (lines.best().cost().two_qubit, self.input_cost.two_qubit);
+        // None has gone while the input would be written instead.
+        let cost = if best < input - self.original().surplus() {
+            best
+        } else {
+            input
+        };
         std::mem::replace(&mut lines.shown, cost) - cost
     }
 

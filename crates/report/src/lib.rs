@@ -98,7 +98,7 @@ pub struct Counts {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Unchanged {
-    /// It has more two-qubit gates.
+    /// It has more two-qubit gates, or as many `cx` as the input has gates such as `rzz`.
     MoreTwoQubitGates,
     /// It removes no two-qubit or T gate, and has more gates or a greater depth.
     LargerOrDeeper,

@@ -87,7 +87,7 @@ impl Report {
                 is_batch && !self.is_weighted && circuit.rose()
             }),
             self.naming(
-                "returned as written, since the best result has more two-qubit gates (name a library with --rules to get it)",
+                "returned as written, since the best result has no fewer two-qubit gates (name a library with --rules to get it)",
                 |circuit| circuit.unchanged == Some(Unchanged::MoreTwoQubitGates),
             ),
             self.naming(

@@ -11,8 +11,8 @@ use crate::GateSet;
 /// rotations are not among them: algorithms are written in those, to be lowered.
 const NATIVE_ENTANGLERS: &str =
     "rzz rxx ryy rzx xx yy zz ms xy iswap pswap xx_plus_yy xx_minus_yy fsim zzmax rxxyyzz";
-/// The one-qubit gates that superconducting devices run.
-const DEVICE_ROTATIONS: &str = "rz sx x sxdg rx r p u1";
+/// The one-qubit gates that devices run, or that compilers leave beside their two-qubit gate.
+const DEVICE_ROTATIONS: &str = "rz sx x sxdg rx ry r p phase u1 u2 u3 u U";
 /// What is lowered to no gate.
 const NO_GATES: &str = "id gphase barrier";
 /// Stands for any gate under a control.
@@ -111,6 +111,12 @@ impl Vocabulary {
         let native = members.filter(|it| matches!(gates.routes().of(it), Some(Route::Native(_))));
         let allowed = native.fold(set_of(NO_GATES), |set, it| set | it.makeup.standard);
         !self.has_others && self.standard & !allowed == 0
+    }
+
+    /// Whether any T gates that it lowers to may be mere Euler angles: it has those, and names no T gate.
+    pub fn has_only_incidental_t(&self) -> bool {
+        let has = |names| self.standard & set_of(names) != 0;
+        has("u2 u3 u U r") && !has("t tdg ccx ccz cswap rccx")
     }
 
     /// If the file is in a device's gates, the device's two-qubit gate. One that has `sx` and no such

@@ -86,6 +86,14 @@ fn each_circuit_of_a_batch_comes_back_in_its_devices_gates() {
 }
 
 #[test]
+fn any_rotations_beside_a_devices_two_qubit_gate_keep_that_gate() {
+    for (pair, turn) in [("cz", "ry(0.3)"), ("ecr", "u3(0.1,0.2,0.3)")] {
+        let (_, report, _) = optimise(&Desk::new(), &for_device(pair).replace("sx", turn), "");
+        assert_eq!(report["library"], format!("rz-sx-x-{pair}"));
+    }
+}
+
+#[test]
 fn one_file_of_rewrites_serves_every_library_of_a_batch() {
     let desk = Desk::new();
     desk.write("in/ecr.qasm", &for_device("ecr"));
@@ -109,6 +117,10 @@ fn gates_that_a_device_runs_as_one_never_become_more() {
         format!("{TWO}{}", chain("rzz(0.3)", "rx(0.7)")),
         format!("{TWO}{} swap q[0],q[1];", chain("ryy(0.3)", "rx(0.7)")),
         format!("{TWO}{} cz q[0],q[1];", chain("rzz(0.3)", "rx(0.7)")),
+        format!(
+            "{TWO}{}",
+            "rzz(0.1) q[0],q[1];".repeat(2) + &"x q[2];".repeat(8)
+        ),
         format!("{TWO}{own}{}", chain("step(0.3)", "rx(0.7)")),
         format!("{THREE}{qiskits}{}", chain("rzz(0.3)", "rx(0.7)")),
         format!("{THREE}{}", chain("inv @ rxx(0.3)", "ry(0.7)")),
@@ -119,7 +131,7 @@ fn gates_that_a_device_runs_as_one_never_become_more() {
         assert_eq!(calls(&result), calls(&text));
         assert_eq!(report["unchanged"], "more_two_qubit_gates", "{text}");
         assert_eq!(report["after"], report["before"]);
-        assert!(summary.contains("more two-qubit gates"), "{summary}");
+        assert!(summary.contains("no fewer two-qubit gates"), "{summary}");
     }
 }
 
@@ -145,6 +157,7 @@ fn a_result_that_removes_nothing_is_no_larger_and_no_deeper() {
     for body in [
         chain("cx", "u3(0.1,0.2,0.3)"),
         graph_state.into(),
+        "u3(0.1,pi/4,0.3) q[0]; u3(0.2,0.4,pi/4) q[0];".into(),
         "ccx q[0],q[1],q[2];".into(),
     ] {
         let text = format!("{TWO}{body}");
