@@ -71,3 +71,38 @@ fn a_folder_keeps_a_result_that_is_spelt_cheaper_than_a_later_best() {
     let [earlier, later] = fetched_around_a_gain("early");
     assert!(later <= earlier, "{earlier:?} became {later:?}");
 }
+
+#[test]
+fn fetch_writes_a_mixed_batch_in_each_circuits_own_gates() {
+    let cluster = Cluster::searching(3);
+    let circuits = [
+        ("cz", "sx q[0]; cz q[0],q[1]; cz q[0],q[1]; cz q[0],q[1];"),
+        ("ecr", "sx q[0]; ecr q[0],q[1];"),
+        ("rzz(0.3)", "rzz(0.3) q[0],q[1];"),
+        ("cx", "h q[0]; cx q[0],q[1]; cx q[0],q[1]; cx q[0],q[1];"),
+    ];
+    std::fs::create_dir(cluster.path("in")).unwrap();
+    for (number, (_, body)) in circuits.iter().enumerate() {
+        let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; {body}");
+        std::fs::write(cluster.path(&format!("in/{number}.qasm")), text).unwrap();
+    }
+    let [inputs, known] = ["in", "known"].map(|it| cluster.path(it));
+    let [inputs, known] = [&inputs, &known].map(|it| it.to_str().unwrap());
+    for out in ["first", "second"] {
+        let run = report(
+            &cluster,
+            &["optimize", inputs, "--time=10m", "--rewrites", known],
+            "out",
+        );
+        // The second fetch finds the results of the first.
+        for _ in 0..2 {
+            report(&cluster, &["fetch", run["job"].as_str().unwrap()], out);
+        }
+        for (number, (gate, _)) in circuits.iter().enumerate() {
+            let text =
+                std::fs::read_to_string(cluster.path(&format!("{out}/{number}.qasm"))).unwrap();
+            let pairs = text.lines().filter_map(|it| it.strip_suffix(" q[0],q[1];"));
+            assert_eq!(Vec::from_iter(pairs), [*gate], "{text}");
+        }
+    }
+}
