@@ -13,7 +13,7 @@ use regraft_job::announcement::{Announcement, Entry};
 use regraft_job::{Rounds, is_region};
 use regraft_node::{Client, GroupSpec, Job, Listing};
 use regraft_owner::regions::{
-    Atlas, BestReader, CircuitBest, Lineage, Loss, Sources, UNSEARCHED_JOB, rejoin,
+    Atlas, BestReader, CircuitBest, Freshness, Lineage, Loss, Sources, UNSEARCHED_JOB, rejoin,
 };
 use regraft_owner::stored_frame::StoredFrame;
 use regraft_owner::{Baseline, Original};
@@ -27,6 +27,7 @@ use crate::deadline::{Deadline, Task};
 use crate::job_files::{JobFiles, JobInput, Pairs, Source};
 use crate::memory::Turns;
 use crate::outcome::{Finished, conclude, failure};
+use crate::reported::Reported;
 use crate::resources::Resources;
 use crate::round_follower::KnownRoots;
 use crate::standing::Standing;
@@ -99,6 +100,7 @@ async fn fetch_within(
         ..Report::default()
     };
     let libraries = Arc::new(Libraries::default());
+    let reported = Arc::new(Reported::of(client, job));
     let cores = rayon::current_num_threads();
     let mut resources = Resources::new(out, groups.len().min(UNDER_WAY), cores, false, force)?;
     resources.deadline = deadline.clone();
@@ -107,7 +109,7 @@ async fn fetch_within(
     let (turns, headroom, is_lone) = (&Turns::of_process(), &resources.headroom, groups.len() == 1);
     let tasks = stream::iter(groups).map(|(name, (spec, gates))| {
         let (client, libraries, resources) = (client.clone(), libraries.clone(), resources.clone());
-        let (job, file) = (job.to_owned(), name.clone());
+        let (job, file) = (reported.clone(), name.clone());
         let lineage = atlas.lineage(spec);
         let source = (files.as_mut()).map(|files| files.remove(&result_name(&name)));
         let work = async move {
@@ -232,6 +234,7 @@ fn groups_of(
             | Announcement::Ended(_)
             | Announcement::Founded(..)
             | Announcement::Reached(_)
+            | Announcement::Written(_)
             | Announcement::Spare(_) => {}
         }
     }
@@ -359,7 +362,7 @@ async fn look_at(client: &Client, lineage: &Lineage) -> CircuitBest {
 async fn fetch_one(
     client: &Client,
     libraries: &Libraries,
-    (job, name, file): (Option<&str>, &str, Option<Source>),
+    (job, name, file): (Option<&Reported>, &str, Option<Source>),
     lineage: &Lineage,
     resources: &Arc<Resources>,
 ) -> anyhow::Result<(Finished, Arc<Library>, CircuitBest)> {
@@ -409,8 +412,10 @@ async fn fetch_one(
         tracing::warn!("cannot follow {}: {cause:#}", subject.name);
     }
     let best = best.checked(subject.cost());
-    let freshness = best.freshness();
-    if let Some(job) = job.filter(|_| freshness.is_stale() && lineage.is_complete()) {
+    let mut freshness = best.freshness();
+    if let Some(Reported { job, .. }) =
+        job.filter(|_| freshness.is_stale() && lineage.is_complete())
+    {
         let _may_be_out_of_reach = client
             .with_patience(COUNTER_PATIENCE)
             .read_catalogue()
@@ -420,7 +425,18 @@ async fn fetch_one(
             "job {job} was deleted"
         );
     }
-    let pair = block_in_place(|| subject.stage())?;
+    let mut pair = block_in_place(|| subject.stage())?;
+    if let Some(reported) = job
+        && let Err(cause) = reported
+            .keep_to(&following, ((spec, rounds), &best), &mut pair)
+            .await
+    {
+        tracing::warn!(
+            "another fetch of {} may be cheaper: {cause:#}",
+            subject.name
+        );
+        freshness = Freshness::default();
+    }
     let report = block_in_place(|| subject.publish(pair, StopReason::Fetched, freshness))?;
     let (before, after) = (report.before.non_clifford, report.after.non_clifford);
     if after.t > before.t || after.other_rotations > before.other_rotations {

@@ -24,6 +24,7 @@ mod own_reports;
 mod presence;
 mod publishing;
 mod readers;
+mod reported;
 mod resources;
 mod retained;
 mod round_follower;

@@ -30,6 +30,7 @@ use crate::faults::{Inquest, excuse_lost_first_passes, lost_gain, overload, stuc
 use crate::inputs::InputFile;
 use crate::outcome::{Finished, Outcome, failure};
 use crate::readers::Readers;
+use crate::reported::Reported;
 use crate::round_follower::{Ending, KnownRoots, LAST_LOOK, RoundFollower};
 use crate::session::Session;
 use crate::subject::Subject;
@@ -174,6 +175,8 @@ pub(crate) async fn run(
     excuse_lost_first_passes(reports.collect());
     job.blame_refused_threads(&mut outcomes);
     job.close().await;
+    let reported = Reported::of(&job.client, &job.id);
+    (outcomes.iter_mut().flatten()).for_each(|it| reported.hold_against(&mut it.report));
     let seconds = standing.elapsed().as_secs_f64();
     let (before, _) = standing.two_qubit();
     timeline.push((seconds, standing.removed.load(Relaxed)));

@@ -7,7 +7,7 @@ use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
 
 pub use crate::part::{Entry, Part};
-use crate::round::Round;
+use crate::round::{Round, RoundId};
 
 /// One note about a job. Notes are stored, so a new format gets a new variant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +30,21 @@ pub enum Announcement {
     Spare(Spare),
     /// The client has written results of these costs, as searched, for the circuits whose own groups these are.
     Reached(Vec<(GroupId, Cost)>),
+    /// `fetch` has called this result fresh, and a better selection may be written dearer.
+    Written(WrittenBest),
+}
+
+/// The selections that a result was written from, and what it came to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WrittenBest {
+    /// The file name of the result.
+    pub name: String,
+    /// The round that they are of, unless they are of the circuit's own group.
+    pub round: Option<RoundId>,
+    /// The selection of each group that has one.
+    pub selections: Vec<(GroupId, Rank)>,
+    /// The cost of the written circuit.
+    pub cost: Cost,
 }
 
 /// A group with the root of another, and with the records that lead to one of its selections.

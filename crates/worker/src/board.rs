@@ -205,7 +205,8 @@ impl Board {
                 Announcement::Inputs(_)
                 | Announcement::Founded(..)
                 | Announcement::Spare(_)
-                | Announcement::Reached(_) => {}
+                | Announcement::Reached(_)
+                | Announcement::Written(_) => {}
             }
         }
         if has_news {

@@ -133,7 +133,10 @@ impl JobFeed {
                 Announcement::Elapsed(reading_ms) => self.clock.hear(reading_ms),
                 Announcement::Closed => heard.close(),
                 Announcement::Spare(spare) => heard.spares.push(spare),
-                Announcement::Open(_) | Announcement::Inputs(_) | Announcement::Reached(_) => {}
+                Announcement::Open(_)
+                | Announcement::Inputs(_)
+                | Announcement::Reached(_)
+                | Announcement::Written(_) => {}
             }
         }
     }

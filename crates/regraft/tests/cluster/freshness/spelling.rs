@@ -60,8 +60,7 @@ fn fetched_around_a_gain(folder: &str) -> [[i64; 2]; 2] {
 }
 
 #[test]
-#[should_panic(expected = "the later result is dearer")]
-fn known_issue_a_better_best_is_dearer_once_it_is_spelt() {
+fn a_later_fresh_result_is_no_dearer_once_it_is_spelt() {
     let [earlier, later] = fetched_around_a_gain("late");
     assert!(later <= earlier, "the later result is dearer");
 }
