@@ -2,10 +2,11 @@
 //! circuit with other gates may correct fewer errors.
 //!
 //! A *stretch* of a qubit runs from its start, a reset or a measurement to its next measurement. One that
-//! has only Clifford gates is held on either of two signs:
+//! has only Clifford gates is held on any of three signs:
 //!
 //! - The qubit is reset somewhere, or has a gate after a measurement.
 //! - The stretch measures a parity of two qubits or more, as `a` does here, with or without flags like `f`.
+//! - It begins and ends by meeting one qubit, as `f` does, or a bridge from that qubit to others.
 //!
 //! ```text
 //! d0 ──●──────────────────
@@ -19,70 +20,31 @@
 //!
 //! See `journal/syndrome-extraction.md`.
 
-use std::f64::consts::FRAC_1_SQRT_2;
+mod axes;
 
-use num_complex::Complex64;
 use rustc_hash::FxHashMap;
+
+use axes::{Axis, Interaction, Z};
 
 use crate::matrix::Matrix;
 use crate::simulate::matrix;
 use crate::{Circuit, DenseWires, Effect, Effects, GateSet, Held, NonClifford, Op, Program};
 
-/// By how many radians two axes may miss being parallel or perpendicular. It lets `1.571` pass for π/2.
-const TOLERANCE: f64 = 1e-3;
-
-/// An axis of the Bloch sphere, as the state at either of its ends.
-#[derive(Clone, Copy)]
-struct Axis([Complex64; 2]);
-
-const HALF: Complex64 = Complex64::new(FRAC_1_SQRT_2, 0.0);
-const X: Axis = Axis([HALF, HALF]);
-const Y: Axis = Axis([HALF, Complex64::new(0.0, FRAC_1_SQRT_2)]);
-const Z: Axis = Axis([Complex64::ONE, Complex64::ZERO]);
-
-impl Default for Axis {
-    fn default() -> Self {
-        Z
-    }
-}
-
-impl Axis {
-    fn turn(&mut self, gate: &Matrix) {
-        self.0 = [0, 1].map(|row| gate[row][0] * self.0[0] + gate[row][1] * self.0[1]);
-    }
-
-    /// Whether `other` is perpendicular to it or parallel. `None` if it is neither.
-    fn is_across(self, other: Axis) -> Option<bool> {
-        let overlap = self.0[0].conj() * other.0[0] + self.0[1].conj() * other.0[1];
-        let cosine = (2.0 * overlap.norm_sqr() - 1.0).abs();
-        let is_across = cosine < TOLERANCE;
-        (is_across || cosine > 1.0 - TOLERANCE * TOLERANCE / 2.0).then_some(is_across)
-    }
-}
-
-/// The axes by which the two-qubit gate `name` couples its qubits, if each has just one.
-fn coupled_axes(name: &str) -> Option<[Axis; 2]> {
-    match name {
-        "cx" | "ecr" => Some([Z, X]),
-        "cy" => Some([Z, Y]),
-        "cz" | "cp" | "cu1" | "rzz" => Some([Z, Z]),
-        "rxx" => Some([X, X]),
-        "ryy" => Some([Y, Y]),
-        _ => None,
-    }
-}
-
-/// A two-qubit gate, as one of its qubits sees it.
+/// A [`Interaction`], as one of its qubits sees it.
 #[derive(Clone, Copy)]
 struct Meeting {
-    position: u32,
+    positions: [u32; 2],
     other: u32,
+    /// The other qubit's [`Qubit::interactions`] by then.
+    interactions: u32,
     /// The other qubit's [`Qubit::rotations`] by then.
     rotations: u32,
 }
 
 #[derive(Clone, Default)]
 struct Qubit {
+    /// How many interactions it has had.
+    interactions: u32,
     /// How many rotations it has had that are no Clifford gates.
     rotations: u32,
     /// How many of them came before this stretch.
@@ -93,11 +55,15 @@ struct Qubit {
     axis: Axis,
     /// The one before, which is perpendicular to it, unless a rotation came between them.
     earlier_axis: Option<Axis>,
-    /// Whether this stretch has been coupled by one axis throughout, and began on another.
+    /// Whether this stretch began on another axis than it was first coupled by.
+    began_across: bool,
+    /// Whether it has been coupled by one axis throughout.
     has_one_axis: bool,
     /// The meetings of the Clifford stretches that have ended in a measurement.
     measured: Vec<Meeting>,
-    /// Whether the last of those read out a product of Pauli operators on the qubits that it met.
+    /// Whether the last of those began and ended across the axes that it was coupled by.
+    is_sensitive: bool,
+    /// Whether it also had one axis, and so read out a product of Pauli operators on the qubits that it met.
     is_probe: bool,
     is_measured: bool,
     is_reset_or_reused: bool,
@@ -127,10 +93,10 @@ impl Qubit {
     }
 
     fn meet(&mut self, meeting: Meeting, is_new: bool) {
-        self.has_one_axis = match self.meetings.is_empty() {
-            true => is_new,
-            false => self.has_one_axis && !is_new,
-        };
+        match self.meetings.is_empty() {
+            true => (self.began_across, self.has_one_axis) = (is_new, true),
+            false => self.has_one_axis &= !is_new,
+        }
         if self.rotations == self.earlier_rotations {
             self.meetings.push(meeting);
         }
@@ -149,9 +115,10 @@ impl Qubit {
 
     fn undergo(&mut self, effect: Effect) {
         if effect.measures {
-            let is_probe = self.align(Z) && self.has_one_axis;
+            let is_sensitive = self.align(Z) && self.began_across;
             if let Some(meetings) = self.restart().filter(|it| !it.is_empty()) {
-                self.is_probe = is_probe;
+                self.is_sensitive = is_sensitive;
+                self.is_probe = is_sensitive && self.has_one_axis;
                 self.measured.extend(meetings);
             }
             self.is_measured = true;
@@ -171,6 +138,17 @@ impl Qubit {
         }
         counts.values().filter(|&&count| count == 1).count() >= 2
             && (counts.iter()).all(|(&other, &count)| count == 1 || all[other as usize].is_probe)
+    }
+
+    /// Whether it meets one qubit first and last, and only then, and either meets others in between.
+    fn is_flag_or_bridge(&self) -> bool {
+        let [first, between @ .., last] = &self.measured[..] else {
+            return false;
+        };
+        self.is_sensitive
+            && first.other == last.other
+            && between.iter().all(|it| it.other != first.other)
+            && (!between.is_empty() || last.interactions > first.interactions + 1)
     }
 }
 
@@ -199,6 +177,7 @@ fn follow(
         is_swapped: false,
     }));
     let (mut rest, mut rungs) = (circuit.gates.iter().zip(0..), Vec::new());
+    let mut begun = None;
     while let Some((gate, position)) = rest.next() {
         let (op, ends) = (&gate.op, gate.wires.map(|wire| wire as usize));
         if let Some(effect) = effects.at(op) {
@@ -214,10 +193,16 @@ fn follow(
         } else if gate.arity() == 1 {
             qubits[wires[ends[0]].qubit as usize].turn(&matrix(gates, op.kind, op.angle.radians()));
         } else {
+            let interaction =
+                (begun.take()).unwrap_or_else(|| Interaction::at(position, circuit, gates));
+            if position < interaction.positions[1] {
+                begun = Some(interaction);
+                continue;
+            }
             let [a, b] = ends.map(|end| wires[end]);
             let (mut pair, is_in_a_row) =
                 ([a.qubit, b.qubit], a.last.is_some() && a.last == b.last);
-            let has_new_axes = couple(&mut qubits, pair, (op, position), gates);
+            let has_new_axes = couple(&mut qubits, pair, (op, interaction), gates);
             if follows_swaps && is_in_a_row && has_new_axes && !a.is_swapped {
                 pair.reverse();
             }
@@ -237,7 +222,7 @@ fn follow(
 fn couple(
     qubits: &mut [Qubit],
     pair: [u32; 2],
-    (op, position): (&Op, u32),
+    (op, interaction): (&Op, Interaction),
     gates: &GateSet,
 ) -> bool {
     let is_rotation = NonClifford::of_op(op, gates) != NonClifford::default();
@@ -245,11 +230,13 @@ fn couple(
     let are_new = [0, 1].map(|port| {
         let qubit = &mut qubits[ends[port]];
         qubit.rotations += u32::from(is_rotation);
-        coupled_axes(name).is_none_or(|axes| qubit.align(axes[port]))
+        qubit.interactions += 1;
+        interaction.axes.is_none_or(|axes| qubit.align(axes[port]))
     });
     for port in 0..2 {
         let meeting = Meeting {
-            position,
+            positions: interaction.positions,
+            interactions: qubits[ends[1 - port]].interactions,
             other: pair[1 - port],
             rotations: qubits[ends[1 - port]].rotations,
         };
@@ -278,13 +265,19 @@ impl Held {
         // A router moves an ancilla with its swaps, but a code's own gates may look like them too.
         for follows_swaps in [false, true] {
             let all = follow(&circuit, gates, &effects, follows_swaps);
-            let ancillas =
-                (all.iter()).filter(|it| it.is_reset_or_reused || it.measures_a_parity(&all));
-            positions.extend(ancillas.flat_map(|it| &it.measured).map(|it| it.position));
+            let ancillas = (all.iter()).filter(|it| {
+                it.is_reset_or_reused || it.measures_a_parity(&all) || it.is_flag_or_bridge()
+            });
+            positions.extend(
+                ancillas
+                    .flat_map(|it| &it.measured)
+                    .flat_map(|it| it.positions[0]..=it.positions[1]),
+            );
             if !all.iter().any(|it| it.is_reset_or_reused) {
                 break;
             }
         }
+        positions.retain(|&at| circuit.gates[at as usize].arity() == 2);
         positions.sort_unstable();
         positions.dedup();
         Held(positions)

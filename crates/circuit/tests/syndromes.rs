@@ -60,6 +60,38 @@ fn one_round_of_parity_checks_needs_no_reset() {
 }
 
 #[test]
+fn a_gate_that_lowers_to_two_cx_is_one_meeting() {
+    let flagged = "h a; h f; G a,d[0]; G f,a; G d[1],a; G a,f; G d[2],a; h a; h f; M a; M f;";
+    for body in [
+        flagged.replace('G', "rzz(pi/2)"),
+        format!("rx(0.3) d; {}", flagged.replace('G', "rzz(-pi/2)")),
+        flagged.replace("h a; h f;", "").replace('G', "rxx(pi/2)"),
+    ] {
+        assert_eq!(held(&body).len(), 10, "{body}");
+    }
+    let y = "h a; cx a,d[0]; cz a,d[0]; cx a,d[1]; cz a,d[1]; h a; M a;";
+    assert_eq!(held(y).len(), 4);
+    assert_eq!(
+        held(&y.replace("cx", "rzz(pi/2)").replace("cz", "cx")).len(),
+        6
+    );
+}
+
+#[test]
+fn a_flag_or_a_bridge_needs_no_reset() {
+    for (body, count) in [
+        ("h d[0]; cx d[0],f; cx d[0],d[1]; cx d[0],f; M f;", 2),
+        (
+            "h a; cx a,f; cx a,d[0]; cx f,d[1]; cx f,d[2]; cx a,f; h a; M a; M f;",
+            5,
+        ),
+        ("cx d[0],f; cx d[0],d[1]; rx(0.3) d[0]; cx d[0],f; M f;", 0),
+    ] {
+        assert_eq!(held(body).len(), count, "{body}");
+    }
+}
+
+#[test]
 fn phase_estimation_on_a_reused_qubit_is_free() {
     let round = "h a; cx a,d[0]; u1(3*pi/8) d[0]; cx a,d[0]; h a; M a; reset a;";
     assert_eq!(held(&round.repeat(2)).len(), 0);
@@ -148,4 +180,14 @@ fn another_result_must_have_the_held_gates_in_their_order() {
 fn known_issue_a_cat_state_that_is_never_reset_is_not_held() {
     let body = "h a; cx a,f; cx a,d[0]; cx f,d[1]; h a; h f; M a; M f;";
     assert_eq!(held(body).len(), 3, "the cat state is free");
+}
+
+/// Each `cx` is two `iswap` there, which couple the ancilla by every axis.
+#[test]
+#[should_panic(expected = "the check is free")]
+fn known_issue_one_round_in_iswap_with_no_reset_is_not_held() {
+    let body = "gate iswap x0,x1 { s x0; s x1; h x0; cx x0,x1; cx x1,x0; h x1; }
+        gate meet x0,x1 { iswap x0,x1; h x1; iswap x0,x1; }
+        meet a,d[0]; meet a,d[1]; M a;";
+    assert_eq!(held(body).len(), 8, "the check is free");
 }
