@@ -109,9 +109,27 @@ def _lines_of_commands(circuit: Circuit, exchange: Exchange[_Command]) -> Iterat
 
 def _keep(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID], group: str | None) -> str:
     line = exchange.keep((op, units, group), units, _coupled(op, units))
+    return "".join(_effects(exchange, op, units)) + line
+
+
+def _effects(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID]) -> Iterator[str]:
+    """A line for each measurement and reset in `op`."""
+    while isinstance(op, Conditional):
+        op = op.op
+    qubits = [unit for unit in units if unit.type == UnitType.qubit]
     if op.type == OpType.Measure:
-        return exchange.measure(units[0]) + line
-    return exchange.reset(units[0]) + line if op.type == OpType.Reset else line
+        yield exchange.measure(qubits[0])
+    elif op.type == OpType.Reset:
+        yield exchange.reset(qubits[0])
+    elif op.type == OpType.CircBox and (box := _opened(op)) is not None:
+        for inner, on in _placed(box, qubits):
+            yield from _effects(exchange, inner, on)
+
+
+def _placed(box: Circuit, qubits: Sequence[UnitID]) -> Iterator[tuple[Op, list[UnitID]]]:
+    """Each operation of a `box` that is on these `qubits`, and its qubits."""
+    outer = dict(zip(box.qubits, qubits, strict=True))
+    return ((inner.op, [outer[it] for it in inner.qubits]) for inner in box.get_commands())
 
 
 def _coupled(op: Op, units: Sequence[UnitID]) -> Iterator[Sequence[UnitID]]:
@@ -126,9 +144,7 @@ def _coupled(op: Op, units: Sequence[UnitID]) -> Iterator[Sequence[UnitID]]:
     elif (box := _opened(op)) is None:
         yield qubits
     else:
-        outer = dict(zip(box.qubits, qubits, strict=True))
-        placed = ((inner.op, [outer[it] for it in inner.qubits]) for inner in box.get_commands())
-        gates = chain.from_iterable(starmap(_coupled, placed))
+        gates = chain.from_iterable(starmap(_coupled, _placed(box, qubits)))
         if len(qubits) > 2 or op.type == OpType.CircBox:
             yield from gates
         elif any(gates):

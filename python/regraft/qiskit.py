@@ -139,14 +139,29 @@ def _lines(
                 case qubits:
                     yield gate + exchange.operands(qubits)
         else:
-            if node.name == "measure":
-                yield from map(exchange.measure, node.qargs)
-            elif node.name == "reset":
-                yield from map(exchange.reset, node.qargs)
+            yield from _effects(exchange, node.op, node.qargs)
             # The edges include the bits and variables that a condition reads.
             wires = [wire for _, _, wire in dag.edges(node)]
             kept = CircuitInstruction(node.op, node.qargs, node.cargs)
             yield exchange.keep(kept, wires, _coupled(node.op, node.qargs))
+
+
+def _effects(
+    exchange: Exchange[CircuitInstruction], operation: Operation, qubits: Sequence[Qubit]
+) -> Iterator[str]:
+    """A line for each measurement and reset in `operation`. A device may have its own, such as
+    `measure_2`."""
+    if isinstance(operation, Gate | BreakLoopOp | ContinueLoopOp):
+        return
+    if operation.name.partition("_")[0] == "reset":
+        yield from map(exchange.reset, qubits)
+    elif operation.num_clbits or isinstance(operation, ControlFlowOp):
+        if not (parts := _parts(operation)):
+            yield from map(exchange.measure, qubits)
+        for part in parts:
+            outer = dict(zip(part.qubits, qubits, strict=True))
+            for inner in part.data:
+                yield from _effects(exchange, inner.operation, [outer[it] for it in inner.qubits])
 
 
 def _coupled(operation: Operation, qubits: Sequence[Qubit]) -> Iterator[Sequence[Qubit]]:
