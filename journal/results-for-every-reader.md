@@ -31,6 +31,8 @@ PyZX evaluates `pi` as 1, and takes the value for half turns if the text has `pi
 
 The manual had said that PyZX has no exact spelling. That overlooked our own reading of decimals.
 
+A rerun at first kept a cheaper result of `d82d189` as it was, unless its measurements were out of order: PyZX misread 11 of 64. Now any such result is written anew.
+
 ## Files with no include
 
 | Option for `cx`, where Braket and PennyLane both read the input | Outcome |

@@ -340,7 +340,7 @@ impl Destination {
         match &earlier {
             Earlier::Valid(figures, _)
             | Earlier::InOtherWords(figures)
-            | Earlier::OutOfOrder(figures)
+            | Earlier::OfAnEarlierRelease(figures)
                 if !examination.is_own
                     && figures.after.cost() < own
                     && self.alone_adds_rotations(&figures.after, &pair.figures.after) =>
@@ -359,7 +359,7 @@ impl Destination {
                     return Ok(Prepared::Kept(Figures::clone(figures)));
                 }
             }
-            Earlier::InOtherWords(figures) | Earlier::OutOfOrder(figures)
+            Earlier::InOtherWords(figures) | Earlier::OfAnEarlierRelease(figures)
                 if figures.after.cost() < own =>
             {
                 let file = earlier::reworded(&self.original, &self.circuit);
@@ -379,7 +379,7 @@ impl Destination {
             | Earlier::OfUseIfCheaper(reason) => {
                 self.set_aside(reason)?;
             }
-            Earlier::Replaceable | Earlier::OutOfOrder(_) => {}
+            Earlier::Replaceable | Earlier::OfAnEarlierRelease(_) => {}
         }
         let fits = |it: &Bridge| it.stamps == examination.stamps && it.may_lead_to(&pair.proof);
         let bridge = match begun.filter(fits) {

@@ -24,8 +24,8 @@ pub(crate) enum Earlier {
     Valid(Box<Figures>, Option<(u64, u64)>),
     /// A result that verifies, but that the tool which reads the input may not take.
     InOtherWords(Box<Figures>),
-    /// A result that verifies, since its proof is from before measurements had to keep their order.
-    OutOfOrder(Box<Figures>),
+    /// A result that verifies, but may have its measurements in any order, and angles that PyZX misreads.
+    OfAnEarlierRelease(Box<Figures>),
     /// A pair that does not verify or will not do, for this reason. Somebody may need it.
     Unproved(String),
     /// A pair on which there is no verdict, for this reason. It may well be valid.
@@ -105,7 +105,9 @@ pub(crate) fn examine(
             let offset = (part.as_ptr().addr() - file.as_ptr().addr()) as u64;
             let part = (offset > 0).then_some((offset, part.len() as u64));
             match accepted.is_written_alike {
-                true if !accepted.is_in_order => Earlier::OutOfOrder(Box::new(figures)),
+                true if accepted.is_of_an_earlier_release => {
+                    Earlier::OfAnEarlierRelease(Box::new(figures))
+                }
                 true => Earlier::Valid(Box::new(figures), part),
                 false => Earlier::InOtherWords(Box::new(figures)),
             }

@@ -11,7 +11,6 @@ use regraft_rules::Library;
 
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
 use super::format::ProofFile;
-use super::verify::check_order;
 use super::{ProofError, Verified, edition_for, lowering_for, verify};
 use crate::checker::Checker;
 
@@ -39,8 +38,8 @@ pub struct Accepted<'a> {
     pub has_phase: bool,
     /// Whether the output is written as a new result would be, for the tool that reads the input.
     pub is_written_alike: bool,
-    /// Whether its measurements are in the input's order. Before version 4 they need not be.
-    pub is_in_order: bool,
+    /// Whether the proof is from before version 4, and so says nothing of the order of measurements.
+    pub is_of_an_earlier_release: bool,
 }
 
 /// Why no proof of a file holds.
@@ -117,7 +116,7 @@ pub fn judge<'a, E: Send>(
                     proof,
                     has_phase: frame.has_phases_of(&output.frame),
                     is_written_alike: frame.is_written_like(&output.frame),
-                    is_in_order: check_order(&input.program, &output).is_ok(),
+                    is_of_an_earlier_release: is_early(),
                     input: inputs[way(&lowering)].take().expect("it was read"),
                 }));
             }

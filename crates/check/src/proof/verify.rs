@@ -189,7 +189,7 @@ fn pairs(circuit: &Circuit) -> impl Iterator<Item = (u32, u32)> {
 }
 
 /// Checks the order of the measurements of an `output` that has the fences of `input`.
-pub(super) fn check_order(input: &Program, output: &Program) -> Result<(), ProofError> {
+fn check_order(input: &Program, output: &Program) -> Result<(), ProofError> {
     let effects = Effects::of(&input.frame);
     match effects.has_measurements() {
         true => MeasurementOrder::of(&input.circuit, &effects).check(&output.circuit),

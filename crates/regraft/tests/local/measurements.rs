@@ -114,3 +114,21 @@ fn a_cheaper_result_of_an_earlier_release_stays_with_its_measurements_in_order()
     assert_eq!(desk.read("out/a.qasm"), ordered);
     desk.succeed(VERIFY);
 }
+
+/// PyZX takes `pi/2+0.3` for 0.8π.
+#[test]
+fn a_cheaper_result_of_an_earlier_release_stays_with_its_angles_written_anew() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 3000 --qubits 12 --out in/a.qasm");
+    let text = desk.read("in/a.qasm") + "qreg r[1];\ns r[0];\nrz(0.3) r[0];\n";
+    desk.write("in/a.qasm", &text);
+    desk.succeed("optimize in --out out --tries 1M");
+    let portable = desk.read("out/a.qasm");
+    assert!(portable.contains("3.141592653589793/2+0.3"));
+    desk.write("out/a.qasm", &portable.replace("3.141592653589793", "pi"));
+    make_proof_earlier(&desk);
+    desk.succeed("optimize in --out out --tries 1");
+    assert_eq!(desk.report("out")["circuits"][0]["kept"], true);
+    assert!(desk.read("out/a.qasm") == portable, "it has the old angles");
+    desk.succeed(VERIFY);
+}
