@@ -34,6 +34,7 @@ A cheaper result that is already in the output folder stays only if it has the h
 | **Judge by the angles between the axes that gates couple**, not by each run of one-qubit gates | From level 2 Qiskit splits rotations around `cz`. That had left 240 and 298 of a surface code's 400 held. Now all are. |
 | Gates in a row that come to one count as one | In `rzz` or `rxx`, as ion traps run it, each gate lowers to two `cx`, so a fresh ancilla seemed to meet every qubit twice. One round of Steane's code lost all six flags: 36 gates became 24. |
 | A qubit whose first and last gate are with one other is a flag or a bridge | A flag on one data qubit lost both its gates. Bridges and a heavy hexagon's checks were not held without a reset. |
+| The passes also tell of measurements in boxes and loops, and of a device's own, such as `measure_2` | A flag that was read out so lost its gates. |
 
 I expected only the first row to be needed.
 

@@ -2,7 +2,7 @@
 
 import pytest
 from pytket import Circuit
-from pytket.circuit import CircBox  # type: ignore[attr-defined]
+from pytket.circuit import CircBox
 from qiskit import QuantumCircuit
 from qiskit.circuit import BoxOp, ForLoopOp, Instruction
 from qiskit.transpiler import PassManager

@@ -227,6 +227,23 @@ fn known_issue_pennylane_cannot_read_the_result_of_brakets_export() {
     assert!(!text.contains("cnot"), "PennyLane has no cnot");
 }
 
+/// Braket reads OpenQASM 2 that has only its own gates, and has no `qelib1.inc`.
+#[test]
+#[should_panic(expected = "Braket refuses the include")]
+fn known_issue_a_result_in_openqasm_2_always_has_an_include() {
+    let text = result("OPENQASM 2.0; qreg q[1]; h q[0];", &GateSet::nam());
+    assert!(!text.contains("include"), "Braket refuses the include");
+}
+
+/// PennyLane has no `U`. It reads the input only because it prefers its own `cx` to the file's.
+#[test]
+#[should_panic(expected = "PennyLane has no U")]
+fn known_issue_pennylane_cannot_read_the_result_of_a_cx_that_is_defined_from_u() {
+    let source = "OPENQASM 3.0; gate cx a,b { ctrl @ U(pi,0,pi) a,b; } qubit[2] q; cx q[0],q[1];";
+    let text = result(source, &GateSet::nam());
+    assert!(text.ends_with("cx q[0],q[1];"), "PennyLane has no U");
+}
+
 /// Braket ignores a barrier inside a gate, and a result has it outside.
 #[test]
 #[should_panic(expected = "Braket's circuit gains a qubit")]
