@@ -2,9 +2,9 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{Circuit, Gate};
+use crate::{Circuit, Gate, Kind};
 
-/// The size and the depth of a circuit. Fences order its gates, but do not count.
+/// The size and the depth of a circuit. Fences order its gates, and count in only one depth.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Extent {
     /// All gates.
@@ -15,6 +15,8 @@ pub struct Extent {
     pub depth: u64,
     /// The most gates on two qubits or more on any path.
     pub multi_qubit_depth: u64,
+    /// The most gates and kept statements, such as measurements, on any path.
+    pub depth_with_fences: u64,
 }
 
 impl Extent {
@@ -31,33 +33,40 @@ impl Extent {
             || self.multi_qubit > other.multi_qubit
             || self.depth > other.depth
             || self.multi_qubit_depth > other.multi_qubit_depth
+            || self.depth_with_fences > other.depth_with_fences
     }
 }
 
 /// Finds an [`Extent`] from gates in time order.
 #[derive(Default)]
 pub(crate) struct Meter {
-    /// By wire, both depths so far.
-    depths: FxHashMap<u32, (u64, u64)>,
+    /// By wire, the three depths so far.
+    depths: FxHashMap<u32, [u64; 3]>,
     pub extent: Extent,
 }
 
 impl Meter {
     pub fn add_gates(&mut self, gates: &[Gate]) {
-        (gates.iter()).for_each(|gate| self.add(gate.wires(), gate.op.kind.is_gate()));
+        for gate in gates {
+            // Of a fence's gates, only the one with its statement has an angle.
+            let is_statement = gate.op.kind == Kind::FENCE && !gate.op.angle.is_zero();
+            self.add(gate.wires(), gate.op.kind.is_gate(), is_statement);
+        }
     }
 
-    /// Takes the next gate, or else fence, which is on these `wires`.
-    pub fn add(&mut self, wires: &[u32], is_gate: bool) {
-        let (any, multi) = (u64::from(is_gate), u64::from(is_gate && wires.len() > 1));
+    /// Takes the next gate, or else part of a fence, which is on these `wires`.
+    pub fn add(&mut self, wires: &[u32], is_gate: bool, is_statement: bool) {
+        let own = [is_gate, is_gate && wires.len() > 1, is_gate || is_statement].map(u64::from);
         let reached = wires.iter().filter_map(|wire| self.depths.get(wire));
-        let deepest = reached.fold((0, 0), |most, it| (it.0.max(most.0), it.1.max(most.1)));
-        let depths = (deepest.0 + any, deepest.1 + multi);
+        let depths = reached.fold(own, |most, it| {
+            [0, 1, 2].map(|n| most[n].max(it[n] + own[n]))
+        });
         self.depths.extend(wires.iter().map(|&wire| (wire, depths)));
         let extent = &mut self.extent;
-        extent.gates += any;
-        extent.multi_qubit += multi;
-        extent.depth = extent.depth.max(depths.0);
-        extent.multi_qubit_depth = extent.multi_qubit_depth.max(depths.1);
+        extent.gates += own[0];
+        extent.multi_qubit += own[1];
+        extent.depth = extent.depth.max(depths[0]);
+        extent.multi_qubit_depth = extent.multi_qubit_depth.max(depths[1]);
+        extent.depth_with_fences = extent.depth_with_fences.max(depths[2]);
     }
 }

@@ -308,3 +308,20 @@ fn a_verbatim_box_opens_and_closes_on_lines_of_its_own() {
         assert!(input.frame.is_written_like(&read(&text).unwrap().frame));
     }
 }
+
+/// Qiskit and pytket give these a depth of 3 and of 4.
+#[test]
+fn a_circuit_is_deeper_if_more_gates_wait_for_a_measurement() {
+    let [input, result] = [
+        "cz q[2],q[3]; measure q[1]; cx q[3],q[1]; h q[3];",
+        "measure q[1]; cx q[3],q[1]; h q[3]; cx q[2],q[3];",
+    ];
+    let written = |body: &str| {
+        let text = format!("{HEADER_3}{body}");
+        regraft_circuit::written_extent(text.as_bytes(), &GateSet::nam()).unwrap()
+    };
+    assert!(written(result).exceeds(&written(input)));
+    let body = format!("{result} reset q[2]; c[0] = measure q[2];");
+    let circuit = read(&format!("{HEADER_3}{body}")).unwrap().circuit;
+    assert_eq!(regraft_circuit::Extent::of(&circuit), written(&body));
+}

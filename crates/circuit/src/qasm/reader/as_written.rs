@@ -35,11 +35,13 @@ impl CallMeter {
     /// Takes a call on `wires`, which has made the `gates` from the position `first` on.
     pub fn add(&mut self, gates: &[Gate], first: usize, wires: &[u32]) {
         self.meter.add_gates(&gates[self.seen..first]);
-        self.meter.add(wires, !wires.is_empty());
+        self.meter.add(wires, !wires.is_empty(), false);
         self.seen = gates.len();
     }
 
-    pub fn extent(self) -> Extent {
+    /// That of the file, which has made these `gates`.
+    pub fn extent(mut self, gates: &[Gate]) -> Extent {
+        self.meter.add_gates(&gates[self.seen..]);
         self.meter.extent
     }
 }

@@ -30,6 +30,7 @@ impl Reader<'_> {
             meter,
             long_angle_bytes: _,
         } = std::mem::take(&mut self.lowered);
+        let extent = meter.map(|it| it.extent(&gates));
         let version = cursor.version;
         let dialect = self.final_dialect(&fences);
         if dialect == Dialect::Braket
@@ -122,7 +123,7 @@ impl Reader<'_> {
             program: Program { circuit, frame },
             phase: phase.total(),
             vocabulary,
-            extent: meter.unwrap_or_default().extent(),
+            extent: extent.unwrap_or_default(),
             clash: clash.map(|(offset, cause)| cursor.error_at(offset, cause)),
         })
     }
