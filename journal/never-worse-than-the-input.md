@@ -45,6 +45,7 @@ rises steeply. That factor was not tuned again, and is the likely remedy.
 ## Wrong guesses
 
 - As many `cx` as there were `rxx`, in fewer gates, was let through. The device's gates were then lost for nothing.
+- Depth left out measurements. Two of 300 small random circuits lost no two-qubit gate and were one deeper to Qiskit. A third depth now counts fences, which mends the one that has no barrier.
 - Any fall in the T count excused a larger result. But lowering `u3` makes Euler angles of π/4, and merging three of those excused 120 gates becoming 359.
 - `verify` first took any output with the input's calls for the input itself, which may keep a `swap` on a one-way pair. That accepted the standard `cx`
   for a file's own reversed one.

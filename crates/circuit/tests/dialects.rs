@@ -218,6 +218,34 @@ fn a_file_with_no_include_gets_none_and_no_names_of_braket() {
     }
 }
 
+#[test]
+fn kept_gates_that_are_made_of_u_need_no_include() {
+    let head =
+        "OPENQASM 3.0; gate f(t) a { U(t,0,1) a; } gate g a,b { f(2) a; ctrl @ U(pi,0,pi) a,b; }
+        qubit[2] q; bit c;";
+    for gates in [GateSet::nam(), device_gates()] {
+        for body in ["g q[0],q[1];", "if (c) f(1) q[0]; U(1,2,3) q[1];"] {
+            let source = format!("{head} {body}");
+            let unlowered = regraft_circuit::read_as_written(source.as_bytes(), &gates).unwrap();
+            for text in [result(&source, &gates), written(&unlowered, &gates)] {
+                assert!(!text.contains("include"), "{text}");
+                let [input, again] = [&source, &text].map(|it| read_in(it, &gates).unwrap());
+                assert!(input.frame.matches(&again.frame), "{text}");
+                assert_eq!(input.circuit, again.circuit, "{text}");
+            }
+        }
+    }
+}
+
+/// The file's own `s` is written as the standard one, which only the include has.
+#[test]
+#[should_panic(expected = "Braket refuses the include")]
+fn known_issue_a_kept_standard_gate_that_is_defined_from_u_gets_an_include() {
+    let source = "OPENQASM 3.0; gate s a { U(0,0,pi/2) a; } qubit q; bit c; if (c) s q;";
+    let text = result(source, &GateSet::nam());
+    assert!(!text.contains("include"), "Braket refuses the include");
+}
+
 /// Braket's devices need `cnot`, so no spelling suits both.
 #[test]
 #[should_panic(expected = "PennyLane has no cnot")]

@@ -191,3 +191,11 @@ fn known_issue_one_round_in_iswap_with_no_reset_is_not_held() {
         meet a,d[0]; meet a,d[1]; M a;";
     assert_eq!(held(body).len(), 8, "the check is free");
 }
+
+#[test]
+#[should_panic(expected = "the check is free")]
+fn known_issue_one_round_with_two_rzz_for_each_qubit_and_no_reset_is_not_held() {
+    let body = "gate meet x0,x1 { rzz(pi/2) x0,x1; h x1; rzz(pi/2) x0,x1; }
+        h a; meet a,d[0]; meet a,d[1]; h a; M a;";
+    assert_eq!(held(body).len(), 8, "the check is free");
+}

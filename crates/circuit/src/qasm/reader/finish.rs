@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use rustc_hash::FxHashSet;
+
 use super::{
     Cursor, Definition, Dialect, Lowered, Program, Reader, Reading, Result, Token, Version,
 };
@@ -191,12 +193,19 @@ impl Reader<'_> {
         let (preamble, suits) = match (dialect, self.scope.has_used_any_outer_gate()) {
             (Dialect::Standard, true) => (Preamble::Bare, !is_for_a_device),
             (Dialect::Standard, false) => {
-                let is_built_in = |gate: &Arc<Definition>| {
-                    matches!(&*gate.without_modifiers().name, "U" | "gphase" | "barrier")
+                let defined = FxHashSet::from_iter(kept.iter().map(|it| &*it.name));
+                let is_at_hand = |gate: &Arc<Definition>| {
+                    let gate = gate.without_modifiers();
+                    matches!(&*gate.name, "U" | "gphase" | "barrier")
+                        || defined.contains(&*gate.name)
+                };
+                let needs_no_other = |gate: &Arc<Definition>| match &gate.body {
+                    Body::Calls(calls) => calls.iter().all(|it| is_at_hand(&it.target)),
+                    _ => false,
                 };
                 let has_body = |kind| Preamble::BuiltIn.body(self.gate_set.name(kind)).is_some();
-                let suits = kept.is_empty()
-                    && (fences.named.iter().chain(&fences.named_by_phases)).all(is_built_in)
+                let suits = kept.iter().all(needs_no_other)
+                    && (fences.named.iter().chain(&fences.named_by_phases)).all(is_at_hand)
                     && self.gate_set.kinds().all(has_body);
                 (Preamble::BuiltIn, suits)
             }
