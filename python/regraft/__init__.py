@@ -6,7 +6,7 @@ for those compilers.
 
 from regraft._api import CircuitsFailedError, InvalidProofError, Options, optimize, verify
 from regraft._program import RegraftError
-from regraft._results import CircuitReport, Counts, Failure, Report, Verification
+from regraft._results import CircuitReport, Counts, Failure, Layout, Report, Verification
 
 __all__ = [
     "CircuitReport",
@@ -14,6 +14,7 @@ __all__ = [
     "Counts",
     "Failure",
     "InvalidProofError",
+    "Layout",
     "Options",
     "RegraftError",
     "Report",

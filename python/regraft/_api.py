@@ -28,6 +28,9 @@ class Options(TypedDict, total=False):
     """The allowed qubit pairs: the pairs, a file, `"input"` for those that each input uses, or
     `"all"`. With none or `"auto"`, an input that may be routed stays on its own pairs. A pair
     that is listed in one order only is one-way, unless the input goes against that order."""
+    layout: Literal["keep", "free"] | None
+    """Whether each qubit starts and ends where it did, as it does by default. With `"free"` a
+    circuit is placed and routed on the map, and may end in a permutation."""
     syndromes: Literal["keep", "free"] | None
     """Whether syndrome extraction keeps its two-qubit gates in their order, as it does by default.
     With `"free"` a code may lose its distance."""
@@ -107,6 +110,7 @@ def verify(
     *,
     rules: StrPath | None = None,
     coupling: Coupling = None,
+    layout: Literal["keep", "free"] | None = None,
     threads: int | None = None,
 ) -> Verification:
     """Checks that `proof` leads from `original` to `output`.
@@ -116,7 +120,7 @@ def verify(
         RegraftError: a file could not be read.
     """
     with _as_flag(coupling) as pairs:
-        flags = {"rules": rules, "coupling": pairs, "threads": threads}
+        flags = {"rules": rules, "coupling": pairs, "layout": layout, "threads": threads}
         verdict = run("verify", [original, output, proof], flags)
     if not verdict["valid"]:
         raise InvalidProofError(verdict["error"])

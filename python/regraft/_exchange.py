@@ -3,9 +3,9 @@
 Gates go by name. Any other operation stays here, and is sent as a `delay` on its wires whose length
 is its number, so that nothing crosses it and the very same object comes back. If there is a map,
 the delay shares a `box` with a `cx` on each pair that the operation couples. Classical wires are
-sent as spare qubits. Parameters go as inputs called `s0`, `s1`, and so on. The delay for a
-measurement or a reset follows a real one, by which the program orders measurements and finds
-syndrome extraction.
+sent as spare qubits, or with a free layout as bits in a condition, since they need no site.
+Parameters go as inputs called `s0`, `s1`, and so on. The delay for a measurement or a reset follows
+a real one, by which the program orders measurements and finds syndrome extraction.
 
 A long circuit repeats its lines, and their two halves even more. So each distinct gate, list of
 wires and line is converted once, in both directions, and the rest are looked up.
@@ -29,7 +29,7 @@ from typing import Any, Generic, TypeVar
 
 from regraft._api import Options, check_names, optimize_listed, verify
 from regraft._program import RegraftError, StrPath, delete_job
-from regraft._results import CircuitReport
+from regraft._results import CircuitReport, Layout
 
 Angle = Any
 """A float, or one of the compiler's own expressions."""
@@ -42,7 +42,7 @@ PASS_SECONDS = 10.0
 
 # Without the include, a file whose gates all have Braket's names is answered in Braket's dialect.
 _HEADER = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
-_BOX = "box { "
+_DELAY = re.compile(r"delay\[(\d+)dt\] ?([^;]*;)")
 _DECIMAL = re.compile(r"-?[\d.]+(?:e-?\d+)?")
 _TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
 _FACTOR = re.compile(r"([*/]?)([^*/]+)")
@@ -99,13 +99,16 @@ def _collector_paused() -> Iterator[None]:
 
 @dataclass(frozen=True)
 class Builder(Generic[Gate, Operation, Result]):
-    """How a compiler adds angles, makes a gate from its name and angles, places it, and makes a
-    circuit."""
+    """How a compiler adds angles, makes a gate from its name and angles, places it, puts a kept
+    operation on other qubits, and makes a circuit."""
 
     total: Callable[[list[Angle]], Angle]
     gate: Callable[[str, list[Angle]], Gate]
     place: Callable[[Gate, tuple[Any, ...]], Operation]
-    circuit: Callable[[Iterator[Operation]], Result]
+    move: Callable[[Operation, dict[Any, Any]], Operation]
+    qubits: Callable[[Layout], Sequence[Hashable]]
+    """Those of a result that has a layout."""
+    circuit: Callable[[Iterator[Operation], Layout | None], Result]
 
 
 class Exchange(Generic[Operation]):
@@ -121,11 +124,15 @@ class Exchange(Generic[Operation]):
     ) -> None:
         self._qubits = qubits
         self._options = options
-        self._has_map = options.get("coupling") not in (None, "auto", "input", "all")
+        self.has_map = options.get("coupling") not in (None, "auto", "input", "all")
         self._wires = {qubit: f"q[{index}]" for index, qubit in enumerate(qubits)}
         self._symbols: dict[Hashable, str] = {}
         self._expressions: list[Angle] = []
         self._kept: list[Operation] = []
+        self._is_free = options.get("layout") == "free"
+        # With a free layout: the qubits of each kept operation, and the classical wires.
+        self._kept_on: list[list[Hashable]] = []
+        self._bits: dict[Hashable, str] = {}
         self._in_half_turns = in_half_turns
         self._definitions = definitions
 
@@ -163,16 +170,20 @@ class Exchange(Generic[Operation]):
         to. A gate on three qubits or more needs all their pairs.
         """
         # A statement needs a wire, so operations that have none share a spare one.
-        names = [
-            self._wires.setdefault(wire, f"q[{len(self._wires)}]") for wire in [*wires] or [()]
-        ]
+        wires, head = [*wires] or [()], ""
+        if self._is_free:
+            others = (wire for wire in wires if wire not in self._wires)
+            bits = [self._bits.setdefault(wire, f"w[{len(self._bits)}]") for wire in others]
+            head = f"if ({' && '.join(bits)})" if bits else ""
+            wires = [wire for wire in wires if wire in self._wires]
+            self._kept_on.append(wires)
+        names = [self._wires.setdefault(wire, f"q[{len(self._wires)}]") for wire in wires]
         self._kept.append(operation)
         line = f"delay[{len(self._kept) - 1}dt] {','.join(names)};"
-        if not self._has_map:
-            return f"{line}\n"
+        gates = gates if self.has_map or self._is_free else ()
         pairs = (pair for on in gates for pair in ([on] if len(on) == 2 else permutations(on, 2)))
         inside = "".join(dict.fromkeys(f" cx{self.operands(pair).rstrip()}" for pair in pairs))
-        return f"{_BOX}{line}{inside} }}\n" if inside else f"{line}\n"
+        return f"{head or 'box'} {{ {line}{inside} }}\n" if head or inside else f"{line}\n"
 
     def measure(self, qubit: Hashable) -> str:
         """The line that goes before that of a kept operation which measures `qubit`."""
@@ -206,10 +217,11 @@ class Exchange(Generic[Operation]):
                 report.proof,
                 rules=options.get("rules"),
                 coupling="auto" if options.get("coupling") is None else options["coupling"],
+                layout=options.get("layout"),
                 threads=options.get("threads"),
             )
             with _collector_paused():
-                result = builder.circuit(self._read(report.output, builder))
+                result = builder.circuit(self._read(report, builder), report.layout)
             if (phase := verdict.result().global_phase) is None:
                 raise RegraftError("the global phase of the result is not known")
             return result, self._terms(phase), report
@@ -219,10 +231,14 @@ class Exchange(Generic[Operation]):
         body = "".join(lines)
         inputs = "".join(f"input float[64] {name};\n" for name in self._symbols.values())
         bits = f"bit[{len(self._qubits)}] m;\n" if "measure" in body else ""
+        bits += f"bit[{len(self._bits)}] w;\n" if self._bits else ""
         return f"{_HEADER}{self._definitions}{inputs}{bits}qubit[{len(self._wires)}] q;\n{body}"
 
-    def _read(self, path: Path, builder: Builder[Gate, Operation, Result]) -> Iterator[Operation]:
-        wires = {name: wire for wire, name in self._wires.items()}
+    def _read(
+        self, report: CircuitReport, builder: Builder[Gate, Operation, Result]
+    ) -> Iterator[Operation]:
+        sites = self._qubits if report.layout is None else builder.qubits(report.layout)
+        wires = {f"q[{index}]": qubit for index, qubit in enumerate(sites)}
 
         @cache
         def gate(text: str) -> Gate:
@@ -235,12 +251,15 @@ class Exchange(Generic[Operation]):
 
         @cache
         def operation(line: str) -> Operation:
-            if line.startswith(("delay[", _BOX)):
-                return self._kept[int(line.partition("[")[2].partition("dt]")[0])]
+            if delay := _DELAY.search(line):
+                kept = self._kept[number := int(delay[1])]
+                if report.layout is None or not (old := self._kept_on[number]):
+                    return kept
+                return builder.move(kept, dict(zip(old, qubits(delay[2]), strict=True)))
             head, _, operands = line.rpartition(" ")
             return builder.place(gate(head), qubits(operands))
 
-        _, _, statements = path.read_text(encoding="utf-8").partition("] q;\n")
+        _, _, statements = report.output.read_text(encoding="utf-8").partition("] q;\n")
         lines = statements.splitlines()
         return (operation(line) for line in lines if not line.startswith(("m[", "reset ")))
 

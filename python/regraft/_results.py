@@ -20,6 +20,19 @@ class Counts:
 
 
 @dataclass(frozen=True)
+class Layout:
+    """The qubits of a result on which those of its input start and end. Both lists go on with idle
+    qubits, and so have each of the result's once."""
+
+    initial: tuple[int, ...]
+    final: tuple[int, ...]
+
+    @classmethod
+    def from_json(cls, layout: Json | None) -> Self | None:
+        return None if layout is None else cls(tuple(layout["initial"]), tuple(layout["final"]))
+
+
+@dataclass(frozen=True)
 class CircuitReport:
     """The result for one input file."""
 
@@ -36,6 +49,8 @@ class CircuitReport:
     coupling: str
     """The qubit pairs that the result was allowed: `all`, those of its `input`, or a `map`'s."""
     new_qubit_pairs: int
+    layout: Layout | None
+    """Without one, each qubit starts and ends where it did."""
     syndrome_gates: int
     """The two-qubit gates that were left in their order because they extract syndromes."""
     stopped: str
@@ -60,6 +75,7 @@ class CircuitReport:
             unchanged=circuit["unchanged"],
             coupling=circuit["coupling"],
             new_qubit_pairs=circuit["new_qubit_pairs"],
+            layout=Layout.from_json(circuit["layout"]),
             syndrome_gates=circuit["syndrome_gates"],
             stopped=circuit["stopped"],
             stale=circuit["stale"],
@@ -107,6 +123,7 @@ class Verification:
     after: Counts
     steps: int
     new_qubit_pairs: int
+    layout: Layout | None
     global_phase: str | None
     """The exact expression for p, where the input is exp(i * p) times the output. It is unknown
     for an earlier release's result that dropped a phase inside a loop or a condition."""
@@ -118,5 +135,6 @@ class Verification:
             after=Counts.from_json(verdict["after"]),
             steps=verdict["steps"],
             new_qubit_pairs=verdict["new_qubit_pairs"],
+            layout=Layout.from_json(verdict["layout"]),
             global_phase=verdict["global_phase"],
         )

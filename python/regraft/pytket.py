@@ -6,7 +6,7 @@ from contextlib import suppress
 from fractions import Fraction
 from functools import cache, partial
 from itertools import chain, pairwise, starmap
-from typing import Unpack
+from typing import Unpack, cast
 
 from pytket.circuit import (  # type: ignore[attr-defined]
     BarrierOp,
@@ -16,17 +16,19 @@ from pytket.circuit import (  # type: ignore[attr-defined]
     OpType,
     UnitID,
 )
-from pytket.passes import BasePass, CustomPass
-from pytket.unit_id import UnitType
+from pytket.passes import BasePass, CustomPass, CustomPassMap
+from pytket.unit_id import Node, Qubit, UnitType
 from sympy import Add, Expr
 
 from regraft import _pytket_graph
 from regraft._api import Options
 from regraft._exchange import Angle, Builder, Exchange, names_a_library, pass_options
+from regraft._results import Layout
 
 __all__ = ["RegraftPass"]
 
 _Command = tuple[Op, Sequence[UnitID], str | None]
+_Names = dict[UnitID, UnitID]
 
 # From this many wires on, walking the graph is quicker than pytket's list of commands.
 _WIDE = 200
@@ -72,12 +74,30 @@ def RegraftPass(**options: Unpack[Options]) -> BasePass:
     are kept. The options are those of `regraft.optimize`, but `time` is 10 seconds unless given.
     By default a circuit in a device's gates stays in them, and one that would get worse is left.
     A circuit that has been placed counts as routed, so by default it stays on its own pairs.
+
+    With `layout="free"`, where each qubit ends goes into the implicit permutation. With a map, each
+    is also renamed to the `Node` on which it starts, and a `CompilationUnit` has that in its maps.
     """
     settled = pass_options(options)
-    return CustomPass(lambda circuit: _optimize(circuit, settled), label="regraft")
+    if settled.get("layout") != "free":
+        return CustomPass(lambda circuit: _optimize(circuit, settled)[0], label="regraft")
+
+    def with_maps(circuit: Circuit) -> tuple[Circuit, tuple[_Names, _Names]]:
+        result, layout = _optimize(circuit, settled)
+        names = _new_names(circuit, result, layout)
+        return result, (names, names)
+
+    return CustomPassMap(with_maps, label="regraft")
 
 
-def _optimize(circuit: Circuit, options: Options) -> Circuit:
+def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> _Names:
+    """For each qubit of `circuit`, that of its `result` on which it starts."""
+    sites = result.qubits
+    starts = sites if layout is None else [sites[site] for site in layout.initial]
+    return dict(zip(circuit.qubits, starts, strict=False))
+
+
+def _optimize(circuit: Circuit, options: Options) -> tuple[Circuit, Layout | None]:
     """`circuit` is pytket's copy of the user's circuit, and may be changed."""
     is_placed = any(qubit.reg_name in _DEVICE_REGISTERS for qubit in circuit.qubits)
     if is_placed and options.get("coupling") in (None, "auto"):
@@ -92,9 +112,20 @@ def _optimize(circuit: Circuit, options: Options) -> Circuit:
     from_graph = is_wide and _pytket_graph.is_listable(circuit, set(_NAMES) - hidden)
     original = circuit.copy() if from_graph else circuit
     lines = (_lines_of_graph if from_graph else _lines_of_commands)(circuit, exchange)
-    builder = Builder(_total, _make_gate, _place, partial(_rebuild, circuit))
-    result, phase, _ = exchange.run(lines, builder)
-    return original if result is None else result.add_phase(_total([circuit.phase, *phase]))
+
+    def sites(layout: Layout | None) -> list[Qubit]:
+        if layout is None or not exchange.has_map:
+            return circuit.qubits
+        return [Node(site) for site in range(len(layout.initial))]
+
+    def rebuild(commands: Iterable[_Command], layout: Layout | None) -> Circuit:
+        return _rebuild(circuit, commands, sites(layout), layout)
+
+    builder = Builder(_total, _make_gate, _place, _move, sites, rebuild)
+    result, phase, report = exchange.run(lines, builder)
+    if result is None:
+        return original, None
+    return result.add_phase(_total([circuit.phase, *phase])), report.layout
 
 
 def _lines_of_commands(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:
@@ -214,9 +245,16 @@ def _place(op: Op, qubits: tuple[UnitID, ...]) -> _Command:
     return op, qubits, None
 
 
-def _rebuild(original: Circuit, commands: Iterable[_Command]) -> Circuit:
-    """A circuit like `original` that holds `commands`."""
-    result = _without_commands(original)
+def _move(command: _Command, sites: _Names) -> _Command:
+    op, units, group = command
+    return op, [sites.get(unit, unit) for unit in units], group
+
+
+def _rebuild(
+    original: Circuit, commands: Iterable[_Command], qubits: list[Qubit], layout: Layout | None
+) -> Circuit:
+    """A circuit like `original` that holds `commands`, on these `qubits`."""
+    result = _without_commands(original, qubits)
     for op, units, group in commands:
         if isinstance(op, BarrierOp):
             result.add_barrier(units, op.data)
@@ -224,13 +262,13 @@ def _rebuild(original: Circuit, commands: Iterable[_Command]) -> Circuit:
             result.add_gate(op, units)
         else:
             result.add_gate(op, units, opgroup=group)
-    _copy_boundary(original, result)
+    _copy_boundary(original, result, layout)
     return result
 
 
-def _without_commands(circuit: Circuit) -> Circuit:
+def _without_commands(circuit: Circuit, qubits: list[Qubit]) -> Circuit:
     blank = Circuit() if circuit.name is None else Circuit(circuit.name)
-    for qubit in circuit.qubits:
+    for qubit in qubits:
         blank.add_qubit(qubit)
     for bit in circuit.bits:
         blank.add_bit(bit)
@@ -240,14 +278,22 @@ def _without_commands(circuit: Circuit) -> Circuit:
     return blank
 
 
-def _copy_boundary(circuit: Circuit, result: Circuit) -> None:
+def _copy_boundary(circuit: Circuit, result: Circuit, layout: Layout | None) -> None:
     """Copies what pytket keeps outside the commands: how each wire starts, and where it ends."""
-    if circuit.has_implicit_wireswaps:
-        moves = circuit.implicit_qubit_permutation().items()
-        swaps = _without_commands(circuit).to_dict()
-        swaps["implicit_permutation"] = [[start.to_list(), end.to_list()] for start, end in moves]
+    names, sites = _new_names(circuit, result, layout), result.qubits
+    moves: _Names = {
+        names[start]: names[end] for start, end in circuit.implicit_qubit_permutation().items()
+    }
+    if layout is not None:
+        homes = zip(layout.final, (sites[site] for site in layout.initial), strict=True)
+        moves = {sites[end]: moves.get(home, home) for end, home in homes}
+    if any(start != end for start, end in moves.items()):
+        swaps = _without_commands(circuit, sites).to_dict()
+        swaps["implicit_permutation"] = [
+            [cast(Qubit, it).to_list() for it in move] for move in moves.items()
+        ]
         result.append(Circuit.from_dict(swaps))
     for qubit in circuit.created_qubits:
-        result.qubit_create(qubit)
+        result.qubit_create(cast(Qubit, names[qubit]))
     for qubit in circuit.discarded_qubits:
-        result.qubit_discard(qubit)
+        result.qubit_discard(cast(Qubit, names[qubit]))

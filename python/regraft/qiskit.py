@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
-from functools import cache, partial
-from typing import Unpack
+from functools import cache
+from typing import Literal, Unpack
 
 from qiskit.circuit import (
     AnnotatedOperation,
@@ -20,17 +20,27 @@ from qiskit.circuit import (
     Qubit,
 )
 from qiskit.circuit.library import get_standard_gate_name_mapping
-from qiskit.converters import circuit_to_dag, dag_to_circuit
+from qiskit.converters import circuit_to_dag
 from qiskit.dagcircuit import DAGCircuit, DAGOpNode
 from qiskit.exceptions import QiskitError
-from qiskit.transpiler import PropertySet, TransformationPass
+from qiskit.transpiler import (
+    PassManager,
+    PassManagerConfig,
+    PropertySet,
+    Target,
+    TransformationPass,
+    TranspileLayout,
+)
+from qiskit.transpiler.preset_passmanagers.plugin import PassManagerStagePlugin
 
 from regraft._api import Options
 from regraft._exchange import Angle, Builder, Exchange, names_a_library, pass_options
 from regraft._program import RegraftError
+from regraft._qiskit_layout import blank_like, record
 from regraft._qiskit_phase import add_phase, as_linear, total
+from regraft._qiskit_target import options_for
 
-__all__ = ["RegraftPass"]
+__all__ = ["RegraftPass", "RegraftPlugin"]
 
 _SAME_NAME = (
     "id h x y z s sdg t tdg sx sxdg p r rx ry rz u u1 u2 u3 cx cy cz ch cs csdg csx cp crx cry crz "
@@ -54,12 +64,14 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
 
     The options are those of `regraft.optimize`, but `time` is 10 seconds unless given, and a
     circuit that has a layout counts as routed, so by default it stays on the pairs that it uses.
+    With `layout="free"` it may come back on other physical qubits, and its `layout` says which.
+    A `target` gives the `rules` and the `coupling`, without its dead pairs and qubits.
     The pass leaves its `regraft.CircuitReport` in the property set, under `"regraft"`.
     """
 
-    def __init__(self, **options: Unpack[Options]) -> None:
+    def __init__(self, target: Target | None = None, **options: Unpack[Options]) -> None:
         super().__init__()
-        self._options = pass_options(options)
+        self._options = pass_options(options if target is None else options_for(target) | options)
 
     def __call__(
         self, circuit: QuantumCircuit, property_set: PropertySet | None = None
@@ -72,32 +84,57 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         self.property_set = properties
         # A new graph lists its nodes as the circuit did. Turning it back would sort them by qubit.
         dag = circuit_to_dag(circuit)
-        result = self._optimize(dag, dag.op_nodes(), circuit.copy_empty_like())
-        return circuit.copy() if result is None else result
+        result = self._optimize(dag, dag.op_nodes())
+        if result is None:
+            return circuit.copy()
+        # Qiskit has no other way to give a circuit its layout.
+        result._layout = circuit.layout
+        if properties["regraft"].layout is not None:
+            blank = circuit_to_dag(result.copy_empty_like())
+            result._layout = TranspileLayout.from_property_set(blank, properties)
+        return result
 
     def run(self, dag: DAGCircuit) -> DAGCircuit:
-        blank = dag_to_circuit(dag.copy_empty_like())
-        result = self._optimize(dag, dag.topological_op_nodes(), blank)
+        result = self._optimize(dag, dag.topological_op_nodes())
         return dag if result is None else circuit_to_dag(result, copy_operations=False)
 
-    def _optimize(
-        self, dag: DAGCircuit, nodes: Iterable[DAGOpNode], blank: QuantumCircuit
-    ) -> QuantumCircuit | None:
-        """Fills `blank` with the result for `dag`, whose `nodes` are in a causal order. Gives none
-        if `dag` is best left as it is."""
+    def _optimize(self, dag: DAGCircuit, nodes: Iterable[DAGOpNode]) -> QuantumCircuit | None:
+        """The result for `dag`, whose `nodes` are in a causal order. There is none if `dag` is best
+        left as it is."""
         options = self._options.copy()
         if self.property_set["layout"] is not None and options.get("coupling") in (None, "auto"):
             options["coupling"] = "input"
         exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
         parameters: set[ParameterExpression] = set()
-        builder = Builder(total, _make_gate, CircuitInstruction, partial(_rebuild, blank))
+        builder = Builder(
+            total,
+            _make_gate,
+            CircuitInstruction,
+            lambda kept, sites: kept.replace(qubits=[sites[qubit] for qubit in kept.qubits]),
+            lambda layout: blank_like(dag, layout).qubits,
+            lambda instructions, layout: _rebuild(blank_like(dag, layout), instructions),
+        )
         lines = _lines(dag, nodes, exchange, parameters)
         result, phase, report = exchange.run(lines, builder)
         self.property_set["regraft"] = report
         if result is not None:
             may_use_p = not names_a_library(options) and report.library == "h-x-rz-cx"
             add_phase(result, phase, parameters, may_use_p=may_use_p)
+            if report.layout is not None:
+                record(report.layout, dag.qubits, result.qubits, self.property_set)
         return result
+
+
+class RegraftPlugin(PassManagerStagePlugin):  # type: ignore[misc]
+    """The stage for `optimization_method="regraft"`. Its layout is free, unless one was given."""
+
+    def pass_manager(
+        self, pass_manager_config: PassManagerConfig, optimization_level: int | None = None
+    ) -> PassManager:
+        config = pass_manager_config
+        is_free = config.initial_layout is None and config.coupling_map is not None
+        layout: Literal["keep", "free"] = "free" if is_free else "keep"
+        return PassManager([RegraftPass(config.target, layout=layout, seed=config.seed_transpiler)])
 
 
 def _lines(

@@ -5,6 +5,7 @@
 mod bridge;
 mod explain;
 mod format;
+mod layout;
 mod lemmas;
 mod listing;
 mod measurements;
@@ -12,21 +13,24 @@ mod rewrites;
 mod spelling;
 mod splice;
 mod summary;
+mod swaps;
 mod verdict;
 mod verify;
 mod write;
 
 pub use bridge::{MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, proof_count, proofs_in};
 pub use explain::{explain, explain_lemma};
+pub use layout::{Layout, Placed, Proved, pack_layout, place, placed_by};
 pub use measurements::MeasurementOrder;
 pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};
-pub use verdict::{Accepted, Lowered, Refused, judge};
+pub use swaps::{Move, Routing, without_swaps};
+pub use verdict::{Accepted, LayoutTerms, Lowered, Refused, judge};
 pub use verify::{Verified, edition_for, library_of, lowering_for, verify, verify_circuits};
-pub use write::{Draft, write_proof};
+pub use write::{Draft, prove_steps, write_proof};
 
-use regraft_circuit::OffMap;
 use regraft_circuit::codec::DecodeError;
+use regraft_circuit::{Immovable, OffMap};
 
 use crate::error::{Difference, Invalid, Mismatch};
 
@@ -112,6 +116,12 @@ pub enum ProofError {
     /// A kept statement is not known to keep to the map.
     #[error("{0}")]
     OffMap(#[from] OffMap),
+    /// The proof declares a layout, and the caller allows none.
+    #[error("the proof moves the input's qubits to another layout")]
+    FreeLayout,
+    /// The proof declares a layout, and the input cannot have one.
+    #[error("the input cannot have another layout: {0}")]
+    Immovable(#[from] Immovable),
     /// An explanation was asked of a diff past the last.
     #[error("the proof has {0} diffs, numbered from 0")]
     NoSuchDiff(usize),

@@ -185,6 +185,16 @@ impl Replay {
         is_acyclic.then(|| self.wires.widen(circuit))
     }
 
+    /// By number, the position of each live gate in [`Replay::circuit`].
+    pub fn places(&self) -> Vec<u32> {
+        let (mut places, mut count) = (vec![0; self.numbered()], 0);
+        let _is_acyclic = self.network.sweep(|slot, _| {
+            places[self.network.value(slot).number as usize] = count;
+            count += 1;
+        });
+        places
+    }
+
     /// Checks that the gates are now those of `circuit`, wire by wire. A circuit is in time order,
     /// so this also shows that they form no cycle.
     pub fn compare(&self, circuit: &Circuit) -> Result<(), Difference> {

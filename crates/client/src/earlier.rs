@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{Lowered, ProofError, Summary, judge};
+use regraft_check::{LayoutTerms, Lowered, ProofError, Summary, judge};
 use regraft_circuit::{Angle, GateSet, Program, read_qasm, read_qasm_with_phase};
 use regraft_files::{self as files, Staged};
 use regraft_owner::{Figures, Original, stage_checked};
@@ -69,11 +69,15 @@ pub(crate) fn examine(
     };
     let read_input = |lowering: &Library| {
         anyhow::Ok(Lowered {
-            program: lowered(original, lowering)?,
+            program: lowered(original.given(), lowering)?,
             phase: Angle::ZERO,
             coupling: original.coupling.clone(),
             // Its kept statements are the input's, which has been held to the map.
             is_on_a_map: false,
+            layout: match original.is_layout_free {
+                true => LayoutTerms::Free(original.coupling.clone()),
+                false => LayoutTerms::Kept,
+            },
         })
     };
     let verdict = judge(&library_of(original), &file, read_input, read_output);
@@ -87,11 +91,20 @@ pub(crate) fn examine(
         Ok(Ok(_)) if !keeps_syndromes => Earlier::OfUseIfCheaper(
             "is cheaper, but has changed the gates that extract syndromes".into(),
         ),
+        Ok(Ok(it))
+            if (original.placement.is_some() || it.verified.layout.is_some())
+                && (!it.is_written_alike || it.is_of_an_earlier_release) =>
+        {
+            Earlier::OfUseIfCheaper(
+                "is cheaper, but is not written as a new result would be".into(),
+            )
+        }
         Ok(Ok(accepted)) => {
             let (verified, part) = (accepted.verified, accepted.proof);
             let figures = Figures {
                 after: *claimed.get().expect("the circuit was read"),
                 new_qubit_pairs: verified.new_pairs,
+                layout: verified.layout,
                 unchanged: None,
                 is_checkpoint: false,
                 proof: Summary {
@@ -117,6 +130,9 @@ pub(crate) fn examine(
                 Earlier::OfUseIfCheaper(format!(
                     "is cheaper, but does not keep to the pairs that --coupling allows ({error})"
                 ))
+            }
+            ProofError::FreeLayout => {
+                Earlier::OfUseIfCheaper("is cheaper, but was made with --layout free".into())
             }
             _ if refused.is_for_another_input && seal::holds(proof, circuit) => {
                 match refused.is_of_another_library {
@@ -158,10 +174,7 @@ fn library_of(original: &Original) -> Arc<Library> {
 /// The input in the gates of `lowering`. Unless those are the job's, its file is read again.
 fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
     let own = original.checker.library();
-    let program = Program {
-        frame: original.frame.clone(),
-        circuit: Arc::unwrap_or_clone(original.circuit()),
-    };
+    let program = original.program();
     if own.is_lowered_for_search() == lowering.is_lowered_for_search() {
         return Ok(program);
     }

@@ -289,6 +289,7 @@ async fn original_of(
         blobs(&root.coupling)
     )?;
     let StoredFrame {
+        placement,
         mut baseline,
         unlowered,
         frame,
@@ -322,11 +323,15 @@ async fn original_of(
             coupling: Root::decode_coupling(&coupling)?,
             written: None,
         };
-        if let Some(file) = file {
+        if let Some(file) = file.filter(|_| placement.is_none_or(<[u8]>::is_empty)) {
             input = file.check(input, checker.library())?;
         }
         let mut original = Original::new(input.program, checker, input.coupling.map(Arc::new));
         original.held = held;
+        original.is_layout_free = placement.is_some();
+        if let Some(bytes) = placement.filter(|it| !it.is_empty()) {
+            original.placement = Some(regraft_owner::Placement::decode(bytes, &original)?);
+        }
         if let Some((text, gates)) = input.written.filter(|_| baseline.is_lowered()) {
             baseline = Baseline::new(&original, (&text, &gates), true)?;
         } else if let Some(declared) = unlowered {

@@ -18,6 +18,8 @@ pub(crate) struct JobLibrary {
     pub growth: usize,
     /// The checked rewrites to start from, if the job's file of those has any for it.
     pub rewrites: OnceLock<Vec<Arc<Rewrite>>>,
+    /// What the searches for a free layout start from.
+    pub memory: OnceLock<regraft_search::Memory>,
     /// How many circuits have been read for it, and how many of those submitted.
     pub circuits: AtomicUsize,
     pub submitted: AtomicUsize,
@@ -44,6 +46,7 @@ impl JobLibraries {
                 checker: Arc::new(Checker::new(library.clone())),
                 growth: inputs::growth(library),
                 rewrites: OnceLock::new(),
+                memory: OnceLock::new(),
                 circuits: AtomicUsize::new(0),
                 submitted: AtomicUsize::new(0),
                 is_stocked: Default::default(),

@@ -65,6 +65,18 @@ impl CouplingChoice {
     }
 }
 
+/// Where a result has the qubits of its input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LayoutChoice {
+    /// Each starts and ends where it did.
+    #[default]
+    Keep,
+    /// Wherever that saves gates. It routes an unrouted circuit, and gains most on a shallow routed one,
+    /// but is off because whoever runs the result must then follow its layout. Turn it on where a circuit
+    /// starts from zeros and is read by its measurements. See `journal/free-layout.md`.
+    Free,
+}
+
 /// What becomes of the two-qubit gates that extract syndromes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Syndromes {
@@ -95,6 +107,8 @@ pub struct Options {
     pub seed: u64,
     /// What keeps a routed circuit routed.
     pub coupling: CouplingChoice,
+    /// Whether qubits may start and end elsewhere.
+    pub layout: LayoutChoice,
     /// What keeps a code's distance.
     pub syndromes: Syndromes,
     /// The file of rewrites to start from, and to leave the best in.

@@ -51,11 +51,12 @@ outlines! {
         name library unchanged coupling new_qubit_pairs syndrome_gates search_seconds rounds regions stopped stale kept
         fault;
         written: Written, before: Counts, after: Counts, diffs: Diffs, gain: Gain, proof: Proof,
-        stages: HashMap<String, Stage>
+        layout: Layout, stages: HashMap<String, Stage>
     }
     Written { gates two_qubit wider }
     Counts { two_qubit gates depth t other_rotations }
     Diffs { proposed duplicate saved merged folded reused chosen }
+    Layout { initial r#final two_qubit }
     Gain { saved redone undone }
     Proof { bytes diffs merged rewrites steps gain_by_position cost_by_position; rules: Vec<Rule> }
     Rule { rule uses; gain: Cost }

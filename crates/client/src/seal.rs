@@ -54,6 +54,10 @@ fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io
     case.extend(figures);
     case.extend((original.held.len() as u64).to_le_bytes());
     case.extend(original.baseline.terms());
+    if let Some(layout) = original.layout() {
+        case.extend(original.given().root_id().0);
+        case.extend(serde_json::to_vec(&layout)?);
+    }
     original.frame.encode(&mut case);
     (original.coupling.iter()).for_each(|coupling| coupling.encode(&mut case));
     Ok(blake3::hash(&case).into())
@@ -95,6 +99,7 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
             non_clifford,
         },
         new_qubit_pairs,
+        layout: original.layout(),
         unchanged: None,
         is_checkpoint: false,
         proof: Summary {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use regraft_circuit::limits::MAX_GATES;
 use regraft_circuit::{Coupling, GateSet, Held, Program, Vocabulary, read_input_within};
 use regraft_job::learned::Learned;
@@ -16,7 +16,7 @@ use crate::inputs::{self, InputFile, fits_once_spelt};
 use crate::intake::{self, Intake};
 use crate::libraries::{JobLibraries, JobLibrary};
 use crate::memory::{self, Memory};
-use crate::options::{CouplingChoice, Options, Place, Syndromes};
+use crate::options::{CouplingChoice, LayoutChoice, Options, Place, Syndromes};
 use crate::readers::Readers;
 use crate::resources::Resources;
 use crate::standing::Standing;
@@ -191,17 +191,14 @@ impl Session {
             fits_once_spelt(&program.circuit, library, job_library.growth, MAX_GATES),
             "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
         );
-        if let CouplingChoice::Fixed(coupling) = &self.options.coupling {
-            let pairs = Coupling::of_circuit(&program.circuit).pairs();
-            if let Some((a, b)) = pairs.into_iter().find(|&(a, b)| !coupling.allows(a, b)) {
-                bail!(
-                    "{path}: it is not routed: qubits {a} and {b} share a gate, but are not coupled"
-                );
-            }
-            (coupling.check_fences(&program.frame)).map_err(|error| anyhow!("{path}: {error}"))?;
-        }
-        let share = (self.memory.as_ref()).map(|it| it.take(program.circuit.gates.len()));
-        let share = share.transpose().with_context(|| path.to_string())?;
+        let is_free = self.options.layout == LayoutChoice::Free;
+        let is_routed = match &self.options.coupling {
+            CouplingChoice::Fixed(map) => match check_routed(&program, map) {
+                Err(error) if !is_free => bail!("{path}: {error}"),
+                checked => checked.is_ok(),
+            },
+            _ => true,
+        };
         let held = match self.options.syndromes {
             Syndromes::Keep => Held::syndrome_extraction(&program, library.gate_set()),
             Syndromes::Free => Held::default(),
@@ -211,6 +208,14 @@ impl Session {
         original.baseline = Baseline::new(&original, (&text, &vocabulary), is_named)?;
         drop(text);
         (original.held, original.source) = (held, Some(input.path.clone()));
+        let took = began.elapsed();
+        if is_free {
+            let placed = self.place(original, is_routed, &job_library);
+            original = placed.with_context(|| path.to_string())?;
+        }
+        let share = (self.memory.as_ref()).map(|it| it.take(original.size));
+        let share = share.transpose().with_context(|| path.to_string())?;
+        let began = Instant::now() - took;
         let mut subject = Subject::of(input.name.clone(), original, &self.resources)?;
         subject.memory = share;
         job_library.circuits.fetch_add(1, Relaxed);
@@ -219,4 +224,16 @@ impl Session {
             .fetch_add(subject.input_cost.two_qubit, Relaxed);
         Ok((subject, began.elapsed()))
     }
+}
+
+/// Checks that all the two-qubit gates of `program` lie on the pairs of `map`.
+fn check_routed(program: &Program, map: &Coupling) -> anyhow::Result<()> {
+    let pairs = Coupling::of_circuit(&program.circuit).pairs();
+    if let Some((a, b)) = pairs.into_iter().find(|&(a, b)| !map.allows(a, b)) {
+        bail!(
+            "it is not routed: qubits {a} and {b} share a gate, but are not coupled; give \
+             --layout free to place and route it"
+        );
+    }
+    Ok(map.check_fences(&program.frame)?)
 }

@@ -178,6 +178,7 @@ fn run_night(folder: &Path) -> Option<Report> {
         threads: 1,
         seed: 0,
         coupling: Default::default(),
+        layout: Default::default(),
         syndromes: Default::default(),
         rewrites: Some(folder.join("rewrites")),
     };

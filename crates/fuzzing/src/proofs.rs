@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 
 use regraft_check::{
-    Checker, Chosen, Draft, Ledger, Lowered, MemoryShelf, bridge_header, explain, explain_lemma,
-    judge, verify_circuits, write_proof,
+    Checker, Chosen, Draft, Ledger, Lowered, MemoryShelf, Proved, Routing, bridge_header, explain,
+    explain_lemma, judge, pack_layout, verify_circuits, write_proof,
 };
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_circuit::{Angle, Circuit, Directions, Program, read_qasm};
@@ -62,6 +62,7 @@ fn map_columns(
         let columns = match tag {
             1 => 4,
             2..=4 => 2,
+            5 => 5,
             _ => continue,
         };
         put_varint(&mut out, reader.varint().ok()?);
@@ -106,7 +107,20 @@ pub fn verdict_seeds() -> Vec<Vec<u8>> {
     let bridge = |earlier: &[u8], later: &[u8]| {
         [&bridge_header(earlier.len() as u64), earlier, later].concat()
     };
-    vec![unpacked(proof), bridge(proof, other), bridge(other, proof)]
+    let lowering = regraft_check::lowering_for(&SPELT.library, proof);
+    let as_it_is = Proved {
+        proof: Vec::new(),
+        circuit: (read_qasm(INPUT, lowering.gate_set()).expect("the input is valid")).circuit,
+    };
+    let layout = pack_layout([as_it_is.clone(), as_it_is], &[], &Routing::none(2, true));
+    let (header, blocks) = proof.split_at(PROOF_HEADER_BYTES);
+    let placed = [header, &layout.expect("it is small"), blocks].concat();
+    vec![
+        unpacked(proof),
+        unpacked(&placed),
+        bridge(proof, other),
+        bridge(other, proof),
+    ]
 }
 
 /// The same for the verdict on a whole file. Each lemma of a proof that holds can be explained.
@@ -123,6 +137,7 @@ pub fn verdict(bytes: &[u8]) -> bool {
                     phase: Angle::ZERO,
                     coupling: None,
                     is_on_a_map: false,
+                    layout: regraft_check::LayoutTerms::Free(None),
                 })
             };
             let output = Program {

@@ -256,7 +256,8 @@ pub(crate) fn stage_baseline(target: &dyn Target, reason: Unchanged) -> anyhow::
         Some(pair) => pair,
         None => stage_lowered(target)?,
     };
-    pair.figures.unchanged = Some(reason);
+    pair.figures.unchanged = Some(reason).filter(|_| original.placement.is_none());
+    pair.figures.layout = original.layout();
     Ok(pair)
 }
 
@@ -303,7 +304,7 @@ fn stage_lowered(target: &dyn Target) -> anyhow::Result<Pair> {
     let original = target.original();
     let (checker, input) = (&original.checker, original.circuit());
     let (gates, directions) = (checker.library().gate_set(), original.directions());
-    let mut draft = Draft::new(checker.library().clone(), original.root_id());
+    let mut draft = original.draft();
     let mut proof = Staged::new(target.proof_path());
     let copy = || Circuit::clone(&input);
     let spelt = proof.append(|out| Ok(draft.spell(checker, copy, directions, out)?))?;

@@ -94,7 +94,7 @@ impl CheckedCircuit {
 
     /// The pairs of qubits that the input uses.
     fn input_pairs(&self) -> &Coupling {
-        (self.input_pairs).get_or_init(|| Coupling::of_circuit(&self.original().circuit()))
+        (self.input_pairs).get_or_init(|| Coupling::of_circuit(&self.original().given().circuit()))
     }
 
     /// Goes over the input for what its result will need. The search need not wait for that.
@@ -165,7 +165,7 @@ impl CheckedCircuit {
 
     /// What its group holds as the frame.
     pub fn encoded_frame(&self) -> Vec<u8> {
-        StoredFrame::encode(&self.original().baseline, &self.original().frame)
+        StoredFrame::encode(self.original())
     }
 
     /// The circuit's group, and the records that begin it.
@@ -285,7 +285,10 @@ impl CheckedCircuit {
         Ok(Pair {
             circuit,
             proof: file,
-            figures: Figures::new(after, new_qubit_pairs, proof),
+            figures: Figures {
+                layout: self.original().layout(),
+                ..Figures::new(after, new_qubit_pairs, proof)
+            },
         })
     }
 
@@ -322,6 +325,7 @@ impl CheckedCircuit {
             new_qubit_pairs,
             proof,
             unchanged,
+            layout,
             ..
         } = earlier.unwrap_or(own);
         if self.has_forgone_a_gain() {
@@ -341,12 +345,14 @@ impl CheckedCircuit {
                 after
             } else {
                 self.original()
+                    .given()
                     .counts()
                     .expect("its result was compared with them")
             },
             after,
             coupling: Pairs::of(self.original().coupling.as_ref(), self.input_pairs()),
             new_qubit_pairs,
+            layout,
             syndrome_gates: self.original().held.len() as u64,
             diffs: DiffCounts {
                 chosen,

@@ -10,6 +10,7 @@ use regraft_diff::{DiffId, root_id};
 use regraft_store::Root;
 
 use crate::baseline::Baseline;
+use crate::placement::Placement;
 
 enum Gates {
     Listed(Arc<Circuit>),
@@ -33,6 +34,10 @@ pub struct Original {
     pub size: usize,
     /// The file that it was read from, unless it came from the store.
     pub source: Option<PathBuf>,
+    /// Whether a result may have its qubits elsewhere.
+    pub is_layout_free: bool,
+    /// How it comes from the user's input, if it is not that.
+    pub placement: Option<Placement>,
     gates: Mutex<Gates>,
     root_id: OnceLock<DiffId>,
     directions: OnceLock<Directions>,
@@ -48,6 +53,8 @@ impl Original {
             held: Held::default(),
             size: program.circuit.gates.len(),
             source: None,
+            is_layout_free: false,
+            placement: None,
             baseline: Baseline::default(),
             root_id: OnceLock::new(),
             directions: OnceLock::new(),
@@ -80,6 +87,8 @@ impl Original {
     /// The directions that its result must not have. There are none unless it keeps to some pairs.
     pub fn directions(&self) -> &Directions {
         self.directions.get_or_init(|| match &self.coupling {
+            // A placed circuit has never run, so its gates show no direction.
+            Some(kept) if self.placement.is_some() => kept.directions().clone(),
             Some(kept) => {
                 (self.checker.library()).directions_on(kept, &self.circuit(), &self.frame)
             }

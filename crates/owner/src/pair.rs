@@ -1,6 +1,6 @@
 //! A result: a circuit and its proof.
 
-use regraft_check::Summary;
+use regraft_check::{Layout, Summary};
 use regraft_files::Staged;
 use regraft_report::{Counts, Unchanged};
 
@@ -11,6 +11,8 @@ pub struct Figures {
     pub after: Counts,
     /// How many pairs of qubits it uses that the input does not.
     pub new_qubit_pairs: u64,
+    /// Where it has the input's qubits, if they may have moved.
+    pub layout: Option<Layout>,
     /// The size of the proof.
     pub proof: Summary,
     /// Why the circuit is the input, if it stands in for a worse one.
@@ -26,6 +28,7 @@ impl Figures {
             after,
             new_qubit_pairs,
             proof,
+            layout: None,
             unchanged: None,
             is_checkpoint: false,
         }

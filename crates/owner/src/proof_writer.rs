@@ -25,8 +25,7 @@ impl ProofWriter {
     pub fn new(target: Arc<dyn Target>, waiting_bytes: usize) -> Self {
         let place = target.clone();
         let begin = move || {
-            let original = place.original();
-            let draft = Draft::new(original.checker.library().clone(), original.root_id());
+            let draft = place.original().draft();
             Mutex::new(Ok((draft, Staged::new(place.proof_path()))))
         };
         Self {

@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Context, anyhow};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use regraft_circuit::{Angle, Coupling, GateSet, Program, read_qasm_with_phase};
-use regraft_client::CouplingChoice;
+use regraft_client::{CouplingChoice, LayoutChoice};
 use regraft_rules::Library;
 
 /// A count such as `5000`, `200k` or `2M`.
@@ -34,6 +35,14 @@ pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, 
 /// As [`read_program`], for the `text` of `path` and one gate set.
 pub fn lower(path: &Path, text: &[u8], gates: &GateSet) -> anyhow::Result<(Program, Angle)> {
     read_qasm_with_phase(text, gates).map_err(|error| anyhow!("{}: {error}", path.display()))
+}
+
+/// Reads a `--layout` argument.
+pub fn layout_parser() -> impl TypedValueParser<Value = LayoutChoice> {
+    PossibleValuesParser::new(["keep", "free"]).map(|word| match &*word {
+        "free" => LayoutChoice::Free,
+        _ => LayoutChoice::Keep,
+    })
 }
 
 /// What a `--coupling` argument stands for.

@@ -174,6 +174,8 @@ pub struct CircuitReport {
     pub coupling: Pairs,
     /// Pairs of qubits that share a gate in the result, and none in the input.
     pub new_qubit_pairs: u64,
+    /// Where the result has the input's qubits. Without one, each starts and ends on its own.
+    pub layout: Option<regraft_check::Layout>,
     /// The two-qubit gates that were left in their order because they extract syndromes.
     pub syndrome_gates: u64,
     /// What became of the diffs.

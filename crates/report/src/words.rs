@@ -42,7 +42,10 @@ impl Report {
             && after > written
             && self.circuits.iter().all(|it| it.unchanged.is_none());
         let (lowered, left) = (grouped(before), grouped(after));
-        let mut text = if self.is_weighted {
+        let is_routed = after > before && self.circuits.iter().any(|it| it.layout.is_some());
+        let mut text = if is_routed {
+            format!("{lowered} two-qubit gates once lowered, and {left} once routed")
+        } else if self.is_weighted {
             format!("{lowered} -> {left} in the library's costs ({cut:.1}% less)")
         } else if wider == 0 && written == before {
             format!("{lowered} -> {left} two-qubit gates ({cut:.1}% fewer)")
@@ -71,7 +74,7 @@ impl Report {
         };
         if self.circuits.len() > 1 {
             text += &format!(" in {} circuits", self.circuits.len());
-            if !rose {
+            if !rose && !is_routed {
                 text += &format!(", with a mean cut of {:.1}%", totals.mean_cut_percent);
             }
         }
@@ -96,6 +99,9 @@ impl Report {
             ),
             self.naming("in a device's gates", |circuit| {
                 Library::builtin_names().skip(1).any(|name| name == circuit.library)
+            }),
+            self.naming("in a new layout (see `layout` in report.json)", |circuit| {
+                circuit.layout.is_some()
             }),
             self.naming("kept on their own qubit pairs", |circuit| {
                 circuit.coupling == Pairs::Input

@@ -66,6 +66,8 @@ pub struct Beam {
     closing: Option<Closing>,
     /// Whether the closing swaps will stay in the circuit, and so are worth more time. They do at first.
     pub keeps_closing: bool,
+    /// Whether the qubits must end on their goals, as they must at first.
+    pub has_goals: bool,
 }
 
 impl Beam {
@@ -93,6 +95,7 @@ impl Beam {
             rng: SmallRng::seed_from_u64(seed),
             closing: None,
             keeps_closing: true,
+            has_goals: true,
         }
     }
 
@@ -131,7 +134,7 @@ impl Beam {
         let least = (HOMING_DEPTH * sites as f64 / self.task.interactions.len() as f64)
             .clamp(LEAST_HOMING[0], LEAST_HOMING[1]);
         let homing = least + (1.0 - least) * share * share;
-        brood.homing = (f64::from(UNIT) * homing) as i32;
+        brood.homing = (f64::from(UNIT) * homing) as i32 * i32::from(self.has_goals);
         let (mut layout, mut path, mut choices) = (Vec::new(), Vec::new(), Vec::new());
         for (parent, summary) in self.summaries.iter().enumerate() {
             let words = &self.tables[0][parent * self.words..][..self.words];
@@ -225,6 +228,13 @@ impl Beam {
     }
 
     fn close(&mut self) -> Option<Route> {
+        if !self.has_goals {
+            let (moves, cnots) = (
+                self.history.moves(self.summaries[0].trail),
+                self.cnots(0, &[]),
+            );
+            return Some(Route { moves, cnots });
+        }
         let mut closing = self.closing.take().unwrap_or_else(|| self.best_closing());
         if self.brood.work < closing.until {
             self.brood.work += shorten(&self.device, &mut closing.swaps, &mut self.rng);

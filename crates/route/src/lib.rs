@@ -8,6 +8,7 @@
 mod beam;
 mod device;
 mod neighbourhood;
+mod placement;
 mod refine;
 mod task;
 mod tokens;
@@ -17,6 +18,7 @@ use regraft_circuit::{Circuit, Kind};
 
 pub use beam::Beam;
 pub use device::Device;
+pub use placement::{Legs, Trip, anneal, embed};
 pub use refine::Refinement;
 pub use task::{Interaction, Task};
 pub use unroute::{Piece, Unrouted};

@@ -11,12 +11,13 @@ use regraft_diff::{DiffId, MAX_REWRITE_GATES, MAX_REWRITE_STEPS, Rewrite, Step};
 use regraft_rules::{Library, LibraryId, MAX_RULES, RuleIx};
 
 use super::ProofError;
+use super::layout::LayoutBlock;
 use super::lemmas::Lemmas;
 
 pub(super) const MAGIC: &[u8] = b"regraft proof\n";
 /// The version that is written. It has a block of lemmas, if only an empty one.
 const VERSION: u64 = 4;
-/// The first version whose output has its measurements in the input's order.
+/// The first version whose output has its measurements in the input's order, and that may have a layout.
 const VERSION_WITH_ORDER: u64 = 4;
 /// An earlier version, which has neither lemmas nor a spelling.
 const VERSION_WITHOUT_LEMMAS: u64 = 2;
@@ -31,6 +32,7 @@ const REWRITES: u8 = 1;
 const DIFFS: u8 = 2;
 pub(super) const LEMMAS: u8 = 3;
 pub(super) const SPELLING: u8 = 4;
+pub(super) const LAYOUT: u8 = 5;
 const END: u8 = 0;
 
 const OVERSIZED: DecodeError = DecodeError::Invalid("a rewrite over its size limit");
@@ -73,7 +75,7 @@ pub(super) struct Block<'a, const COLUMNS: usize> {
 }
 
 impl<'a, const COLUMNS: usize> Block<'a, COLUMNS> {
-    fn read(reader: &mut Reader<'a>, earlier: &[Self]) -> Result<Self, DecodeError> {
+    pub fn read(reader: &mut Reader<'a>, earlier: &[Self]) -> Result<Self, DecodeError> {
         let count = reader.u32()? as usize;
         let mut columns = [&[][..]; COLUMNS];
         for column in &mut columns {
@@ -84,6 +86,10 @@ impl<'a, const COLUMNS: usize> Block<'a, COLUMNS> {
             count,
             columns,
         })
+    }
+
+    pub fn packed_bytes(&self) -> usize {
+        self.columns.iter().map(|it| it.len()).sum()
     }
 
     pub fn unpack(&self) -> Result<[Vec<u8>; COLUMNS], DecodeError> {
@@ -123,6 +129,7 @@ pub(super) struct ProofFile<'a> {
     pub lemmas: Option<Lemmas>,
     /// Columns: rules; anchors.
     pub spelling: Vec<Block<'a, 2>>,
+    pub layout: Option<LayoutBlock<'a>>,
 }
 
 impl<'a> ProofFile<'a> {
@@ -134,7 +141,7 @@ impl<'a> ProofFile<'a> {
         }
         let (library, root) = (LibraryId(reader.array()?), DiffId(reader.array()?));
         let (mut rewrites, mut diffs, mut lemmas) = (Vec::new(), Vec::new(), None);
-        let mut spelling = Vec::new();
+        let (mut spelling, mut layout) = (Vec::new(), None);
         loop {
             match reader.byte()? {
                 REWRITES => rewrites.push(Block::read(&mut reader, &rewrites)?),
@@ -144,6 +151,9 @@ impl<'a> ProofFile<'a> {
                 }
                 SPELLING if version > VERSION_WITHOUT_LEMMAS => {
                     spelling.push(Block::read(&mut reader, &spelling)?)
+                }
+                LAYOUT if version >= VERSION_WITH_ORDER && layout.is_none() => {
+                    layout = Some(Block::read(&mut reader, &[])?)
                 }
                 END => break,
                 _ => return Err(DecodeError::Invalid("an unknown kind of block").into()),
@@ -162,6 +172,7 @@ impl<'a> ProofFile<'a> {
             diffs,
             lemmas,
             spelling,
+            layout,
         })
     }
 

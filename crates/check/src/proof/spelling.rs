@@ -25,6 +25,72 @@ pub(super) struct Spelt {
     pub used: Vec<usize>,
 }
 
+/// Steps on a whole circuit, on their way into blocks.
+#[derive(Default)]
+struct Steps {
+    columns: Vec<[Vec<u8>; 2]>,
+    count: usize,
+    /// How many gates the circuit has, and the latest of them that was an anchor.
+    old: usize,
+    last_old: i64,
+}
+
+impl Steps {
+    fn after(old: usize) -> Self {
+        Self {
+            old,
+            ..Self::default()
+        }
+    }
+
+    /// Adds a step, before which so many gates are `numbered`.
+    fn push(&mut self, Step { rule, anchor }: Step, numbered: u32) {
+        if self.count.is_multiple_of(BLOCK_STEPS) {
+            self.columns.push(Default::default());
+        }
+        let [rules, anchors] = self.columns.last_mut().expect("a block has begun");
+        put_varint(rules, rule.0.into());
+        // Most anchors are recent: either among the gates made, or among the circuit's own.
+        let code = match (anchor as usize) < self.old {
+            true => {
+                let last = std::mem::replace(&mut self.last_old, anchor.into());
+                let distance = i64::from(anchor) - last;
+                2 * ((distance << 1) ^ (distance >> 63)) as u64 + 1
+            }
+            false => 2 * u64::from(numbered - 1 - anchor),
+        };
+        put_varint(anchors, code);
+        self.count += 1;
+    }
+
+    fn blocks(&self) -> io::Result<Vec<u8>> {
+        let mut blocks = Vec::new();
+        for (block, first) in self.columns.iter().zip((0..).step_by(BLOCK_STEPS)) {
+            blocks.extend(pack(SPELLING, BLOCK_STEPS.min(self.count - first), block)?);
+        }
+        Ok(blocks)
+    }
+}
+
+/// The blocks for some `steps`, which number the gates of `circuit` in the order of its list.
+pub(super) fn blocks_of(
+    library: &Library,
+    circuit: &Circuit,
+    steps: &[Step],
+) -> io::Result<Vec<u8>> {
+    let (mut numbered, mut packed) = (
+        circuit.gates.len() as u32,
+        Steps::after(circuit.gates.len()),
+    );
+    let places = Replay::new(circuit, 0).places();
+    for &Step { rule, anchor } in steps {
+        let anchor = places.get(anchor as usize).copied().unwrap_or(anchor);
+        packed.push(Step { rule, anchor }, numbered);
+        numbered += library.rules()[rule.0 as usize].right.len() as u32;
+    }
+    packed.blocks()
+}
+
 /// Each step is checked as it is taken, since no ledger has seen it.
 pub(super) fn spell(
     checker: &Checker,
@@ -34,38 +100,20 @@ pub(super) fn spell(
     let library = checker.library();
     let ordered = Replay::new(circuit, 0).circuit();
     let ordered = ordered.expect("a list of gates has no cycle");
-    let (mut columns, mut steps, mut last_old) = (Vec::new(), 0, 0);
+    let mut steps = Steps::after(ordered.gates.len());
     let (mut graph, mut checked) = (Replay::new(&ordered, 0), Ok(()));
     let circuit = library.spell(&ordered, directions, |Step { rule, anchor }, numbered| {
         if checked.is_ok() {
-            checked = checker.step(&mut graph, steps, Step { rule, anchor }, &mut |_| {});
+            checked = checker.step(&mut graph, steps.count, Step { rule, anchor }, &mut |_| {});
         }
-        if steps % BLOCK_STEPS == 0 {
-            columns.push([const { Vec::new() }; 2]);
-        }
-        let [rules, anchors] = columns.last_mut().expect("a block has begun");
-        put_varint(rules, rule.0.into());
-        // Most anchors are recent: either among the gates made, or among the circuit's own.
-        let code = match (anchor as usize) < ordered.gates.len() {
-            true => {
-                let distance = i64::from(anchor) - std::mem::replace(&mut last_old, anchor.into());
-                2 * ((distance << 1) ^ (distance >> 63)) as u64 + 1
-            }
-            false => 2 * u64::from(numbered - 1 - anchor),
-        };
-        put_varint(anchors, code);
-        steps += 1;
+        steps.push(Step { rule, anchor }, numbered);
     });
     let checked = checked.and_then(|()| graph.compare(&circuit).map_err(Invalid::Result));
     checked.map_err(|cause| io::Error::other(ProofError::Spelling(cause)))?;
-    let mut blocks = Vec::new();
-    for (block, first) in columns.iter().zip((0..steps).step_by(BLOCK_STEPS)) {
-        blocks.extend(pack(SPELLING, BLOCK_STEPS.min(steps - first), block)?);
-    }
     Ok(Spelt {
         circuit,
-        blocks,
-        steps: steps as u64,
+        blocks: steps.blocks()?,
+        steps: steps.count as u64,
         used: (library.spelling_rules())
             .chain(library.reversals().filter(|_| !directions.is_empty()))
             .map(|it| it.0 as usize)

@@ -11,7 +11,10 @@ use regraft_rules::Library;
 
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
 use super::format::ProofFile;
-use super::{ProofError, Verified, edition_for, lowering_for, verify};
+use super::layout::placed_by;
+use super::spelling::spelt_cost;
+use super::verify::verify_placed;
+use super::{ProofError, Verified, edition_for, lowering_for};
 use crate::checker::Checker;
 
 /// An input, lowered in one way.
@@ -24,6 +27,17 @@ pub struct Lowered {
     pub coupling: Option<Arc<Coupling>>,
     /// Whether those are a device's, so that the gates in kept statements must keep to them too.
     pub is_on_a_map: bool,
+    /// Whether a proof may move its qubits.
+    pub layout: LayoutTerms,
+}
+
+/// What a proof that declares a layout is held to.
+#[derive(Clone)]
+pub enum LayoutTerms {
+    /// It is refused.
+    Kept,
+    /// Its output must keep to these pairs and directions, if there are any, also in kept statements.
+    Free(Option<Arc<Coupling>>),
 }
 
 /// What a file shows if one of its proofs holds.
@@ -58,6 +72,57 @@ fn check_fences(map: &Coupling, frames @ [_, output]: [&Frame; 2]) -> Result<(),
     map.check_fences(output)?;
     let against = map.directions().first_new_in_fences(frames);
     against.map_or(Ok(()), |[a, b]| Err(ProofError::Direction(a, b)))
+}
+
+/// Checks one proof. Also returns the three flags of [`Accepted`], in their order.
+fn examine(
+    checker: &Checker,
+    input: &Lowered,
+    output: &Program,
+    proof: &[u8],
+) -> Result<(Verified, [bool; 3]), ProofError> {
+    let (placed, no_frame) = (placed_by(checker, &input.program, proof)?, Frame::default());
+    // The last is the frame whose kept statements may go against a direction.
+    let (start, coupling, given) = match (&placed, &input.layout) {
+        (None, _) => (
+            &input.program,
+            input.coupling.as_deref(),
+            &input.program.frame,
+        ),
+        (Some(placed), LayoutTerms::Free(pairs)) => (&placed.program, pairs.as_deref(), &no_frame),
+        (Some(_), LayoutTerms::Kept) => return Err(ProofError::FreeLayout),
+    };
+    let map = coupling.filter(|_| input.is_on_a_map || placed.is_some());
+    // Without a map, a result before version 4 could use both ways a pair that has a swap.
+    let is_early = || ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
+    let two_way = (coupling.filter(|_| map.is_none() && is_early())).map(Coupling::undirected);
+    let coupling = two_way.as_ref().or(coupling);
+    let mut verified = verify_placed(checker, [start, output], proof, coupling)?;
+    map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
+    let flags = [
+        start.frame.has_phases_of(&output.frame),
+        start.frame.is_written_like(&output.frame),
+        is_early(),
+    ];
+    if let Some(placed) = placed {
+        let [old, new] = [&input.program, output].map(|it| Coupling::of_circuit(&it.circuit));
+        verified = Verified {
+            before: spelt_cost(
+                &lowering_for(checker.library(), proof),
+                &input.program.circuit,
+            ),
+            new_pairs: new
+                .pairs()
+                .iter()
+                .filter(|it| !old.allows(it.0, it.1))
+                .count() as u64,
+            steps: placed.steps + verified.steps,
+            phase: &placed.phase + &verified.phase,
+            layout: Some(placed.layout),
+            ..verified
+        };
+    }
+    Ok((verified, flags))
 }
 
 /// Judges `file` by the listed rules of `library`. The output is read once, and the input once for
@@ -100,31 +165,30 @@ pub fn judge<'a, E: Send>(
             Some(input) => input,
             unread => unread.insert(read_input(&lowering)?),
         };
-        let (checker, coupling) = (Checker::new(edition), input.coupling.as_deref());
-        let (frame, map) = (&input.program.frame, coupling.filter(|_| input.is_on_a_map));
-        // Without a map, a result before version 4 could use both ways a pair that has a swap.
-        let is_early = || ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
-        let two_way = (coupling.filter(|_| map.is_none() && is_early())).map(Coupling::undirected);
-        let coupling = two_way.as_ref().or(coupling);
-        let verdict = verify(&checker, &input.program, &output, proof, coupling);
-        let fences = || map.map_or(Ok(()), |map| check_fences(map, [frame, &output.frame]));
-        match verdict.and_then(|verified| fences().map(|()| verified)) {
-            Ok(mut verified) => {
+        let checker = Checker::new(edition);
+        let is_misplaced = match examine(&checker, input, &output, proof) {
+            Ok((mut verified, [has_phase, is_written_alike, is_of_an_earlier_release])) => {
                 verified.phase = &(&input.phase + &verified.phase) - &output_phase;
                 return Ok(Ok(Accepted {
                     verified,
                     proof,
-                    has_phase: frame.has_phases_of(&output.frame),
-                    is_written_alike: frame.is_written_like(&output.frame),
-                    is_of_an_earlier_release: is_early(),
+                    has_phase,
+                    is_written_alike,
+                    is_of_an_earlier_release,
                     input: inputs[way(&lowering)].take().expect("it was read"),
                 }));
             }
-            Err(error) => _ = first_error.get_or_insert(error),
-        }
+            Err(error) => {
+                first_error.get_or_insert(error.clone());
+                error == ProofError::OtherInput
+            }
+        };
         match ProofFile::read(proof) {
             Ok(file) => {
-                is_for_another_input &= file.root != root_id(&input.program.circuit, file.library);
+                is_for_another_input &= match file.layout {
+                    Some(_) => is_misplaced,
+                    None => file.root != root_id(&input.program.circuit, file.library),
+                };
                 is_of_another_library |= file.listed() != checker.library().listed_id();
             }
             Err(_) => is_for_another_input = false,

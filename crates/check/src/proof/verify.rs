@@ -10,6 +10,7 @@ use regraft_rules::{Library, LibraryId};
 
 use super::ProofError;
 use super::format::{Placement, ProofFile, decode_sides, total};
+use super::layout::Layout;
 use super::lemmas::checker_for;
 use super::measurements::MeasurementOrder;
 use super::rewrites::Rewrites;
@@ -40,6 +41,8 @@ pub struct Verified {
     pub new_pairs: u64,
     /// `input = exp(i * phase) * output`, for the two circuits as they are once lowered.
     pub phase: Angle,
+    /// Where the output has the input's qubits, if they may have moved.
+    pub layout: Option<Layout>,
 }
 
 /// A proved rewrite in the form that placing it needs.
@@ -189,7 +192,7 @@ fn pairs(circuit: &Circuit) -> impl Iterator<Item = (u32, u32)> {
 }
 
 /// Checks the order of the measurements of an `output` that has the fences of `input`.
-fn check_order(input: &Program, output: &Program) -> Result<(), ProofError> {
+pub(super) fn check_order(input: &Program, output: &Program) -> Result<(), ProofError> {
     let effects = Effects::of(&input.frame);
     match effects.has_measurements() {
         true => MeasurementOrder::of(&input.circuit, &effects).check(&output.circuit),
@@ -206,10 +209,26 @@ pub fn verify(
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
+    refuse_a_layout(proof)?;
+    verify_placed(checker, [input, output], proof, coupling)
+}
+
+/// Only [`judge`](super::judge) follows a layout.
+fn refuse_a_layout(proof: &[u8]) -> Result<(), ProofError> {
+    (ProofFile::read(proof)?.layout).map_or(Ok(()), |_| Err(ProofError::FreeLayout))
+}
+
+/// As [`verify`], for the `input` that the proof's layout has made, if it has one.
+pub(super) fn verify_placed(
+    checker: &Checker,
+    [input, output]: [&Program; 2],
+    proof: &[u8],
+    coupling: Option<&Coupling>,
+) -> Result<Verified, ProofError> {
     if !input.frame.matches(&output.frame) {
         return Err(ProofError::Frame);
     }
-    let verified = verify_circuits(checker, &input.circuit, &output.circuit, proof, coupling)?;
+    let verified = replay(checker, [&input.circuit, &output.circuit], proof, coupling)?;
     match check_order(input, output) {
         Err(error) if ProofFile::read(proof)?.orders_measurements => Err(error),
         _ => Ok(verified),
@@ -222,6 +241,16 @@ pub fn verify_circuits(
     checker: &Checker,
     input: &Circuit,
     output: &Circuit,
+    proof: &[u8],
+    coupling: Option<&Coupling>,
+) -> Result<Verified, ProofError> {
+    refuse_a_layout(proof)?;
+    replay(checker, [input, output], proof, coupling)
+}
+
+fn replay(
+    checker: &Checker,
+    [input, output]: [&Circuit; 2],
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
@@ -257,5 +286,6 @@ pub fn verify_circuits(
         steps: rewrites.steps() + total(&file.spelling) as u64,
         new_pairs: pairs(output).filter(|&pair| seen.insert(pair)).count() as u64,
         phase: &rewrites.phase(&placements) + &spelling_phase,
+        layout: None,
     })
 }

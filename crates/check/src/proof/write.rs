@@ -7,13 +7,13 @@ use hashbrown::{HashMap, HashSet};
 use rayon::prelude::*;
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
 use regraft_circuit::{Circuit, Cost, Directions};
-use regraft_diff::{DiffId, Rewrite, RewriteId};
+use regraft_diff::{DiffId, Rewrite, RewriteId, Step, root_id};
 use regraft_rules::Library;
 
 use super::format;
 use super::lemmas::Lemmas;
 use super::listing::Listing;
-use super::spelling::spell;
+use super::spelling::{blocks_of, spell};
 use super::splice::{Numbered, Numbering, Spliced};
 use super::summary::{Summary, best_rules};
 use crate::checker::{CheckedRewrite, Checker};
@@ -39,6 +39,22 @@ pub fn write_proof<S: Shelf>(
     Draft::new(ledger.library().clone(), ledger.root_id()).finish(ledger, chosen, out)
 }
 
+/// The proof that is just these `steps` on the whole of `circuit`. They are not checked.
+pub fn prove_steps(
+    checker: &Checker,
+    circuit: &Circuit,
+    steps: &[Step],
+) -> Result<Vec<u8>, CheckError> {
+    let (library, mut out) = (checker.library(), Vec::new());
+    let mut draft = Draft::new(library.clone(), root_id(circuit, library.id()));
+    let written = &mut draft.written;
+    written.rewrites(&[], &mut out)?;
+    written.emit(&blocks_of(library, circuit, steps)?, &mut out)?;
+    (written.used).extend(steps.iter().map(|step| step.rule.0 as usize));
+    draft.end(Spliced::new(circuit, library.gate_set()), &mut out)?;
+    Ok(out)
+}
+
 /// A proof that is written while its ledgers grow, so that steps need not be kept until the end.
 ///
 /// The proof is all that the methods write, in order. A circuit that is cut has a ledger for each
@@ -51,6 +67,8 @@ pub struct Draft {
     waiting_bytes: usize,
     listing: Listing,
     written: Written,
+    /// Its block of layout, or nothing.
+    layout: Arc<[u8]>,
 }
 
 #[derive(Clone)]
@@ -75,6 +93,7 @@ impl Draft {
             arrivals: 0,
             waiting_bytes: 0,
             listing: Listing::default(),
+            layout: Arc::default(),
             written: Written {
                 library,
                 input,
@@ -85,6 +104,11 @@ impl Draft {
                 used: HashSet::new(),
             },
         }
+    }
+
+    /// Says that its input is what this `block` of layout makes of the user's.
+    pub fn set_layout(&mut self, block: &Arc<[u8]>) {
+        self.layout = block.clone();
     }
 
     /// Takes a rewrite that is new to a ledger, which then needs only its outline.
@@ -182,6 +206,7 @@ impl Draft {
         let (lemmas, steps) = Lemmas::pack(&written.library, written.used.drain())?;
         written.emit(&lemmas, &mut out)?;
         written.steps += steps;
+        written.emit(&self.layout, &mut out)?;
         written.emit(&format::TRAILER, &mut out)?;
         out.flush()?;
         let mut placements = vec![0; self.listing.rewrites.len()];

@@ -22,7 +22,7 @@ pub(super) fn statement_number(op: &Op) -> Option<usize> {
     (op.angle.as_turns()?.reverse_bits() as usize).checked_sub(1)
 }
 
-fn apex(number: usize) -> Op {
+pub(super) fn apex(number: usize) -> Op {
     // Reversed, because the encoding of an angle is short when its low bits are zero.
     Op::new(
         Kind::FENCE,

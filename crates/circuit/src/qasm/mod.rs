@@ -29,6 +29,7 @@ mod outline;
 mod pairs;
 mod reader;
 mod registers;
+mod relocate;
 mod routes;
 mod scope;
 mod spelling;
@@ -47,6 +48,7 @@ pub use reader::{
     read_as_written, read_input, read_input_within, read_qasm, read_qasm_with_phase,
     read_with_vocabulary, written_extent,
 };
+pub use relocate::{Immovable, Movable, Relocation};
 pub(crate) use routes::Routes;
 pub(crate) use standard::standard_signature;
 pub use vocabulary::Vocabulary;

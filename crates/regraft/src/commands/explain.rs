@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use regraft_check::{
-    Checker, ProofError, edition_for, explain, explain_lemma, library_of, lowering_for, proofs_in,
+    Checker, ProofError, edition_for, explain, explain_lemma, library_of, lowering_for, placed_by,
+    proofs_in,
 };
 use regraft_rules::RulesChoice;
 
@@ -39,11 +40,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (source, lowering) = (read_file(&args.input)?, lowering_for(&library, proof));
     let checker = Checker::new(library);
     let (input, _) = lower(&args.input, &source, lowering.gate_set())?;
-    let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
-    let text = match args.lemma {
-        Some(number) => explain_lemma(&checker, &input.circuit, proof, number),
-        None => explain(&checker, &input.circuit, proof, args.diff, wire_name),
-    };
+    let text = placed_by(&checker, &input, proof).and_then(|placed| {
+        let input = placed.map_or(input, |it| it.program);
+        let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
+        match args.lemma {
+            Some(number) => explain_lemma(&checker, &input.circuit, proof, number),
+            None => explain(&checker, &input.circuit, proof, args.diff, wire_name),
+        }
+    });
     match text {
         Ok(text) => {
             writeln!(Stdout, "{text}")?;

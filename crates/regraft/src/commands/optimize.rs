@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use regraft_client::{Limit, Options, Place, Standing, Syndromes};
+use regraft_client::{LayoutChoice, Limit, Options, Place, Standing, Syndromes};
 use regraft_node::Cluster;
 use regraft_report::Report;
 use regraft_rules::{Library, RulesChoice};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::arguments::{parse_count, read_coupling};
+use crate::arguments::{layout_parser, parse_count, read_coupling};
 use crate::signals::{EXIT_INTERRUPTED, interruption};
 use crate::{allocator, display, outlet};
 
@@ -59,6 +59,10 @@ pub struct Args {
     /// With `auto`, an input that may be routed stays on its own pairs
     #[arg(long, value_name = "FILE|input|all|auto", default_value = "auto")]
     coupling: PathBuf,
+    /// Whether each qubit starts and ends where it did. With `free` a circuit is placed and routed on
+    /// the map, and may end in a permutation; the report has its layout
+    #[arg(long, value_name = "keep|free", default_value = "keep", value_parser = layout_parser())]
+    layout: LayoutChoice,
     /// Whether syndrome extraction keeps its two-qubit gates in their order. With `free` they are
     /// optimised like any others, and a code may lose its distance
     #[arg(long, value_name = "keep|free", default_value = "keep", value_parser = syndromes_parser())]
@@ -209,6 +213,7 @@ fn load(args: Args, builtin: Option<RulesChoice>, threads: usize) -> anyhow::Res
         threads,
         seed: args.seed,
         coupling: read_coupling(&args.coupling)?,
+        layout: args.layout,
         syndromes: args.syndromes,
         rewrites: args.rewrites,
         force: args.force,

@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use regraft_check::{
-    Accepted, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, edition_for, judge, library_of,
-    lowering_for, proofs_in,
+    Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, edition_for, judge,
+    library_of, lowering_for, proofs_in,
 };
 use regraft_circuit::{Angle, Cost, Directions, Program, read_as_written, read_with_vocabulary};
-use regraft_client::CouplingChoice;
+use regraft_client::{CouplingChoice, LayoutChoice};
 use regraft_rules::{Library, RulesChoice};
 use serde_json::json;
 
-use crate::arguments::{lower, read_coupling, read_file};
+use crate::arguments::{layout_parser, lower, read_coupling, read_file};
 use crate::outlet::Stdout;
 
 /// The exit code for a proof that does not hold.
@@ -37,6 +37,9 @@ pub struct Args {
     /// Also require two-qubit gates to lie on the pairs that this value allows `optimize`
     #[arg(long, value_name = "FILE|input|all|auto", default_value = "all")]
     coupling: PathBuf,
+    /// With `free`, also accept a proof that declares other places for the qubits to start and end
+    #[arg(long, value_name = "keep|free", default_value = "keep", value_parser = layout_parser())]
+    layout: LayoutChoice,
     /// Print the verdict as JSON
     #[arg(long)]
     json: bool,
@@ -57,7 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 pub fn verdict(
     rules: &RulesChoice,
     [input, output, proof]: [&Path; 3],
-    coupling: &CouplingChoice,
+    terms: (&CouplingChoice, LayoutChoice),
 ) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
     let (file, text) = (read_file(proof)?, read_file(input)?);
     // The two ends of a bridge may have been found with different built-in libraries.
@@ -65,14 +68,7 @@ pub fn verdict(
     let mut libraries = Vec::from_iter(proofs.map(|it| rules.for_proof(library_of(it))));
     libraries.dedup_by_key(|it| it.id());
     let result = read_file(output)?;
-    let by = |library| {
-        verdict_by(
-            library,
-            [(input, &text), (output, &result)],
-            &file,
-            coupling,
-        )
-    };
+    let by = |library| verdict_by(library, [(input, &text), (output, &result)], &file, terms);
     let latest = by(&libraries[0]);
     if let Ok(Ok(_)) = latest {
         return latest;
@@ -89,7 +85,7 @@ fn verdict_by(
     library: &Arc<Library>,
     [(input, text), (output, result)]: [(&Path, &[u8]); 2],
     file: &[u8],
-    coupling: &CouplingChoice,
+    (coupling, layout): (&CouplingChoice, LayoutChoice),
 ) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
     let pairs_for = |program: &Program, lowering: &Library| {
         let pairs = coupling.for_input(program, lowering, text);
@@ -102,6 +98,11 @@ fn verdict_by(
                 true => it.required.into(),
                 false => it.required.undirected().into(),
             }),
+            layout: match (layout, coupling) {
+                (LayoutChoice::Keep, _) => LayoutTerms::Kept,
+                (_, CouplingChoice::Fixed(map)) => LayoutTerms::Free(Some(map.clone())),
+                _ => LayoutTerms::Free(pairs_for(&program, lowering)?.map(|it| it.required.into())),
+            },
             is_on_a_map: matches!(coupling, CouplingChoice::Fixed(_)),
             program,
             phase,
@@ -171,7 +172,11 @@ fn reported_cost(
 fn check(args: &Args) -> anyhow::Result<ExitCode> {
     let rules = RulesChoice::resolve(&args.rules)?;
     let files = [&args.input, &args.output, &args.proof].map(PathBuf::as_path);
-    let verdict = verdict(&rules, files, &read_coupling(&args.coupling)?)?;
+    let verdict = verdict(
+        &rules,
+        files,
+        (&read_coupling(&args.coupling)?, args.layout),
+    )?;
 
     let mut out = Stdout;
     match &verdict {
@@ -202,6 +207,23 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         )?,
         Err(error) => complain(error),
     }
+    if let (
+        Ok((
+            Verified {
+                layout: Some(it), ..
+            },
+            _,
+        )),
+        false,
+    ) = (&verdict, args.json)
+    {
+        writeln!(
+            out,
+            "the qubits start on {:?}
+and end on {:?}",
+            it.initial, it.r#final
+        )?;
+    }
     Ok(if verdict.is_ok() {
         ExitCode::SUCCESS
     } else {
@@ -213,6 +235,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
 pub fn complain(error: &ProofError) {
     let advice = match error {
         ProofError::OtherLibrary => "; give the --rules that `optimize` was given",
+        ProofError::FreeLayout => "; give --layout free to accept that",
         _ => "",
     };
     crate::display::note(format_args!("invalid: {error}{advice}"));
@@ -228,6 +251,7 @@ fn as_json(verified: &Verified, has_phase: bool) -> serde_json::Value {
         "rewrites": verified.rewrites,
         "steps": verified.steps,
         "new_qubit_pairs": verified.new_pairs,
+        "layout": verified.layout,
         "global_phase": phase.map(Angle::to_string),
         "global_phase_radians": phase.filter(|it| it.is_constant()).map(Angle::radians),
     })

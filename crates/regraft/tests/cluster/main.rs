@@ -9,6 +9,7 @@ mod faults;
 mod freshness;
 mod harness;
 mod jobs;
+mod layouts;
 mod operations;
 mod operator;
 mod order;

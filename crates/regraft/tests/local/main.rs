@@ -8,6 +8,7 @@ mod folder;
 mod harness;
 mod large_angles;
 mod large_inputs;
+mod layouts;
 mod limits;
 mod measurements;
 mod no_worse;

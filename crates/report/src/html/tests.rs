@@ -23,6 +23,7 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         unchanged: None,
         coupling: Pairs::All,
         new_qubit_pairs: 0,
+        layout: None,
         syndrome_gates: 0,
         diffs: Default::default(),
         gain: Default::default(),

@@ -6,6 +6,7 @@
 
 mod idle_pair;
 mod reorder;
+mod sorting;
 mod wiring;
 
 use regraft_circuit::{Circuit, Gate, Op};

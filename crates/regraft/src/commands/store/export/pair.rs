@@ -104,7 +104,7 @@ impl<'a> Scratch<'a> {
         verdict(
             &RulesChoice::Named(library.clone()),
             [&files.input, &circuit, &proof],
-            &CouplingChoice::All,
+            (&CouplingChoice::All, regraft_client::LayoutChoice::Free),
         )?
         .context("the best selection does not follow from this input and library")?;
         let circuit =

@@ -1,0 +1,191 @@
+//! A proof's block that places its input. The rest of the proof starts from the placed circuit.
+//!
+//! ```text
+//! input ─proof─▶ first circuit ─swaps out─▶ · ─proof─▶ second circuit ─routing─▶ placed circuit
+//! ```
+
+use std::io;
+
+use regraft_circuit::codec::{DecodeError, Reader, put_varint};
+use regraft_circuit::{Angle, Circuit, Kind, Program};
+use serde::Serialize;
+
+use super::ProofError;
+use super::format::{Block, LAYOUT, ProofFile, pack};
+use super::lemmas::checker_for;
+use super::swaps::{Move, Routing, without_swaps};
+use super::verify::{check_order, verify_circuits};
+use crate::checker::Checker;
+
+/// Columns: a proof and the circuit that it leads to, twice; the routing.
+pub(super) type LayoutBlock<'a> = Block<'a, 5>;
+
+/// Each circuit, the sites and the moves may number so many, and two more for each byte of the block
+/// and each gate and wire of the input.
+const FREE_ITEMS: usize = 1 << 20;
+
+/// Where a result has the qubits of its input. Both lists have each of the result's qubits once: first
+/// for the input's qubits in their order, and then for idle ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Layout {
+    /// Where each starts.
+    pub initial: Vec<u32>,
+    /// Where each ends.
+    pub r#final: Vec<u32>,
+    /// The two-qubit cost once the input is placed and routed, before the rest of the search.
+    pub two_qubit: i64,
+}
+
+/// A circuit, and the proof that leads to it.
+#[derive(Clone, Default)]
+pub struct Proved {
+    /// Empty if the circuit is the same graph, in another order.
+    pub proof: Vec<u8>,
+    /// With the fences of the circuit that the proof starts from.
+    pub circuit: Circuit,
+}
+
+/// What a block of layout makes of an input.
+pub struct Placed {
+    /// `input = exp(i * phase) * program`, through the layout.
+    pub program: Program,
+    /// See `program`.
+    pub phase: Angle,
+    /// Where it has the input's qubits.
+    pub layout: Layout,
+    /// The steps that were replayed.
+    pub steps: u64,
+}
+
+/// The block for these two circuits, and the `routing` of the second. `wire_of` is what
+/// [`without_swaps`] gives for the first.
+pub fn pack_layout(
+    circuits: [Proved; 2],
+    wire_of: &[u32],
+    routing: &Routing,
+) -> io::Result<Vec<u8>> {
+    let mut columns = Vec::new();
+    for Proved { proof, circuit } in circuits {
+        let mut bytes = Vec::new();
+        circuit.encode(&mut bytes);
+        columns.extend([proof, bytes]);
+    }
+    let (mut bytes, mut last) = (vec![routing.is_on_a_map.into()], 0);
+    let mut put = |number: u32| put_varint(&mut bytes, number.into());
+    put(routing.initial.len() as u32);
+    (routing.initial.iter().chain(&routing.ends(wire_of))).for_each(|&site| put(site));
+    for &(position, next) in &routing.moves {
+        put(position - std::mem::replace(&mut last, position));
+        let sites = match next {
+            Move::Swap(sites) => sites,
+            Move::Bridge(site) => [site; 2],
+        };
+        sites.into_iter().for_each(&mut put);
+    }
+    columns.push(bytes);
+    pack(LAYOUT, routing.moves.len(), &columns)
+}
+
+/// Also returns the sites on which the qubits are said to end.
+fn read_routing(
+    column: &[u8],
+    moves: usize,
+    most: usize,
+) -> Result<(Routing, Vec<u32>), ProofError> {
+    let (mut reader, mut position) = (Reader::new(column), 0_u32);
+    let (is_on_a_map, sites) = (reader.u32()?, reader.u32()? as usize);
+    if is_on_a_map > 1 {
+        return Err(DecodeError::Invalid("an unknown tag").into());
+    } else if sites.max(moves) > most {
+        return Err(ProofError::TooLarge);
+    }
+    let mut list = || (0..sites).map(|_| reader.u32()).collect::<Result<_, _>>();
+    let (initial, ends) = (list()?, list()?);
+    let moves = (0..moves).map(|_| {
+        position = position.saturating_add(reader.u32()?);
+        Ok(match [reader.u32()?, reader.u32()?] {
+            [a, b] if a == b => (position, Move::Bridge(a)),
+            sites => (position, Move::Swap(sites)),
+        })
+    });
+    let moves = moves.collect::<Result<_, DecodeError>>()?;
+    reader.finish()?;
+    let routing = Routing {
+        is_on_a_map: is_on_a_map == 1,
+        initial,
+        moves,
+    };
+    Ok((routing, ends))
+}
+
+/// Checks a `block` that [`pack_layout`] has made for `input`.
+pub fn place(checker: &Checker, input: &Program, block: &[u8]) -> Result<Placed, ProofError> {
+    let mut reader = Reader::new(block.strip_prefix(&[LAYOUT]).ok_or(ProofError::NotAProof)?);
+    let block = LayoutBlock::read(&mut reader, &[])?;
+    reader.finish()?;
+    block.place(checker, input)
+}
+
+/// The circuit that the diffs of a `proof` start from, unless that is its `input`.
+pub fn placed_by(
+    checker: &Checker,
+    input: &Program,
+    proof: &[u8],
+) -> Result<Option<Placed>, ProofError> {
+    let file = ProofFile::read(proof)?;
+    let Some(block) = &file.layout else {
+        return Ok(None);
+    };
+    let own = checker_for(checker.library(), &file)?;
+    block
+        .place(own.as_ref().unwrap_or(checker), input)
+        .map(Some)
+}
+
+impl LayoutBlock<'_> {
+    pub(super) fn place(&self, checker: &Checker, input: &Program) -> Result<Placed, ProofError> {
+        let size = self.packed_bytes() + input.circuit.gates.len() + input.circuit.wires as usize;
+        let (most, gate_set) = (FREE_ITEMS + 2 * size, checker.library().gate_set());
+        let [first_proof, first, second_proof, second, routing] = &self.unpack()?;
+        let (mut phase, mut steps) = (Angle::ZERO, 0);
+        let mut follow = |from: &Program, proof: &[u8], column: &[u8]| {
+            let (mut reader, mut sizes) = (Reader::new(column), Reader::new(column));
+            if sizes.u32().and_then(|_wires| sizes.u32())? as usize > most {
+                return Err(ProofError::TooLarge);
+            }
+            let (circuit, frame) = (Circuit::decode(&mut reader)?, from.frame.clone());
+            reader.finish()?;
+            if !(circuit.gates.iter()).all(|it| it.op.kind == Kind::FENCE || gate_set.admits(it)) {
+                return Err(DecodeError::Invalid("a gate that the library lacks").into());
+            }
+            if proof.is_empty() {
+                crate::compare(&from.circuit, &circuit).map_err(|_| ProofError::OtherInput)?;
+            } else {
+                let verified = verify_circuits(checker, &from.circuit, &circuit, proof, None)?;
+                (phase, steps) = (&phase + &verified.phase, steps + verified.steps);
+            }
+            let to = Program { circuit, frame };
+            check_order(from, &to).map(|()| to)
+        };
+        let (unrouted, wire_of) = without_swaps(&follow(input, first_proof, first)?, gate_set)?;
+        let second = follow(&unrouted, second_proof, second)?;
+        let (routing, ends) = read_routing(routing, self.count, most)?;
+        let program = routing.apply(&second, gate_set)?;
+        if routing.ends(&wire_of) != ends {
+            return Err(
+                DecodeError::Invalid("a final layout that its swaps do not lead to").into(),
+            );
+        }
+        let layout = Layout {
+            r#final: ends,
+            initial: routing.initial,
+            two_qubit: super::spelling::spelt_cost(checker.library(), &program.circuit).two_qubit,
+        };
+        Ok(Placed {
+            program,
+            phase,
+            layout,
+            steps,
+        })
+    }
+}

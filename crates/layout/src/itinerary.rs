@@ -1,0 +1,185 @@
+//! A circuit as a router sees it, and the way back from a route to its gates.
+
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+use regraft_check::{Move, Proved, prove_steps};
+use regraft_circuit::{Circuit, Gate, Program, Relocation};
+use regraft_route::{self as route, Legs, Qubit, Task, Trip};
+use regraft_rules::Step;
+use regraft_search::Memory;
+
+use crate::Request;
+use crate::chip::Chip;
+
+/// The most gates of one stretch.
+const STRETCH_GATES: usize = 30_000;
+
+/// Some gates in a row. Those of one stretch may change places, and those of two may not.
+struct Stretch {
+    gates: Range<usize>,
+    task: Task,
+}
+
+/// See the module.
+pub(crate) struct Itinerary<'a> {
+    program: &'a Program,
+    stretches: Vec<Stretch>,
+    /// Those that interact, rising. The legs know each by its place here.
+    pub qubits: Vec<u32>,
+    /// For each qubit, whether anything but a pause acts on it.
+    pub is_busy: Vec<bool>,
+    pub legs: Legs,
+}
+
+fn cut_out(program: &Program, gates: Range<usize>) -> Circuit {
+    program.circuit.gates[gates].iter().cloned().collect()
+}
+
+impl<'a> Itinerary<'a> {
+    pub fn new(program: &'a Program, memory: &Memory, chip: &Chip) -> anyhow::Result<Self> {
+        let (file, kinds) = (
+            Relocation::new(&program.frame, None)?,
+            memory.routing_kinds(),
+        );
+        let may_commute = |gate: &Gate| {
+            kinds.is_some_and(|it| [it.cnot, it.hadamard, it.rz, it.flip].contains(&gate.op.kind))
+        };
+        let qubits_of = |gate: &Gate| match file.statement(&gate.op) {
+            Some(statement) if !statement.is_pause() => statement.qubits(),
+            _ if gate.op.kind.is_gate() => gate.wires().to_vec(),
+            _ => Vec::new(),
+        };
+        let mut is_busy = vec![false; program.frame.qubits() as usize];
+        let (mut interacts, gates) = (is_busy.clone(), &program.circuit.gates);
+        (gates.iter().flat_map(qubits_of)).for_each(|qubit| is_busy[qubit as usize] = true);
+        let (mut stretches, mut end) = (Vec::new(), 0);
+        let runs = gates.chunk_by(|a, b| may_commute(a) && may_commute(b));
+        for run in runs.flat_map(|it| it.chunks(STRETCH_GATES)) {
+            let gates = end..end + run.len();
+            end = gates.end;
+            let task = match (kinds.filter(|_| may_commute(&run[0])), &*qubits_of(&run[0])) {
+                (Some(kinds), _) => Task::new(&cut_out(program, gates.clone()), kinds, Vec::new()),
+                (None, &[a, b]) => Task::lone(file.in_direction([a, b]).map(|it| it as Qubit)),
+                _ => continue,
+            };
+            let qubits = task.interactions.iter().flat_map(|it| it.qubits);
+            qubits.for_each(|qubit| interacts[usize::from(qubit)] = true);
+            stretches.extend((!task.interactions.is_empty()).then_some(Stretch { gates, task }));
+        }
+        let qubits =
+            Vec::from_iter((0..program.frame.qubits()).filter(|&it| interacts[it as usize]));
+        let (count, most) = (qubits.len(), route::Device::MAX_SITES);
+        ensure!(
+            count <= most,
+            "{count} of its qubits share gates, which is over a free layout's limit of {most}"
+        );
+        ensure!(
+            count <= chip.numbers.len(),
+            "{count} of its qubits share gates, and the pairs connect only {}",
+            chip.numbers.len()
+        );
+        let mut legs = Legs::new(count);
+        let number = |qubit: Qubit| qubits.partition_point(|&it| it < qubit.into()) as Qubit;
+        stretches.iter().for_each(|it| legs.push(&it.task, number));
+        Ok(Self {
+            program,
+            stretches,
+            qubits,
+            is_busy,
+            legs,
+        })
+    }
+
+    /// The circuit in the order of `trip`, and that trip's swaps and bridges.
+    pub fn along(
+        &self,
+        trip: &Trip,
+        request: &Request,
+        chip: &Chip,
+    ) -> anyhow::Result<(Proved, Vec<(u32, Move)>)> {
+        let order = Vec::from_iter(trip.moves.iter().filter_map(|next| match *next {
+            route::Move::Interact(number) | route::Move::Bridge(number, _) => Some(number as usize),
+            route::Move::Swap(..) => None,
+        }));
+        let (proved, spans) = self.sorted(&order, request)?;
+        let number = |site: route::Site| chip.numbers[usize::from(site)];
+        // A swap comes straight after the interaction before it, with which it may merge.
+        let (mut moves, mut spans, mut end) = (Vec::new(), spans.into_iter(), 0);
+        let mut site_of = trip.start.clone();
+        let interactions =
+            Vec::from_iter(self.stretches.iter().flat_map(|it| &it.task.interactions));
+        let mut interactions = order.iter().map(|&number| interactions[number]);
+        for &next in &trip.moves {
+            if let route::Move::Swap(a, b) = next {
+                moves.push((end, Move::Swap([a, b].map(number))));
+                for site in site_of.iter_mut().filter(|it| [a, b].contains(it)) {
+                    *site = a + b - *site;
+                }
+                continue;
+            }
+            let span = spans.next().expect("each interaction has one");
+            if let route::Move::Bridge(_, middle) = next {
+                moves.push((span.start, Move::Bridge(number(middle))));
+            }
+            let qubits = interactions.next().expect("it is in the order").qubits;
+            let place = |qubit: Qubit| self.qubits.partition_point(|&it| it < qubit.into());
+            let sites = qubits.map(|qubit| number(site_of[place(qubit)]));
+            // No rule turns the gates of a kept statement round, so its qubits change places meanwhile.
+            if !proved.circuit.gates[span.start as usize].op.kind.is_gate()
+                && request.pairs.is_some_and(|it| it.directions().lacks(sites))
+            {
+                moves.extend([span.start, span.end].map(|at| (at, Move::Swap(sites))));
+            }
+            end = span.end;
+        }
+        moves.retain(|&(position, _)| position < end);
+        Ok((proved, moves))
+    }
+
+    /// The circuit with its interactions in that `order`, and where the gates of each now stand.
+    fn sorted(
+        &self,
+        order: &[usize],
+        request: &Request,
+    ) -> anyhow::Result<(Proved, Vec<Range<u32>>)> {
+        let (old, rules) = (&self.program.circuit, request.checker.library().rules());
+        let (mut circuit, mut steps, mut spans) = (Circuit::new(old.wires), Vec::new(), Vec::new());
+        let (mut numbered, mut copied) = (old.gates.len() as u32, 0);
+        for Stretch { gates, task } in &self.stretches {
+            (circuit.gates).extend_from_slice(&old.gates[copied..gates.start]);
+            copied = gates.end;
+            let (offset, first) = (circuit.gates.len() as u32, spans.len());
+            let stretch = cut_out(self.program, gates.clone());
+            if let [only] = &task.interactions[..] {
+                let last = only.gadget.map_or(only.gate, |[_, second]| second);
+                spans.push(offset + only.gate..offset + last + 1);
+                circuit.gates.extend(stretch.gates);
+                continue;
+            }
+            let order = (order[first..][..task.interactions.len()].iter()).map(|it| it - first);
+            let sorted = request.memory.sorted((&stretch, task), order.clone());
+            let (sorted, own_steps) = sorted.context("its route could not be proved")?;
+            let made = numbered;
+            for Step { rule, anchor } in own_steps {
+                let late = anchor.checked_sub(gates.len() as u32);
+                let anchor = late.map_or(gates.start as u32 + anchor, |it| made + it);
+                numbered += rules[rule.0 as usize].right.len() as u32;
+                steps.push(Step { rule, anchor });
+            }
+            let mut cnots = (offset..).zip(&sorted.gates).filter(|it| it.1.arity() == 2);
+            let mut next = || cnots.next().expect("no CNOT has gone").0;
+            for number in order {
+                let start = next();
+                spans.push(start..task.interactions[number].gadget.map_or(start, |_| next()) + 1);
+            }
+            circuit.gates.extend(sorted.gates);
+        }
+        circuit.gates.extend_from_slice(&old.gates[copied..]);
+        let proof = match steps.is_empty() {
+            true => Vec::new(),
+            false => prove_steps(request.checker, old, &steps)?,
+        };
+        Ok((Proved { proof, circuit }, spans))
+    }
+}

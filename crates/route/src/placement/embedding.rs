@@ -1,0 +1,91 @@
+//! A layout that needs no swap, by backtracking with restarts.
+
+use rand::seq::SliceRandom;
+use rand::{Rng, RngExt};
+
+use super::Legs;
+use crate::{Device, Qubit, Site};
+
+/// The sites that one attempt tries, for each qubit.
+const ATTEMPT_STEPS_A_QUBIT: u64 = 200;
+
+/// The site of each qubit, if about so much `work` finds some on which all that meet are neighbours.
+pub fn embed(device: &Device, legs: &Legs, work: u64, rng: &mut impl Rng) -> Option<Vec<Site>> {
+    let partners = legs.partners(f32::INFINITY);
+    let degrees = (0..device.sites() as Site).map(|site| device.neighbours(site).len());
+    (partners.iter().map(Vec::len).max() <= degrees.max()).then_some(())?;
+    let steps = ATTEMPT_STEPS_A_QUBIT * (1 + legs.qubits() as u64);
+    (0..=work / steps).find_map(|_| {
+        let mut attempt = Attempt {
+            device,
+            partners: &partners,
+            site_of: vec![None; partners.len()],
+            is_taken: vec![false; device.sites()],
+            hugs: rng.random(),
+            steps,
+        };
+        attempt.place(&order(&partners, rng), rng)?;
+        attempt.site_of.into_iter().collect()
+    })
+}
+
+/// The qubits, each with as many partners before it as can be, and those as early.
+fn order(partners: &[Vec<(Qubit, f32)>], rng: &mut impl Rng) -> Vec<usize> {
+    let (mut left, mut order) = (Vec::from_iter(0..partners.len()), Vec::new());
+    let mut ties = vec![(0, 0); partners.len()];
+    left.shuffle(rng);
+    while let Some(at) = (0..left.len()).max_by_key(|&at| ties[left[at]]) {
+        let qubit = left.swap_remove(at);
+        for &(partner, _) in &partners[qubit] {
+            let (count, age) = &mut ties[usize::from(partner)];
+            (*count, *age) = (*count + 1, left.len().max(*age));
+        }
+        order.push(qubit);
+    }
+    order
+}
+
+struct Attempt<'a> {
+    device: &'a Device,
+    partners: &'a [Vec<(Qubit, f32)>],
+    site_of: Vec<Option<Site>>,
+    is_taken: Vec<bool>,
+    /// Whether it prefers low sites. On most devices a long chain then fills row after row.
+    hugs: bool,
+    /// Those that are left.
+    steps: u64,
+}
+
+impl Attempt<'_> {
+    fn place(&mut self, qubits: &[usize], rng: &mut impl Rng) -> Option<()> {
+        let Some((&qubit, rest)) = qubits.split_first() else {
+            return Some(());
+        };
+        let (device, partners) = (self.device, &self.partners[qubit]);
+        let placed = Vec::from_iter((partners.iter()).filter_map(|it| self.site_of[it.0 as usize]));
+        let mut sites = match placed.first() {
+            Some(&site) => device.neighbours(site).to_vec(),
+            None => (0..device.sites() as Site).collect(),
+        };
+        sites.shuffle(rng);
+        if self.hugs && !placed.is_empty() {
+            sites.sort_unstable();
+        }
+        for site in sites {
+            self.steps = self.steps.checked_sub(1)?;
+            let is_vacant = |site: &&Site| !self.is_taken[usize::from(**site)];
+            let room = device.neighbours(site).iter().filter(is_vacant).count();
+            if is_vacant(&&site)
+                && placed.len() + room >= partners.len()
+                && placed.iter().all(|&it| device.distance(site, it) == 1)
+            {
+                (self.site_of[qubit], self.is_taken[usize::from(site)]) = (Some(site), true);
+                if self.place(rest, rng).is_some() {
+                    return Some(());
+                }
+                (self.site_of[qubit], self.is_taken[usize::from(site)]) = (None, false);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,39 @@
+//! Putting commuting gates in the order of a route, with no swaps.
+
+use regraft_circuit::Circuit;
+use regraft_route::{Kinds, Task};
+use regraft_rules::Step;
+
+use super::Prover;
+use super::wiring::Slot;
+use crate::Memory;
+
+impl Memory {
+    /// The gates that [`Memory::sorted`] takes, unless the library lacks its rules.
+    pub fn routing_kinds(&self) -> Option<Kinds> {
+        self.routing_rules.as_ref().map(|rules| rules.kinds)
+    }
+
+    /// The `circuit` of a `task` with its interactions in the `order` of some route, and the steps that
+    /// lead there. The gates of each interaction stand together.
+    pub fn sorted(
+        &self,
+        (circuit, task): (&Circuit, &Task),
+        order: impl Iterator<Item = usize>,
+    ) -> Option<(Circuit, Vec<Step>)> {
+        let mut prover = Prover::new(&self.library, self.routing_rules.as_ref()?, circuit);
+        prover.find_heads(0);
+        for it in &task.interactions {
+            if let Some(ends) = it.gadget.map(|[_, second]| [it.gate, second].map(Slot)) {
+                prover.gadgets.extend(ends.map(|slot| (slot, ends)));
+            }
+        }
+        for first in order.map(|number| Slot(task.interactions[number].gate)) {
+            prover.reach(first)?;
+            prover.interact(first)?;
+        }
+        (0..circuit.wires).try_for_each(|wire| prover.emit_locals(wire))?;
+        let sorted = prover.wiring.to_circuit(prover.emitted.into_iter())?;
+        Some((sorted, prover.wiring.recorder.finish()))
+    }
+}

@@ -1,0 +1,42 @@
+"""Hands the layout of a result on to Qiskit's transpiler."""
+
+from collections.abc import Sequence
+from itertools import count
+
+from qiskit.circuit import QuantumCircuit, QuantumRegister, Qubit
+from qiskit.converters import dag_to_circuit
+from qiskit.dagcircuit import DAGCircuit
+from qiskit.transpiler import Layout as QiskitLayout
+from qiskit.transpiler import PropertySet
+
+from regraft._results import Layout
+
+
+def blank_like(dag: DAGCircuit, layout: Layout | None) -> QuantumCircuit:
+    """A circuit like `dag` with no operations. With a layout, it is on physical qubits."""
+    blank = dag.copy_empty_like()
+    if layout is not None:
+        blank.make_physical(len(layout.initial))
+    return dag_to_circuit(blank)
+
+
+def record(layout: Layout, old: Sequence[Qubit], new: Sequence[Qubit], into: PropertySet) -> None:
+    """Notes that a circuit on the `old` qubits has moved onto the `new`, after whatever earlier
+    passes have noted."""
+    known = into["layout"]
+    virtuals = [*old] if known is None else [known[site] for site in range(len(old))]
+    indices = dict(into["original_qubit_indices"] or zip(virtuals, count()))
+    taken = {getattr(qubit._register, "name", None) for qubit in virtuals}
+    name = next(name for n in count() if (name := f"ancilla{n or ''}") not in taken)
+    ancillas = QuantumRegister(len(new) - len(old), name)
+    ends = [*range(len(new))]
+    if (earlier := into["final_layout"]) is not None:
+        ends[: len(old)] = (earlier[qubit] for qubit in old)
+
+    if into["num_input_qubits"] is None:
+        into["num_input_qubits"] = len(old)
+    into["original_qubit_indices"] = indices | dict(zip(ancillas, count(len(indices))))
+    into["layout"] = QiskitLayout(dict(zip([*virtuals, *ancillas], layout.initial, strict=True)))
+    into["final_layout"] = QiskitLayout(
+        {new[start]: layout.final[end] for start, end in zip(layout.initial, ends, strict=True)}
+    )
