@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache
+from itertools import chain
 from typing import Literal, Unpack
 
 from qiskit.circuit import (
@@ -71,6 +72,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
 
     def __init__(self, target: Target | None = None, **options: Unpack[Options]) -> None:
         super().__init__()
+        self._target = target
         self._options = pass_options(options if target is None else options_for(target) | options)
 
     def __call__(
@@ -114,7 +116,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
             lambda layout: blank_like(dag, layout).qubits,
             lambda instructions, layout: _rebuild(blank_like(dag, layout), instructions),
         )
-        lines = _lines(dag, nodes, exchange, parameters)
+        lines = _lines(dag, nodes, exchange, parameters, self._target)
         result, phase, report = exchange.run(lines, builder)
         self.property_set["regraft"] = report
         if result is not None:
@@ -142,8 +144,10 @@ def _lines(
     nodes: Iterable[DAGOpNode],
     exchange: Exchange[CircuitInstruction],
     parameters: set[ParameterExpression],
+    target: Target | None,
 ) -> Iterator[str]:
-    """The circuit on its way out. The parameters of its gates are added to `parameters`."""
+    """The circuit on its way out. The parameters of its gates are added to `parameters`. A gate
+    that would stay, though the `target` lacks it, goes as its definition."""
     # Each node makes new objects for its qubits, and comparing them is slower than hashing them.
     names = {hash(qubit): exchange.name(qubit) for qubit in dag.qubits}
     if len(names) < dag.num_qubits():
@@ -175,12 +179,29 @@ def _lines(
                     yield f"{gate} {names[hash(a)]},{names[hash(b)]};\n"
                 case qubits:
                     yield gate + exchange.operands(qubits)
+        elif target and node.name not in target and (gates := _unfolded(node.op, node.qargs)):
+            for name, angles, qubits in gates:
+                yield head(name, *map(noted, angles)) + exchange.operands(qubits)
         else:
             yield from _effects(exchange, node.op, node.qargs)
             # The edges include the bits and variables that a condition reads.
             wires = [wire for _, _, wire in dag.edges(node)]
             kept = CircuitInstruction(node.op, node.qargs, node.cargs)
             yield exchange.keep(kept, wires, _coupled(node.op, node.qargs))
+
+
+def _unfolded(
+    operation: Operation, qubits: Sequence[Qubit]
+) -> list[tuple[str, Sequence[Angle], Sequence[Qubit]]]:
+    """The standard gates that a gate is made of, with its phase. There are none if any part of it
+    cannot be opened."""
+    if CircuitInstruction(operation).is_standard_gate() and operation.name in _NAMES:
+        return [(operation.name, operation.params, qubits)]
+    if not isinstance(operation, Gate) or not (parts := _parts(operation)):
+        return []
+    outer = dict(zip(parts[0].qubits, qubits, strict=True))
+    inner = [_unfolded(it.operation, [*map(outer.get, it.qubits)]) for it in parts[0].data]
+    return [("global_phase", [parts[0].global_phase], ()), *chain(*inner)] if all(inner) else []
 
 
 def _effects(
