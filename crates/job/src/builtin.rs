@@ -17,5 +17,5 @@ pub fn checker() -> &'static Arc<Checker> {
 /// A new memory for its search, which knows no rewrite.
 pub fn memory() -> Arc<Memory> {
     static EMPTY: LazyLock<Memory> = LazyLock::new(|| Memory::new(Library::builtin()));
-    Arc::new(EMPTY.blank())
+    Arc::new(EMPTY.fresh())
 }

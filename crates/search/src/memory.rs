@@ -59,7 +59,15 @@ impl Memory {
     }
 
     /// Another for the same library, which knows no rewrite and shares none with this one.
-    pub fn blank(&self) -> Self {
+    pub fn fresh(&self) -> Self {
+        Self {
+            routing_rules: self.routing_rules.clone(),
+            ..self.blank()
+        }
+    }
+
+    /// The same, for a search that does not route.
+    pub(crate) fn blank(&self) -> Self {
         Self::of(
             self.library.clone(),
             self.matcher.clone(),
