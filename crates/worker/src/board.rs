@@ -1,6 +1,6 @@
 //! The jobs that a node has read from the catalogue, and those of their circuits that are open.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -9,6 +9,7 @@ use regraft_job::announcement::{Announcement, Part};
 use regraft_job::clock::{JobClock, is_clients, overdue_reading};
 use regraft_job::protocol::Experience;
 use regraft_node::{Catalogue, Client};
+use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_store::{GroupId, Wire};
 
 use crate::circuit::{CircuitHandle, OpenJob};
@@ -171,9 +172,9 @@ impl Board {
             end_ms: 0,
             is_closed: false,
             recalled: self.recalled.remove(id),
-            ended: HashSet::new(),
+            ended: HashSet::default(),
             open: None,
-            rounds: HashMap::new(),
+            rounds: HashMap::default(),
         });
         let (mut has_news, client_ms) = (false, posting.client_ms);
         for note in notes {
