@@ -67,7 +67,7 @@ impl Memory {
     }
 
     /// The same, for a search that does not route.
-    pub(crate) fn blank(&self) -> Self {
+    pub fn blank(&self) -> Self {
         Self::of(
             self.library.clone(),
             self.matcher.clone(),
