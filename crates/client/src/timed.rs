@@ -35,7 +35,7 @@ use crate::round_follower::{Ending, KnownRoots, LAST_LOOK, RoundFollower};
 use crate::session::Session;
 use crate::subject::Subject;
 use crate::submit::{Submission, count_workers, unsaved};
-use crate::timetable::Timetable;
+use crate::timetable::{Spelling, Timetable, Writing};
 use crate::track::Following;
 
 /// How long a cluster has to show that it is there.
@@ -278,8 +278,8 @@ impl Job {
             let gates = subject.size();
             tracing::debug!(name = subject.name, gates, ?took, "read");
             let demand = self.demand(gates, guessed).await;
-            self.timetable
-                .note_read(guessed, gates, took, demand.pays());
+            let (is_cut, spelling) = (demand.pays(), Spelling::of(subject.original()));
+            (self.timetable).note_read(guessed, gates, took, Writing { is_cut, spelling });
             self.see_through(subject, (rank, demand)).await
         };
         let finished = finished.await;
@@ -475,9 +475,6 @@ impl Job {
         if let Some(local) = &self.local {
             let stock = async || tokio::task::block_in_place(|| local.stock(&library.checker));
             library.is_stocked.get_or_try_init(stock).await?;
-        }
-        if site.library.is_lowered_for_search() {
-            self.timetable.expect_spelling();
         }
         let rewrites = if library.submitted.fetch_add(1, Relaxed) < REWRITE_HOLDERS {
             library.rewrites()

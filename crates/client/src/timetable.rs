@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use regraft_files::Disk;
 use regraft_job::pace::review_lap;
+use regraft_owner::Original;
 use tokio::sync::OnceCell;
 use tokio::time::sleep_until;
 
@@ -22,8 +23,11 @@ use crate::standing::Standing;
 const WRITE_S_PER_GATE: f64 = 0.55e-6;
 /// What is kept back for writing a circuit, as a multiple of the time that reading it took.
 const WRITE_PER_READ: f64 = 3.0;
-/// How many times as long writing takes if a result must be spelt in other gates.
+/// How many times as long writing takes if a result must be spelt in other gates than its input has.
 const SPELLING: f64 = 4.0;
+/// The same for each lowered gate of an input in a device's gates. Its text is as long as its result's,
+/// so the time that it took to read needs no such factor.
+const RESPELLING: f64 = 1.5;
 /// How many cores share the writing of a circuit that is cut into regions, and its last diffs.
 const CUT_WRITE_PIECES: f64 = 2.0;
 const CUT_DRAIN_PIECES: f64 = 16.0;
@@ -94,6 +98,36 @@ const LEMMAS_TIME: Duration = Duration::from_secs(2);
 const SETTLING_SHARE: f64 = 0.5;
 /// How often a wait for the cutoff looks whether that has moved.
 const RECHECK: Duration = Duration::from_millis(250);
+
+/// How a result gets into its library's gates.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Spelling {
+    /// It is searched in them.
+    #[default]
+    None,
+    /// It goes back into the gates of its input.
+    Back,
+    /// Its input was in other gates.
+    Anew,
+}
+
+impl Spelling {
+    pub fn of(input: &Original) -> Self {
+        match input.checker.library().is_lowered_for_search() {
+            false => Self::None,
+            true if input.baseline.is_lowered() => Self::Anew,
+            true => Self::Back,
+        }
+    }
+}
+
+/// What the time to write one result depends on, beside its size.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Writing {
+    /// Whether its circuit is cut into regions.
+    pub is_cut: bool,
+    pub spelling: Spelling,
+}
 
 /// Some amount of work on each circuit.
 #[derive(Clone, Copy, Default)]
@@ -198,19 +232,27 @@ impl Timetable {
     }
 
     /// Takes note that an input with so many `guessed` gates was lowered to so many `gates`, and how long that `took`.
-    pub fn note_read(&self, guessed: u64, gates: usize, took: Duration, is_cut: bool) {
+    pub fn note_read(&self, guessed: u64, gates: usize, took: Duration, writing: Writing) {
         let seconds = took.as_secs_f64().min(MOST_READ_S_PER_GATE * gates as f64);
-        let pieces = if is_cut {
+        let pieces = if writing.is_cut {
             [CUT_WRITE_PIECES, CUT_DRAIN_PIECES]
         } else {
             [1.0; 2]
         };
-        for (read, pieces) in self.read.lock().iter_mut().zip(pieces) {
+        let spelling = match writing.spelling {
+            Spelling::None => (1.0, 1.0),
+            Spelling::Back => (RESPELLING, 1.0),
+            Spelling::Anew => (SPELLING, SPELLING),
+        };
+        if !matches!(writing.spelling, Spelling::None) {
+            let _known_already = self.is_spelt.set(());
+        }
+        let stages = pieces.into_iter().zip([spelling, (1.0, 1.0)]);
+        for (read, (pieces, (per_gate, per_second))) in self.read.lock().iter_mut().zip(stages) {
             read.guessed += guessed as f64;
-            read.gates.add(gates as f64, pieces);
+            read.gates.add(per_gate * gates as f64, pieces);
             // Reading has been shared among cores as well as writing will be.
-            read.seconds
-                .add(seconds, 1f64.max(pieces / CUT_WRITE_PIECES));
+            (read.seconds).add(per_second * seconds, 1f64.max(pieces / CUT_WRITE_PIECES));
         }
     }
 
@@ -221,7 +263,7 @@ impl Timetable {
 
     /// Whether lack of time cannot be why a circuit has no search, by all that is known of the job now.
     pub fn is_ample(&self) -> bool {
-        let [read, _] = *self.read.lock();
+        let [_, read] = *self.read.lock();
         let gates = read.gates.total + (self.guessed.total - read.guessed).max(0.0);
         let trips = (self.round_trip.get()).map_or(Duration::ZERO, |&trip| trip * JOB_TRIPS);
         let lemmas = LEMMAS_TIME * u32::from(self.is_spelt.get().is_some());
@@ -276,7 +318,7 @@ impl Timetable {
     }
 
     /// How long writing all results on `cores` may take, apart from what grows with the job's time, if
-    /// each takes so many `times` as long as a plain one.
+    /// each takes so many `times` as long as is expected.
     fn writing_s(&self, read: Read, cores: usize, times: f64) -> f64 {
         let most_s = MOST_MEASURED_SHARE * self.time.as_secs_f64();
         let seconds = |gates: Load| times * WRITE_S_PER_GATE * gates.on(cores);
@@ -313,11 +355,7 @@ impl Timetable {
         let [for_writing, for_drain] = *self.read.lock();
         let (seconds, writing_s) = (
             self.time.as_secs_f64(),
-            self.writing_s(
-                for_writing,
-                self.cores,
-                self.is_spelt.get().map_or(1.0, |()| SPELLING),
-            ),
+            self.writing_s(for_writing, self.cores, 1.0),
         );
         let write_s = LEAST_S + self.cluster_s / 2.0 + self.write_share * seconds + writing_s;
         let sync_s = self.sync_s();
@@ -374,11 +412,6 @@ impl Timetable {
         self
     }
 
-    /// Keeps time back for spelling the results.
-    pub fn expect_spelling(&self) {
-        let _known_already = self.is_spelt.set(());
-    }
-
     /// How often to look for a better selection.
     pub fn poll(&self) -> Duration {
         (self.time / 60).clamp(Duration::from_millis(50), Duration::from_secs(5))
@@ -400,10 +433,11 @@ pub(crate) mod tests {
         let table = || Timetable::new(Instant::now(), time, &[input(10)], 1, true, false);
         assert!(table().is_ample());
         let (expands, far) = (table(), table());
-        expands.note_read(10, 2_000_000, Duration::ZERO, false);
+        expands.note_read(10, 2_000_000, Duration::ZERO, Writing::default());
         far.note_round_trip(Duration::from_millis(150));
         let spelt = table();
-        spelt.expect_spelling();
+        let (is_cut, spelling) = (false, Spelling::Anew);
+        spelt.note_read(10, 10, Duration::ZERO, Writing { is_cut, spelling });
         assert!(!expands.is_ample() && !far.is_ample() && !spelt.is_ample());
     }
 
@@ -411,7 +445,7 @@ pub(crate) mod tests {
     fn a_large_group_has_time_for_a_lap_of_its_review_after_its_last_diffs() {
         let (gates, time) = (2_000_000, Duration::from_secs(60));
         let table = Timetable::new(Instant::now(), time, &[input(gates)], 16, true, false);
-        table.note_read(gates, gates as usize, Duration::ZERO, false);
+        table.note_read(gates, gates as usize, Duration::ZERO, Writing::default());
         let Moments {
             search_end, cutoff, ..
         } = table.moments();
@@ -424,7 +458,7 @@ pub(crate) mod tests {
     fn a_last_review_has_time_at_half_its_speed() {
         let (gates, time) = (500_000, Duration::from_secs(30));
         let table = Timetable::new(Instant::now(), time, &[input(gates)], 16, true, false);
-        table.note_read(gates, gates as usize, Duration::ZERO, false);
+        table.note_read(gates, gates as usize, Duration::ZERO, Writing::default());
         let moments = table.moments();
         let settled_by = table.settled_by(moments.search_end, moments.cutoff, gates as usize);
         assert!(moments.cutoff - settled_by >= 2 * review_lap(gates as usize));
@@ -495,7 +529,7 @@ pub(crate) mod tests {
                 inputs[0].gates,
                 gates,
                 Duration::from_millis(read_ms),
-                false,
+                Writing::default(),
             );
             (started + time - table.moments().cutoff).as_secs_f64()
         };
@@ -523,11 +557,29 @@ pub(crate) mod tests {
         assert!(quick < 0.5 && uneven == quick && slow > 6.0 && stalled < 7.0);
     }
 
+    #[test]
+    fn only_a_result_in_other_gates_than_its_input_has_much_more_time_to_be_written() {
+        let (started, time) = (Instant::now(), Duration::from_secs(60));
+        let kept_s = |spellings: [Spelling; 2]| {
+            let gates = [2_000_000, 100];
+            let table = Timetable::new(started, time, &gates.map(input), 1, false, false);
+            for (gates, spelling) in gates.into_iter().zip(spellings) {
+                let (took, is_cut) = (Duration::from_nanos(400 * gates), false);
+                table.note_read(gates, gates as usize, took, Writing { is_cut, spelling });
+            }
+            (started + time - table.moments().search_end).as_secs_f64()
+        };
+        let plain_s = kept_s([Spelling::None; 2]);
+        assert!(kept_s([Spelling::Back; 2]) < 1.1 * plain_s);
+        assert!(kept_s([Spelling::None, Spelling::Anew]) < 1.1 * plain_s);
+        assert!(kept_s([Spelling::Anew, Spelling::None]) > 1.5 * plain_s);
+    }
+
     /// What is kept back for writing `inputs` on one core, once one of them has been read.
     fn kept_s(inputs: &[InputFile], guessed: u64, gates: usize) -> f64 {
         let (started, time) = (Instant::now(), Duration::from_secs(1_200));
         let table = Timetable::new(started, time, inputs, 1, false, false);
-        table.note_read(guessed, gates, Duration::ZERO, false);
+        table.note_read(guessed, gates, Duration::ZERO, Writing::default());
         (started + time - table.moments().cutoff).as_secs_f64()
     }
 
