@@ -3,7 +3,7 @@
 //! A step is fused with one that made some of its gates, if either can move to the other's place in
 //! time. What results is a step again, and may be fused further.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use regraft_circuit::{Angle, Circuit, Kind};
 use regraft_rules::{Fusion, Library, MAX_FUSED_GATES, MAX_VARIABLES, RuleIx};
@@ -47,7 +47,15 @@ struct Known {
 /// The fusions of one library.
 pub struct Fuser {
     library: Arc<Library>,
-    known: FxHashMap<Key, Known>,
+    /// By the rules of their two steps.
+    fusions: FxHashMap<[RuleIx; 2], Fusions>,
+}
+
+/// The fusions of one pair of rules. They are learnt when a proof first has that pair.
+#[derive(Default)]
+struct Fusions {
+    lemmas: SmallVec<[RuleIx; 4]>,
+    known: OnceLock<Vec<(Key, Known)>>,
 }
 
 /// The steps so far, by their places in time. One that has been fused into another leaves a gap.
@@ -59,13 +67,32 @@ struct Timeline {
 }
 
 impl Fuser {
-    /// Learns each fusion by replaying its two steps.
+    /// For proofs by the rules of `library`.
     pub fn new(library: Arc<Library>) -> Self {
+        let mut fusions = FxHashMap::<_, Fusions>::default();
+        for rule in library.fusions() {
+            if let Some(steps) = library.lemma(rule).and_then(|it| it.steps[0].as_array()) {
+                let of_pair = fusions.entry(steps.map(|step| step.rule)).or_default();
+                of_pair.lemmas.push(rule);
+            }
+        }
+        Self { library, fusions }
+    }
+
+    fn known(&self, key: &Key) -> Option<&Known> {
+        let fusions = self.fusions.get(&key.0)?;
+        let known = fusions.known.get_or_init(|| self.learn(&fusions.lemmas));
+        Some(&known.iter().rfind(|(other, _)| other == key)?.1)
+    }
+
+    /// Learns each of `fusions` by replaying its two steps.
+    fn learn(&self, fusions: &[RuleIx]) -> Vec<(Key, Known)> {
+        let library = &self.library;
         let values: [Angle; MAX_VARIABLES] =
             std::array::from_fn(|at| Angle::from_turns(1 << (7 * at)));
-        let learn = |rule: RuleIx| {
+        let learn = |&rule: &RuleIx| {
             let [left, right] = library.rule(rule)?.instance(&values);
-            let mut replay = Replay::new(&library, &left, 2);
+            let mut replay = Replay::new(library, &left, 2);
             let first_edges =
                 replay.first_edges(&left, &Vec::from_iter(0..left.gates.len() as u32));
             let mut numbers = Vec::from_iter(0..left.gates.len() as u32);
@@ -85,13 +112,12 @@ impl Fuser {
             let places = [left?, right?];
             Some((key(&first, &second)?, Known { rule, places }))
         };
-        let known = library.fusions().filter_map(learn).collect();
-        Self { library, known }
+        fusions.iter().filter_map(learn).collect()
     }
 
     /// The same rewrite with a shorter proof, if a fusion fits.
     pub fn fuse(&self, rewrite: &Rewrite) -> Option<Rewrite> {
-        (!self.known.is_empty() && rewrite.steps().len() > 1).then_some(())?;
+        (!self.fusions.is_empty() && rewrite.steps().len() > 1).then_some(())?;
         let steps = self.fuse_steps(rewrite.before(), rewrite.steps(), |_| {})?;
         (steps.len() < rewrite.steps().len()).then_some(())?;
         Rewrite::new(rewrite.before().clone(), rewrite.after().clone(), steps).ok()
@@ -154,7 +180,7 @@ impl Fuser {
                 false => first.sides[1].iter().all(is_unused).then_some(now)?,
             };
             let key = key(first, second)?;
-            let known = self.known.get(&key);
+            let known = self.known(&key);
             if known.is_none() {
                 missed(&|| fusion(key, second.gates[0]));
             }
