@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, Pattern, Rule, RuleIx};
+use arrayvec::ArrayVec;
+use regraft_circuit::codec::{Reader, put_bytes, put_varint};
+use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, Pattern, RuleIx};
 use rustc_hash::FxHashSet;
 
 use crate::colour::Colours;
-use crate::kinds::Kinds;
+use crate::kinds::{Energy, Kinds};
 use crate::moves::Move;
 use crate::pair_lemmas::Lemmas;
 use crate::plan::Planner;
@@ -27,18 +29,18 @@ pub struct Matcher {
 /// What makes two moves the same: their left sides, the angles there, and their right sides.
 type Signature = (Vec<Growth>, Vec<AngleExpr>, Vec<Pattern>);
 
+/// The moves so far, and their trie.
+#[derive(Default)]
+struct Draft {
+    moves: Vec<Move>,
+    trie: TrieBuilder,
+}
+
 impl Matcher {
     /// Compiles the rules that are of use to a walk, once each up to commutation.
     pub fn new(library: Arc<Library>) -> Self {
         let colours = Colours::new(&library);
         let kinds = Kinds::new(&library, &colours);
-        let rise = |rule: &Rule| kinds.energy(&rule.right) - kinds.energy(&rule.left);
-        let mut rules: Vec<_> = (library.moves().into_iter())
-            .map(|index| (rise(&library.rules()[index.0 as usize]), index))
-            .collect();
-        // The moves that most tries look for get the first choice of nodes. Long ones can then
-        // follow the short.
-        rules.sort_by_key(|&(rise, index)| (rise, library.rules()[index.0 as usize].left.len()));
         let mut matcher = Self {
             lemmas: Lemmas::find(&library),
             library,
@@ -47,24 +49,69 @@ impl Matcher {
             moves: Vec::new(),
             trie: Trie::default(),
         };
-        let (mut draft, mut seen) = (TrieBuilder::default(), FxHashSet::default());
-        for (rise, index) in rules {
-            if let Some((compiled, signature)) = matcher.compile(index, &draft)
+        let draft = matcher.retrace().unwrap_or_else(|| matcher.plan());
+        (matcher.trie, matcher.moves) = (Trie::new(&draft.trie), draft.moves);
+        matcher
+    }
+
+    fn rise(&self, index: RuleIx) -> Energy {
+        let rule = &self.library.rules()[index.0 as usize];
+        self.kinds.energy(&rule.right) - self.kinds.energy(&rule.left)
+    }
+
+    fn add(&self, draft: &mut Draft, compiled: Move, path: &[Growth]) {
+        let (rise, index) = (self.rise(compiled.rule), draft.moves.len() as u32);
+        draft.trie.insert(path, Leaf { rise, index });
+        draft.moves.push(compiled);
+    }
+
+    fn plan(&self) -> Draft {
+        let (mut moves, rules) = (self.library.moves(), self.library.rules());
+        // The moves that most tries look for get the first choice of nodes. Long ones can then
+        // follow the short.
+        moves.sort_by_cached_key(|&index| (self.rise(index), rules[index.0 as usize].left.len()));
+        let (mut draft, mut seen) = (Draft::default(), FxHashSet::default());
+        for index in moves {
+            if let Some((compiled, signature)) = self.compile(index, &draft.trie)
                 && !seen.contains(&signature)
             {
-                draft.insert(
-                    &signature.0,
-                    Leaf {
-                        rise,
-                        index: matcher.moves.len() as u32,
-                    },
-                );
-                matcher.moves.push(compiled);
+                self.add(&mut draft, compiled, &signature.0);
                 seen.insert(signature);
             }
         }
-        matcher.trie = Trie::new(&draft);
-        matcher
+        draft
+    }
+
+    /// What planning has chosen, for the library's [image](Library::image): each move's rule, and its
+    /// left gates as they are matched, each with the port by which it is found.
+    pub fn match_orders(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        for compiled in &self.moves {
+            let mut order = vec![0; compiled.left.len()];
+            for (gate, &matched) in (0..).zip(&compiled.left) {
+                order[usize::from(matched / 2)] = 2 * gate + matched % 2;
+            }
+            put_varint(&mut out, compiled.rule.0.into());
+            put_bytes(&mut out, &order);
+        }
+        out
+    }
+
+    /// Follows the library's [orders](Matcher::match_orders), if it has any and they fit its rules.
+    fn retrace(&self) -> Option<Draft> {
+        let (mut orders, mut draft) = (Reader::new(self.library.match_orders()), Draft::default());
+        loop {
+            let index = RuleIx(orders.u32().ok()?);
+            let order = orders.bytes().ok().filter(|it| it.len() <= MAX_LEFT)?;
+            let order: ArrayVec<_, MAX_LEFT> = order.iter().map(|it| (it / 2, it % 2)).collect();
+            let left = Trace::new(&self.library.rule(index)?.left, &self.colours);
+            let path = Planner::retrace(&left, |gate| self.kinds.traits(gate), &order)?;
+            let compiled = Move::new(&self.library, &self.kinds, index, &left, &order);
+            self.add(&mut draft, compiled, &path);
+            if orders.is_empty() {
+                return Some(draft);
+            }
+        }
     }
 
     /// The library that was compiled.
@@ -143,5 +190,25 @@ fn renamed(gate: &Pattern, wires: &[u8], variables: &[usize]) -> Pattern {
             coefficients,
             ..gate.angle
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_image_gives_the_planned_trie_and_one_with_wrong_orders_is_planned_anew() {
+        let planned = Matcher::new(Library::builtin());
+        let layout = |it: &Matcher| format!("{:?}", (&it.trie.nodes, &it.trie.probes));
+        let orders = planned.match_orders();
+        let mut wrong = orders.clone();
+        wrong.copy_within(orders.len() - 2..orders.len() - 1, orders.len() - 1);
+        for given in [&orders, &wrong] {
+            let image = Library::builtin().image(given);
+            let matcher = Matcher::new(Library::from_image(&image).unwrap().into());
+            assert_eq!(matcher.retrace().is_some(), *given == orders);
+            assert!(matcher.match_orders() == orders && layout(&matcher) == layout(&planned));
+        }
     }
 }

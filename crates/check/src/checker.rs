@@ -21,8 +21,9 @@ static LARGE_REPLAY: Mutex<()> = Mutex::new(());
 pub struct Checker {
     library: Arc<Library>,
     /// Each is made when a step first names its rule. Most proofs use a few hundred.
-    /// A lemma has a place only once its own steps have been replayed.
-    matchers: Vec<OnceLock<Matcher>>,
+    /// A lemma has a place only once its own steps have been replayed, here or before its library's image
+    /// was made. A false rule of an image gets `None`.
+    matchers: Vec<OnceLock<Option<Matcher>>>,
     /// Why the first lemma without a place has none.
     refusal: Option<Invalid>,
 }
@@ -154,9 +155,9 @@ impl Checker {
     /// A checker of proofs by the listed rules of `library`, and by its lemmas up to the first whose
     /// steps do not hold.
     pub fn new(library: Arc<Library>) -> Self {
-        let listed = library.listed_rules().iter();
+        let placed = library.listed_rules().len().max(library.unproved());
         let mut checker = Self {
-            matchers: listed.map(|_| OnceLock::new()).collect(),
+            matchers: (0..placed).map(|_| OnceLock::new()).collect(),
             library: library.clone(),
             refusal: None,
         };
@@ -264,11 +265,15 @@ impl Checker {
         Step { rule, anchor }: Step,
         watch: &mut impl FnMut(Matched),
     ) -> Result<(), Invalid> {
-        let Some(matcher) = self.matchers.get(rule.0 as usize) else {
+        let compile = || {
+            let is_true = self.library.confirms(rule);
+            is_true.then(|| Matcher::new(&self.library.rules()[rule.0 as usize]))
+        };
+        let place = self.matchers.get(rule.0 as usize);
+        let Some(Some(matcher)) = place.map(|it| it.get_or_init(compile)) else {
             return Err(Invalid::UnlistedRule { step, rule: rule.0 });
         };
         let rule = &self.library.rules()[rule.0 as usize];
-        let matcher = matcher.get_or_init(|| Matcher::new(rule));
         apply(replay, rule, matcher, anchor, watch).map_err(|cause| Invalid::Step { step, cause })
     }
 }

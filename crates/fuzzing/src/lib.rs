@@ -37,6 +37,7 @@ pub const TARGETS: &[Target] = targets![
     text::qasm: qasm_seeds,
     text::angle: angle_seeds,
     text::rules: rules_seeds,
+    text::image: image_seeds,
     text::quartz: quartz_seeds,
     text::lists: lists_seeds,
     bytes::program: program_seeds,

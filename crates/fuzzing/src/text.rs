@@ -9,7 +9,8 @@ use regraft_circuit::{
     Angle, Circuit, Coupling, Frame, GateSet, read_input, read_qasm, write_qasm,
 };
 use regraft_node::parse_hosts;
-use regraft_rules::{Library, import_quartz};
+use regraft_rules::{Library, RuleIx, import_quartz};
+use regraft_search::Memory;
 
 use crate::sample::RULES;
 
@@ -104,10 +105,16 @@ fn assert_sound(library: Library) {
             .id(),
         library.id()
     );
+    assert_confirms_no_false_rule(&library);
+    Checker::new(Arc::new(library));
+}
+
+fn assert_confirms_no_false_rule(library: &Library) {
     let gate_set: &GateSet = library.gate_set();
-    let variables = [3, 5, 7, 11]
+    let variables = [3, 5, 7, 11, 13, 17, 19, 23]
         .map(|factor| Angle::from_turns(0x9e37_79b9_7f4a_7c15_u64.wrapping_pow(factor)));
-    for rule in library.rules() {
+    let rules = (0..).map(RuleIx).zip(library.rules());
+    for (_, rule) in rules.filter(|(index, _)| library.confirms(*index)) {
         let [left, right] = rule.instance(&variables);
         let error = phase_between(gate_set, &left, &right)
             .map(|phase| phase - rule.phase.eval(&variables).radians());
@@ -117,7 +124,28 @@ fn assert_sound(library: Library) {
             rule.display(gate_set)
         );
     }
-    Checker::new(Arc::new(library));
+}
+
+pub fn image_seeds() -> Vec<Vec<u8>> {
+    let fused = "lemmas 1\nfusions 1\nrz(0) 0 -> nothing by 0@0 1@1 |\n";
+    let fused = LIBRARIES[0].with_appendix(fused).expect("it is true");
+    Vec::from_iter(
+        LIBRARIES
+            .iter()
+            .chain([&fused])
+            .map(|it| it.image(&[0, 2, 0, 2])),
+    )
+}
+
+/// A library's image may hold false rules, but confirms none.
+pub fn image(image: &[u8]) -> bool {
+    let load = |library| {
+        assert_confirms_no_false_rule(&library);
+        let library = Arc::new(library);
+        Checker::new(library.listed());
+        Memory::new(library);
+    };
+    Library::from_image(image).map(load).is_ok()
 }
 
 pub fn rules_seeds() -> Vec<Vec<u8>> {

@@ -8,6 +8,7 @@ mod arguments;
 mod commands;
 mod display;
 mod exhaustion;
+mod images;
 mod outlet;
 mod signals;
 mod whole;
@@ -69,6 +70,7 @@ enum Command {
 
 fn main() -> ExitCode {
     allocator::heed_address_limit();
+    images::set_builtin();
     let cli = Cli::parse();
     let filter = EnvFilter::try_from_env("REGRAFT_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
     tracing_subscriber::fmt()

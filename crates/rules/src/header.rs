@@ -7,7 +7,8 @@ use regraft_circuit::{GateSet, Kind, Part};
 use crate::meaning::Meaning;
 use crate::rule::display_side;
 use crate::sound::{phase_between, phase_counting};
-use crate::{MAX_GATES, MAX_WIRES, Pattern, Phase, Rule};
+use crate::text::{MAGIC, VERSION};
+use crate::{MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern, Phase, Rule};
 
 /// The gates that have no direction, and are lowered to gates in both.
 const SWAPS: [&str; 2] = ["swap", "iswap"];
@@ -233,6 +234,16 @@ impl Header {
         Ok(())
     }
 
+    /// The canonical text of a library that lists `rules`.
+    pub fn text(&self, gates: &GateSet, rules: &[Rule]) -> String {
+        let lines = fmt::from_fn(|f| {
+            writeln!(f, "{MAGIC} {VERSION}")?;
+            self.write(gates, f)?;
+            (rules.iter()).try_for_each(|rule| writeln!(f, "{}", rule.display(gates)))
+        });
+        lines.to_string()
+    }
+
     /// Writes the `gate` and `define` lines of a library file.
     pub fn write(&self, gates: &GateSet, out: &mut impl Write) -> fmt::Result {
         for (meaning, cost) in self.meanings.iter().zip(&self.costs) {
@@ -248,20 +259,24 @@ impl Header {
 
 /// The wires of `side` as a bit set.
 fn wires_of(side: &[Pattern]) -> u32 {
-    side.iter()
-        .flat_map(Pattern::wires)
-        .fold(0, |set, &wire| set | 1 << wire)
+    // `Pattern::NO_WIRE` is shifted out.
+    let bit = |wire: u8| 1_u32.unbounded_shl(wire.into());
+    (side.iter()).fold(0, |set, gate| set | bit(gate.wires[0]) | bit(gate.wires[1]))
 }
 
 /// Whether the gates of `side` hang together through shared wires.
 pub(crate) fn is_connected(side: &[Pattern]) -> bool {
     let mut reached = wires_of(&side[..side.len().min(1)]);
+    let all = wires_of(side);
     for _ in 1..MAX_WIRES {
         for own in side.chunks(1).map(wires_of) {
             reached |= if own & reached != 0 { own } else { 0 };
+            if reached == all {
+                return true;
+            }
         }
     }
-    reached == wires_of(side)
+    reached == all
 }
 
 /// Checks what [`Rule`] promises about its sides, and returns the number of wires.
@@ -289,13 +304,12 @@ pub(crate) fn check_shape(left: &[Pattern], right: &[Pattern]) -> Result<u8, Str
 
     let bare = left.iter().filter_map(|gate| gate.angle.as_variable());
     let bound = bare.fold(0u32, |set, variable| set | 1 << variable);
-    let is_bound = |(variable, &times): (usize, &i8)| times == 0 || bound >> variable & 1 == 1;
-    let mut uses = left
-        .iter()
-        .chain(right)
-        .flat_map(|gate| gate.angle.coefficients.iter().enumerate());
+    let mut uses = [0; MAX_VARIABLES];
+    for gate in left.iter().chain(right) {
+        uses = std::array::from_fn(|variable| uses[variable] | gate.angle.coefficients[variable]);
+    }
     require(
-        uses.all(is_bound),
+        (0..MAX_VARIABLES).all(|variable| uses[variable] == 0 || bound >> variable & 1 == 1),
         "uses a variable that never stands alone on its left side",
     )?;
     require(

@@ -7,6 +7,7 @@ mod expr;
 mod fusion;
 mod generate;
 mod header;
+mod image;
 mod import;
 mod lemma;
 mod library;

@@ -9,8 +9,7 @@ use regraft_circuit::{Circuit, GateSet, Kind, Vocabulary};
 
 use crate::header::Header;
 use crate::lemma::Appendix;
-use crate::text::{self, MAGIC, VERSION};
-use crate::{Definition, Lemma, Rule, RuleIx};
+use crate::{Definition, Lemma, Rule, RuleIx, StageOff, text};
 
 /// The most rules in a library.
 pub const MAX_RULES: usize = 1 << 20;
@@ -68,21 +67,26 @@ impl fmt::Display for LibraryId {
 /// A gate set with its costs and definitions, and rules that were all proved true.
 ///
 /// After the listed rules it may carry [lemmas](Lemma). Those are true as well, but whether their
-/// steps come down to the listed rules is for the checker to say.
+/// steps come down to the listed rules is for the checker to say. The rules of an [image](Library::image)
+/// were proved by whoever made it, so the checker [proves them again](Library::confirms).
 pub struct Library {
     pub(crate) header: Header,
     gate_set: GateSet,
     result_gates: GateSet,
     rules: Vec<Rule>,
     pub(crate) appendix: Appendix,
-    text: String,
-    /// How much of `text` comes before the appendix, and the hash of that.
-    listed_text: (usize, LibraryId),
+    /// A library from an image writes it only if it is asked for.
+    text: OnceLock<String>,
+    listed_id: LibraryId,
     id: LibraryId,
     /// [`Library::listed`], if that is another and has been asked for.
     listed: OnceLock<Arc<Library>>,
     /// The rule or lemma for each need, once one has been asked for.
     pub(crate) needs: OnceLock<Vec<Option<RuleIx>>>,
+    pub(crate) stages_off: OnceLock<Vec<StageOff>>,
+    pub(crate) compressed_text: OnceLock<Vec<u8>>,
+    pub(crate) match_orders: Vec<u8>,
+    pub(crate) unproved: usize,
 }
 
 impl Library {
@@ -98,33 +102,54 @@ impl Library {
     }
 
     /// `rules` must have been admitted by `header`.
-    pub(crate) fn assemble(mut header: Header, rules: Vec<Rule>) -> Result<Library, LibraryError> {
+    pub(crate) fn assemble(header: Header, rules: Vec<Rule>) -> Result<Library, LibraryError> {
+        let mut library = Self::of(header, rules, Appendix::default(), None)?;
+        library.set_text(library.header.text(&library.gate_set, &library.rules));
+        library.listed_id = library.id;
+        Ok(library)
+    }
+
+    /// The lemmas of `appendix` are the last of `rules`. Without its own ID and that of its listed rules,
+    /// the library must yet be given its text.
+    pub(crate) fn of(
+        mut header: Header,
+        rules: Vec<Rule>,
+        appendix: Appendix,
+        ids: Option<[LibraryId; 2]>,
+    ) -> Result<Library, LibraryError> {
         if header.meanings.is_empty() {
             return Err(LibraryError::Invalid("the library declares no gate".into()));
         }
-        header.fit(&rules);
-        let gate_set = header.gate_set(false).map_err(LibraryError::Invalid)?;
-        let text = fmt::from_fn(|f| {
-            writeln!(f, "{MAGIC} {VERSION}")?;
-            header.write(&gate_set, f)?;
-            rules
-                .iter()
-                .try_for_each(|rule| writeln!(f, "{}", rule.display(&gate_set)))
-        })
-        .to_string();
-        let id = LibraryId::of(blake3::Hasher::new().update(text.as_bytes()));
+        let (listed, lemmas) = rules.split_at(rules.len() - appendix.lemmas.len());
+        header.fit(listed);
+        let result_gates = header.gate_set(false).map_err(LibraryError::Invalid)?;
+        let mut gate_set = Ok(result_gates.clone());
+        if appendix.is_lowered_for_search || !lemmas.iter().all(|it| header.is_native(it)) {
+            header.name_defined_gates(true);
+            gate_set = header.gate_set(appendix.is_lowered_for_search);
+        }
+        let [id, listed_id] = ids.unwrap_or([LibraryId([0; 16]); 2]);
         Ok(Library {
             header,
-            result_gates: gate_set.clone(),
-            gate_set,
+            gate_set: gate_set.map_err(LibraryError::Invalid)?,
+            result_gates,
             rules,
-            appendix: Appendix::default(),
-            listed_text: (text.len(), id),
-            text,
+            appendix,
+            text: OnceLock::new(),
+            listed_id,
             id,
             listed: OnceLock::new(),
             needs: OnceLock::new(),
+            stages_off: OnceLock::new(),
+            compressed_text: OnceLock::new(),
+            match_orders: Vec::new(),
+            unproved: 0,
         })
+    }
+
+    fn set_text(&mut self, text: String) {
+        self.id = LibraryId::of(blake3::Hasher::new().update(text.as_bytes()));
+        self.text = text.into();
     }
 
     /// The listed rules, followed by `lemmas` in the place of any that this library has.
@@ -133,28 +158,20 @@ impl Library {
         lemmas: Vec<Rule>,
         appendix: Appendix,
     ) -> Result<Library, LibraryError> {
-        let (mut header, mut rules) = (self.header.clone(), self.listed_rules().to_vec());
+        let mut rules = self.listed_rules().to_vec();
+        let listed = rules.len();
         rules.extend(lemmas);
-        match appendix.is_lowered_for_search {
-            true => header.name_defined_gates(true),
-            false => header.fit(&rules),
-        }
-        let gate_set = header.gate_set(appendix.is_lowered_for_search);
-        let gate_set = gate_set.map_err(LibraryError::Invalid)?;
-        let mut text = self.text[..self.listed_text.0].to_owned();
-        appendix.write(&rules[self.listed_rules().len()..], &gate_set, &mut text);
-        Ok(Library {
-            id: LibraryId::of(blake3::Hasher::new().update(text.as_bytes())),
-            header,
-            gate_set,
-            result_gates: self.result_gates.clone(),
-            rules,
-            appendix,
-            text,
-            listed_text: self.listed_text,
-            listed: OnceLock::new(),
-            needs: OnceLock::new(),
-        })
+        let mut library = Self::of(self.header.clone(), rules, appendix, None)?;
+        let mut text = Appendix::split(self.text()).0.to_owned();
+        library.write_appendix(&mut text);
+        library.set_text(text);
+        (library.listed_id, library.unproved) = (self.listed_id, self.unproved.min(listed));
+        Ok(library)
+    }
+
+    fn write_appendix(&self, text: &mut String) {
+        let lemmas = &self.rules[self.listed_rules().len()..];
+        self.appendix.write(lemmas, &self.gate_set, text);
     }
 
     /// The library as its user lists it, with no lemma.
@@ -169,7 +186,7 @@ impl Library {
 
     /// The ID of [`Library::listed`].
     pub fn listed_id(&self) -> LibraryId {
-        self.listed_text.1
+        self.listed_id
     }
 
     /// The rules that are no lemmas. They come first.
@@ -224,7 +241,21 @@ impl Library {
 
     /// The canonical text, which [`Library::parse`] reads back to the same library.
     pub fn text(&self) -> &str {
-        &self.text
+        self.text.get_or_init(|| {
+            let mut text = self.header.text(&self.gate_set, self.listed_rules());
+            self.write_appendix(&mut text);
+            text
+        })
+    }
+
+    /// The same as a zstd frame, as stores hold it.
+    pub fn compressed_text(&self) -> &[u8] {
+        self.compressed_text.get_or_init(|| {
+            let text = zstd::bulk::compress(self.text().as_bytes(), 1);
+            let mut text = text.expect("compression in memory cannot fail");
+            text.shrink_to_fit();
+            text
+        })
     }
 
     /// What identifies this library in proofs and stores.
@@ -241,13 +272,16 @@ impl Library {
         let mut rules = self.listed_rules().len();
         if id != self.listed_id() {
             let mut text = blake3::Hasher::new();
-            let lines = self.text[..self.listed_text.0].split_inclusive('\n');
+            let lines = Appendix::split(self.text()).0.split_inclusive('\n');
             let mut ids = lines.map(|line| LibraryId::of(text.update(line.as_bytes())));
             ids.find(|&other| other == id)?;
             rules = rules.checked_sub(ids.count())?;
         }
         let edition = Self::assemble(self.header.clone(), self.rules[..rules].to_vec());
-        edition.ok().map(Arc::new)
+        Some(Arc::new(Library {
+            unproved: self.unproved.min(rules),
+            ..edition.ok()?
+        }))
     }
 
     /// The gates, their costs, and how other gates are lowered into them.

@@ -1,6 +1,6 @@
 //! What the search needs of a library: named equalities, by the stage that uses them.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use itertools::Itertools;
 use regraft_circuit::{Kind, list_items};
@@ -20,7 +20,9 @@ pub(crate) static NEEDS: LazyLock<Needs> = LazyLock::new(|| {
 #[derive(Default)]
 pub(crate) struct Needs {
     /// Over [`SEARCH_GATES`] and [`SPELLING_GATES`], in that order.
-    pub rules: Vec<Rule>,
+    sides: Vec<Sides>,
+    header: Header,
+    rules: OnceLock<Vec<Rule>>,
     places: FxHashMap<&'static str, usize>,
     pub stages: Vec<Stage>,
     /// The places of the rules that shorten a spelling, each of which helps by itself.
@@ -35,14 +37,19 @@ pub(crate) struct Stage {
 }
 
 impl Needs {
+    /// Each need, proved. A library that has its lemmas can do without.
+    pub fn rules(&self) -> &[Rule] {
+        let prove = |[left, right]: Sides| self.header.admit(left, right).expect("a need is true");
+        (self.rules).get_or_init(|| self.sides.iter().cloned().map(prove).collect())
+    }
+
     fn parse(text: &'static str) -> Result<Self, String> {
-        let mut header = Header::default();
-        for name in SEARCH_GATES.iter().chain(&SPELLING_GATES) {
-            header.declare(name, 0)?;
-        }
         let mut needs = Self::default();
+        for name in SEARCH_GATES.iter().chain(&SPELLING_GATES) {
+            needs.header.declare(name, 0)?;
+        }
         for (line, number) in list_items(text) {
-            let read = needs.read(&header, line.trim());
+            let read = needs.read(line.trim());
             read.map_err(|cause| format!("needs.txt, line {number}: {cause}"))?;
         }
         let spelling = needs
@@ -52,7 +59,7 @@ impl Needs {
         Ok(needs)
     }
 
-    fn read(&mut self, header: &Header, line: &'static str) -> Result<(), String> {
+    fn read(&mut self, line: &'static str) -> Result<(), String> {
         let (name, rest) = line.split_once(": ").ok_or("expected a name and a colon")?;
         if let Some(heading) = name.strip_prefix("stage ") {
             let (name, earlier) = heading.split_once(" after ").unwrap_or((heading, ""));
@@ -66,11 +73,11 @@ impl Needs {
         }
         if rest != "same" {
             let sides = rest.split_once("->").ok_or("expected a rule")?;
-            let [left, right] = text::parse_sides(header, sides.into())?;
-            if self.places.insert(name, self.rules.len()).is_some() {
+            let sides = text::parse_sides(&self.header, sides.into())?;
+            if self.places.insert(name, self.sides.len()).is_some() {
                 return Err("the name is taken".into());
             }
-            self.rules.push(header.admit(left, right)?);
+            self.sides.push(sides);
         }
         let place = *self.places.get(name).ok_or("an unknown name")?;
         let stage = self.stages.last_mut().ok_or("expected a stage")?;
@@ -82,7 +89,7 @@ impl Needs {
 /// The needs of every stage, over the gates of [`crate::sample::HEADER`].
 pub fn needed_rules() -> impl Iterator<Item = &'static Rule> {
     let places = NEEDS.stages.iter().flat_map(|stage| &stage.needs);
-    places.sorted().dedup().map(|&place| &NEEDS.rules[place])
+    places.sorted().dedup().map(|&place| &NEEDS.rules()[place])
 }
 
 /// The kinds that one library has for [`SEARCH_GATES`] and [`SPELLING_GATES`].
@@ -162,14 +169,31 @@ impl Library {
     /// The rule or lemma for each need.
     pub(crate) fn met_needs(&self) -> &[Option<RuleIx>] {
         self.needs.get_or_init(|| {
-            let (kinds, by_sides) = (SearchKinds::of(&self.header), self.by_sides());
-            let find = |need: &Rule| {
-                let [left, right] = kinds.translate([&need.left, &need.right])?;
-                let rule = *by_sides.get(&[&left[..], &right])?;
-                let is_usable = left.iter().chain(&right).all(|it| self.may_hold(it.kind));
-                is_usable.then_some(rule)
+            let kinds = SearchKinds::of(&self.header);
+            let translate = |[left, right]: &Sides| {
+                let sides = kinds.translate([left, right])?;
+                let is_usable = sides.iter().flatten().all(|it| self.may_hold(it.kind));
+                is_usable.then_some(sides)
             };
-            NEEDS.rules.iter().map(find).collect()
+            // Hashing every gate of every rule would take most of a run's start.
+            let outline = |left: &[Pattern], right: &[Pattern]| {
+                (left.len(), right.len(), left.last().copied())
+            };
+            let needs = NEEDS.sides.iter().map(translate).enumerate();
+            let mut alike = FxHashMap::<_, Vec<_>>::default();
+            for (place, sides) in needs.filter_map(|(place, sides)| Some((place, sides?))) {
+                (alike.entry(outline(&sides[0], &sides[1])).or_default()).push((place, sides));
+            }
+            let mut met = vec![None; NEEDS.sides.len()];
+            for (rule, index) in self.unfused_rules().iter().zip(0..) {
+                let needs = alike.get(&outline(&rule.left, &rule.right));
+                for (place, [left, right]) in needs.into_iter().flatten() {
+                    if rule.left == *left && rule.right == *right {
+                        met[*place].get_or_insert(RuleIx(index));
+                    }
+                }
+            }
+            met
         })
     }
 

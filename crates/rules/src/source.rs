@@ -17,6 +17,8 @@ struct Builtin {
     name: &'static str,
     recipe: &'static str,
     text: &'static str,
+    /// Its [image](Library::image), if the program has one.
+    image: OnceLock<&'static [u8]>,
     id: OnceLock<LibraryId>,
     loaded: OnceLock<Arc<Library>>,
     with_lemmas: OnceLock<Arc<Library>>,
@@ -28,6 +30,7 @@ macro_rules! builtin {
             name: $name,
             recipe: include_str!(concat!("../libraries/", $name, ".recipe")),
             text: include_str!(concat!("../libraries/", $name, ".rules")),
+            image: OnceLock::new(),
             id: OnceLock::new(),
             loaded: OnceLock::new(),
             with_lemmas: OnceLock::new(),
@@ -68,8 +71,11 @@ impl Builtin {
     }
 
     fn library_with_lemmas(&self) -> Arc<Library> {
-        let derive = || Arc::new(self.library().with_lemmas());
-        Arc::clone(self.with_lemmas.get_or_init(derive))
+        let load = || match self.image.get() {
+            Some(image) => Library::from_image(image).expect("it was built with the program"),
+            None => self.library().with_lemmas(),
+        };
+        Arc::clone(self.with_lemmas.get_or_init(|| load().into()))
     }
 }
 
@@ -133,6 +139,13 @@ impl Library {
     /// The built-in library for `h`, `x`, `rz` and `cx`, [with lemmas](Library::with_lemmas).
     pub fn builtin() -> Arc<Library> {
         BUILTINS[0].library_with_lemmas()
+    }
+
+    /// Has the built-in library with this name take its lemmas from an [image](Library::image), and not
+    /// derive them.
+    pub fn set_builtin_image(name: &str, image: &'static [u8]) {
+        let builtin = Builtin::named(name.as_ref()).expect("it is built in");
+        builtin.image.get_or_init(|| image);
     }
 
     /// The names of the built-in libraries, the default first.

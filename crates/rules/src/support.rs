@@ -126,7 +126,7 @@ impl<'a> Support<'a> {
             true => support.derive(need, STRANDED_BUDGET),
             false => support.derive(need, NEED_BUDGET),
         };
-        support.needs = NEEDS.rules.iter().map(derive).collect();
+        support.needs = NEEDS.rules().iter().map(derive).collect();
         support
     }
 
@@ -265,6 +265,10 @@ impl Library {
 
     /// The parts of the search that this library's rules and lemmas do not support.
     pub fn stages_off(&self) -> Vec<StageOff> {
+        (self.stages_off.get_or_init(|| self.find_stages_off())).clone()
+    }
+
+    fn find_stages_off(&self) -> Vec<StageOff> {
         let (kinds, by_sides) = (SearchKinds::of(&self.header), self.by_sides());
         let has = |[left, right]: [&[Pattern]; 2]| {
             let sides = kinds.translate([left, right]);
@@ -302,7 +306,7 @@ impl Library {
                 .filter(|&&need| self.met_needs()[need].is_none());
             let unmet: BTreeSet<usize> = unmet.copied().collect();
             let (mut basis, mut others) = (BTreeSet::new(), Vec::new());
-            for need in unmet.iter().map(|&need| &NEEDS.rules[need]) {
+            for need in unmet.iter().map(|&need| &NEEDS.rules()[need]) {
                 let is_need = |[left, right]: &Sides| *left == need.left && *right == need.right;
                 match STORED.sides.iter().position(is_need) {
                     Some(place) => basis.extend(&lacking[place]),

@@ -129,9 +129,7 @@ pub(crate) fn packed(library: &Library) -> Blobs {
     let mut last = LAST.lock().expect("no holder panics");
     last.take_if(|(id, _)| *id != library.id());
     let (_, blobs) = last.get_or_insert_with(|| {
-        let text = zstd::bulk::compress(library.text().as_bytes(), 1);
-        let text = text.expect("compression in memory cannot fail");
-        let blobs = text.chunks(MAX_BLOB_BYTES);
+        let blobs = library.compressed_text().chunks(MAX_BLOB_BYTES);
         let blobs = blobs.map(|blob| (BlobId::of(blob), blob.into()));
         (library.id(), blobs.collect())
     });
