@@ -18,13 +18,13 @@ import re
 import warnings
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass
 from fractions import Fraction
 from functools import cache, lru_cache
 from itertools import permutations
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from tempfile import TemporaryDirectory, mkdtemp
 from typing import Any, Generic, TypeVar
 
 from regraft._api import Options, check_names, optimize_listed, verify
@@ -48,9 +48,29 @@ _TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
 _FACTOR = re.compile(r"([*/]?)([^*/]+)")
 
 
-def pass_options(options: Options) -> Options:
+class PassOptions(Options, total=False):
+    """The options of a pass."""
+
+    proofs: StrPath | None
+    """A folder in which each run leaves a new one, with its input, its result and their proof."""
+
+
+def _for_the_program(options: PassOptions) -> Options:
+    options = options.copy()
+    options.pop("proofs", None)
+    return options
+
+
+def _work_folder(proofs: StrPath | None) -> AbstractContextManager[str]:
+    if proofs is None:
+        return TemporaryDirectory(prefix="regraft-")
+    Path(proofs).mkdir(parents=True, exist_ok=True)
+    return nullcontext(mkdtemp(prefix="regraft-", dir=proofs))
+
+
+def pass_options(options: PassOptions) -> PassOptions:
     """The options with the defaults of a pass, in a form that can be used more than once."""
-    check_names(options)
+    check_names(_for_the_program(options))
     options = options.copy()
     if options.get("time") is None and options.get("tries") is None:
         options["time"] = PASS_SECONDS
@@ -117,7 +137,7 @@ class Exchange(Generic[Operation]):
     def __init__(
         self,
         qubits: Sequence[Hashable],
-        options: Options,
+        options: PassOptions,
         *,
         in_half_turns: bool = False,
         definitions: str = "",
@@ -203,11 +223,11 @@ class Exchange(Generic[Operation]):
         result if the circuit is best left as it is.
         """
         options = self._options
-        with TemporaryDirectory(prefix="regraft-") as folder, ThreadPoolExecutor(1) as checker:
+        with _work_folder(options.get("proofs")) as folder, ThreadPoolExecutor(1) as checker:
             source = Path(folder, "circuit.qasm")
             with _collector_paused():
                 source.write_text(self._text(lines), encoding="utf-8")
-            report = _optimize_once(source, Path(folder, "out"), options)
+            report = _optimize_once(source, Path(folder, "out"), _for_the_program(options))
             if report.unchanged and not names_a_library(options):
                 return None, [], report
             verdict = checker.submit(

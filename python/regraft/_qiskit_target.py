@@ -2,14 +2,14 @@
 
 from qiskit.transpiler import Target
 
-from regraft._api import Options
+from regraft._exchange import PassOptions
 from regraft._program import RegraftError
 
 _ONE_QUBIT = ("rz", "sx", "x")
 _ENTANGLERS = ("cz", "ecr", "cx")
 
 
-def options_for(target: Target) -> Options:
+def options_for(target: Target) -> PassOptions:
     """The library and the map. An operation with an error of 1 marks its pair or qubit as dead."""
     names = set(target.operation_names)
     gate = next((name for name in _ENTANGLERS if name in names), None)

@@ -21,8 +21,7 @@ from pytket.unit_id import Node, Qubit, UnitType
 from sympy import Add, Expr
 
 from regraft import _pytket_graph
-from regraft._api import Options
-from regraft._exchange import Angle, Builder, Exchange, names_a_library, pass_options
+from regraft._exchange import Angle, Builder, Exchange, PassOptions, names_a_library, pass_options
 from regraft._results import Layout
 
 __all__ = ["RegraftPass"]
@@ -66,7 +65,7 @@ gate bridge a,b,c { cx a,b; cx b,c; cx a,b; cx b,c; }
 """
 
 
-def RegraftPass(**options: Unpack[Options]) -> BasePass:
+def RegraftPass(**options: Unpack[PassOptions]) -> BasePass:
     """A pass that cuts the two-qubit gates of a circuit, and checks the proof of the result.
 
     Common gates come back in the gates of the rule library. Every other operation, and any that is
@@ -97,7 +96,7 @@ def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> _Nam
     return dict(zip(circuit.qubits, starts, strict=False))
 
 
-def _optimize(circuit: Circuit, options: Options) -> tuple[Circuit, Layout | None]:
+def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | None]:
     """`circuit` is pytket's copy of the user's circuit, and may be changed."""
     is_placed = any(qubit.reg_name in _DEVICE_REGISTERS for qubit in circuit.qubits)
     if is_placed and options.get("coupling") in (None, "auto"):

@@ -34,8 +34,7 @@ from qiskit.transpiler import (
 )
 from qiskit.transpiler.preset_passmanagers.plugin import PassManagerStagePlugin
 
-from regraft._api import Options
-from regraft._exchange import Angle, Builder, Exchange, names_a_library, pass_options
+from regraft._exchange import Angle, Builder, Exchange, PassOptions, names_a_library, pass_options
 from regraft._program import RegraftError
 from regraft._qiskit_layout import blank_like, record
 from regraft._qiskit_phase import add_phase, as_linear, total
@@ -70,7 +69,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
     The pass leaves its `regraft.CircuitReport` in the property set, under `"regraft"`.
     """
 
-    def __init__(self, target: Target | None = None, **options: Unpack[Options]) -> None:
+    def __init__(self, target: Target | None = None, **options: Unpack[PassOptions]) -> None:
         super().__init__()
         self._target = target
         self._options = pass_options(options if target is None else options_for(target) | options)

@@ -145,6 +145,13 @@ def test_the_plugin_is_a_stage_that_keeps_a_given_layout(given: list[int] | None
     assert given in (None, result.layout.initial_index_layout(filter_ancillas=True))
 
 
+def test_a_pass_can_keep_its_proof(tmp_path: Path) -> None:
+    free = RegraftPass(tries=TRIES, coupling=GRID.get_edges(), layout="free", proofs=tmp_path)
+    free(tangle(0))
+    done, (source,) = free.property_set["regraft"], tmp_path.glob("*/circuit.qasm")
+    assert regraft.verify(source, done.output, done.proof, layout="free").layout == done.layout
+
+
 def knot() -> Circuit:
     circuit = Circuit(4).H(0).CCX(0, 1, 3).SWAP(1, 2).Ry(0.3, 2).CX(2, 3).CX(0, 2).SWAP(0, 1)
     circuit.replace_SWAPs()
