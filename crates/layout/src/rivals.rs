@@ -18,7 +18,7 @@ use crate::pace::Pace;
 /// The share of the allowance that the searches have together.
 const SHARE: f64 = 0.5;
 /// The shares of a search after which its circuit is taken.
-const STOPS: [f64; 2] = [0.2, 1.0];
+const STOPS: [f64; 3] = [0.02, 0.2, 1.0];
 /// A larger circuit is left to the workers.
 const MAX_GATES: usize = 300_000;
 /// A search with more steps is not taken, since its proof might not fit in a column.
@@ -85,7 +85,7 @@ fn search(
     let root = Arc::new(request.input.circuit.clone());
     let mut ledger = Ledger::new(request.checker.clone(), root, None, MemoryShelf::default());
     let mut chosen = Chosen::new(&ledger);
-    let mut searcher = Searcher::new(Arc::new(request.memory.blank()), request.seed);
+    let mut searcher = Searcher::new(Arc::new(request.memory.fresh()), request.seed);
     let gates = chosen.snapshot(&ledger)?;
     let mut tile = searcher.open(Tile { gates }, coupling, Effort::default());
     tile.set_whole(true);
