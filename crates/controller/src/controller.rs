@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use regraft_consensus::{self as consensus, Config, Consensus, Peer, Stamp, Status, Transport};
-use regraft_control::{ClusterEpoch, Heartbeat, Refusal, Settings, State, Version};
+use regraft_control::{ClusterEpoch, Heartbeat, Refusal, Settings, State};
 use regraft_runtime::random::random;
 use regraft_runtime::task::{AbortHandle, spawn};
 use regraft_store::{Disk, Wire};
@@ -13,7 +13,7 @@ use tokio::sync::{oneshot, watch};
 use crate::leader::{self, MAX_REQUEST_BYTES, Term, Waiting, Work};
 use crate::link::Link;
 use crate::machine::Machine;
-use crate::message::{Answer, Error, Orders, Overview, Reply, Request};
+use crate::message::{Answer, Error, Orders, Overview, Position, Recency, Reply, Request};
 
 /// See the module. It stops when this is dropped.
 pub struct Controller {
@@ -99,7 +99,9 @@ impl Controller {
         let work = match request {
             Request::Propose(commands) => Work::Propose(commands),
             Request::Place(groups) => Work::Place(groups),
-            Request::Beat(beat, read) => return self.hear(&term, beat, read).await,
+            Request::Beat(beat, read, recency) => {
+                return self.hear(&term, beat, read, recency).await;
+            }
             Request::Recognise(stamp) => {
                 return self.recognise(stamp).await.map(|()| Answer::Recognised);
             }
@@ -138,15 +140,16 @@ impl Controller {
         is_ours.then_some(()).ok_or(Error::Foreign)
     }
 
-    /// Only a node's first heartbeat to a leader needs the other voters.
+    /// Of the usual ones, only a node's first heartbeat to a leader needs the other voters.
     async fn hear(
         &self,
         term: &Term,
         beat: Heartbeat,
-        read: Option<(Version, Stamp)>,
+        read: Option<Position>,
+        recency: Recency,
     ) -> Result<Answer, Error> {
         match read {
-            Some((version, _)) if version.epoch == term.epoch => {}
+            Some((version, _)) if version.epoch == term.epoch && recency == Recency::Usual => {}
             Some((_, stamp)) => self.recognise(stamp).await?,
             None => self.read(|_| ()).await?,
         }

@@ -19,5 +19,5 @@ mod message;
 pub use controller::Controller;
 pub use link::Link;
 pub use machine::peer_of;
-pub use member::{Member, Position};
-pub use message::{Answer, Error, Orders, Overview, Reply, Request};
+pub use member::Member;
+pub use message::{Answer, Error, Orders, Overview, Position, Recency, Reply, Request};

@@ -3,17 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use regraft_consensus::Stamp;
-use regraft_control::{Applied, Command, Heartbeat, NodeId, Profile, Version};
+use regraft_control::{Applied, Command, Heartbeat, NodeId, Profile};
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use crate::link::{Link, unexpected};
-use crate::message::{Answer, Error, Orders, Request};
+use crate::message::{Answer, Error, Orders, Position, Recency, Request};
 
 const BEAT_GAP: Duration = Duration::from_secs(1);
-
-/// How far a node has followed control. It stores this together with what it has done on that word.
-pub type Position = (Version, Stamp);
 
 /// See the module.
 pub struct Member {
@@ -63,7 +59,7 @@ impl Member {
 
     /// Sends the next heartbeat when it is due, and waits for a leader's answer. After an error the node
     /// is no longer a member: it has been removed or replaced, or its history undone.
-    pub async fn next_orders(&mut self, is_full: bool) -> Result<Orders, Error> {
+    pub async fn next_orders(&mut self, is_full: bool, recency: Recency) -> Result<Orders, Error> {
         self.beats.tick().await;
         let request = Request::Beat(
             Heartbeat {
@@ -71,6 +67,7 @@ impl Member {
                 ..self.beat
             },
             self.position,
+            recency,
         );
         let Answer::Orders(orders) = self.link.ask(&request).await? else {
             return Err(unexpected());

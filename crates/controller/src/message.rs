@@ -8,11 +8,23 @@ use regraft_control::{
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
 
+/// How far a node has followed control. It stores this together with what it has done on that word.
+pub type Position = (Version, Stamp);
+
+/// How recent a node's orders must be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recency {
+    /// No older than its last. A deposed leader may give them.
+    Usual,
+    /// With all that was decided before it asked. Only such orders confirm the seats of a replica that has started.
+    Confirmed,
+}
+
 /// A request. Each is safe to repeat.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// A node is there, and has read up to this version, at this moment of the log.
-    Beat(Heartbeat, Option<(Version, Stamp)>),
+    /// A node is there, and has followed control so far.
+    Beat(Heartbeat, Option<Position>, Recency),
     /// Apply these.
     Propose(Vec<Command>),
     /// Choose nodes for these, and place them.

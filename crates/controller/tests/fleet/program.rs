@@ -11,7 +11,7 @@ use anyhow::Result;
 use futures_util::future::BoxFuture;
 use regraft_consensus::{Peer, Transport};
 use regraft_control::*;
-use regraft_controller::{Controller, Error, Link, Member, Position, peer_of};
+use regraft_controller::{Controller, Error, Link, Member, Position, Recency, peer_of};
 use regraft_runtime::random::random;
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
@@ -111,8 +111,11 @@ pub async fn run(me: usize, folder: PathBuf, exits: Exits) -> Result<()> {
             stores: true,
         };
         let mut member = Member::join(link.clone(), profile, kept.position).await?;
+        let mut recency = Recency::Confirmed;
         loop {
-            let orders = member.next_orders(false).await?;
+            let orders = member
+                .next_orders(false, std::mem::replace(&mut recency, Recency::Usual))
+                .await?;
             let reports = orders
                 .assignment
                 .groups
