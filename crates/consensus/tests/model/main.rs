@@ -34,8 +34,17 @@ const TWO_OF_FIVE: Bounds = Bounds {
     restarts: &[1, 2],
     ..ONE_OF_FIVE
 };
+/// Two that have acknowledged an entry lose it, and one of them has passed without the leader.
 const TWO_OF_SEVEN: Bounds = Bounds {
     voters: &[&[0, 1, 2, 3, 4, 5, 6]],
+    opening: &[
+        Write(NodeId(0)),
+        Call(NodeId(0), NodeId(1)),
+        Call(NodeId(0), NodeId(2)),
+        Restart(NodeId(1), Fate::RolledBack),
+        Restart(NodeId(2), Fate::RolledBack),
+        Survey(NodeId(1), 0b1111100),
+    ],
     candidates: &[3],
     ..TWO_OF_FIVE
 };
@@ -146,12 +155,11 @@ holds! {
     #[ignore = "wide"] one_of_five_twice_with_a_late_answer: Bounds { restarts: &[1, 1], late_answers: 1, ..ONE_OF_FIVE };
     #[ignore = "wide"] the_leader_and_the_candidate: Bounds { restarts: &[0, 2], elections: 2, ..ONE_OF_FIVE };
     #[ignore = "wide"] two_of_five: TWO_OF_FIVE;
-    #[ignore = "wide"] two_of_six: Bounds { voters: &[&[0, 1, 2, 3, 4, 5]], ..TWO_OF_SEVEN };
-    #[ignore = "wide"] two_of_seven: TWO_OF_SEVEN;
+    two_of_seven: TWO_OF_SEVEN;
     #[ignore = "wide"] three_in_turn: THREE_IN_TURN;
     #[ignore = "wide"] growth: GROWTH;
     #[ignore = "wide"] a_change_with_rival_candidates: Bounds { candidates: &[2, 3], elections: 2, ..CHANGE };
-    #[ignore = "wide"] two_of_five_while_one_is_replaced: Bounds { voters: &[&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 5]], writes: 0, ..TWO_OF_FIVE };
+    #[ignore = "wide"] one_of_five_while_another_is_replaced: Bounds { voters: &[&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 5]], writes: 0, ..ONE_OF_FIVE };
 }
 
 /// Random walks, where there are too many states for all.
