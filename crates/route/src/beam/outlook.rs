@@ -134,6 +134,8 @@ pub(super) struct Forecast {
     /// The pull to its goal on a qubit, by how many interactions it has left.
     homeward: Vec<i32>,
     cache: Vec<Pulls>,
+    /// Where each qubit was last put in a list of partners.
+    places: Vec<u16>,
 }
 
 impl Forecast {
@@ -160,6 +162,7 @@ impl Forecast {
                 .map(homeward)
                 .collect(),
             lanes,
+            places: vec![0; task.goals.len()],
             goals: task.goals.clone(),
             cache: std::iter::repeat_with(Pulls::default)
                 .take(
@@ -194,6 +197,7 @@ impl Forecast {
         &self.cache[slot]
     }
 
+    #[inline(never)]
     fn fill(&mut self, slot: usize, progress: &Progress<'_>, qubit: Qubit) {
         let (pulls, lane) = (&mut self.cache[slot], &self.lanes[usize::from(qubit)]);
         let count = progress.count(qubit);
@@ -220,15 +224,13 @@ impl Forecast {
                 continue;
             };
             let weight = weight * i32::from(entry.scale) / UNIT;
-            match pulls
-                .partners
-                .iter_mut()
-                .rev()
-                .take(8)
-                .find(|it| it.0 == entry.partner)
-            {
-                Some((_, sum)) => *sum += weight,
-                None => pulls.partners.push((entry.partner, weight)),
+            let place = &mut self.places[usize::from(entry.partner)];
+            match pulls.partners.get_mut(usize::from(*place)) {
+                Some((partner, sum)) if *partner == entry.partner => *sum += weight,
+                _ => {
+                    *place = pulls.partners.len() as u16;
+                    pulls.partners.push((entry.partner, weight));
+                }
             }
         }
     }
