@@ -5,6 +5,7 @@
 //! that leaves every qubit where the circuit did. A [`Refinement`] goes on from there. Nothing here
 //! proves anything.
 
+mod annealing;
 mod beam;
 mod device;
 mod neighbourhood;

@@ -1,4 +1,4 @@
-//! Refining a route by large neighbourhood search.
+//! Refining a route by [annealing](crate::annealing), and then by large neighbourhood search.
 //!
 //! A few neighbouring moves are routed again by a narrow beam, forwards or backwards, between the
 //! layouts that they had. That beam knows where its qubits must be afterwards, which the first could
@@ -11,6 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use smallvec::SmallVec;
 
+use crate::annealing::{Annealing, LEAST_WORK_A_MOVE};
 use crate::neighbourhood::Neighbourhood;
 use crate::{
     BRIDGE_COST, Beam, Device, Interaction, MERGED_SWAP_COST, Move, Route, SWAP_COST, Site, Task,
@@ -20,10 +21,14 @@ use crate::{
 /// The most sites of a neighbourhood, and its most interactions, lie in these ranges.
 const SITES: Range<usize> = 5..24;
 const INTERACTIONS: Range<usize> = 3..24;
-const WIDTH: usize = 8;
+const WIDTH: usize = 4;
 /// What setting a beam up takes, in its units of work, and the moves that are read in one unit.
 const SETTING_UP: u64 = 200;
 const MOVES_A_UNIT: usize = 32;
+/// The shares of the work for a trial of annealing, and for the longer one that follows unless the
+/// trial adds one part in so many to the swaps' CNOTs. Deep routes on few qubits lose by it.
+const ANNEALING_PERCENTS: [u64; 2] = [8, 72];
+const TOLERATED_PART: u32 = 100;
 
 /// A move, with the sites that it is made on. Those of an interaction are in the order of its qubits.
 #[derive(Clone)]
@@ -51,6 +56,8 @@ pub struct Refinement {
     /// The CNOTs that routing adds.
     cost: u32,
     rng: SmallRng,
+    /// One that is under way, and the work for the next if it does well.
+    annealing: Option<(Annealing, u64)>,
 }
 
 impl Refinement {
@@ -74,6 +81,7 @@ impl Refinement {
             closing,
             cost,
             rng,
+            annealing: None,
         }
     }
 
@@ -104,8 +112,42 @@ impl Refinement {
         }
     }
 
-    /// Tries one neighbourhood, and returns the [work](Beam::work) done.
+    /// Tells it how much [work](Beam::work) it will get, without which it cannot anneal.
+    pub fn plan_for(&mut self, work: u64) {
+        let [trial, long] = ANNEALING_PERCENTS.map(|percent| work * percent / 100);
+        self.annealing = self
+            .annealing(trial, long)
+            .or_else(|| self.annealing(long, 0));
+    }
+
+    /// Does a little more, and returns the [work](Beam::work) done.
     pub fn advance(&mut self) -> u64 {
+        let Some((annealing, next)) = &mut self.annealing else {
+            return self.try_neighbourhood();
+        };
+        let (before, next) = (annealing.work(), *next);
+        let Some(moves) = annealing.advance() else {
+            return annealing.work() - before;
+        };
+        let moves = placed(&self.task, &Route { moves, cnots: 0 });
+        let cost = cost(&self.device, moves.iter().chain(&self.closing));
+        let goes_on = cost <= self.cost + self.cost / TOLERATED_PART;
+        if cost < self.cost {
+            (self.moves, self.cost) = (moves, cost);
+        }
+        self.annealing = self.annealing(if goes_on { next } else { 0 }, 0);
+        self.moves.len() as u64
+    }
+
+    fn annealing(&mut self, work: u64, next: u64) -> Option<(Annealing, u64)> {
+        (work > LEAST_WORK_A_MOVE * self.moves.len() as u64 && !self.moves.is_empty()).then(|| {
+            let moves = Vec::from_iter(self.moves.iter().map(|it| it.0));
+            let (device, seed) = (self.device.clone(), self.rng.random());
+            (Annealing::new(device, &self.task, &moves, work, seed), next)
+        })
+    }
+
+    fn try_neighbourhood(&mut self) -> u64 {
         let first = self.rng.random_range(0..self.moves.len().max(1));
         let (sites, mut left) = (
             self.rng.random_range(SITES),

@@ -201,3 +201,64 @@ fn the_route_that_a_circuit_has_can_be_refined() {
     assert_valid(&device, &task, &refinement.route());
     assert!(refinement.route().cnots < 12, "{:?}", refinement.route());
 }
+
+/// Random CNOTs from the even qubits to the odd, which all commute, and one in `stray` the other way.
+fn mostly_commuting(sites: u32, count: u32, stray: u32, rng: &mut SmallRng) -> Circuit {
+    let pair = |_| {
+        let [even, odd] = [0, 1].map(|parity| 2 * rng.random_range(0..sites / 2) + parity);
+        if rng.random_ratio(1, stray) {
+            (odd, even)
+        } else {
+            (even, odd)
+        }
+    };
+    cnots(sites, (0..count).map(pair))
+}
+
+fn refined(mut refinement: Refinement, mut work: u64, anneals: bool) -> Route {
+    if anneals {
+        refinement.plan_for(work);
+    }
+    while work > 0 {
+        work = work.saturating_sub(refinement.advance());
+    }
+    refinement.route()
+}
+
+#[test]
+fn an_annealed_route_is_valid_no_dearer_and_the_same_each_time() {
+    for seed in 0..60 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let sites = rng.random_range(2..30);
+        let device = grid(sites, rng.random_range(1..6));
+        let circuit = mostly_commuting(sites, seed as u32, rng.random_range(2..20), rng);
+        let mut goals: Vec<Site> = (0..sites as Site).collect();
+        goals.shuffle(rng);
+        let task = Arc::new(Task::new(&circuit, kinds(), goals));
+        let route = search(&device, &task, 1);
+        let [once, again] = [(); 2].map(|()| {
+            let refinement =
+                Refinement::new(device.clone(), task.clone(), &route, seed % 2 == 0, seed);
+            refined(refinement, 30_000, true)
+        });
+        assert_valid(&device, &task, &once);
+        assert!(once.cnots <= route.cnots);
+        assert_eq!(once.moves, again.moves);
+    }
+}
+
+#[test]
+fn annealing_beats_neighbourhoods_alone_at_equal_work() {
+    let mut totals = [0; 2];
+    for seed in 0..4 {
+        let circuit = mostly_commuting(48, 200, 10, &mut SmallRng::seed_from_u64(seed));
+        let task = Arc::new(Task::new(&circuit, kinds(), (0..48).collect()));
+        let device = grid(48, 7);
+        let route = search(&device, &task, 16);
+        for (total, anneals) in totals.iter_mut().zip([false, true]) {
+            let refinement = Refinement::new(device.clone(), task.clone(), &route, true, seed);
+            *total += refined(refinement, 500_000, anneals).cnots;
+        }
+    }
+    assert!(totals[1] < totals[0] * 97 / 100, "{totals:?}");
+}

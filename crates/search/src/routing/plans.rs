@@ -182,7 +182,7 @@ impl Plans {
             circuit: circuit.clone(),
             trail: Trail::empty(circuit.gates.len()),
         });
-        let refinement = Refinement::of_original(
+        let mut refinement = Refinement::of_original(
             device.clone(),
             plan.task.clone(),
             region,
@@ -191,6 +191,7 @@ impl Plans {
         let route = refinement.route();
         let work = (WORK_A_TRY * (allowance.rival_tries + allowance.beam_tries))
             .min(MOST_REFINING_A_MOVE * route.moves.len() as u64);
+        refinement.plan_for(work);
         Some(Self {
             device,
             kinds,
@@ -286,10 +287,10 @@ impl Plans {
             let (device, task) = (self.device.clone(), best.plan.task.clone());
             let work = WORK_A_TRY * beam_tries * REFINING_PERCENT / 100;
             let most = MOST_REFINING_A_MOVE * best.route.moves.len() as u64;
-            (
-                Refinement::new(device, task, &best.route, is_last, searcher.rng.random()),
-                work.min(most),
-            )
+            let mut refinement =
+                Refinement::new(device, task, &best.route, is_last, searcher.rng.random());
+            refinement.plan_for(work.min(most));
+            (refinement, work.min(most))
         });
         let mut work = 0;
         while work < SLICE_WORK.min(*left) {
