@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 use regraft_anneal::Matcher;
@@ -25,7 +25,7 @@ const MAX_NEWS: usize = 256;
 /// A library's matcher and the rewrites found with it so far, in bounded memory.
 pub struct Memory {
     pub(crate) library: Arc<Library>,
-    pub(crate) matcher: Arc<Matcher>,
+    matcher: Arc<OnceLock<Arc<Matcher>>>,
     pub(crate) pass_rules: Arc<PassRules>,
     pub(crate) routing_rules: Option<Arc<RoutingRules>>,
     pub(crate) fuser: Arc<Fuser>,
@@ -46,16 +46,25 @@ struct News {
 impl Memory {
     /// Knows no rewrite yet.
     pub fn new(library: Arc<Library>) -> Self {
-        let (matcher, pass_rules) = (Matcher::new(library.clone()), PassRules::new(&library));
+        let pass_rules = PassRules::new(&library);
         Self {
             routing_rules: RoutingRules::find(&library).map(Arc::new),
             ..Self::of(
                 library.clone(),
-                Arc::new(matcher),
+                Arc::default(),
                 Arc::new(pass_rules),
                 Arc::new(Fuser::new(library)),
             )
         }
+    }
+
+    /// The first call compiles it, which takes longer than a small circuit's first pass.
+    pub fn matcher(&self) -> &Arc<Matcher> {
+        (self.matcher).get_or_init(|| Matcher::new(self.library.clone()).into())
+    }
+
+    pub(crate) fn has_matcher(&self) -> bool {
+        self.matcher.get().is_some()
     }
 
     /// Another for the same library, which knows no rewrite and shares none with this one.
@@ -78,7 +87,7 @@ impl Memory {
 
     fn of(
         library: Arc<Library>,
-        matcher: Arc<Matcher>,
+        matcher: Arc<OnceLock<Arc<Matcher>>>,
         pass_rules: Arc<PassRules>,
         fuser: Arc<Fuser>,
     ) -> Self {

@@ -10,6 +10,7 @@ mod trial;
 mod walk;
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -50,7 +51,7 @@ const SLOW_TILE_GATES: i64 = 30_000;
 /// One thread's means of search.
 pub struct Searcher {
     memory: Arc<Memory>,
-    annealer: Annealer,
+    annealer: LazyCell<Annealer, Box<dyn FnOnce() -> Annealer + Send>>,
     scout: Scout,
     instances: Instances,
     fused: Fused,
@@ -127,8 +128,10 @@ impl Searcher {
     /// Searchers that share a memory should have different seeds.
     pub fn new(memory: Arc<Memory>, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
+        let (shared, walk_seed) = (memory.clone(), rng.random());
+        let annealer = move || Annealer::new(shared.matcher().clone(), walk_seed);
         Self {
-            annealer: Annealer::new(memory.matcher.clone(), rng.random()),
+            annealer: LazyCell::new(Box::new(annealer)),
             scout: Scout::new(seed),
             fused: Fused::new(memory.fuser.clone()),
             memory,
@@ -247,6 +250,9 @@ impl TileSearch {
     /// from here. Returns the tries that it made.
     pub fn improve(&mut self, searcher: &mut Searcher, budget: Budget<'_>) -> u64 {
         self.tally.exhausted = false;
+        // The time may end while the first walk waits for its matcher. Earlier wins are published first.
+        let pauses_for_walks =
+            budget.until.is_some() && !searcher.memory.has_matcher() && !self.may_walk();
         let mut run = Run {
             tile: self,
             searcher,
@@ -254,7 +260,8 @@ impl TileSearch {
         };
         let had_given_way = run.tile.has_given_way;
         let pauses = run.tile.pauses_after_first_pass && !run.tile.has_had_first_pass;
-        let is_paused = |tile: &Self| pauses && tile.has_had_first_pass;
+        let is_paused =
+            |tile: &Self| pauses && tile.has_had_first_pass || pauses_for_walks && tile.may_walk();
         while !run.tile.tally.exhausted
             && !run.meter.is_spent()
             && run.tile.has_given_way == had_given_way

@@ -314,7 +314,11 @@ impl WorkerPool {
         let mut memories = self.memories.lock().await;
         let libraries = self.libraries.clone();
         let _left_to_the_first_job = spawn_blocking(move || libraries.stock(builtin::checker()));
-        let build = || (builtin::checker().clone(), builtin::memory());
+        let build = || {
+            let memory = builtin::memory();
+            memory.matcher();
+            (builtin::checker().clone(), memory)
+        };
         if let Ok(known) = spawn_blocking(build).await {
             memories.insert(known.0.library().id().0, known);
         }

@@ -52,6 +52,12 @@ pub(super) struct Tidying {
 }
 
 impl TileSearch {
+    /// Whether the stages that come before any walk are through.
+    pub(super) fn may_walk(&self) -> bool {
+        self.has_had_first_pass
+            || (self.tidying.as_ref()).is_some_and(|it| it.first_pass.gives_way())
+    }
+
     /// Gives the last of the time to a thorough pass, and to wins that remove only gates without a
     /// cost. A longer search has long been taking those. So many `tries` have passed since the time was told.
     pub(super) fn close_if_due(&mut self, tries: u64) {
