@@ -23,6 +23,19 @@ const MAX_RUN_WINS: u32 = 16_384;
 const GRACE_LEASES: u32 = 2;
 const MAX_GRACE: Duration = Duration::from_secs(3);
 
+/// A search pauses after this part of its circuit's time that is left, so that its wins are published.
+/// Folding, saving and checking them take about as long as finding them did.
+const STRETCH_PART: u32 = 3;
+/// No stretch is cut to less than this part of the job's age, which a long job keeps back at its end.
+const LEAST_STRETCH_PART: u32 = 25;
+const LEAST_STRETCH: Duration = Duration::from_millis(5);
+
+/// The longest search without a harvest, with so much `left` of a job of this `age`.
+fn stretch(left: Duration, age: Duration) -> Duration {
+    let least = LEAST_STRETCH.max(age / LEAST_STRETCH_PART);
+    (left / STRETCH_PART).max(least).min(left)
+}
+
 pub(crate) struct TileRun {
     pub circuit: Arc<CircuitHandle>,
     pub search: TileSearch,
@@ -73,10 +86,12 @@ impl TileRun {
         self.search
             .allow_stay((stay_ms as u64).saturating_mul(TRIES_PER_MS));
         let grace = MAX_GRACE.min(GRACE_LEASES * self.lease);
-        let tries = cpu::tries_in(left.min(time));
+        let age = Duration::from_millis(self.circuit.job.clock.now_ms());
+        let stretch = stretch(left, age).min(time);
+        let tries = cpu::tries_in(stretch);
         let budget = Budget {
             until: tries.is_none().then_some(Deadline {
-                due: (now + left.min(time)).into(),
+                due: (now + stretch).into(),
                 latest: (now + left.min(time + grace)).into(),
             }),
             tries,
@@ -117,5 +132,22 @@ impl TileRun {
             progress,
             holding,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_harvest_holds_little_of_a_search_and_there_are_few_before_it() {
+        for time in [200, 3_000, 1_200_000].map(Duration::from_millis) {
+            let (mut age, mut stretches) = (Duration::ZERO, Vec::new());
+            while age < time {
+                stretches.push(stretch(time - age, age));
+                age = stretches.iter().sum();
+            }
+            assert!(stretches.len() < 12 && stretches[stretches.len() - 1] < time / 20);
+        }
     }
 }
