@@ -66,6 +66,8 @@ const REPORT_S_PER_CIRCUIT: f64 = 100e-6;
 /// Reading that takes longer than this has been waiting for a core, which says little about writing.
 const MOST_READ_S_PER_GATE: f64 = 5e-6;
 const LEAST_S: f64 = 0.03;
+/// The last diffs get that only up to this share of the time. Being late for them costs no result.
+const MOST_LEAST_DRAIN_SHARE: f64 = 0.08;
 /// What is left over when all goes as planned, for a stall of the disk or the machine.
 const SLACK_SHARE: f64 = 0.025;
 const MOST_SLACK_S: f64 = 1.0;
@@ -365,7 +367,7 @@ impl Timetable {
         let one_result_s = ((SYNCS_PER_RESULT + 1.0) * sync_s).min(MOST_SYNCS_SHARE * seconds);
         let files_s = files_s.min(MOST_MEASURED_SHARE * seconds).max(one_result_s);
         let write_s = write_s + files_s + REPORT_TRIPS * self.trip_s();
-        let drain_s = LEAST_S
+        let drain_s = LEAST_S.min(MOST_LEAST_DRAIN_SHARE * seconds)
             + self.cluster_s
             + (SETTLING_TRIPS + CLOSING_TRIPS) * self.trip_s()
             + DRAIN_SHARE * seconds
