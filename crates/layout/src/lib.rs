@@ -56,6 +56,10 @@ impl Request<'_> {
         let (gate_set, pace) = (self.checker.library().gate_set(), Pace::new(allowance));
         Relocation::new(&self.input.frame, None)?;
         let chip = self.pairs.map(|it| Chip::new(it, self)).transpose()?;
+        if let Some(chip) = &chip {
+            // What does not fit is refused before any search.
+            chip.layout(&Itinerary::new(self.input, self.memory, chip)?, &[])?;
+        }
         let rivals = rivals::of(self, &pace)?;
         let unswap = |rival: &rivals::Rival| {
             let (circuit, frame) = (rival.circuit.clone(), self.input.frame.clone());

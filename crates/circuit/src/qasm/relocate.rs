@@ -13,16 +13,17 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use super::alike::declare_alike;
+use super::alike::{declare_alike, defined_gate};
 use super::fences::{apex, statement_number};
 use super::frame::{Frame, Program};
 use super::lexer::{Cursor, Token};
 use super::registers::{Form, Holds, Register};
-use super::{comma_list, is_among, read_qasm_with_phase, words, write_qasm};
+use super::{Version, comma_list, is_among, read_qasm_with_phase, words, write_qasm};
 use crate::{Circuit, Gate, GateSet, Kind, Op};
 
-/// After one of these words, a text may act on qubits that it does not name.
-const OPAQUE_WORDS: &str = "cal def defcal for let pragma";
+/// With one of these words, OpenQASM 3 may act on qubits that it does not name, or stop before they are
+/// in their final places.
+const OPAQUE_WORDS: &str = "cal def defcal end for let pragma";
 /// How much of a statement an error shows.
 const SHOWN_CHARACTERS: usize = 60;
 /// The most that the moved statements of one file may take.
@@ -74,8 +75,6 @@ fn immovable(text: &str) -> Immovable {
 type Qubits<'a> = FxHashMap<&'a str, (u32, &'a Register)>;
 
 fn parse<'a>(text: &'a str, registers: &Qubits) -> Option<Movable<'a>> {
-    let is_opaque = text.starts_with('@') || words(text).any(|it| is_among(OPAQUE_WORDS, it));
-    (!is_opaque).then_some(())?;
     let (mut cursor, mut operands) = (Cursor::new(text), Vec::new());
     while cursor.peek() != Token::End {
         let (token, start, word) = (cursor.peek(), cursor.start(), cursor.take());
@@ -116,15 +115,19 @@ impl<'a> Relocation<'a> {
             registers.insert(&register.name, (first, register));
             first += register.size;
         }
-        let is_tied = |text: &&String| {
-            text.contains('$') || words(text).any(|it| is_among("cal def defcal pragma", it))
+        let is_opaque = |text: &str| {
+            old.version == Version::Three && words(text).any(|it| is_among(OPAQUE_WORDS, it))
         };
+        let is_tied =
+            |text: &&String| text.contains('$') || defined_gate(text).is_none() && is_opaque(text);
         if let Some(text) = old.texts.declarations.iter().find(is_tied) {
             return Err(immovable(text));
         }
         let statements = (old.texts.statements.iter()).map(|text| {
             let is_in_range = |it: &Movable| it.operands.iter().all(|it| it.1.end <= first);
-            (parse(text, &registers).filter(is_in_range)).ok_or_else(|| immovable(text))
+            let parsed = parse(text, &registers).filter(is_in_range);
+            (parsed.filter(|_| !text.starts_with('@') && !is_opaque(text)))
+                .ok_or_else(|| immovable(text))
         });
         let mut frame = old.clone();
         frame.texts.statements.clear();

@@ -196,6 +196,8 @@ fn syndrome_extraction_moves_as_it_is_or_is_refused() {
 fn what_cannot_be_placed_is_refused_with_its_reason() {
     let desk = desk_with("");
     for (body, reason) in [
+        ("qubit[3] q; bit c; if (c) end;", "cannot follow"),
+        ("qubit[3] q; let r = q[0:1];", "cannot follow"),
         ("qubit[7] q; h q;", "the map's pairs have only 6"),
         (
             "qubit[3] q; bit c; if (c) x q;",
