@@ -36,6 +36,8 @@ class Options(TypedDict, total=False):
     With `"free"` a code may lose its distance."""
     cluster: StrPath | None
     """The `cluster.toml` of the cluster to run on."""
+    from_: StrPath | None
+    """The output folder of an earlier job, whose results are the start as far as they hold."""
     rewrites: StrPath | None
     """A file that carries the best rewrites from one run to the next."""
     threads: int | None
@@ -75,7 +77,8 @@ def optimize(
         RegraftError: nothing could be done.
 
     Warns:
-        RuntimeWarning: the time ran out before some input was searched, or some result is stale.
+        RuntimeWarning: the time ran out before some input was searched, some result is stale, or
+            nothing could be carried from some part of `from_`.
     """
     return optimize_listed(inputs, out, options, None)
 

@@ -2,7 +2,9 @@
 
 import json
 import os
+import re
 import subprocess
+import warnings
 from collections.abc import Mapping, Sequence
 from importlib import metadata
 from pathlib import Path
@@ -46,7 +48,7 @@ def _call(
 ) -> str:
     """What a command prints, if it ends with one of `codes`."""
     options = [
-        f"--{name}={os.fspath(value) if isinstance(value, os.PathLike) else value}"
+        f"--{name.rstrip('_')}={os.fspath(value) if isinstance(value, os.PathLike) else value}"
         for name, value in flags.items()
         if value is not None
     ]
@@ -71,4 +73,6 @@ def _call(
     if process.returncode not in codes or (process.returncode and not printed):
         cause = complaint.strip().removeprefix("error: ")
         raise RegraftError(cause or f"the program ended with status {process.returncode}")
+    for message in re.findall("nothing is carried .*", complaint):
+        warnings.warn(message, RuntimeWarning, stacklevel=5)
     return printed

@@ -41,6 +41,8 @@ class CircuitReport:
     proof: Path
     before: Counts
     after: Counts
+    carried: int
+    """The two-qubit gain that came from an earlier result, and not from this search."""
     library: str
     """The name of the built-in rule library that it had, or the ID of another."""
     unchanged: str | None
@@ -71,6 +73,7 @@ class CircuitReport:
             proof=output.with_suffix(".proof"),
             before=Counts.from_json(circuit["before"]),
             after=Counts.from_json(circuit["after"]),
+            carried=circuit["carried"],
             library=circuit["library"],
             unchanged=circuit["unchanged"],
             coupling=circuit["coupling"],

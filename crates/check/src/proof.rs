@@ -5,6 +5,8 @@
 mod bridge;
 mod explain;
 mod format;
+mod history;
+mod input;
 mod layout;
 mod lemmas;
 mod listing;
@@ -20,6 +22,7 @@ mod write;
 
 pub use bridge::{MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, proof_count, proofs_in};
 pub use explain::{explain, explain_lemma};
+pub use history::{History, ids_of, input_of};
 pub use layout::{Layout, Placed, Proved, pack_layout, place, placed_by};
 pub use measurements::MeasurementOrder;
 pub use splice::{Numbered, Numbering, Spliced};

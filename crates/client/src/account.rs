@@ -128,16 +128,20 @@ impl Account {
         (self.groups.entry(Some(group)).or_default()).update(counters, None);
     }
 
-    /// Puts the sums into the `report` of a result that is the graph of `line`.
+    /// Puts the sums into the `report` of a result that is the graph of `line`. What was `carried`
+    /// into a group is no gain of the search.
     pub fn settle(
         mut self,
         line: &Line,
+        carried: Option<(Option<GroupId>, i64)>,
         report: &mut CircuitReport,
     ) -> (Vec<WorkerReport>, Earnings) {
         let chosen: HashMap<_, _> = line.gains().collect();
         for &group in chosen.keys() {
             self.groups.entry(group).or_default();
         }
+        let removed = report.before.two_qubit - report.after.two_qubit;
+        report.carried = carried.map_or(0, |(_, gain)| gain.min(removed).max(0));
         let mut workers = Vec::new();
         for (group, counted) in self.groups {
             let (diffs, stats, effort) = (&mut report.diffs, counted.stats, counted.effort);
@@ -148,7 +152,9 @@ impl Account {
             diffs.folded += effort.folded;
             diffs.reused += effort.reused;
             let gain = chosen.get(&group).copied().unwrap_or(0);
-            report.gain += Tally::gain(&counted.tallies, gain, (counted.best_gain - gain).max(0));
+            let start = carried.filter(|it| it.0 == group).map_or(0, |it| it.1);
+            let behind = (counted.best_gain - gain.max(start)).max(0);
+            report.gain += Tally::gain(&counted.tallies, (gain - start).max(0), behind);
             report.stages.add(&effort.stages);
             if !effort.workers.is_empty() {
                 *report.search_seconds.get_or_insert(0.0) += effort.search_seconds;

@@ -33,6 +33,7 @@ mod seal;
 mod session;
 #[cfg(test)]
 mod simulation;
+mod sources;
 mod standing;
 mod subject;
 mod submit;

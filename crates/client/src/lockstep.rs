@@ -25,6 +25,7 @@ use crate::outcome::{Finished, Outcome, failure};
 use crate::readers::Readers;
 use crate::resources::Resources;
 use crate::session::Session;
+use crate::sources::batches_of;
 use crate::subject::Subject;
 
 /// A lease may publish one diff for each gate of the circuit, and this many more.
@@ -133,6 +134,12 @@ fn see_through(
         spent: 0,
     };
     bench.save(batches)?;
+    if let Some(carried) = subject.take_start() {
+        let gain = carried.gain.two_qubit;
+        bench.save(batches_of(&carried))?;
+        subject.carried.get_or_init(|| (None, gain));
+        session.standing.removed.fetch_add(gain, Relaxed);
+    }
     session.standing.workers.fetch_add(1, Relaxed);
     let stopped = bench.search(session, &subject, tries);
     session.standing.workers.fetch_sub(1, Relaxed);

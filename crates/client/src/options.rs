@@ -111,6 +111,8 @@ pub struct Options {
     pub layout: LayoutChoice,
     /// What keeps a code's distance.
     pub syndromes: Syndromes,
+    /// The output folder of an earlier job, whose results are the start as far as they still hold.
+    pub from: Option<PathBuf>,
     /// The file of rewrites to start from, and to leave the best in.
     pub rewrites: Option<PathBuf>,
     /// Whether to replace cheaper results, and files that are no results.

@@ -45,7 +45,8 @@ impl Finished {
         for (region, counters) in subject.line().regions.iter().zip(counters) {
             account.add(region, counters, resources)?;
         }
-        let (workers, earnings) = account.settle(&subject.best_line(), &mut report);
+        let carried = subject.carried.get().copied();
+        let (workers, earnings) = account.settle(&subject.best_line(), carried, &mut report);
         Ok(Self {
             report,
             workers,

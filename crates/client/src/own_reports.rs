@@ -44,12 +44,12 @@ macro_rules! outlines {
 outlines! {
     StageOff { stage title lacks }
     Totals {
-        two_qubit_written wider_written two_qubit_before two_qubit_after mean_cut_percent proof_bytes
+        two_qubit_written wider_written two_qubit_before two_qubit_after carried mean_cut_percent proof_bytes
     }
     Sample { seconds two_qubit }
     Circuit {
         name library unchanged coupling new_qubit_pairs syndrome_gates search_seconds rounds regions stopped stale kept
-        fault;
+        carried fault;
         written: Written, before: Counts, after: Counts, diffs: Diffs, gain: Gain, proof: Proof,
         layout: Layout, stages: HashMap<String, Stage>
     }

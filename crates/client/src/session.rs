@@ -19,6 +19,7 @@ use crate::memory::{self, Memory};
 use crate::options::{CouplingChoice, LayoutChoice, Options, Place, Syndromes};
 use crate::readers::Readers;
 use crate::resources::Resources;
+use crate::sources::Sources;
 use crate::standing::Standing;
 use crate::subject::Subject;
 
@@ -29,6 +30,7 @@ const REWRITE_CHECKS_PER_TIME: u32 = 3;
 pub(crate) struct Session {
     pub options: Options,
     pub libraries: JobLibraries,
+    pub sources: Sources,
     /// What bounds a batch that is held all at once.
     pub memory: Option<Memory>,
     /// A lone input has none.
@@ -82,6 +84,7 @@ impl Session {
             memory,
             intake,
             resources: Arc::new(resources),
+            sources: Sources::open(&options),
             options,
             libraries,
             standing,
@@ -136,6 +139,8 @@ impl Session {
         {
             self.standing.halt(fault);
         }
+        let start = self.carry_to(subject.destination.clone()).await;
+        *subject.start.lock() = start;
         Ok((subject, took))
     }
 

@@ -1,12 +1,14 @@
 //! One circuit of a client: its checked copy, its place in the output folder and its memory.
 
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use regraft_carry::Carried;
 use regraft_owner::regions::Freshness;
 use regraft_owner::{CheckedCircuit, Original, Pair};
 use regraft_report::{CircuitReport, StopReason};
+use regraft_store::GroupId;
 
 use crate::account::Account;
 use crate::destination::Destination;
@@ -22,6 +24,10 @@ pub(crate) struct Subject {
     /// What has been counted of its regions.
     pub account: Mutex<Account>,
     pub retained: RetainedRegions,
+    /// The diffs to start from, until they are saved.
+    pub start: Mutex<Option<Carried>>,
+    /// The group that holds what was carried from an earlier result, and the two-qubit gain of that.
+    pub carried: OnceLock<(Option<GroupId>, i64)>,
     /// What has been set aside for it.
     pub memory: Option<Share>,
     unwritten: Mutex<Option<Unwritten>>,
@@ -60,8 +66,14 @@ impl Subject {
             destination,
             account: Mutex::default(),
             retained: RetainedRegions::default(),
+            start: Mutex::default(),
+            carried: OnceLock::new(),
             memory: None,
         }
+    }
+
+    pub fn take_start(&self) -> Option<Carried> {
+        self.start.lock().take()
     }
 
     /// Writes the best checked graph so far, with a copy of the proof.

@@ -1,5 +1,7 @@
 //! Saves a circuit in the store: whole, or as its first round.
 
+mod carried;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,10 +15,11 @@ use regraft_job::protocol::WORKERS_READING;
 use regraft_node::{Client, Error, GroupSpec};
 use regraft_owner::regions::{Base, Outcome, Recut, Site, WAITS, pack_home};
 use tokio::sync::Semaphore;
-use tokio::task::block_in_place;
+use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
 
 use crate::round_follower::{KnownRoots, found_regions};
+use crate::sources::batches_of;
 use crate::subject::Subject;
 
 const REFUSED: &str = "the cluster refused the circuit";
@@ -64,7 +67,15 @@ impl Submission<'_> {
             &self.subject.original().searched(),
             self.subject.encoded_frame(),
         );
-        self.save(input, &frame, self.rewrites).await
+        let spec = self.save(input, &frame, self.rewrites).await?;
+        if let Some(carried) = self.subject.take_start() {
+            let (batches, mut saving) = (block_in_place(|| batches_of(&carried)), JoinSet::new());
+            saving.spawn(self.save_carried(&spec, batches.clone()));
+            self.note_carried(&spec, &carried);
+            self.follow_carried(batches).await?;
+            saving.join_all().await.remove(0).context(REFUSED)?;
+        }
+        Ok(spec)
     }
 
     /// Saves and announces the first round after `home`, and returns the circuit's own group.
@@ -82,15 +93,22 @@ impl Submission<'_> {
             *self.symptom = Some(unsaved(&cause));
             sleep(RETRY).await;
         }
-        let outcomes = vec![Some(Outcome {
+        let times = (now_ms, home.end_ms(now_ms));
+        let (opening, outcome) = self.found_opening(&home, &input, now_ms).await.unzip();
+        let outcome = outcome.unwrap_or_else(|| Outcome {
             pick: None,
             circuit: input.clone(),
-        })];
-        let times = (now_ms, home.end_ms(now_ms));
+        });
         let mut frame = self.subject.encoded_frame();
         let recut = block_in_place(|| {
-            let mut recut = Recut::new(home, outcomes, site.library.gate_set(), times);
-            pack_home(&std::mem::take(&mut recut.labels), &mut frame);
+            let base = (opening.clone()).map_or(home, |round| Base::Round(round.into()));
+            let mut recut = Recut::new(base, vec![Some(outcome)], site.library.gate_set(), times);
+            let mut labels = std::mem::take(&mut recut.labels);
+            if let Some(opening) = &opening {
+                labels = vec![0; input.gates.len()];
+                known.insert(opening.part.circuits[0].spec.id, input.clone());
+            }
+            pack_home(&labels, &mut frame);
             recut
         });
         let empty = Arc::new(Circuit::new(input.wires));
@@ -104,6 +122,11 @@ impl Submission<'_> {
         let shared = save_rewrites(&site.client, &holder.spec, self.rewrites).await;
         holder.has_rewrites = !self.rewrites.is_empty() && shared.is_ok();
         *self.symptom = Some("it could not be announced".into());
+        if let Some(mut opening) = opening {
+            opening.home.spec = spec.clone();
+            round.parent = Some(opening.id());
+            site.announce(opening).await?;
+        }
         site.announce(round).await?;
         Ok(spec)
     }

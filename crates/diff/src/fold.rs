@@ -1,10 +1,13 @@
 //! Fold: a chain of steps or diffs collapses into its net effect, with the joined proof.
 
+mod adapt;
+
 use std::collections::BTreeMap;
 
 use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE};
 use regraft_rules::Library;
 
+pub use self::adapt::{Adapted, adapt};
 use crate::canonical::{NONE, canonical, time_order};
 use crate::replay::{Replay, ReplayError};
 use crate::rewrite::{Rewrite, RewriteError, Step};
@@ -186,31 +189,42 @@ fn split(
     wins(&replay, groups, numbers)
 }
 
+/// The effects that change something. `numbers` gives the node of each gate number.
 fn wins(replay: &Replay<'_>, groups: Vec<Group>, numbers: &[u32]) -> Result<Vec<Win>, ReplayError> {
     let mut number_of = vec![NONE; replay.nodes.len()];
     for (number, &node) in numbers.iter().enumerate() {
         number_of[node as usize] = number as u32;
     }
+    let is_idle = |win: &Win| win.rewrite.before() == win.rewrite.after();
+    let effects = effects(replay, groups, number_of);
+    effects
+        .filter(|it| !it.as_ref().is_ok_and(is_idle))
+        .collect()
+}
+
+/// The net effect of each group. `number_of` names the nodes that it makes.
+fn effects(
+    replay: &Replay<'_>,
+    groups: Vec<Group>,
+    number_of: Vec<u32>,
+) -> impl Iterator<Item = Result<Win, ReplayError>> {
     let mut scratch = vec![NONE; replay.nodes.len()];
-    let mut wins = Vec::new();
     let mut ending_at = vec![NONE; replay.edge_count()];
-    for group in groups.iter().filter(|group| !group.is_oversized) {
+    let win = move |group: Group| {
         let (before, stretches) = before_of(replay, &group.consumed, &mut ending_at);
         let after = after_of(replay, &stretches, &mut scratch)?;
         let (spelled_before, spelled_after) = canonical(&before.circuit, &after.circuit);
-        if spelled_before.circuit == spelled_after.circuit {
-            continue;
-        }
         let consumed = before.nodes_at(&spelled_before.origins);
         let made = after.nodes_at(&spelled_after.origins);
         let steps = renumber(replay, &group.steps, &consumed, &mut scratch);
-        wins.push(Win {
+        Ok(Win {
             rewrite: Rewrite::new(spelled_before.circuit, spelled_after.circuit, steps)?,
             consumed,
             made: made.iter().map(|&node| number_of[node as usize]).collect(),
-        });
-    }
-    Ok(wins)
+        })
+    };
+    let groups = groups.into_iter().filter(|group| !group.is_oversized);
+    groups.map(win)
 }
 
 /// One side of a group, and the node behind each of its gates.

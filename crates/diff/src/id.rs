@@ -75,12 +75,35 @@ pub struct GateId {
     pub index: u32,
 }
 
+/// Works out a [`root_id`] from the pieces of a circuit's encoding.
+pub struct RootHasher(blake3::Hasher);
+
+impl RootHasher {
+    /// For a circuit in the gates of `library`.
+    pub fn new(library: LibraryId) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(b"C").update(&library.0);
+        Self(hasher)
+    }
+
+    /// Takes the next piece.
+    pub fn update(&mut self, piece: &[u8]) {
+        self.0.update(piece);
+    }
+
+    /// The ID of the pieces so far.
+    pub fn finish(&self) -> DiffId {
+        DiffId(shorten(self.0.finalize()))
+    }
+}
+
 /// The ID of the input circuit, which makes the first gates.
 pub fn root_id(circuit: &Circuit, library: LibraryId) -> DiffId {
-    let (mut hasher, mut bytes) = (blake3::Hasher::new(), [b"C", &library.0[..]].concat());
+    let (mut hasher, mut bytes) = (RootHasher::new(library), Vec::new());
     circuit.encode_in_pieces(&mut bytes, |bytes| {
         hasher.update(bytes);
         bytes.clear();
     });
-    DiffId(shorten(hasher.update(&bytes).finalize()))
+    hasher.update(&bytes);
+    hasher.finish()
 }

@@ -15,9 +15,9 @@ mod selection;
 mod tile;
 
 pub use diff::{Diff, MAX_PLACEHOLDERS, Placed};
-pub use fold::{Win, fold, fold_steps, fold_whole};
+pub use fold::{Adapted, Win, adapt, fold, fold_steps, fold_whole};
 pub use fuse::Fuser;
-pub use id::{DiffId, GateId, RewriteId, SelectionId, content_hash, root_id};
+pub use id::{DiffId, GateId, RewriteId, RootHasher, SelectionId, content_hash, root_id};
 pub use replay::ReplayError;
 pub use rewrite::{
     MAX_REWRITE_GATES, MAX_REWRITE_STEPS, MAX_REWRITE_WIRES, Rewrite, RewriteError, Step,

@@ -180,6 +180,7 @@ fn run_night(folder: &Path) -> Option<Report> {
         coupling: Default::default(),
         layout: Default::default(),
         syndromes: Default::default(),
+        from: None,
         rewrites: Some(folder.join("rewrites")),
     };
     let standing = Arc::new(Standing::new(Instant::now()));

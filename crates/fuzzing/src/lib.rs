@@ -43,6 +43,7 @@ pub const TARGETS: &[Target] = targets![
     bytes::program: program_seeds,
     bytes::rewrite: rewrite_seeds,
     proofs::proof: proof_seeds,
+    proofs::carry: carry_seeds,
     proofs::verdict: verdict_seeds,
     replica::request: request_seeds,
     replica::response: response_seeds,

@@ -3,12 +3,13 @@
 use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 
+use regraft_carry::Input;
 use regraft_check::{
     Checker, Chosen, Draft, Ledger, Lowered, MemoryShelf, Proved, Routing, bridge_header, explain,
     explain_lemma, judge, pack_layout, verify_circuits, write_proof,
 };
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
-use regraft_circuit::{Angle, Circuit, Directions, Program, read_qasm};
+use regraft_circuit::{Angle, Circuit, Directions, Held, Program, read_qasm};
 use regraft_rules::Library;
 
 use crate::sample::SAMPLE;
@@ -63,6 +64,7 @@ fn map_columns(
             1 => 4,
             2..=4 => 2,
             5 => 5,
+            6 => 1,
             _ => continue,
         };
         put_varint(&mut out, reader.varint().ok()?);
@@ -99,6 +101,46 @@ pub fn proof(bytes: &[u8]) -> bool {
         assert!(verify_circuits(checker, input, &wrong, proof, None).is_err());
         let explained = explain(checker, input, proof, 1, |wire| wire.to_string());
         verify_circuits(checker, input, &SAMPLE.output, proof, None).is_ok() && explained.is_ok()
+    })
+}
+
+pub fn carry_seeds() -> Vec<Vec<u8>> {
+    let (ledger, mut proof) = (&SAMPLE.ledger, Vec::new());
+    let mut draft = Draft::new(SAMPLE.checker.library().clone(), ledger.root_id());
+    draft
+        .copy_input(ledger.root())
+        .expect("the sample is small");
+    (draft.finish(ledger, &SAMPLE.chosen, &mut proof)).expect("the sample is valid");
+    vec![unpacked(&proof), proof]
+}
+
+/// A replica accepts whatever is carried to the same circuit on other qubits.
+pub fn carry(bytes: &[u8]) -> bool {
+    let (checker, mut circuit) = (&SAMPLE.checker, Circuit::clone(SAMPLE.ledger.root()));
+    for gate in &mut circuit.gates {
+        *gate = gate.map_wires(|wire| circuit.wires - 1 - wire);
+    }
+    let input = Input {
+        checker,
+        circuit: &circuit,
+        held: &Held::default(),
+        coupling: None,
+    };
+    either_way(bytes, |proof| {
+        let Ok(Some(carried)) = regraft_carry::carry(proof, input, || true) else {
+            return false;
+        };
+        let root = Arc::new(circuit.clone());
+        let mut ledger = Ledger::new(checker.clone(), root, None, MemoryShelf::default());
+        for placed in &carried.diffs {
+            let checked = checker
+                .check(placed.rewrite.clone())
+                .expect("a true rewrite");
+            ledger.add_checked(&checked).expect("a rewrite that fits");
+            ledger.add_diff(&placed.diff).expect("a diff that matches");
+        }
+        (Chosen::new(&ledger).switch(&ledger, [], &carried.selections)).expect("valid selections");
+        true
     })
 }
 

@@ -358,6 +358,7 @@ impl CheckedCircuit {
                 chosen,
                 ..DiffCounts::default()
             },
+            carried: 0,
             gain: GainCounts::default(),
             proof,
             search_seconds: None,

@@ -25,8 +25,10 @@ impl ProofWriter {
     pub fn new(target: Arc<dyn Target>, waiting_bytes: usize) -> Self {
         let place = target.clone();
         let begin = move || {
-            let draft = place.original().draft();
-            Mutex::new(Ok((draft, Staged::new(place.proof_path()))))
+            let mut draft = place.original().draft();
+            let copied = draft.copy_input(&place.original().circuit());
+            let file = Staged::new(place.proof_path());
+            Mutex::new(copied.map(|()| (draft, file)).map_err(Into::into))
         };
         Self {
             proof: LazyLock::new(Box::new(begin)),
@@ -35,7 +37,7 @@ impl ProofWriter {
         }
     }
 
-    /// Hashes the input, unless that has been done.
+    /// Hashes and packs the input, unless that has been done.
     pub fn begin(&self) {
         LazyLock::force(&self.proof);
     }

@@ -47,6 +47,8 @@ enum Command {
     Verify(commands::verify::Args),
     /// Print the steps of one diff of a proof
     Explain(commands::explain::Args),
+    /// List what got better or worse between two output folders. Exits with 1 if any circuit is worse or missing
+    Compare(commands::compare::Args),
     /// Write the best results of a job on a cluster
     Fetch(commands::fetch::Args),
     /// Set up, start or stop a cluster
@@ -83,6 +85,7 @@ fn main() -> ExitCode {
         Command::Optimize(args) => commands::optimize::run(args),
         Command::Verify(args) => commands::verify::run(args),
         Command::Explain(args) => start_pool().and_then(|()| commands::explain::run(args)),
+        Command::Compare(args) => commands::compare::run(args),
         Command::Fetch(args) => start_pool().and_then(|()| commands::fetch::run(args)),
         Command::Cluster(args) => commands::cluster::run(args),
         Command::Node(args) => start_pool().and_then(|()| commands::node::run(args)),

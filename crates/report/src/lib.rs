@@ -11,6 +11,7 @@ use regraft_circuit::{Circuit, Cost, Coupling, Directions, GateSet, NonClifford,
 pub use regraft_job::protocol::GainCounts;
 use regraft_rules::{Library, StageOff};
 use serde::Serialize;
+pub use words::grouped;
 
 /// The version of the report's layout.
 pub const REPORT_VERSION: u32 = 1;
@@ -65,6 +66,8 @@ pub struct Totals {
     pub two_qubit_before: i64,
     /// Two-qubit gates in the results.
     pub two_qubit_after: i64,
+    /// The sum of [`CircuitReport::carried`].
+    pub carried: i64,
     /// The mean over circuits of the share of two-qubit gates removed, in percent.
     pub mean_cut_percent: f64,
     /// The size of all proofs.
@@ -178,6 +181,8 @@ pub struct CircuitReport {
     pub layout: Option<regraft_check::Layout>,
     /// The two-qubit gates that were left in their order because they extract syndromes.
     pub syndrome_gates: u64,
+    /// The two-qubit gates that were removed by diffs of an earlier result, and not by this search.
+    pub carried: i64,
     /// What became of the diffs.
     pub diffs: DiffCounts,
     /// What became of their gain.
@@ -318,6 +323,7 @@ impl Totals {
                 .map(|circuit| circuit.before.two_qubit)
                 .sum(),
             two_qubit_after: circuits.iter().map(|circuit| circuit.after.two_qubit).sum(),
+            carried: circuits.iter().map(|circuit| circuit.carried).sum(),
             mean_cut_percent: sum / cuts.count().max(1) as f64,
             proof_bytes: circuits.iter().map(|circuit| circuit.proof.bytes).sum(),
         }

@@ -86,6 +86,7 @@ impl Report {
     pub fn remarks(&self) -> Vec<String> {
         let is_batch = self.circuits.len() > 1;
         let remarks = [
+            self.carried(),
             self.naming("more two-qubit gates than were written", |circuit| {
                 is_batch && !self.is_weighted && circuit.rose()
             }),
@@ -115,6 +116,18 @@ impl Report {
             ),
         ];
         remarks.into_iter().flatten().collect()
+    }
+
+    /// How much of the gain is an earlier job's, if any is.
+    fn carried(&self) -> Option<String> {
+        let found = |it: &CircuitReport| it.before.two_qubit - it.after.two_qubit - it.carried;
+        let found: i64 = self.circuits.iter().map(|it| found(it).max(0)).sum();
+        let what = format!(
+            "{} of the gain is carried from earlier results, and {} is new; carried for",
+            grouped(self.totals.carried),
+            grouped(found)
+        );
+        self.naming(&what, |circuit| circuit.carried > 0)
     }
 
     fn naming(&self, what: &str, is_so: impl Fn(&CircuitReport) -> bool) -> Option<String> {

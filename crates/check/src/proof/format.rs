@@ -33,6 +33,7 @@ const DIFFS: u8 = 2;
 pub(super) const LEMMAS: u8 = 3;
 pub(super) const SPELLING: u8 = 4;
 pub(super) const LAYOUT: u8 = 5;
+pub(super) const INPUT: u8 = 6;
 const END: u8 = 0;
 
 const OVERSIZED: DecodeError = DecodeError::Invalid("a rewrite over its size limit");
@@ -129,6 +130,8 @@ pub(super) struct ProofFile<'a> {
     pub lemmas: Option<Lemmas>,
     /// Columns: rules; anchors.
     pub spelling: Vec<Block<'a, 2>>,
+    /// The pieces of a copy of the input, if there is one.
+    pub input: Vec<Block<'a, 1>>,
     pub layout: Option<LayoutBlock<'a>>,
 }
 
@@ -141,7 +144,7 @@ impl<'a> ProofFile<'a> {
         }
         let (library, root) = (LibraryId(reader.array()?), DiffId(reader.array()?));
         let (mut rewrites, mut diffs, mut lemmas) = (Vec::new(), Vec::new(), None);
-        let (mut spelling, mut layout) = (Vec::new(), None);
+        let (mut spelling, mut layout, mut input) = (Vec::new(), None, Vec::new());
         loop {
             match reader.byte()? {
                 REWRITES => rewrites.push(Block::read(&mut reader, &rewrites)?),
@@ -154,6 +157,9 @@ impl<'a> ProofFile<'a> {
                 }
                 LAYOUT if version >= VERSION_WITH_ORDER && layout.is_none() => {
                     layout = Some(Block::read(&mut reader, &[])?)
+                }
+                INPUT if version > VERSION_WITHOUT_LEMMAS => {
+                    input.push(Block::read(&mut reader, &input)?)
                 }
                 END => break,
                 _ => return Err(DecodeError::Invalid("an unknown kind of block").into()),
@@ -173,6 +179,7 @@ impl<'a> ProofFile<'a> {
             lemmas,
             spelling,
             layout,
+            input,
         })
     }
 

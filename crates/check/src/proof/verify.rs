@@ -101,6 +101,7 @@ pub(super) fn open<'a>(
     if !well_formed || file.root != root_id(input, file.library) {
         return Err(ProofError::OtherInput);
     }
+    file.check_input(|_| Ok(()))?;
     Ok((file, own))
 }
 

@@ -75,6 +75,8 @@ pub struct Draft {
 struct Written {
     library: Arc<Library>,
     input: DiffId,
+    /// The blocks of a copy of the input, until they are written.
+    copy: Vec<u8>,
     bytes: u64,
     steps: u64,
     /// The summary counts the uses of the rules that gain more than this.
@@ -97,6 +99,7 @@ impl Draft {
             written: Written {
                 library,
                 input,
+                copy: Vec::new(),
                 bytes: 0,
                 steps: 0,
                 least_gain: Cost::ZERO,
@@ -109,6 +112,12 @@ impl Draft {
     /// Says that its input is what this `block` of layout makes of the user's.
     pub fn set_layout(&mut self, block: &Arc<[u8]>) {
         self.layout = block.clone();
+    }
+
+    /// Gives the proof a copy of its `input`, by which a later job can carry the diffs to another.
+    pub fn copy_input(&mut self, input: &Circuit) -> io::Result<()> {
+        self.written.copy = super::input::pack_input(input)?;
+        Ok(())
     }
 
     /// Takes a rewrite that is new to a ledger, which then needs only its outline.
@@ -247,6 +256,8 @@ impl Written {
         if self.bytes == 0 {
             self.emit(&format::header(library, self.input), out)?;
         }
+        let copy = std::mem::take(&mut self.copy);
+        self.emit(&copy, out)?;
         let (mut blocks, mut bytes) = (Vec::<Vec<&Rewrite>>::new(), 0);
         for rewrite in rewrites {
             match blocks.last_mut().filter(|_| bytes < BLOCK_BYTES) {

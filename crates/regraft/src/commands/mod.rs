@@ -2,6 +2,7 @@
 
 mod advice;
 pub mod cluster;
+pub mod compare;
 pub mod explain;
 pub mod fetch;
 pub mod generate;

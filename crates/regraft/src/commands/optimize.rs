@@ -67,13 +67,17 @@ pub struct Args {
     /// optimised like any others, and a code may lose its distance
     #[arg(long, value_name = "keep|free", default_value = "keep", value_parser = syndromes_parser())]
     syndromes: Syndromes,
+    /// Go on from the results in this earlier output folder, as far as they hold for the new inputs.
+    /// Circuits are matched by content
+    #[arg(long, value_name = "DIR")]
+    from: Option<PathBuf>,
     /// Start from the rewrites in this file, and leave the best ones there for the next run
     #[arg(long, value_name = "FILE")]
     rewrites: Option<PathBuf>,
     /// Cut each circuit into this many regions; 1 leaves it whole [default: where that pays]
     #[arg(long, value_name = "N", conflicts_with = "tries", value_parser = clap::value_parser!(u32).range(1..=1024))]
     regions: Option<u32>,
-    /// Replace what is in DIR, even a cheaper result or a file that regraft did not write
+    /// Replace what is in DIR, even a cheaper result or a file that regraft did not write, and do not go on from it
     #[arg(long)]
     force: bool,
     /// Print the report as JSON instead of a summary
@@ -215,6 +219,7 @@ fn load(args: Args, builtin: Option<RulesChoice>, threads: usize) -> anyhow::Res
         coupling: read_coupling(&args.coupling)?,
         layout: args.layout,
         syndromes: args.syndromes,
+        from: args.from,
         rewrites: args.rewrites,
         force: args.force,
         regions: args.regions,

@@ -26,7 +26,12 @@ fn verdict_after(desk: &Desk, change: impl Fn(&mut u64, &mut Vec<u8>, &mut Vec<u
     while let tag @ 1.. = reader.byte().unwrap() {
         let mut count = reader.varint().unwrap();
         let column = |_| zstd::decode_all(reader.bytes().unwrap()).unwrap();
-        let mut columns = Vec::from_iter((0..if tag == 1 { 4 } else { 2 }).map(column));
+        let width = match tag {
+            1 => 4,
+            6 => 1,
+            _ => 2,
+        };
+        let mut columns = Vec::from_iter((0..width).map(column));
         if let (LEMMAS, [numbers, text]) = (tag, &mut columns[..]) {
             change(&mut count, numbers, text);
         }

@@ -24,6 +24,7 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         coupling: Pairs::All,
         new_qubit_pairs: 0,
         layout: None,
+        carried: 0,
         syndrome_gates: 0,
         diffs: Default::default(),
         gain: Default::default(),

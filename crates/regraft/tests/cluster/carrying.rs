@@ -1,0 +1,41 @@
+//! What is carried from an earlier result is saved like any other gain.
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, regraft, succeed};
+
+#[test]
+fn a_job_and_its_fetch_have_the_carried_gain_whether_or_not_the_circuit_is_cut() {
+    let cluster = Cluster::searching(5);
+    let (input, old) = (cluster.path("a.qasm"), cluster.path("old"));
+    succeed(
+        regraft()
+            .args(["generate", "--gates=6000", "--out"])
+            .arg(&input),
+    );
+    let report = |command: &mut std::process::Command, out: &std::path::Path| {
+        let run = succeed(command.args(["--json", "--out"]).arg(out));
+        let files = ["a.qasm", "a.proof"].map(|it| out.join(it));
+        succeed(regraft().arg("verify").arg(&input).args(files));
+        serde_json::from_slice::<Value>(&run.stdout).unwrap()
+    };
+    let gain = |report: &Value| {
+        let total = |name: &str| report["totals"][name].as_i64().unwrap();
+        total("two_qubit_before") - total("two_qubit_after")
+    };
+    let first = report(regraft().args(["optimize", "--tries=3M"]).arg(&input), &old);
+    let (mut from, mut earlier) = (old, gain(&first));
+    for regions in ["3", "1"] {
+        let mut job = cluster.command(&["optimize", "--time=8s", "--regions", regions]);
+        let out = cluster.path(&format!("new-{regions}"));
+        let job = report(job.arg(&input).arg("--from").arg(&from), &out);
+        assert_eq!(job["totals"]["carried"], earlier, "{regions}");
+        from = cluster.path(&format!("fetched-{regions}"));
+        let fetched = report(
+            &mut cluster.command(&["fetch", job["job"].as_str().unwrap()]),
+            &from,
+        );
+        earlier = gain(&fetched);
+        assert!(earlier >= gain(&job), "{regions}");
+    }
+}

@@ -1,0 +1,275 @@
+//! `--from` and `compare`: a job goes on from an earlier one.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Desk, HEADER, assert_success, stderr};
+
+/// Optimises `name`.qasm into `out` and verifies it. Returns its report and the warnings.
+#[track_caller]
+fn night(desk: &Desk, name: &str, out: &str, options: &str) -> (Value, String) {
+    let line = format!("optimize {name}.qasm --out {out} --threads 2 {options}");
+    let run = desk.run(&line);
+    assert_success(&line, &run);
+    desk.succeed(&format!(
+        "verify {name}.qasm {out}/{name}.qasm {out}/{name}.proof"
+    ));
+    (desk.report(out)["circuits"][0].clone(), stderr(&run))
+}
+
+fn gain(report: &Value) -> i64 {
+    let count = |side: &str| report[side]["two_qubit"].as_i64().unwrap();
+    count("before") - count("after")
+}
+
+/// Leaves the results of two circuits in `old`, and deletes the inputs. Returns one's text and gain.
+fn last_night(desk: &Desk, family: &str) -> (String, i64) {
+    fs::create_dir(desk.path("in")).unwrap();
+    for (name, seed) in [("a", 1), ("b", 2)] {
+        let shape = format!("--family {family} --gates 3000 --qubits 12 --seed {seed}");
+        desk.succeed(&format!("generate --out in/{name}.qasm {shape}"));
+    }
+    desk.succeed("optimize in --out old --tries 2M");
+    let text = desk.read("in/a.qasm");
+    fs::remove_dir_all(desk.path("in")).unwrap();
+    (text, gain(&desk.report("old")["circuits"][0]))
+}
+
+/// What is carried to `text`, under the name of last night's other circuit.
+#[track_caller]
+fn carried(desk: &Desk, text: &str) -> i64 {
+    desk.write("b.qasm", text);
+    let (report, said) = night(desk, "b", "new", "--from old --tries 1 --force");
+    assert!(!said.contains("nothing is carried"), "{said}");
+    report["carried"].as_i64().unwrap()
+}
+
+/// The same circuit on other qubits, with each gate as early as it can be.
+fn shuffled(text: &str) -> String {
+    let (mut lines, mut depths) = (Vec::new(), [0; 12]);
+    for line in text.lines().skip(3) {
+        let (gate, operands) = line.rsplit_once(' ').unwrap();
+        let numbers = operands.split(['[', ']']).flat_map(str::parse::<usize>);
+        let qubits = Vec::from_iter(numbers.map(|qubit| (5 * qubit + 3) % 12));
+        let depth = 1 + qubits.iter().map(|&it| depths[it]).max().unwrap();
+        qubits.iter().for_each(|&it| depths[it] = depth);
+        let operands = Vec::from_iter(qubits.iter().map(|it| format!("q[{it}]"))).join(",");
+        lines.push((depth, format!("{gate} {operands};\n")));
+    }
+    lines.sort();
+    let header = text.split_inclusive('\n').take(3);
+    header.chain(lines.iter().map(|it| &*it.1)).collect()
+}
+
+#[test]
+fn all_the_gain_is_carried_to_a_circuit_that_is_renamed_renumbered_or_reordered() {
+    for family in ["mixed", "routed"] {
+        let desk = Desk::new();
+        let (text, gain) = last_night(&desk, family);
+        assert!(gain > 100);
+        assert_eq!(carried(&desk, &text), gain, "{family}");
+        assert_eq!(carried(&desk, &shuffled(&text)), gain, "{family}");
+    }
+}
+
+#[test]
+fn all_the_gain_is_carried_to_new_angles() {
+    let desk = Desk::new();
+    let (text, gain) = last_night(&desk, "pauli");
+    let turned = text.replace("(0.", "(1.7").replace("(-0.", "(-1.7");
+    assert!(gain > 100 && turned != text);
+    assert_eq!(carried(&desk, &turned), gain);
+    assert_eq!(carried(&desk, &shuffled(&turned)), gain);
+}
+
+#[test]
+fn most_of_the_gain_is_carried_past_an_edit() {
+    let desk = Desk::new();
+    let (text, gain) = last_night(&desk, "arithmetic");
+    let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+    lines.splice(1500..1505, ["h q[3];\n", "cx q[3],q[9];\n"]);
+    for edited in [lines.concat(), shuffled(&lines.concat())] {
+        let carried = carried(&desk, &edited);
+        assert!(4 * carried > 3 * gain, "{carried} of {gain}");
+    }
+}
+
+#[test]
+fn a_rewrite_that_needed_equal_angles_is_not_carried_when_they_differ() {
+    let desk = Desk::new();
+    let text = |a: &str, b: &str| {
+        let rest = "cx q[2],q[3];\n".repeat(8);
+        let pair = |angle: &str| format!("cx q[0],q[1];\nrz({angle}) q[1];\ncx q[0],q[1];\n");
+        format!("{HEADER}{}{}{rest}", pair(a), pair(b))
+    };
+    desk.write("a.qasm", &text("0.3", "-0.3"));
+    assert_eq!(gain(&night(&desk, "a", "old", "--tries 100k").0), 12);
+    assert_eq!(carried(&desk, &text("0.4", "-0.4")), 12);
+    assert!((8..=10).contains(&carried(&desk, &text("0.3", "-0.4"))));
+}
+
+#[test]
+fn a_damaged_foreign_or_missing_source_gives_a_message_and_a_cold_start() {
+    let desk = Desk::new();
+    desk.succeed("generate --out a.qasm --gates 500");
+    night(&desk, "a", "cold", "--tries 100k");
+    night(&desk, "a", "foreign", "--tries 100k --rules rz-sx-x-cz");
+    let proof = fs::read(desk.path("cold/a.proof")).unwrap();
+    let mut zeroed = proof.clone();
+    zeroed[proof.len() / 2..][..64].fill(0);
+    let cut = &proof[..proof.len() - 9];
+    for (folder, bytes) in [("cut", cut), ("zeroed", &zeroed), ("text", b"hello")] {
+        fs::create_dir(desk.path(folder)).unwrap();
+        fs::write(desk.path(folder).join("a.proof"), bytes).unwrap();
+    }
+    fs::create_dir(desk.path("empty")).unwrap();
+    for source in [
+        "cut", "zeroed", "text", "foreign", "empty", "missing", "a.qasm",
+    ] {
+        let (_, said) = night(
+            &desk,
+            "a",
+            "new",
+            &format!("--tries 100k --force --from {source}"),
+        );
+        assert!(
+            said.contains(&format!("nothing is carried from {source}")),
+            "{source}: {said}"
+        );
+        assert!(
+            fs::read(desk.path("new/a.proof")).unwrap() == proof,
+            "{source}"
+        );
+    }
+}
+
+#[test]
+fn a_proof_with_the_copy_of_another_input_does_not_verify() {
+    const HEADER_BYTES: usize = 47;
+    let desk = Desk::new();
+    let [(own, own_end), (other, other_end)] = [("a", "h"), ("b", "x")].map(|(name, gate)| {
+        desk.write(
+            &format!("{name}.qasm"),
+            &format!("{HEADER}{gate} q[0]; {gate} q[0];"),
+        );
+        night(&desk, name, name, "--tries 10k");
+        let proof = fs::read(desk.path(&format!("{name}/{name}.proof"))).unwrap();
+        // The first block's tag, count and length.
+        assert_eq!(proof[HEADER_BYTES], 6);
+        let end = HEADER_BYTES + 3 + usize::from(proof[HEADER_BYTES + 2]);
+        (proof, end)
+    });
+    let forged = [
+        &own[..HEADER_BYTES],
+        &other[HEADER_BYTES..other_end],
+        &own[own_end..],
+    ];
+    fs::write(desk.path("forged"), forged.concat()).unwrap();
+    let run = desk.run("verify a.qasm a/a.qasm forged");
+    assert_eq!(run.status.code(), Some(1));
+    assert!(stderr(&run).contains("copy of the input"));
+}
+
+#[test]
+fn nothing_is_carried_off_the_coupling_or_through_held_gates() {
+    let rest = "cx q[0],q[3];\n".repeat(8) + "barrier q;\n";
+    let bridge = "cx q[0],q[1];\ncx q[1],q[2];\n".repeat(2);
+    let round = "reset q[2];\ncx q[0],q[2];\ncx q[1],q[2];\ncx q[0],q[2];\nmeasure q[2] -> c[0];\n";
+    for (body, loose, strict) in [
+        (bridge, "--coupling all", "--coupling input"),
+        (round.repeat(2), "--syndromes free", "--syndromes keep"),
+    ] {
+        let desk = Desk::new();
+        desk.write("a.qasm", &format!("{HEADER}{rest}{body}"));
+        assert!(gain(&night(&desk, "a", "old", &format!("--tries 200k {loose}")).0) > 8);
+        let (report, _) = night(&desk, "a", "new", &format!("--tries 1 --from old {strict}"));
+        assert_eq!(
+            (&report["carried"], gain(&report)),
+            (&json!(8), 8),
+            "{strict}"
+        );
+    }
+}
+
+#[test]
+fn a_carried_result_keeps_to_new_directions() {
+    let desk = Desk::new();
+    let body = "cx q[0],q[1];\nh q[0];\nh q[1];\n".repeat(2) + &"cx q[0],q[1];\n".repeat(4);
+    desk.write("a.qasm", &format!("{HEADER}{body}"));
+    desk.write("map", "0 1\n");
+    night(&desk, "a", "old", "--tries 200k --coupling all");
+    assert!(desk.read("old/a.qasm").contains("cx q[1],q[0]"));
+    let (report, _) = night(&desk, "a", "new", "--tries 1 --from old --coupling map");
+    assert_eq!(report["carried"], 4);
+    desk.succeed("verify a.qasm new/a.qasm new/a.proof --coupling map");
+}
+
+#[test]
+fn a_timed_job_goes_on_from_its_own_folder_unless_it_is_forced() {
+    let desk = Desk::new();
+    let (text, mut earlier) = last_night(&desk, "mixed");
+    desk.write("a.qasm", &text);
+    for options in ["--time 2s", "--time 3s --regions 3", "--time 2s --from old"] {
+        let (report, _) = night(&desk, "a", "old", options);
+        assert_eq!(report["carried"], earlier, "{options}");
+        earlier = gain(&report);
+    }
+    for options in ["--tries 1", "--time 1s --force"] {
+        assert_eq!(
+            night(&desk, "a", "old", options).0["carried"],
+            0,
+            "{options}"
+        );
+    }
+    desk.write("a.qasm", &shuffled(&text));
+    assert_eq!(night(&desk, "a", "old", "--time 1s").0["carried"], 0);
+}
+
+#[test]
+fn compare_lists_the_changes_and_fails_if_any_circuit_is_worse_or_missing() {
+    let desk = Desk::new();
+    let pair = |count| format!("{HEADER}{}", "cx q[0],q[1];\n".repeat(count));
+    for (out, circuits) in [
+        ("old", &[("a", 3), ("b", 2), ("c", 1), ("d", 1)][..]),
+        ("new", &[("a", 2), ("b", 3), ("c", 1), ("e", 1)]),
+        ("part", &[("c", 1)]),
+    ] {
+        for &(name, count) in circuits {
+            desk.write(&format!("{out}-in/{name}.qasm"), &pair(count));
+        }
+        desk.succeed(&format!("optimize {out}-in --out {out} --tries 10k"));
+    }
+    let lists: Value = serde_json::from_slice(&desk.run("compare old new --json").stdout).unwrap();
+    for (list, name) in [
+        ("better", "a"),
+        ("worse", "b"),
+        ("same", "c"),
+        ("missing", "d"),
+        ("new", "e"),
+    ] {
+        assert_eq!(lists[list].as_array().unwrap().len(), 1);
+        assert_eq!(lists[list][0]["name"], format!("{name}.qasm"));
+    }
+    assert_eq!(lists["worse"][0]["new"], json!({"before": 3, "after": 1}));
+    let text = String::from_utf8(desk.run("compare old new").stdout).unwrap();
+    assert!(
+        text.contains("worse    b.qasm: 0 -> 1 (its input: 2 -> 3)"),
+        "{text}"
+    );
+    desk.write("other/report.json", "{}");
+    for (folders, code) in [
+        ("old new", 1),
+        ("old part", 1),
+        ("part old", 0),
+        ("old old", 0),
+        ("old nowhere", 2),
+        ("other old", 2),
+    ] {
+        assert_eq!(
+            desk.run(&format!("compare {folders}")).status.code(),
+            Some(code),
+            "{folders}"
+        );
+    }
+}
