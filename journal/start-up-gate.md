@@ -90,6 +90,7 @@ The plan was to leave out q − 3 voters, and to void what earlier starts had sa
 The whole crate runs on 4 to 10 simulated machines, with 1 to 9 voters. Seeds 1,000 to 3,999 lost no confirmed command, no two states differed, and
 each ended once its faults stopped. They had 595,000 commands, 7,500 blackouts, 22,400 partitions, 15,000 requests to change the voters, and 32,900 disks that were
 wiped, rolled back, damaged or foreign. A seed is about 30 simulated seconds, and takes about 1 s of a core.
+That sweep used a plain stand-in for the store's `Folder`. The tests now use the real one.
 
 It catches five planted bugs. Three are looked for by a timed ambush, and two by random faults. Old votes are planted only in the model.
 

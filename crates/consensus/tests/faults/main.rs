@@ -7,7 +7,6 @@
 
 mod ambush;
 mod cluster;
-mod folder;
 mod program;
 mod scenarios;
 mod storm;

@@ -12,10 +12,10 @@ use bytes::Bytes;
 use futures_util::future::{BoxFuture, LocalBoxFuture};
 use regraft_consensus::{Config, Consensus, Error, NodeId, Peer, StateMachine, Transport};
 use regraft_runtime::random::{random, random_range};
+use regraft_store::Folder;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::folder::Folder;
 use crate::tcp::{self, Tcp};
 
 /// Each command so far, and some bytes that only make snapshots large.
@@ -130,7 +130,7 @@ pub async fn run(me: usize, folder: PathBuf, board: Rc<RefCell<Board>>) -> Resul
         tcp: Tcp::default(),
     };
     // A disk that fails already ends the process.
-    let Ok(node) = Consensus::start(config, Folder::open(folder)?, transport)
+    let Ok(node) = Consensus::start(config, Folder::open(folder.join("control"))?, transport)
         .await
         .map(Arc::new)
     else {

@@ -2,7 +2,6 @@
 
 #![allow(clippy::disallowed_methods, reason = "each world has a real thread")]
 
-#[path = "../../../consensus/tests/faults/folder.rs"]
 mod folder;
 mod program;
 #[allow(dead_code)]
