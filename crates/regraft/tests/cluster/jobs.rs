@@ -298,3 +298,23 @@ fn nothing_better_is_saved_after_a_fresh_result_of_a_huge_batch() {
     };
     assert!(total("after") < total("before"));
 }
+
+#[test]
+fn a_routed_circuit_gains_as_much_on_a_cluster_as_in_one_process() {
+    let cluster = Cluster::searching(5);
+    let (input, local) = (cluster.path("a.qasm"), cluster.path("local"));
+    let generate = ["generate", "--family=routed", "--gates=3000", "--out"];
+    succeed(regraft().args(generate).arg(&input));
+    let optimize = ["optimize", "--tries=500k", "--out"];
+    succeed(regraft().args(optimize).args([&local, &input]));
+    let report = std::fs::read(local.join("report.json")).unwrap();
+    let alone = &serde_json::from_slice::<Value>(&report).unwrap()["circuits"][0];
+
+    let mut job = Job::of_input(&cluster, &["--time=10m"]);
+    job.improves_on(alone["after"]["two_qubit"].as_i64().unwrap());
+    job.interrupt();
+    for circuit in [alone, &job.verified()] {
+        let routing = &circuit["stages"]["routing"];
+        assert!(routing["gain"].as_i64() > Some(0), "{routing}");
+    }
+}
