@@ -46,6 +46,14 @@ struct Closing {
     until: u64,
 }
 
+/// Room to expand one routing in.
+#[derive(Default)]
+struct Scratch {
+    layout: Vec<u16>,
+    path: Vec<Move>,
+    choices: Vec<(u16, u32)>,
+}
+
 /// A routing in progress.
 pub struct Beam {
     device: Arc<Device>,
@@ -61,6 +69,7 @@ pub struct Beam {
     done: usize,
     history: History,
     brood: Brood,
+    scratch: Scratch,
     seen: FxHashSet<u64>,
     rng: SmallRng,
     closing: Option<Closing>,
@@ -91,6 +100,7 @@ impl Beam {
             done: 0,
             history: History::default(),
             brood: Brood::default(),
+            scratch: Scratch::default(),
             seen: FxHashSet::default(),
             rng: SmallRng::seed_from_u64(seed),
             closing: None,
@@ -135,16 +145,20 @@ impl Beam {
             .clamp(LEAST_HOMING[0], LEAST_HOMING[1]);
         let homing = least + (1.0 - least) * share * share;
         brood.homing = (f64::from(UNIT) * homing) as i32 * i32::from(self.has_goals);
-        let (mut layout, mut path, mut choices) = (Vec::new(), Vec::new(), Vec::new());
+        let Scratch {
+            layout,
+            path,
+            choices,
+        } = &mut self.scratch;
         for (parent, summary) in self.summaries.iter().enumerate() {
             let words = &self.tables[0][parent * self.words..][..self.words];
             let state = State::new(words, sites);
             choose(
                 &self.device,
                 &self.task,
-                &self.forecast,
+                &mut self.forecast,
                 (state, summary),
-                &mut choices,
+                choices,
             );
             layout.clear();
             layout.extend_from_slice(&words[..2 * sites]);
@@ -159,7 +173,7 @@ impl Beam {
                 parent: parent as u32,
                 site_of,
                 qubit_at,
-                path: &mut path,
+                path,
             };
             choices
                 .iter()
@@ -172,16 +186,14 @@ impl Beam {
 
     /// Keeps the best `width` children that differ, in order.
     fn cull(brood: &mut Brood, seen: &mut FxHashSet<u64>, width: usize) {
-        brood
-            .ranking
-            .sort_unstable_by_key(|&(score, at)| i64::from(score) << 32 | i64::from(at));
+        brood.ranking.sort_unstable();
         seen.clear();
-        brood.ranking.retain(|&(_, at)| {
-            let child = &brood.children[at as usize];
+        brood.ranking.retain(|rank| {
+            let child = &brood.children[rank.place()];
             seen.len() < width && seen.insert(child.layout_hash ^ child.done_hash)
         });
-        if let Some(&(score, _)) = brood.ranking.get(width - 1) {
-            brood.cutoff = score;
+        if let Some(rank) = brood.ranking.get(width - 1) {
+            brood.cutoff = rank.score();
         }
     }
 
@@ -190,8 +202,8 @@ impl Beam {
         let ([old, new], sites) = (&mut self.tables, self.device.sites());
         new.clear();
         let mut summaries = Vec::with_capacity(self.brood.ranking.len());
-        for &(_, at) in &self.brood.ranking {
-            let child = &self.brood.children[at as usize];
+        for rank in &self.brood.ranking {
+            let child = &self.brood.children[rank.place()];
             let Summary {
                 mut first,
                 mut trail,
@@ -293,28 +305,17 @@ impl Beam {
 fn choose(
     device: &Device,
     task: &Task,
-    forecast: &Forecast,
+    forecast: &mut Forecast,
     (state, summary): (State<'_>, &Summary),
     choices: &mut Vec<(u16, u32)>,
 ) {
     choices.clear();
-    let focus = &task.interactions[summary.first as usize];
-    let runs = focus
-        .qubits
-        .into_iter()
-        .flat_map(|qubit| forecast.run(state, qubit));
-    for at in runs.filter(|&at| !state.has_done(at)) {
-        let it = &task.interactions[at as usize];
-        let [a, b] = it.qubits.map(usize::from);
-        if u32::from(state.counts[a]) >= it.runs[0].start
-            && u32::from(state.counts[b]) >= it.runs[1].start
-        {
-            choices.push((device.distance(state.site_of[a], state.site_of[b]), at));
-        }
+    for &(at, qubits) in forecast.ready(task, state, summary) {
+        let [a, b] = qubits.map(|qubit| state.site_of[usize::from(qubit)]);
+        choices.push((device.distance(a, b), at));
     }
-    choices.sort_unstable();
-    choices.dedup();
-    let farthest = choices[0].0 + 1;
-    choices.truncate(CHOICES);
+    let farthest = choices.iter().map(|it| it.0 + 1).min().unwrap_or(0);
     choices.retain(|&(distance, _)| distance <= farthest);
+    choices.sort_unstable();
+    choices.truncate(CHOICES);
 }

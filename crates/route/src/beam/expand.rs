@@ -13,7 +13,7 @@ use crate::{BRIDGE_COST, Device, MERGED_SWAP_COST, Move, Qubit, SWAP_COST, Site,
 /// each qubit going all the way alone.
 const NEAR: u16 = 3;
 /// A path is given up if it cannot be kept with each further hop adding this little to its score.
-const LEAST_HOP: i32 = UNIT / 4;
+const LEAST_HOP: i32 = 3 * UNIT / 4;
 
 /// A partial routing that may join the next layer.
 #[derive(Clone)]
@@ -27,12 +27,26 @@ pub(super) struct Child {
     pub moves: Range<u32>,
 }
 
+/// A child's score and then its place, in one word, which sorts fastest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank(i64);
+
+impl Rank {
+    pub fn score(self) -> i32 {
+        (self.0 >> 32) as i32
+    }
+
+    pub fn place(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
+
 /// The children of a layer.
 #[derive(Default)]
 pub(super) struct Brood {
     pub children: Vec<Child>,
-    /// The score and place of each child that may still be among the best.
-    pub ranking: Vec<(i32, u32)>,
+    /// Each child that may still be among the best.
+    pub ranking: Vec<Rank>,
     pub moves: Vec<Move>,
     /// No child with this score or more is kept.
     pub cutoff: i32,
@@ -162,20 +176,22 @@ impl<'a> Approach<'a> {
         hops.sort_unstable_by_key(|&(score, ..)| score);
         let is_near = distance <= NEAR;
         let mut has_moved = [false; 2];
-        for (rank, &(_, side, next, tally)) in hops.iter().enumerate() {
+        for (rank, &(score, side, next, tally)) in hops.iter().enumerate() {
+            if score + LEAST_HOP * i32::from(distance - 2) >= self.brood.cutoff {
+                break;
+            }
             let is_best_of_side = !std::mem::replace(&mut has_moved[side], true);
             let alone = [side == 0, side == 1];
-            let mut branches: SmallVec<[[bool; 2]; 2]> = SmallVec::new();
-            if is_near {
+            let together = match is_near {
                 // The second qubit moves last, so that each set of paths is met once.
-                branches.push([may_move[0] && side == 0, may_move[1]]);
-            } else if rank == 0 {
-                branches.push(may_move);
-            }
-            if !is_near && self.path.is_empty() && is_best_of_side {
-                branches.push(alone);
-            }
-            for branch in branches {
+                true => [may_move[0] && side == 0, may_move[1]],
+                false => may_move,
+            };
+            let branches = [
+                (is_near || rank == 0, together),
+                (!is_near && self.path.is_empty() && is_best_of_side, alone),
+            ];
+            for (_, branch) in branches.into_iter().filter(|it| it.0) {
                 self.exchange(sites[side], next);
                 self.path.push(Move::Swap(sites[side], next));
                 self.go_on(progress, tally, branch);
@@ -222,7 +238,9 @@ impl<'a> Approach<'a> {
         }
         let first = brood.moves.len() as u32;
         brood.moves.extend(self.path.iter().chain(last));
-        brood.ranking.push((score, brood.children.len() as u32));
+        brood
+            .ranking
+            .push(Rank(i64::from(score) << 32 | brood.children.len() as i64));
         brood.children.push(Child {
             parent: self.parent,
             cost: tally.cost,

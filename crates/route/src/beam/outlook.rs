@@ -5,7 +5,7 @@
 
 use std::ops::{Add, Sub};
 
-use super::state::State;
+use super::state::{State, Summary};
 use crate::{Device, Qubit, Site, Task};
 
 /// A CNOT, in the units of an outlook.
@@ -126,6 +126,13 @@ impl Pulls {
     }
 }
 
+/// The interactions to choose from, which all states that have done the same share.
+#[derive(Clone, Default)]
+struct Ready {
+    done_hash: Option<u64>,
+    interactions: Vec<(u32, [Qubit; 2])>,
+}
+
 pub(super) struct Forecast {
     lanes: Vec<Vec<Entry>>,
     goals: Vec<Site>,
@@ -134,6 +141,7 @@ pub(super) struct Forecast {
     /// The pull to its goal on a qubit, by how many interactions it has left.
     homeward: Vec<i32>,
     cache: Vec<Pulls>,
+    ready: Vec<Ready>,
     /// Where each qubit was last put in a list of partners.
     places: Vec<u16>,
 }
@@ -162,6 +170,12 @@ impl Forecast {
                 .map(homeward)
                 .collect(),
             lanes,
+            ready: vec![
+                Ready::default();
+                (task.interactions.len() / 4)
+                    .next_power_of_two()
+                    .min(CACHE_SLOTS)
+            ],
             places: vec![0; task.goals.len()],
             goals: task.goals.clone(),
             cache: std::iter::repeat_with(Pulls::default)
@@ -174,16 +188,35 @@ impl Forecast {
         }
     }
 
-    /// The interactions of the run that `qubit` is in.
-    pub fn run(&self, state: State<'_>, qubit: Qubit) -> impl Iterator<Item = u32> {
-        let lane = &self.lanes[usize::from(qubit)];
-        let next = lane.get(usize::from(state.counts[usize::from(qubit)]));
-        let start = next.map_or(lane.len(), |entry| entry.starts[0].into());
-        let is_in_run = move |entry: &&Entry| usize::from(entry.starts[0]) == start;
-        lane[start..]
-            .iter()
-            .take_while(is_in_run)
-            .map(|entry| entry.interaction)
+    /// The interactions that may be done now, in the runs of the first that has not been.
+    pub fn ready(
+        &mut self,
+        task: &Task,
+        state: State<'_>,
+        summary: &Summary,
+    ) -> &[(u32, [Qubit; 2])] {
+        let slot = summary.done_hash as usize & (self.ready.len() - 1);
+        let ready = &mut self.ready[slot];
+        if ready.done_hash.replace(summary.done_hash) == Some(summary.done_hash) {
+            return &ready.interactions;
+        }
+        ready.interactions.clear();
+        let count = |qubit: Qubit| state.counts[usize::from(qubit)];
+        let qubits = task.interactions[summary.first as usize].qubits;
+        for qubit in qubits {
+            let lane = &self.lanes[usize::from(qubit)];
+            let start = lane[usize::from(count(qubit))].starts[0];
+            let run = lane[usize::from(start)..]
+                .iter()
+                .take_while(|it| it.starts[0] == start);
+            let open =
+                run.filter(|it| it.partner != qubits[0] && count(it.partner) >= it.starts[1]);
+            let left = open
+                .map(|it| it.interaction)
+                .filter(|&at| !state.has_done(at));
+            (ready.interactions).extend(left.map(|at| (at, task.interactions[at as usize].qubits)));
+        }
+        &ready.interactions
     }
 
     #[inline]
