@@ -26,6 +26,18 @@ use crate::subject::Subject;
 /// Rewrites to start from are checked until this part of the time has passed. The rest are not used.
 const REWRITE_CHECKS_PER_TIME: u32 = 3;
 
+/// So much of a long file is read to guess its library, with room for so many gates.
+const HEAD_BYTES: usize = 32 << 10;
+const HEAD_GATES: usize = 32 << 10;
+
+/// The gates that a long `text` begins with. If the rest has no others, it need be lowered only once.
+fn first_gates(text: &[u8]) -> Option<Vocabulary> {
+    (text.len() > 2 * HEAD_BYTES).then_some(())?;
+    let last = text[..HEAD_BYTES].iter().rposition(|&byte| byte == b';')?;
+    let head = read_input_within(&text[..=last], &GateSet::nam(), HEAD_GATES);
+    Some(head.ok()??.1)
+}
+
 /// What the work on every circuit of one job shares.
 pub(crate) struct Session {
     pub options: Options,
@@ -160,13 +172,23 @@ impl Session {
             anyhow::Ok((program, vocabulary, began.elapsed()))
         };
         let rules = &self.options.rules;
-        let (mut program, vocabulary, mut took) = match rules {
-            RulesChoice::Named(library) => read(library.gate_set())?,
-            // The default library's gates, so that only a device's circuit is read twice.
-            RulesChoice::Auto => read(&GateSet::nam())?,
+        let for_a_device = || {
+            let gates = first_gates(text)?;
+            let device = gates.device_entangler()?;
+            Some((
+                Some(device),
+                read(rules.for_circuit(&gates).gate_set()).ok()?,
+            ))
+        };
+        let (device, (mut program, vocabulary, mut took)) = match rules {
+            RulesChoice::Named(library) => (None, read(library.gate_set())?),
+            RulesChoice::Auto => match for_a_device() {
+                Some(reading) => reading,
+                None => (None, read(&GateSet::nam())?),
+            },
         };
         let library = rules.for_circuit(&vocabulary);
-        if matches!(rules, RulesChoice::Auto) && vocabulary.device_entangler().is_some() {
+        if matches!(rules, RulesChoice::Auto) && vocabulary.device_entangler() != device {
             drop(program);
             (program, _, took) = read(library.gate_set())?;
         }
