@@ -98,11 +98,11 @@ impl RulesChoice {
         }
     }
 
-    /// The same for a search, which needs [lemmas](Library::with_lemmas).
-    pub fn with_lemmas(self) -> Self {
-        match self {
-            Self::Auto => Self::Auto,
-            Self::Named(library) => Self::Named(library.with_lemmas().into()),
+    /// The same for a search, which needs [lemmas](Library::with_lemmas), unless it stands for a file.
+    pub fn builtin_with_lemmas(argument: &Path) -> Option<Self> {
+        match argument.as_os_str() == "auto" {
+            true => Some(Self::Auto),
+            false => Some(Self::Named(Builtin::named(argument)?.library_with_lemmas())),
         }
     }
 

@@ -11,13 +11,13 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use regraft_client::{LayoutChoice, Limit, Options, Place, Standing, Syndromes};
 use regraft_node::Cluster;
 use regraft_report::Report;
-use regraft_rules::{Library, RulesChoice};
+use regraft_rules::RulesChoice;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::arguments::{layout_parser, parse_count, read_coupling};
 use crate::signals::{EXIT_INTERRUPTED, interruption};
-use crate::{allocator, display, outlet};
+use crate::{allocator, display, images, outlet};
 
 /// However short the time, loading the files that the options name gets this long.
 const LEAST_LOADING_TIME: Duration = Duration::from_secs(2);
@@ -176,7 +176,7 @@ async fn see_through(
     let loading = async {
         // Only a file can stall or be huge. A built-in library is late just if the machine is busy.
         let (rules, began) = (args.rules.clone(), Instant::now());
-        let builtin = spawn_blocking(move || load_builtin(&rules)).await?;
+        let builtin = spawn_blocking(move || RulesChoice::builtin_with_lemmas(&rules)).await?;
         let left = time.unwrap_or(MAX_TIME).saturating_sub(began.elapsed());
         let rest = spawn_blocking(move || load(args, builtin, threads));
         let loaded = timeout(left.max(LEAST_LOADING_TIME), rest).await;
@@ -192,16 +192,11 @@ async fn see_through(
     Ok((report, signals.is_finished()))
 }
 
-/// The choice that `rules` stands for, with its lemmas, unless that is a file.
-fn load_builtin(rules: &Path) -> Option<RulesChoice> {
-    Some(RulesChoice::Named(Library::named(rules.to_str()?)?).with_lemmas())
-}
-
 /// Reads the files that the options name.
 fn load(args: Args, builtin: Option<RulesChoice>, threads: usize) -> anyhow::Result<Options> {
     let rules = match builtin {
         Some(rules) => rules,
-        None => RulesChoice::resolve(&args.rules)?.with_lemmas(),
+        None => RulesChoice::Named(images::load(&args.rules)?),
     };
     let options = Options {
         inputs: args.inputs,

@@ -294,3 +294,68 @@ fn listed_rules_that_make_a_defined_gate_leave_none_in_a_result() {
     let rules = "sx 0; sx 0 <-> x 0\nrz(pi/2) 0; sx 0; rz(pi/2) 0 <-> h 0\nx 0; x 0 -> nothing\n";
     assert_results_verify(&format!("{}{rules}", library_of_the_manual()));
 }
+
+#[test]
+fn the_cache_of_libraries_changes_no_result_whatever_it_holds() {
+    let desk = Desk::new();
+    let rules = format!("{GATES}h 0; h 0 -> nothing\n");
+    desk.write("own", &format!("{rules}cx 0 1; cx 0 1 -> nothing\n"));
+    desk.write(
+        "a.qasm",
+        &format!("{HEADER}cx q[0],q[1]; h q[0]; h q[0]; cx q[0],q[1];"),
+    );
+    let result = |cache: &str| {
+        let mut command =
+            desk.command("optimize a.qasm --out out --force --tries 1000 --rules own");
+        assert!(
+            command
+                .env("REGRAFT_CACHE", cache)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+        desk.succeed("verify a.qasm out/a.qasm out/a.proof --rules own");
+        ["out/a.qasm", "out/a.proof"].map(|name| std::fs::read(desk.path(name)).unwrap())
+    };
+    let files = || {
+        Vec::from_iter(
+            desk.path("cache")
+                .read_dir()
+                .unwrap()
+                .map(|it| it.unwrap().path()),
+        )
+    };
+    let inode = || std::os::unix::fs::MetadataExt::ino(&files()[0].metadata().unwrap());
+    let uncached = result("");
+    assert_eq!(result("cache"), uncached);
+    let (image, first) = (std::fs::read(&files()[0]).unwrap(), inode());
+    assert_eq!((result("cache"), inode()), (uncached.clone(), first));
+    let mut flipped = image.clone();
+    flipped[50] ^= 1;
+    for damaged in [&flipped[..], &image[..image.len() / 2], &[]] {
+        std::fs::write(&files()[0], damaged).unwrap();
+        assert_eq!(result("cache"), uncached);
+        assert_eq!(std::fs::read(&files()[0]).unwrap(), image);
+    }
+    assert_eq!(result("a.qasm/no-folder"), uncached);
+    desk.write("own", &rules);
+    assert_ne!(result("cache"), uncached);
+    assert_eq!(files().len(), 2);
+}
+
+#[test]
+fn a_long_file_gets_the_library_of_all_its_gates_whatever_it_begins_with() {
+    let desk = Desk::new();
+    for (first, last, library) in [
+        ("sx q[0];", "cz q[0],q[1];", "rz-sx-x-cz"),
+        ("sx q[0];", "cx q[0],q[1];", "rz-sx-x-cx"),
+        ("sx q[0];", "h q[0];", "h-x-rz-cx"),
+        ("x q[0];", "cz q[0],q[1];", "rz-sx-x-cz"),
+    ] {
+        desk.write("a.qasm", &[HEADER, &first.repeat(10_000), last].concat());
+        desk.succeed("optimize a.qasm --out out --force --tries 1000");
+        desk.succeed("verify a.qasm out/a.qasm out/a.proof");
+        assert_eq!(desk.report("out")["circuits"][0]["library"], library);
+    }
+}
