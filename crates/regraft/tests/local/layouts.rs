@@ -223,7 +223,7 @@ fn forged(proof: &[u8], change: impl Fn(&mut Vec<u8>)) -> Vec<u8> {
     while let Ok(tag @ 1..) = reader.byte() {
         out.push(tag);
         put_varint(&mut out, reader.varint().unwrap());
-        for column in 0..[4, 2, 2, 2, 5][usize::from(tag) - 1] {
+        for column in 0..[4, 2, 2, 2, 5, 1][usize::from(tag) - 1] {
             let mut bytes = zstd::decode_all(reader.bytes().unwrap()).unwrap();
             if column == 4 {
                 change(&mut bytes);
