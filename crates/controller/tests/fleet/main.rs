@@ -2,7 +2,6 @@
 
 #![allow(clippy::disallowed_methods, reason = "each world has a real thread")]
 
-mod folder;
 mod program;
 #[allow(dead_code)]
 #[path = "../../../consensus/tests/faults/tcp.rs"]

@@ -13,10 +13,9 @@ use regraft_consensus::{Peer, Transport};
 use regraft_control::*;
 use regraft_controller::{Controller, Error, Link, Member, Position, Recency, peer_of};
 use regraft_runtime::random::random;
-use regraft_store::Wire;
+use regraft_store::{Folder, Wire};
 use serde::{Deserialize, Serialize};
 
-use crate::folder::Folder;
 use crate::tcp::{Tcp, serve_with};
 
 pub const REPAIR_AFTER_MS: u64 = 10_000;
