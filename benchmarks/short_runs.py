@@ -4,7 +4,8 @@
 # ///
 """Gives regraft multiples of the wall time that `tzap -O3` takes, on one core for each circuit.
 
-Prints the two-qubit gates that each leaves. A `!` marks a late run, and a `?` one with no verified result.
+Prints the two-qubit gates that each leaves.
+A `!` marks a late run, and a `?` one with no verified result.
 """
 
 import argparse
@@ -47,7 +48,8 @@ def regraft(program: str, circuit: Path, core: int, seconds: float) -> Run:
         # tzap keeps to no pairs either.
         options = ["--coupling", "all", "--time", f"{seconds * 1000:.0f}ms", "--json"]
         took, report = timed(core, program, "optimize", circuit, "--out", out, *options)
-        verify = [program, "verify", circuit, Path(out, circuit.name), *Path(out).glob("*.proof")]
+        files = [circuit, Path(out, circuit.name), *Path(out).glob("*.proof")]
+        verify = [program, "verify", *map(str, files)]
         if subprocess.run(verify, capture_output=True, check=False).returncode:
             return Run(took, None)
         return Run(took, json.loads(report)["circuits"][0]["after"]["two_qubit"])

@@ -40,7 +40,7 @@ The new program had the test profile, and the release (`d82d189`) the release pr
 The generated batch takes the same path in the last two columns, so its spread is noise. On device circuits the search is as good
 for each try, but **a short timed run leaves more: 5% at 8 s, and 14% to 26% at 30 s**. The last of those got only 26 core-seconds, against 61. Those runs ended after 6.0 of 8 s, and 22 to 25 of 30, where the release used 7.2 and 28.
 Once any circuit is spelt, the timetable keeps back four times as long to write all of them, and these runs are so short that the gain still
-rises steeply. That factor was not tuned again, and is the likely remedy.
+rises steeply. That factor was not tuned again, and [was the cause](short-runs.md#the-regression-on-device-circuits).
 
 ## Wrong guesses
 
