@@ -28,6 +28,6 @@ abandoned history, from one run apart, and from an old copy:
 
 **Cost.** The catalogue's log is read twice at a start, and one with a tombstone waits for one round of calls.
 
-**Limits.** Three foreign copies at once are believed. A job that is in doubt is kept.
+**Limits.** Three foreign copies at once were believed, until [a later fix](foreign-folders-that-look-original.md). A job that is in doubt is kept.
 
 **Tests.** `crates/regraft/tests/cluster/operator/forks.rs`. The four that need no `identity` file lose the job with 0.2.0.

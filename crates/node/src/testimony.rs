@@ -60,16 +60,23 @@ impl Testimony {
     /// The jobs that this disk has deleted, and that the cluster of `disks` cannot be shown to have.
     /// This one is among them, and at most one is missing.
     ///
-    /// A tombstone stands if three disks have it, or one *witness*: an original that no other
-    /// original supersedes. With no witness, as after a whole restore, all that are not new will do.
+    /// A tombstone stands if three disks have it, unless there are originals and all of them lack it.
+    /// So it does if one *witness* has it: an original that no other original supersedes, and that
+    /// leaves three disks when those originals are set aside that it supersedes. With no witness, as
+    /// after a whole restore, all that are not new will do.
     pub fn unfounded(&self, disks: &[Self]) -> BTreeSet<String> {
         let originals = Vec::from_iter(disks.iter().filter(|it| it.is_original(disks)));
-        let is_witness = |disk: &&&Self| !originals.iter().any(|it| it.supersedes(disk));
+        let is_witness = |disk: &&&Self| {
+            let left_behind = originals.iter().filter(|it| disk.supersedes(it));
+            left_behind.count() <= disks.len().saturating_sub(SAVED_COPIES)
+                && !originals.iter().any(|it| it.supersedes(disk))
+        };
         let witnesses = Vec::from_iter(originals.iter().filter(is_witness));
         let stands = |job: &String| {
             let has_it = |disk: &Self| disk.deleted.contains(job);
             let concurs = |disk: &Self| has_it(disk) || disk.provenance == Provenance::New;
-            disks.iter().filter(|it| has_it(it)).count() >= SAVED_COPIES
+            let is_denied = !originals.is_empty() && !originals.iter().any(|it| has_it(it));
+            (disks.iter().filter(|it| has_it(it)).count() >= SAVED_COPIES && !is_denied)
                 || witnesses.iter().any(|it| has_it(it))
                 || (witnesses.is_empty() && disks.iter().all(concurs))
         };

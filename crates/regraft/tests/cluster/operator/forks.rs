@@ -218,3 +218,102 @@ fn a_deletion_outlives_old_copies_of_two_of_its_three_holders() {
         expect_only(&cluster, &kept, &saved, &deleted);
     }
 }
+
+/// Such a folder has run at the path where it is found, as on a machine that is taken over with its disk.
+#[test]
+fn a_folder_that_ran_apart_while_the_cluster_stood_still_deletes_no_job() {
+    for (size, count) in [(3, 1), (3, 2), (5, 1), (5, 2)] {
+        let cluster = Cluster::new(size);
+        let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
+        let saved = kept.save(&kept.cancellations(0..2));
+        delete(&cluster, &deleted);
+        let nodes = nodes(&cluster);
+        let at = |node: &str, name| folder(&cluster, node, name);
+        expect_success(cluster.down());
+        for node in &nodes {
+            std::fs::rename(at(node, "data"), at(node, "own")).unwrap();
+            copy(&at(node, "own"), &at(node, "data"));
+        }
+        up(&cluster);
+        delete(&cluster, &kept);
+        restore(&cluster, &nodes[count..], Start::Together, |node, data| {
+            std::fs::rename(at(node, "own"), data).unwrap();
+        });
+        expect_only(&cluster, &kept, &saved, &deleted);
+    }
+}
+
+#[test]
+fn a_node_that_has_missed_a_whole_restore_deletes_no_job_again() {
+    let cluster = Cluster::new(5);
+    let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
+    delete(&cluster, &deleted);
+    back_up(&cluster, "monday");
+    delete(&cluster, &kept);
+    expect_success(cluster.down());
+    let running = Vec::from_iter(nodes(&cluster)[..4].iter().map(|node| {
+        let data = folder(&cluster, node, "data");
+        std::fs::remove_dir_all(&data).unwrap();
+        copy(&folder(&cluster, node, "monday"), &data);
+        cluster.run(node)
+    }));
+    eventually("four nodes go on without the fifth", || {
+        let is_stale = |node: &&Value| node["state"] == "stale";
+        (items(&cluster.status()["nodes"]).iter().filter(is_stale)).count() == 4
+    });
+    let saved = kept.save(&kept.cancellations(0..2));
+    drop(running);
+    up(&cluster);
+    expect_only(&cluster, &kept, &saved, &deleted);
+}
+
+#[test]
+fn three_copies_from_another_history_delete_no_job_while_an_original_is_left() {
+    for start in [Start::Last, Start::Together, Start::First] {
+        after_a_whole_restore(5, |cluster, nodes| {
+            restore(cluster, &nodes[..3], start, copy_of(cluster, "tuesday"));
+        });
+        restore_from_a_copy_that_has_run_apart((start, 5, 3), |_| ());
+    }
+}
+
+/// The disks show two histories, and nothing but their number tells which is the cluster's.
+#[test]
+#[should_panic(expected = "the job is gone")]
+fn known_issue_three_folders_that_are_moved_back_after_a_whole_restore_delete_a_job() {
+    after_a_whole_restore(5, |cluster, nodes| {
+        restore(cluster, &nodes[..3], Start::Together, |node, data| {
+            std::fs::rename(folder(cluster, node, "tuesday"), data).unwrap();
+        });
+        let has_diffs = |circuit: &Value| circuit["diffs_saved"] == 2;
+        let status = cluster.status();
+        assert!(
+            items(&status["circuits"]).iter().any(has_diffs),
+            "the job is gone"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the deleted job is back")]
+fn known_issue_three_nodes_forget_a_deletion_if_an_old_disk_looks_like_an_original() {
+    let cluster = Cluster::new(3);
+    let deleted = cluster.create_pairs(1);
+    expect_success(cluster.down());
+    let log = folder(
+        &cluster,
+        "node0",
+        &format!("data/groups/{}/log", "0".repeat(32)),
+    );
+    let snapshot = std::fs::read(&log).unwrap();
+    up(&cluster);
+    delete(&cluster, &deleted);
+    expect_success(cluster.down());
+    std::fs::write(log, snapshot).unwrap();
+    cluster.up(3);
+    let status = cluster.status();
+    assert!(
+        items(&status["circuits"]).is_empty(),
+        "the deleted job is back"
+    );
+}
