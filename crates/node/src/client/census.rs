@@ -15,6 +15,9 @@ use crate::{Error, HeldGroup, NodeName};
 const CENSUS_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Client {
+    /// Long enough for a silent link to count as down.
+    pub(crate) const LINK_PATIENCE: Duration = Duration::from_secs(7);
+
     /// The groups of `job`, or of all jobs, on the nodes that answer promptly.
     ///
     /// [`Client::catalogue`] lists them all from then on, even if the saved catalogue has lost them.
@@ -40,8 +43,9 @@ impl Client {
     }
 
     /// Has `node` try its links to its replicas' peers, so that its status tells of any that are cut.
-    /// An idle node would not notice.
+    /// An idle node would not notice. It waits for silent peers, so it is given time for that.
     pub async fn try_links(&self, node: &NodeName) -> Result<(), Error> {
-        self.call(node, Call::TryLinks).await.map(drop)
+        let client = self.with_patience(self.patience.saturating_add(Self::LINK_PATIENCE));
+        client.call(node, Call::TryLinks).await.map(drop)
     }
 }

@@ -3,17 +3,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use regraft_runtime::collections::HashSet;
 use regraft_store::{GroupId, Stop};
 
 use super::{DataFolder, GroupHandle, Host, holding, stall};
-use crate::{Cluster, GroupStatus, HeldGroup, NodeName, NodeStatus};
-
-/// Long enough for a silent link to count as down.
-const LINK_PATIENCE: Duration = Duration::from_secs(7);
+use crate::{Client, Cluster, GroupStatus, HeldGroup, NodeName, NodeStatus};
 
 impl Host {
     /// The node's figures now. A replica whose log is gone is not ready, and is opened again.
@@ -97,9 +93,9 @@ impl Host {
         groups.open.values().filter(is_asked).map(held).collect()
     }
 
-    /// See [`Client::try_links`](crate::Client::try_links).
+    /// See [`Client::try_links`].
     pub(super) async fn try_links(&self) {
-        let client = self.client().with_patience(LINK_PATIENCE);
+        let client = self.client().with_patience(Client::LINK_PATIENCE);
         let replicas = |group: &GroupHandle| group.spec().replicas.clone();
         let peers: HashSet<_> = self
             .0

@@ -32,7 +32,9 @@ use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 use regraft_store::planted::Bug;
 use regraft_store::protocol::Vector;
-use regraft_store::{BestAnswer, Digest, GroupId, Libraries, Refusal, Request, Response, StartId};
+use regraft_store::{
+    BestAnswer, Digest, GroupId, Libraries, Refusal, Request, Response, StartId, quorum,
+};
 use tokio::sync::{Semaphore, watch};
 
 pub use group::GroupHandle;
@@ -257,6 +259,12 @@ impl Host {
                 node: self.name().clone(),
                 cause: cause.to_string(),
             });
+        }
+        // Likewise if it can be called and cannot call, which a node learns by following the catalogue.
+        let catalogue = self.client().catalogue_spec();
+        let (seats, absent) = (catalogue.replicas.len(), self.client().absent(&catalogue));
+        if seats - absent.len() < quorum(seats) {
+            return Err(Refusal::NoQuorum.into());
         }
         Ok(self.0.start)
     }

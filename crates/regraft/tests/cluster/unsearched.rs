@@ -240,11 +240,34 @@ fn a_group_that_answers_and_cannot_save_is_moved() {
     );
 }
 
-/// Five nodes with so many search `threads` each, which [`isolate`] can part.
-fn partable(threads: &str) -> (Vec<Node>, Cluster) {
-    let cluster = Cluster::new(5);
+#[test]
+fn a_new_group_is_not_placed_on_nodes_that_answer_and_cannot_call() {
+    let (_nodes, cluster) = partable(8, "0");
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let is_mute = |node: &str| {
+        file.catalogue_replicas()
+            .iter()
+            .all(|it| it.as_str() != node)
+    };
+    // On eight machines every group would have these three.
+    let mute = file
+        .members()
+        .iter()
+        .map(|it| it.name.as_str())
+        .filter(|it| is_mute(it));
+    let _silent = Vec::from_iter(mute.map(|node| write_island(&cluster, node)));
+    // They read their files again by themselves.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let group = cluster.create_pairs(1);
+    let replicas = group.replicas();
+    assert!(!replicas.iter().any(|it| is_mute(it)), "{replicas:?}");
+}
+
+/// Nodes with so many search `threads` each, which [`write_island`] can part.
+fn partable(count: usize, threads: &str) -> (Vec<Node>, Cluster) {
+    let cluster = Cluster::new(count);
     assert!(cluster.down().status.success());
-    let nodes = Vec::from_iter((0..5).map(|node| {
+    let nodes = Vec::from_iter((0..count).map(|node| {
         let (node, file) = (format!("node{node}"), cluster.path("cluster.toml"));
         std::fs::copy(file, cluster.path(&format!("{node}.toml"))).unwrap();
         start_apart(&cluster, &node, threads, &format!("{node}/data"))
@@ -260,7 +283,7 @@ fn isolate(cluster: &Cluster) -> Vec<TcpListener> {
 
 #[test]
 fn a_group_that_stops_saving_after_its_first_gain_and_cannot_move_is_a_fault() {
-    let (_nodes, cluster) = partable("1");
+    let (_nodes, cluster) = partable(5, "1");
     let mut job = Job::start_with(&cluster, &["--time=40s"]);
     job.improves_on(i64::MAX);
     let _silent = isolate(&cluster);
@@ -271,7 +294,7 @@ fn a_group_that_stops_saving_after_its_first_gain_and_cannot_move_is_a_fault() {
 
 #[test]
 fn a_wait_fails_while_idle_nodes_cannot_reach_each_other() {
-    let (_nodes, cluster) = partable("0");
+    let (_nodes, cluster) = partable(5, "0");
     let _silent = isolate(&cluster);
     eventually("the wait fails", || {
         let output = cluster.command(&["status", "--wait=0s"]).output().unwrap();
@@ -300,4 +323,14 @@ fn a_wait_that_runs_out_names_the_nodes_that_are_not_ready() {
     assert_eq!(output.status.code(), Some(1), "{output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("node3 is down"));
     assert!(String::from_utf8_lossy(&output.stdout).contains("node4"));
+}
+
+#[test]
+fn a_wait_with_a_short_timeout_does_not_blame_a_silent_node_on_its_peers() {
+    let cluster = Cluster::new(5);
+    cluster.signal("node3", nix::sys::signal::SIGSTOP);
+    let mut wait = cluster.command(&["status", "--wait=0s", "--timeout=1s"]);
+    let said = String::from_utf8(wait.output().unwrap().stderr).unwrap();
+    assert!(said.contains("node3 is down"), "{said}");
+    assert_eq!(said.matches("is down").count(), 1, "{said}");
 }
