@@ -27,6 +27,7 @@ from checks import (
     host_scenarios,
     instant_scenarios,
     job_scenarios,
+    ledger_scenarios,
     library_scenarios,
     limit_scenarios,
     link_scenarios,
@@ -95,6 +96,7 @@ FRESHNESS: dict[str, Callable[[Trial], None]] = {
 RECENT: dict[str, Callable[[Trial], None]] = {
     "recent-upgrade": rest_scenarios.upgrade,
     "recent-rounds": region_scenarios.upgraded,
+    "recent-jobs": ledger_scenarios.inherited,
     "recent-files": partial(edition_scenarios.old_files, libraries=content_scenarios.LIBRARIES),
 }
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
@@ -138,7 +140,10 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "rotations": content_scenarios.rotations,
     "long-files": content_scenarios.long_files,
     **RECENT,
+    "turnover": ledger_scenarios.turnover,
+    "deletions-storm": ledger_scenarios.deletions,
     "routed-libraries": library_scenarios.routed,
+    "mixed-batch": library_scenarios.mixed,
     "libraries-lost": library_scenarios.lost,
     "upgrade": rest_scenarios.upgrade,
     "old-files": edition_scenarios.old_files,
@@ -206,6 +211,7 @@ WAVES = {
         ["whole-first-round"],
         ["wardens-lost", "huge-batch", "slow-links", "slow-extractor"],
         [*RECENT, "rotations", "long-files"],
+        ["turnover", "deletions-storm", "mixed-batch"],
         ["four-of-five", "routed-libraries", "libraries-lost"],
         ["upgrade", "old-files", "many-restarted", "client-stopped", "client-disk-full"],
         ["client-limits", "node-limits", "no-workers", "status-wait", "poison", "old-poison"],

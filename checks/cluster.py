@@ -144,6 +144,13 @@ class Cluster:
     def file(self, node: str, *path: str) -> Path:
         return self._data(node).joinpath(*path)
 
+    def group_folders(self) -> set[str]:
+        return {each.name for node in self.nodes for each in self.file(node, "groups").glob("*")}
+
+    def wait_for_a_group(self, known: set[str]) -> None:
+        """Returns the moment that a node has a folder for any other."""
+        self._record.wait("a group is being made", lambda: self.group_folders() - known, 0.002)
+
     def move_data(self, node: str, folder: Path) -> None:
         """Moves a stopped node's data to another disk."""
         self._data(node).symlink_to(shutil.move(self._data(node), folder))

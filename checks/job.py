@@ -166,6 +166,13 @@ class Job:
     def delete(self) -> None:
         program = self._client.program
         program.must("cluster", "delete", str(self.id()), "--cluster", program.cluster_file)
+        self._record.add("deleted", job=self.name, id=self.id())
+
+    def try_to_delete(self) -> None:
+        """Records the deletion only if it is confirmed."""
+        reply = self._client.program.ask("cluster", "delete", str(self.id()), "--timeout", "3s")
+        if reply.code == 0:
+            self._record.add("deleted", job=self.name, id=self.id())
 
     def _note_results(self, out: Path, start: float, end: float, ending: Json) -> None:
         file = out / "report.json"
@@ -179,7 +186,7 @@ class Job:
                 "stale": circuit["stale"],
                 "verify": self._client.verify(self.inputs / name, out / name, *self._rules),
                 "text": (out / name).read_text() if name == SMALL else None,
-                "own_gates": bool(self._rules),
+                "own_gates": bool(self._rules) or name.startswith("device-"),
             }
             if self._routed:
                 graph |= {"pairs": _pairs(out / name), "allowed": _pairs(self.inputs / name)}

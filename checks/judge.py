@@ -8,6 +8,7 @@ from checks import (
     judge_contents,
     judge_freshness,
     judge_jobs,
+    judge_ledger,
     judge_outings,
     judge_rounds,
     judge_store,
@@ -25,6 +26,7 @@ JUDGES = (
     judge_outings,
     judge_rounds,
     judge_contents,
+    judge_ledger,
 )
 
 

@@ -1,11 +1,14 @@
 """Jobs with several rule libraries, which a node keeps once for all of its circuits."""
 
+import re
 import shutil
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from checks.cluster import SEARCHES, STORES
 from checks.job import Job
+from checks.program import Word
 from checks.rounds import Rounds
 from checks.trial import Trial
 from checks.workload import LIBRARY
@@ -53,6 +56,46 @@ def routed(trial: Trial) -> None:
         job.fetch()
     for job in jobs[:-1]:
         trial.record.add("served", job=job.name, command="fetch")
+
+
+def mixed(trial: Trial, options: Sequence[Word] = (), rules: Word | None = None) -> None:
+    """One batch has every kind of circuit, each cut into regions. Two nodes die for good."""
+    cluster = trial.cluster([STORES] * 6 + [SEARCHES] * 4)
+    options = ("--regions", 2, *options)
+    job = Job(cluster.client, "job", trial.seed, [20_000], 45, options=options, rules=rules)
+    job.generate("routed.qasm", "--family", "routed", "--gates", 5_000, "--seed", trial.seed)
+    routed = (job.inputs / "routed.qasm").read_text()
+    for gate in ("cz", "ecr", "cx"):
+        job.add(f"device-{gate}.qasm", _on_a_device(routed, gate))
+    job.add("syndromes.qasm", _syndrome_extraction(rounds=200))
+    job.start()
+    job.groups[0].watch()
+    dead = trial.chance.sample(job.groups[0].replicas, 2)
+    cluster.kill(*dead)
+    job.finish()
+    job.fetch()
+    cluster.wipe(*dead)
+    cluster.start(*dead)
+    cluster.client.wait_until_ready()
+    with trial.window("whole", cluster.nodes):
+        job.fetch()
+    trial.record.add("served", job=job.name, command="optimize")
+
+
+def _on_a_device(text: str, gate: str) -> str:
+    """A circuit in `rz`, `sx` and `gate`, with the qubits and the pairs of `text`."""
+    lines = re.findall(r"^(?:OPENQASM|include|qreg).*", text, re.MULTILINE)
+    for index, (a, b) in enumerate(re.findall(r"^cx (\S+), ?(\S+);", text, re.MULTILINE)):
+        lines += [f"{gate} {a},{b};"] * (1 if index % 10 else 3)
+        lines += [f"rz(pi/4) {a};", f"sx {b};"]
+    return "\n".join(lines)
+
+
+def _syndrome_extraction(rounds: int) -> str:
+    """A repetition code, with two `cx` that cancel before each round."""
+    head = 'OPENQASM 2.0; include "qelib1.inc"; qreg d[3]; qreg a[2]; creg c[2];\n'
+    checks = "".join(f"cx d[{i + j}],a[{i}]; " for i in range(2) for j in range(2))
+    return head + rounds * f"t d; cx d[0],d[1]; cx d[0],d[1]; {checks}measure a -> c; reset a;\n"
 
 
 def lost(trial: Trial) -> None:

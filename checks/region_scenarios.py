@@ -172,7 +172,7 @@ def orphan_moved(cut: bool, trial: Trial) -> None:
 def moved_unseen(trial: Trial) -> None:
     """Nodes move a circuit while its client and three replicas are frozen. Then all four wake."""
     cluster, rounds = _start(trial, stores=ROOM_TO_MOVE, options=(), seconds=100)
-    _, frozen = _doomed(cluster, [rounds.whole])
+    _, frozen = doomed(cluster, [rounds.whole])
     rounds.job.signal_client(signal.SIGSTOP)
     cluster.pause(*frozen)
     trial.record.wait("a new group", lambda: rounds.current)
@@ -232,7 +232,7 @@ def upgraded(trial: Trial) -> None:
     rounds.conclude(least_rounds=2)
 
 
-def _doomed(cluster: Cluster, groups: list[Group]) -> tuple[Group, tuple[str, ...]]:
+def doomed(cluster: Cluster, groups: list[Group]) -> tuple[Group, tuple[str, ...]]:
     """A group, and three of its replicas that the catalogue can best spare."""
     catalogue = set(cluster.catalogue())
     trios = ((each, trio) for each in groups for trio in itertools.combinations(each.replicas, 3))
@@ -247,7 +247,7 @@ def _move(
     least_rounds: int,
     orphan: bool = False,
 ) -> None:
-    victim, dead = _doomed(cluster, groups)
+    victim, dead = doomed(cluster, groups)
     time.sleep(1)
     cluster.kill(*dead)
     start = trial.record.now()

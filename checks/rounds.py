@@ -35,13 +35,7 @@ class Rounds:
 
     def wait_for_cutting(self) -> None:
         """Returns the moment that a node has a folder for another group: a round is being made."""
-
-        def folders() -> set[str]:
-            places = (self._cluster.file(node, "groups") for node in self._cluster.nodes)
-            return {folder.name for place in places for folder in place.glob("*")}
-
-        known = folders() | set(self.regions)
-        self._trial.record.wait("a round is being made", lambda: folders() - known, 0.002)
+        self._cluster.wait_for_a_group(self._cluster.group_folders() | set(self.regions))
         self._trial.record.add("figure", what=f"the fault came at {self.job.elapsed():.1f} s")
 
     def wait_for_deadline(self) -> None:
