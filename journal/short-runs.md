@@ -68,6 +68,17 @@ Of 315 runs 10 were late, all with under 0.5 s and 8 of them with under 0.15 s.
 **Still behind:** `qft_2048`, `qftadd_512` and `multiplier_n400`, and `adder_2048` in one run. The Fourier circuits spend 0.15 s in phase folding, which removes no `cx`,
 before fan-outs remove nearly half. Of a 5 s run on the multiplier the stages have 38% of the core, harvests 22% (fusing alone 12%), and the client, steward and replica most of the rest.
 
+**Other circuits.** Thirty public circuits that had no part in this work, once each on the busy server, with the test profile against the release:
+
+| Fewer than tzap and on time, in | Its time | Twice | Four times |
+|---|--:|--:|--:|
+| `d82d189` | 0 | 6 | 23 |
+| `50b64ad3` | 12 | 21 | 23 |
+
+There 14 of 90 runs were late, against 31. **More time still gave a worse result once:** `mcry_table_n9` kept 22,528 `cx` after 0.7 s, 26,326 after 1.4 s and all 26,624 after 2.8 s.
+Three more runs of those longer times kept 21,766 to 21,866, and I did not find the cause. One long proof of `multi_controls` on a starved core is my guess.
+The routed batch on one of those cores took 6.06 s of 6.
+
 ## Wrong guesses
 
 - A profile put a quarter of the start into clearing huge pages. Without them the first pass began later: at 79 to 82 ms, against 63 to 69.
