@@ -75,6 +75,8 @@ pub(crate) struct Block {
     ports: ArrayVec<PortIx, MAX_PORTS>,
     starts: ArrayVec<u8, MAX_GUESTS>,
     wires: [Wire; 3],
+    /// How many more guests than entanglers it may have on its way to the next entangler.
+    spare_guests: usize,
 }
 
 /// The time of each entangler of a way, and of each port of a guest.
@@ -84,13 +86,14 @@ impl Block {
     /// Up to `length` entanglers from `seed` on. The third wire is that of a later entangler, after
     /// so many `skips`.
     #[inline]
-    pub fn read(web: &Web, seed: PortIx, length: usize, skips: u32) -> Self {
+    pub fn read(web: &Web, seed: PortIx, length: usize, skips: u32, spare_guests: usize) -> Self {
         let mut block = Self {
             question: Question::default(),
             entanglers: ArrayVec::new(),
             ports: ArrayVec::new(),
             starts: ArrayVec::new(),
             wires: [Wire::IDLE; 3],
+            spare_guests,
         };
         let time = |port| {
             if web.is_edge(port) {
@@ -152,9 +155,10 @@ impl Block {
     #[inline(always)]
     fn reach(&mut self, web: &Web, wire: usize, next: PortIx) -> Option<Wire> {
         let mut state = self.wires[wire];
+        let most = MAX_GUESTS.min(self.entanglers.len() + self.spare_guests);
         let (mut port, mut axis) = (web[state.ends[1]].beside[1], 0);
         while (state.latest != 0) & (port != next) {
-            if self.ports.is_full() | self.starts.is_full() {
+            if self.ports.is_full() | (self.starts.len() >= most) {
                 return None;
             }
             let is_new = std::mem::replace(&mut axis, state.name(web, port)) != axis;

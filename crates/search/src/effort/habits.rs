@@ -1,6 +1,10 @@
 //! What the scout has learnt about one circuit.
 
+mod gains;
+
 use serde::{Deserialize, Serialize};
+
+use self::gains::Gains;
 
 /// The least and the most gates for a far scout. Its result may have more, and must fit in one rewrite.
 const FAR_GATES: [u32; 2] = [1_000, 48_000];
@@ -21,6 +25,7 @@ pub(crate) struct Habits {
     /// How many times as deep as usual a region must be for its wires to be permuted. Where few pairs of
     /// wires meet, undoing that costs more than it gains.
     pub caution: f32,
+    pub gains: Gains,
 }
 
 impl Default for Habits {
@@ -29,6 +34,7 @@ impl Default for Habits {
             cursor: 0.0,
             far_gates: FIRST_FAR_GATES,
             caution: 1.0,
+            gains: Gains::default(),
         }
     }
 }
@@ -39,6 +45,7 @@ impl Habits {
         if (0.0..1.0).contains(&other.cursor)
             && (FAR_GATES[0]..=FAR_GATES[1]).contains(&other.far_gates)
             && (CAUTIONS[0]..=CAUTIONS[1]).contains(&other.caution)
+            && other.gains.is_sound()
         {
             *self = *other;
         }
@@ -48,6 +55,11 @@ impl Habits {
     pub fn note_proof(&mut self, gates: usize, steps: usize) {
         let fitting = (gates * FAR_STEPS / steps.max(1)).min(2 * self.far_gates as usize);
         self.far_gates = (fitting as u32).clamp(FAR_GATES[0], FAR_GATES[1]);
+    }
+
+    /// Notes that a tour has come to this `share` of a tile, so that the next one starts beyond it.
+    pub fn note_tour(&mut self, share: f32) {
+        self.cursor = (self.cursor + share.min(0.618)).fract();
     }
 
     /// Notes that a far scout has gained nothing, so that the next is likelier to do the opposite.

@@ -3,27 +3,29 @@
 use rand::RngExt;
 use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, Port};
-use regraft_scout::{Course, Part, Permuting, Region, Stretch, Trek};
+use regraft_scout::{Course, GRADES, Grading, Part, Permuting, Region, Stretch, Trek};
 
 use super::Run;
-use super::regions::{LEAST_LENGTH, pooled};
+use super::regions::knob;
+use super::regions::{LEAST_LENGTH, Tour, pooled};
 use crate::draft::Draft;
 use crate::effort::Method;
+use crate::first_pass::rules::QUARTER;
 use crate::instances::Instance;
 use crate::prover::Proposal;
 use crate::prover::clifford::scouted::{
     STEPS_A_GAIN, TRIES_A_STEP, for_prover, for_scout, neighbours, steps_left,
 };
-use crate::prover::clifford::{Cast, Outline};
+use crate::prover::clifford::{Cast, Outline, Sort};
 use crate::window::{Cutting, cut_out};
 
 /// The share of the worker's stay that a trek may plan for.
-const STAY_SHARE: f32 = 0.7;
+const STAY_SHARE: f32 = 0.85;
 /// A trek wears its gates as so many windows do, and those that it makes inherit that.
 const WEAR: u32 = 8;
 /// Treks are so long that going once over the tile takes this part of the stay. One long trek gains more
 /// than several short ones, and takes one proof.
-const STAY_PART: f32 = 0.65;
+const STAY_PART: f32 = 0.82;
 /// The same for a tile of fewer gates that is not all of its circuit. Its seams must move more often.
 const SMALL_STAY_PART: (i64, f32) = (10_000, 0.25);
 /// The least and the most steps that a trek has, for each that its gates have had so far.
@@ -35,8 +37,12 @@ const WALKERS_SHARE: f32 = 0.2;
 /// Undoing a permutation takes up to one CNOT for each wire. With these many for each wire, that
 /// freedom never pays for it, and always does.
 const PERMUTING_DEPTHS: [f32; 2] = [5.0, 40.0];
-/// The share of treks that keep to CNOTs, which pays on most circuits.
+/// The share of near treks that keep to CNOTs, which pays on most circuits. Far ones are too few to stray.
 const PLAIN: f64 = 0.85;
+/// A tour ends early if it gains at less than this part of the rate of other methods,
+const LEAST_PACE: f32 = 0.3;
+/// or if only one part in so many of the time that it has had is left.
+const LAST_PART: u64 = 16;
 
 /// One use of the scout. Nothing else may change the tile until it is over.
 pub(super) struct Scouting {
@@ -44,10 +50,25 @@ pub(super) struct Scouting {
     /// The tile's cost when it began, and the tries that it has taken since.
     cost: Cost,
     tries: u64,
+    plan: Plan,
     task: Task,
 }
 
+/// What holds for all the treks of one scouting.
+struct Plan {
+    cast: Cast,
+    /// The steps for a CNOT, and the factor on that for each grade.
+    length: f32,
+    weights: [f32; GRADES],
+    /// A near scout has none, and makes one trek.
+    tour: Option<Tour>,
+    /// The gates that its treks have come to.
+    gates: usize,
+}
+
 enum Task {
+    /// Finding the next region of the tour.
+    Choosing,
     Trekking(Box<Trekking>),
     /// The wins, and the copies that they have yet to go to.
     Placing(Vec<Instance>, Vec<Vec<Node>>),
@@ -56,6 +77,8 @@ enum Task {
 struct Trekking {
     trek: Trek,
     may_permute: bool,
+    /// Whether it has had most of the length that it needs to gain.
+    is_full: bool,
     /// The region in time order, and then its copies.
     copies: Vec<Vec<Node>>,
     wires: usize,
@@ -87,33 +110,79 @@ impl Run<'_, '_> {
         (self.tile.effort.yields).record(method, gain, self.meter.tries - tries, cost.gates);
     }
 
-    /// `None` if the region that it draws has nothing to scout.
+    fn gates_a_cnot(&self) -> f32 {
+        let cost = self.tile.draft.cost;
+        cost.gates as f32 / cost.two_qubit.max(1) as f32
+    }
+
+    /// The most that a trek may plan for.
+    fn most_steps(&self) -> f32 {
+        let tries = match self.tile.draft.stay {
+            0 => self.meter.longest_walk() as f32,
+            stay => STAY_SHARE * stay as f32,
+        };
+        tries / TRIES_A_STEP
+    }
+
+    /// `None` if the window that it draws has nothing to scout.
     fn begin_scouting(&mut self, method: Method) -> Option<Scouting> {
         let cast = self.searcher.memory.pass_rules.network.as_ref()?.cast;
         let cost = self.tile.draft.cost;
-        let gates_a_cnot = cost.gates as f32 / cost.two_qubit.max(1) as f32;
-        let most_steps = match self.tile.draft.stay {
-            0 => self.meter.longest_walk() as f32,
-            stay => STAY_SHARE * stay as f32,
-        } / TRIES_A_STEP;
+        let gates_a_cnot = self.gates_a_cnot();
         let age = self.tile.effort.yields.age * gates_a_cnot / TRIES_A_STEP;
         let part = match SMALL_STAY_PART {
             (gates, part) if cost.gates < gates && !self.tile.is_whole => part,
-            _ => STAY_PART,
+            _ => knob("PART", STAY_PART),
         };
         let share =
             part * self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32;
         let walking = self.tile.effort.yields.walking_rate() * TRIES_A_STEP;
-        let longest = (LENGTHS_AN_AGE[1] * age).min(WALKERS_SHARE / walking);
+        let longest = (LENGTHS_AN_AGE[1] * age).min(knob("WALKERS", WALKERS_SHARE) / walking);
         let passes = (share / longest).log(LENGTH_RATIO).ceil();
         let length = (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * age);
-        let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
-        let mut copies = self.regions(
-            method,
+        let habits = self.tile.effort.habits;
+        let is_far = method == Method::FarScout;
+        let mut plan = Plan {
             cast,
-            most_gates.min(self.tile.effort.habits.far_gates as usize),
             length,
-        )?;
+            weights: if is_far {
+                habits.gains.weights()
+            } else {
+                [1.0; GRADES]
+            },
+            tour: is_far.then(|| Tour::new(&self.tile.draft, cast, habits.cursor)),
+            gates: 0,
+        };
+        let task = match is_far {
+            true => Task::Choosing,
+            false => self.begin_trek(&mut plan)?,
+        };
+        Some(Scouting {
+            method,
+            cost,
+            tries: 0,
+            plan,
+            task,
+        })
+    }
+
+    /// Whether a tour goes on that has so far gained so much in so many tries. Once it has had a fair
+    /// trial, it must keep up with the other methods.
+    fn goes_on(&self, plan: &Plan, gain: i64, tries: u64) -> bool {
+        let (effort, stay) = (&self.tile.effort, self.tile.draft.stay);
+        let is_paying = gain as f32 >= LEAST_PACE * effort.yields.local_rate() * tries as f32;
+        plan.tour.as_ref().is_some_and(|tour| !tour.is_over())
+            && stay > tries / LAST_PART
+            && (is_paying || plan.gates < effort.habits.far_gates as usize)
+    }
+
+    /// `None` if the next region has nothing to scout.
+    fn begin_trek(&mut self, plan: &mut Plan) -> Option<Task> {
+        let (cast, most_steps) = (plan.cast, self.most_steps());
+        let most_gates = (most_steps / LEAST_LENGTH * self.gates_a_cnot()) as usize;
+        let most_gates = most_gates.min(self.tile.effort.habits.far_gates as usize);
+        let mut copies = self.regions(plan.tour.as_mut(), cast, most_gates, plan.length)?;
+        plan.gates += copies.len() * copies[0].len();
         let draft = &mut self.tile.draft;
         (copies.iter().flatten()).for_each(|node| draft.wear[node.index()] += WEAR);
         let mut order = Vec::from_iter(0..copies[0].len());
@@ -126,42 +195,54 @@ impl Run<'_, '_> {
         let region = region(draft, cast, &copies[0], &cutting)?;
         let cnots = draft.library.gate_set().cost_of(&cutting.circuit).two_qubit as usize;
         (cnots >= 2).then_some(())?;
-        let wanted = pooled(length, copies.len());
+        let grading = Grading::new(&region, &t_gates(draft, cast, &copies[0]));
+        let wanted = pooled(plan.length * grading.mean(plan.weights), copies.len());
         let length = wanted.min(most_steps / cnots as f32);
         let open = region
             .wires
             .iter()
             .filter(|it| it.after.is_none() && it.before.is_none());
-        let depth = cnots as f32 / open.count() as f32 / self.tile.effort.habits.caution;
+        let depth = cnots as f32 / open.count() as f32 / self.tile.effort.habits.caution
+            * knob("BOLD", 1.0);
         let rng = &mut self.searcher.rng;
         // One that is shorter than earlier treks must not melt what they have found.
         let mut course = Course::new((length * cnots as f32) as u64, cnots);
-        course.heat *= length / wanted * rng.random_range(0.6..1.3);
-        course.is_plain = rng.random_bool(PLAIN) && region.neighbours.is_none();
+        course.heat *= length / wanted * rng.random_range(0.6..1.3) * knob("HEAT", 1.0);
+        course.is_plain =
+            (plan.tour.is_some() || rng.random_bool(PLAIN)) && region.neighbours.is_none();
         let may_permute = depth > rng.random_range(PERMUTING_DEPTHS[0]..PERMUTING_DEPTHS[1]);
         if !may_permute {
             course.permuting = Permuting::Never;
         }
+        let mut trek = Trek::new(&region, course);
+        if plan.tour.is_some() && knob("TRACE", 0.) > 0. {
+            eprintln!(
+                "cx {cnots} x{} wires {} depth {depth:.0} len {length:.0} perm {may_permute} {}",
+                copies.len(),
+                region.wires.len(),
+                course.is_plain
+            );
+        } // KNOB
+        if plan.tour.is_some() {
+            trek.weigh(grading, plan.weights);
+        }
         let trekking = Trekking {
-            trek: Trek::new(&region, course),
+            trek,
             may_permute,
+            is_full: length >= wanted / 2.0,
             copies,
             wires: region.wires.len(),
             cnots,
         };
-        let task = Task::Trekking(Box::new(trekking));
-        Some(Scouting {
-            method,
-            cost,
-            tries: 0,
-            task,
-        })
+        Some(Task::Trekking(Box::new(trekking)))
     }
 
     /// Takes the scouting a little further, and returns the name of its stage.
     pub(super) fn scout(&mut self, scouting: Scouting) -> &'static str {
         let (method, cost, before) = (scouting.method, scouting.cost, self.meter.tries);
+        let mut plan = scouting.plan;
         let task = match scouting.task {
+            Task::Choosing => self.begin_trek(&mut plan),
             Task::Trekking(trekking) if trekking.trek.is_over() => self.propose(*trekking, method),
             Task::Trekking(mut trekking) => {
                 let stay = self.tile.draft.stay;
@@ -175,8 +256,15 @@ impl Run<'_, '_> {
             Task::Placing(wins, copies) => self.place_next(wins, copies),
         };
         let tries = scouting.tries + self.meter.tries - before;
+        let gain = (cost - self.tile.draft.cost).two_qubit;
+        let task = task.or_else(|| self.goes_on(&plan, gain, tries).then_some(Task::Choosing));
         if task.is_none() {
-            let gain = (cost - self.tile.draft.cost).two_qubit;
+            if plan.tour.is_some() {
+                self.tile
+                    .effort
+                    .habits
+                    .note_tour(plan.gates as f32 / cost.gates.max(1) as f32);
+            }
             (self.tile.effort).record_scouting(method, gain, tries, cost.gates);
             self.tile.until_tidying = self.tile.until_tidying.saturating_sub(tries);
         }
@@ -184,6 +272,7 @@ impl Run<'_, '_> {
             method,
             cost,
             tries,
+            plan,
             task,
         });
         match method {
@@ -197,6 +286,7 @@ impl Run<'_, '_> {
         let Trekking {
             mut trek,
             may_permute,
+            is_full,
             mut copies,
             wires,
             cnots,
@@ -206,6 +296,16 @@ impl Run<'_, '_> {
             .iter()
             .filter(|part| matches!(part, Part::Entangler(..)));
         let gain = cnots.saturating_sub(left.count());
+        if let Some([before, after]) = trek.censuses().filter(|_| is_full) {
+            if knob("TRACE", 0.) > 0. {
+                eprintln!(
+                    "   gain {}",
+                    before.iter().sum::<u32>() as i32 - after.iter().sum::<u32>() as i32
+                );
+            } // KNOB
+            let share = cnots as f32 / self.tile.draft.cost.two_qubit.max(1) as f32;
+            self.tile.effort.habits.gains.note(before, after, share);
+        }
         if gain == 0 && is_far {
             self.tile.effort.habits.note_failure(may_permute);
         }
@@ -246,6 +346,14 @@ impl Run<'_, '_> {
         }
         Some(Task::Placing(wins, copies))
     }
+}
+
+/// For each rotation among `nodes`, whether it is a T gate.
+fn t_gates(draft: &Draft, cast: Cast, nodes: &[Node]) -> Vec<bool> {
+    let is_rotation = |&&node: &&Node| cast.sort(&draft.tile, node) == Some(Sort::Rotation);
+    let turns = |&node: &Node| draft.tile.graph.op(node).angle.as_turns();
+    let is_t = |node| turns(node).is_some_and(|turns| turns % QUARTER == QUARTER / 2);
+    nodes.iter().filter(is_rotation).map(is_t).collect()
 }
 
 /// What the scout needs to know of `nodes`, which are in the order of their labels.
