@@ -105,24 +105,34 @@ impl Block {
         let (seed, third) = third(web, seed, skips).unwrap_or((seed, 1));
         let mut nexts = [seed, seed ^ 1, third];
         let (mut times, mut passed) = (nexts.map(time), 0);
-        while block.entanglers.len() < length && passed < MAX_PASSED {
+        // For each wire in the block, how often its axis has changed since its last entangler there.
+        let mut turns = [0; 3];
+        while passed < MAX_PASSED {
             let wire = usize::from(times[1] < times[0]);
             let wire = if times[2] < times[wire] { 2 } else { wire };
-            if times[wire] == u32::MAX {
+            // With two wires past their spare guests, hardly any further entangler fits.
+            let gone: u8 = turns
+                .iter()
+                .map(|&it| u8::from(it as usize > spare_guests))
+                .sum();
+            if (times[wire] == u32::MAX) | (gone >= 2) {
                 break;
             }
             let far = nexts[wire] ^ 1;
             if let Some(other) = nexts.iter().position(|&next| next == far) {
-                if block.add(web, wire + other - 1, nexts).is_none() {
+                if block.add(web, wire + other - 1, nexts).is_none()
+                    || block.entanglers.len() == length
+                {
                     break;
                 }
-                nexts[other] = web.timed(far, true);
-                times[other] = time(nexts[other]);
+                (nexts[other], turns[other]) = web.next_timed(far);
+                (times[other], turns[wire]) = (time(nexts[other]), 0);
             } else {
                 passed += 1;
             }
-            nexts[wire] = web.timed(nexts[wire], true);
-            times[wire] = time(nexts[wire]);
+            let (next, more) = web.next_timed(nexts[wire]);
+            turns[wire] += more * u32::from(block.wires[wire].latest != 0);
+            (nexts[wire], times[wire]) = (next, time(next));
         }
         block.question.pairs = if block.width() == 3 { 0b111 } else { 0b001 };
         block

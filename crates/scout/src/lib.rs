@@ -11,13 +11,12 @@
 //! | Finding them where wires are free | `tables`, `renaming` |
 //! | Finding them under a coupling | `paths`, `answers` |
 //! | The circuit and its moves | `web`, `block`, `shuffle`, `permutation` |
-//! | Annealing | `trek`, `grades` |
+//! | Annealing | `trek` |
 //! | Regions that repeat | `program`, `passage`, `periods` |
 
 mod answers;
 mod block;
 mod frames;
-mod grades;
 mod passage;
 mod paths;
 mod periods;
@@ -32,7 +31,6 @@ mod tables;
 mod trek;
 mod web;
 
-pub use grades::{GRADES, Grading};
 pub use periods::Periods;
 pub use region::{Neighbours, Part, Region, Stretch};
 pub use trek::{Course, Permuting, Scout, Trek};

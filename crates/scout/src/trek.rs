@@ -6,7 +6,6 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use crate::answers::Answers;
 use crate::block::Block;
-use crate::grades::{GRADES, Grading};
 use crate::passage::Passage;
 use crate::permutation::Permutation;
 use crate::products::MAX_GUESTS;
@@ -24,8 +23,8 @@ struct Mix {
     /// How hard a level move is held back for each change of axis that it adds. Most level moves lead
     /// to circuits in which little commutes, and so away from any gain.
     turn_strain: f32,
-    /// A block ends where it would have so many more guests than entanglers. Under a fifth of those
-    /// with more than two have another way. See `journal/scout-clusters.md`.
+    /// A block ends where it would have so many more guests than entanglers, since few such blocks have
+    /// another way. See `journal/scout-clusters.md`.
     spare_guests: usize,
 }
 
@@ -33,7 +32,7 @@ const FREE: Mix = Mix {
     shuffles: 28,
     lengths: [3, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5],
     turn_strain: 0.4,
-    spare_guests: 2,
+    spare_guests: 3,
 };
 /// Under a coupling a block has few ways, so that longer ones are soon answered, and far fewer moves
 /// go uphill than are tried.
@@ -60,10 +59,6 @@ const PRICES: [f32; 2] = [0.5, 2.2];
 const PRICE_STRAIN: f32 = 3.5;
 /// and of 32 blocks, those that look for a way to bring a wire home by one more entangler.
 const CLOSINGS: u64 = 5;
-/// Meanwhile at least this share of the rounds come to each entangler.
-const SORTING_CHANCE: f32 = 0.1;
-/// A grade with less than this weight gains too little to pay for undoing a permutation.
-const CALM_WEIGHT: f32 = 0.4;
 /// Of 256 draws, the most that pass over an entangler whose blocks have had no other way. Each such
 /// block takes it one part in so many nearer to that.
 const MOST_IDLENESS: u8 = 240;
@@ -109,18 +104,14 @@ pub struct Course {
 impl Course {
     /// One of so many `steps` over so many `entanglers`, with the heat that suits its length.
     pub fn new(steps: u64, entanglers: usize) -> Self {
+        let doublings = (steps as f32 / entanglers.max(1) as f32 / COLD_LENGTH).log2();
         Self {
             steps,
-            heat: heat_for(steps as f32 / entanglers.max(1) as f32),
+            heat: (HEAT_A_DOUBLING * doublings).clamp(0.0, MOST_HEAT),
             permuting: Permuting::Undone,
             is_plain: true,
         }
     }
-}
-
-/// The heat that suits so many steps for each entangler.
-fn heat_for(length: f32) -> f32 {
-    (HEAT_A_DOUBLING * (length / COLD_LENGTH).log2()).clamp(0.0, MOST_HEAT)
 }
 
 /// Whether a trek permutes wires. Under a coupling none does.
@@ -158,15 +149,8 @@ pub struct Trek {
     steps: u64,
     /// By entangler, a count that rises while the blocks from it have no other way.
     idleness: Vec<u8>,
-    /// The entanglers that this round has yet to come to, by their first ports, last first, and their grades.
-    agenda: Vec<(PortIx, u8)>,
-    grading: Option<Grading>,
-    /// For each grade, the share of the rounds that come to it, and its factor on the heat.
-    chances: [f32; GRADES],
-    heats: [f32; GRADES],
-    /// For each grade, whether its blocks permute wires only to bring them home.
-    is_calm: [bool; GRADES],
-    spare: usize, // KNOB
+    /// The entanglers that this round has yet to come to, by their first ports, last first.
+    agenda: Vec<PortIx>,
 }
 
 impl Trek {
@@ -194,33 +178,9 @@ impl Trek {
             steps: 0,
             idleness: Vec::new(),
             agenda: Vec::new(),
-            grading: None,
-            is_calm: [false; GRADES],
-            spare: knob("SPARE", 0.) as usize, // KNOB
-            chances: [1.0; GRADES],
-            heats: [1.0; GRADES],
             course,
             web,
         }
-    }
-
-    /// Shares its steps out so that those for each entangler are as the weight of its grade.
-    pub fn weigh(&mut self, grading: Grading, weights: [f32; GRADES]) {
-        let present = (0..GRADES).filter(|&grade| grading.census[grade] > 0);
-        let most = present.map(|grade| weights[grade]).fold(0.0, f32::max);
-        let length = self.course.steps as f32 / self.cost().max(1) as f32;
-        let (usual, mean) = (heat_for(length), grading.mean(weights));
-        if usual > HEAT_A_DOUBLING {
-            self.heats = weights.map(|weight| heat_for(length * weight / mean) / usual);
-        }
-        self.chances = weights.map(|weight| weight / most);
-        self.is_calm = weights.map(|weight| weight < knob("CALM", CALM_WEIGHT));
-        self.grading = Some(grading);
-    }
-
-    /// The entanglers of each grade at its start and now, if it has been weighed.
-    pub fn censuses(&self) -> Option<[[u32; GRADES]; 2]> {
-        (self.grading.as_ref()).map(|grading| [grading.census, grading.count(&self.web)])
     }
 
     /// The circuit in hand.
@@ -269,7 +229,7 @@ impl Trek {
     /// Goes on for some milliseconds, and returns the steps that this has taken.
     pub fn advance(&mut self, scout: &mut Scout) -> u64 {
         if self.agenda.is_empty() {
-            self.begin_round(&mut scout.rng);
+            self.begin_round();
         }
         let batch = (self.agenda).split_off(self.agenda.len().saturating_sub(BATCH));
         let most =
@@ -282,7 +242,7 @@ impl Trek {
         steps
     }
 
-    fn begin_round(&mut self, rng: &mut SmallRng) {
+    fn begin_round(&mut self) {
         let progress = self.progress();
         self.heat = self.course.heat * (1.0 - progress / COLD_FROM).max(0.0);
         let sorted = match self.course.permuting {
@@ -301,41 +261,30 @@ impl Trek {
             }
             Phase::Fixed => Phase::Fixed,
         };
-        let order = self.web.order();
-        self.web.set_times(&order);
-        let web = &self.web;
-        let grades = self.grading.as_ref().map(|grading| grading.grades(web));
-        // A wire may have to be brought home anywhere.
-        let least = if matches!(self.phase, Phase::Sorting(..)) {
-            SORTING_CHANCE
-        } else {
-            0.0
-        };
-        self.agenda = (order.into_iter().rev())
-            .filter(|&port| web.is_entangler(port))
-            .map(|port| (port, grades.as_ref().map_or(0, |all| all[web.number(port)])))
-            .filter(|&(_, grade)| rng.random::<f32>() < self.chances[usize::from(grade)].max(least))
-            .collect();
+        self.agenda = self.web.order();
+        self.web.set_times(&self.agenda);
+        self.agenda.retain(|&port| self.web.is_entangler(port));
+        self.agenda.reverse();
     }
 
     /// Moves one entangler, or writes one block in another way.
     #[inline]
-    fn step(&mut self, Scout { answers, rng }: &mut Scout, batch: &[(PortIx, u8)]) -> Option<()> {
+    fn step(&mut self, Scout { answers, rng }: &mut Scout, batch: &[PortIx]) -> Option<()> {
         let (web, lots) = (&mut self.web, rng.next_u64());
         (web.cost() > 0).then_some(())?;
         let mix = self.neighbours.as_ref().map_or(&FREE, |_| &COUPLED);
         self.idleness.resize(web.cost(), 0);
         // One that has gone has left its number to another, or to none.
         let draw = |lots: u64| {
-            let (first, grade) = batch[((lots >> 40) as usize * batch.len()) >> 24];
-            (web.number(first).min(web.cost() - 1), usize::from(grade))
+            let first = batch[((lots >> 40) as usize * batch.len()) >> 24];
+            ((first - web.entanglers) as usize / 2).min(web.cost() - 1)
         };
-        let (mut place, mut grade) = draw(lots);
+        let mut place = draw(lots);
         while self.idleness[place] > 0
             && let lots = rng.next_u64()
             && (lots as u8) < self.idleness[place]
         {
-            (place, grade) = draw(lots);
+            place = draw(lots);
         }
         let seed = web.entanglers + 2 * place as PortIx + (lots >> 39 & 1) as PortIx;
         if lots & 255 < mix.shuffles {
@@ -343,8 +292,7 @@ impl Trek {
         }
         let is_sorting = matches!(self.phase, Phase::Sorting(..));
         let is_closing = is_sorting && (lots >> 8 & 31) < CLOSINGS;
-        let is_uphill =
-            is_closing || f32::from((lots >> 16) as u16) < 65536.0 * self.heat * self.heats[grade];
+        let is_uphill = is_closing || f32::from((lots >> 16) as u16) < 65536.0 * self.heat;
         let length = match mix.lengths[lots as usize >> 32 & 15] {
             _ if is_closing => 1 + (lots >> 32 & 1) as usize,
             length if is_uphill => length.min(3),
@@ -355,7 +303,7 @@ impl Trek {
             seed,
             length,
             (lots >> 36 & 7 | 8).trailing_zeros(),
-            mix.spare_guests + self.spare,
+            mix.spare_guests,
         );
         let idleness = &mut self.idleness[place];
         *idleness += u8::from(!is_uphill) * ((MOST_IDLENESS - *idleness) / IDLE_RATE);
@@ -368,7 +316,7 @@ impl Trek {
         }
         let question = &mut block.question;
         question.may_permute = match self.phase {
-            Phase::Free => !self.is_calm[grade],
+            Phase::Free => true,
             Phase::Sorting(..) => is_closing || lots >> 13 & 1 == 1,
             Phase::Fixed => false,
         } && labels[..width].iter().all(|&wire| self.is_open[wire]);
@@ -406,7 +354,7 @@ impl Trek {
             Some((way, block.schedule(web, &way, rng.next_u64())?))
         })?;
         for first in &block.entanglers {
-            self.idleness[web.number(*first)] = 0;
+            self.idleness[(first - web.entanglers) as usize / 2] = 0;
         }
         block.write(web, &borders, &way, &times);
         if let Phase::Sorting(permutation, _) = &mut self.phase {
@@ -419,6 +367,3 @@ impl Trek {
         Some(())
     }
 }
-fn knob(n: &str, d: f32) -> f32 {
-    std::env::var(n).map_or(d, |v| v.parse().unwrap())
-} // KNOB

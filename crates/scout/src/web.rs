@@ -103,18 +103,6 @@ impl Web {
         port >= self.entanglers
     }
 
-    /// The place among the entanglers of the one that has this port.
-    #[inline]
-    pub fn number(&self, port: PortIx) -> usize {
-        (port - self.entanglers) as usize / 2
-    }
-
-    /// The ports between the start of a wire and the end that it leads to.
-    pub fn along(&self, wire: PortIx) -> impl Iterator<Item = PortIx> {
-        let next = |&port: &PortIx| Some(self[port].beside[1]).filter(|&it| !self.is_edge(it));
-        std::iter::successors(next(&(2 * wire)), next)
-    }
-
     /// The nearest port that has a time, after `port` or before it.
     #[inline]
     pub fn timed(&self, mut port: PortIx, forwards: bool) -> PortIx {
@@ -122,6 +110,22 @@ impl Web {
             port = self[port].beside[usize::from(forwards)];
             if self[port].time != TIMELESS {
                 return port;
+            }
+        }
+    }
+
+    /// The next port that has a time, and how often the axis changes on the way there.
+    #[inline]
+    pub fn next_timed(&self, mut port: PortIx) -> (PortIx, u32) {
+        let mut turns = 0;
+        loop {
+            let Port {
+                beside, exit, axis, ..
+            } = self[port];
+            port = beside[1];
+            turns += u32::from(exit.of(axis) != self[port].axis);
+            if self[port].time != TIMELESS {
+                return (port, turns);
             }
         }
     }

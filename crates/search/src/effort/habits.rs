@@ -1,10 +1,6 @@
 //! What the scout has learnt about one circuit.
 
-mod gains;
-
 use serde::{Deserialize, Serialize};
-
-use self::gains::Gains;
 
 /// The least and the most gates for a far scout. Its result may have more, and must fit in one rewrite.
 const FAR_GATES: [u32; 2] = [1_000, 48_000];
@@ -25,7 +21,6 @@ pub(crate) struct Habits {
     /// How many times as deep as usual a region must be for its wires to be permuted. Where few pairs of
     /// wires meet, undoing that costs more than it gains.
     pub caution: f32,
-    pub gains: Gains,
 }
 
 impl Default for Habits {
@@ -34,7 +29,6 @@ impl Default for Habits {
             cursor: 0.0,
             far_gates: FIRST_FAR_GATES,
             caution: 1.0,
-            gains: Gains::default(),
         }
     }
 }
@@ -45,7 +39,6 @@ impl Habits {
         if (0.0..1.0).contains(&other.cursor)
             && (FAR_GATES[0]..=FAR_GATES[1]).contains(&other.far_gates)
             && (CAUTIONS[0]..=CAUTIONS[1]).contains(&other.caution)
-            && other.gains.is_sound()
         {
             *self = *other;
         }

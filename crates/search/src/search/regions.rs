@@ -146,7 +146,3 @@ fn grow(
     }
     nodes
 }
-
-pub(super) fn knob(n: &str, d: f32) -> f32 {
-    std::env::var(n).map_or(d, |v| v.parse().unwrap())
-} // KNOB

@@ -3,20 +3,18 @@
 use rand::RngExt;
 use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, Port};
-use regraft_scout::{Course, GRADES, Grading, Part, Permuting, Region, Stretch, Trek};
+use regraft_scout::{Course, Part, Permuting, Region, Stretch, Trek};
 
 use super::Run;
-use super::regions::knob;
 use super::regions::{LEAST_LENGTH, Tour, pooled};
 use crate::draft::Draft;
 use crate::effort::Method;
-use crate::first_pass::rules::QUARTER;
 use crate::instances::Instance;
 use crate::prover::Proposal;
 use crate::prover::clifford::scouted::{
     STEPS_A_GAIN, TRIES_A_STEP, for_prover, for_scout, neighbours, steps_left,
 };
-use crate::prover::clifford::{Cast, Outline, Sort};
+use crate::prover::clifford::{Cast, Outline};
 use crate::window::{Cutting, cut_out};
 
 /// The share of the worker's stay that a trek may plan for.
@@ -36,7 +34,7 @@ const LENGTH_RATIO: f32 = 12.0;
 const WALKERS_SHARE: f32 = 0.2;
 /// Undoing a permutation takes up to one CNOT for each wire. With these many for each wire, that
 /// freedom never pays for it, and always does.
-const PERMUTING_DEPTHS: [f32; 2] = [5.0, 40.0];
+const PERMUTING_DEPTHS: [f32; 2] = [2.0, 13.0];
 /// The share of near treks that keep to CNOTs, which pays on most circuits. Far ones are too few to stray.
 const PLAIN: f64 = 0.85;
 /// A tour ends early if it gains at less than this part of the rate of other methods,
@@ -57,9 +55,8 @@ pub(super) struct Scouting {
 /// What holds for all the treks of one scouting.
 struct Plan {
     cast: Cast,
-    /// The steps for a CNOT, and the factor on that for each grade.
+    /// The steps for a CNOT.
     length: f32,
-    weights: [f32; GRADES],
     /// A near scout has none, and makes one trek.
     tour: Option<Tour>,
     /// The gates that its treks have come to.
@@ -77,8 +74,6 @@ enum Task {
 struct Trekking {
     trek: Trek,
     may_permute: bool,
-    /// Whether it has had most of the length that it needs to gain.
-    is_full: bool,
     /// The region in time order, and then its copies.
     copies: Vec<Vec<Node>>,
     wires: usize,
@@ -132,12 +127,12 @@ impl Run<'_, '_> {
         let age = self.tile.effort.yields.age * gates_a_cnot / TRIES_A_STEP;
         let part = match SMALL_STAY_PART {
             (gates, part) if cost.gates < gates && !self.tile.is_whole => part,
-            _ => knob("PART", STAY_PART),
+            _ => STAY_PART,
         };
         let share =
             part * self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32;
         let walking = self.tile.effort.yields.walking_rate() * TRIES_A_STEP;
-        let longest = (LENGTHS_AN_AGE[1] * age).min(knob("WALKERS", WALKERS_SHARE) / walking);
+        let longest = (LENGTHS_AN_AGE[1] * age).min(WALKERS_SHARE / walking);
         let passes = (share / longest).log(LENGTH_RATIO).ceil();
         let length = (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * age);
         let habits = self.tile.effort.habits;
@@ -145,11 +140,6 @@ impl Run<'_, '_> {
         let mut plan = Plan {
             cast,
             length,
-            weights: if is_far {
-                habits.gains.weights()
-            } else {
-                [1.0; GRADES]
-            },
             tour: is_far.then(|| Tour::new(&self.tile.draft, cast, habits.cursor)),
             gates: 0,
         };
@@ -195,41 +185,26 @@ impl Run<'_, '_> {
         let region = region(draft, cast, &copies[0], &cutting)?;
         let cnots = draft.library.gate_set().cost_of(&cutting.circuit).two_qubit as usize;
         (cnots >= 2).then_some(())?;
-        let grading = Grading::new(&region, &t_gates(draft, cast, &copies[0]));
-        let wanted = pooled(plan.length * grading.mean(plan.weights), copies.len());
+        let wanted = pooled(plan.length, copies.len());
         let length = wanted.min(most_steps / cnots as f32);
         let open = region
             .wires
             .iter()
             .filter(|it| it.after.is_none() && it.before.is_none());
-        let depth = cnots as f32 / open.count() as f32 / self.tile.effort.habits.caution
-            * knob("BOLD", 1.0);
+        let depth = cnots as f32 / open.count() as f32 / self.tile.effort.habits.caution;
         let rng = &mut self.searcher.rng;
         // One that is shorter than earlier treks must not melt what they have found.
         let mut course = Course::new((length * cnots as f32) as u64, cnots);
-        course.heat *= length / wanted * rng.random_range(0.6..1.3) * knob("HEAT", 1.0);
+        course.heat *= length / wanted * rng.random_range(0.6..1.3);
         course.is_plain =
             (plan.tour.is_some() || rng.random_bool(PLAIN)) && region.neighbours.is_none();
         let may_permute = depth > rng.random_range(PERMUTING_DEPTHS[0]..PERMUTING_DEPTHS[1]);
         if !may_permute {
             course.permuting = Permuting::Never;
         }
-        let mut trek = Trek::new(&region, course);
-        if plan.tour.is_some() && knob("TRACE", 0.) > 0. {
-            eprintln!(
-                "cx {cnots} x{} wires {} depth {depth:.0} len {length:.0} perm {may_permute} {}",
-                copies.len(),
-                region.wires.len(),
-                course.is_plain
-            );
-        } // KNOB
-        if plan.tour.is_some() {
-            trek.weigh(grading, plan.weights);
-        }
         let trekking = Trekking {
-            trek,
+            trek: Trek::new(&region, course),
             may_permute,
-            is_full: length >= wanted / 2.0,
             copies,
             wires: region.wires.len(),
             cnots,
@@ -286,7 +261,6 @@ impl Run<'_, '_> {
         let Trekking {
             mut trek,
             may_permute,
-            is_full,
             mut copies,
             wires,
             cnots,
@@ -296,16 +270,6 @@ impl Run<'_, '_> {
             .iter()
             .filter(|part| matches!(part, Part::Entangler(..)));
         let gain = cnots.saturating_sub(left.count());
-        if let Some([before, after]) = trek.censuses().filter(|_| is_full) {
-            if knob("TRACE", 0.) > 0. {
-                eprintln!(
-                    "   gain {}",
-                    before.iter().sum::<u32>() as i32 - after.iter().sum::<u32>() as i32
-                );
-            } // KNOB
-            let share = cnots as f32 / self.tile.draft.cost.two_qubit.max(1) as f32;
-            self.tile.effort.habits.gains.note(before, after, share);
-        }
         if gain == 0 && is_far {
             self.tile.effort.habits.note_failure(may_permute);
         }
@@ -346,14 +310,6 @@ impl Run<'_, '_> {
         }
         Some(Task::Placing(wins, copies))
     }
-}
-
-/// For each rotation among `nodes`, whether it is a T gate.
-fn t_gates(draft: &Draft, cast: Cast, nodes: &[Node]) -> Vec<bool> {
-    let is_rotation = |&&node: &&Node| cast.sort(&draft.tile, node) == Some(Sort::Rotation);
-    let turns = |&node: &Node| draft.tile.graph.op(node).angle.as_turns();
-    let is_t = |node| turns(node).is_some_and(|turns| turns % QUARTER == QUARTER / 2);
-    nodes.iter().filter(is_rotation).map(is_t).collect()
 }
 
 /// What the scout needs to know of `nodes`, which are in the order of their labels.

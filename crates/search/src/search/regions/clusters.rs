@@ -42,13 +42,8 @@ pub(super) fn clusters(qubits: u32, cnots: impl Iterator<Item = [u32; 2]>) -> Ve
     let mut smallest: BinaryHeap<Reverse<(u32, u32)>> = sizes.collect();
     while let Some(Reverse((ports, at))) = smallest.pop() {
         let own = &all[at as usize];
-        let is_apart = || {
-            own.links.values().sum::<u32>() as f32
-                <= super::knob("LEAVE", MOST_LEAVING) * ports as f32
-        };
-        if own.ports != ports
-            || (ports >= super::knob("PORTS", LEAST_PORTS as f32) as u32 && is_apart())
-        {
+        let is_apart = || own.links.values().sum::<u32>() as f32 <= MOST_LEAVING * ports as f32;
+        if own.ports != ports || (ports >= LEAST_PORTS && is_apart()) {
             continue;
         }
         // The neighbour that it meets most often, for that one's size.
