@@ -28,6 +28,7 @@ mod region;
 mod renaming;
 mod shuffle;
 mod tables;
+mod thermostat;
 mod trek;
 mod web;
 

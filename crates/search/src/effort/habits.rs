@@ -50,11 +50,6 @@ impl Habits {
         self.far_gates = (fitting as u32).clamp(FAR_GATES[0], FAR_GATES[1]);
     }
 
-    /// Notes that a tour has come to this `share` of a tile, so that the next one starts beyond it.
-    pub fn note_tour(&mut self, share: f32) {
-        self.cursor = (self.cursor + share.min(0.618)).fract();
-    }
-
     /// Notes that a far scout has gained nothing, so that the next is likelier to do the opposite.
     pub fn note_failure(&mut self, has_permuted: bool) {
         let factor = CAUTION_STEP.powi(if has_permuted { 1 } else { -1 });

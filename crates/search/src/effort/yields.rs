@@ -150,11 +150,6 @@ impl Yields {
         self.methods[Method::Walk as usize].rate()
     }
 
-    /// What walks or the near scout have lately gained for each try, whichever is more.
-    pub fn local_rate(&self) -> f32 {
-        (self.walking_rate()).max(self.methods[Method::NearScout as usize].rate())
-    }
-
     /// A scout that has earned its turn, or else walks.
     pub fn choose(&self, gates: i64, is_coupled: bool, rng: &mut impl Rng) -> Method {
         let is_brisk = (self.methods[..2].iter()).any(|it| it.rate() * SCOUT_TRIES_A_GAIN > 1.0);

@@ -1,8 +1,5 @@
 //! Choosing what the scout goes over: a region, and the copies of it that share the result.
 
-mod clusters;
-mod tour;
-
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
@@ -11,8 +8,8 @@ use rand::RngExt;
 use regraft_diff::graph::{Node, Port};
 use rustc_hash::FxHashSet;
 
-pub(super) use self::tour::Tour;
 use super::Run;
+use crate::effort::Method;
 use crate::periods::Copies;
 use crate::prover::clifford::Cast;
 use crate::shape::Tokened;
@@ -37,28 +34,19 @@ pub(super) fn pooled(length: f32, copies: usize) -> f32 {
 
 impl Run<'_, '_> {
     /// A region of at most `most_gates`, and then its copies, gate for gate. They pool the `length` that
-    /// each would have had, so it is as large as gains most by that. It is the next of the `tour`, or else a window.
+    /// each would have had, so it is as large as gains most by that.
     pub(super) fn regions(
         &mut self,
-        tour: Option<&mut Tour>,
+        method: Method,
         cast: Cast,
         most_gates: usize,
         length: f32,
     ) -> Option<Vec<Vec<Node>>> {
-        let Some(tour) = tour else {
-            let region = self.window(cast, most_gates)?;
-            return self.with_copies(&region, length);
+        let region = match method {
+            Method::FarScout => self.slice(cast, most_gates)?,
+            _ => self.window(cast, most_gates)?,
         };
-        let (draft, rng) = (&self.tile.draft, &mut self.searcher.rng);
-        let (region, gates) = tour.region((draft, cast), most_gates, rng, &mut self.meter)?;
-        let copies = self.with_copies(&region, length);
-        let covered = copies.iter().flatten().map(Vec::len).sum::<usize>();
-        tour.cover(covered.max(1) as f32 / gates as f32);
-        copies
-    }
-
-    fn with_copies(&mut self, region: &[Node], length: f32) -> Option<Vec<Vec<Node>>> {
-        let copies = Copies::find(&mut self.placer(), region);
+        let copies = Copies::find(&mut self.placer(), &region);
         let graph = &self.tile.draft.tile.graph;
         let mut qubits = FxHashSet::<u32>::default();
         let widths = Vec::from_iter(region.iter().map(|&node| {
@@ -83,6 +71,26 @@ impl Run<'_, '_> {
         let is_known = |&node: &Node| cast.sort(tile, node).is_some();
         is_known(&anchor)
             .then(|| around(tile, anchor, size, rng.random_range(NEAR_DEPTHS), is_known))
+    }
+
+    /// The gates around one point in time, the nearest first. Slice after slice goes through the tile.
+    fn slice(&mut self, cast: Cast, most_gates: usize) -> Option<Vec<Node>> {
+        let tile = &self.tile.draft.tile;
+        let is_known = |&node: &Node| cast.sort(tile, node).is_some();
+        let mut all = Vec::from_iter(tile.graph.nodes().filter(is_known));
+        self.meter.tries += all.len() as u64 / 16;
+        let last = all.len().checked_sub(1)?;
+        let size = all.len().div_ceil(all.len().div_ceil(most_gates.max(1)));
+        let depth = self.searcher.rng.random_range(FAR_DEPTHS);
+        let cursor = &mut self.tile.effort.habits.cursor;
+        let middle = ((*cursor * all.len() as f32) as usize).min(last);
+        let anchor = *all
+            .select_nth_unstable_by_key(middle, |&node| (tile.graph.label(node), node))
+            .1;
+        let nodes = around(tile, anchor, size, depth, is_known);
+        // Less than all of a small tile, so that its next slice has another middle.
+        *cursor = (*cursor + (nodes.len() as f32 / all.len() as f32).min(0.618)).fract();
+        Some(nodes)
     }
 }
 

@@ -6,7 +6,7 @@ use regraft_diff::graph::{Node, Port};
 use regraft_scout::{Course, Part, Permuting, Region, Stretch, Trek};
 
 use super::Run;
-use super::regions::{LEAST_LENGTH, Tour, pooled};
+use super::regions::{LEAST_LENGTH, pooled};
 use crate::draft::Draft;
 use crate::effort::Method;
 use crate::instances::Instance;
@@ -18,12 +18,12 @@ use crate::prover::clifford::{Cast, Outline};
 use crate::window::{Cutting, cut_out};
 
 /// The share of the worker's stay that a trek may plan for.
-const STAY_SHARE: f32 = 0.85;
+const STAY_SHARE: f32 = 0.7;
 /// A trek wears its gates as so many windows do, and those that it makes inherit that.
 const WEAR: u32 = 8;
 /// Treks are so long that going once over the tile takes this part of the stay. One long trek gains more
 /// than several short ones, and takes one proof.
-const STAY_PART: f32 = 0.82;
+const STAY_PART: f32 = 0.65;
 /// The same for a tile of fewer gates that is not all of its circuit. Its seams must move more often.
 const SMALL_STAY_PART: (i64, f32) = (10_000, 0.25);
 /// The least and the most steps that a trek has, for each that its gates have had so far.
@@ -34,13 +34,9 @@ const LENGTH_RATIO: f32 = 12.0;
 const WALKERS_SHARE: f32 = 0.2;
 /// Undoing a permutation takes up to one CNOT for each wire. With these many for each wire, that
 /// freedom never pays for it, and always does.
-const PERMUTING_DEPTHS: [f32; 2] = [2.0, 13.0];
-/// The share of near treks that keep to CNOTs, which pays on most circuits. Far ones are too few to stray.
+const PERMUTING_DEPTHS: [f32; 2] = [5.0, 40.0];
+/// The share of treks that keep to CNOTs, which pays on most circuits.
 const PLAIN: f64 = 0.85;
-/// A tour ends early if it gains at less than this part of the rate of other methods,
-const LEAST_PACE: f32 = 0.3;
-/// or if only one part in so many of the time that it has had is left.
-const LAST_PART: u64 = 16;
 
 /// One use of the scout. Nothing else may change the tile until it is over.
 pub(super) struct Scouting {
@@ -48,24 +44,10 @@ pub(super) struct Scouting {
     /// The tile's cost when it began, and the tries that it has taken since.
     cost: Cost,
     tries: u64,
-    plan: Plan,
     task: Task,
 }
 
-/// What holds for all the treks of one scouting.
-struct Plan {
-    cast: Cast,
-    /// The steps for a CNOT.
-    length: f32,
-    /// A near scout has none, and makes one trek.
-    tour: Option<Tour>,
-    /// The gates that its treks have come to.
-    gates: usize,
-}
-
 enum Task {
-    /// Finding the next region of the tour.
-    Choosing,
     Trekking(Box<Trekking>),
     /// The wins, and the copies that they have yet to go to.
     Placing(Vec<Instance>, Vec<Vec<Node>>),
@@ -105,25 +87,15 @@ impl Run<'_, '_> {
         (self.tile.effort.yields).record(method, gain, self.meter.tries - tries, cost.gates);
     }
 
-    fn gates_a_cnot(&self) -> f32 {
-        let cost = self.tile.draft.cost;
-        cost.gates as f32 / cost.two_qubit.max(1) as f32
-    }
-
-    /// The most that a trek may plan for.
-    fn most_steps(&self) -> f32 {
-        let tries = match self.tile.draft.stay {
-            0 => self.meter.longest_walk() as f32,
-            stay => STAY_SHARE * stay as f32,
-        };
-        tries / TRIES_A_STEP
-    }
-
-    /// `None` if the window that it draws has nothing to scout.
+    /// `None` if the region that it draws has nothing to scout.
     fn begin_scouting(&mut self, method: Method) -> Option<Scouting> {
         let cast = self.searcher.memory.pass_rules.network.as_ref()?.cast;
         let cost = self.tile.draft.cost;
-        let gates_a_cnot = self.gates_a_cnot();
+        let gates_a_cnot = cost.gates as f32 / cost.two_qubit.max(1) as f32;
+        let most_steps = match self.tile.draft.stay {
+            0 => self.meter.longest_walk() as f32,
+            stay => STAY_SHARE * stay as f32,
+        } / TRIES_A_STEP;
         let age = self.tile.effort.yields.age * gates_a_cnot / TRIES_A_STEP;
         let part = match SMALL_STAY_PART {
             (gates, part) if cost.gates < gates && !self.tile.is_whole => part,
@@ -135,44 +107,13 @@ impl Run<'_, '_> {
         let longest = (LENGTHS_AN_AGE[1] * age).min(WALKERS_SHARE / walking);
         let passes = (share / longest).log(LENGTH_RATIO).ceil();
         let length = (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * age);
-        let habits = self.tile.effort.habits;
-        let is_far = method == Method::FarScout;
-        let mut plan = Plan {
-            cast,
-            length,
-            tour: is_far.then(|| Tour::new(&self.tile.draft, cast, habits.cursor)),
-            gates: 0,
-        };
-        let task = match is_far {
-            true => Task::Choosing,
-            false => self.begin_trek(&mut plan)?,
-        };
-        Some(Scouting {
+        let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
+        let mut copies = self.regions(
             method,
-            cost,
-            tries: 0,
-            plan,
-            task,
-        })
-    }
-
-    /// Whether a tour goes on that has so far gained so much in so many tries. Once it has had a fair
-    /// trial, it must keep up with the other methods.
-    fn goes_on(&self, plan: &Plan, gain: i64, tries: u64) -> bool {
-        let (effort, stay) = (&self.tile.effort, self.tile.draft.stay);
-        let is_paying = gain as f32 >= LEAST_PACE * effort.yields.local_rate() * tries as f32;
-        plan.tour.as_ref().is_some_and(|tour| !tour.is_over())
-            && stay > tries / LAST_PART
-            && (is_paying || plan.gates < effort.habits.far_gates as usize)
-    }
-
-    /// `None` if the next region has nothing to scout.
-    fn begin_trek(&mut self, plan: &mut Plan) -> Option<Task> {
-        let (cast, most_steps) = (plan.cast, self.most_steps());
-        let most_gates = (most_steps / LEAST_LENGTH * self.gates_a_cnot()) as usize;
-        let most_gates = most_gates.min(self.tile.effort.habits.far_gates as usize);
-        let mut copies = self.regions(plan.tour.as_mut(), cast, most_gates, plan.length)?;
-        plan.gates += copies.len() * copies[0].len();
+            cast,
+            most_gates.min(self.tile.effort.habits.far_gates as usize),
+            length,
+        )?;
         let draft = &mut self.tile.draft;
         (copies.iter().flatten()).for_each(|node| draft.wear[node.index()] += WEAR);
         let mut order = Vec::from_iter(0..copies[0].len());
@@ -185,7 +126,7 @@ impl Run<'_, '_> {
         let region = region(draft, cast, &copies[0], &cutting)?;
         let cnots = draft.library.gate_set().cost_of(&cutting.circuit).two_qubit as usize;
         (cnots >= 2).then_some(())?;
-        let wanted = pooled(plan.length, copies.len());
+        let wanted = pooled(length, copies.len());
         let length = wanted.min(most_steps / cnots as f32);
         let open = region
             .wires
@@ -196,8 +137,7 @@ impl Run<'_, '_> {
         // One that is shorter than earlier treks must not melt what they have found.
         let mut course = Course::new((length * cnots as f32) as u64, cnots);
         course.heat *= length / wanted * rng.random_range(0.6..1.3);
-        course.is_plain =
-            (plan.tour.is_some() || rng.random_bool(PLAIN)) && region.neighbours.is_none();
+        course.is_plain = rng.random_bool(PLAIN) && region.neighbours.is_none();
         let may_permute = depth > rng.random_range(PERMUTING_DEPTHS[0]..PERMUTING_DEPTHS[1]);
         if !may_permute {
             course.permuting = Permuting::Never;
@@ -209,15 +149,19 @@ impl Run<'_, '_> {
             wires: region.wires.len(),
             cnots,
         };
-        Some(Task::Trekking(Box::new(trekking)))
+        let task = Task::Trekking(Box::new(trekking));
+        Some(Scouting {
+            method,
+            cost,
+            tries: 0,
+            task,
+        })
     }
 
     /// Takes the scouting a little further, and returns the name of its stage.
     pub(super) fn scout(&mut self, scouting: Scouting) -> &'static str {
         let (method, cost, before) = (scouting.method, scouting.cost, self.meter.tries);
-        let mut plan = scouting.plan;
         let task = match scouting.task {
-            Task::Choosing => self.begin_trek(&mut plan),
             Task::Trekking(trekking) if trekking.trek.is_over() => self.propose(*trekking, method),
             Task::Trekking(mut trekking) => {
                 let stay = self.tile.draft.stay;
@@ -231,15 +175,8 @@ impl Run<'_, '_> {
             Task::Placing(wins, copies) => self.place_next(wins, copies),
         };
         let tries = scouting.tries + self.meter.tries - before;
-        let gain = (cost - self.tile.draft.cost).two_qubit;
-        let task = task.or_else(|| self.goes_on(&plan, gain, tries).then_some(Task::Choosing));
         if task.is_none() {
-            if plan.tour.is_some() {
-                self.tile
-                    .effort
-                    .habits
-                    .note_tour(plan.gates as f32 / cost.gates.max(1) as f32);
-            }
+            let gain = (cost - self.tile.draft.cost).two_qubit;
             (self.tile.effort).record_scouting(method, gain, tries, cost.gates);
             self.tile.until_tidying = self.tile.until_tidying.saturating_sub(tries);
         }
@@ -247,7 +184,6 @@ impl Run<'_, '_> {
             method,
             cost,
             tries,
-            plan,
             task,
         });
         match method {

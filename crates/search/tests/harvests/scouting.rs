@@ -74,22 +74,6 @@ fn it_gains_on_more_wires_than_a_word_has_bits() {
 }
 
 #[test]
-fn clusters_whose_wires_cross_are_each_proved() {
-    // Three registers, with a gate from each to the next after every 200.
-    let mut gates = Vec::new();
-    for chunk in qaoa(36, &[1, 2, 5, 7], 3).gates.chunks(200) {
-        for first in [0, 36, 72] {
-            gates.extend(chunk.iter().map(|gate| match *gate.wires() {
-                [a, b] => cx(first + a, first + b),
-                _ => Gate::one(gate.op.clone(), first + gate.wires[0]),
-            }));
-            gates.push(cx(first + 1, (first + 40) % 108));
-        }
-    }
-    assert!(scouted(&mut Judge::new(circuit(gates)), 8_000_000) >= 15);
-}
-
-#[test]
 fn it_keeps_to_a_coupling_and_to_fences() {
     let mut input = qaoa(10, &[1, 2, 3], 8);
     let pairs = input.gates.iter().filter_map(|gate| match *gate.wires() {
