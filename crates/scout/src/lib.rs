@@ -28,7 +28,6 @@ mod region;
 mod renaming;
 mod shuffle;
 mod tables;
-mod thermostat;
 mod trek;
 mod web;
 

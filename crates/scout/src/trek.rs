@@ -12,7 +12,6 @@ use crate::products::MAX_GUESTS;
 use crate::question::Demands;
 use crate::region::{Neighbours, Part, Region};
 use crate::tables::Choice;
-use crate::thermostat::{Cell, Thermostat};
 use crate::web::{PortIx, Web};
 
 /// How often each kind of move is tried.
@@ -24,8 +23,8 @@ struct Mix {
     /// How hard a level move is held back for each change of axis that it adds. Most level moves lead
     /// to circuits in which little commutes, and so away from any gain.
     turn_strain: f32,
-    /// A block ends where it would have so many more guests than entanglers. Under a fifth of those
-    /// with more than two have another way. See `journal/scout-clusters.md`.
+    /// A block ends where it would have so many more guests than entanglers, since few such blocks have
+    /// another way. See `journal/scout-clusters.md`.
     spare_guests: usize,
 }
 
@@ -33,7 +32,7 @@ const FREE: Mix = Mix {
     shuffles: 28,
     lengths: [3, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5],
     turn_strain: 0.4,
-    spare_guests: 2,
+    spare_guests: 3,
 };
 /// Under a coupling a block has few ways, so that longer ones are soon answered, and far fewer moves
 /// go uphill than are tried.
@@ -105,18 +104,14 @@ pub struct Course {
 impl Course {
     /// One of so many `steps` over so many `entanglers`, with the heat that suits its length.
     pub fn new(steps: u64, entanglers: usize) -> Self {
+        let doublings = (steps as f32 / entanglers.max(1) as f32 / COLD_LENGTH).log2();
         Self {
             steps,
-            heat: heat_for(steps as f32 / entanglers.max(1) as f32),
+            heat: (HEAT_A_DOUBLING * doublings).clamp(0.0, MOST_HEAT),
             permuting: Permuting::Undone,
             is_plain: true,
         }
     }
-}
-
-/// The heat that suits so many steps for each entangler.
-fn heat_for(length: f32) -> f32 {
-    (HEAT_A_DOUBLING * (length / COLD_LENGTH).log2()).clamp(0.0, MOST_HEAT)
 }
 
 /// Whether a trek permutes wires. Under a coupling none does.
@@ -154,9 +149,8 @@ pub struct Trek {
     steps: u64,
     /// By entangler, a count that rises while the blocks from it have no other way.
     idleness: Vec<u8>,
-    /// The entanglers that this round has yet to come to, by their first ports, last first, and their cells.
-    agenda: Vec<(PortIx, Cell)>,
-    thermostat: Thermostat,
+    /// The entanglers that this round has yet to come to, by their first ports, last first.
+    agenda: Vec<PortIx>,
 }
 
 impl Trek {
@@ -184,7 +178,6 @@ impl Trek {
             steps: 0,
             idleness: Vec::new(),
             agenda: Vec::new(),
-            thermostat: Thermostat::new(&web),
             course,
             web,
         }
@@ -199,7 +192,6 @@ impl Trek {
     /// Takes another circuit for the rest of its course.
     pub(crate) fn go_on_with(&mut self, passage: Passage) {
         self.web = Web::of(passage);
-        self.thermostat = Thermostat::new(&self.web);
         self.idleness.clear();
         self.agenda.clear();
     }
@@ -252,8 +244,7 @@ impl Trek {
 
     fn begin_round(&mut self) {
         let progress = self.progress();
-        let warmth = (1.0 - progress / COLD_FROM).max(0.0);
-        self.heat = self.course.heat * warmth;
+        self.heat = self.course.heat * (1.0 - progress / COLD_FROM).max(0.0);
         let sorted = match self.course.permuting {
             Permuting::Kept => -1.0,
             Permuting::Undoing => progress / SORTING[1],
@@ -270,34 +261,30 @@ impl Trek {
             }
             Phase::Fixed => Phase::Fixed,
         };
-        let order = self.web.order();
-        self.web.set_times(&order);
-        let web = &self.web;
-        let cells = self.thermostat.adjust(web, 0.03 * warmth);
-        self.agenda = (order.into_iter().rev())
-            .filter(|&port| web.is_entangler(port))
-            .map(|port| (port, cells[web.number(port)]))
-            .collect();
+        self.agenda = self.web.order();
+        self.web.set_times(&self.agenda);
+        self.agenda.retain(|&port| self.web.is_entangler(port));
+        self.agenda.reverse();
     }
 
     /// Moves one entangler, or writes one block in another way.
     #[inline]
-    fn step(&mut self, Scout { answers, rng }: &mut Scout, batch: &[(PortIx, Cell)]) -> Option<()> {
+    fn step(&mut self, Scout { answers, rng }: &mut Scout, batch: &[PortIx]) -> Option<()> {
         let (web, lots) = (&mut self.web, rng.next_u64());
         (web.cost() > 0).then_some(())?;
         let mix = self.neighbours.as_ref().map_or(&FREE, |_| &COUPLED);
         self.idleness.resize(web.cost(), 0);
         // One that has gone has left its number to another, or to none.
         let draw = |lots: u64| {
-            let (first, cell) = batch[((lots >> 40) as usize * batch.len()) >> 24];
-            (web.number(first).min(web.cost() - 1), cell as usize)
+            let first = batch[((lots >> 40) as usize * batch.len()) >> 24];
+            ((first - web.entanglers) as usize / 2).min(web.cost() - 1)
         };
-        let (mut place, mut cell) = draw(lots);
+        let mut place = draw(lots);
         while self.idleness[place] > 0
             && let lots = rng.next_u64()
             && (lots as u8) < self.idleness[place]
         {
-            (place, cell) = draw(lots);
+            place = draw(lots);
         }
         let seed = web.entanglers + 2 * place as PortIx + (lots >> 39 & 1) as PortIx;
         if lots & 255 < mix.shuffles {
@@ -305,8 +292,7 @@ impl Trek {
         }
         let is_sorting = matches!(self.phase, Phase::Sorting(..));
         let is_closing = is_sorting && (lots >> 8 & 31) < CLOSINGS;
-        let is_uphill = is_closing
-            || f32::from((lots >> 16) as u16) < 65536.0 * self.heat * self.thermostat.factors[cell];
+        let is_uphill = is_closing || f32::from((lots >> 16) as u16) < 65536.0 * self.heat;
         let length = match mix.lengths[lots as usize >> 32 & 15] {
             _ if is_closing => 1 + (lots >> 32 & 1) as usize,
             length if is_uphill => length.min(3),
@@ -368,7 +354,7 @@ impl Trek {
             Some((way, block.schedule(web, &way, rng.next_u64())?))
         })?;
         for first in &block.entanglers {
-            self.idleness[web.number(*first)] = 0;
+            self.idleness[(first - web.entanglers) as usize / 2] = 0;
         }
         block.write(web, &borders, &way, &times);
         if let Phase::Sorting(permutation, _) = &mut self.phase {

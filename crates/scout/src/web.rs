@@ -103,18 +103,6 @@ impl Web {
         port >= self.entanglers
     }
 
-    /// The place among the entanglers of the one that has this port.
-    #[inline]
-    pub fn number(&self, port: PortIx) -> usize {
-        (port - self.entanglers) as usize / 2
-    }
-
-    /// The ports between the start of a wire and the end that it leads to.
-    pub fn along(&self, wire: PortIx) -> impl Iterator<Item = PortIx> {
-        let next = |&port: &PortIx| Some(self[port].beside[1]).filter(|&it| !self.is_edge(it));
-        std::iter::successors(next(&(2 * wire)), next)
-    }
-
     /// The nearest port that has a time, after `port` or before it.
     #[inline]
     pub fn timed(&self, mut port: PortIx, forwards: bool) -> PortIx {
