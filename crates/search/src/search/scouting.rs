@@ -18,12 +18,12 @@ use crate::prover::clifford::{Cast, Outline};
 use crate::window::{Cutting, cut_out};
 
 /// The share of the worker's stay that a trek may plan for.
-const STAY_SHARE: f32 = 0.7;
+const STAY_SHARE: f32 = 0.85;
 /// A trek wears its gates as so many windows do, and those that it makes inherit that.
 const WEAR: u32 = 8;
 /// Treks are so long that going once over the tile takes this part of the stay. One long trek gains more
 /// than several short ones, and takes one proof.
-const STAY_PART: f32 = 0.65;
+const STAY_PART: f32 = 0.82;
 /// The same for a tile of fewer gates that is not all of its circuit. Its seams must move more often.
 const SMALL_STAY_PART: (i64, f32) = (10_000, 0.25);
 /// The least and the most steps that a trek has, for each that its gates have had so far.
@@ -34,8 +34,9 @@ const LENGTH_RATIO: f32 = 12.0;
 const WALKERS_SHARE: f32 = 0.2;
 /// Undoing a permutation takes up to one CNOT for each wire. With these many for each wire, that
 /// freedom never pays for it, and always does.
-const PERMUTING_DEPTHS: [f32; 2] = [5.0, 40.0];
-/// The share of treks that keep to CNOTs, which pays on most circuits.
+const PERMUTING_DEPTHS: [f32; 2] = [2.0, 13.0];
+/// The share of near treks that keep to CNOTs, which pays on most circuits. Far ones all do, since one of
+/// them may have most of the time.
 const PLAIN: f64 = 0.85;
 
 /// One use of the scout. Nothing else may change the tile until it is over.
@@ -137,7 +138,8 @@ impl Run<'_, '_> {
         // One that is shorter than earlier treks must not melt what they have found.
         let mut course = Course::new((length * cnots as f32) as u64, cnots);
         course.heat *= length / wanted * rng.random_range(0.6..1.3);
-        course.is_plain = rng.random_bool(PLAIN) && region.neighbours.is_none();
+        course.is_plain =
+            (method == Method::FarScout || rng.random_bool(PLAIN)) && region.neighbours.is_none();
         let may_permute = depth > rng.random_range(PERMUTING_DEPTHS[0]..PERMUTING_DEPTHS[1]);
         if !may_permute {
             course.permuting = Permuting::Never;
