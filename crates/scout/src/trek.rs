@@ -23,16 +23,12 @@ struct Mix {
     /// How hard a level move is held back for each change of axis that it adds. Most level moves lead
     /// to circuits in which little commutes, and so away from any gain.
     turn_strain: f32,
-    /// A block ends where it would have so many more guests than entanglers, since few such blocks have
-    /// another way. See `journal/scout-clusters.md`.
-    spare_guests: usize,
 }
 
 const FREE: Mix = Mix {
     shuffles: 28,
     lengths: [3, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5],
     turn_strain: 0.4,
-    spare_guests: 3,
 };
 /// Under a coupling a block has few ways, so that longer ones are soon answered, and far fewer moves
 /// go uphill than are tried.
@@ -40,9 +36,11 @@ const COUPLED: Mix = Mix {
     shuffles: 110,
     lengths: [3, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 5, 5, 6],
     turn_strain: 0.0,
-    spare_guests: MAX_GUESTS,
 };
 const COUPLED_HEAT: f32 = 5.0;
+/// Without a coupling, a block of a region ends where it would have so many more guests than entanglers.
+/// Few such blocks have another way. See `journal/scout-clusters.md`.
+const SPARE_GUESTS: usize = 3;
 /// The ways of a block that are tried before it is left as it is.
 const ATTEMPTS: usize = 2;
 /// A trek of up to so many steps for each entangler has no time to go uphill.
@@ -151,12 +149,17 @@ pub struct Trek {
     idleness: Vec<u8>,
     /// The entanglers that this round has yet to come to, by their first ports, last first.
     agenda: Vec<PortIx>,
+    spare_guests: usize,
 }
 
 impl Trek {
     /// Starts from the region as it is.
     pub fn new(region: &Region, course: Course) -> Self {
-        Self::through(region.web(), region.neighbours.clone(), course)
+        let mut trek = Self::through(region.web(), region.neighbours.clone(), course);
+        if region.neighbours.is_none() {
+            trek.spare_guests = SPARE_GUESTS;
+        }
+        trek
     }
 
     pub(crate) fn over(passage: Passage, neighbours: Neighbours, course: Course) -> Self {
@@ -178,6 +181,7 @@ impl Trek {
             steps: 0,
             idleness: Vec::new(),
             agenda: Vec::new(),
+            spare_guests: MAX_GUESTS,
             course,
             web,
         }
@@ -303,7 +307,7 @@ impl Trek {
             seed,
             length,
             (lots >> 36 & 7 | 8).trailing_zeros(),
-            mix.spare_guests,
+            self.spare_guests,
         );
         let idleness = &mut self.idleness[place];
         *idleness += u8::from(!is_uphill) * ((MOST_IDLENESS - *idleness) / IDLE_RATE);
@@ -331,6 +335,7 @@ impl Trek {
             None => known.choose(rng).copied(),
         };
         let mut first = Some(draw(rng)?);
+        *idleness = 0;
         let borders = block.borders(web);
         let (way, times) = (0..ATTEMPTS).find_map(|_| {
             let path = first.take().or_else(|| draw(rng))?;
