@@ -75,7 +75,7 @@ before fan-outs remove nearly half. Of a 5 s run on the multiplier the stages ha
 | `d82d189` | 0 | 6 | 23 |
 | `50b64ad3` | 12 | 21 | 23 |
 
-There 14 of 90 runs were late, against 31. **More time still gave a worse result once:** `mcry_table_n9` kept 22,528 `cx` after 0.7 s, 26,326 after 1.4 s and all 26,624 after 2.8 s.
+There 14 of 90 runs were late, against 30. **More time still gave a worse result once:** `mcry_table_n9` kept 22,528 `cx` after 0.7 s, 26,326 after 1.4 s and all 26,624 after 2.8 s.
 Three more runs of those longer times kept 21,766 to 21,866, and I did not find the cause. One long proof of `multi_controls` on a starved core is my guess.
 The routed batch on one of those cores took 6.06 s of 6.
 
