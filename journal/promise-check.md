@@ -424,6 +424,6 @@ No result was wrong, and nothing saved was lost.
 
 | Build | Held | Failed |
 |---|---|---|
-| `18201d3` | 100 of 101 | `unreachable-late`, on a rule that [was wrong](bug-closed-before-extraction.md). |
-| `551efad` | Stopped after about a third | `extractor-paused` and `minority-early` ended stale. They held once [time was kept for a review](bug-no-time-for-a-review.md). |
+| `18201d3` | 100 of 101 | `unreachable-late`, on a rule that [was wrong](bugs/closed-before-extraction.md). |
+| `551efad` | Stopped after about a third | `extractor-paused` and `minority-early` ended stale. They held once [time was kept for a review](bugs/no-time-for-a-review.md). |
 | `6b145df` | 101 of 101 | |

@@ -102,4 +102,4 @@ The multiplier's `cx` differ by the luck of its [race](races.md), which is over 
 At `d1edab2` the nine large circuits [keep 43% more after 6 s](public-circuits.md) than with `b029919`. In one such run each on a busy server, `mirrors` took all the
 time for search: 1.8 million tries for 1,416 cx of `multiplier_n400`, and 2.6 million for 22,548 of `adder_2048`. No later stage ran. By its outlay of four tries
 a gate the budget should have ruled it out on the multiplier, so the tile's size or its time is not what the budget assumes. From the code, the likely cause is that so short a job
-cuts tiles of about 150,000 gates, while a lone worker budgets each as if the others needed no time. That guess was wrong: [a race had switched the budgets off](bug-race-switched-budgets-off.md).
+cuts tiles of about 150,000 gates, while a lone worker budgets each as if the others needed no time. That guess was wrong: [a race had switched the budgets off](bugs/race-switched-budgets-off.md).

@@ -1,6 +1,6 @@
 # A fresh best went back when a replica started from a closed log
 
-**Found by** trying the limit of [an earlier fix](../bug-four-closed-too-early.md).
+**Found by** trying the limit of [an earlier fix](four-closed-too-early.md).
 
 **How it showed.** Two replicas had a half-saved closure, and the other three showed a better best as fresh. One of the three then started from a log that had the closure and
 lacked the selection: damage had taken it, or the log was a copy of a disk that had since been replaced. It and the first two gave the older best as fresh.

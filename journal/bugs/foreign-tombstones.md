@@ -1,7 +1,7 @@
 # A folder from another history deleted jobs on every node
 
 **Cause.** A tombstone is an entry of an add-only log, and peers copy whatever a disk holds. Nothing told a copy from
-[a history that a whole restore had left](../bug-abandoned-deletion-came-back.md), or from [one that had run apart](../bug-copy-of-another-history.md), from the last
+[a history that a whole restore had left](abandoned-deletion-came-back.md), or from [one that had run apart](copy-of-another-history.md), from the last
 holder of a confirmed deletion.
 
 **Fix.** Before the catalogue's replica opens, its node compares its tombstones with its peers' disks (`node/src/testimony.rs`). One stands if three disks have it, or one

@@ -114,7 +114,7 @@ impl Coupling {
     }
 
     /// The pairs of `input`, unless it cannot have been routed for a device that lacks any pair. See
-    /// `journal/bug-routed-off-device.md`.
+    /// `journal/bugs/routed-off-device.md`.
     pub fn if_routed(input: &Program) -> Option<Coupling> {
         // Most large circuits that are not routed show it at once.
         const FIRST_GATES: usize = 20_000;

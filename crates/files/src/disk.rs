@@ -1,7 +1,7 @@
 //! The disk of an output folder: what a sync takes there, and when to stop waiting for one.
 //!
 //! Only a disk that has stalled is given up. One that is merely slow still gets its results.
-//! See `journal/bug-slow-sync.md`.
+//! See `journal/bugs/slow-sync.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;

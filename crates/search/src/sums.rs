@@ -2,7 +2,7 @@
 //!
 //! A sum of many symbols, or of fractions with many denominators, is long. Each merge makes a new
 //! one, which replicas and the proof keep for good. Adding n short angles one by one would so take
-//! n² of memory, where adding sums of like length takes n log n. See `journal/bug-long-sums.md`.
+//! n² of memory, where adding sums of like length takes n log n. See `journal/bugs/long-sums.md`.
 
 use regraft_circuit::limits::LONG_ANGLE_BYTES;
 use regraft_circuit::{Angle, Circuit};

@@ -1,0 +1,13 @@
+# A 33rd new job waited for an older one's first pass
+
+**Found by** a reading of the code against the promise that a new job gets a worker within a tenth of its time, whatever else runs.
+
+**Cause.** A node had [32 reliefs](fifth-new-job-waited.md) at most, however much memory it had. The waits before a relief come to a twentieth of the job's time, so they are within the promise.
+
+**Fix.** Only memory bounds the reliefs. At first nothing was set aside for them, and [they could end the node](reliefs-aborted-a-node.md).
+
+**Cost.** A first pass may share its core with one thread for each new job. A node that is short of memory still has only four, and a fifth job waits for another warden.
+
+**Still open.** If every warden is short of memory and in a first pass, that breaks the promise. More threads could end the node, and a first pass that is cut short is mostly lost.
+
+**Tests.** `each_of_many_new_jobs_gets_one_relief`, now with 100 jobs, and `known_issue_a_fifth_new_job_waits_on_a_node_that_is_short_of_memory` (job).

@@ -1,0 +1,27 @@
+# A worker that died with a reported harvest kept its tile for 20 s
+
+**Found by** the promise check's `churn`, once, on loaded cores. The only worker was killed while it saved a large harvest. The next joined a second later, and spent the job's last 15 s on a small
+circuit. Ten seconds after the kill the client still showed two workers, and the workers had reported 1,535 more diffs than were saved or found to be duplicates. Only time was lost.
+
+**Cause.** A worker reports a harvest to the steward and then saves it. While a lease awaited a reported diff, `Leases::settle` ignored its heartbeat and waited 20 s for that diff.
+The dead worker's tile left no room, so every other worker was told to wait.
+
+**Fix.** A held lease also lapses while a diff is awaited, if its heartbeats have stopped and no diff of anyone's has reached the extractor for 3 s. A live holder always beats, so a run without faults is as before.
+
+On five stores, with 40,000 gates and the only worker killed between a report and its save, the next worker had a tile after:
+
+| | Seconds |
+|---|---|
+| Before | 20.2, 20.1, 20.1 |
+| Before, but killed after the save | 3.1 |
+| After | 2.9, 3.0, 2.9 |
+
+**Cost.** If such a holder was only paused or cut off, another worker may find its unsaved wins again. That was already so for a silent holder that had not reported them.
+
+**Left open.** A worker that dies between giving a tile back and saving that last harvest still holds the tile for 20 s. A live worker stops beating for a returned tile once it has saved it, so the steward cannot tell
+that death from a lag of its own replica, and leasing such tiles early [did harm](../leases.md). Telling them apart needs a new message. A first pass keeps its own rule, which cuts the 20 s short only if no other lease is open.
+
+**The judge** crashed on this record, which has a join and no result. It now reports a violation.
+
+**Tests.** `a_holder_that_dies_with_a_reported_harvest_loses_its_tile_once_no_diffs_come`, `test_a_join_with_no_result_after_it_is_a_violation`, and
+`known_issue_a_worker_that_dies_as_it_gives_a_tile_back_holds_up_its_circuit`.

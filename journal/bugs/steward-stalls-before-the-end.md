@@ -1,0 +1,15 @@
+# A job ends stale after a partition in its first pass
+
+**Found by** the promise check: `minority-early` failed in 4 of 8 runs of `216c606` and `ba9bfac`, and in 2 of 6 of `4d24b59`, all beside other work.
+
+**How it showed.** The partition had healed 25 s before, and the result was checked and had gained as it should. But it was marked stale.
+
+**Cause.** Not established. In the one failed run whose logs were read, the steward that had taken over took no turn for 5.7 s, just when its last review was due.
+Two stewards had each leased a first pass, so that review may have had very large rivals to weigh.
+
+**What failed.** [Twice the time for a last review](last-review-had-no-slack.md) is not enough.
+
+**Still open.** Only that scenario shows it, and not in every run, so it has no test that is expected to fail.
+
+**Not reproduced later.** Three runs of `d82d189` and five of a later build all held, two or three at a time on three to five cores of a busy machine. In the one whose review was
+traced, that weighed 13,000 diffs in about 0.2 s. `REGRAFT_LOG=regraft_steward=debug,regraft_steward::steward::review=trace` shows each of its turns.
