@@ -125,7 +125,7 @@ polished between them. Later laps polish their route before they compare, and se
 
 ## What is left
 
-Later entries: [refining routes](refining-routes.md), which replaced the later laps, and [merged swaps](merged-swaps.md).
+Later entries: [refining routes](refining-routes.md), which replaced the later laps, [annealing routes](annealing-routes.md), and [merged swaps](merged-swaps.md).
 
 - The beam does not know that a swap which is undone, with only commuting gates between, costs two cx and not three.
 - Runs follow an axis through `h` alone. Other Cliffords end them.
