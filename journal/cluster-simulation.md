@@ -33,9 +33,9 @@ Five nodes on one 32-core machine take `blow-up` from 400 connections for 10 s. 
 | The same at 41,500 diffs a second | 21.2, 12.2, 12.0, 12.1 | 12.1, 12.2, 12.2, 12.5 |
 
 The same comparison ran a batch (`generate --circuits 24 --gates 1M --seed 9041`), and found that a fifth more gates were left. That was
-[a bug of this work](bugs/nodes-did-not-route.md). After the fix the batch was measured only on four cores of an overloaded machine,
-with five nodes for 25 s. In turn, `d82d189` left 290, 286, 295 and 315 thousand two-qubit gates, and `b42cba05` left 276, 316, 314 and 314. All results were verified. The ranges
-overlap, and are too wide to show a loss of a few percent or to rule one out.
+[a bug of this work](bugs/nodes-did-not-route.md). After the fix, eight nodes with three threads each had it for 15 s on an idle machine. In turn,
+`d82d189` left 245,446, 243,235 and 242,366 two-qubit gates, and `fd2fa5d1` left 240,731, 241,240 and 240,787. All results were verified. That commit also has
+changes to the search, so this shows no loss overall, and not the seams' cost alone.
 
 ## Disks
 
