@@ -12,6 +12,6 @@ results and the reports are written, and unfinished files are removed. `docs/com
 
 **Cost.** An input that would have been read late fails, and so does a large one with no gain that would have been written late.
 
-**What was not done.** A result that has gained is never given up (`bug-pause-discarded-batch.md`), and neither is a sync.
+**What was not done.** A result that has gained is never given up (`pause-discarded-batch.md`), and neither is a sync.
 
 **Tests.** Those in `crates/regraft/tests/local/folder/waits.rs` and `crates/job/src/client/deadline.rs`.
