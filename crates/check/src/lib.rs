@@ -35,7 +35,8 @@ pub use proof::{
     Move, Numbered, Numbering, Placed, ProofError, Proved, Refused, Routing, RuleUse, Spliced,
     Summary, Verified, bridge_header, edition_for, explain, explain_lemma, ids_of, input_of,
     is_proof_file, judge, library_of, lowering_for, pack_layout, place, placed_by, proof_count,
-    proofs_in, prove_steps, verify, verify_circuits, without_swaps, write_proof,
+    proofs_in, prove_steps, qubits_of, unlisted_qubits, verify, verify_circuits, without_swaps,
+    write_proof,
 };
 pub use shelf::{Key, MemoryShelf, Shelf, Spill, Table};
 

@@ -12,6 +12,7 @@ mod lemmas;
 mod listing;
 mod measurements;
 mod rewrites;
+mod sites;
 mod spelling;
 mod splice;
 mod summary;
@@ -25,6 +26,7 @@ pub use explain::{explain, explain_lemma};
 pub use history::{History, ids_of, input_of};
 pub use layout::{Layout, Placed, Proved, pack_layout, place, placed_by};
 pub use measurements::MeasurementOrder;
+pub use sites::{qubits_of, unlisted_qubits};
 pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};
 pub use swaps::{Move, Routing, without_swaps};
@@ -119,6 +121,9 @@ pub enum ProofError {
     /// A kept statement is not known to keep to the map.
     #[error("{0}")]
     OffMap(#[from] OffMap),
+    /// A layout puts a gate or a measurement on a qubit that the device lacks.
+    #[error("the output acts on qubit {0}, which is in no pair of the map")]
+    UnlistedQubit(u32),
     /// The proof declares a layout, and the caller allows none.
     #[error("the proof moves the input's qubits to another layout")]
     FreeLayout,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{LayoutTerms, Lowered, ProofError, Summary, judge};
+use regraft_check::{LayoutTerms, Lowered, ProofError, Summary, judge, unlisted_qubits};
 use regraft_circuit::{Angle, GateSet, Program, read_qasm, read_qasm_with_phase};
 use regraft_files::{self as files, Staged};
 use regraft_owner::{Figures, Original, stage_checked};
@@ -51,13 +51,14 @@ pub(crate) fn examine(
     let read =
         |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
     let (text, file) = (read(circuit)?, read(proof)?);
-    let mut is_against_the_input = false;
+    let (mut is_against_the_input, mut is_off_the_device) = (false, false);
     let (mut keeps_syndromes, mut is_no_result) = (true, false);
     let read_output = |gates: &GateSet| {
         let output = read_qasm_with_phase(&text, gates)?;
         claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
         let against = original.directions().first_against(&output.0.circuit);
         is_against_the_input = against.is_some();
+        is_off_the_device = original.is_layout_free && uses_other_qubits(&output.0, original);
         // An input that was returned in its own gates is written again if that is still best.
         let is_unlowered =
             output.0.frame.written().gates < gates.cost_of(&output.0.circuit).gates as u64;
@@ -88,6 +89,9 @@ pub(crate) fn examine(
         Ok(Ok(_)) if is_against_the_input => {
             Earlier::Unproved("has a gate in a direction that the device may lack".into())
         }
+        Ok(Ok(_)) if is_off_the_device => Earlier::OfUseIfCheaper(
+            "is cheaper, but uses qubits that this job does not have".into(),
+        ),
         Ok(Ok(_)) if !keeps_syndromes => Earlier::OfUseIfCheaper(
             "is cheaper, but has changed the gates that extract syndromes".into(),
         ),
@@ -149,6 +153,16 @@ pub(crate) fn examine(
         },
         Err(cause) => Earlier::Unjudged(format!("cannot be verified ({cause:#})")),
     })
+}
+
+/// Whether a `result` has qubits that neither `original` nor its pairs have, as one for another map may.
+fn uses_other_qubits(result: &Program, original: &Original) -> bool {
+    let Some(map) = &original.coupling else {
+        return result.frame.qubits() > original.frame.qubits();
+    };
+    let ends = map.pairs().into_iter().map(|(_, it)| it.saturating_add(1));
+    result.frame.qubits() > ends.fold(original.frame.qubits(), u32::max)
+        || !unlisted_qubits(result, map).is_subset(&unlisted_qubits(&original.program(), map))
 }
 
 /// The gates of the result at `path`, written as a new result would be. Its proof serves both files.

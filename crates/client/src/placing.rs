@@ -1,11 +1,11 @@
 //! Gives a circuit whose layout is free the one that it is searched in.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use regraft_circuit::{Coupling, Frame, Gate, Held};
+use regraft_check::unlisted_qubits;
+use regraft_circuit::{Coupling, Frame, Held};
 use regraft_layout::{Allowance, Request};
 use regraft_owner::{Original, Placement};
 use regraft_search::Memory;
@@ -32,6 +32,12 @@ impl Session {
     ) -> anyhow::Result<Original> {
         input.is_layout_free = true;
         let input = Arc::new(input);
+        let is_routed = match &self.options.coupling {
+            CouplingChoice::Fixed(map) => {
+                is_routed && unlisted_qubits(&input.program(), map).is_empty()
+            }
+            _ => is_routed,
+        };
         let is_misfit =
             matches!(&self.options.coupling, CouplingChoice::Fixed(map) if !suits(&input, map));
         let bar = input.counts()?.two_qubit - input.surplus() + i64::from(is_misfit);
@@ -107,11 +113,8 @@ impl Session {
     }
 }
 
-/// Whether an `input` on the pairs of `map` also keeps to its directions and its qubits. If not, it may lie
-/// there by chance, and a placement that is just as cheap is better.
+/// Whether an `input` on the pairs of `map` also keeps to its directions. If not, it may lie there by
+/// chance, and a placement that is just as cheap is better.
 fn suits(input: &Original, map: &Coupling) -> bool {
-    let listed = BTreeSet::from_iter(map.pairs().into_iter().flat_map(|(a, b)| [a, b]));
-    let is_listed = |gate: &Gate| !gate.op.kind.is_gate() || listed.contains(&gate.wires[0]);
     map.directions().clone().and(input.directions()) == *input.directions()
-        && input.circuit().gates.iter().all(is_listed)
 }

@@ -45,11 +45,7 @@ impl<'a> Itinerary<'a> {
         let may_commute = |gate: &Gate| {
             kinds.is_some_and(|it| [it.cnot, it.hadamard, it.rz, it.flip].contains(&gate.op.kind))
         };
-        let qubits_of = |gate: &Gate| match file.statement(&gate.op) {
-            Some(statement) if !statement.is_pause() => statement.qubits(),
-            _ if gate.op.kind.is_gate() => gate.wires().to_vec(),
-            _ => Vec::new(),
-        };
+        let qubits_of = |gate: &Gate| regraft_check::qubits_of(gate, Some(&file));
         let mut is_busy = vec![false; program.frame.qubits() as usize];
         let (mut interacts, gates) = (is_busy.clone(), &program.circuit.gates);
         (gates.iter().flat_map(qubits_of)).for_each(|qubit| is_busy[qubit as usize] = true);

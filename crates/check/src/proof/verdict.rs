@@ -12,6 +12,7 @@ use regraft_rules::Library;
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
 use super::format::ProofFile;
 use super::layout::placed_by;
+use super::sites::unlisted_qubits;
 use super::spelling::spelt_cost;
 use super::verify::verify_placed;
 use super::{ProofError, Verified, edition_for, lowering_for};
@@ -105,6 +106,11 @@ fn examine(
         is_early(),
     ];
     if let Some(placed) = placed {
+        if let Some(device) = map.filter(|_| input.is_on_a_map)
+            && let Some(qubit) = unlisted_qubits(output, device).pop_first()
+        {
+            return Err(ProofError::UnlistedQubit(qubit));
+        }
         let [old, new] = [&input.program, output].map(|it| Coupling::of_circuit(&it.circuit));
         verified = Verified {
             before: spelt_cost(

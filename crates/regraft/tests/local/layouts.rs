@@ -254,3 +254,29 @@ fn a_changed_layout_or_route_is_refused() {
         }
     }
 }
+
+#[test]
+fn no_result_measures_a_qubit_that_the_map_has_lost() {
+    let desk =
+        desk_with("ccx a[0],a[1],a[2]; ccx a[0],a[1],a[2]; cx a[0],a[2]; measure b[0] -> c[0];");
+    let map_without = |dead| {
+        let live = || (0..8).filter(move |&it| it != dead);
+        let pairs = live().flat_map(|a| live().filter(move |&b| a != b).map(move |b| (a, b)));
+        // The input lies on no such map.
+        let lines = pairs
+            .filter(|(a, b)| a + b != 1)
+            .map(|(a, b)| format!("{a} {b}\n"));
+        desk.write("map", &String::from_iter(lines));
+    };
+    map_without(8);
+    let dead = sites(&optimize(&desk, "--tries 100k", FREE), "final")[3];
+    map_without(dead);
+    assert!(stderr(&desk.run(&format!("{VERIFY} {FREE}"))).contains("in no pair of the map"));
+    let report = optimize(&desk, "--tries 1", FREE);
+    assert_ne!(sites(&report, "final")[3], dead);
+    optimize(&desk, "--tries 1", "--layout free --coupling all");
+    assert!(desk.read("out/a.qasm").contains("qreg b[2];"));
+
+    let desk = desk_with("cx a[0],a[1]; measure a[2] -> c[0];");
+    assert_ne!(sites(&optimize(&desk, "--tries 1k", FREE), "final")[2], 2);
+}
