@@ -20,6 +20,13 @@ def blank_like(dag: DAGCircuit, layout: Layout | None) -> QuantumCircuit:
     return dag_to_circuit(blank)
 
 
+def moved(layout: Layout | None, places: Sequence[int]) -> Layout:
+    """The layout of a result after each of its qubits has gone to its entry in `places`."""
+    initial, final = ((), ()) if layout is None else (layout.initial, layout.final)
+    rest = places[len(initial) :]
+    return Layout((*(places[it] for it in initial), *rest), (*(places[it] for it in final), *rest))
+
+
 def record(layout: Layout, old: Sequence[Qubit], new: Sequence[Qubit], into: PropertySet) -> None:
     """Notes that a circuit on the `old` qubits has moved onto the `new`, after whatever earlier
     passes have noted."""

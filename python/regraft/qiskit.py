@@ -1,6 +1,6 @@
 """A transpiler pass for Qiskit."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache
 from itertools import chain
@@ -32,13 +32,24 @@ from qiskit.transpiler import (
     TransformationPass,
     TranspileLayout,
 )
-from qiskit.transpiler.preset_passmanagers.plugin import PassManagerStagePlugin
+from qiskit.transpiler.passes import Optimize1qGatesDecomposition
+from qiskit.transpiler.preset_passmanagers.plugin import (
+    PassManagerStagePlugin,
+    PassManagerStagePluginManager,
+)
 
 from regraft._exchange import Angle, Builder, Exchange, PassOptions, names_a_library, pass_options
 from regraft._program import RegraftError
-from regraft._qiskit_layout import blank_like, record
+from regraft._qiskit_layout import blank_like, moved, record
 from regraft._qiskit_phase import add_phase, as_linear, total
-from regraft._qiskit_target import options_for
+from regraft._qiskit_target import (
+    check_fit,
+    entangler,
+    off_dead_qubits,
+    options_for,
+    turn_blocks,
+    with_native_blocks,
+)
 
 __all__ = ["RegraftPass", "RegraftPlugin"]
 
@@ -65,14 +76,15 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
     The options are those of `regraft.optimize`, but `time` is 10 seconds unless given, and a
     circuit that has a layout counts as routed, so by default it stays on the pairs that it uses.
     With `layout="free"` it may come back on other physical qubits, and its `layout` says which.
-    A `target` gives the `rules` and the `coupling`, without its dead pairs and qubits.
+    A `target` gives the `rules` and the `coupling`, without its dead pairs and qubits. A circuit
+    that cannot stay off those is refused.
     The pass leaves its `regraft.CircuitReport` in the property set, under `"regraft"`.
     """
 
     def __init__(self, target: Target | None = None, **options: Unpack[PassOptions]) -> None:
         super().__init__()
         self._target = target
-        self._options = pass_options(options if target is None else options_for(target) | options)
+        self._options = pass_options(options if target is None else options_for(target, options))
 
     def __call__(
         self, circuit: QuantumCircuit, property_set: PropertySet | None = None
@@ -85,26 +97,32 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         self.property_set = properties
         # A new graph lists its nodes as the circuit did. Turning it back would sort them by qubit.
         dag = circuit_to_dag(circuit)
-        result = self._optimize(dag, dag.op_nodes())
+        earlier = properties["layout"]
+        result = self._optimize(dag, dag.op_nodes)
         if result is None:
             return circuit.copy()
         # Qiskit has no other way to give a circuit its layout.
         result._layout = circuit.layout
-        if properties["regraft"].layout is not None:
+        if properties["layout"] is not earlier:
             blank = circuit_to_dag(result.copy_empty_like())
             result._layout = TranspileLayout.from_property_set(blank, properties)
         return result
 
     def run(self, dag: DAGCircuit) -> DAGCircuit:
-        result = self._optimize(dag, dag.topological_op_nodes())
+        result = self._optimize(dag, dag.topological_op_nodes)
         return dag if result is None else circuit_to_dag(result, copy_operations=False)
 
-    def _optimize(self, dag: DAGCircuit, nodes: Iterable[DAGOpNode]) -> QuantumCircuit | None:
+    def _optimize(
+        self, dag: DAGCircuit, nodes: Callable[[], Iterable[DAGOpNode]]
+    ) -> QuantumCircuit | None:
         """The result for `dag`, whose `nodes` are in a causal order. There is none if `dag` is best
         left as it is."""
         options = self._options.copy()
         if self.property_set["layout"] is not None and options.get("coupling") in (None, "auto"):
             options["coupling"] = "input"
+        if self._target is not None:
+            is_free = options.get("layout") == "free"
+            check_fit(self._target, dag.qubits, _instructions(nodes), is_free=is_free)
         exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
         parameters: set[ParameterExpression] = set()
         builder = Builder(
@@ -115,14 +133,25 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
             lambda layout: blank_like(dag, layout).qubits,
             lambda instructions, layout: _rebuild(blank_like(dag, layout), instructions),
         )
-        lines = _lines(dag, nodes, exchange, parameters, self._target)
+        lines = _lines(dag, nodes(), exchange, parameters, self._target)
         result, phase, report = exchange.run(lines, builder)
         self.property_set["regraft"] = report
         if result is not None:
             may_use_p = not names_a_library(options) and report.library == "h-x-rz-cx"
             add_phase(result, phase, parameters, may_use_p=may_use_p)
-            if report.layout is not None:
-                record(report.layout, dag.qubits, result.qubits, self.property_set)
+        layout = report.layout
+        if self._target is not None:
+            if result is None:
+                result = _rebuild(blank_like(dag, None), _instructions(nodes))
+            if places := off_dead_qubits(self._target, result):
+                layout = moved(layout, places)
+                blank = blank_like(dag, layout)
+                blank.global_phase = result.global_phase
+                sites = {old: blank.qubits[places[n]] for n, old in enumerate(result.qubits)}
+                result = _rebuild(blank, (builder.move(step, sites) for step in result.data))
+            turn_blocks(result, self._target)
+        if result is not None and layout is not None:
+            record(layout, dag.qubits, result.qubits, self.property_set)
         return result
 
 
@@ -135,7 +164,28 @@ class RegraftPlugin(PassManagerStagePlugin):  # type: ignore[misc]
         config = pass_manager_config
         is_free = config.initial_layout is None and config.coupling_map is not None
         layout: Literal["keep", "free"] = "free" if is_free else "keep"
-        return PassManager([RegraftPass(config.target, layout=layout, seed=config.seed_transpiler)])
+        options = PassOptions(layout=layout, seed=config.seed_transpiler)
+        # Without a basis, the transpiler's target is empty, and so has no pairs either.
+        if not config.target:
+            pairs = "all" if config.coupling_map is None else config.coupling_map.get_edges()
+            options["coupling"] = pairs
+            return PassManager([RegraftPass(**options)])
+        if entangler(config.target):
+            return PassManager([RegraftPass(config.target, **options)])
+        options["rules"] = "auto"
+        translation = PassManagerStagePluginManager().get_passmanager_stage(
+            "translation", config.translation_method or "default", config, optimization_level
+        )
+        merge = Optimize1qGatesDecomposition(target=config.target)
+        return PassManager(
+            [RegraftPass(config.target, **options), translation.to_flow_controller(), merge]
+        )
+
+
+def _instructions(nodes: Callable[[], Iterable[DAGOpNode]]) -> Iterator[CircuitInstruction]:
+    """Costs nothing unless it is read."""
+    for node in nodes():
+        yield CircuitInstruction(node.op, node.qargs, node.cargs)
 
 
 def _lines(
@@ -185,8 +235,9 @@ def _lines(
             yield from _effects(exchange, node.op, node.qargs)
             # The edges include the bits and variables that a condition reads.
             wires = [wire for _, _, wire in dag.edges(node)]
-            kept = CircuitInstruction(node.op, node.qargs, node.cargs)
-            yield exchange.keep(kept, wires, _coupled(node.op, node.qargs))
+            operation = with_native_blocks(node.op, target) if target else node.op
+            kept = CircuitInstruction(operation, node.qargs, node.cargs)
+            yield exchange.keep(kept, wires, _coupled(operation, node.qargs))
 
 
 def _unfolded(

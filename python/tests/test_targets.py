@@ -1,0 +1,94 @@
+"""A result for a Qiskit target runs on that target, or there is a clear error."""
+
+from typing import Literal
+
+import pytest
+from qiskit import QuantumCircuit, transpile
+from qiskit.providers.fake_provider import GenericBackendV2
+from qiskit.quantum_info import Operator
+from qiskit.transpiler import CouplingMap, PassManager, Target
+from qiskit.transpiler.passes import GatesInBasis
+from test_layouts import assert_equal_through_its_layout, outcomes, tangle
+
+from regraft import RegraftError
+from regraft.qiskit import RegraftPass
+
+LINE = CouplingMap.from_line(5)
+
+
+def device(gate: str = "cz") -> Target:
+    """A line of five qubits, of which the first is dead."""
+    line = CouplingMap.from_line(5, bidirectional=gate == "cz")
+    gates = ["rz", "sx", "x", gate]
+    target = GenericBackendV2(5, gates, coupling_map=line, seed=1, control_flow=True).target
+    target["measure"][0,].error = 1.0
+    return target
+
+
+def test_a_qubit_that_is_only_measured_leaves_a_dead_one() -> None:
+    circuit = QuantumCircuit(3, 3)
+    circuit.sx(1)
+    circuit.cz(1, 2)
+    gates = circuit.copy()
+    circuit.measure(range(3), range(3))
+    free = RegraftPass(device(), tries=5000, layout="free")
+    for result in (free(circuit), PassManager([free]).run(circuit)):
+        assert all(result.qubits[0] not in step.qubits for step in result.data)
+        assert outcomes(result) == pytest.approx(outcomes(circuit))
+        result.data = [step for step in result.data if step.name != "measure"]
+        assert_equal_through_its_layout(result, gates)
+
+
+@pytest.mark.parametrize(
+    ("width", "layout", "words"),
+    [
+        (8, "free", "has 8 qubits, and the target 5"),
+        (8, "keep", "has 8 qubits, and the target 5"),
+        (5, "free", "has 4 that are not dead"),
+        (3, "keep", "qubit 0, which the target marks as dead"),
+    ],
+)
+def test_a_circuit_that_cannot_fit_is_refused(
+    width: int, layout: Literal["keep", "free"], words: str
+) -> None:
+    circuit = QuantumCircuit(width)
+    circuit.x(range(width))
+    circuit.cz(1, 2)
+    with pytest.raises(RegraftError, match=words):
+        RegraftPass(device(), tries=5000, layout=layout)(circuit)
+
+
+@pytest.mark.parametrize("gate", ["cz", "ecr"])
+@pytest.mark.parametrize("pair", [(1, 2), (2, 1)])
+def test_conditional_gates_become_native(gate: str, pair: tuple[int, int]) -> None:
+    circuit = QuantumCircuit(3, 3)
+    circuit.h(1)
+    circuit.measure(1, 0)
+    with circuit.if_test((0, True)):
+        circuit.h(2)
+        circuit.cx(*pair)
+    circuit.measure([1, 2], [1, 2])
+    result = RegraftPass(device(gate), tries=5000, layout="free")(circuit)
+    (check := GatesInBasis(target=device(gate)))(result)
+    assert check.property_set["all_gates_in_basis"]
+    assert outcomes(result) == pytest.approx(outcomes(circuit))
+
+
+@pytest.mark.parametrize("basis", [None, ["u", "cz"]])
+@pytest.mark.parametrize("line", [None, LINE])
+def test_the_plugin_needs_no_device_library(
+    monkeypatch: pytest.MonkeyPatch, basis: list[str] | None, line: CouplingMap | None
+) -> None:
+    monkeypatch.setattr("regraft._exchange.PASS_SECONDS", 0.3)
+    result = transpile(
+        tangle(4),
+        basis_gates=basis,
+        coupling_map=line,
+        optimization_method="regraft",
+        seed_transpiler=1,
+    )
+    assert Operator.from_circuit(result).equiv(Operator(tangle(4)))
+    assert basis is None or set(result.count_ops()) <= set(basis)
+    for step in result.data:
+        on = tuple(result.find_bit(qubit).index for qubit in step.qubits)
+        assert line is None or len(on) < 2 or on in set(line.get_edges())
