@@ -77,6 +77,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Late in a search: many small changes, measured at once](late-walks.md)
 - [The search with and without each part](search-ablations.md)
 - [Keeping the T count at or below the input's](rotation-counts.md)
+- [Where the scout's time should go: clusters, grades, heat and shorter blocks](scout-clusters.md)
 
 ## Routed circuits
 
@@ -87,6 +88,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Swaps that a compiler has merged or respelt](merged-swaps.md)
 - [Chains and lattices that stay on their pairs](parity-checks.md)
 - [A free layout](free-layout.md)
+- [Annealing routes](annealing-routes.md)
 
 ## Extraction
 
@@ -147,6 +149,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [A deadline that compares no two clocks](job-time.md)
 - [Replacing a circuit and its proof together](replacing-results.md)
 - [Short runs](short-runs.md)
+- [Carrying last night's diffs to tonight's inputs](carrying.md)
 
 ## Testing
 

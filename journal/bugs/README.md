@@ -227,6 +227,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The pytket pass did not cancel a rotation against its inverse](pytket-inverse.md)
 - [pytket read a Quantinuum result with `cp` as another circuit](pytket-misread-cp.md)
 - [The pytket pass broke a circuit that reads the shot number](pytket-shot-number.md)
+- [Qiskit results that their target could not run](qiskit-results-off-the-target.md)
 - [A race switched the stages' budgets off](race-switched-budgets-off.md)
 - [A read error beside two new disks gave an empty circuit as fresh](read-error-beside-new-disks.md)
 - [A passing read error erased an intact log](read-error-cut-the-log.md)
