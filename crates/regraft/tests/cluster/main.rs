@@ -17,6 +17,7 @@ mod order;
 mod power;
 mod region_faults;
 mod regions;
+mod reports;
 mod scheduling;
 mod store;
 mod unsearched;

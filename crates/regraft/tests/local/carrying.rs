@@ -273,3 +273,95 @@ fn compare_lists_the_changes_and_fails_if_any_circuit_is_worse_or_missing() {
         );
     }
 }
+
+#[test]
+fn a_proof_is_carried_even_if_another_result_has_taken_its_name() {
+    let desk = Desk::new();
+    fs::create_dir(desk.path("in")).unwrap();
+    let rotated = |by: usize, options: &str| {
+        for seed in 0..6 {
+            let name = (seed + by) % 6;
+            desk.succeed(&format!(
+                "generate --out in/{name}.qasm --gates 300 --seed {seed} --force"
+            ));
+        }
+        desk.succeed(&format!("optimize in --out out --threads 1 {options}"));
+        desk.report("out")["circuits"].clone()
+    };
+    let (old, new) = (
+        rotated(0, "--tries 20k"),
+        rotated(3, "--tries 1k --from out"),
+    );
+    for seed in 0..6 {
+        assert!(gain(&old[seed]) > 0);
+        assert_eq!(new[(seed + 3) % 6]["carried"], gain(&old[seed]), "{seed}");
+    }
+}
+
+#[test]
+fn each_circuit_that_starts_cold_is_named_in_one_warning() {
+    let rest = "h q[3];\ncx q[0],q[3];\nt q[3];\nbarrier q;\n";
+    let bridges = ("cx q[0],q[1];\ncx q[1],q[2];\n".repeat(2) + "barrier q;\n").repeat(3);
+    for (pairs, cause) in [(0, "no gain"), (1, "only 2 of")] {
+        let desk = Desk::new();
+        let pairs = "cx q[0],q[3];\n".repeat(2 * pairs);
+        desk.write("a.qasm", &format!("{HEADER}{rest}{bridges}{pairs}"));
+        night(&desk, "a", "old", "--tries 200k --coupling all");
+        let (report, said) = night(&desk, "a", "new", "--tries 1 --from old --coupling input");
+        assert_eq!(report["carried"], 0);
+        assert_eq!(said.matches("nothing is carried").count(), 1, "{said}");
+        assert!(said.contains("a.qasm") && said.contains(cause), "{said}");
+    }
+}
+
+#[test]
+fn an_input_that_is_placed_anew_is_not_said_to_be_missing() {
+    let desk = Desk::new();
+    desk.succeed("generate --out a.qasm --family routed --gates 600 --qubits 12");
+    night(&desk, "a", "old", "--tries 1k");
+    let run =
+        desk.run("optimize a.qasm --out new --tries 1k --from old --layout free --coupling all");
+    let said = stderr(&run);
+    assert!(
+        said.contains("a.qasm as --layout free has now placed it"),
+        "{said}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the earlier layout's gain is lost")]
+fn known_issue_a_free_layout_is_not_carried() {
+    let desk = Desk::new();
+    desk.succeed("generate --out a.qasm --gates 300 --qubits 12");
+    let line = (0..11).map(|it| format!("{it} {0}\n{0} {it}\n", it + 1));
+    desk.write("map", &String::from_iter(line));
+    let [old, new] = [("old", "--seed 1"), ("new", "--seed 2 --from old")].map(|(out, options)| {
+        desk.succeed(&format!(
+            "optimize a.qasm --out {out} --tries 100k --layout free --coupling map {options}"
+        ));
+        desk.report(out)["circuits"][0].clone()
+    });
+    assert!(
+        new["layout"] == old["layout"] && new["carried"] != 0,
+        "the earlier layout's gain is lost"
+    );
+}
+
+#[test]
+#[should_panic(expected = "one more gate loses most of the gain")]
+fn known_issue_an_edit_inside_a_large_rewrite_loses_most_of_the_carried_gain() {
+    let desk = Desk::new();
+    desk.succeed("generate --out a.qasm --family routed --gates 1000 --qubits 12 --seed 1");
+    let gain = gain(&night(&desk, "a", "old", "--tries 2M").0);
+    let text = desk.read("a.qasm");
+    assert_eq!(carried(&desk, &text), gain);
+    let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+    lines.insert(500, "h q[3];\n");
+    desk.write("a.qasm", &lines.concat());
+    let (report, _) = night(&desk, "a", "new", "--tries 1 --from old");
+    let carried = report["carried"].as_i64().unwrap();
+    assert!(
+        2 * carried > gain,
+        "one more gate loses most of the gain: {carried} of {gain} is carried"
+    );
+}

@@ -280,3 +280,15 @@ fn no_result_measures_a_qubit_that_the_map_has_lost() {
     let desk = desk_with("cx a[0],a[1]; measure a[2] -> c[0];");
     assert_ne!(sites(&optimize(&desk, "--tries 1k", FREE), "final")[2], 2);
 }
+
+#[test]
+#[should_panic(expected = "cannot follow its qubits")]
+fn known_issue_a_free_layout_refuses_to_measure_a_whole_register_into_an_output() {
+    let desk = desk_with("");
+    desk.write(
+        "a.qasm",
+        "OPENQASM 3.0;\ninclude \"stdgates.inc\";\nqubit[3] q;\noutput bit[3] c;\n\
+         h q[0];\ncx q[0],q[2];\nt q[2];\nc = measure q;\n",
+    );
+    optimize(&desk, "--tries 1k", FREE);
+}
