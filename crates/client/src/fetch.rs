@@ -234,6 +234,7 @@ fn groups_of(
             | Announcement::Ended(_)
             | Announcement::Founded(..)
             | Announcement::Reached(_)
+            | Announcement::Carrying(_)
             | Announcement::Written(_)
             | Announcement::Spare(_) => {}
         }

@@ -32,6 +32,8 @@ pub enum Announcement {
     Reached(Vec<(GroupId, Cost)>),
     /// `fetch` has called this result fresh, and a better selection may be written dearer.
     Written(WrittenBest),
+    /// This group gets diffs from an earlier result, before any note opens it.
+    Carrying(GroupId),
 }
 
 /// The selections that a result was written from, and what it came to.

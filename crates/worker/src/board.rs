@@ -207,6 +207,7 @@ impl Board {
                 | Announcement::Founded(..)
                 | Announcement::Spare(_)
                 | Announcement::Reached(_)
+                | Announcement::Carrying(_)
                 | Announcement::Written(_) => {}
             }
         }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use regraft_carry::Carried;
 use regraft_circuit::Circuit;
 use regraft_diff::Selection;
+use regraft_job::announcement::Announcement;
 use regraft_job::protocol::Experience;
 use regraft_job::{CheckedPage, Round};
 use regraft_node::{Error, GroupSpec};
@@ -27,7 +28,13 @@ impl Submission<'_> {
     ) -> impl Future<Output = Result<(), Error>> + use<> {
         let what = format!("save what is carried for {}", self.subject.name);
         let (client, group) = (self.site.client.clone(), group.clone());
+        let audited_job = self.site.local.is_none().then(|| self.site.job.clone());
         async move {
+            // Without the note, diffs in a group that is not open would show a loss.
+            if let Some(job) = audited_job {
+                let note = || Announcement::Carrying(group.id).to_bytes().into();
+                insist(&what, || client.announce(&job, note())).await?;
+            }
             for batch in batches {
                 insist(&what, || client.save(&group, batch.clone())).await?;
             }

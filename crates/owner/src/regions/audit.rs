@@ -6,7 +6,7 @@
 //! | This is saved first | and this after it | so the second alone shows |
 //! |---|---|---|
 //! | a job's first note | its groups | [`Loss::Entries`] |
-//! | the note that opens a group for search | its diffs | [`Loss::Entries`] |
+//! | the note that opens a group for search, or for carried diffs | its diffs | [`Loss::Entries`] |
 //! | a group's input | the note that opens it | [`Loss::Group`] |
 //! | a circuit's result | the note of its cost | [`Loss::Result`] |
 
@@ -74,6 +74,7 @@ impl Audit {
                 continue;
             }
             let (mut opened, mut spared) = (HashSet::new(), HashSet::new());
+            let mut carrying = HashSet::new();
             for note in Announcement::of(job) {
                 match note {
                     Announcement::Open(part) => {
@@ -84,12 +85,15 @@ impl Audit {
                         opened.insert(round.home.spec.id);
                     }
                     Announcement::Spare(spare) => _ = spared.insert(spare.of),
+                    Announcement::Carrying(group) => _ = carrying.insert(group),
                     Announcement::Reached(costs) => audit.reached.extend(costs),
                     _ => {}
                 }
             }
             let groups = job.circuits.iter().map(|it| it.spec.id);
-            let is_unopened = |group| searched.contains(&group) && !opened.contains(&group);
+            let is_unopened = |group| {
+                searched.contains(&group) && !opened.contains(&group) && !carrying.contains(&group)
+            };
             if job.announcements.is_empty() || groups.clone().any(is_unopened) {
                 audit.forgotten_jobs.insert(id.clone());
                 audit.forgotten_groups.extend(groups);

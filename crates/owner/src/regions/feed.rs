@@ -136,6 +136,7 @@ impl JobFeed {
                 Announcement::Open(_)
                 | Announcement::Inputs(_)
                 | Announcement::Reached(_)
+                | Announcement::Carrying(_)
                 | Announcement::Written(_) => {}
             }
         }

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, regraft, succeed};
+use crate::harness::{Cluster, Node, regraft, succeed};
 
 #[test]
 fn a_job_and_its_fetch_have_the_carried_gain_whether_or_not_the_circuit_is_cut() {
@@ -38,4 +38,35 @@ fn a_job_and_its_fetch_have_the_carried_gain_whether_or_not_the_circuit_is_cut()
         earlier = gain(&fetched);
         assert!(earlier >= gain(&job), "{regions}");
     }
+}
+
+#[test]
+fn a_job_whose_client_dies_before_it_opens_a_carried_group_has_lost_nothing() {
+    let cluster = Cluster::new(5);
+    let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
+    succeed(
+        regraft()
+            .args(["generate", "--gates=6000", "--out"])
+            .arg(&input),
+    );
+    succeed(
+        regraft()
+            .args(["optimize", "--tries=100k", "--out"])
+            .args([&out, &input]),
+    );
+    let mut job = cluster.command(&["optimize", "--time=1m", "--regions=8"]);
+    let mut client = Node::spawn(job.arg("--out").args([&out, &input]));
+    // The catalogue and the opening come first. The next group follows the carried diffs.
+    while cluster
+        .path("node0/data/groups")
+        .read_dir()
+        .unwrap()
+        .count()
+        < 3
+    {
+        assert!(client.0.try_wait().unwrap().is_none());
+        std::thread::sleep(std::time::Duration::from_micros(200));
+    }
+    drop(client);
+    succeed(&mut cluster.command(&["status", "--wait=30s"]));
 }
