@@ -32,7 +32,7 @@ a wider beam was often worse (7,983 at 64, and 8,344 at 256). I had expected spe
 | A cache of pulls four times as large, or culling at twice the width | No faster | |
 | A swap that is undone after one run of commuting gates priced at one cx | 2,914 | 2,978 |
 
-The last may be a real 1 to 2%, but 2,914 was the luckiest of its neighbours, and nothing proved that saving. None of these was committed.
+The last may be a real 1 to 2%, but 2,914 was the luckiest of its neighbours, and nothing proved that saving. The margin is in `5d932da`, and the price in `8582ff9`.
 
 ## Annealing
 

@@ -21,6 +21,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A Braket result gained a qubit](braket-result-gained-a-qubit.md)
 - [A kill during a rerun left a damaged proof](bridge-of-two-proofs.md)
 - [After a failed sync, a start acknowledged what was only in the cache](cache-after-a-failed-sync.md)
+- [Carried diffs looked like a lost catalogue](carried-diffs-looked-like-a-loss.md)
 - [Added machines never widened a small catalogue](catalogue-never-widens.md)
 - [Catch-up fetched each page many times](catch-up-fetched-pages-again.md)
 - [A cheaper result gave way to a dearer one over braces](cheaper-result-in-other-words.md)
@@ -62,6 +63,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A deleted job's claim made an empty cluster refuse a circuit](deleted-job-kept-its-claim.md)
 - [A closed group confirmed diffs that could never be chosen](diff-saved-after-closing.md)
 - [Directions were taken from the lowered gates](directions-from-lowered-gates.md)
+- [Circuits that started cold without a word](displaced-proofs.md)
 - [`cluster down` killed an unrelated process](down-kills-a-stranger.md)
 - [Any download on its node kept a worker with a stuck steward](download-hid-a-stuck-steward.md)
 - [A rerun replaced an earlier release's cheaper result, and its annotated page](earlier-folder-overwritten.md)
