@@ -10,3 +10,6 @@ port. Three others kept their ports, each with a copy of the same code.
 **Cost.** None to the program. **What failed.** Nothing. The race was seen once and was not provoked again.
 
 **Test.** `a_reserved_port_is_taken_before_and_after_its_listener`.
+
+**Again, with `cluster up`.** A node of `nor_does_one_that_an_earlier_release_has_run` found its port taken after four seconds down. That range is below the system's own, and
+other tests' clusters draw from it. The tests now keep a stopped node's port bound, and `cluster up` passes over any port that is bound or has just been closed.

@@ -7,14 +7,17 @@ use socket2::{Domain, Socket, Type};
 /// An address on this machine that a node can listen on, again and again, and that the system
 /// gives to nobody else until this process ends.
 pub fn reserved_address() -> SocketAddr {
-    let reserve = || {
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
-        // It stays bound, and never listens.
-        Box::leak(Box::new(std::net::TcpListener::from(socket))).local_addr()
-    };
-    reserve().expect("a port is free")
+    let address = hold_port(0).and_then(|it| Box::leak(Box::new(it)).local_addr());
+    address.expect("a port is free")
+}
+
+/// Does the same for a `port` on which nothing listens now, until the result is dropped. That is bound, and
+/// never listens.
+pub fn hold_port(port: u16) -> std::io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())?;
+    Ok(socket.into())
 }
 
 /// Writes Ed25519 keys for a cluster that is yet to be made in `dir`. Their handshakes take far less time

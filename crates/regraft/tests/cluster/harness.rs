@@ -1,8 +1,11 @@
 //! A cluster of real processes, driven only through the command line.
 
+use std::collections::BTreeMap;
 use std::io::{Seek, Write};
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Command, Output};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
@@ -69,6 +72,8 @@ impl Drop for Node {
 pub struct Cluster {
     dir: tempfile::TempDir,
     threads: &'static str,
+    /// Those of nodes that have been stopped, which another test's cluster could otherwise draw.
+    ports: Mutex<BTreeMap<u16, TcpListener>>,
 }
 
 impl Cluster {
@@ -87,6 +92,7 @@ impl Cluster {
         Self {
             dir: tempfile::tempdir().unwrap(),
             threads: "0",
+            ports: Mutex::default(),
         }
     }
 
@@ -122,11 +128,19 @@ impl Cluster {
     }
 
     pub fn down(&self) -> Output {
-        regraft()
+        let output = regraft()
             .args(["cluster", "down", "--dir"])
             .arg(self.dir.path())
-            .output()
-            .unwrap()
+            .output();
+        self.hold_ports();
+        output.unwrap()
+    }
+
+    fn hold_ports(&self) {
+        let file = regraft_node::Cluster::load(&self.path("cluster.toml"));
+        let ports = file.iter().flat_map(|it| it.members()).map(|it| it.port);
+        let held = ports.filter_map(|it| Some((it, regraft_node::testing::hold_port(it).ok()?)));
+        self.ports.lock().unwrap().extend(held);
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -158,6 +172,7 @@ impl Cluster {
             .unwrap()
             .lock()
             .unwrap();
+        self.hold_ports();
     }
 
     /// Kills a node and loses its disk.

@@ -169,8 +169,10 @@ fn plan_members(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Res
 
 fn free_port(members: &[Member]) -> anyhow::Result<u16> {
     let is_free = |port: &u16| {
+        // Unlike a listener, this also shuns the port of another cluster's node that has just stopped.
+        let bind = |it: tokio::net::TcpSocket| it.bind((Ipv4Addr::LOCALHOST, *port).into());
         members.iter().all(|member| member.port != *port)
-            && TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok()
+            && tokio::net::TcpSocket::new_v4().and_then(bind).is_ok()
     };
     PORTS
         .map(|_| rand::random_range(PORTS))
