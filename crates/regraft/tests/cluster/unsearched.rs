@@ -50,7 +50,19 @@ fn a_cluster_with_no_search_thread_is_a_fault() {
 
 #[test]
 fn a_time_that_loading_has_used_up_is_not_blamed_on_the_cluster() {
-    let output = optimize(&Cluster::new(1), "5ms").output().unwrap();
+    // Only a library that has not been prepared takes that long.
+    let rules = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../rules/libraries/h-x-rz-cx.rules"
+    );
+    let (cluster, text) = (Cluster::new(1), std::fs::read_to_string(rules).unwrap());
+    std::fs::write(cluster.path("own.rules"), text + "# edited\n").unwrap();
+    let mut command = optimize(&cluster, "5ms");
+    command
+        .env("REGRAFT_CACHE", "")
+        .arg("--rules")
+        .arg(cluster.path("own.rules"));
+    let output = command.output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(
         !output.status.success() && said.contains("--time ran out"),

@@ -186,8 +186,10 @@ fn a_named_library_is_compared_in_its_own_gates() {
 #[test]
 fn an_earlier_result_that_is_worse_than_its_input_is_not_kept() {
     let desk = Desk::new();
-    let text = format!("{TWO}{} h q[0]; h q[0];", chain("rzz(0.3)", "rx(0.7)"));
-    let (lowered, ..) = optimise(&desk, &text, "--rules h-x-rz-cx");
+    // The last two merge, so the lowered result has a gain to lose.
+    let text = TWO.to_owned() + &chain("rzz(0.3)", "rx(0.7)") + &"rzz(0.2) q[0],q[1];".repeat(2);
+    let (lowered, report, _) = optimise(&desk, &text, "--rules h-x-rz-cx");
+    assert!((12..22).contains(&report["after"]["two_qubit"].as_i64().unwrap()));
     for _ in 0..2 {
         assert_eq!(calls(&optimise(&desk, &text, "").0), calls(&text));
     }
