@@ -133,3 +133,8 @@ fn successors(circuit: &Circuit) -> Vec<[u32; 2]> {
     }
     next
 }
+
+//KNOBS
+static mut K:[f64;32]=[-1.0;32];
+#[inline] fn k(i:usize,d:f64)->f64{let v=unsafe{K[i]};if v<0.0{d}else{v}}
+pub fn init(){for p in std::env::var("K").unwrap_or_default().split(','){if let Some((a,b))=p.split_once('='){unsafe{K[a.parse::<usize>().unwrap()]=b.parse().unwrap()}}}}
