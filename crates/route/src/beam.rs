@@ -51,6 +51,8 @@ pub struct Beam {
     device: Arc<Device>,
     task: Arc<Task>,
     width: usize,
+    /// The most routings in a layer.
+    most: usize,
     forecast: Forecast,
     focus: Focus,
     /// The layer, best first.
@@ -87,10 +89,11 @@ impl Beam {
             device,
             task,
             width: width.max(1),
+ most: crate::k(1,1.0) as usize * width.max(1),
             words,
             done: 0,
             history: History::default(),
-            brood: Brood::default(),
+            brood: Brood { margin: (crate::k(0,100.0)*1024.0) as i32, ..Brood::default() },
             seen: FxHashSet::default(),
             rng: SmallRng::seed_from_u64(seed),
             closing: None,
@@ -132,7 +135,7 @@ impl Beam {
         brood.cutoff = i32::MAX;
         let share = self.done as f64 / self.task.interactions.len() as f64;
         let least = (HOMING_DEPTH * sites as f64 / self.task.interactions.len() as f64)
-            .clamp(LEAST_HOMING[0], LEAST_HOMING[1]);
+            .clamp(LEAST_HOMING[0], crate::k(14,0.4));
         let homing = least + (1.0 - least) * share * share;
         brood.homing = (f64::from(UNIT) * homing) as i32 * i32::from(self.has_goals);
         let (mut layout, mut path, mut choices) = (Vec::new(), Vec::new(), Vec::new());
@@ -164,17 +167,16 @@ impl Beam {
             choices
                 .iter()
                 .for_each(|&(_, at)| approach.run(summary, at));
-            if brood.ranking.len() > 3 * self.width {
-                Self::cull(brood, &mut self.seen, self.width);
+            if brood.ranking.len() > 3 * self.most {
+                Self::cull(brood, &mut self.seen, self.most);
             }
         }
     }
 
     /// Keeps the best `width` children that differ, in order.
     fn cull(brood: &mut Brood, seen: &mut FxHashSet<u64>, width: usize) {
-        brood
-            .ranking
-            .sort_unstable_by_key(|&(score, at)| i64::from(score) << 32 | i64::from(at));
+        brood.ranking.retain(|&(score, _)| score <= brood.cutoff);
+        (brood.ranking).sort_unstable_by_key(|&(score, at)| i64::from(score) << 32 | i64::from(at));
         seen.clear();
         brood.ranking.retain(|&(_, at)| {
             let child = &brood.children[at as usize];
@@ -186,7 +188,10 @@ impl Beam {
     }
 
     fn select(&mut self) {
-        Self::cull(&mut self.brood, &mut self.seen, self.width);
+        Self::cull(&mut self.brood, &mut self.seen, self.most);
+        let lack = 1.0 - self.brood.ranking.len() as f64 / self.width as f64;
+        let margin = self.brood.margin + (lack * crate::k(2,20.0)) as i32;
+        self.brood.margin = margin.clamp(UNIT/2, crate::k(3,100.0) as i32 * UNIT);
         let ([old, new], sites) = (&mut self.tables, self.device.sites());
         new.clear();
         let mut summaries = Vec::with_capacity(self.brood.ranking.len());
@@ -201,7 +206,7 @@ impl Beam {
             let words = &mut new[summaries.len() * self.words..];
             let mut state = StateMut { words, sites };
             for &next in &self.brood.moves[child.moves.start as usize..child.moves.end as usize] {
-                let qubits = |at: u32| self.task.interactions[at as usize].qubits;
+                let qubits = |at: u32| &self.task.interactions[at as usize];
                 match next {
                     Move::Swap(a, b) => state.swap(a, b),
                     Move::Interact(at) => state.interact(at, qubits(at), None),
@@ -256,8 +261,7 @@ impl Beam {
         let (words, sites) = (&mut self.words_of(routing).to_vec(), self.device.sites());
         let mut cnots = self.task.cnots() + self.summaries[routing].cost;
         for &[a, b] in swaps {
-            let merges = State::new(words, sites).merges(a, b);
-            cnots += if merges { MERGED_SWAP_COST } else { SWAP_COST };
+            cnots += State::new(words, sites).swap_cost(a, b);
             StateMut { words, sites }.swap(a, b);
         }
         cnots
@@ -266,7 +270,7 @@ impl Beam {
     /// Brings the qubits of the best routings to their goals, and takes the cheapest.
     fn best_closing(&mut self) -> Closing {
         let sites = self.device.sites();
-        let attempts = self.width.clamp(CLOSINGS[0], CLOSINGS[1]);
+        let attempts = self.width.clamp(1, crate::k(15,16.0) as usize);
         let ending = |attempt: usize| {
             let routing = attempt % self.summaries.len();
             let qubits = State::new(self.words_of(routing), sites).qubit_at.iter();
@@ -314,7 +318,7 @@ fn choose(
     }
     choices.sort_unstable();
     choices.dedup();
-    let farthest = choices[0].0 + 1;
-    choices.truncate(CHOICES);
+    let farthest = choices[0].0 + crate::k(4,1.0) as u16;
+    choices.truncate(crate::k(5,4.0) as usize);
     choices.retain(|&(distance, _)| distance <= farthest);
 }

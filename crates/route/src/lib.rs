@@ -133,3 +133,13 @@ fn successors(circuit: &Circuit) -> Vec<[u32; 2]> {
     }
     next
 }
+
+//KNOBS
+static mut K:[f64;32]=[-1.0;32];
+#[inline] fn k(i:usize,d:f64)->f64{let v=unsafe{K[i]};if v<0.0{d}else{v}}
+pub fn init(){for p in std::env::var("K").unwrap_or_default().split(','){if let Some((a,b))=p.split_once('='){unsafe{K[a.parse::<usize>().unwrap()]=b.parse().unwrap()}}}}
+
+pub fn undone(task:&Task,r:&Route)->(u32,u32){let n=task.goals.len();let mut s:Vec<usize>=(0..n).collect();let mut q=s.clone();let mut p=vec![9999;n];let mut o=vec![(9999,None);n];let (mut c,mut u)=(task.cnots(),0);
+for &m in &r.moves{match m{Move::Swap(a,b)=>{let(a,b)=(a as usize,b as usize);let mg=p[a]==b&&p[b]==a;let un=o[a].0==b&&o[b].0==a;c+=if mg||un{1}else{3};u+=(un&&!mg) as u32;p[a]=9999;p[b]=9999;o[a]=(if mg||un{9999}else{b},None);o[b]=(if mg||un{9999}else{a},None);s.swap(q[a],q[b]);q.swap(a,b);}
+Move::Interact(i)|Move::Bridge(i,_)=>{let it=&task.interactions[i as usize];let t=it.qubits.map(|x|s[x as usize]);for d in 0..2{p[t[d]]=t[1-d];let x=&mut o[t[d]];if *x.1.get_or_insert(it.runs[d].start)!=it.runs[d].start{x.0=9999}}
+if let Move::Bridge(_,m)=m{c+=3;for x in [t[0],t[1],m as usize]{p[x]=9999}o[m as usize].0=9999}}}}(c,u)}

@@ -108,8 +108,8 @@ impl Refinement {
     pub fn advance(&mut self) -> u64 {
         let first = self.rng.random_range(0..self.moves.len().max(1));
         let (sites, mut left) = (
-            self.rng.random_range(SITES),
-            self.rng.random_range(INTERACTIONS),
+            self.rng.random_range(5..crate::k(11,24.0) as usize),
+            self.rng.random_range(3..crate::k(12,24.0) as usize),
         );
         let admits = |next: &Placed| {
             next.is_swap() || left.checked_sub(1).inspect(|&less| left = less).is_some()
@@ -143,7 +143,7 @@ impl Refinement {
         let mut beam = Beam::new(
             old.part(&self.device)?.into(),
             own,
-            WIDTH,
+crate::k(13,8.0) as usize,
             self.rng.random(),
         );
         beam.keeps_closing = false;

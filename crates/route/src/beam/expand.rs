@@ -36,6 +36,8 @@ pub(super) struct Brood {
     pub moves: Vec<Move>,
     /// No child with this score or more is kept.
     pub cutoff: i32,
+    /// Nor is one that is this far behind the best.
+    pub margin: i32,
     /// The share of a unit with which the pull of the goals counts.
     pub homing: i32,
     /// The swaps that have been weighed.
@@ -123,7 +125,7 @@ impl<'a> Approach<'a> {
             let swapped = self.swapped(progress, tally, sites, MERGED_SWAP_COST);
             return self.offer(progress, swapped, &[done, Move::Swap(sites[0], sites[1])]);
         }
-        if self.brood.score(tally.cost, tally.outlook) + LEAST_HOP * i32::from(distance - 1)
+        if self.brood.score(tally.cost, tally.outlook) + crate::k(6,256.0) as i32 * i32::from(distance - 1)
             >= self.brood.cutoff
         {
             return;
@@ -147,9 +149,7 @@ impl<'a> Approach<'a> {
             for next in self.device.hops(sites[side], sites[1 - side]) {
                 let is_first_here =
                     |it: &Move| !matches!(*it, Move::Swap(_, to) if to == sites[side]);
-                let merges =
-                    self.state.merges(sites[side], next) && self.path.iter().all(is_first_here);
-                let cost = if merges { MERGED_SWAP_COST } else { SWAP_COST };
+let cost=self.state.swap_cost(sites[side], next); let cost=if cost<3 && self.path.iter().all(is_first_here) {cost} else {3};
                 let tally = self.swapped(progress, tally, [sites[side], next], cost);
                 hops.push((
                     self.brood.score(tally.cost, tally.outlook),
@@ -160,7 +160,7 @@ impl<'a> Approach<'a> {
             }
         }
         hops.sort_unstable_by_key(|&(score, ..)| score);
-        let is_near = distance <= NEAR;
+        let is_near = distance <= crate::k(7,3.0) as u16;
         let mut has_moved = [false; 2];
         for (rank, &(_, side, next, tally)) in hops.iter().enumerate() {
             let is_best_of_side = !std::mem::replace(&mut has_moved[side], true);
@@ -220,6 +220,7 @@ impl<'a> Approach<'a> {
         if score >= brood.cutoff {
             return;
         }
+        brood.cutoff = brood.cutoff.min(score.saturating_add(brood.margin));
         let first = brood.moves.len() as u32;
         brood.moves.extend(self.path.iter().chain(last));
         brood.ranking.push((score, brood.children.len() as u32));

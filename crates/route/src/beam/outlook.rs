@@ -134,32 +134,35 @@ pub(super) struct Forecast {
     /// The pull to its goal on a qubit, by how many interactions it has left.
     homeward: Vec<i32>,
     cache: Vec<Pulls>,
+    /// Where each qubit was last put in a list of partners.
+    places: Vec<u16>,
 }
 
 impl Forecast {
     pub fn new(task: &Task) -> Self {
         let mut lanes = vec![Vec::new(); task.goals.len()];
         for (interaction, it) in (0..).zip(&task.interactions) {
-            let choices = it.runs[0].len().max(it.runs[1].len()) as f64;
+            let choices = (it.runs[0].len().max(it.runs[1].len()) as f64).powf(1.0-crate::k(19,0.0))*(it.runs[0].len().min(it.runs[1].len()) as f64).powf(crate::k(19,0.0));
             for side in 0..2 {
                 lanes[usize::from(it.qubits[side])].push(Entry {
                     interaction,
                     partner: it.qubits[1 - side],
                     starts: [side, 1 - side].map(|side| it.runs[side].start as u16),
-                    scale: (f64::from(UNIT) / choices.sqrt()) as u16,
+                    scale: (f64::from(UNIT) / choices.powf(crate::k(18,0.5))) as u16,
                 });
             }
         }
         let weight =
-            |rank| (f64::from(UNIT) * PULL / (1.0 + f64::from(rank) / FADING).powi(2)) as i32;
+            |rank| (f64::from(UNIT) * crate::k(9,2.0) / (1.0 + f64::from(rank) / crate::k(10,5.0)).powi(2)) as i32;
         let homeward =
-            |left| (f64::from(UNIT) * HOMEWARD_PULL / (1.0 + left as f64 / FADING)) as i32;
+            |left| (f64::from(UNIT) * crate::k(16,1.8) / (1.0 + left as f64 / FADING)) as i32;
         Self {
-            weights: (0..HORIZON).map(weight).collect(),
+            weights: (0..crate::k(8,48.0) as u32).map(weight).collect(),
             homeward: (0..=lanes.iter().map(Vec::len).max().unwrap_or(0))
                 .map(homeward)
                 .collect(),
             lanes,
+ places: vec![0; task.goals.len()],
             goals: task.goals.clone(),
             cache: std::iter::repeat_with(Pulls::default)
                 .take(
@@ -194,6 +197,7 @@ impl Forecast {
         &self.cache[slot]
     }
 
+    #[inline(never)]
     fn fill(&mut self, slot: usize, progress: &Progress<'_>, qubit: Qubit) {
         let (pulls, lane) = (&mut self.cache[slot], &self.lanes[usize::from(qubit)]);
         let count = progress.count(qubit);
@@ -220,15 +224,13 @@ impl Forecast {
                 continue;
             };
             let weight = weight * i32::from(entry.scale) / UNIT;
-            match pulls
-                .partners
-                .iter_mut()
-                .rev()
-                .take(8)
-                .find(|it| it.0 == entry.partner)
-            {
-                Some((_, sum)) => *sum += weight,
-                None => pulls.partners.push((entry.partner, weight)),
+            let place = &mut self.places[usize::from(entry.partner)];
+            match pulls.partners.get_mut(usize::from(*place)) {
+                Some((partner, sum)) if *partner == entry.partner => *sum += weight,
+                _ => {
+                    *place = pulls.partners.len() as u16;
+                    pulls.partners.push((entry.partner, weight));
+                }
             }
         }
     }

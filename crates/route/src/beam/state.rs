@@ -29,13 +29,14 @@ pub(super) struct State<'a> {
     pub partners: &'a [Site],
     /// How many of its interactions each qubit has done.
     pub counts: &'a [u16],
+    origins: &'a [u16],
     done: &'a [u16],
 }
 
 impl<'a> State<'a> {
     /// The words that a state takes.
     pub fn words(sites: usize, interactions: usize) -> usize {
-        4 * sites + interactions / 16 + 1
+        5 * sites + interactions / 16 + 1
     }
 
     pub fn write_start(words: &mut [u16], sites: usize) {
@@ -50,13 +51,14 @@ impl<'a> State<'a> {
         let (site_of, rest) = words.split_at(sites);
         let (qubit_at, rest) = rest.split_at(sites);
         let (partners, rest) = rest.split_at(sites);
-        let (counts, done) = rest.split_at(sites);
+        let (counts, rest) = rest.split_at(sites);
+let (origins, done) = rest.split_at(sites);
         Self {
             site_of,
             qubit_at,
             partners,
             counts,
-            done,
+origins, done,
         }
     }
 
@@ -65,6 +67,7 @@ impl<'a> State<'a> {
         self.done[interaction as usize / 16] >> (interaction % 16) & 1 == 1
     }
 
+    pub fn swap_cost(&self,a:Site,b:Site)->u32{ if self.merges(a,b) {1} else if self.origins[a as usize]&0x7fff==b && self.origins[b as usize]&0x7fff==a {crate::k(17,1.0) as u32} else {3}}
     /// Whether a swap of these sites would follow a CNOT on them.
     #[inline]
     pub fn merges(&self, a: Site, b: Site) -> bool {
@@ -80,6 +83,9 @@ pub(super) struct StateMut<'a> {
 
 impl StateMut<'_> {
     pub fn swap(&mut self, a: Site, b: Site) {
+let full=State::new(self.words,self.sites).swap_cost(a,b)==3;
+self.words[4*self.sites+a as usize]=if full {b} else {UNPAIRED};
+self.words[4*self.sites+b as usize]=if full {a} else {UNPAIRED};
         let [a, b] = [a, b].map(usize::from);
         let (site_of, rest) = self.words.split_at_mut(self.sites);
         site_of.swap(rest[a].into(), rest[b].into());
@@ -88,16 +94,18 @@ impl StateMut<'_> {
     }
 
     /// Notes an interaction, and the site that it bridges if any.
-    pub fn interact(&mut self, interaction: u32, qubits: [Qubit; 2], middle: Option<Site>) {
+    pub fn interact(&mut self, interaction: u32, it: &crate::Interaction, middle: Option<Site>) { let qubits=it.qubits;
         let sites = qubits.map(|qubit| self.words[usize::from(qubit)]);
         for side in 0..2 {
+let fresh=u32::from(self.words[3 * self.sites + usize::from(qubits[side])])==it.runs[side].start;
+let o=&mut self.words[4*self.sites+sites[side] as usize]; *o=if fresh && *o>=0x8000 {UNPAIRED} else {*o|0x8000};
             let partner = middle.map_or(sites[1 - side], |_| UNPAIRED);
             self.words[2 * self.sites + usize::from(sites[side])] = partner;
             self.words[3 * self.sites + usize::from(qubits[side])] += 1;
         }
-        if let Some(middle) = middle {
+        if let Some(middle) = middle { self.words[4 * self.sites + usize::from(middle)] = UNPAIRED;
             self.words[2 * self.sites + usize::from(middle)] = UNPAIRED;
         }
-        self.words[4 * self.sites + interaction as usize / 16] |= 1 << (interaction % 16);
+        self.words[5 * self.sites + interaction as usize / 16] |= 1 << (interaction % 16);
     }
 }
