@@ -11,6 +11,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One circuit on a thousand machines](thousand-machines.md)
 - [Public circuits against the release](public-circuits.md)
 - [Past runs, up to `b029919`](past-runs.md)
+- [The whole program against 0.2.0](against-0.2.0.md)
 
 ## Circuits
 
