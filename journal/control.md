@@ -37,6 +37,21 @@ survive; and folders from an undone history return.
 **Not settled:** after a forced recovery, every node that had read a lost decision counts as foreign, though its replicas are sound. Recovery must take those nodes' word
 for their seats before it can be offered to operators.
 
+## What a second reader found
+
+The seeded test had missed all of these, since its replicas always catch up. These are mended, each with a test:
+
+- Two dead holders and an empty one left a group with neither repair nor a successor.
+- A dead node was forgotten after a day, though it might hold a lost group's last copy.
+- An owner kept its fence when another folder took its node's name.
+- A late `Succeed` could vacate a group that had its majority back, and an abandoned group could be placed again with no seats.
+
+These must be mended before nodes run control. Each needs one more field in a command:
+
+- `Release` has no generation. Repeated after a node's second time in a seat, it drops a log that is not merged.
+- `Report` and `Join` have no order, so a late one can undo a newer one.
+- `Place` has no fence. A deposed owner can hold memory until its job is deleted.
+
 ## Cost
 
 From the `night` example, on one core of a busy machine, with three zones and one plan a second. It leaves out the network and the log.

@@ -141,9 +141,13 @@ impl State {
             if group.is_searched() {
                 wait_ms = wait_ms.min(SEARCH_SUCCEEDS_AFTER_MS);
             }
-            let left = group
-                .nodes()
-                .filter(|it| !self.nodes()[it].has_been_down(wait_ms, now_ms));
+            // Without a majority, a holder that is behind has too few peers to catch up from.
+            let is_long =
+                |since_ms| now_ms.saturating_sub(since_ms) >= self.settings().repair_after_ms;
+            let left = group.seats.iter().filter(|it| {
+                !self.nodes()[&it.node].has_been_down(wait_ms, now_ms)
+                    && !it.behind_since_ms.is_some_and(is_long)
+            });
             let first = || group.seats.iter().find(|it| self.is_serving(it));
             left.count() < quorum(group.seats.len()) && first().is_some_and(|it| it.node == node)
         };

@@ -18,7 +18,8 @@ use crate::state::State;
 /// A node that has missed its heartbeats for this long is down: it loses its circuits and its vote, and
 /// gets no new seat. A busy machine with one core can be two seconds late.
 const DOWN_AFTER_MS: u64 = 4_000;
-/// A dead node without a seat is forgotten after a day, so that spot machines do not pile up.
+/// A dead node without a seat is forgotten after a day, so that spot machines do not pile up. One
+/// whose group lost its majority is not, since it may hold a last copy.
 const FORGET_AFTER_MS: u64 = 24 * 3_600_000;
 
 /// Shows that a node is there.
@@ -138,9 +139,14 @@ impl Planner {
 
     fn forgotten_nodes(&self, state: &State, now_ms: u64) -> impl Iterator<Item = NodeId> {
         state.nodes().keys().copied().filter(move |&node| {
-            let mut groups = state.index.load(node).groups.iter();
+            let mut groups = state
+                .index
+                .load(node)
+                .groups
+                .iter()
+                .map(|it| &state.groups()[it]);
             self.is_dead(state, node, FORGET_AFTER_MS, now_ms)
-                && groups.all(|it| state.groups()[it].former.contains(&node))
+                && groups.all(|it| it.former.contains(&node) && it.successor.is_none())
         })
     }
 }

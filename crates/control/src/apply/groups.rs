@@ -45,7 +45,7 @@ impl State {
         } = new;
         if let Ok(placed) = self.group(id) {
             return require(
-                (placed.job, placed.circuit) == (job, circuit),
+                (placed.job, placed.circuit) == (job, circuit) && placed.stage != Stage::Abandoned,
                 Refusal::Superseded,
             );
         }
@@ -146,7 +146,10 @@ impl State {
         let is_twin = lost != successor && (old.job, old.circuit) == (new.job, new.circuit);
         require_valid(is_twin, "a successor is another group of the same circuit")?;
         let is_new = new.stage == Stage::Placed && new.successor.is_none();
-        require(is_new && old.is_kept_whole(), Refusal::Superseded)?;
+        require(
+            is_new && old.is_kept_whole() && !self.has_majority(old),
+            Refusal::Superseded,
+        )?;
         let stage = old.stage;
         self.edit_group(successor, |group| group.stage = stage);
         self.edit_group(lost, |group| {

@@ -46,6 +46,9 @@ impl State {
         let is_replaced = node.profile.folder != profile.folder;
         node.is_draining &= !is_replaced;
         node.profile = profile;
+        if is_replaced {
+            self.depose(id);
+        }
         // Even an edit that changes nothing tells the group's other holders of the new profile.
         for group in self.index.load(id).groups.clone() {
             self.edit_group(group, |group| {
@@ -62,6 +65,12 @@ impl State {
         Ok(())
     }
 
+    fn depose(&mut self, node: NodeId) {
+        for circuit in self.index.load(node).circuits.clone() {
+            self.set_owner(circuit, None);
+        }
+    }
+
     /// One that is up must have merged its former logs. One that is down is not waited for.
     pub(super) fn remove_node(&mut self, id: NodeId) -> Checked {
         let Ok(node) = self.node(id) else {
@@ -75,9 +84,7 @@ impl State {
         for group in load.groups {
             self.edit_group(group, |group| group.former.retain(|&it| it != id));
         }
-        for circuit in load.circuits {
-            self.set_owner(circuit, None);
-        }
+        self.depose(id);
         self.tables.nodes.remove(&id);
         Ok(())
     }

@@ -249,3 +249,23 @@ fn a_job_that_a_restore_has_made_control_forget_is_not_deleted() {
         [true, false, true]
     );
 }
+
+#[test]
+fn an_owner_whose_folder_is_replaced_is_fenced_out_with_its_unlisted_groups() {
+    let (mut fleet, old) = running();
+    let group = fleet.new_group(old.circuit.job, Some(0), MIB);
+    let place = Placer::new(&fleet.state).place(group).unwrap();
+    fleet.run(place.clone()).unwrap();
+    let NodeId(owner) = fleet.state.circuit(old.circuit).unwrap().owner.unwrap();
+    fleet
+        .run(Command::Join(Profile {
+            folder: FolderId(99),
+            ..profile(owner, 0)
+        }))
+        .unwrap();
+    assert_eq!(
+        fleet.run(Command::Improve(old, best(1))),
+        Err(Refusal::Superseded)
+    );
+    assert_eq!(fleet.run(place), Err(Refusal::Superseded));
+}

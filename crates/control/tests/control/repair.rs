@@ -220,3 +220,43 @@ fn drained_nodes_hand_over_one_seat_of_a_group_at_a_time() {
         (5, Health::default())
     );
 }
+
+#[test]
+fn a_group_with_two_dead_holders_and_an_empty_one_gets_a_successor() {
+    let mut fleet = busy(10, 0, 1);
+    let group = *fleet.state.groups().keys().next().unwrap();
+    let holders = fleet.nodes_of(group);
+    fleet.silent.extend(&holders[..2]);
+    fleet.stuck.insert(holders[2]);
+    fleet
+        .run(Command::Join(Profile {
+            folder: FolderId(99),
+            ..profile(holders[2].0, 0)
+        }))
+        .unwrap();
+    fleet.wait(SETTLED_MS);
+    assert_eq!(fleet.state.health(), Health::default());
+}
+
+#[test]
+fn a_group_that_has_its_majority_back_is_not_succeeded() {
+    let mut fleet = busy(10, 0, 1);
+    let (&lost, &Group { job, circuit, .. }) = fleet.state.groups().first_key_value().unwrap();
+    let successor = fleet.place(job, circuit, MIB).unwrap();
+    assert_eq!(
+        fleet.run(Command::Succeed { lost, successor }),
+        Err(Refusal::Superseded)
+    );
+}
+
+#[test]
+fn a_node_that_may_hold_a_last_copy_is_never_forgotten() {
+    let mut fleet = busy(10, 0, 1);
+    let group = *fleet.state.groups().keys().next().unwrap();
+    let holders = fleet.nodes_of(group);
+    fleet.silent.extend(&holders[..3]);
+    fleet.wait(SETTLED_MS);
+    fleet.now_ms += 48 * 3_600_000;
+    fleet.wait(10_000);
+    assert_eq!(fleet.state.groups()[&group].former, holders[..3]);
+}
