@@ -257,6 +257,10 @@ fn a_node_that_has_missed_a_whole_restore_deletes_no_job_again() {
         copy(&folder(&cluster, node, "monday"), &data);
         cluster.run(node)
     }));
+    eventually("a node listens", || {
+        let output = cluster.command(&["status"]).output().unwrap();
+        output.status.success()
+    });
     eventually("four nodes go on without the fifth", || {
         let is_stale = |node: &&Value| node["state"] == "stale";
         (items(&cluster.status()["nodes"]).iter().filter(is_stale)).count() == 4

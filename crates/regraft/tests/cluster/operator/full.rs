@@ -226,6 +226,8 @@ fn a_batch_that_full_disks_keep_out_of_the_store_names_them() {
         done
         up 5
         "$0" cluster down --dir D
+        # They share a disk. Three whole reserves, given up at once, would be room for one of them.
+        truncate -s 256K small/node2/reserve
         fill small/filler
         "$0" cluster up --nodes 5 --threads 1 --dir D || true
 
