@@ -226,10 +226,11 @@ fn a_batch_that_full_disks_keep_out_of_the_store_names_them() {
         done
         up 5
         "$0" cluster down --dir D
-        # They share a disk. Three whole reserves, given up at once, would be room for one of them.
-        truncate -s 256K small/node2/reserve
         fill small/filler
         "$0" cluster up --nodes 5 --threads 1 --dir D || true
+        # They share a disk. Two that give up their reserves at once leave room for the third.
+        spare=$(($(df -k --output=avail small | tail -n 1) - 512))
+        test $spare -le 0 || head -c ${spare}K /dev/zero > small/more
 
         "$0" generate --gates 9000 --circuits 30 --out batch
         code=0
