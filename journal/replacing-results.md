@@ -68,3 +68,5 @@ Gains are compared as costs, not as sets of diffs: the next run would start from
 
 With a new folder each night nothing is replaced, but the next `--from` names the bad night's folder. Copying the sources into it would come after the deadline, and not at all
 after a kill. So a small mark, made at the start, names the folders behind it. It also tells the next run to look beyond an exact match, which is dear in a large folder.
+At first the mark went once this run's inputs had all their gain, which [lost that of the others](bugs/mark-went-before-all-was-carried.md). Keeping it whole would list one more folder each night
+for as long as any circuit is retired. So a run ends by listing only the proofs that it has not carried.

@@ -19,7 +19,7 @@ use crate::memory::{self, Memory};
 use crate::options::{CouplingChoice, LayoutChoice, Options, Place, Syndromes};
 use crate::readers::Readers;
 use crate::resources::Resources;
-use crate::sources::Sources;
+use crate::sources::{Marks, Sources};
 use crate::standing::Standing;
 use crate::subject::Subject;
 
@@ -60,6 +60,8 @@ impl Session {
         time: Option<Duration>,
     ) -> anyhow::Result<(Arc<Self>, Vec<InputFile>, Option<Learned>)> {
         let inputs = inputs::list(&options.inputs, &options.out)?;
+        let from = options.from.as_deref();
+        let marks = from.map_or_else(Marks::default, |from| Marks::begin(&options.out, from));
         let libraries = JobLibraries::default();
         if let RulesChoice::Named(library) = &options.rules {
             libraries.get(library);
@@ -97,7 +99,7 @@ impl Session {
         let session = Self {
             memory,
             intake,
-            sources: Sources::open(&options, &inputs, resources.clone()),
+            sources: Sources::open(&options, &inputs, marks, resources.clone()),
             resources,
             options,
             libraries,

@@ -18,6 +18,8 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use self::unfinished::Mark;
+pub(crate) use self::unfinished::Marks;
 use crate::destination::Destination;
 use crate::inputs::InputFile;
 use crate::options::{LayoutChoice, Limit, Options};
@@ -25,7 +27,7 @@ use crate::resources::Resources;
 use crate::session::Session;
 use crate::source::{OUT_OF_TIME, Source};
 use crate::start::Start;
-use crate::uncarried::{Claim, is_copy};
+use crate::uncarried::{Claim, is_copy, stem_of};
 
 /// An input that shares less with each earlier one is new.
 const LEAST_LIKENESS: f64 = 0.3;
@@ -37,6 +39,7 @@ pub(crate) struct Sources {
     resources: Arc<Resources>,
     /// The folder of `--from`, if it has proofs.
     folder: Option<PathBuf>,
+    marks: Marks,
     proofs: Vec<Source>,
     /// The places of those of each circuit.
     by_stem: HashMap<String, Vec<usize>>,
@@ -66,17 +69,25 @@ pub(crate) fn warn(path: &Path, cause: impl std::fmt::Display) {
     tracing::warn!("nothing is carried from {}: {cause}", path.display());
 }
 
-/// The proofs in `folder`, in order of name. They are kept open if that is `out`, where results will replace them.
-fn list(folder: &Path, out: &Path) -> anyhow::Result<Vec<Source>> {
+/// The proofs in `folder`, in order of name.
+fn list(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
     let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
-    let mut paths = paths.collect::<anyhow::Result<Vec<_>>>()?;
+    let mut paths = paths.collect::<std::io::Result<Vec<_>>>()?;
+    paths.retain(|it| stem_of(it).is_some());
     paths.sort();
-    let mut sources = Vec::from_iter(paths.into_iter().filter_map(Source::at));
-    if folder.canonicalize().ok() == out.canonicalize().ok() {
-        let most = allow_more_files(sources.len());
-        sources.iter_mut().take(most).for_each(Source::keep_open);
-    }
-    Ok(sources)
+    Ok(paths)
+}
+
+/// The proofs that `mark` names.
+fn list_marked(mark: &Mark) -> impl Iterator<Item = PathBuf> {
+    let proofs = mark.folders().into_iter().flat_map(list).flatten();
+    proofs.filter(|it| mark.has(it))
+}
+
+/// The `path` of a proof, by way of its folder's real path.
+fn real_path(path: &Path) -> PathBuf {
+    let real = || Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
+    real().unwrap_or_else(|| path.into())
 }
 
 /// Tells the proofs of this very input. Most folders have one library, so it is hashed once.
@@ -95,10 +106,16 @@ fn is_of(original: &Original) -> impl FnMut(&&Source) -> bool {
 
 impl Sources {
     /// Lists the folder of `--from`, and warns if nothing can come of it.
-    pub fn open(options: &Options, inputs: &[InputFile], resources: Arc<Resources>) -> Self {
+    pub fn open(
+        options: &Options,
+        inputs: &[InputFile],
+        marks: Marks,
+        resources: Arc<Resources>,
+    ) -> Self {
         let mut sources = Self {
             resources,
             folder: None,
+            marks,
             proofs: Vec::new(),
             by_stem: HashMap::new(),
             left_over: Vec::new(),
@@ -115,33 +132,56 @@ impl Sources {
     }
 
     fn add(&mut self, folder: &Path, inputs: &[InputFile]) -> anyhow::Result<()> {
-        let (out, behind) = (self.resources.out.path(), unfinished::read(folder));
-        let mut proofs = list(folder, out)?;
-        for earlier in behind.iter().flatten() {
-            proofs.extend(list(earlier, out).unwrap_or_default());
-        }
+        let (real, behind) = (folder.canonicalize()?, &self.marks.of_from);
+        let elsewhere = list_marked(behind).filter(|it| it.parent() != Some(&real));
+        let paths = list(folder)?.into_iter().chain(elsewhere);
+        let mut proofs = Vec::from_iter(paths.filter_map(Source::at));
         ensure!(!proofs.is_empty(), "it holds no proofs");
+        // Results will take the names of these.
+        let out = self.resources.out.path().canonicalize()?;
+        let is_in_out = |it: &&mut Source| real_path(&it.path).parent() == Some(&out);
+        let replaceable = Vec::from_iter(proofs.iter_mut().filter(is_in_out));
+        let most = allow_more_files(replaceable.len());
+        replaceable
+            .into_iter()
+            .take(most)
+            .for_each(Source::keep_open);
         let names: HashSet<_> = inputs
             .iter()
             .flat_map(|it| it.name.strip_suffix(".qasm"))
             .collect();
         for (place, source) in proofs.iter().enumerate() {
             (self.by_stem.entry(source.stem.clone()).or_default()).push(place);
-            if is_copy(&source.path) || behind.is_some() && !names.contains(&*source.stem) {
+            let is_current = source.path.parent() == Some(folder) && names.contains(&*source.stem);
+            if is_copy(&source.path) || !is_current && behind.has(&real_path(&source.path)) {
                 self.left_over.push(place);
             }
         }
         (self.resources.uncarried).expect(inputs.len(), proofs.iter().map(|it| it.stamp));
-        unfinished::mark(out, behind.into_iter().flatten().chain([folder.into()]));
         (self.folder, self.proofs) = (Some(folder.into()), proofs);
         Ok(())
     }
 
     /// Removes what is no longer needed of earlier runs, once the results are written.
     pub fn close(&self) {
-        if self.resources.uncarried.settle() && self.folder.is_some() {
-            unfinished::unmark(self.resources.out.path());
+        let (uncarried, out) = (&self.resources.uncarried, self.resources.out.path());
+        uncarried.settle();
+        if !self.marks.is_begun {
+            return;
         }
+        let (real_out, before) = (out.canonicalize().ok(), &self.marks.of_out);
+        let mut left = HashSet::<PathBuf>::from_iter(list_marked(before));
+        let mut owed = Vec::new();
+        for source in &self.proofs {
+            let path = real_path(&source.path);
+            let was_marked = left.remove(&path);
+            // The next run finds the folder's own proofs by itself, unless one waits for another name.
+            let is_found = path.parent() == real_out.as_deref() && !was_marked;
+            if uncarried.is_owed(source.stamp, &source.stem, is_found) && !source.is_bare() {
+                owed.push(path);
+            }
+        }
+        Marks::end(out, left.iter().chain(&owed).map(|it| &**it));
     }
 
     /// Whether there is any proof to look into for `target`.

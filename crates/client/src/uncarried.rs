@@ -64,6 +64,8 @@ struct State {
     copies: HashMap<String, Vec<KeptCopy>>,
     /// The gain of each result that is on the disk.
     results: HashMap<String, Cost>,
+    /// The most that any proof has for each input.
+    best_claims: HashMap<String, Cost>,
     /// How many inputs have yet to claim their proofs of `--from`, and how many of those have failed.
     unmatched: usize,
     failed: usize,
@@ -147,6 +149,10 @@ impl Uncarried {
     pub fn claim(&self, input: &str, proof: Stamp, claim: Claim) {
         let mut state = self.0.lock();
         (state.proofs.entry(proof).or_default().claims).insert(input.into(), claim);
+        if let Claim::Gain { gain, .. } = claim {
+            let best = state.best_claims.entry(input.into()).or_insert(gain);
+            *best = gain.max(*best);
+        }
     }
 
     /// Notes that one more input has made all its claims.
@@ -181,9 +187,8 @@ impl Uncarried {
         (self.0.lock()).is_superseded((proof, input), |it, claimed| it == input && claimed <= gain)
     }
 
-    /// Removes the copies that are superseded, or that have less for their input than another does. Returns
-    /// whether the results and the other copies have all that `--from` had for them.
-    pub fn settle(&self) -> bool {
+    /// Removes the copies that are superseded, or that have less for their input than another does.
+    pub fn settle(&self) {
         let state = self.0.lock();
         for (name, copies) in &state.copies {
             let gain_of = |copy: &KeptCopy| match state.proofs[&copy.of].claims.get(name)? {
@@ -199,14 +204,26 @@ impl Uncarried {
                 }
             }
         }
-        let uncopied = (state.proofs.values()).filter(|it| it.is_source && !it.has_copy);
-        let mut claims = uncopied.flat_map(|it| &it.claims);
-        state.unmatched == state.failed
-            && claims.all(|(input, claim)| match *claim {
-                Claim::Gain { gain, is_most } => !is_most || state.has(input, gain),
-                Claim::Unusable => true,
-                Claim::Unknown => false,
-            })
+    }
+
+    /// Whether the proof of `--from` with this `stamp` and this `name` may have gain that neither a result
+    /// nor a copy has. So may one whose circuit was not seen, unless it `is_found` anyway once that is back.
+    pub fn is_owed(&self, stamp: Stamp, name: &str, is_found: bool) -> bool {
+        let state = self.0.lock();
+        let proof = &state.proofs[&stamp];
+        let is_met = |(input, claim): (&String, &Claim)| match *claim {
+            Claim::Gain { gain, is_most } => !is_most || state.has(input, gain),
+            Claim::Unusable => true,
+            Claim::Unknown => false,
+        };
+        // An input that had a better start elsewhere may only be a relative of the proof's circuit.
+        let is_its_circuit = |(input, claim): (&String, &Claim)| {
+            input == name
+                || matches!(*claim, Claim::Gain { gain, is_most: true } if gain == state.best_claims[input])
+        };
+        let is_seen = state.has_all_claims(proof) && proof.claims.iter().any(is_its_circuit);
+        let is_placed = is_seen || is_found && state.unmatched == state.failed;
+        !(proof.has_copy || is_placed && proof.claims.iter().all(is_met))
     }
 }
 

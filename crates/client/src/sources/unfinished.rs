@@ -1,7 +1,8 @@
-//! The mark of an output folder whose run has yet to carry all that `--from` had for it.
+//! The mark of an output folder whose results lack some of what `--from` had.
 //!
-//! It is made before any result, so it outlives a kill. It names the folders that the run went on from,
-//! each ended by a zero byte, and a `--from` of the marked folder reads those too.
+//! It names where that is: proofs, or whole folders, each ended by a zero byte. A `--from` of the marked
+//! folder reads those too. A run names its folders before anything else, so that a kill loses nothing, and
+//! at its end leaves only the proofs that it has not carried.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -11,39 +12,98 @@ use std::path::{Path, PathBuf};
 
 use regraft_files::Staged;
 
+use crate::uncarried::stem_of;
+
 const NAME: &str = ".regraft-uncarried";
 
-/// The other folders that the mark of `folder` names, if it has one.
-pub(super) fn read(folder: &Path) -> Option<Vec<PathBuf>> {
-    let bytes = fs::read(folder.join(NAME)).ok()?;
-    let paths = bytes.split(|&byte| byte == 0).filter(|it| !it.is_empty());
-    Some(paths.map(|it| OsStr::from_bytes(it).into()).collect())
+/// What a mark names. Folders go by their real paths.
+#[derive(Default)]
+pub(crate) struct Mark(BTreeSet<PathBuf>);
+
+/// The name in a mark of the proof at `path`. Its copies have the same, since it may become one.
+fn entry(path: &Path) -> Option<PathBuf> {
+    Some(path.with_file_name(format!("{}.proof", stem_of(path)?)))
 }
 
-/// Marks `out` as going on from these `folders`. The first result's sync of `out` serves the name too.
-pub(super) fn mark(out: &Path, folders: impl Iterator<Item = PathBuf>) {
-    let write = || {
-        let mut others = BTreeSet::from_iter(folders.flat_map(fs::canonicalize));
-        others.remove(&out.canonicalize()?);
-        let paths = others
-            .iter()
-            .flat_map(|it| [it.as_os_str().as_bytes(), &[0]]);
-        let mut file = Staged::new(&out.join(NAME));
-        file.append(|out| Ok(out.write_all(&Vec::from_iter(paths).concat())?))?;
-        file.start_sync();
-        anyhow::Ok(fs::rename(
-            file.part().expect("it was written"),
-            out.join(NAME),
-        )?)
-    };
-    if let Err(cause) = write() {
-        tracing::warn!(
-            "cannot note in {} what it goes on from: {cause:#}",
-            out.display()
-        );
+impl Mark {
+    fn read(folder: &Path) -> Self {
+        let read = || {
+            let folder = folder.canonicalize().ok()?;
+            let bytes = fs::read(folder.join(NAME)).ok()?;
+            let paths = bytes.split(|&byte| byte == 0).filter(|it| !it.is_empty());
+            Some(paths.map(|it| folder.join(OsStr::from_bytes(it))).collect())
+        };
+        Self(read().unwrap_or_default())
+    }
+
+    /// Whether it names the proof at `path`, or its folder.
+    pub fn has(&self, path: &Path) -> bool {
+        let names = entry(path).into_iter().chain(path.parent().map(Into::into));
+        names.into_iter().any(|it| self.0.contains(&it))
+    }
+
+    /// The folders of all that it names.
+    pub fn folders(&self) -> BTreeSet<&Path> {
+        let paths = self.0.iter();
+        (paths.filter_map(|it| {
+            if it.is_dir() {
+                Some(&**it)
+            } else {
+                it.parent()
+            }
+        }))
+        .collect()
+    }
+
+    /// Gives it to `out`. The next sync of that folder serves its name too.
+    fn write(&self, out: &Path) {
+        let write = || {
+            let (out, mut bytes) = (out.canonicalize()?, Vec::new());
+            for path in &self.0 {
+                // What is in the folder itself moves with it.
+                let path =
+                    (path.strip_prefix(&out)).map_or(path.clone(), |it| Path::new(".").join(it));
+                bytes.extend([path.as_os_str().as_bytes(), &[0]].concat());
+            }
+            let mut file = Staged::new(&out.join(NAME));
+            file.append(|out| Ok(out.write_all(&bytes)?))?;
+            file.start_sync();
+            let part = file.part().expect("it was written");
+            anyhow::Ok(fs::rename(part, out.join(NAME))?)
+        };
+        if self.0.is_empty() {
+            let _costs_the_next_run_only_time = fs::remove_file(out.join(NAME));
+        } else if let Err(cause) = write() {
+            let out = out.display();
+            tracing::warn!("cannot note in {out} what it goes on from: {cause:#}");
+        }
     }
 }
 
-pub(super) fn unmark(out: &Path) {
-    let _costs_the_next_run_only_time = fs::remove_file(out.join(NAME));
+/// The marks of a run's two folders, as it found them.
+#[derive(Default)]
+pub(crate) struct Marks {
+    /// Whether the run has marked its output folder.
+    pub is_begun: bool,
+    pub of_from: Mark,
+    pub of_out: Mark,
+}
+
+impl Marks {
+    /// Marks `out` as going on `from` a folder, and from whatever that has yet to carry.
+    pub fn begin(out: &Path, from: &Path) -> Self {
+        let (of_from, of_out) = (Mark::read(from), Mark::read(out));
+        let earlier = of_from.0.union(&of_out.0).cloned();
+        Mark(earlier.chain(from.canonicalize()).collect()).write(out);
+        Self {
+            is_begun: true,
+            of_from,
+            of_out,
+        }
+    }
+
+    /// Leaves these `proofs` as all that the mark of `out` names.
+    pub fn end<'a>(out: &Path, proofs: impl Iterator<Item = &'a Path>) {
+        Mark(proofs.filter_map(entry).collect()).write(out);
+    }
 }

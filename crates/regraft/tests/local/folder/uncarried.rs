@@ -196,3 +196,64 @@ fn a_batch_that_takes_too_long_to_carry_still_has_every_result() {
     (0..100).for_each(|it| desk.write(&format!("in/{it}.qasm"), &desk.read("a.qasm")));
     desk.succeed("optimize in --out out --from old --time 6s --threads 1");
 }
+
+/// The same, with `in/b.qasm` beside it, which is like no other. The results are in `monday`.
+fn first_night_of_two() -> Desk {
+    let (desk, block) = (
+        first_night(),
+        "cz q[2],q[3];\ncz q[2],q[3];\nt q[2];\nbarrier q;\n",
+    );
+    desk.write("in/b.qasm", &format!("{HEADER}{}", block.repeat(20)));
+    desk.succeed("optimize in --out monday --tries 200k");
+    assert_eq!(desk.report("monday")["totals"]["two_qubit_after"], 0);
+    fs::remove_dir_all(desk.path("out")).unwrap();
+    desk
+}
+
+#[track_caller]
+fn assert_both_are_carried(desk: &Desk, from: &str) {
+    let line = format!("optimize in --out out --from {from} --tries 0");
+    assert_eq!(carried(desk, &line), 2 * GAIN);
+    assert!(!desk.path("out/.regraft-uncarried").exists());
+}
+
+#[test]
+fn the_gain_of_an_input_that_is_unreadable_or_missing_for_some_nights_is_found() {
+    for is_missing in [false, true] {
+        let desk = first_night_of_two();
+        let text = desk.read("in/b.qasm");
+        match is_missing {
+            true => fs::remove_file(desk.path("in/b.qasm")).unwrap(),
+            false => desk.write("in/b.qasm", &text[..text.len() - 4]),
+        }
+        desk.run("optimize in --out tuesday --from monday --tries 0");
+        desk.run("optimize in --out wednesday --from tuesday --tries 0");
+        // Nothing else is kept track of, however long that lasts.
+        let owed = desk.path("monday/b.proof").canonicalize().unwrap();
+        let mark = desk.read("wednesday/.regraft-uncarried");
+        assert_eq!(mark, format!("{}\0", owed.display()));
+        desk.write("in/b.qasm", &text);
+        assert_both_are_carried(&desk, "wednesday");
+    }
+}
+
+#[test]
+fn a_rerun_of_one_circuit_of_a_bad_night_leaves_the_way_to_the_others() {
+    for from in ["monday", "tuesday", "other"] {
+        let desk = first_night_of_two();
+        desk.succeed("optimize in/a.qasm --out other --tries 100k");
+        desk.succeed("optimize in --out tuesday --from monday --time 0s");
+        desk.succeed(&format!(
+            "optimize in/a.qasm --out tuesday --from {from} --tries 0"
+        ));
+        assert_both_are_carried(&desk, "tuesday");
+    }
+}
+
+#[test]
+fn a_night_that_fails_before_it_reads_any_input_leads_on_to_the_one_before() {
+    let desk = first_night_of_two();
+    let run = desk.run("optimize in --out tuesday --from monday --tries 0 --rewrites in");
+    assert!(!run.status.success());
+    assert_both_are_carried(&desk, "tuesday");
+}
