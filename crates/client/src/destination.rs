@@ -47,6 +47,8 @@ struct Examination {
     claimed: OnceLock<Cost>,
     is_begun: AtomicBool,
     verdict: OnceLock<Result<Earlier, String>>,
+    /// Whether the circuit has no seal, and yet is known to have nothing of a user's in it.
+    is_plain: AtomicBool,
     /// Whether this run wrote the files.
     is_own: bool,
 }
@@ -145,7 +147,10 @@ impl Destination {
                 self.paths(),
                 &examination.claimed,
             )
-            .inspect(|earlier| self.weigh_namesakes(earlier)),
+            .inspect(|earlier| {
+                self.weigh_namesakes(earlier);
+                (examination.is_plain).store(self.is_plain(earlier), Relaxed);
+            }),
             false => Ok(Earlier::Nothing),
         };
         let verdict = catch_unwind(AssertUnwindSafe(look));
@@ -259,7 +264,7 @@ impl Destination {
         };
         // If a step fails, the next attempt starts from what it finds.
         let begun = self.bridge.lock().take();
-        if let Some(kept) = self.make_way(&examination, &earlier, &pair.figures)? {
+        if let Some(kept) = self.make_way(&examination, &earlier, &pair)? {
             return Ok(Prepared::Kept(kept));
         }
         let fits = |it: &Bridge| it.stamps == examination.stamps && it.may_lead_to(&pair.proof);
@@ -307,6 +312,7 @@ impl Examination {
             claimed: OnceLock::new(),
             is_begun: AtomicBool::new(false),
             verdict: OnceLock::new(),
+            is_plain: AtomicBool::new(false),
             is_own: false,
         }
     }

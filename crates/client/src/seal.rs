@@ -1,7 +1,8 @@
 //! Tells a result from a file that has taken its place, when its input is no longer at hand.
 //!
 //! A proof does not name its result. So the proof file carries the result's hash, in an extended
-//! attribute. A seal that is missing shows nothing, and the circuit must then be taken for the user's.
+//! attribute. A seal that is missing shows nothing, and the circuit must then be taken for the user's,
+//! unless its text shows otherwise.
 //!
 //! A second attribute says that the pair was checked, for a run that has no time to verify it again.
 
@@ -22,7 +23,7 @@ const VOUCHER: &str = "user.regraft.checked.1";
 
 type Numbers = ([i64; 2], NonClifford, [u64; 2], [u64; 4]);
 
-fn hash(file: &Path) -> io::Result<blake3::Hash> {
+pub(crate) fn hash(file: &Path) -> io::Result<blake3::Hash> {
     let mut hasher = blake3::Hasher::new();
     Ok(hasher.update_reader(File::open(file)?)?.finalize())
 }

@@ -14,8 +14,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, ensure};
 use regraft_circuit::{Cost, NonClifford};
-use regraft_files::{self as files, Synced};
-use regraft_owner::Figures;
+use regraft_files::{self as files, Staged, Synced};
+use regraft_owner::{Figures, Pair};
 use regraft_report::Counts;
 
 use super::{Destination, Examination};
@@ -28,7 +28,6 @@ use crate::uncarried;
 
 /// A pair of fewer bytes is verified in a moment.
 const SMALL_PAIR_BYTES: u64 = 64 << 10;
-const EDITED: &str = "has been edited";
 
 impl Destination {
     /// Applies the rule to the `earlier` pair, whose lock is held. Returns its figures if it stays, and
@@ -37,10 +36,17 @@ impl Destination {
         &self,
         examination: &Examination,
         earlier: &Earlier,
-        new: &Figures,
+        pair: &Pair,
     ) -> anyhow::Result<Option<Figures>> {
-        let own = new.after.cost();
-        let is_edited = || seal::check(&self.proof, &self.circuit) == Seal::Broken;
+        let (new, own) = (&pair.figures, pair.figures.after.cost());
+        let edit = || match seal::check(&self.proof, &self.circuit) {
+            Seal::Intact => None,
+            Seal::Broken => Some("has been edited"),
+            Seal::Missing => {
+                let is_own = examination.is_own || examination.is_plain.load(Relaxed);
+                (!is_own && !self.has_bytes_of(&pair.circuit)).then_some("may have been edited")
+            }
+        };
         let may_be_cheaper = examination.claimed.get().is_none_or(|&there| there < own);
         let reason_to_copy = match earlier {
             Earlier::Nothing => return Ok(None),
@@ -59,9 +65,7 @@ impl Destination {
             Earlier::InOtherWords(figures) | Earlier::OfAnEarlierRelease(figures)
                 if figures.after.cost() < own =>
             {
-                if is_edited() {
-                    self.set_aside(EDITED)?;
-                }
+                edit().map_or(Ok(()), |reason| self.set_aside(reason))?;
                 return self.reword().map(|()| Some(Figures::clone(figures)));
             }
             Earlier::InOtherWords(_) => {
@@ -72,7 +76,7 @@ impl Destination {
             Earlier::OfAnotherInput => None,
             // An edit of its comments, or of the order of its gates, still verifies.
             Earlier::Valid(..) | Earlier::OfAnEarlierRelease(_) | Earlier::OfUseIfCheaper(_) => {
-                is_edited().then_some(EDITED)
+                edit()
             }
         };
         reason_to_copy.map_or(Ok(()), |reason| self.set_aside(reason))?;
@@ -91,6 +95,21 @@ impl Destination {
             }
         }
         Ok(None)
+    }
+
+    /// Whether the circuit of an `earlier` pair that has no seal is, byte for byte, what is written for its gates.
+    pub(super) fn is_plain(&self, earlier: &Earlier) -> bool {
+        matches!(
+            earlier,
+            Earlier::Valid(..) | Earlier::OfAnEarlierRelease(_) | Earlier::OfUseIfCheaper(_)
+        ) && seal::check(&self.proof, &self.circuit) == Seal::Missing
+            && earlier::reworded(&self.original, &self.circuit)
+                .is_ok_and(|it| self.has_bytes_of(&it))
+    }
+
+    fn has_bytes_of(&self, file: &Staged) -> bool {
+        let hash = |path| seal::hash(path).ok();
+        (file.part().and_then(hash)).is_some_and(|it| hash(&self.circuit) == Some(it))
     }
 
     /// Whether a valid result that is `there` at this cost keeps out one of cost `own`.

@@ -101,3 +101,20 @@ fn a_result_that_was_placed_on_a_map_is_not_kept_without_one() {
     desk.succeed("optimize a.qasm --out out --tries 0 --coupling all --layout free");
     assert!(desk.read("out/a.qasm").contains("qreg b[1]"));
 }
+
+#[test]
+fn a_result_that_has_lost_its_seal_is_copied_only_if_it_has_been_edited() {
+    for edit in ["", "// calibrated by hand\n"] {
+        let desk = Desk::new();
+        desk.succeed("generate --gates 300 --out a.qasm");
+        desk.succeed("optimize a.qasm --out first --tries 300");
+        let text = desk.read("first/a.qasm") + edit;
+        desk.write("out/a.qasm", &text);
+        let proof = std::fs::read(desk.path("first/a.proof")).unwrap();
+        std::fs::write(desk.path("out/a.proof"), proof).unwrap();
+        desk.succeed("optimize a.qasm --out out --tries 100k");
+        assert!(desk.read("out/a.qasm") != desk.read("first/a.qasm"));
+        let copy = std::fs::read_to_string(desk.path("out/a.qasm.unproved-1"));
+        assert_eq!(copy.ok(), (!edit.is_empty()).then_some(text));
+    }
+}
