@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rayon::prelude::*;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, PROC_SUPER_MAGIC, fadvise, statfs};
 
 pub use self::disk::Disk;
 use self::disk::GivenUp;
@@ -77,13 +77,22 @@ fn folder_of(path: &Path) -> &Path {
     parent.unwrap_or(Path::new("."))
 }
 
-/// Where `path` leads, even if nothing is there.
-pub fn followed(path: &Path) -> PathBuf {
+/// `path`, and where each link on its way points.
+fn hops(path: &Path) -> impl Iterator<Item = PathBuf> {
     const MOST_LINKS: usize = 40;
 
     let next = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
-    let places = std::iter::successors(Some(path.to_owned()), next);
-    places.take(MOST_LINKS).last().expect("there is a first")
+    std::iter::successors(Some(path.to_owned()), next).take(MOST_LINKS)
+}
+
+/// Where `path` leads, even if nothing is there.
+pub fn followed(path: &Path) -> PathBuf {
+    hops(path).last().expect("there is a first")
+}
+
+/// Whether `path` stands for a file that is open, as `/dev/stdout` does. A new file of its name would be another.
+pub fn is_descriptor(path: &Path) -> bool {
+    hops(path).any(|hop| statfs(folder_of(&hop)).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC))
 }
 
 /// Makes a folder and any that it lies in, so that they survive a power loss.

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::Context;
-use regraft_files::{Staged, cannot_write, followed};
+use regraft_files::{Staged, cannot_write, followed, is_descriptor};
 
 /// Makes the file `path`, and fails if something has that name.
 pub fn create(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
@@ -14,12 +14,12 @@ pub fn create(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     file.commit_new()
 }
 
-/// Makes or replaces the file that `path` leads to. A pipe or a device is written to, and stays.
+/// Makes or replaces the file that `path` leads to. A pipe, a device or an open file is written to, and stays.
 pub fn replace(
     path: &Path,
     write: impl FnOnce(&mut dyn Write) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    if path.metadata().is_ok_and(|it| !it.is_file()) {
+    if is_descriptor(path) || path.metadata().is_ok_and(|it| !it.is_file()) {
         let stream = || write(&mut File::create(path)?);
         return stream().with_context(|| cannot_write(path));
     }

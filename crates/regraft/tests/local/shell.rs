@@ -82,3 +82,21 @@ fn generate_writes_through_a_link_and_into_a_pipe() {
     let piped = desk.run("generate --gates 500 --out /proc/self/fd/1 --force");
     assert!(piped.stdout.starts_with(desk.read("old").as_bytes()));
 }
+
+#[test]
+fn generate_writes_into_the_file_that_its_caller_has_open() {
+    let desk = Desk::new();
+    let named = tempfile::NamedTempFile::new_in(desk.path("")).unwrap();
+    let unnamed = tempfile::tempfile_in(desk.path("")).unwrap();
+    for file in [named.as_file(), &unnamed] {
+        let mut command = desk.command("generate --gates 500 --out /proc/self/fd/0 --force");
+        let run = command.stdin(file.try_clone().unwrap()).output().unwrap();
+        assert!(run.status.success());
+        assert!(
+            std::io::read_to_string(file)
+                .unwrap()
+                .starts_with("OPENQASM")
+        );
+        assert_eq!(desk.path("").read_dir().unwrap().count(), 1);
+    }
+}
