@@ -1,5 +1,5 @@
 //! Files that have no name yet. None outlives its job, even if the thread that writes it does, and
-//! those of a process that was killed are removed by the next job in their folder.
+//! those of a process that was killed are removed by the next process that writes in their folder.
 //!
 //! While a process has parts in a folder, it holds the lock on `.regraft-OWNER.owner.part` there, and
 //! names each `.regraft-OWNER-RANDOM.part`.
@@ -20,7 +20,7 @@ const OWNER_SUFFIX: &str = ".owner.part";
 
 /// This process's parts and its owners' files, as they were named.
 static PARTS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
-/// By folder.
+/// By folder, for each that has been rid of orphans.
 static OWNERS: Mutex<BTreeMap<PathBuf, Weak<Owner>>> = Mutex::new(BTreeMap::new());
 /// The folders whose job has ended.
 static SWEPT: RwLock<BTreeSet<PathBuf>> = RwLock::new(BTreeSet::new());
@@ -68,6 +68,9 @@ impl Owner {
         if let Some(owner) = owners.get(folder).and_then(Weak::upgrade) {
             return Ok(owner);
         }
+        if !owners.contains_key(folder) {
+            remove_orphans(folder);
+        }
         let mut builder = tempfile::Builder::new();
         builder.prefix(PREFIX).rand_bytes(12).suffix(OWNER_SUFFIX);
         let file = builder.tempfile_in(folder)?;
@@ -107,6 +110,11 @@ impl Part {
 /// Lets parts be made in `folder`, even if it was swept, and removes those of dead processes.
 pub fn open(folder: &Path) {
     SWEPT.write().remove(folder);
+    OWNERS.lock().entry(folder.into()).or_default();
+    remove_orphans(folder);
+}
+
+fn remove_orphans(folder: &Path) {
     let files = fs::read_dir(folder).into_iter().flatten().flatten();
     let is_part = |file: &PathBuf| file.to_string_lossy().ends_with(SUFFIX);
     let parts = Vec::from_iter(files.map(|entry| entry.path()).filter(is_part));

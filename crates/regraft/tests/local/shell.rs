@@ -71,6 +71,12 @@ fn a_command_that_dies_in_its_write_leaves_no_part_of_a_library_or_circuit() {
             "{line}"
         );
     }
+    desk.succeed("generate --gates 50 --out made");
+    assert_eq!(
+        desk.path("").read_dir().unwrap().count(),
+        2,
+        "hidden files are left"
+    );
 }
 
 #[test]
