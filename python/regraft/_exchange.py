@@ -290,7 +290,10 @@ class Exchange(Generic[Operation]):
                 kept = self._kept[number := int(delay[1])]
                 if report.layout is None or not (old := self._kept_on[number]):
                     return [kept]
-                return [builder.move(kept, dict(zip(old, qubits(delay[2]), strict=True)))]
+                new = qubits(delay[2])
+                # A barrier has lost the idle qubits that the map has no room for, which come last.
+                new += tuple(sites[len(sites) - len(old) + len(new) :])
+                return [builder.move(kept, dict(zip(old, new, strict=True)))]
             head, _, operands = line.rpartition(" ")
             return [builder.place(gate, qubits(operands)) for gate in gates(head)]
 

@@ -26,7 +26,7 @@ pub use explain::{explain, explain_lemma};
 pub use history::{History, Outline, ids_of, input_of};
 pub use layout::{Layout, Placed, Proved, pack_layout, place, placed_by};
 pub use measurements::MeasurementOrder;
-pub use sites::{qubits_of, unlisted_qubits};
+pub use sites::{busy_qubits, check_fences, check_gates, check_placed, unlisted_qubits};
 pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};
 pub use swaps::{Move, Routing, without_swaps};
@@ -46,7 +46,7 @@ pub enum ProofError {
     #[error("the file is not a regraft proof")]
     NotAProof,
     /// The file is of a format that this build cannot read.
-    #[error("the proof is of format version {0}, and this program reads versions 2 to 4")]
+    #[error("the proof is of format version {0}, and this program reads versions 2 to 5")]
     Version(u64),
     /// The file cannot be decoded.
     #[error("the proof is damaged: {0}")]

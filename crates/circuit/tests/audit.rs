@@ -8,7 +8,7 @@ fn passes(old: &str, new: &str) -> bool {
         let text = format!("OPENQASM 3.0; include \"stdgates.inc\"; qubit[3] s; bit[2] c; {body}");
         read_qasm(text.as_bytes(), &GateSet::nam()).unwrap()
     });
-    let mut audit = Audit::new(&old.frame);
+    let mut audit = Audit::new(&old.frame, 3);
     for gate in &old.circuit.gates {
         audit.note(gate, &[1, 2, 0]).unwrap();
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use regraft_circuit::{Circuit, Cost, Held, Program};
+use regraft_circuit::{Circuit, Cost, Effects, Held, Program};
 use regraft_job::announcement::{Announcement, Entry};
 use regraft_job::{Rounds, is_region};
 use regraft_node::{Client, GroupSpec, Job, Listing};
@@ -16,7 +16,7 @@ use regraft_owner::regions::{
     Atlas, BestReader, CircuitBest, Freshness, Lineage, Loss, Sources, UNSEARCHED_JOB, rejoin,
 };
 use regraft_owner::stored_frame::StoredFrame;
-use regraft_owner::{Baseline, Original};
+use regraft_owner::{Baseline, Original, Placement};
 use regraft_report::{Failure, Report, StopReason};
 use regraft_rules::Library;
 use regraft_store::{Libraries, Root};
@@ -24,7 +24,7 @@ use tokio::task::block_in_place;
 
 use crate::counters::last_counts;
 use crate::deadline::{Deadline, Task};
-use crate::job_files::{JobFiles, JobInput, Pairs, Source};
+use crate::job_files::{JobFiles, Pairs, Source};
 use crate::memory::Turns;
 use crate::outcome::{Finished, conclude, failure};
 use crate::reported::{Reported, name_on};
@@ -300,7 +300,7 @@ async fn original_of(
     )?;
     let StoredFrame {
         placement,
-        mut baseline,
+        baseline,
         unlowered,
         frame,
         regions: mut rest,
@@ -320,43 +320,36 @@ async fn original_of(
     block_in_place(|| {
         let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
         let held = Held::release(&mut program.circuit, checker.library().gate_set());
-        if held.is_empty()
-            && !Held::syndrome_extraction(&program, checker.library().gate_set()).is_empty()
+        let coupling = Root::decode_coupling(&coupling)?.map(Arc::new);
+        let mut original = Original::new(program, checker.clone(), coupling.clone());
+        (original.held, original.baseline) = (held, baseline);
+        original.is_layout_free = placement.is_some();
+        if let Some(bytes) = placement.filter(|it| !it.is_empty()) {
+            let (input, block) = Placement::decode(bytes, checker.clone())?;
+            match file {
+                Some(file) => original = file.check_placed(original, input, block)?,
+                None => {
+                    original.placement = Some(Placement::leading_to(&original, input, block)?.0)
+                }
+            }
+        } else if let Some(file) = file {
+            original = file.check(original)?;
+        } else if let Some(declared) = unlowered
+            && (original.directions().first_against(&declared.circuit)).is_none()
+        {
+            original.baseline = Baseline::of_declared(&declared, checker.library().result_gates())?;
+        }
+        let gates = checker.library().gate_set();
+        if original.held.is_empty()
+            && Effects::of(&original.frame).statements() > 0
+            && !Held::syndrome_extraction(&original.given().program(), gates).is_empty()
         {
             tracing::warn!(
                 "{name}: its job did not keep its syndrome extraction, so a code may have lost its \
                  distance; optimise it again if faults matter"
             );
         }
-        let stored = Root::decode_coupling(&coupling)?;
-        let mut input = JobInput {
-            program,
-            coupling: stored.clone(),
-            written: None,
-        };
-        if let Some(file) = file.filter(|_| placement.is_none_or(<[u8]>::is_empty)) {
-            input = file.check(input, checker.library())?;
-        }
-        let has_other_coupling = input.coupling != stored;
-        let mut original = Original::new(input.program, checker, input.coupling.map(Arc::new));
-        original.held = held;
-        original.is_layout_free = placement.is_some();
-        if let Some(bytes) = placement.filter(|it| !it.is_empty()) {
-            original.placement = Some(regraft_owner::Placement::decode(bytes, &original)?);
-        }
-        if let Some((text, gates)) = input.written.filter(|_| baseline.is_lowered()) {
-            baseline = Baseline::new(&original, (&text, &gates), true)?;
-        } else if let Some(declared) = unlowered {
-            let keeps_to_them = original
-                .directions()
-                .first_against(&declared.circuit)
-                .is_none();
-            if keeps_to_them {
-                baseline =
-                    Baseline::of_declared(&declared, original.checker.library().result_gates())?;
-            }
-        }
-        original.baseline = baseline;
+        let has_other_coupling = original.coupling != coupling;
         Ok((original, has_other_coupling))
     })
 }

@@ -10,11 +10,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use regraft_check::{ProofError, check_placed};
 use regraft_circuit::{Coupling, Program, Vocabulary, read_with_vocabulary};
-use regraft_rules::Library;
+use regraft_owner::{Baseline, Original, Placement};
 
 use crate::inputs;
 use crate::options::CouplingChoice;
+use crate::placing::{suits, turned_to};
 
 /// What `optimize` was given.
 #[derive(Clone, Debug, Default)]
@@ -78,39 +80,105 @@ pub(crate) enum Pairs {
     Missing,
 }
 
-/// All of an input that its result depends on.
-pub(crate) struct JobInput {
-    pub program: Program,
-    pub coupling: Option<Coupling>,
-    /// The text of its file and the gates in that, if the file was given.
-    pub written: Option<(Vec<u8>, Vocabulary)>,
-}
-
 impl Source {
     /// The input as the file has it. Fails unless it has the gates and the pairs of the `stored` one.
-    pub fn check(&self, stored: JobInput, library: &Arc<Library>) -> anyhow::Result<JobInput> {
+    pub fn check(&self, stored: Original) -> anyhow::Result<Original> {
+        let (text, program, vocabulary) = self.read_as(&stored)?;
+        let pairs = self
+            .pairs
+            .of(&program, stored.coupling.as_deref().cloned())?;
+        self.pairs.hold(&program, stored.is_layout_free)?;
+        let direct = |pairs| stored.checker.library().direct(pairs, &text, &program);
+        let kept = pairs.as_ref().map(direct).transpose()?;
+        let mut input = in_place_of(&stored, program, kept.map(|it| it.kept.into()));
+        input.baseline = baseline_like(&stored, &input, (&text, &vocabulary))?;
+        Ok(match pairs {
+            Some(map) if input.is_layout_free && !suits(&input, &map) => {
+                turned_to(input, &map.into())
+            }
+            _ => input,
+        })
+    }
+
+    /// The same for a `stored` circuit that a `block` of layout has made of the job's `input`.
+    pub fn check_placed(
+        &self,
+        stored: Original,
+        input: Original,
+        block: Vec<u8>,
+    ) -> anyhow::Result<Original> {
+        let (text, program, vocabulary) = self.read_as(&input)?;
+        let pairs = self
+            .pairs
+            .of(&program, stored.coupling.as_deref().cloned())?;
+        ensure!(pairs.is_some() == stored.coupling.is_some(), OTHER_PAIRS);
+        let pairs = match &self.pairs {
+            Pairs::Given(CouplingChoice::Fixed(map)) => Some(map.clone()),
+            _ => stored.coupling.clone(),
+        };
+        let mut given = in_place_of(&input, program, input.coupling.clone());
+        given.baseline = baseline_like(&input, &given, (&text, &vocabulary))?;
+        drop((input, text));
+        let placed = Placement::leading_to(&stored, given, block);
+        let (placement, program) = placed.with_context(|| self.is_not_held())?;
+        self.pairs.hold(&program, true)?;
+        let mut placed = in_place_of(&stored, program, pairs);
+        placed.placement = Some(placement);
+        Ok(placed)
+    }
+
+    /// The file's text, and what that holds. Fails unless it lowers to the gates of `stored`.
+    fn read_as(&self, stored: &Original) -> anyhow::Result<(Vec<u8>, Program, Vocabulary)> {
         let path = self.path.display();
         let text =
             regraft_files::read(&self.path).with_context(|| format!("cannot read {path}"))?;
-        let read = read_with_vocabulary(&text, library.gate_set());
+        let read = read_with_vocabulary(&text, stored.checker.library().gate_set());
         let (program, vocabulary) = read.map_err(|error| anyhow!("{path}: {error}"))?;
-        ensure!(
-            program.circuit == stored.program.circuit,
-            "the job does not hold the circuit in {path}: either that is another file, or the release \
-             that stored it read it otherwise; optimise it again"
-        );
-        drop(stored.program);
-        let pairs = self.pairs.of(&program, stored.coupling)?;
-        let direct = |pairs| library.direct(&pairs, &text, &program);
-        Ok(JobInput {
-            coupling: pairs.map(direct).transpose()?.map(|it| it.kept),
-            written: Some((text, vocabulary)),
-            program,
-        })
+        ensure!(program.circuit == *stored.circuit(), self.is_not_held());
+        Ok((text, program, vocabulary))
+    }
+
+    fn is_not_held(&self) -> String {
+        format!(
+            "the job does not hold the circuit in {}: either that is another file, or the release \
+             that stored it read it otherwise; optimise it again",
+            self.path.display()
+        )
     }
 }
 
+/// A `program` on these `pairs`, under the terms of the job that has `stored` its gates.
+fn in_place_of(stored: &Original, program: Program, pairs: Option<Arc<Coupling>>) -> Original {
+    let mut original = Original::new(program, stored.checker.clone(), pairs);
+    (original.held, original.is_layout_free) = (stored.held.clone(), stored.is_layout_free);
+    original
+}
+
+/// The baseline of an `input` that is `written` so. It stands in its own gates only if the `stored` one does.
+fn baseline_like(
+    stored: &Original,
+    input: &Original,
+    written: (&[u8], &Vocabulary),
+) -> anyhow::Result<Baseline> {
+    let [is_as_written, ..] = stored.baseline.terms();
+    Baseline::new(input, written, is_as_written == 0)
+}
+
+const OTHER_PAIRS: &str =
+    "the job did not keep it on the pairs of this --coupling: give what `optimize` was given";
+
 impl Pairs {
+    /// Holds all of `program` but its two-qubit gates to a map that is given.
+    fn hold(&self, program: &Program, is_layout_free: bool) -> Result<(), ProofError> {
+        let Self::Given(CouplingChoice::Fixed(map)) = self else {
+            return Ok(());
+        };
+        match is_layout_free {
+            true => check_placed(map, program),
+            false => Ok(map.check_fences(&program.frame)?),
+        }
+    }
+
     /// Those of an `input` whose job has `stored` these.
     fn of(&self, input: &Program, stored: Option<Coupling>) -> anyhow::Result<Option<Coupling>> {
         let given = match (self, &stored) {
@@ -122,15 +190,12 @@ impl Pairs {
                 "the job kept it on some pairs of qubits, but not their directions: give --coupling \
                  with the job's map, or `auto` if it had none"
             ),
-            (Self::Given(CouplingChoice::Fixed(map)), _) => {
-                map.check_fences(&input.frame)?;
-                Coupling::clone(map)
-            }
+            (Self::Given(CouplingChoice::Fixed(map)), _) => Coupling::clone(map),
             (Self::Given(_), _) => Coupling::of_circuit(&input.circuit),
         };
         ensure!(
             stored.is_some_and(|stored| stored.has_pairs_of(&given)),
-            "the job did not keep it on the pairs of this --coupling: give what `optimize` was given"
+            OTHER_PAIRS
         );
         Ok(Some(given))
     }

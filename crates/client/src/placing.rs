@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use regraft_check::unlisted_qubits;
+use regraft_check::{check_fences, check_placed};
 use regraft_circuit::{Coupling, Frame, Held};
 use regraft_layout::{Allowance, Request};
 use regraft_owner::{Original, Placement};
@@ -30,16 +30,16 @@ impl Session {
         is_routed: bool,
         library: &JobLibrary,
     ) -> anyhow::Result<Original> {
+        let (mut is_routed, mut is_misfit) = (is_routed, false);
+        if let CouplingChoice::Fixed(map) = &self.options.coupling {
+            is_routed = is_routed && check_placed(map, &input.program()).is_ok();
+            is_misfit = is_routed && !suits(&input, map);
+            if is_misfit {
+                input = turned_to(input, map);
+            }
+        }
         input.is_layout_free = true;
         let input = Arc::new(input);
-        let is_routed = match &self.options.coupling {
-            CouplingChoice::Fixed(map) => {
-                is_routed && unlisted_qubits(&input.program(), map).is_empty()
-            }
-            _ => is_routed,
-        };
-        let is_misfit =
-            matches!(&self.options.coupling, CouplingChoice::Fixed(map) if !suits(&input, map));
         let bar = input.counts()?.two_qubit - input.surplus() + i64::from(is_misfit);
         match self.placed(&input, library) {
             placed if !is_routed => return placed,
@@ -75,10 +75,8 @@ impl Session {
         let block = pool.build()?.install(|| request.plan(allowance))?;
         let (placement, program) = Placement::new(input.clone(), block)?;
         if let Some(pairs) = &pairs {
-            let frames = [&Frame::default(), &program.frame];
             ensure!(
-                pairs.check_fences(&program.frame).is_ok()
-                    && pairs.directions().first_new_in_fences(frames).is_none(),
+                check_fences(pairs, [&Frame::default(), &program.frame]).is_ok(),
                 "it cannot be routed: a kept statement has gates among more than two qubits, or \
                  needs both directions of a one-way pair"
             );
@@ -89,7 +87,8 @@ impl Session {
         };
         ensure!(
             held.len() == input.held.len(),
-            "its syndrome extraction cannot follow its qubits; see --syndromes"
+            "its syndrome extraction cannot follow its qubits; with --syndromes free it is routed, \
+             and may lose its distance"
         );
         let mut placed = Original::new(program, checker.clone(), pairs);
         (placed.held, placed.is_layout_free) = (held, true);
@@ -113,8 +112,17 @@ impl Session {
     }
 }
 
+/// An `input` that goes against the directions of `map`, but whose results must keep to them. So it cannot
+/// stand in for one as it is written.
+pub(crate) fn turned_to(input: Original, map: &Arc<Coupling>) -> Original {
+    let mut turned = Original::new(input.program(), input.checker, Some(map.clone()));
+    turned.is_layout_free = true;
+    (turned.held, turned.source) = (input.held, input.source);
+    turned
+}
+
 /// Whether an `input` on the pairs of `map` also keeps to its directions. If not, it may lie there by
 /// chance, and a placement that is just as cheap is better.
-fn suits(input: &Original, map: &Coupling) -> bool {
+pub(crate) fn suits(input: &Original, map: &Coupling) -> bool {
     map.directions().clone().and(input.directions()) == *input.directions()
 }

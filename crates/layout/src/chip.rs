@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::ensure;
+use regraft_check::busy_qubits;
 use regraft_circuit::Coupling;
 use regraft_route::{Device, Site};
 
@@ -19,8 +20,11 @@ pub(crate) struct Chip {
     pub device: Arc<Device>,
     /// The map's number for each site of that, rising.
     pub numbers: Vec<u32>,
-    /// By the map's numbers, whether a site may have gates. One that a map skips is taken for dead.
+    /// By the map's numbers, whether a site may have gates. One that a map skips is taken for dead, and
+    /// with no map one that the input does not use.
     is_live: Vec<bool>,
+    /// How many of the last sites the map lacks, if the input has more qubits.
+    pub left_out: u32,
     /// Whether the input lies on the pairs as it is.
     pub is_routed: bool,
 }
@@ -46,12 +50,17 @@ fn largest_part(pairs: &[(u32, u32)]) -> Vec<u32> {
 impl Chip {
     pub fn new(map: &Coupling, request: &Request) -> anyhow::Result<Self> {
         let (pairs, qubits) = (map.pairs(), request.input.frame.qubits());
-        let sites = (pairs.iter().map(|it| it.1.saturating_add(1))).fold(qubits, u32::max);
+        let last = pairs.iter().map(|it| it.1.saturating_add(1)).max();
+        let width = last.filter(|_| request.is_on_a_map).unwrap_or(qubits);
+        let sites = width.max(qubits);
         ensure!(
             sites <= MAX_QUBITS,
             "a layout is over the limit of {MAX_QUBITS} qubits"
         );
-        let mut is_live = vec![!request.is_on_a_map; sites as usize];
+        let mut is_live = vec![false; sites as usize];
+        if !request.is_on_a_map {
+            (busy_qubits(request.input).iter()).for_each(|&site| is_live[site as usize] = true);
+        }
         (pairs.iter().flat_map(|&(a, b)| [a, b])).for_each(|site| is_live[site as usize] = true);
         let mut numbers = largest_part(&pairs);
         numbers.truncate(Device::MAX_SITES);
@@ -63,6 +72,7 @@ impl Chip {
             device: Arc::new(device),
             numbers,
             is_live,
+            left_out: sites - width,
             is_routed: own.into_iter().all(|(a, b)| map.allows(a, b)),
         })
     }
@@ -82,19 +92,26 @@ impl Chip {
         for (&qubit, &site) in itinerary.qubits.iter().zip(start) {
             layout[qubit as usize] = vacant.take(&key(self.numbers[usize::from(site)] as usize));
         }
-        let is_busy = |qubit: &usize| itinerary.is_busy.get(*qubit) == Some(&true);
-        let (busy, idle): (Vec<_>, Vec<_>) = (0..layout.len()).partition(is_busy);
+        let busy = &itinerary.busy;
         let live = self.is_live.iter().filter(|it| **it).count();
         ensure!(
             busy.len() <= live,
             "it acts on {} qubits, and the map's pairs have only {live}",
             busy.len()
         );
-        for qubits in [busy, idle] {
-            for &qubit in qubits
-                .iter()
-                .filter(|it| self.is_live[**it] || !is_busy(it))
-            {
+        let (all, width) = (
+            BTreeSet::from_iter(0..layout.len() as u32),
+            layout.len() - self.left_out as usize,
+        );
+        // The busy ones choose first, and those that nothing names last.
+        let may_stay: [(_, &dyn Fn(usize) -> bool); 3] = [
+            (busy, &|site| self.is_live[site]),
+            (&itinerary.named, &|site| site < width),
+            (&all, &|_| true),
+        ];
+        for (qubits, may_stay) in may_stay {
+            let qubits = qubits.iter().map(|&it| it as usize);
+            for qubit in qubits.clone().filter(|&it| may_stay(it)) {
                 layout[qubit] = layout[qubit].or_else(|| vacant.take(&key(qubit)));
             }
             for qubit in qubits {

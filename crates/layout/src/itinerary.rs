@@ -1,9 +1,10 @@
 //! A circuit as a router sees it, and the way back from a route to its gates.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
-use regraft_check::{Move, Proved, prove_steps};
+use regraft_check::{Move, Proved, busy_qubits, prove_steps};
 use regraft_circuit::{Circuit, Gate, Program, Relocation};
 use regraft_route::{self as route, Legs, Qubit, Task, Trip};
 use regraft_rules::Step;
@@ -27,8 +28,10 @@ pub(crate) struct Itinerary<'a> {
     stretches: Vec<Stretch>,
     /// Those that interact, rising. The legs know each by its place here.
     pub qubits: Vec<u32>,
-    /// For each qubit, whether anything but a pause acts on it.
-    pub is_busy: Vec<bool>,
+    /// Those on which anything but a pause acts.
+    pub busy: BTreeSet<u32>,
+    /// Those that its kept statements name.
+    pub named: BTreeSet<u32>,
     pub legs: Legs,
 }
 
@@ -42,14 +45,12 @@ impl<'a> Itinerary<'a> {
         let may_commute = |gate: &Gate| {
             kinds.is_some_and(|it| [it.cnot, it.hadamard, it.rz, it.flip].contains(&gate.op.kind))
         };
-        let qubits_of = |gate: &Gate| regraft_check::qubits_of(gate, Some(&file));
         let pair_of = |gate: &Gate| match file.statement(&gate.op) {
             Some(statement) => statement.pair().map(|it| file.in_direction(it)),
             None => (gate.op.kind.is_gate() && gate.arity() == 2).then_some(gate.wires),
         };
-        let mut is_busy = vec![false; program.frame.qubits() as usize];
-        let (mut interacts, gates) = (is_busy.clone(), &program.circuit.gates);
-        (gates.iter().flat_map(qubits_of)).for_each(|qubit| is_busy[qubit as usize] = true);
+        let mut interacts = vec![false; program.frame.qubits() as usize];
+        let gates = &program.circuit.gates;
         let (mut stretches, mut end) = (Vec::new(), 0);
         let runs = gates.chunk_by(|a, b| may_commute(a) && may_commute(b));
         for run in runs.flat_map(|it| it.chunks(STRETCH_GATES)) {
@@ -83,7 +84,10 @@ impl<'a> Itinerary<'a> {
             program,
             stretches,
             qubits,
-            is_busy,
+            busy: busy_qubits(program),
+            named: (gates.iter().filter_map(|it| file.statement(&it.op)))
+                .flat_map(|it| it.qubits())
+                .collect(),
             legs,
         })
     }

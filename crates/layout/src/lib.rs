@@ -15,7 +15,7 @@ mod rivals;
 
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
@@ -76,10 +76,6 @@ impl Request<'_> {
             Ok(pack_layout(circuits, &wires_of[winner], &routing)?)
         };
         let cost = |program: &Program| gate_set.cost_of(&program.circuit);
-        ensure!(
-            !self.holds_gates || cost(&unrouted[0]) == cost(self.input),
-            NEEDS_SWAPS
-        );
         let as_it_is = |winner: usize| Proved {
             proof: Vec::new(),
             circuit: unrouted[winner].circuit.clone(),
@@ -104,6 +100,7 @@ impl Request<'_> {
         };
         let routing = Routing {
             is_on_a_map: self.is_on_a_map,
+            left_out: chip.left_out,
             initial: chip.layout(&itineraries[winner], &start)?,
             moves,
         };

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use anyhow::ensure;
-use regraft_check::{Draft, Layout, place};
+use regraft_check::{Checker, Draft, Layout, place};
 use regraft_circuit::codec::{Reader, put_bytes};
 use regraft_circuit::{Circuit, Coupling, Program};
 
@@ -42,9 +42,9 @@ impl Placement {
         out
     }
 
-    /// Reads [`StoredFrame::placement`], and checks that it leads to the `stored` circuit.
-    pub fn decode(bytes: &[u8], stored: &Original) -> anyhow::Result<Self> {
-        let (mut reader, checker) = (Reader::new(bytes), stored.checker.clone());
+    /// Reads [`StoredFrame::placement`]: what the user gave, and the block that places it.
+    pub fn decode(bytes: &[u8], checker: Arc<Checker>) -> anyhow::Result<(Original, Vec<u8>)> {
+        let mut reader = Reader::new(bytes);
         let block = reader.bytes()?.to_vec();
         let StoredFrame {
             baseline, frame, ..
@@ -54,12 +54,21 @@ impl Placement {
         let mut input = Original::new(Program { circuit, frame }, checker, coupling.transpose()?);
         input.baseline = baseline;
         reader.finish()?;
+        Ok((input, block))
+    }
+
+    /// As [`Placement::new`], if the placed circuit is the `stored` one.
+    pub fn leading_to(
+        stored: &Original,
+        input: Original,
+        block: Vec<u8>,
+    ) -> anyhow::Result<(Self, Program)> {
         let (placement, placed) = Self::new(input.into(), block)?;
         ensure!(
             placed.circuit == *stored.circuit() && placed.frame.matches(&stored.frame),
             "its stored layout does not lead to its stored circuit"
         );
-        Ok(placement)
+        Ok((placement, placed))
     }
 }
 

@@ -3,7 +3,7 @@
 //! A proof is about gates, and its result is a text. No ledger has seen the way from one to the other.
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{MeasurementOrder, ProofError, compare};
+use regraft_check::{MeasurementOrder, ProofError, check_gates, compare};
 use regraft_circuit::{
     Circuit, Effects, Frame, GateSet, Program, in_written_order, read_qasm_with_phase, write_qasm,
 };
@@ -19,6 +19,10 @@ pub fn stage_checked(
     circuit: &Circuit,
 ) -> anyhow::Result<()> {
     let (frame, library) = (&original.frame, original.checker.library());
+    if let Some(pairs) = &original.coupling {
+        check_gates(pairs, circuit, library.gate_set())
+            .context("its result would not run on its device, and is not written")?;
+    }
     let mut write = |it: &Circuit| {
         file.append(|mut out| Ok(write_qasm(frame, it, library.gate_set(), &mut out)?))
     };

@@ -15,15 +15,16 @@ use super::layout::LayoutBlock;
 use super::lemmas::Lemmas;
 
 pub(super) const MAGIC: &[u8] = b"regraft proof\n";
-/// The version that is written. It has a block of lemmas, if only an empty one.
-const VERSION: u64 = 4;
+/// The version that is written. It has a block of lemmas, if only an empty one. Since version 5, a layout may
+/// leave idle qubits out and have longer columns.
+const VERSION: u64 = 5;
 /// The first version whose output has its measurements in the input's order, and that may have a layout.
 const VERSION_WITH_ORDER: u64 = 4;
 /// An earlier version, which has neither lemmas nor a spelling.
 const VERSION_WITHOUT_LEMMAS: u64 = 2;
 
 /// The most bytes that one column may unpack to.
-const MAX_COLUMN_BYTES: u64 = 64 << 20;
+pub(super) const MAX_COLUMN_BYTES: u64 = 64 << 20;
 /// The most gates that the input and the diffs may number. Ports then fit in 32 bits.
 pub(super) const MAX_NUMBERED_GATES: usize = 2_000_000_000;
 const COMPRESSION_LEVEL: i32 = 3;
@@ -56,14 +57,34 @@ pub(super) fn header(library: &Library, root: DiffId) -> Vec<u8> {
 pub(super) const TRAILER: [u8; 1] = [END];
 
 pub(super) fn pack(tag: u8, count: usize, columns: &[Vec<u8>]) -> io::Result<Vec<u8>> {
+    if (columns.iter()).any(|it| it.len() as u64 > MAX_COLUMN_BYTES) {
+        return Err(io::Error::other("a rewrite is too large for a proof"));
+    }
+    pack_loosely(tag, count, columns, 0)
+}
+
+/// Pads the packed columns to `least_bytes` in all, with a frame that Zstandard skips.
+pub(super) fn pack_loosely(
+    tag: u8,
+    count: usize,
+    columns: &[Vec<u8>],
+    least_bytes: usize,
+) -> io::Result<Vec<u8>> {
+    const SKIPPABLE_FRAME: u32 = 0x184D_2A50;
+    let compress = |column: &Vec<u8>| zstd::bulk::compress(column, COMPRESSION_LEVEL);
+    let mut packed: Vec<_> = columns.iter().map(compress).collect::<Result<_, _>>()?;
+    let missing = least_bytes.saturating_sub(packed.iter().map(Vec::len).sum());
+    if let Some(last) = packed.last_mut().filter(|_| missing > 0) {
+        last.extend(
+            [SKIPPABLE_FRAME, missing as u32]
+                .map(u32::to_le_bytes)
+                .concat(),
+        );
+        last.resize(last.len() + missing, 0);
+    }
     let mut out = vec![tag];
     put_varint(&mut out, count as u64);
-    for column in columns {
-        if column.len() as u64 > MAX_COLUMN_BYTES {
-            return Err(io::Error::other("a rewrite is too large for a proof"));
-        }
-        put_bytes(&mut out, &zstd::bulk::compress(column, COMPRESSION_LEVEL)?);
-    }
+    packed.iter().for_each(|it| put_bytes(&mut out, it));
     Ok(out)
 }
 
@@ -94,11 +115,15 @@ impl<'a, const COLUMNS: usize> Block<'a, COLUMNS> {
     }
 
     pub fn unpack(&self) -> Result<[Vec<u8>; COLUMNS], DecodeError> {
+        self.unpack_within(MAX_COLUMN_BYTES)
+    }
+
+    pub fn unpack_within(&self, column_bytes: u64) -> Result<[Vec<u8>; COLUMNS], DecodeError> {
         let mut columns = [const { Vec::new() }; COLUMNS];
         for (column, packed) in columns.iter_mut().zip(self.columns) {
             let unpacked = zstd::Decoder::with_buffer(packed)
-                .and_then(|decoder| decoder.take(MAX_COLUMN_BYTES + 1).read_to_end(column));
-            if !unpacked.is_ok_and(|bytes| bytes as u64 <= MAX_COLUMN_BYTES) {
+                .and_then(|decoder| decoder.take(column_bytes + 1).read_to_end(column));
+            if !unpacked.is_ok_and(|bytes| bytes as u64 <= column_bytes) {
                 return Err(DecodeError::Invalid(
                     "a column that does not unpack within its limit",
                 ));

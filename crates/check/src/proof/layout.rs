@@ -11,7 +11,7 @@ use regraft_circuit::{Angle, Circuit, Kind, Program};
 use serde::Serialize;
 
 use super::ProofError;
-use super::format::{Block, LAYOUT, ProofFile, pack};
+use super::format::{Block, LAYOUT, MAX_COLUMN_BYTES, ProofFile, pack_loosely};
 use super::lemmas::checker_for;
 use super::swaps::{Move, Routing, without_swaps};
 use super::verify::{check_order, verify_circuits};
@@ -20,9 +20,12 @@ use crate::checker::Checker;
 /// Columns: a proof and the circuit that it leads to, twice; the routing.
 pub(super) type LayoutBlock<'a> = Block<'a, 5>;
 
-/// Each circuit, the sites and the moves may number so many, and two more for each byte of the block
-/// and each gate and wire of the input.
+/// Each circuit, the sites and the moves may number so many, and [`ITEMS_A_BYTE`] more for each byte of the
+/// block and each gate and wire of the input. A block that packs tighter than its limits allow is padded.
 const FREE_ITEMS: usize = 1 << 20;
+const ITEMS_A_BYTE: usize = 2;
+/// A column may pass the usual limit by so many bytes for each of the block's.
+const COLUMN_BYTES_A_BYTE: usize = 32;
 
 /// Where a result has the qubits of its input. Both lists have each of the result's qubits once: first
 /// for the input's qubits in their order, and then for idle ones.
@@ -64,14 +67,16 @@ pub fn pack_layout(
     wire_of: &[u32],
     routing: &Routing,
 ) -> io::Result<Vec<u8>> {
-    let mut columns = Vec::new();
+    let (mut columns, mut items) = (Vec::new(), routing.moves.len());
     for Proved { proof, circuit } in circuits {
         let mut bytes = Vec::new();
         circuit.encode(&mut bytes);
+        items = items.max(circuit.gates.len());
         columns.extend([proof, bytes]);
     }
-    let (mut bytes, mut last) = (vec![routing.is_on_a_map.into()], 0);
+    let (mut bytes, mut last) = (Vec::new(), 0);
     let mut put = |number: u32| put_varint(&mut bytes, number.into());
+    put(u32::from(routing.is_on_a_map) + routing.left_out);
     put(routing.initial.len() as u32);
     (routing.initial.iter().chain(&routing.ends(wire_of))).for_each(|&site| put(site));
     for &(position, next) in &routing.moves {
@@ -83,7 +88,11 @@ pub fn pack_layout(
         sites.into_iter().for_each(&mut put);
     }
     columns.push(bytes);
-    pack(LAYOUT, routing.moves.len(), &columns)
+    let longest = columns.iter().map(Vec::len).max().unwrap_or(0);
+    let excess = longest.saturating_sub(MAX_COLUMN_BYTES as usize);
+    let least_bytes = (items.saturating_sub(FREE_ITEMS).div_ceil(ITEMS_A_BYTE))
+        .max(excess.div_ceil(COLUMN_BYTES_A_BYTE));
+    pack_loosely(LAYOUT, routing.moves.len(), &columns, least_bytes)
 }
 
 /// Also returns the sites on which the qubits are said to end.
@@ -93,10 +102,8 @@ fn read_routing(
     most: usize,
 ) -> Result<(Routing, Vec<u32>), ProofError> {
     let (mut reader, mut position) = (Reader::new(column), 0_u32);
-    let (is_on_a_map, sites) = (reader.u32()?, reader.u32()? as usize);
-    if is_on_a_map > 1 {
-        return Err(DecodeError::Invalid("an unknown tag").into());
-    } else if sites.max(moves) > most {
+    let (register, sites) = (reader.u32()?, reader.u32()? as usize);
+    if sites.max(moves) > most {
         return Err(ProofError::TooLarge);
     }
     let mut list = || (0..sites).map(|_| reader.u32()).collect::<Result<_, _>>();
@@ -111,7 +118,8 @@ fn read_routing(
     let moves = moves.collect::<Result<_, DecodeError>>()?;
     reader.finish()?;
     let routing = Routing {
-        is_on_a_map: is_on_a_map == 1,
+        is_on_a_map: register > 0,
+        left_out: register.saturating_sub(1),
         initial,
         moves,
     };
@@ -145,8 +153,13 @@ pub fn placed_by(
 impl LayoutBlock<'_> {
     pub(super) fn place(&self, checker: &Checker, input: &Program) -> Result<Placed, ProofError> {
         let size = self.packed_bytes() + input.circuit.gates.len() + input.circuit.wires as usize;
-        let (most, gate_set) = (FREE_ITEMS + 2 * size, checker.library().gate_set());
-        let [first_proof, first, second_proof, second, routing] = &self.unpack()?;
+        let (most, gate_set) = (
+            FREE_ITEMS + ITEMS_A_BYTE * size,
+            checker.library().gate_set(),
+        );
+        let column_bytes = MAX_COLUMN_BYTES + (COLUMN_BYTES_A_BYTE * self.packed_bytes()) as u64;
+        let [first_proof, first, second_proof, second, routing] =
+            &self.unpack_within(column_bytes)?;
         let (mut phase, mut steps) = (Angle::ZERO, 0);
         let mut follow = |from: &Program, proof: &[u8], column: &[u8]| {
             let (mut reader, mut sizes) = (Reader::new(column), Reader::new(column));
@@ -172,7 +185,7 @@ impl LayoutBlock<'_> {
         let (unrouted, wire_of) = without_swaps(&first, routing.is_on_a_map, gate_set)?;
         drop(first);
         let second = follow(&unrouted, second_proof, second)?;
-        let program = routing.apply(&second, gate_set)?;
+        let (program, routing_phase) = routing.apply(&second, gate_set)?;
         if routing.ends(&wire_of) != ends {
             return Err(
                 DecodeError::Invalid("a final layout that its swaps do not lead to").into(),
@@ -185,7 +198,7 @@ impl LayoutBlock<'_> {
         };
         Ok(Placed {
             program,
-            phase,
+            phase: &phase + &routing_phase,
             layout,
             steps,
         })

@@ -1,23 +1,61 @@
-//! The qubits that a placed circuit uses. One that is in no pair of a device's map is taken for dead.
+//! Holds a result to its device: to pairs, to directions, and to live qubits. One that is in no pair of a
+//! map is taken for dead. `verify` and whatever writes a result share these checks.
 
 use std::collections::BTreeSet;
 
-use regraft_circuit::{Coupling, Gate, Program, Relocation};
+use regraft_circuit::{Circuit, Coupling, Frame, Gate, GateSet, Program, Relocation};
 
-/// The qubits that `gate` acts on, unless it is a pause. Those of a kept statement need its `file`.
-pub fn qubits_of(gate: &Gate, file: Option<&Relocation>) -> Vec<u32> {
-    match file.and_then(|it| it.statement(&gate.op)) {
-        Some(statement) => statement.busy_qubits().collect(),
-        _ if gate.op.kind.is_gate() => gate.wires().to_vec(),
-        _ => Vec::new(),
-    }
-}
+use super::ProofError;
 
-/// The qubits that `program` acts on, and that are in no pair of `map`.
-pub fn unlisted_qubits(program: &Program, map: &Coupling) -> BTreeSet<u32> {
-    let listed = BTreeSet::from_iter(map.pairs().into_iter().flat_map(|(a, b)| [a, b]));
+/// The qubits on which a result of `program` may have more than barriers and delays.
+pub fn busy_qubits(program: &Program) -> BTreeSet<u32> {
     // A file that cannot be moved has no layout, so only its gates can call for one.
     let file = Relocation::new(&program.frame).ok();
-    let used = (program.circuit.gates.iter()).flat_map(|it| qubits_of(it, file.as_ref()));
+    let mut busy = BTreeSet::from_iter(program.frame.busy_qubits());
+    for gate in &program.circuit.gates {
+        match file.as_ref().and_then(|it| it.statement(&gate.op)) {
+            Some(statement) => busy.extend(statement.busy_qubits()),
+            None if gate.op.kind.is_gate() => busy.extend(gate.wires()),
+            None => {}
+        }
+    }
+    busy
+}
+
+/// The qubits that `program` acts on and that are in no pair of `map`, and a hardware qubit that it names
+/// past the map's last.
+pub fn unlisted_qubits(program: &Program, map: &Coupling) -> BTreeSet<u32> {
+    let listed = BTreeSet::from_iter(map.pairs().into_iter().flat_map(|(a, b)| [a, b]));
+    let highest = (program.frame.qubits().checked_sub(1))
+        .filter(|it| program.frame.has_hardware_qubits() && listed.last() < Some(it));
+    let used = busy_qubits(program).into_iter().chain(highest);
     used.filter(|it| !listed.contains(it)).collect()
+}
+
+/// Checks that the gates of `circuit` keep to these `pairs`, and those that have a direction to theirs.
+pub fn check_gates(pairs: &Coupling, circuit: &Circuit, gates: &GateSet) -> Result<(), ProofError> {
+    let is_off = |it: &&Gate| {
+        it.op.kind.is_gate() && it.arity() == 2 && !pairs.allows(it.wires[0], it.wires[1])
+    };
+    if let Some([a, b]) = circuit.gates.iter().find(is_off).map(|it| it.wires) {
+        return Err(ProofError::Coupling(a.min(b), a.max(b)));
+    }
+    let against = pairs.directions().first_asymmetric_against(circuit, gates);
+    against.map_or(Ok(()), |[a, b]| Err(ProofError::Direction(a, b)))
+}
+
+/// Holds the kept statements of an output to a `map`. They may go against a direction where those of the
+/// first of the `frames` do.
+pub fn check_fences(map: &Coupling, frames @ [_, output]: [&Frame; 2]) -> Result<(), ProofError> {
+    map.check_fences(output)?;
+    let against = map.directions().first_new_in_fences(frames);
+    against.map_or(Ok(()), |[a, b]| Err(ProofError::Direction(a, b)))
+}
+
+/// Checks what a free layout promises on a `map` besides [`check_gates`]: kept statements that follow its
+/// pairs and directions, and nothing on a dead qubit.
+pub fn check_placed(map: &Coupling, program: &Program) -> Result<(), ProofError> {
+    check_fences(map, [&Frame::default(), &program.frame])?;
+    let dead = unlisted_qubits(program, map).pop_first();
+    dead.map_or(Ok(()), |qubit| Err(ProofError::UnlistedQubit(qubit)))
 }

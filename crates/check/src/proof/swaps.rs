@@ -7,7 +7,9 @@
 //! ```
 
 use regraft_circuit::codec::DecodeError;
-use regraft_circuit::{Audit, Frame, Gate, GateSet, Op, Program, Relocation};
+use regraft_circuit::{
+    Angle, Audit, Frame, Gate, GateSet, Kind, Op, Program, Relocation, read_qasm_with_phase,
+};
 
 use super::ProofError;
 
@@ -27,6 +29,8 @@ pub enum Move {
 pub struct Routing {
     /// Whether the sites become one register. If not, they are the circuit's own qubits.
     pub is_on_a_map: bool,
+    /// How many of the last sites that register leaves out. They hold idle qubits, which the device lacks.
+    pub left_out: u32,
     /// The site of each qubit, and then of each idle one that fills the device: every site once.
     pub initial: Vec<u32>,
     /// Each with the position of its gate in the circuit. Those never fall.
@@ -40,35 +44,36 @@ struct Track<'a> {
     gates: Vec<Gate>,
     /// For each site, the position of its last gate if that is a `cx`.
     last_cx: Vec<Option<usize>>,
-    cx: Option<Op>,
+    /// The library's, or else a gate that it lacks, which stands for one until it is lowered.
+    cx: Op,
 }
 
 impl<'a> Track<'a> {
     fn new(old: &'a Frame, file: Relocation<'a>, sites: u32, gate_set: &GateSet) -> Self {
         Self {
+            audit: Audit::new(old, file.width()),
             file,
-            audit: Audit::new(old),
             gates: Vec::new(),
             last_cx: vec![None; sites as usize],
-            cx: gate_set.kind("cx").map(Op::plain),
+            cx: Op::plain((gate_set.kind("cx")).unwrap_or(Kind(gate_set.kinds().count() as u8))),
         }
     }
 
     fn is_cx(&self, gate: &Gate) -> bool {
-        self.cx.as_ref() == Some(&gate.op)
+        self.cx == gate.op
     }
 
-    fn push_cx(&mut self, wires: [u32; 2]) -> Result<(), DecodeError> {
-        let op = self.cx.clone().ok_or(BAD_MOVE)?;
+    fn push_cx(&mut self, wires: [u32; 2]) {
+        let op = self.cx.clone();
         (wires.iter()).for_each(|&it| self.last_cx[it as usize] = Some(self.gates.len()));
         self.gates.push(Gate { op, wires });
-        Ok(())
     }
 
     /// Appends `gate`, on the sites of its qubits.
     fn push(&mut self, gate: &Gate, site_of: &[u32]) -> Result<(), ProofError> {
         if self.is_cx(gate) {
-            return Ok(self.push_cx(gate.wires.map(|qubit| site_of[qubit as usize]))?);
+            self.push_cx(gate.wires.map(|qubit| site_of[qubit as usize]));
+            return Ok(());
         }
         let cover = |qubit: u32| self.last_cx[site_of[qubit as usize] as usize] = None;
         match self.file.statement(&gate.op) {
@@ -80,6 +85,32 @@ impl<'a> Track<'a> {
         self.audit.note(gate, site_of)?;
         self.gates.extend(self.file.moved(gate, site_of)?);
         Ok(())
+    }
+
+    /// Lowers each `cx`, if the library only defines it. Returns φ, where `before = exp(i φ) * after`.
+    fn lower(&mut self, gate_set: &GateSet) -> Result<Angle, DecodeError> {
+        const CX: &[u8] = b"OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; cx q[0],q[1];";
+        let mut total = Angle::ZERO;
+        if !self.gates.iter().any(|it| self.is_cx(it)) {
+            return Ok(total);
+        }
+        let (lowered, phase) = read_qasm_with_phase(CX, gate_set).map_err(|_| BAD_MOVE)?;
+        let body = &lowered.circuit.gates;
+        if body.iter().any(|it| self.is_cx(it)) {
+            return Ok(total);
+        } else if !body.iter().all(|it| it.op.kind.is_gate()) {
+            return Err(BAD_MOVE);
+        }
+        for gate in std::mem::take(&mut self.gates) {
+            if self.is_cx(&gate) {
+                let place = |it: &Gate| it.map_wires(|wire| gate.wires[wire as usize]);
+                self.gates.extend(body.iter().map(place));
+                total = &total + &phase;
+            } else {
+                self.gates.push(gate);
+            }
+        }
+        Ok(total)
     }
 
     /// The file, whose qubits end on `site_of`.
@@ -133,6 +164,7 @@ impl Routing {
     pub fn none(qubits: u32, is_on_a_map: bool) -> Self {
         Self {
             is_on_a_map,
+            left_out: 0,
             initial: (0..qubits).collect(),
             moves: Vec::new(),
         }
@@ -158,21 +190,22 @@ impl Routing {
         (0..site_of.len()).map(end).collect()
     }
 
-    /// The routed file.
+    /// The routed file, and φ, where `program = exp(i φ) * routed`.
     pub(super) fn apply(
         &self,
         program: &Program,
         gate_set: &GateSet,
-    ) -> Result<Program, ProofError> {
+    ) -> Result<(Program, Angle), ProofError> {
         let (qubits, sites) = (program.frame.qubits(), self.initial.len() as u32);
         let (mut site_of, mut qubit_at) = (self.initial.clone(), self.starters());
         let fits = sites == qubits || self.is_on_a_map && sites > qubits;
+        let fits = fits && self.left_out < sites.max(1);
         if !fits || !qubit_at.iter().map(|&qubit| site_of[qubit]).eq(0..sites) {
             return Err(DecodeError::Invalid("a layout without one site for each qubit").into());
         }
         let mut file = Relocation::new(&program.frame)?;
         if self.is_on_a_map {
-            file = file.onto_one_register(sites);
+            file = file.onto_one_register(sites - self.left_out);
         }
         let mut track = Track::new(&program.frame, file, sites, gate_set);
         let mut moves = self.moves.iter().peekable();
@@ -184,9 +217,9 @@ impl Routing {
                 if let Some(last) = track.last_on([a, b]) {
                     let wires = last.wires;
                     last.wires.reverse();
-                    track.push_cx(wires)?;
+                    track.push_cx(wires);
                 } else {
-                    ([[a, b], [b, a], [a, b]].iter()).try_for_each(|&it| track.push_cx(it))?;
+                    ([[a, b], [b, a], [a, b]].iter()).for_each(|&it| track.push_cx(it));
                 }
                 qubit_at.swap(a as usize, b as usize);
                 site_of.swap(qubit_at[a as usize], qubit_at[b as usize]);
@@ -198,12 +231,13 @@ impl Routing {
                     .ok_or(BAD_MOVE)?;
                 let [a, b] = gate.wires.map(|qubit| site_of[qubit as usize]);
                 (m != a && m != b).then_some(()).ok_or(BAD_MOVE)?;
-                ([[a, m], [m, b], [a, m], [m, b]].iter()).try_for_each(|&it| track.push_cx(it))?;
+                ([[a, m], [m, b], [a, m], [m, b]].iter()).for_each(|&it| track.push_cx(it));
             } else {
                 track.push(gate, &site_of)?;
             }
         }
         moves.next().map_or(Ok(()), |_| Err(BAD_MOVE))?;
-        track.finish(&site_of, gate_set)
+        let phase = track.lower(gate_set)?;
+        Ok((track.finish(&site_of, gate_set)?, phase))
     }
 }

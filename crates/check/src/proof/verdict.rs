@@ -12,7 +12,7 @@ use regraft_rules::Library;
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
 use super::format::ProofFile;
 use super::layout::placed_by;
-use super::sites::unlisted_qubits;
+use super::sites::{check_fences, check_placed, unlisted_qubits};
 use super::spelling::spelt_cost;
 use super::verify::verify_placed;
 use super::{ProofError, Verified, edition_for, lowering_for};
@@ -38,6 +38,7 @@ pub enum LayoutTerms {
     /// It is refused.
     Kept,
     /// Its output must keep to these pairs and directions, if there are any, also in kept statements.
+    /// If they are a map, so must that of a proof which declares none.
     Free(Option<Arc<Coupling>>),
 }
 
@@ -68,13 +69,6 @@ pub struct Refused {
     pub is_of_another_library: bool,
 }
 
-/// Holds the kept statements of an output to a `map`. They may have a standard gate for the input's own.
-fn check_fences(map: &Coupling, frames @ [_, output]: [&Frame; 2]) -> Result<(), ProofError> {
-    map.check_fences(output)?;
-    let against = map.directions().first_new_in_fences(frames);
-    against.map_or(Ok(()), |[a, b]| Err(ProofError::Direction(a, b)))
-}
-
 /// Checks one proof. Also returns the three flags of [`Accepted`], in their order.
 fn examine(
     checker: &Checker,
@@ -85,6 +79,9 @@ fn examine(
     let (placed, no_frame) = (placed_by(checker, &input.program, proof)?, Frame::default());
     // The last is the frame whose kept statements may go against a direction.
     let (start, coupling, given) = match (&placed, &input.layout) {
+        (None, LayoutTerms::Free(map)) if input.is_on_a_map => {
+            (&input.program, map.as_deref(), &no_frame)
+        }
         (None, _) => (
             &input.program,
             input.coupling.as_deref(),
@@ -105,9 +102,13 @@ fn examine(
         start.frame.is_written_like(&output.frame),
         is_early(),
     ];
+    if let (LayoutTerms::Free(Some(device)), true) = (&input.layout, input.is_on_a_map) {
+        check_placed(device, output)?;
+    }
     if let Some(placed) = placed {
-        if let Some(device) = map.filter(|_| input.is_on_a_map)
-            && let Some(qubit) = unlisted_qubits(output, device).pop_first()
+        if let Some(pairs) = map.filter(|_| !input.is_on_a_map)
+            && let [used, given] = [output, &input.program].map(|it| unlisted_qubits(it, pairs))
+            && let Some(&qubit) = used.difference(&given).next()
         {
             return Err(ProofError::UnlistedQubit(qubit));
         }

@@ -14,6 +14,7 @@ use super::layout::Layout;
 use super::lemmas::checker_for;
 use super::measurements::MeasurementOrder;
 use super::rewrites::Rewrites;
+use super::sites::check_gates;
 use super::spelling;
 use crate::checker::Checker;
 use crate::error::Mismatch;
@@ -267,17 +268,8 @@ fn replay(
         placer.replay.compare(output).map_err(ProofError::Output)?;
         Ok((placer.placements, phase))
     })?;
-    if let Some((a, b)) =
-        coupling.and_then(|coupling| pairs(output).find(|&(a, b)| !coupling.allows(a, b)))
-    {
-        return Err(ProofError::Coupling(a, b));
-    }
     let gate_set = checker.library().gate_set();
-    if let Some([a, b]) =
-        coupling.and_then(|it| it.directions().first_asymmetric_against(output, gate_set))
-    {
-        return Err(ProofError::Direction(a, b));
-    }
+    coupling.map_or(Ok(()), |it| check_gates(it, output, gate_set))?;
     let mut seen: HashSet<_> = pairs(input).collect();
     Ok(Verified {
         before: spelling::spelt_cost(checker.library(), input),

@@ -186,6 +186,8 @@ pub struct Audit<'a> {
     statements: Vec<Pieces>,
     ladders: Ladders,
     qubits: u32,
+    /// The qubits of the moved file. Its barriers and delays lose those on any further sites.
+    width: u32,
     /// The statements so far, by number.
     order: Vec<usize>,
     /// Where the wires that those name were then, one after another.
@@ -193,16 +195,21 @@ pub struct Audit<'a> {
 }
 
 impl<'a> Audit<'a> {
-    /// For a file with this frame.
-    pub fn new(old: &'a Frame) -> Self {
+    /// For a file with this frame, which is to have `width` qubits.
+    pub fn new(old: &'a Frame, width: u32) -> Self {
         Self {
             old,
             statements: Peeler::statements_of(old),
             ladders: Ladders::default(),
             qubits: old.qubits(),
+            width,
             order: Vec::new(),
             sites: Vec::new(),
         }
+    }
+
+    fn keeps(&self, wire: u32) -> bool {
+        !(self.width..CLASSICAL).contains(&wire)
     }
 
     fn misplaced(&self, number: usize) -> Misplaced {
@@ -219,6 +226,14 @@ impl<'a> Audit<'a> {
             return Err(self.misplaced(number));
         }
         let site = |wire: u32| site_of.get(wire as usize).copied().unwrap_or(wire);
+        if matches!(
+            words(&pieces.list[0].text).next(),
+            Some("barrier" | "delay")
+        ) && !pieces.wires().map(site).any(|it| it < self.width)
+            && pieces.wires().any(|it| it < CLASSICAL)
+        {
+            return Ok(());
+        }
         self.sites.extend(pieces.wires().map(site));
         self.order.push(number);
         Ok(())
@@ -233,7 +248,9 @@ impl<'a> Audit<'a> {
             let mut is_on_its_sites = |(wires, named): (&Vec<u32>, &Vec<u32>)| {
                 // The reader words a bare pause like one that lists every qubit, if a file has both.
                 let is_bare = old.is_pause && wires.is_empty();
-                sites.split_off(..wires.len()) == Some(named)
+                let all = sites.split_off(..wires.len()).unwrap_or_default();
+                let expected = all.iter().filter(|&&it| !old.is_pause || self.keeps(it));
+                expected.eq(named) && named.is_empty() == wires.is_empty()
                     || is_bare && named.iter().copied().eq(0..qubits)
             };
             (&old.text, old.operands.len()) == (&new.text, new.operands.len())

@@ -139,6 +139,11 @@ impl Frame {
         (self.registers.iter()).any(|register| register.form == Form::Hardware)
     }
 
+    /// The qubits that a result gives a gate that does nothing, if it has no other for them.
+    pub fn busy_qubits(&self) -> impl Iterator<Item = u32> {
+        (self.manner.busy.iter().chain(&self.manner.phased)).copied()
+    }
+
     /// What the file calls `wire`, such as `q[3]`.
     pub fn wire_name(&self, wire: u32) -> Option<String> {
         let (register, index) = self.wire(wire)?;

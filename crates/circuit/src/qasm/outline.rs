@@ -75,7 +75,13 @@ impl WrittenDirections {
 
     /// The same among the gates that are not symmetric.
     pub fn has_directed_gate_against(&self, directions: &Directions) -> bool {
-        self.directed.iter().any(|&pair| directions.lacks(pair))
+        self.first_directed_gate_against(directions).is_some()
+    }
+
+    /// The lowest qubits of such a gate.
+    pub fn first_directed_gate_against(&self, directions: &Directions) -> Option<[u32; 2]> {
+        let pairs = self.directed.iter().copied();
+        pairs.filter(|&pair| directions.lacks(pair)).min()
     }
 
     /// What the gates that are not symmetric show.

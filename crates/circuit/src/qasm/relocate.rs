@@ -47,6 +47,8 @@ pub struct Relocation<'a> {
     statements: Vec<Movable<'a>>,
     /// With the new registers, and one text for each statement that has been moved.
     frame: Frame,
+    /// The qubits of that. A site from here on holds a qubit that only waits, and is left out.
+    width: u32,
     text_bytes: usize,
 }
 
@@ -78,6 +80,7 @@ impl<'a> Relocation<'a> {
             old,
             statements: statements.collect::<Result<_, _>>()?,
             frame,
+            width: qubits,
             text_bytes: 0,
         })
     }
@@ -95,11 +98,17 @@ impl<'a> Relocation<'a> {
             size,
             ..self.only_register()
         };
+        self.width = size;
         let registers = &mut self.frame.registers;
         let place = registers.iter().position(|it| it.holds == Holds::Qubits);
         registers.retain(|it| it.holds == Holds::Bits);
         registers.insert(place.unwrap_or(0), register);
         self
+    }
+
+    /// How many qubits the moved file has.
+    pub fn width(&self) -> u32 {
+        self.width
     }
 
     /// The file's only register, or else one with a name that means nothing else in any scope.
@@ -152,16 +161,34 @@ impl<'a> Relocation<'a> {
         let Some(statement) = self.statement(&gate.op) else {
             return Ok(None);
         };
+        let is_left_out = |qubit: u32| site_of[qubit as usize] >= self.width;
+        if matches!(words(statement.text).next(), Some("barrier" | "delay"))
+            && !statement.holds_every_qubit()
+            && statement.qubits().all(is_left_out)
+        {
+            return Ok(None);
+        }
         let (mut text, mut done) = (String::new(), 0);
         for operand in &statement.operands {
             text += &statement.text[done..operand.span.start];
+            done = operand.span.end;
+            if operand.takes_a_list && operand.qubits.wires().all(is_left_out) {
+                // Its comma goes with it.
+                match text.trim_end().strip_suffix(',') {
+                    Some(before) => text.truncate(before.len()),
+                    None => {
+                        let rest = statement.text[done..].trim_start_matches([' ', ',']);
+                        done = statement.text.len() - rest.len();
+                    }
+                }
+                continue;
+            }
             text += &self.name(operand, site_of).ok_or_else(|| {
                 let statement = beginning(statement.text);
                 Immovable::Unwritable(format!(
                     "`{statement}` cannot name those of another register"
                 ))
             })?;
-            done = operand.span.end;
             if let Some(end) = operand.whole_bits_end {
                 text.extend([&statement.text[done..end], "[0]"]);
                 done = end;
@@ -208,6 +235,13 @@ impl<'a> Relocation<'a> {
         for qubit in manner.busy.iter_mut().chain(&mut manner.phased) {
             *qubit = site_of.get(*qubit as usize).copied().unwrap_or(*qubit);
         }
+        let acted_on = gates.iter().filter(|it| it.op.kind.is_gate());
+        let mut acted_on =
+            (acted_on.flat_map(Gate::wires).copied()).chain(self.frame.busy_qubits());
+        if acted_on.any(|site| site >= self.width) {
+            return Err(unwritable(&"it acts on a qubit that is left out"));
+        }
+        drop(acted_on);
         let (wires, mut text) = (self.frame.qubits().max(1), Vec::new());
         let circuit = Circuit { wires, gates };
         write_qasm(&self.frame, &circuit, gate_set, &mut text).map_err(|it| unwritable(&it))?;

@@ -11,7 +11,9 @@ use regraft_check::{
     Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, edition_for, judge,
     library_of, lowering_for, proofs_in,
 };
-use regraft_circuit::{Angle, Cost, Directions, Program, read_as_written, read_with_vocabulary};
+use regraft_circuit::{
+    Angle, Cost, Directions, Program, WrittenDirections, read_as_written, read_with_vocabulary,
+};
 use regraft_client::{CouplingChoice, LayoutChoice};
 use regraft_rules::{Library, RulesChoice};
 use serde_json::json;
@@ -100,6 +102,9 @@ fn verdict_by(
             }),
             layout: match (layout, coupling) {
                 (LayoutChoice::Keep, _) => LayoutTerms::Kept,
+                (_, CouplingChoice::Fixed(map)) if !is_directed => {
+                    LayoutTerms::Free(Some(map.undirected().into()))
+                }
                 (_, CouplingChoice::Fixed(map)) => LayoutTerms::Free(Some(map.clone())),
                 _ => LayoutTerms::Free(pairs_for(&program, lowering)?.map(|it| it.required.into())),
             },
@@ -130,11 +135,39 @@ fn verdict_by(
     let edition = edition_for(library.listed(), accepted.proof);
     let lowering = lowering_for(&edition, accepted.proof);
     let program = &accepted.input.program;
-    let directions = pairs_for(program, &lowering)?
+    let pairs = pairs_for(program, &lowering)?;
+    let required = match (coupling, layout) {
+        (CouplingChoice::Fixed(map), LayoutChoice::Free) => Some(&**map),
+        (CouplingChoice::Auto | CouplingChoice::Input, _) if accepted.is_of_an_earlier_release => {
+            None
+        }
+        _ => pairs.as_ref().map(|it| &it.required),
+    };
+    if let Some(required) = required
+        && let Some([a, b]) = first_run_against(required.directions(), result, library)?
+    {
+        return Ok(Err(ProofError::Direction(a, b)));
+    }
+    let directions = pairs
         .map(|pairs| lowering.directions_on(&pairs.kept, &program.circuit, &program.frame))
         .unwrap_or_default();
     accepted.verified.before = reported_cost([&edition, &lowering], &accepted, &directions, text);
     Ok(Ok((accepted.verified, accepted.has_phase)))
+}
+
+/// A pair that a `result` runs against `directions`, if each gate that it defines counts as its body.
+fn first_run_against(
+    directions: &Directions,
+    result: &[u8],
+    library: &Library,
+) -> anyhow::Result<Option<[u32; 2]>> {
+    let gates = library.result_gates();
+    // The usual definition of a symmetric gate has directions that the device's own gate has not.
+    let is_symmetric = |kind| gates.arity(kind) == 2 && !gates.is_asymmetric(kind);
+    if directions.is_empty() || gates.kinds().any(is_symmetric) {
+        return Ok(None);
+    }
+    Ok(WrittenDirections::read(result, gates)?.first_directed_gate_against(directions))
 }
 
 /// What the input, whose file has this `text`, costs as a report counts it: in the declared gates if

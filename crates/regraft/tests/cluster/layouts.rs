@@ -49,3 +49,48 @@ fn a_job_and_its_fetch_prove_the_same_layout() {
         }
     }
 }
+
+#[test]
+fn fetch_holds_placed_and_unchanged_circuits_to_their_files() {
+    let cluster = Cluster::searching(5);
+    let path = |name: &str| cluster.path(name).to_str().unwrap().to_owned();
+    let write = |folder: &str, name: &str, body: &str| {
+        let header = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; creg c[2];";
+        fs::create_dir_all(cluster.path(folder)).unwrap();
+        fs::write(cluster.path(folder).join(name), [header, body].concat()).unwrap();
+    };
+    let code =
+        "reset q[3]; cx q[0],q[3]; cx q[1],q[3]; cx q[2],q[3]; measure q[3] -> c[0];".repeat(2);
+    let native = "rzz(0.3) q[0],q[1]; measure q[0] -> c[0]; if(c==1) x q[1];";
+    write("given", "placed.qasm", &code);
+    write("given", "unchanged.qasm", native);
+    write("other", "placed.qasm", &format!("x q[0]; {code}"));
+    write("other", "unchanged.qasm", &native.replace("c==1", "c==0"));
+    fs::write(path("map"), "0 1\n1 2\n2 3\n").unwrap();
+    fs::write(path("ring"), "0 1\n1 2\n2 3\n3 0\n").unwrap();
+    let mut job = cluster.command(&["optimize", &path("given"), "--out", &path("out")]);
+    job.args("--json --time 10s --layout free --syndromes free --coupling".split(' '));
+    let report: Value = serde_json::from_slice(&succeed(job.arg(path("map"))).stdout).unwrap();
+    let fetch = |inputs: &str, map: &str| {
+        let out = cluster.path(&format!("{inputs}-on-{map}"));
+        let mut fetch = cluster.command(&["fetch", report["job"].as_str().unwrap()]);
+        fetch.args(["--inputs", &path(inputs), "--coupling", &path(map), "--out"]);
+        let said = String::from_utf8(fetch.arg(&out).output().unwrap().stderr).unwrap();
+        let results = ["placed.qasm", "unchanged.qasm"].map(|it| fs::read_to_string(out.join(it)));
+        (said, results.map(Result::ok))
+    };
+
+    let (said, results) = fetch("given", "map");
+    assert!(results.iter().all(Option::is_some), "{said}");
+    assert!(
+        said.contains("placed.qasm: its job did not keep its syndrome"),
+        "{said}"
+    );
+
+    let (said, [placed, unchanged]) = fetch("other", "map");
+    assert!(placed.is_none() && said.contains("does not hold"), "{said}");
+    assert!(unchanged.unwrap().contains("c==0"));
+
+    let (said, results) = fetch("given", "ring");
+    assert_eq!(results, [None, None], "{said}");
+}

@@ -1,5 +1,7 @@
 //! `--layout free`. The Python tests also run such results in Qiskit's simulator.
 
+mod devices;
+mod libraries;
 mod statements;
 
 use std::fs;
@@ -288,4 +290,14 @@ fn no_result_measures_a_qubit_that_the_map_has_lost() {
 
     let desk = desk_with("cx a[0],a[1]; measure a[2] -> c[0];");
     assert_ne!(sites(&optimize(&desk, "--tries 1k", FREE), "final")[2], 2);
+}
+
+#[test]
+fn a_placed_result_with_a_proof_of_version_4_still_verifies() {
+    let desk = desk_with("");
+    desk.write("a.qasm", include_str!("released/placed/input.qasm"));
+    desk.write("b.qasm", include_str!("released/placed/output.qasm"));
+    let proof = include_bytes!("released/placed/output.proof");
+    fs::write(desk.path("b.proof"), proof).unwrap();
+    desk.succeed(&format!("verify a.qasm b.qasm b.proof {FREE}"));
 }

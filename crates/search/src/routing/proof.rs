@@ -157,8 +157,9 @@ impl<'a> Prover<'a> {
     fn pass(&mut self, slot: Slot) -> Option<()> {
         let (kind, wires) = (self.wiring[slot].op.kind, self.wiring.wires(slot));
         for (side, &wire) in wires[..self.wiring[slot].arity].iter().enumerate() {
-            let rules = self.rules.swaps.pass(kind, side)?;
-            self.carried.pass(Some(rules), wire, &mut self.wiring);
+            let rules = self.rules.swaps.pass(kind, side);
+            (rules.is_some() || !self.carried.touches(wire)).then_some(())?;
+            self.carried.pass(rules, wire, &mut self.wiring);
         }
         Some(())
     }
