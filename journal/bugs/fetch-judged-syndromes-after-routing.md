@@ -8,4 +8,4 @@
 
 **Fix.** They are sought in the input that the placement stores. It costs nothing.
 
-**Test.** `fetch_holds_placed_and_unchanged_circuits_to_their_files`.
+**Test.** `fetch_warns_of_lost_syndrome_extraction_by_the_input`. A first test passed without the fix, since its small code was still recognised after routing.

@@ -82,10 +82,6 @@ fn fetch_holds_placed_and_unchanged_circuits_to_their_files() {
 
     let (said, results) = fetch("given", "map");
     assert!(results.iter().all(Option::is_some), "{said}");
-    assert!(
-        said.contains("placed.qasm: its job did not keep its syndrome"),
-        "{said}"
-    );
 
     let (said, [placed, unchanged]) = fetch("other", "map");
     assert!(placed.is_none() && said.contains("does not hold"), "{said}");
@@ -93,4 +89,40 @@ fn fetch_holds_placed_and_unchanged_circuits_to_their_files() {
 
     let (said, results) = fetch("given", "ring");
     assert_eq!(results, [None, None], "{said}");
+}
+
+/// One round of a surface code of distance 3.
+fn surface_code() -> String {
+    let x_checks: [&[u32]; 4] = [&[0, 1, 3, 4], &[4, 5, 7, 8], &[1, 2], &[6, 7]];
+    let z_checks: [&[u32]; 4] = [&[1, 4, 2, 5], &[3, 6, 4, 7], &[0, 3], &[5, 8]];
+    let mut text = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[17]; creg c[8];".to_owned();
+    for (ancilla, data) in (9..).zip(x_checks) {
+        text += &format!("h q[{ancilla}];");
+        text.extend(data.iter().map(|it| format!("cx q[{ancilla}],q[{it}];")));
+        text += &format!("h q[{ancilla}];");
+    }
+    for (ancilla, data) in (13..).zip(z_checks) {
+        text.extend(data.iter().map(|it| format!("cx q[{it}],q[{ancilla}];")));
+    }
+    text.extend((0..8).map(|bit| format!("measure q[{}] -> c[{bit}];", bit + 9)));
+    text
+}
+
+/// Its swaps leave a routed code with nothing that looks like syndrome extraction.
+#[test]
+fn fetch_warns_of_lost_syndrome_extraction_by_the_input() {
+    let cluster = Cluster::searching(5);
+    let (input, map) = (cluster.path("code.qasm"), cluster.path("map"));
+    fs::write(&input, surface_code()).unwrap();
+    let line = (0..16).map(|a| format!("{a} {b}\n{b} {a}\n", b = a + 1));
+    fs::write(&map, String::from_iter(line)).unwrap();
+    let mut job = cluster.command(&["optimize", input.to_str().unwrap()]);
+    job.arg("--out").arg(cluster.path("out"));
+    job.args("--json --time 10s --layout free --syndromes free --coupling".split(' '));
+    let report: Value = serde_json::from_slice(&succeed(job.arg(map)).stdout).unwrap();
+
+    let mut fetch = cluster.command(&["fetch", report["job"].as_str().unwrap()]);
+    fetch.arg("--out").arg(cluster.path("fetched"));
+    let said = String::from_utf8(succeed(&mut fetch).stderr).unwrap();
+    assert!(said.contains("did not keep its syndrome"), "{said}");
 }
