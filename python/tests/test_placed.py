@@ -31,6 +31,7 @@ def test_swaps_of_a_defined_cx_count_in_the_global_phase(tmp_path: Path) -> None
     terms: regraft.Options = {"rules": rules, "coupling": LINE, "layout": "free", "tries": 5_000}
     (done,) = regraft.optimize(source, tmp_path / "out", **terms).circuits
     verdict = regraft.verify(source, done.output, done.proof, rules=rules, layout="free")
+    assert verdict.layout is not None
     turn = qasm2.loads(f"qreg q[1]; U(0,0,{verdict.global_phase}) q[0];")
     whole = QuantumCircuit(3, global_phase=turn.data[0].params[2])
     whole.append(PermutationGate(np.argsort(verdict.layout.initial)), range(3))
