@@ -1,6 +1,7 @@
 //! The steps that the manual gives an operator, followed as they are written.
 
 mod backup;
+mod damage;
 mod examples;
 mod forks;
 mod full;

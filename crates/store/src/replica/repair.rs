@@ -54,9 +54,10 @@ impl Replica {
         more
     }
 
-    /// Stops the replica if its log has been removed, replaced or cut. It reads none of the log.
+    /// Stops the replica if its log has been removed, replaced, cut or overwritten. It reads the log
+    /// through only if something else has written to it.
     pub fn inspect(&mut self) -> Result<(), Stop> {
-        self.attempt(|replica| Ok(replica.log.iter().try_for_each(Log::inspect)?));
+        self.attempt(|replica| Ok(replica.log.iter_mut().try_for_each(Log::inspect)?));
         self.stopped.clone().map_or(Ok(()), Err)
     }
 
