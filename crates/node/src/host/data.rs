@@ -1,6 +1,7 @@
 //! A node's data folder: a lock, the name of its owner, the libraries, and a folder for each replica.
 
 mod catalogue;
+mod deleted;
 mod inputs;
 mod libraries;
 mod listing;
@@ -45,6 +46,8 @@ const ADDED_FILE: &str = "added";
 pub(super) struct DataFolder {
     path: PathBuf,
     groups: PathBuf,
+    /// Where deleted groups are set aside. It is locked while anything enters or leaves.
+    deleted: Mutex<PathBuf>,
     /// The contents of its `owner` file.
     owner: String,
     pub cluster: ClusterTag,
@@ -61,10 +64,10 @@ impl DataFolder {
     pub fn open(path: &Path, cluster: &Cluster, name: &NodeName) -> io::Result<Self> {
         fs::create_dir_all(path)?;
         let lock = take_lock(path)?;
-        reserve::release_if_full(path, reserve::free_bytes(path))?;
         let mut data = Self {
             path: path.to_owned(),
             groups: path.join(GROUPS_FOLDER),
+            deleted: Mutex::new(path.join(deleted::FOLDER)),
             owner: owner::contents(name, cluster),
             cluster: ClusterTag::of(cluster.id()),
             libraries: Arc::default(),
@@ -73,7 +76,9 @@ impl DataFolder {
             is_copying: AtomicBool::new(path.join(COPYING_FILE).exists()),
             lock: Mutex::new(lock),
         };
+        reserve::release_if_full(path, reserve::free_bytes(path))?;
         data.claim(cluster, name)?;
+        data.purge_for_room();
         let is_emptied = cluster.catalogue_replicas().contains(name)
             && read_dir(&data.groups).is_ok_and(|groups| groups.is_empty());
         if is_emptied || !data.groups.exists() {
@@ -172,6 +177,8 @@ impl DataFolder {
             COPYING_FILE,
             reserve::FILE,
             inputs::FILE,
+            deleted::FOLDER,
+            deleted::UNDELETE_FILE,
             GROUPS_FOLDER,
             LIBRARIES_FOLDER,
         ];
@@ -256,6 +263,7 @@ impl DataFolder {
             self.begin_copying()?;
         }
         if listing.spec.id != GroupId::CATALOGUE {
+            self.bring_back(listing.spec.id)?;
             self.keep_reserve()?;
         }
         let path = self.path_of(listing.spec.id);
@@ -314,6 +322,7 @@ impl DataFolder {
     }
 
     fn keep_reserve(&self) -> io::Result<()> {
+        self.purge_for_room();
         reserve::check_inodes(&self.path)?;
         reserve::keep(&self.path, reserve::free_bytes(&self.path))
     }
@@ -333,19 +342,6 @@ impl DataFolder {
     /// Gives up the room that is kept back, and tells whether there was any.
     pub fn release_reserve(&self) -> bool {
         fs::remove_file(self.path.join(reserve::FILE)).is_ok()
-    }
-
-    /// Removes a deleted group's folder, if it is there.
-    pub fn remove(&self, group: GroupId) {
-        if self.path_of(group).exists() {
-            self.release_library(group);
-        }
-        match fs::remove_dir_all(self.path_of(group)) {
-            Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
-                tracing::warn!(%group, %cause, "cannot remove a deleted group's folder");
-            }
-            _ => {}
-        }
     }
 
     fn path_of(&self, group: GroupId) -> PathBuf {

@@ -43,6 +43,14 @@ impl Host {
         }
     }
 
+    /// Purges the deleted groups after a write has found no room. If there were any, the node goes on
+    /// as after a start.
+    pub(super) fn purge_deleted(&self) {
+        if self.0.data.as_ref().is_some_and(|data| data.purge_all()) {
+            self.0.has_had_room.store(false, Relaxed);
+        }
+    }
+
     /// Whether the node must exit for `stop`.
     pub(super) fn is_fatal(&self, stop: &Stop) -> bool {
         !stop.calls_for_a_restart() && (!stop.lacks_room() || self.0.has_had_room.load(Relaxed))

@@ -121,10 +121,13 @@ impl Host {
             Opening::Again(waited) if driver.age() < LAST_RETRY => waited,
             _ => Duration::ZERO,
         };
+        let lacks_room = stop.as_ref().is_some_and(Stop::lacks_room);
+        if lacks_room {
+            self.purge_deleted();
+        }
         if let Some(stop) = stop.as_ref().filter(|stop| self.is_fatal(stop)) {
             return self.stop(format!("replica of {id}: {stop}"));
         }
-        let lacks_room = stop.as_ref().is_some_and(Stop::lacks_room);
         let stop = stop.map(|stop| if lacks_room { no_room().into() } else { stop });
         let lack = stop.as_ref().and_then(Stop::lacks_memory);
         let cause = match lack {

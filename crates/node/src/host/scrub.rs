@@ -7,6 +7,7 @@ use regraft_runtime::time::Instant;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use super::data::DataFolder;
 use super::{GroupHandle, Host};
 
 /// How much is read at a time, and the pause after it: 4 MiB or 500 small logs a second at most.
@@ -46,6 +47,7 @@ impl Host {
             let began = Instant::now();
             let host = self.clone();
             self.pool().run_in_background(move || {
+                host.0.data.iter().for_each(DataFolder::purge_expired);
                 host.note_room();
                 if let Err(cause) = host.tend_libraries(|| host.libraries().scrub()) {
                     tracing::warn!(%cause, "cannot scrub the rule libraries");

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use regraft_store::protocol::Stream;
-use regraft_store::{GroupId, Limits, Refusal, SAVED_COPIES, Wire};
+use regraft_store::{CatalogueLog, GroupId, Limits, Refusal, SAVED_COPIES, Wire};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -30,7 +30,14 @@ impl Host {
     /// Returns once the log of the catalogue, which is `group`, may be opened.
     pub(super) async fn vet_catalogue(&self, group: &GroupHandle) -> io::Result<()> {
         let read = |data: &DataFolder| Ok((data.catalogue_provenance(), data.read_catalogue()?));
-        let (provenance, mut log) = on_disk(group, read).await?;
+        let wanted = on_disk(group, DataFolder::jobs_to_undelete).await?;
+        if !wanted.is_empty() {
+            tracing::warn!(jobs = ?wanted, "undoing deletions, as the data folder asks");
+            let log = on_disk(group, DataFolder::read_catalogue).await?;
+            self.drop_tombstones(group, log, &wanted).await?;
+            on_disk(group, DataFolder::end_undeleting).await?;
+        }
+        let (provenance, log) = on_disk(group, read).await?;
         let own = Testimony {
             seat: group.seat(),
             provenance,
@@ -49,6 +56,16 @@ impl Host {
             ?jobs,
             "the data folder has deletions that its peers do not bear out, so they are dropped"
         );
+        self.drop_tombstones(group, log, &jobs).await
+    }
+
+    /// Writes `log` anew without the tombstones of `jobs`.
+    async fn drop_tombstones(
+        &self,
+        group: &GroupHandle,
+        mut log: CatalogueLog,
+        jobs: &BTreeSet<String>,
+    ) -> io::Result<()> {
         (log.notes).retain(|note| deleted_by(note).is_none_or(|job| !jobs.contains(&job)));
         let (seat, start) = (group.seat(), self.start_for(Opening::Again(Duration::ZERO)));
         let stream = Stream { seat, start };

@@ -11,6 +11,7 @@ mod logging;
 mod losses;
 mod readiness;
 mod retiring;
+mod undeleting;
 mod vanishing;
 
 use std::path::Path;

@@ -19,6 +19,8 @@ const LEAST_FREE_BYTES: u64 = 3 * BYTES;
 const LAST_BYTES: u64 = BYTES / 4;
 /// Enough for the files of the replicas that a node opens at once.
 const LEAST_INODES: nix::libc::fsfilcnt_t = 256;
+/// Deleted groups are kept only while so much is free, or a quarter of a small disk.
+const SPARE_BYTES: u64 = 1 << 30;
 
 /// The bytes that may still be written in `folder`, if its file system tells.
 pub(super) fn free_bytes(folder: &Path) -> Option<u64> {
@@ -65,6 +67,17 @@ pub(super) fn check_bytes(folder: &Path) -> io::Result<()> {
         Some(..BYTES) => Err(no_room()),
         _ => Ok(()),
     }
+}
+
+/// Whether the disk of `folder` has too little room to keep deleted groups.
+pub(super) fn is_short(folder: &Path) -> bool {
+    let disk = nix::sys::statvfs::statvfs(folder);
+    let is_mostly_used = disk.is_ok_and(|it| it.blocks_available() < it.blocks() / 4);
+    let least_bytes = match is_mostly_used {
+        true => SPARE_BYTES,
+        false => LEAST_FREE_BYTES,
+    };
+    free_bytes(folder).is_some_and(|bytes| bytes < least_bytes) || check_inodes(folder).is_err()
 }
 
 /// Whether the room could be set aside with so much free.
