@@ -77,6 +77,9 @@ fn rot_beneath_the_page_cache_is_mended_in_every_block_of_a_log_and_a_library() 
     let group = large_group(&cluster, 1);
     let saved = group.save(&group.cancellations(0..1));
     group.best();
+    // A pass that has waited for the input's check rests ten times as long. A start begins afresh.
+    cluster.kill("node0");
+    cluster.up(3);
 
     let libraries = fs::read_dir(data.join("libraries")).unwrap();
     let mut files = Vec::from_iter(libraries.map(|entry| entry.unwrap().path()));
