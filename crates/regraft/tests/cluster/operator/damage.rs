@@ -5,8 +5,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-
 use super::{expect_success, wait};
 use crate::harness::{Cluster, Group, eventually, succeed};
 
@@ -86,7 +84,6 @@ fn rot_beneath_the_page_cache_is_mended_in_every_block_of_a_log_and_a_library() 
     assert!(!files.is_empty());
     files.push(group.folder("node0").join("log"));
     files.push(data.join(format!("groups/{}/log", "0".repeat(32))));
-    cluster.signal("node0", SIGSTOP);
     let files = Vec::from_iter(files.iter().map(|file| contents(file)));
     succeed(Command::new("sync").arg("-f").arg(&data));
     let device = fs::read(&image).unwrap();
@@ -101,11 +98,14 @@ fn rot_beneath_the_page_cache_is_mended_in_every_block_of_a_log_and_a_library() 
         }
     }
     (rotten.iter()).for_each(|&at| write_at(&image, at, &[device[at] ^ 0x5a]));
-    cluster.signal("node0", SIGCONT);
 
+    let image = fs::File::open(image).unwrap();
     eventually("the device is mended", || {
-        let now = fs::read(&image).unwrap();
-        rotten.iter().all(|&at| now[at] == device[at])
+        rotten.iter().all(|&at| {
+            let mut byte = [0];
+            image.read_exact_at(&mut byte, at as u64).unwrap();
+            byte == [device[at]]
+        })
     });
     group.expect_contents(&["node0"], &saved);
 }
