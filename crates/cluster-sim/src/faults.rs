@@ -11,6 +11,7 @@ use regraft_runtime::random::{random, random_range, rng};
 use regraft_simulator::{Cut, Hardware, Image, MachineId, World};
 
 use crate::Scenario;
+use crate::receipts::Receipt;
 use crate::shared::{Shared, any_time};
 
 /// The promises allow this many disks to be lost and not yet made good.
@@ -94,6 +95,8 @@ pub(crate) struct Nemesis {
     backups: BTreeMap<MachineId, Vec<Image>>,
     /// The nodes whose disks were wiped or rolled back, and that have not caught up since.
     lost: BTreeSet<NodeName>,
+    /// When each node's disk was last wiped or rolled back.
+    losses: BTreeMap<NodeName, Duration>,
     is_lurking: bool,
 }
 
@@ -117,6 +120,7 @@ impl Nemesis {
             repairs: BTreeMap::new(),
             backups: BTreeMap::new(),
             lost: BTreeSet::new(),
+            losses: BTreeMap::new(),
             is_lurking: false,
         }
     }
@@ -131,9 +135,12 @@ impl Nemesis {
             let backups = self.backups.entry(self.nodes[&node]).or_default();
             backups.push(world.disk_image(self.nodes[&node])?);
         }
-        let holders = self.shared.holders.take();
-        if !holders.is_empty() && std::mem::take(&mut self.is_lurking) {
-            self.ambush(world, holders)?;
+        let mut receipts = self.shared.receipts.take();
+        (receipts.iter()).try_for_each(|receipt| self.check(world, receipt))?;
+        if let Some(receipt) = receipts.pop()
+            && std::mem::take(&mut self.is_lurking)
+        {
+            self.ambush(world, receipt.holders)?;
         }
         if is_time_for(self.scenario.fault_gap)
             && let Some(&fault) = self.scenario.faults.choose(&mut rng())
@@ -159,6 +166,20 @@ impl Nemesis {
         world.is_running(machine)
             && !self.repairs.contains_key(&Repair::Resume(machine))
             && self.machines.iter().all(is_cut)
+    }
+
+    /// Checks the holders that have kept their disks since the group was made.
+    fn check(&self, world: &World, receipt: &Receipt) -> Result<()> {
+        let mut history = self.shared.history.borrow_mut();
+        history.check(receipt.group, |group| {
+            for node in &receipt.holders {
+                if self.losses.get(node).is_none_or(|&at| at < group.founded) {
+                    receipt.check(node, &world.synced_image(self.nodes[node])?)?;
+                    self.shared.count("holders checked", 1);
+                }
+            }
+            Ok(())
+        })
     }
 
     fn ambush(&mut self, world: &mut World, mut holders: Vec<NodeName>) -> Result<()> {
@@ -253,6 +274,7 @@ impl Nemesis {
                     copy => world.replace_disk(machine, copy.unwrap_or(&Image::default()))?,
                 }
                 self.lost.insert(node.clone());
+                self.losses.insert(node.clone(), world.elapsed());
             }
             _ => world.cut_power(machine)?,
         }

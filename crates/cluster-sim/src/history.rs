@@ -34,7 +34,7 @@ pub(crate) struct JobHistory {
 pub(crate) struct GroupHistory {
     pub job: String,
     pub spec: GroupSpec,
-    founded: Duration,
+    pub founded: Duration,
     /// Since when each diff has been known to be saved, by a receipt or because a replica has shown it.
     saved: BTreeMap<DiffId, Duration>,
     /// Each fresh read that has improved on the last.

@@ -18,6 +18,7 @@ mod auditor;
 mod faults;
 mod history;
 mod node;
+mod receipts;
 mod run;
 mod scenario;
 mod searching;

@@ -8,6 +8,7 @@ use regraft_node::{Cluster, NodeName, NodeStatus};
 use regraft_runtime::random::random_range;
 
 use crate::history::History;
+use crate::receipts::Receipt;
 
 /// How often each kind of event has happened.
 pub type Tally = BTreeMap<String, u64>;
@@ -17,8 +18,8 @@ pub(crate) struct Shared {
     pub cluster: Cluster,
     pub history: RefCell<History>,
     pub nodes: BTreeMap<NodeName, RefCell<NodeView>>,
-    /// The nodes that a receipt has named in this step, for faults to strike at.
-    pub holders: RefCell<Vec<NodeName>>,
+    /// Those of this step, to be checked, and for faults to strike at.
+    pub receipts: RefCell<Vec<Receipt>>,
     /// Whether all faults have ended for good.
     pub is_calm: Cell<bool>,
     /// What each part that has yet to end is waiting for, and why.
@@ -44,7 +45,7 @@ impl Shared {
             nodes: names.map(|name| (name, RefCell::default())).collect(),
             cluster,
             history: RefCell::default(),
-            holders: RefCell::default(),
+            receipts: RefCell::default(),
             is_calm: Cell::new(false),
             waits: RefCell::default(),
             tally: RefCell::default(),

@@ -17,6 +17,7 @@ use regraft_store::{Batch, Refusal, Request, Response, Wire};
 use tokio::time::{sleep, timeout};
 
 use crate::Scenario;
+use crate::receipts::Receipt;
 use crate::shared::{Shared, any_time};
 use crate::workload::Subject;
 
@@ -214,7 +215,12 @@ impl User {
         let mut history = self.shared.history.borrow_mut();
         (history.groups.entry(group.id)).and_modify(|it| it.note_saved(diff.id));
         let holders = (receipt.holders.iter()).map(|seat| group.replicas[seat.index()].clone());
-        self.shared.holders.replace(holders.collect());
+        self.shared.receipts.borrow_mut().push(Receipt {
+            group: group.id,
+            diff: diff.id,
+            rewrite: diff.diff.rewrite,
+            holders: holders.collect(),
+        });
         self.shared.count("receipts", 1);
         Ok(())
     }

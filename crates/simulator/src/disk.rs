@@ -32,6 +32,18 @@ impl Default for Image {
 }
 
 impl Image {
+    /// The bytes of the file at `path`, if there is one.
+    pub fn file(&self, path: &Path) -> Option<&[u8]> {
+        let found = path.iter().try_fold(self, |image, name| match image {
+            Self::Folder(entries) => entries.get(name),
+            Self::File(_) => None,
+        });
+        match found? {
+            Self::File(bytes) => Some(bytes),
+            Self::Folder(_) => None,
+        }
+    }
+
     fn read(path: &Path) -> io::Result<Self> {
         if !path.is_dir() {
             return fs::read(path).map(Self::File);
