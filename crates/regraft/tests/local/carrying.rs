@@ -395,8 +395,7 @@ fn the_proof_of_its_own_name_is_tried_though_new_angles_make_it_look_unlike() {
 }
 
 #[test]
-#[should_panic(expected = "renumbering loses gain")]
-fn known_issue_renumbered_blocks_of_one_shape_lose_carried_gain() {
+fn renumbered_blocks_of_one_shape_keep_their_gain() {
     let block = |(a, b), angles: [f64; 2]| {
         let term = |it| {
             format!("cx q[{a}],q[{b}];\nrz({it}) q[{b}];\ncx q[{a}],q[{b}];\nrz(0.1) q[{a}];\n")
@@ -406,9 +405,14 @@ fn known_issue_renumbered_blocks_of_one_shape_lose_carried_gain() {
     let text = |one, other| {
         (block(one, [0.3, -0.3]) + &block(other, [0.3, 0.4]) + "barrier q;\n").repeat(10)
     };
-    let texts = [&*text((0, 1), (2, 3)), &text((2, 3), (0, 1))];
-    let (gain, carried) = gain_and_carried(&Desk::new(), texts, [""; 2]);
-    assert_eq!(carried, gain, "renumbering loses gain");
+    // It differs from the first only in its angles, and is a renumbering all the same.
+    let reordered =
+        (block((0, 1), [0.3, 0.4]) + &block((2, 3), [0.3, -0.3]) + "barrier q;\n").repeat(10);
+    for later in [text((2, 3), (0, 1)), reordered] {
+        let texts = [&*text((0, 1), (2, 3)), &later];
+        let (gain, carried) = gain_and_carried(&Desk::new(), texts, [""; 2]);
+        assert_eq!(carried, gain, "renumbering loses gain");
+    }
 }
 
 #[test]
