@@ -37,8 +37,8 @@ struct Placer<'a> {
     /// Where selections end: rising numbers of diffs after which there was no cycle, and no rotation
     /// more than in the input. The store takes no other selection.
     ends: Vec<usize>,
-    /// How many of the diffs have been counted, and the rotations that those add.
-    added: (usize, NonClifford),
+    /// How many of the diffs have been counted, and the rotations that those save.
+    saved: (usize, NonClifford),
     /// One proof for each rewrite, so that the one that is checked is the one that is saved.
     rewrites: FxHashMap<RewriteId, Arc<Rewrite>>,
     /// Whether the library has all the rules of each of the history's rewrites.
@@ -103,7 +103,7 @@ impl<'a> Placer<'a> {
             commits_each: false,
             diffs: Vec::new(),
             ends: vec![0],
-            added: Default::default(),
+            saved: Default::default(),
             rewrites: FxHashMap::default(),
             has_rules: history.rewrites.iter().map(has_rules).collect(),
         }
@@ -130,12 +130,11 @@ impl<'a> Placer<'a> {
 
     /// Whether the diffs so far do so together. None of them may be taken back afterwards.
     fn adds_rotations(&mut self) -> bool {
-        let (gates, (counted, added)) = (self.library.gate_set(), &mut self.added);
+        let (gates, (counted, saved)) = (self.library.gate_set(), &mut self.saved);
         for Placed { rewrite, .. } in &self.diffs[std::mem::replace(counted, self.diffs.len())..] {
-            *added = *added + NonClifford::of(rewrite.after(), gates)
-                - NonClifford::of(rewrite.before(), gates);
+            *saved = *saved + rewrite.rotations_saved(gates);
         }
-        added.exceeds(NonClifford::default())
+        saved.is_overdrawn()
     }
 
     /// Places each independent part of a diff that closes no cycle by itself.
@@ -193,7 +192,7 @@ impl<'a> Placer<'a> {
         for win in adapted.wins {
             let [before, after] = [win.rewrite.before(), win.rewrite.after()];
             let is_uphill = win.rewrite.gain(gates).two_qubit < 0
-                || NonClifford::of(after, gates).exceeds(NonClifford::of(before, gates));
+                || win.rewrite.rotations_saved(gates).is_overdrawn();
             if is_uphill && !adapted.is_whole {
                 continue;
             }

@@ -117,9 +117,23 @@ impl NonClifford {
         Self { t, other_rotations }
     }
 
-    /// Whether there are more of either kind than in `limit`. No result may exceed its input.
+    /// By how many of each kind some rewrites break the bound on rotations, if they have saved these
+    /// together. The bound is that no result has more of either kind than its input.
+    pub fn overdraft(self) -> Self {
+        Self {
+            t: (-self.t).max(0),
+            other_rotations: (-self.other_rotations).max(0),
+        }
+    }
+
+    /// Whether there is any [overdraft](Self::overdraft).
+    pub fn is_overdrawn(self) -> bool {
+        self.overdraft() != Self::default()
+    }
+
+    /// Whether there are more of either kind than in `limit`.
     pub fn exceeds(self, limit: Self) -> bool {
-        self.t > limit.t || self.other_rotations > limit.other_rotations
+        (limit - self).is_overdrawn()
     }
 
     /// The rotations of all the gates of `circuit`.

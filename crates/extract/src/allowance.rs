@@ -28,7 +28,7 @@ pub(crate) fn is_reserve(pool: &Pool, diff: DiffIx) -> bool {
     let entry = pool.entry(diff);
     let saved = entry.effect.rotations_saved;
     match entry.is_chosen() {
-        true => saved.t < 0 || saved.other_rotations < 0,
+        true => saved.is_overdrawn(),
         false => pool.saves_rotations(diff),
     }
 }
@@ -48,7 +48,7 @@ impl Allowance {
         let saved = |&diff: &DiffIx| pool.entry(diff).effect.rotations_saved;
         let spare = (exchange.added.iter().map(saved)).fold(self.spare, |sum, it| sum + it);
         let spare = (exchange.removed.iter().map(saved)).fold(spare, |sum, it| sum - it);
-        (spare.t >= 0 && spare.other_rotations >= 0).then_some(spare)
+        (!spare.is_overdrawn()).then_some(spare)
     }
 
     /// Remembers a diff that was refused.
@@ -85,7 +85,7 @@ impl Allowance {
     /// Takes what an exchange has left. If that is more, returns the diffs to weigh again.
     pub fn settle(&mut self, spare: NonClifford) -> VecDeque<DiffIx> {
         let old = std::mem::replace(&mut self.spare, spare);
-        match spare.t > old.t || spare.other_rotations > old.other_rotations {
+        match spare.exceeds(old) {
             true => std::mem::take(&mut self.waiting),
             false => VecDeque::new(),
         }

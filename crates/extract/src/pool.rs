@@ -269,7 +269,7 @@ impl Pool {
     /// Whether a diff in the pool removes non-Clifford rotations of either kind.
     pub fn saves_rotations(&self, diff: DiffIx) -> bool {
         let saved = self.entry(diff).effect.rotations_saved;
-        saved.t > 0 || saved.other_rotations > 0
+        saved.exceeds(NonClifford::default())
     }
 
     pub fn holder(&self, gate: GateIx) -> Holder {
@@ -400,8 +400,7 @@ impl Pool {
                 before: rewrite.before().clone(),
                 made: rewrite.made().clone(),
                 gain: rewrite.gain(gate_set),
-                rotations_saved: NonClifford::of(rewrite.before(), gate_set)
-                    - NonClifford::of(rewrite.after(), gate_set),
+                rotations_saved: rewrite.rotations_saved(gate_set),
             };
             self.bytes += effect.bytes();
             Arc::new(effect)
