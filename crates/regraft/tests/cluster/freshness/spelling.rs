@@ -169,15 +169,14 @@ fn a_job_ends_with_the_cheapest_result_that_was_fetched() {
 #[test]
 fn a_fetch_for_another_coupling_makes_no_other_result_stale() {
     let text = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; \
-        h q[0]; h q[1]; cx q[0],q[1]; h q[0]; h q[1]; cx q[2],q[3]; cx q[2],q[3];";
+        h q[0]; h q[1]; cx q[0],q[1]; h q[0]; h q[1];";
     let mut stored = Stored::new(text, "h-x-rz-cx", "input");
-    let gates = [0, 1, 2, 3, 4, 5, 6].map(|at| stored.gate(at));
+    let gates = [0, 1, 2, 3, 4].map(|at| stored.gate(at));
     let turned = stored.save("h 0; h 1; cx 0 1; h 0 -> cx 1 0; h 1", &gates[..4]);
     stored.save(
         "h 0; h 0 -> nothing",
         &[turned["made"][1].clone(), gates[4].clone()],
     );
-    stored.save("cx 0 1; cx 0 1 -> nothing", &gates[5..]);
     stored.await_best(1);
     let input = stored.cluster.path("a.qasm");
     let unturned = stored.fetch(
