@@ -66,15 +66,15 @@ impl Shape {
     }
 }
 
-fn build(entry: impl Fn(usize, usize) -> Complex64) -> Matrix {
+pub(crate) fn build(entry: impl Fn(usize, usize) -> Complex64) -> Matrix {
     std::array::from_fn(|row| std::array::from_fn(|column| entry(row, column)))
 }
 
-fn unit(row: usize, column: usize) -> Complex64 {
+pub(crate) fn unit(row: usize, column: usize) -> Complex64 {
     if row == column { L } else { O }
 }
 
-fn one_qubit(entries: [[Complex64; 2]; 2]) -> Matrix {
+pub(crate) fn one_qubit(entries: [[Complex64; 2]; 2]) -> Matrix {
     build(|row, column| {
         if row | column < 2 {
             entries[row][column]
@@ -89,15 +89,15 @@ fn h() -> Matrix {
     one_qubit([[entry, entry], [entry, -entry]])
 }
 
-fn x() -> Matrix {
+pub(crate) fn x() -> Matrix {
     one_qubit([[O, L], [L, O]])
 }
 
-fn y() -> Matrix {
+pub(crate) fn y() -> Matrix {
     one_qubit([[O, -I], [I, O]])
 }
 
-fn z() -> Matrix {
+pub(crate) fn z() -> Matrix {
     one_qubit([[L, O], [O, -L]])
 }
 
@@ -110,7 +110,7 @@ fn controlled(target: Matrix) -> Matrix {
     build(|row, column| target[row ^ 2][column ^ 2])
 }
 
-fn tensor(first: Matrix, second: Matrix) -> Matrix {
+pub(crate) fn tensor(first: Matrix, second: Matrix) -> Matrix {
     build(|row, column| first[row >> 1][column >> 1] * second[row & 1][column & 1])
 }
 

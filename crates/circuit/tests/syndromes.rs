@@ -174,28 +174,114 @@ fn another_result_must_have_the_held_gates_in_their_order() {
     }
 }
 
-/// With no reset and no second round, nothing tells it from any other Clifford circuit.
 #[test]
-#[should_panic(expected = "the cat state is free")]
-fn known_issue_a_cat_state_that_is_never_reset_is_not_held() {
-    let body = "h a; cx a,f; cx a,d[0]; cx f,d[1]; h a; h f; M a; M f;";
-    assert_eq!(held(body).len(), 3, "the cat state is free");
+fn a_cat_state_needs_no_reset() {
+    for (body, count) in [
+        ("h a; cx a,f; cx a,d[0]; cx f,d[1]; h a; h f; M a; M f;", 3),
+        (
+            "t d; h a; cx a,f; cz a,d[0]; cz f,d[1]; h a; h f; M a; M f; M d;",
+            3,
+        ),
+        // `d[2]` verifies it.
+        (
+            "h a; cx a,f; cx a,d[2]; cx f,d[2]; cx a,d[0]; cx f,d[1]; h a; h f; M a; M f; M d;",
+            5,
+        ),
+        // GHZ states and a rotated one, in which at most `a` measures a parity.
+        ("h a; cx a,f; cx a,d[0]; cx f,d[1]; M a; M f; M d;", 0),
+        (
+            "h a; cx a,f; cx a,d[0]; cx f,d[1]; h a; h f; h d; M a; M f; M d;",
+            2,
+        ),
+        (
+            "h a; cx a,f; t f; cx a,d[0]; cx f,d[1]; h a; h f; M a; M f;",
+            2,
+        ),
+    ] {
+        assert_eq!(held(body).len(), count, "{body}");
+    }
 }
 
 /// Each `cx` is two `iswap` there, which couple the ancilla by every axis.
 #[test]
-#[should_panic(expected = "the check is free")]
-fn known_issue_one_round_in_iswap_with_no_reset_is_not_held() {
+fn one_round_in_iswap_needs_no_reset() {
     let body = "gate iswap x0,x1 { s x0; s x1; h x0; cx x0,x1; cx x1,x0; h x1; }
         gate meet x0,x1 { iswap x0,x1; h x1; iswap x0,x1; }
         meet a,d[0]; meet a,d[1]; M a;";
-    assert_eq!(held(body).len(), 8, "the check is free");
+    assert_eq!(held(body).len(), 8);
+    let interleaved = "iswap a,d[0]; cx d[1],d[2]; h d[0]; iswap a,d[0]; t d[0];";
+    assert_eq!(held(&body.replace("meet a,d[0];", interleaved)).len(), 8);
+    assert_eq!(held(&body.replace("M a;", "rx(0.3) a; M a;")).len(), 0);
 }
 
 #[test]
-#[should_panic(expected = "the check is free")]
-fn known_issue_one_round_with_two_rzz_for_each_qubit_and_no_reset_is_not_held() {
+fn one_round_with_two_rzz_for_each_qubit_needs_no_reset() {
     let body = "gate meet x0,x1 { rzz(pi/2) x0,x1; h x1; rzz(pi/2) x0,x1; }
         h a; meet a,d[0]; meet a,d[1]; h a; M a;";
-    assert_eq!(held(body).len(), 8, "the check is free");
+    assert_eq!(held(body).len(), 8);
+}
+
+/// Each block is a swap, or a gate and a swap, with rotations that a compiler has split around it.
+#[test]
+fn a_rotation_inside_a_routers_swap_goes_with_its_own_qubit() {
+    let swap = "rx(0.3) a; swap a,d[2]; rx(-0.3) d[2]; ry(0.7) a;";
+    let merged = "rz(0.3) a; cx a,d[2]; cx d[2],a; cx a,d[2]; rz(-0.3) d[2];";
+    let with_a_gate = "rx(0.3) a; cx a,d[2]; cx d[2],a; rx(-0.3) d[2];";
+    for (block, count) in [(swap, 5), (merged, 5), (with_a_gate, 4)] {
+        let body = format!(
+            "ry(0.4) d; reset a; cx d[0],a; {block} cx d[1],d[2];
+            measure d[2] -> cd[2];"
+        );
+        assert_eq!(held(&body).len(), count, "{block}");
+    }
+}
+
+#[test]
+fn rotations_that_add_up_to_a_clifford_gate_are_free() {
+    let body = format!("reset a; h a; {} h a; M a;", "cu1(pi/4) a,d[0];".repeat(4));
+    assert_eq!(held(&body).len(), 0);
+}
+
+#[test]
+fn a_rotation_of_the_data_before_a_check_does_not_free_it() {
+    let check = "reset a; h a; cx a[0],d; cz a[0],d; h a; M a;";
+    for before in ["rx(0.3) d;", "ry(0.3) d;", "cx d[0],d[1]; rx(0.3) d[0];"] {
+        assert_eq!(held(&format!("{before} {check}")).len(), 6, "{before}");
+    }
+}
+
+#[test]
+fn a_subroutine_may_reset_prepare_or_measure_in_any_basis() {
+    let check = "cz q[0],q[2]; cz q[0],q[1]; cz q[0],q[3]; cz q[0],q[1];";
+    for (before, after) in [
+        ("h q;", "c[0] = mx(q[0]); c[1] = mx(q[1]);"),
+        (
+            "plus(q[0]); plus(q[1]);",
+            "h q; c[0] = measure q[0]; c[1] = measure q[1];",
+        ),
+        (
+            "h q;",
+            "h q; c[1] = measure q[1]; clear(q[1]); c[0] = measure q[0];",
+        ),
+    ] {
+        let text = format!(
+            "OPENQASM 3.0; include \"stdgates.inc\";
+            def mx(qubit r) -> bit {{ bit b; h r; measure r -> b; h r; return b; }}
+            def plus(qubit r) {{ h r; }}
+            def clear(qubit r) {{ reset r; }}
+            qubit[4] q; bit[2] c; {before} {check} {after}"
+        );
+        let program = read_qasm(text.as_bytes(), &GateSet::nam()).unwrap();
+        let held = Held::syndrome_extraction(&program, &GateSet::nam());
+        assert_eq!(held.len(), 4, "{before} {after}");
+    }
+}
+
+#[test]
+fn a_routed_code_is_held_whole() {
+    let round = "cx d[0],a; cx d[1],a; M a; reset a;";
+    let moves = "swap d[1],d[2]; swap d[2],f; swap d[0],d[1];";
+    assert_eq!(held(&format!("{round} {moves} {round}")).len(), 13);
+    let once = "cx d[0],a; swap a,d[2]; cx d[1],d[2]; swap d[2],f; M f;";
+    assert_eq!(held(once).len(), 8);
 }

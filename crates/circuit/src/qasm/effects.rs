@@ -17,6 +17,8 @@ pub struct Effect {
     pub measures: bool,
     /// Whether it has the word `reset`.
     pub resets: bool,
+    /// Whether it has a block or calls a subroutine, and so may treat each of its qubits in another way.
+    pub is_compound: bool,
 }
 
 /// The [`Effect`] of each statement of a frame.
@@ -26,16 +28,18 @@ pub struct Effects(Vec<Effect>);
 impl Effects {
     /// Those of `frame`.
     pub fn of(frame: &Frame) -> Self {
-        Self::by_words(frame, |it| it == "measure", |it| it == "reset")
+        Self::by_words(frame, |it| it == "measure", |it| it == "reset", |_| false)
     }
 
     /// The same, but a statement also has the effects of the subroutines that it names.
     pub(crate) fn with_subroutines(frame: &Frame) -> Self {
         let [measuring, resetting] = ["measure", "reset"].map(|it| names_for(frame, it));
+        let names = FxHashSet::from_iter(subroutines(frame).map(|it| it.0));
         Self::by_words(
             frame,
             |it| measuring.contains(it),
             |it| resetting.contains(it),
+            |it| names.contains(it),
         )
     }
 
@@ -43,11 +47,13 @@ impl Effects {
         frame: &Frame,
         measures: impl Fn(&str) -> bool,
         resets: impl Fn(&str) -> bool,
+        is_subroutine: impl Fn(&str) -> bool,
     ) -> Self {
         let effect = |(statement, text): (usize, &String)| Effect {
             statement,
             measures: words(text).any(&measures),
             resets: words(text).any(&resets),
+            is_compound: text.contains('{') || words(text).any(&is_subroutine),
         };
         let statements = frame.texts.statements.iter().enumerate();
         Self(statements.map(effect).collect())
@@ -74,16 +80,8 @@ impl Effects {
 /// `verb`, and the subroutines that lead to it.
 fn names_for<'a>(frame: &'a Frame, verb: &'a str) -> FxHashSet<&'a str> {
     let mut users = FxHashMap::<&str, Vec<&str>>::default();
-    for text in frame
-        .texts
-        .declarations
-        .iter()
-        .chain(&frame.texts.statements)
-    {
-        let mut rest = words(text).skip_while(|&word| word != "def").skip(1);
-        if let Some(name) = rest.next() {
-            rest.for_each(|word| users.entry(word).or_default().push(name));
-        }
+    for (name, body) in subroutines(frame) {
+        body.for_each(|word| users.entry(word).or_default().push(name));
     }
     let (mut names, mut due) = (FxHashSet::default(), vec![verb]);
     while let Some(name) = due.pop() {
@@ -91,4 +89,13 @@ fn names_for<'a>(frame: &'a Frame, verb: &'a str) -> FxHashSet<&'a str> {
         due.extend(users.remove(name).into_iter().flatten());
     }
     names
+}
+
+/// The name of each subroutine, and the words after it.
+fn subroutines(frame: &Frame) -> impl Iterator<Item = (&str, impl Iterator<Item = &str>)> {
+    let texts = &frame.texts;
+    (texts.declarations.iter().chain(&texts.statements)).filter_map(|text| {
+        let mut rest = words(text).skip_while(|&word| word != "def").skip(1);
+        Some((rest.next()?, rest))
+    })
 }
