@@ -158,7 +158,9 @@ impl Account {
                 tally.saved.1 = (tally.saved.1 - start).max(0);
             }
             let behind = (counted.best_gain - gain.max(start)).max(0);
-            report.gain += Tally::gain(&counted.tallies, (gain - start).max(0), behind);
+            report.gain += Tally::gain(&counted.tallies, gain.max(start), behind);
+            // Stewards count the carried diffs among the saved ones.
+            report.gain.saved -= start;
             report.stages.add(&effort.stages);
             if !effort.workers.is_empty() {
                 *report.search_seconds.get_or_insert(0.0) += effort.search_seconds;

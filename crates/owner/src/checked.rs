@@ -97,6 +97,12 @@ impl CheckedCircuit {
         (self.input_pairs).get_or_init(|| Coupling::of_circuit(&self.original().given().circuit()))
     }
 
+    /// How many of these `pairs` share no gate in the input as it was given.
+    fn count_new(&self, pairs: &[(u32, u32)]) -> u64 {
+        let is_new = |&&(a, b): &&(u32, u32)| !self.input_pairs().allows(a, b);
+        pairs.iter().filter(is_new).count() as u64
+    }
+
     /// Goes over the input for what its result will need. The search need not wait for that.
     pub fn prepare(&self) {
         self.proof_writer.begin();
@@ -221,7 +227,6 @@ impl CheckedCircuit {
     fn stage_circuit(&self, circuit: Circuit) -> anyhow::Result<(Staged, Counts, u64)> {
         let (input, mut file) = (self.original(), Staged::new(self.target.circuit_path()));
         let gates = input.checker.library().gate_set();
-        let is_new = |&(a, b): &(u32, u32)| !self.input_pairs().allows(a, b);
         let size = circuit.gates.len();
         let (written, (after, pairs)) = join(
             size,
@@ -239,7 +244,7 @@ impl CheckedCircuit {
         if let Some(&(a, b)) = pairs.iter().find(is_off) {
             anyhow::bail!(ProofError::Coupling(a, b));
         }
-        written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
+        written.map(|()| (file, after, self.count_new(&pairs)))
     }
 
     /// `proof` is asked for once the followers stand still, so that it holds all their rewrites.
@@ -282,7 +287,14 @@ impl CheckedCircuit {
         let (circuit, proof) = join(self.size(), write, || file.append(end));
         let (circuit, after, new_qubit_pairs) = match circuit? {
             Ok(staged) => staged,
-            Err(objection) => return stage_baseline(&*self.target, objection),
+            Err(objection) => {
+                let mut pair = stage_baseline(&*self.target, objection)?;
+                if pair.figures.layout.is_some() {
+                    let placed = Coupling::of_circuit(&self.original().circuit());
+                    pair.figures.new_qubit_pairs = self.count_new(&placed.pairs());
+                }
+                return Ok(pair);
+            }
         };
         let proof = proof?;
         let length = file.part().map(std::fs::metadata).transpose()?;
