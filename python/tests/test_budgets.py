@@ -1,0 +1,88 @@
+"""A run keeps to its memory and its time, and what does not fit fails alone."""
+
+import json
+import random
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from command_line import known_issue, promise, reported, run, write, write_circuit
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs prlimit")
+
+FREE = "--coupling grid.map --layout free"
+CLUSTER = "--cluster cluster/cluster.toml"
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    yield
+    if Path("cluster").exists():
+        run("cluster down --dir cluster")
+
+
+def random_pairs(qubits, count, seed=0):
+    dice = random.Random(seed)
+    return [dice.sample(range(qubits), 2) for _ in range(count)]
+
+
+def write_grid_map():
+    pairs = [(at, at + 1) for at in range(1024) if at % 32 < 31]
+    pairs += [(at, at + 32) for at in range(1024 - 32)]
+    write("grid.map", [f"{a} {b}\n{b} {a}" for a, b in pairs])
+
+
+def sound_results(out):
+    return {it["name"] for it in reported(out) if not it["fault"]}
+
+
+def run_in_memory(line, mib):
+    """Returns its complaint, which can only be about memory."""
+    done = run(line, mib=mib, check=False)
+    assert done.returncode == 0 or "memory" in done.stderr, done.stderr
+    return done.stderr
+
+
+@known_issue
+def test_known_issue_the_proof_of_dense_qaoa_takes_the_memory_of_its_batch():
+    dice = random.Random(0)
+    layer = [f"rzz({dice.random()}) q[{a}],q[{b}];" for a in range(600) for b in range(a)]
+    write_circuit("in/large.qasm", 600, layer)
+    write_circuit("in/small.qasm", 2, ["cx q[0],q[1];"] * 3)
+    said = run_in_memory("optimize in --out out --time 2m --threads 1", 1024)
+    promise(len(reported("out")) == 2, said)
+
+
+@known_issue
+def test_known_issue_routing_one_circuit_takes_the_memory_of_its_batch():
+    gates = [f"cx q[{a}],q[{b}];" for a, b in random_pairs(1000, 150_000)]
+    write_circuit("in/large.qasm", 1000, gates)
+    write_circuit("in/small.qasm", 2, ["cx q[0],q[1];"] * 3)
+    write_grid_map()
+    said = run_in_memory(f"optimize in --out out --time 2m --threads 1 {FREE}", 700)
+    promise("out of memory" not in said and "small.qasm" in sound_results("out"), said)
+
+
+@known_issue
+def test_known_issue_fetch_does_not_count_the_memory_of_barriers():
+    for seed in range(16):
+        write_circuit(f"in/{seed}.qasm", 127, ["cx q[0],q[1];", *["barrier q;"] * 2000])
+    run("cluster up --nodes 1 --threads 1 --dir cluster")
+    job = json.loads(run(f"optimize in --out out --time 2m --json {CLUSTER}").stdout)["job"]
+    said = run_in_memory(f"fetch {job} --out fetched {CLUSTER}", 600)
+    promise(len(sound_results("fetched")) == 16, said)
+
+
+@known_issue
+def test_known_issue_placing_many_circuits_overruns_the_time():
+    for seed in range(4000):
+        gates = [f"cx q[{a}],q[{b}]; h q[{a}];" for a, b in random_pairs(6, 30, seed)]
+        write_circuit(f"in/{seed}.qasm", 6, gates)
+    write_grid_map()
+    start = time.monotonic()
+    done = run(f"optimize in --out out --time 3s --threads 2 {FREE}", check=False)
+    seconds = time.monotonic() - start
+    assert done.returncode in (0, 1), done.stderr
+    promise(seconds < 4 and len(reported("out")) == 4000, seconds)

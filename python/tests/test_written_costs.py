@@ -1,0 +1,125 @@
+"""A result is no worse than its input as that was written, and the report describes the files."""
+
+import json
+import re
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+from command_line import known_issue, promise, reported, run, write, write_circuit, write_line_map
+from pytket import Circuit
+from pytket.qasm import circuit_to_qasm_str
+
+FREE = "--coupling line.map --layout free"
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def optimize(options=""):
+    run(f"optimize a.qasm --out out --force --tries 50k {options}")
+    [circuit] = reported("out")
+    return circuit
+
+
+def two_qubit_calls(name):
+    return len(re.findall(r"q\[\d+\], ?q\[\d+\];", Path(name).read_text()))
+
+
+def promise_no_more_calls(before):
+    after = two_qubit_calls("out/a.qasm")
+    assert two_qubit_calls("a.qasm") == before and after
+    promise(after <= before, f"{before} two-qubit gates became {after}")
+
+
+@pytest.mark.parametrize(
+    ("gate", "angles"),
+    [
+        ("ISWAPMax", 0),
+        ("PhasedISWAP", 2),
+        ("ESWAP", 1),
+        ("TK2", 3),
+        ("YYPhase", 1),
+        ("Sycamore", 0),
+    ],
+)
+def test_pytkets_native_gates_count_as_one_each(gate, angles):
+    circuit = Circuit(10)
+    for at in range(9):
+        getattr(circuit.Rx(0.3, at), gate)(*[0.3, 0.2, 0.1][:angles], at, at + 1)
+    write("a.qasm", [circuit_to_qasm_str(circuit)])
+    optimize()
+    promise_no_more_calls(9)
+
+
+@known_issue
+def test_known_issue_an_unchanged_result_is_lowered_if_a_gate_from_u_is_inverted():
+    gates = ["gate h a { U(pi/2,0,pi) a; }", "gate rzz(t) a,b { cx a,b; rz(t) b; cx a,b; }"]
+    chain = [f"rzz(0.{at}1) q[{at}],q[{at + 1}];" for at in range(6)]
+    write("a.qasm", ["OPENQASM 3.0;", *gates, "qubit[7] q;", "h q[0];", *chain, "inv @ h q[0];"])
+    optimize()
+    promise_no_more_calls(6)
+
+
+@known_issue
+def test_known_issue_a_free_layout_doubles_rzz_that_need_no_swap():
+    chain = [f"rzz(0.{a + 1}) q[{a}],q[{b}];" for a, b in pairwise([0, 2, 4, 6, 1, 3, 5, 7])]
+    write_circuit("a.qasm", 8, [*chain, "rx(0.3) q;"] * 3)
+    write_line_map("line.map", 8)
+    optimize(FREE)
+    promise_no_more_calls(21)
+
+
+@known_issue
+def test_known_issue_the_t_count_rises_if_a_library_defines_h_with_t():
+    def h(wire):
+        return f"t {wire}; t {wire}; sx {wire}; t {wire}; t {wire}"
+
+    gates = ["gate cz cost 1", "gate sx cost 0", "gate t cost 0", "gate rz cost 0"]
+    definitions = [f"h = {h(0)}", "x = sx 0; sx 0", f"cx = {h(1)}; cz 0 1; {h(1)}"]
+    rule = "cz 0 1; cz 0 1 -> nothing"
+    write("own.base", ["regraft-rules 1", *gates, *(f"define {it}" for it in definitions), rule])
+    run("rules complete own.base --out own.rules")
+    step = "sx q[1]; rz(0.3) q[1]; cz q[1],q[2]; sx q[2]; rz(0.4) q[2];"
+    write_circuit("a.qasm", 3, ["cz q[0],q[1];"] * 2 + [step] * 3)
+    after = optimize("--rules own.rules --coupling all")["after"]
+    promise(after["t"] == 0 and "\nt " not in Path("out/a.qasm").read_text(), after)
+
+
+@known_issue
+def test_known_issue_a_routed_circuit_is_moved_for_no_gain():
+    gates = ["h q[4];", "cx q[4],q[5];", *["cx q[5],q[6];"] * 2, "rz(0.3) q[5];", "cx q[5],q[6];"]
+    write_circuit("a.qasm", 10, gates)
+    write_line_map("line.map", 10)
+    kept, free = optimize("--coupling line.map"), optimize(FREE)
+    stays = not free["layout"] or free["layout"]["initial"][4:7] == [4, 5, 6]
+    promise(stays or free["after"]["two_qubit"] < kept["after"]["two_qubit"], free["layout"])
+
+
+def test_a_placed_input_is_reported_with_its_new_pairs():
+    gates = ["ecr q[0],q[4];", "rz(0.3) q[4];", "ecr q[4],q[2];", "ecr q[2],q[3];"]
+    write_circuit("a.qasm", 5, ["gate ecr a,b { s a; sx b; cx a,b; x a; }", *gates])
+    write_line_map("line.map", 5)
+    said = optimize(FREE)["new_qubit_pairs"]
+    verdict = json.loads(run(f"verify a.qasm out/a.qasm out/a.proof --json {FREE}").stdout)
+    assert verdict["new_qubit_pairs"]
+    promise(said == verdict["new_qubit_pairs"], said)
+
+
+@known_issue
+def test_known_issue_an_unchanged_result_is_reported_in_lowered_gates():
+    write_circuit("a.qasm", 7, [f"rzz(0.{at}1) q[{at}],q[{at + 1}];" for at in range(6)])
+    circuit = optimize()
+    assert circuit["unchanged"] and two_qubit_calls("out/a.qasm") == 6
+    promise(circuit["after"]["two_qubit"] == 6, circuit["after"])
+
+
+def test_carried_gain_is_neither_saved_nor_redone():
+    write_circuit("a.qasm", 2, ["cx q[0],q[1];"] * 200)
+    optimize()
+    run("optimize a.qasm --out again --from out --time 1m --threads 1")
+    [circuit] = reported("again")
+    assert circuit["carried"] == 200
+    promise(not any(circuit["gain"].values()), circuit["gain"])
