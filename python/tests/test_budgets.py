@@ -4,6 +4,7 @@ import json
 import random
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -16,29 +17,29 @@ CLUSTER = "--cluster cluster/cluster.toml"
 
 
 @pytest.fixture(autouse=True)
-def folder(tmp_path, monkeypatch):
+def folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     monkeypatch.chdir(tmp_path)
     yield
     if Path("cluster").exists():
         run("cluster down --dir cluster")
 
 
-def random_pairs(qubits, count, seed=0):
+def random_pairs(qubits: int, count: int, seed: int = 0) -> list[list[int]]:
     dice = random.Random(seed)
     return [dice.sample(range(qubits), 2) for _ in range(count)]
 
 
-def write_grid_map():
+def write_grid_map() -> None:
     pairs = [(at, at + 1) for at in range(1024) if at % 32 < 31]
     pairs += [(at, at + 32) for at in range(1024 - 32)]
     write("grid.map", [f"{a} {b}\n{b} {a}" for a, b in pairs])
 
 
-def sound_results(out):
+def sound_results(out: str) -> set[str]:
     return {it["name"] for it in reported(out) if not it["fault"]}
 
 
-def run_in_memory(line, mib):
+def run_in_memory(line: str, mib: int) -> str:
     """Returns its complaint, which can only be about memory."""
     done = run(line, mib=mib, check=False)
     assert done.returncode == 0 or "memory" in done.stderr, done.stderr
@@ -46,7 +47,7 @@ def run_in_memory(line, mib):
 
 
 @known_issue
-def test_known_issue_the_proof_of_dense_qaoa_takes_the_memory_of_its_batch():
+def test_known_issue_the_proof_of_dense_qaoa_takes_the_memory_of_its_batch() -> None:
     dice = random.Random(0)
     layer = [f"rzz({dice.random()}) q[{a}],q[{b}];" for a in range(600) for b in range(a)]
     write_circuit("in/large.qasm", 600, layer)
@@ -56,7 +57,7 @@ def test_known_issue_the_proof_of_dense_qaoa_takes_the_memory_of_its_batch():
 
 
 @known_issue
-def test_known_issue_routing_one_circuit_takes_the_memory_of_its_batch():
+def test_known_issue_routing_one_circuit_takes_the_memory_of_its_batch() -> None:
     gates = [f"cx q[{a}],q[{b}];" for a, b in random_pairs(1000, 150_000)]
     write_circuit("in/large.qasm", 1000, gates)
     write_circuit("in/small.qasm", 2, ["cx q[0],q[1];"] * 3)
@@ -66,7 +67,7 @@ def test_known_issue_routing_one_circuit_takes_the_memory_of_its_batch():
 
 
 @known_issue
-def test_known_issue_fetch_does_not_count_the_memory_of_barriers():
+def test_known_issue_fetch_does_not_count_the_memory_of_barriers() -> None:
     for seed in range(16):
         write_circuit(f"in/{seed}.qasm", 127, ["cx q[0],q[1];", *["barrier q;"] * 2000])
     run("cluster up --nodes 1 --threads 1 --dir cluster")
@@ -76,7 +77,7 @@ def test_known_issue_fetch_does_not_count_the_memory_of_barriers():
 
 
 @known_issue
-def test_known_issue_placing_many_circuits_overruns_the_time():
+def test_known_issue_placing_many_circuits_overruns_the_time() -> None:
     for seed in range(4000):
         gates = [f"cx q[{a}],q[{b}]; h q[{a}];" for a, b in random_pairs(6, 30, seed)]
         write_circuit(f"in/{seed}.qasm", 6, gates)

@@ -4,33 +4,35 @@ import json
 import re
 from itertools import pairwise
 from pathlib import Path
+from typing import Any
 
 import pytest
 from command_line import known_issue, promise, reported, run, write, write_circuit, write_line_map
 from pytket import Circuit
-from pytket.qasm import circuit_to_qasm_str
+from pytket.qasm.qasm import circuit_to_qasm_str
 
 FREE = "--coupling line.map --layout free"
 
 
 @pytest.fixture(autouse=True)
-def folder(tmp_path, monkeypatch):
+def folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
 
 
-def optimize(options=""):
+def optimize(options: str = "") -> dict[str, Any]:
     run(f"optimize a.qasm --out out --force --tries 50k {options}")
     [circuit] = reported("out")
     return circuit
 
 
-def two_qubit_calls(name):
+def two_qubit_calls(name: str) -> int:
     return len(re.findall(r"q\[\d+\], ?q\[\d+\];", Path(name).read_text()))
 
 
-def promise_no_more_calls(before):
+def promise_no_more_calls(before: int) -> None:
     after = two_qubit_calls("out/a.qasm")
-    assert two_qubit_calls("a.qasm") == before and after
+    assert two_qubit_calls("a.qasm") == before
+    assert after
     promise(after <= before, f"{before} two-qubit gates became {after}")
 
 
@@ -42,10 +44,9 @@ def promise_no_more_calls(before):
         ("ESWAP", 1),
         ("TK2", 3),
         ("YYPhase", 1),
-        ("Sycamore", 0),
     ],
 )
-def test_pytkets_native_gates_count_as_one_each(gate, angles):
+def test_pytkets_native_gates_count_as_one_each(gate: str, angles: int) -> None:
     circuit = Circuit(10)
     for at in range(9):
         getattr(circuit.Rx(0.3, at), gate)(*[0.3, 0.2, 0.1][:angles], at, at + 1)
@@ -55,7 +56,7 @@ def test_pytkets_native_gates_count_as_one_each(gate, angles):
 
 
 @known_issue
-def test_known_issue_an_unchanged_result_is_lowered_if_a_gate_from_u_is_inverted():
+def test_known_issue_an_unchanged_result_is_lowered_if_a_gate_from_u_is_inverted() -> None:
     gates = ["gate h a { U(pi/2,0,pi) a; }", "gate rzz(t) a,b { cx a,b; rz(t) b; cx a,b; }"]
     chain = [f"rzz(0.{at}1) q[{at}],q[{at + 1}];" for at in range(6)]
     write("a.qasm", ["OPENQASM 3.0;", *gates, "qubit[7] q;", "h q[0];", *chain, "inv @ h q[0];"])
@@ -64,7 +65,7 @@ def test_known_issue_an_unchanged_result_is_lowered_if_a_gate_from_u_is_inverted
 
 
 @known_issue
-def test_known_issue_a_free_layout_doubles_rzz_that_need_no_swap():
+def test_known_issue_a_free_layout_doubles_rzz_that_need_no_swap() -> None:
     chain = [f"rzz(0.{a + 1}) q[{a}],q[{b}];" for a, b in pairwise([0, 2, 4, 6, 1, 3, 5, 7])]
     write_circuit("a.qasm", 8, [*chain, "rx(0.3) q;"] * 3)
     write_line_map("line.map", 8)
@@ -73,8 +74,8 @@ def test_known_issue_a_free_layout_doubles_rzz_that_need_no_swap():
 
 
 @known_issue
-def test_known_issue_the_t_count_rises_if_a_library_defines_h_with_t():
-    def h(wire):
+def test_known_issue_the_t_count_rises_if_a_library_defines_h_with_t() -> None:
+    def h(wire: int) -> str:
         return f"t {wire}; t {wire}; sx {wire}; t {wire}; t {wire}"
 
     gates = ["gate cz cost 1", "gate sx cost 0", "gate t cost 0", "gate rz cost 0"]
@@ -89,7 +90,7 @@ def test_known_issue_the_t_count_rises_if_a_library_defines_h_with_t():
 
 
 @known_issue
-def test_known_issue_a_routed_circuit_is_moved_for_no_gain():
+def test_known_issue_a_routed_circuit_is_moved_for_no_gain() -> None:
     gates = ["h q[4];", "cx q[4],q[5];", *["cx q[5],q[6];"] * 2, "rz(0.3) q[5];", "cx q[5],q[6];"]
     write_circuit("a.qasm", 10, gates)
     write_line_map("line.map", 10)
@@ -98,7 +99,7 @@ def test_known_issue_a_routed_circuit_is_moved_for_no_gain():
     promise(stays or free["after"]["two_qubit"] < kept["after"]["two_qubit"], free["layout"])
 
 
-def test_a_placed_input_is_reported_with_its_new_pairs():
+def test_a_placed_input_is_reported_with_its_new_pairs() -> None:
     gates = ["ecr q[0],q[4];", "rz(0.3) q[4];", "ecr q[4],q[2];", "ecr q[2],q[3];"]
     write_circuit("a.qasm", 5, ["gate ecr a,b { s a; sx b; cx a,b; x a; }", *gates])
     write_line_map("line.map", 5)
@@ -109,14 +110,15 @@ def test_a_placed_input_is_reported_with_its_new_pairs():
 
 
 @known_issue
-def test_known_issue_an_unchanged_result_is_reported_in_lowered_gates():
+def test_known_issue_an_unchanged_result_is_reported_in_lowered_gates() -> None:
     write_circuit("a.qasm", 7, [f"rzz(0.{at}1) q[{at}],q[{at + 1}];" for at in range(6)])
     circuit = optimize()
-    assert circuit["unchanged"] and two_qubit_calls("out/a.qasm") == 6
+    assert circuit["unchanged"]
+    assert two_qubit_calls("out/a.qasm") == 6
     promise(circuit["after"]["two_qubit"] == 6, circuit["after"])
 
 
-def test_carried_gain_is_neither_saved_nor_redone():
+def test_carried_gain_is_neither_saved_nor_redone() -> None:
     write_circuit("a.qasm", 2, ["cx q[0],q[1];"] * 200)
     optimize()
     run("optimize a.qasm --out again --from out --time 1m --threads 1")

@@ -10,7 +10,7 @@ use crate::GateSet;
 /// Gates that lower to several `cx`, and that some device runs as one. `swap` and the controlled
 /// rotations are not among them: algorithms are written in those, to be lowered.
 const NATIVE_ENTANGLERS: &str = "rzz rxx ryy rzx xx yy zz ms xy iswap pswap xx_plus_yy xx_minus_yy \
-    fsim zzmax rxxyyzz iswapmax phasediswap eswap tk yyphase sycamore";
+    fsim zzmax rxxyyzz iswapmax phasediswap eswap tk yyphase";
 /// The one-qubit gates that devices run, or that compilers leave beside their two-qubit gate.
 const DEVICE_ROTATIONS: &str = "rz sx x sxdg rx ry r p phase u1 u2 u3 u U";
 /// What is lowered to no gate.
