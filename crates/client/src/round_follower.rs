@@ -1,6 +1,7 @@
 //! Follows one circuit through its rounds, and moves it on when its groups are out of reach.
 
 mod conclusion;
+mod roll_call;
 pub(crate) mod spare;
 
 use std::collections::{HashMap, HashSet};
@@ -15,15 +16,18 @@ use regraft_diff::Rank;
 use regraft_job::{Round, RoundId};
 use regraft_node::{Error, GroupSpec};
 use regraft_owner::blocking::in_background;
-use regraft_owner::regions::{Base, Course, Ender, Freshness, Outcome, Recut, Site, coordinate};
+use regraft_owner::regions::{
+    Base, Course, Ender, Freshness, Outcome, ROLL_CALL_GAP, Recut, Site, coordinate,
+};
 use regraft_owner::{Line, Region};
 use regraft_store::GroupId;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use self::conclusion::close_left_groups;
-use self::spare::Spares;
+use self::roll_call::keep_spares;
+use self::spare::{LeftGroups, Spares};
 use crate::counters::counters;
 use crate::early_finish::Dismissal;
 use crate::timetable::Timetable;
@@ -211,6 +215,14 @@ impl RoundFollower<'_> {
         if self.site.local.is_some() {
             ending.freshness = Freshness::UNSHARED;
         }
+        let left = LeftGroups::new(self.site.clone(), self.following.subject.clone(), home.id);
+        let (mut sparing, has_ended) = (JoinSet::new(), Arc::new(Notify::new()));
+        if self.site.local.is_none() {
+            sparing.spawn(keep_spares(
+                left.clone(),
+                self.last_moments(has_ended.clone()),
+            ));
+        }
         let (mut turning, mut has_lost_a_group) = (Duration::ZERO, false);
         loop {
             if helpers.is_empty() && self.site.feed.course(home.id).rounds.current().is_some() {
@@ -247,13 +259,14 @@ impl RoundFollower<'_> {
                     let lost = (line.regions.iter()).filter(|it| it.missed_calls.load(Relaxed) > 0);
                     let lost = Vec::from_iter(lost.map(|region| region.spec().id));
                     tokio::select! {
-                        () = self.leave((&line, &home), &lost, &mut spares) => {}
+                        () = self.leave((&line, &left), &lost, &mut spares) => {}
                         () = timetable.cutoff_of(&ticket) => {}
                         () = standing.interruption() => {}
                     }
                 }
                 Turn::End | Turn::Interrupted => {
                     drop(helpers);
+                    has_ended.notify_one();
                     let is_last = line.round.as_ref().is_none_or(|(_, it)| it.is_last());
                     ending.exhausted = is_last && tracks.iter().all(|track| track.exhausted);
                     if self.site.local.is_none() {
@@ -269,23 +282,34 @@ impl RoundFollower<'_> {
     /// on while the other regions are followed.
     async fn leave(
         &mut self,
-        (line, home): (&Line, &GroupSpec),
+        (line, left): (&Line, &LeftGroups),
         lost: &[GroupId],
         spares: &mut Spares,
     ) {
-        let subject = &self.following.subject;
         for region in (line.regions.iter()).filter(|it| lost.contains(&it.spec().id)) {
-            let frame = (region.spec().id == home.id).then(|| subject.encoded_frame());
-            spares.begin(
-                &self.site,
-                region,
-                (&subject.name, frame.unwrap_or_default()),
-            );
+            spares.begin((&self.site, &left.subject), left.home, region);
         }
-        spares.begin_left((&self.site, subject), home.id, line.round_id());
+        spares.begin_left(left, line.round_id());
         let until = self.search_end.min(Instant::now() + MOVING);
         if let Ok(true) = timeout_at(until.into(), spares.are_saved(lost)).await {
             let _tried_again = timeout(MOVING, self.move_on(line, lost)).await;
+        }
+    }
+
+    /// Waits until the search is about to end, or `has_ended`.
+    fn last_moments(&self, has_ended: Arc<Notify>) -> impl Future<Output = ()> + use<> {
+        let (standing, ticket) = (
+            self.following.standing.clone(),
+            self.following.ticket.clone(),
+        );
+        let search = self.search_end.saturating_duration_since(Instant::now());
+        async move {
+            tokio::select! {
+                () = sleep(search.saturating_sub(ROLL_CALL_GAP)) => {}
+                () = has_ended.notified() => {}
+                () = standing.interruption() => {}
+                _ = ticket.dismissal.wait() => {}
+            }
         }
     }
 

@@ -31,7 +31,7 @@ use crate::subject::Subject;
 const PAUSE_PER_CIRCUIT: Duration = Duration::from_millis(1);
 
 /// A group is lost once so many roll calls in a row have missed most of its replicas.
-const ROLL_CALLS: u32 = 4;
+pub(crate) const ROLL_CALLS: u32 = 4;
 
 /// How often a steward is asked who its workers are.
 const HOLDERS_GAP: Duration = Duration::from_secs(1);

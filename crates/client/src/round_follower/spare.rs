@@ -7,9 +7,11 @@ use anyhow::Context;
 use regraft_circuit::Circuit;
 use regraft_diff::{Placed, Rank, Selection};
 use regraft_job::RoundId;
+use regraft_node::GroupSpec;
 use regraft_owner::Region;
 use regraft_owner::regions::{NewSpare, Site, warn_of_no_spare};
 use regraft_store::{Batch, GroupId, Record};
+use tokio::sync::Mutex;
 use tokio::task::{JoinSet, block_in_place};
 
 use crate::subject::Subject;
@@ -26,31 +28,66 @@ pub(super) struct Spares {
     left: (Option<RoundId>, JoinSet<()>),
 }
 
-impl Spares {
-    /// Copies the groups out of reach that `subject` has left before `round`, unless that is under way.
-    pub fn begin_left(
-        &mut self,
-        (site, subject): (&Site, &Arc<Subject>),
-        home: GroupId,
-        round: Option<RoundId>,
-    ) {
-        if self.left.0 != round || self.left.1.is_empty() {
-            let (site, subject) = (site.clone(), subject.clone());
-            self.left = (round, JoinSet::new());
-            self.left.1.spawn(async move {
-                for (group, pick) in site.spare_left_groups(home).await {
-                    if let Err(cause) = copy_kept(&site, &subject, home, (group.id, pick)).await {
-                        tracing::debug!("cannot copy {}: {cause:#}", subject.name);
-                        warn_of_no_spare(&subject.name, &group);
-                    }
-                }
-            });
+/// The groups that one circuit has left.
+#[derive(Clone)]
+pub(super) struct LeftGroups {
+    pub site: Site,
+    pub subject: Arc<Subject>,
+    /// The circuit's own group.
+    pub home: GroupId,
+    /// Those that nobody could copy. It is locked while spares are saved, so that no group gets two.
+    unsaved: Arc<Mutex<HashSet<GroupId>>>,
+}
+
+impl LeftGroups {
+    pub fn new(site: Site, subject: Arc<Subject>, home: GroupId) -> Self {
+        Self {
+            site,
+            subject,
+            home,
+            unsaved: Arc::default(),
         }
     }
 
-    /// Copies `region`, whose root has this `frame`, as far as it has been checked by now, unless that
-    /// has been begun.
-    pub fn begin(&mut self, site: &Site, region: &Arc<Region>, (name, frame): (&str, Vec<u8>)) {
+    pub fn groups(&self) -> Vec<GroupSpec> {
+        let left = self.site.feed.course(self.home).rounds.left_groups();
+        left.into_iter().map(|(group, _)| group).collect()
+    }
+
+    /// Saves a spare of each that is out of reach, and has none within reach.
+    pub async fn save(&self) {
+        let (site, subject, mut unsaved) = (&self.site, &self.subject, self.unsaved.lock().await);
+        for (group, pick) in site.spare_left_groups(self.home).await {
+            if let Err(cause) = copy_kept(site, subject, self.home, (group.id, pick)).await {
+                tracing::debug!("cannot copy {}: {cause:#}", subject.name);
+                if unsaved.insert(group.id) {
+                    warn_of_no_spare(&subject.name, &group);
+                }
+            }
+        }
+    }
+}
+
+impl Spares {
+    /// Copies the groups out of reach that were `left` before `round`, unless that is under way.
+    pub fn begin_left(&mut self, left: &LeftGroups, round: Option<RoundId>) {
+        if self.left.0 != round || self.left.1.is_empty() {
+            let left = left.clone();
+            self.left = (round, JoinSet::new());
+            self.left.1.spawn(async move { left.save().await });
+        }
+    }
+
+    /// Copies `region` as far as it has been checked by now, unless that has been begun. The circuit's
+    /// own group is `home`.
+    pub fn begin(
+        &mut self,
+        (site, subject): (&Site, &Subject),
+        home: GroupId,
+        region: &Arc<Region>,
+    ) {
+        let frame = (region.spec().id == home).then(|| subject.encoded_frame());
+        let (name, frame) = (&subject.name, frame.unwrap_or_default());
         let (group, follower) = (region.spec().id, region.follower.read());
         if (self.lost.get(&group)).is_none_or(|(best, _)| *best != follower.best()) {
             let (site, region, mut task) = (site.clone(), region.clone(), JoinSet::new());

@@ -15,7 +15,7 @@ use regraft_diff::Rank;
 use regraft_job::announcement::Announcement;
 use regraft_job::{Round, Rounds, is_region};
 use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, HeldGroup, Listing};
-use regraft_store::GroupId;
+use regraft_store::{GroupId, better};
 
 use super::home::may_be_packed_home;
 use super::sources::{Holding, Losses};
@@ -236,7 +236,7 @@ impl Lineage {
         is_whole.await.is_none()
     }
 
-    /// Reads every group. The result is never worse than the selections that have been `seen`.
+    /// Reads every group, and the spares of those that give no fresh answer. The result is never worse than the selections that have been `seen`.
     /// Extraction is waited for with so much `patience`.
     pub async fn best(
         &self,
@@ -247,12 +247,21 @@ impl Lineage {
         let groups = self.rounds.groups(&self.home);
         let read = |spec: &&GroupSpec| {
             let (spec, seen) = (GroupSpec::clone(spec), seen.get(&spec.id).copied());
-            async move { read_weighed_best(client, &spec, (seen, patience)).await }
+            async move {
+                let read = read_weighed_best(client, &spec, (seen, patience)).await;
+                let spared = match read {
+                    Ok(it) if !it.best.stale && it.root == Root::Presumed => None,
+                    _ => (self.sources.best_of_spares(client, spec.id, patience)).await,
+                };
+                (read, spared)
+            }
         };
         let reads = join_all(Vec::from_iter(groups.iter().map(read))).await;
         let mut shown = HashMap::new();
-        for (spec, read) in groups.iter().zip(&reads) {
-            seen.extend(read.iter().filter_map(|it| Some((spec.id, it.best.rank?))));
+        for (spec, (read, spared)) in groups.iter().zip(&reads) {
+            let ranks = read.iter().map(|it| it.best.rank).chain(*spared);
+            let best = ranks.fold(seen.get(&spec.id).copied(), better);
+            seen.extend(best.map(|best| (spec.id, best)));
             shown.extend(read.iter().map(|&it| (spec.id, it)));
         }
         // The answer is stale without a group's word.
@@ -277,7 +286,9 @@ impl Lineage {
         let best = CircuitBest::new((self.home.id, rounds), seen, Freshness::default());
         let is_worse = |reached| best.cost.is_none_or(|cost| cost > reached);
         let has_gone_back = is_known && self.reached.is_some_and(is_worse);
-        let errors: Option<Vec<Error>> = reads.into_iter().map(Result::err).collect();
+        let silence =
+            |(read, spared): (Result<_, _>, Option<_>)| read.err().filter(|_| spared.is_none());
+        let errors: Option<Vec<Error>> = reads.into_iter().map(silence).collect();
         CircuitBest {
             silence: errors.and_then(|mut errors| errors.pop()),
             has_gone_back,

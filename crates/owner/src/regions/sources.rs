@@ -17,7 +17,7 @@ use regraft_store::{Best, Follow, GroupId, Refusal, Request, better, quorum};
 use tokio::time::{sleep, timeout};
 
 use super::fetch_root;
-use super::weighing::{Root, Shown, ask_for_root, is_settled};
+use super::weighing::{Root, Shown, ask_for_root, is_settled, read_weighed_best};
 
 /// Spares are asked so much later than their group, so that they can mostly stay asleep.
 const HEAD_START: Duration = Duration::from_millis(200);
@@ -159,6 +159,23 @@ impl Sources {
             group
         };
         (timeout(client.patience(), search).await.unwrap_or(group)).clone()
+    }
+
+    /// The best that any spare of `group` shows, if one answers and holds its root. Extraction is waited
+    /// for with so much `patience`.
+    pub(super) async fn best_of_spares(
+        &self,
+        client: &Client,
+        group: GroupId,
+        patience: Duration,
+    ) -> Option<Option<Rank>> {
+        let mut reads = Vec::new();
+        for spare in self.spares_of(group) {
+            reads.push(read_weighed_best(client, &spare.spec, (None, patience)));
+        }
+        let shown = join_all(reads).await.into_iter().flatten();
+        let rooted = shown.filter(|it| it.root == Root::Presumed);
+        rooted.map(|it| it.best.rank).reduce(better)
     }
 
     /// Whether the way `from` one selection of `group` `to` a better one may not be had, because whoever

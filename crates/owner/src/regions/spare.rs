@@ -74,8 +74,8 @@ impl Site {
             && Holding::of(&client, group, pick).await == Holding::Held
     }
 
-    /// Whether that is so of a spare of `lost`.
-    pub(super) async fn has_spare(&self, lost: GroupId, pick: Option<Rank>) -> bool {
+    /// Whether a spare of `lost` is within reach, and shows the way to `pick`.
+    pub async fn has_spare(&self, lost: GroupId, pick: Option<Rank>) -> bool {
         let (sources, mut calls) = (self.feed.sources(), Vec::new());
         for spare in sources.spares_of(lost) {
             calls.push(self.is_safe_in(&spare.spec, pick));

@@ -19,5 +19,6 @@ mod region_faults;
 mod regions;
 mod reports;
 mod scheduling;
+mod spares;
 mod store;
 mod unsearched;
