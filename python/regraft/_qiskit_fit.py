@@ -10,7 +10,7 @@ from functools import cache
 from itertools import permutations
 from math import isclose, pi
 
-from qiskit.circuit import CircuitInstruction, Gate, ParameterExpression, QuantumCircuit
+from qiskit.circuit import CircuitInstruction, Gate, Parameter, ParameterExpression, QuantumCircuit
 from qiskit.circuit.equivalence_library import SessionEquivalenceLibrary
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.exceptions import QiskitError
@@ -18,8 +18,9 @@ from qiskit.quantum_info import Operator
 from qiskit.transpiler import Target
 from qiskit.transpiler.passes import BasisTranslator, GateDirection
 
+from regraft._exchange import Angle
 from regraft._program import RegraftError
-from regraft._qiskit_angles import as_linear, sample
+from regraft._qiskit_angles import as_linear, sample, total
 from regraft._qiskit_open import alone, is_named_rightly, splice
 from regraft._qiskit_phase import add_phase
 
@@ -40,7 +41,7 @@ class Fitter:
     """Holds circuits to one target, which must not change meanwhile."""
 
     def __init__(self, target: Target) -> None:
-        self._target = target
+        self._target, self._dead = target, dead_sites(target)
         self._gates = {
             name: gate
             for name in target
@@ -71,6 +72,8 @@ class Fitter:
     def _runs(self, step: CircuitInstruction, on: Sites) -> bool:
         if step.name in _UNLISTED or step.name == "global_phase":
             return True
+        if len(on) == 2 and frozenset(on) in self._dead and not step.is_control_flow():
+            return False
         angles = step.params if step.is_standard_gate() else None
         is_there = self._target.instruction_supported(step.name, on, parameters=angles)
         return is_there and is_named_rightly(step, self._target)
@@ -81,9 +84,9 @@ class Fitter:
         if step.is_standard_gate():
             if (template := self._template(step.name, self._basis(on))) is not None:
                 values = dict(zip(_STANDARD[step.name].params, step.params, strict=True))
-                body = template.assign_parameters(values)
-                is_symbolic = any(isinstance(it, ParameterExpression) for it in step.params)
-                return _checked(body, step.operation) if is_symbolic else body
+                if any(isinstance(it, ParameterExpression) for it in step.params):
+                    return _checked(_filled(template, values), step.operation)
+                return template.assign_parameters(values)
             if step.name == "rz" and (body := _in_eighths(step.operation)) is not None:
                 return self.fitted(body, on)
         raise OffTargetError(
@@ -114,6 +117,12 @@ class Fitter:
         return None
 
 
+def dead_sites(target: Target) -> set[frozenset[int]]:
+    """The qubits and pairs on which some operation has an error of 1."""
+    entries = (entry for name in target for entry in target[name].items())
+    return {frozenset(on) for on, it in entries if on and it and (it.error or 0) >= 1}
+
+
 def _in_eighths(rotation: Gate) -> QuantumCircuit | None:
     """An `rz` by a multiple of pi/4 in Clifford gates and `t`."""
     angle, terms = as_linear(rotation.params[0])
@@ -123,6 +132,20 @@ def _in_eighths(rotation: Gate) -> QuantumCircuit | None:
     body = QuantumCircuit(1, global_phase=-angle / 2)
     for name in ("", "t", "s", "s t", "z", "z t", "sdg", "tdg")[eighths % 8].split():
         body.append(_STANDARD[name], [0])
+    return body
+
+
+def _filled(template: QuantumCircuit, values: dict[Parameter, Angle]) -> QuantumCircuit:
+    """Qiskit's own assignment fails if a value has the name of a parameter, or cancels."""
+
+    def fill(angle: Angle) -> Angle:
+        constant, terms = as_linear(angle)
+        return total([constant, *(values[parameter] * factor for factor, parameter in terms)])
+
+    body = QuantumCircuit(template.qubits, global_phase=fill(template.global_phase))
+    for step in template.data:
+        gate = step.operation
+        body.append(gate.base_class(*map(fill, gate.params)) if gate.params else gate, step.qubits)
     return body
 
 

@@ -19,7 +19,7 @@ from qiskit.circuit import (
 )
 from qiskit.circuit.library import GlobalPhaseGate, PermutationGate, UnitaryGate
 from qiskit.exceptions import QiskitError
-from qiskit.quantum_info import Clifford
+from qiskit.quantum_info import Clifford, Operator
 from qiskit.synthesis import synth_permutation_basic
 from qiskit.transpiler import Target
 
@@ -99,6 +99,9 @@ def _modified(operation: AnnotatedOperation) -> QuantumCircuit:
         if isinstance(modifier, ControlModifier):
             state = modifier.ctrl_state
             gate = gate.control(modifier.num_ctrl_qubits, ctrl_state=state, annotated=False)
+        elif isinstance(modifier, PowerModifier) and modifier.power % 1:
+            # A gate's own `power` scales its angle, which can give another root than the matrix's.
+            gate = UnitaryGate(Operator(AnnotatedOperation(gate, modifier)))
         elif isinstance(modifier, PowerModifier):
             gate = gate.power(modifier.power)
         else:

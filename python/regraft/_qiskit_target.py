@@ -11,7 +11,7 @@ from qiskit.transpiler import Target
 
 from regraft._exchange import PassOptions
 from regraft._program import RegraftError
-from regraft._qiskit_fit import Fitter, OffTargetError, Sites
+from regraft._qiskit_fit import Fitter, OffTargetError, Sites, dead_sites
 
 _ONE_QUBIT = ("rz", "sx", "x")
 _ENTANGLERS = ("cz", "ecr", "cx")
@@ -122,7 +122,7 @@ def _two_qubit_gates(target: Target) -> list[str]:
 def _live_pairs(target: Target) -> list[tuple[int, int]] | None:
     """Each in the orders of its best gate. There is no list if the target allows any pair."""
     gates = _two_qubit_gates(target)
-    dead = _dead(target)
+    dead = dead_sites(target)
     is_complete = any(None in target[gate] for gate in gates)
     if is_complete and all(len(on) == 1 for on in dead):
         return None
@@ -152,9 +152,4 @@ def _able_pairs(
 
 
 def _dead_qubits(target: Target) -> set[int]:
-    return {site for on in _dead(target) if len(on) == 1 for site in on}
-
-
-def _dead(target: Target) -> set[frozenset[int]]:
-    entries = (entry for name in target for entry in target[name].items())
-    return {frozenset(on) for on, it in entries if on and it and (it.error or 0) >= 1}
+    return {site for on in dead_sites(target) if len(on) == 1 for site in on}

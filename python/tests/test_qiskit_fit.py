@@ -6,7 +6,16 @@ from typing import Literal
 import pytest
 from devices import assert_runs_alike, both, device, first, gates_of
 from qiskit import QuantumCircuit, transpile
-from qiskit.circuit import Gate, Operation, Parameter, ParameterVector, library
+from qiskit.circuit import (
+    AnnotatedOperation,
+    ControlModifier,
+    Gate,
+    Operation,
+    Parameter,
+    ParameterVector,
+    PowerModifier,
+    library,
+)
 from qiskit.quantum_info import Operator, random_clifford
 from qiskit.transpiler import InstructionProperties, Target
 
@@ -230,3 +239,45 @@ def test_a_property_set_may_be_a_dict_and_serve_twice() -> None:
         result = RegraftPass(target, layout="free", tries=5000)(triangle(), properties)
         assert_runs_alike(result, triangle(), target)
     assert "regraft" in properties
+
+
+@pytest.mark.parametrize("power", [0.5, -1.5, 3])
+@pytest.mark.parametrize("gate", [library.PhaseGate(4.0), library.RZZGate(7.0), own("rzz")])
+def test_a_power_is_the_root_that_the_operation_has(gate: Gate, power: float) -> None:
+    circuit = QuantumCircuit(3)
+    modifiers = [PowerModifier(power), ControlModifier(1)]
+    circuit.append(AnnotatedOperation(gate, modifiers), range(gate.num_qubits + 1))
+    optimized(circuit, device(3, cz=LINE))
+
+
+def test_a_root_that_depends_on_a_parameters_value_is_refused() -> None:
+    circuit = QuantumCircuit(3)
+    circuit.append(AnnotatedOperation(library.PhaseGate(Parameter("a")), PowerModifier(0.5)), [0])
+    with pytest.raises(RegraftError, match="cannot be written"):
+        optimized(circuit, device(3, cz=LINE))
+
+
+@pytest.mark.parametrize("name", ["θ", "ϴ", "φ", "λ"])
+def test_a_parameter_may_have_the_name_of_one_of_qiskits_own(name: str) -> None:
+    circuit, angle = QuantumCircuit(3), Parameter(name)
+    circuit.u(angle, 0.1, 0.2, 0)
+    circuit.u(0.3, angle, 2 * angle, 1)
+    optimized(circuit, device(3, cz=LINE))
+
+
+def test_a_parameter_may_cancel() -> None:
+    circuit, angle = QuantumCircuit(3), Parameter("a")
+    circuit.rx(angle - angle, 0)
+    circuit.p(angle - angle, 1)
+    optimized(circuit, device(3, cz=LINE))
+
+
+@pytest.mark.parametrize("layout", ["keep", "free"])
+def test_a_dead_pair_is_not_used_though_it_is_the_last(layout: Literal["keep", "free"]) -> None:
+    target, circuit = device(2, cx=both((0, 1))), QuantumCircuit(2)
+    target.update_instruction_properties("cx", (0, 1), InstructionProperties(error=1.0))
+    circuit.cx(0, 1)
+    with pytest.raises(RegraftError, match="cannot be written"):
+        optimized(circuit, target, layout)
+    circuit.cx(0, 1)
+    assert optimized(circuit, target, layout).num_nonlocal_gates() == 0
