@@ -14,7 +14,6 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The whole program against 0.2.0](against-0.2.0.md)
 - [The work towards 0.3.0, and why it is not in the tree](work-towards-0.3.0.md)
 - [Where the documents contradicted each other, or promised less](document-verdicts.md)
-- [Tests that needed a quiet machine, or had been loosened](test-verdicts.md)
 
 ## Circuits
 
