@@ -269,10 +269,12 @@ impl GroupHandle {
             && self.status().input_cost.is_none()
     }
 
-    /// What the replica knows to be saved, if it has been opened.
-    pub(super) fn saved_entries(&self) -> Option<Vector> {
+    /// What the replica knows to be saved and the size of that log, if it has been opened.
+    pub(super) fn saved_entries(&self) -> Option<(Vector, u64)> {
         let replica = self.0.replica.lock();
-        replica.as_ref().map(|at| at.saved_entries().clone())
+        replica
+            .as_ref()
+            .map(|at| (at.saved_entries().clone(), at.saved_log_size()))
     }
 
     /// Saves `batch` through this replica, in one attempt.

@@ -109,8 +109,8 @@ struct Groups {
     stopped: HashMap<GroupId, String>,
     /// Those of them that wait for memory, and since when.
     held_back: HashMap<GroupId, Instant>,
-    /// What those that have ever stopped had known to be saved by then.
-    saved: HashMap<GroupId, Vector>,
+    /// What those that have ever stopped had known to be saved by then, and the size of that log.
+    saved: HashMap<GroupId, (Vector, u64)>,
     /// For each job of the catalogue: how many of its circuits have been seen, and if deleted.
     followed: HashMap<String, (usize, bool)>,
     /// The peers whose return is being watched for.

@@ -88,8 +88,8 @@ impl Host {
             },
         };
         let mut replica = Replica::open(config, group.stopwatch().watch(folder))?;
-        if let Some(saved) = self.0.groups.lock().saved.get(&group.id()) {
-            replica.require(saved.clone());
+        if let Some((saved, log_size)) = self.0.groups.lock().saved.get(&group.id()) {
+            replica.require(saved.clone(), *log_size);
         }
         let stats = replica.stats();
         // Damage to the last frame looks like a torn end, but a node that has kept running tears none.

@@ -97,6 +97,13 @@ pub(crate) struct Harm {
     pub corrected_bits: u64,
 }
 
+impl Harm {
+    /// Whether a frame may have been lost.
+    pub fn is_loss(&self) -> bool {
+        self.dropped_bytes + self.damaged_bytes > 0
+    }
+}
+
 pub(crate) struct Log {
     file: Box<dyn File>,
     titles: Titles,
@@ -123,6 +130,8 @@ pub(crate) struct Log {
     /// Where the scrub goes on.
     scrubbed: Position,
     after_title: Position,
+    /// The file's size at this start, without its padding.
+    found_bytes: u64,
     /// The start and the end of each frame that is too large for its checksum to vouch for a correction.
     large_frames: Vec<(Position, Position)>,
     /// The offset and the header of the last event that this start has added, and of the last that it has synced.
@@ -204,6 +213,7 @@ impl Log {
             unusable: Vec::new(),
             scrubbed: Position::default(),
             after_title: Position::default(),
+            found_bytes: 0,
             large_frames: Vec::new(),
             last_added: None,
             last_synced: None,
@@ -222,7 +232,7 @@ impl Log {
                 self.take_up(&frame, after)?;
             } else if self.correct(offset, correctable_bytes)? {
                 continue;
-            } else if let Some(next) = damage::next_frame(&*self.file, offset)? {
+            } else if let Some(next) = damage::next_frame(&*self.file, offset, correctable_bytes)? {
                 self.harm.damaged_bytes += next - offset;
                 self.step_over(next);
             } else {
@@ -237,7 +247,8 @@ impl Log {
             self.step_over(self.file.size());
         }
         let end = self.end.offset;
-        self.harm.dropped_bytes += unpadded_size(&*self.file, end)? - end;
+        self.found_bytes = unpadded_size(&*self.file, end)?;
+        self.harm.dropped_bytes += self.found_bytes - end;
         frame::cut(&mut *self.file, end)?;
         if end == 0 {
             let title = self.titles.written().to_vec();
@@ -335,6 +346,12 @@ impl Log {
 
     pub fn has_stranded(&self) -> bool {
         !self.stranded.is_empty()
+    }
+
+    /// Whether it was found damaged, and still of `size`. One that was cut, or is an older copy, is
+    /// shorter by more than the few zeros in which a frame may end.
+    pub fn is_damaged_within(&self, size: u64) -> bool {
+        self.harm.is_loss() && self.found_bytes + frame::HEADER_BYTES as u64 >= size
     }
 
     /// Whether some of the file could not be read at this start.

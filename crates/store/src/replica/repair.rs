@@ -31,6 +31,9 @@ impl Replica {
             !log.held().lists(me),
             "a group is opened once under each start ID"
         );
+        if log.harm.is_loss() || log.held().heads().next().is_none() {
+            self.roster.begin_damaged();
+        }
         log.append(&Event::Start(me));
         log.held().heads().for_each(|head| self.roster.hold(head));
         if log.is_partly_unreadable() {

@@ -5,6 +5,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+
 use super::{expect_success, wait};
 use crate::harness::{Cluster, Group, eventually, succeed};
 
@@ -149,4 +151,22 @@ fn the_last_three_replicas_go_on_saving_after_a_bit_flips_in_a_large_frame() {
         contents(&log)[place] == byte
     });
     group.save(&group.cancellations(0..1));
+}
+
+#[test]
+fn a_group_goes_on_though_its_last_entry_is_damaged_on_every_replica() {
+    let cluster = Cluster::new(3);
+    let group = cluster.create_pairs(2);
+    let mut saved = group.save(&group.cancellations(0..1));
+    // The last entry is the selection.
+    eventually("it is chosen", || group.best()["selection"].is_string());
+    let nodes = group.replicas();
+    nodes.iter().for_each(|node| cluster.signal(node, SIGSTOP));
+    for log in nodes.iter().map(|node| group.folder(node).join("log")) {
+        write_at(&log, contents(&log).len() - 12, b"spoilt");
+    }
+    nodes.iter().for_each(|node| cluster.signal(node, SIGCONT));
+    expect_success(wait(&cluster, "1m"));
+    saved.extend(group.save(&group.cancellations(1..2)));
+    group.expect_contents(&nodes, &saved);
 }
