@@ -8,8 +8,14 @@
 //!            └─ deletes job B ── the cluster now      restored from Monday's copies
 //! ```
 //!
-//! A Tuesday's copy must not bring the tombstone of A, and a Monday's must get that of B. Where the
-//! disks cannot tell the two cases apart, the job is kept: it can be deleted again.
+//! A Tuesday's copy must not bring the tombstone of A, and a Monday's must get that of B.
+//!
+//! An *explanation* divides the disks into current ones, of which none has missed a start of its own
+//! seat that another has seen, and *strays*, which are old or foreign. A tombstone stands unless
+//! "all of its holders are foreign" is as likely an explanation as any in which one is current.
+
+#[cfg(test)]
+mod model;
 
 use std::collections::BTreeSet;
 
@@ -17,15 +23,19 @@ use regraft_store::protocol::Stream;
 use regraft_store::{SAVED_COPIES, Seat};
 use serde::{Deserialize, Serialize};
 
+/// How many disks may be old or foreign at once.
+const TOLERATED: usize = SAVED_COPIES - 1;
+
 /// What a node can tell of its catalogue's log without asking a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Provenance {
-    /// The very file with which the node has been ready. It may have been rolled back in place.
+    /// The very file with which the node has caught up, as far as it shows. It may have been rolled
+    /// back in place.
     Original,
     /// Another file, or at another path.
     Copy,
-    /// It does not show which, as an earlier release's need not.
-    Unmarked,
+    /// A copy with which the node has gone on stale, and has yet to catch up.
+    Stale,
     /// It began empty, and has yet to catch up.
     New,
 }
@@ -35,55 +45,129 @@ pub(crate) enum Provenance {
 pub(crate) struct Testimony {
     pub seat: Seat,
     pub provenance: Provenance,
+    /// Whether its log has lost frames since it last caught up.
+    pub is_damaged: bool,
     /// The starts that its log lists.
     pub starts: BTreeSet<Stream>,
     /// The jobs for which it has a tombstone.
     pub deleted: BTreeSet<String>,
 }
 
+/// What an explanation supposes of its strays, the likeliest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Strays {
+    FewCopies,
+    ThreeCopies,
+    FewWithAnOriginal,
+    Many,
+}
+
 impl Testimony {
-    /// Whether this has seen the seat of `other` start on another disk than `other`.
-    fn supersedes(&self, other: &Self) -> bool {
-        (self.starts.difference(&other.starts)).any(|start| start.seat == other.seat)
+    /// Whether `start` is of this disk's seat, and took place on another disk.
+    pub fn has_missed(&self, start: &Stream) -> bool {
+        start.seat == self.seat && !self.starts.contains(start)
     }
 
-    /// An unmarked disk is taken for an original if known copies explain every sign of a restore.
-    fn is_original(&self, disks: &[Self]) -> bool {
-        let agrees = |other: &Self| {
-            matches!(other.provenance, Provenance::Copy | Provenance::New)
-                || !(other.supersedes(self) || self.supersedes(other))
-        };
-        self.provenance == Provenance::Original
-            || (self.provenance == Provenance::Unmarked && disks.iter().all(agrees))
+    /// Whether what its log lacks shows anything.
+    pub fn is_whole(&self) -> bool {
+        !self.is_damaged && self.provenance != Provenance::New
     }
 
-    /// The jobs that this disk has deleted, and that the cluster of `disks` cannot be shown to have.
-    /// This one is among them, and at most one is missing.
-    ///
-    /// A tombstone stands if three disks have it, unless there are originals and all of them lack it.
-    /// So it does if one *witness* has it: an original that no other original supersedes, and that
-    /// leaves three disks when those originals are set aside that it supersedes. With no witness, as
-    /// after a whole restore, all that are not new will do.
+    /// The jobs that this disk has deleted, and the cluster of `disks` has not. This one is among
+    /// them, and at most one is missing.
     pub fn unfounded(&self, disks: &[Self]) -> BTreeSet<String> {
-        let originals = Vec::from_iter(disks.iter().filter(|it| it.is_original(disks)));
-        let is_witness = |disk: &&&Self| {
-            let left_behind = originals.iter().filter(|it| disk.supersedes(it));
-            left_behind.count() <= disks.len().saturating_sub(SAVED_COPIES)
-                && !originals.iter().any(|it| it.supersedes(disk))
+        let is_unfounded = |job: &&String| Tombstone::new(job, disks).is_foreign();
+        self.deleted.iter().filter(is_unfounded).cloned().collect()
+    }
+}
+
+/// One job's tombstone, and the disks that bear on it.
+struct Tombstone<'a> {
+    holders: Vec<&'a Testimony>,
+    /// Without the new disks.
+    others: Vec<&'a Testimony>,
+}
+
+impl<'a> Tombstone<'a> {
+    fn new(job: &str, disks: &'a [Testimony]) -> Self {
+        let (holders, mut others): (Vec<_>, Vec<_>) =
+            disks.iter().partition(|it| it.deleted.contains(job));
+        others.retain(|it| it.provenance != Provenance::New);
+        Self { holders, others }
+    }
+
+    fn is_foreign(&self) -> bool {
+        if self.others.is_empty() {
+            return false;
+        }
+        let (mut own, mut foreign) = (Strays::Many, Vec::new());
+        for (current, strays) in self.explanations() {
+            // A disk that has merely missed the deletion contradicts nobody.
+            let is_contradicted = |holder: &&Testimony| {
+                (current.iter())
+                    .any(|it| self.supersedes(it, holder) || self.supersedes(holder, it))
+            };
+            if current.iter().any(|it| self.is_on(it)) {
+                own = own.min(strays);
+            } else if self.holders.iter().all(is_contradicted) {
+                foreign.push(strays);
+            }
+        }
+        foreign.iter().any(|&strays| strays <= own) || self.follows_a_whole_backup()
+    }
+
+    /// Each set of disks that can be the current ones, with what that makes of the rest.
+    fn explanations(&self) -> impl Iterator<Item = (Vec<&'a Testimony>, Strays)> {
+        let disks = [&self.holders[..], &self.others].concat();
+        (1..1_u32 << disks.len()).filter_map(move |set| {
+            let pick = |bit| (0..disks.len()).filter(move |at| set >> at & 1 == bit);
+            let [strays, current] = [0, 1].map(|bit| Vec::from_iter(pick(bit).map(|at| disks[at])));
+            let is_superseded =
+                |old: &&Testimony| current.iter().any(|it| self.supersedes(it, old));
+            (!current.iter().any(is_superseded)).then(|| (current, self.rank(&strays)))
+        })
+    }
+
+    fn rank(&self, strays: &[&Testimony]) -> Strays {
+        let looks_original = |it: &&Testimony| match it.provenance {
+            Provenance::Original => true,
+            // It has run with whatever it holds, but may lack what it once had.
+            Provenance::Stale => self.is_on(it),
+            Provenance::Copy | Provenance::New => false,
         };
-        let witnesses = Vec::from_iter(originals.iter().filter(is_witness));
-        let stands = |job: &String| {
-            let has_it = |disk: &Self| disk.deleted.contains(job);
-            let concurs = |disk: &Self| has_it(disk) || disk.provenance == Provenance::New;
-            let is_denied = !originals.is_empty() && !originals.iter().any(|it| has_it(it));
-            (disks.iter().filter(|it| has_it(it)).count() >= SAVED_COPIES && !is_denied)
-                || witnesses.iter().any(|it| has_it(it))
-                || (witnesses.is_empty() && disks.iter().all(concurs))
-        };
-        self.deleted
-            .iter()
-            .filter(|job| !stands(job))
-            .cloned()
-            .collect()
+        match (strays.len(), strays.iter().any(looks_original)) {
+            (..=TOLERATED, false) => Strays::FewCopies,
+            (SAVED_COPIES, false) => Strays::ThreeCopies,
+            (..=TOLERATED, true) => Strays::FewWithAnOriginal,
+            _ => Strays::Many,
+        }
+    }
+
+    /// Whether the cluster has gone back to before the deletion, and the holders have missed that.
+    /// Copies that were made in turn need not contradict them. But more are older than the deletion
+    /// than can have been restored singly, or than can have missed it.
+    fn follows_a_whole_backup(&self) -> bool {
+        let (mut restored, mut missed) = (0, 0);
+        for other in &self.others {
+            if self.holders.iter().any(|it| self.supersedes(other, it)) {
+                continue;
+            } else if other.provenance != Provenance::Original {
+                restored += 1;
+            } else if let [holder] = self.holders[..] {
+                missed += usize::from(other.is_whole() && !self.supersedes(holder, other));
+            }
+        }
+        restored.max(missed) > TOLERATED
+    }
+
+    /// Whether `disk` has seen a start that `old` has missed. Damage excuses that, but not in holders
+    /// so few that all may be foreign.
+    fn supersedes(&self, disk: &Testimony, old: &Testimony) -> bool {
+        (old.is_whole() || (self.is_on(old) && self.holders.len() <= TOLERATED))
+            && disk.starts.iter().any(|start| old.has_missed(start))
+    }
+
+    fn is_on(&self, disk: &Testimony) -> bool {
+        self.holders.iter().any(|it| it.seat == disk.seat)
     }
 }

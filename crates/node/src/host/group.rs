@@ -274,7 +274,7 @@ impl GroupHandle {
         let replica = self.0.replica.lock();
         replica
             .as_ref()
-            .map(|at| (at.saved_entries().clone(), at.saved_log_size()))
+            .map(|at| (at.saved_entries().clone(), at.entries_log_size()))
     }
 
     /// Saves `batch` through this replica, in one attempt.
@@ -618,8 +618,8 @@ impl Driver {
                 || (self.group.host().0.data.iter()).for_each(|data| data.note_copied(group));
             self.group.stopwatch().time(note);
         }
-        if group == GroupId::CATALOGUE && new.ready && !old.ready {
-            (self.group.stopwatch()).time(|| self.group.host().end_vetting());
+        if group == GroupId::CATALOGUE && new.ready && (!old.ready || new.stale != old.stale) {
+            (self.group.stopwatch()).time(|| self.group.host().end_vetting(new));
         }
         if let (None, Some(_), Some(data)) =
             (old.input_cost, new.input_cost, &self.group.host().0.data)

@@ -93,7 +93,7 @@ struct Shared {
     /// Whether all of its replicas have been caught up at once, with room to spare on its disk.
     has_had_room: AtomicBool,
     peers_room: Mutex<full::PeersRoom>,
-    /// What the catalogue's log held when it was vetted, until its replica is ready.
+    /// What the catalogue's log held when it was vetted, until its replica has caught up.
     testimony: Mutex<Option<Testimony>>,
     /// Whether it has read the catalogue.
     joined: watch::Sender<bool>,

@@ -1,6 +1,6 @@
 //! Before the catalogue's replica opens, its tombstones are checked against its peers' disks.
 //!
-//! Once it speaks, its peers copy all that it holds, and a tombstone cannot be undone. So those that
+//! Once it speaks, its peers copy all that it holds, and a tombstone deletes its job everywhere. So those that
 //! are [unfounded](Testimony::unfounded) leave the log first. The check waits for no more peers than
 //! catching up does, and a node answers it while it waits itself.
 
@@ -21,7 +21,7 @@ use super::{GroupHandle, Host};
 use crate::catalogue::Entry;
 use crate::protocol::{Answer, Call};
 use crate::testimony::{Provenance, Testimony};
-use crate::{Error, NodeName};
+use crate::{Error, GroupStatus, NodeName};
 
 /// The pause before a peer that gave no testimony is asked again.
 const ASKING_GAP: Duration = Duration::from_millis(50);
@@ -29,7 +29,6 @@ const ASKING_GAP: Duration = Duration::from_millis(50);
 impl Host {
     /// Returns once the log of the catalogue, which is `group`, may be opened.
     pub(super) async fn vet_catalogue(&self, group: &GroupHandle) -> io::Result<()> {
-        let read = |data: &DataFolder| Ok((data.catalogue_provenance(), data.read_catalogue()?));
         let wanted = on_disk(group, DataFolder::jobs_to_undelete).await?;
         if !wanted.is_empty() {
             tracing::warn!(jobs = ?wanted, "undoing deletions, as the data folder asks");
@@ -37,10 +36,15 @@ impl Host {
             self.drop_tombstones(group, log, &wanted).await?;
             on_disk(group, DataFolder::end_undeleting).await?;
         }
-        let (provenance, log) = on_disk(group, read).await?;
+        let read = |data: &DataFolder| {
+            let (provenance, log) = (data.catalogue_provenance(), data.read_catalogue()?);
+            Ok((provenance, data.is_catalogue_damaged(&log), log))
+        };
+        let (provenance, is_damaged, mut log) = on_disk(group, read).await?;
         let own = Testimony {
             seat: group.seat(),
             provenance,
+            is_damaged,
             starts: log.starts.iter().copied().collect(),
             deleted: log.notes.iter().filter_map(|it| deleted_by(it)).collect(),
         };
@@ -48,7 +52,8 @@ impl Host {
         if own.deleted.is_empty() {
             return Ok(());
         }
-        let jobs = self.unfounded_deletions(&own).await;
+        let disks = self.hear_peers(&own).await;
+        let jobs = own.unfounded(&disks);
         if jobs.is_empty() {
             return Ok(());
         }
@@ -56,6 +61,8 @@ impl Host {
             ?jobs,
             "the data folder has deletions that its peers do not bear out, so they are dropped"
         );
+        // Peers that copied the other history's starts would no longer contradict its other folders.
+        (log.starts).retain(|start| !disks.iter().any(|it| it.is_whole() && it.has_missed(start)));
         self.drop_tombstones(group, log, &jobs).await
     }
 
@@ -75,8 +82,8 @@ impl Host {
         .await
     }
 
-    /// Hears all peers, or all but one if that one is not needed or stays away.
-    async fn unfounded_deletions(&self, own: &Testimony) -> BTreeSet<String> {
+    /// Hears all peers, or all but one if they have the `own` tombstones or that one stays away.
+    async fn hear_peers(&self, own: &Testimony) -> Vec<Testimony> {
         let patience = Duration::from_millis(Limits::default().absence_ms);
         let (mut disks, mut asked) = (vec![own.clone()], 0);
         let mut answers = FuturesUnordered::new();
@@ -88,9 +95,9 @@ impl Host {
             answers.extend(added.map(|node| self.testimony_of(node.clone())));
             asked = asked.max(nodes.len());
             if disks.len() + usize::from(asked > SAVED_COPIES) >= asked {
-                let jobs = own.unfounded(&disks);
-                if jobs.is_empty() || answers.is_empty() || has_waited {
-                    return jobs;
+                let agree = disks.iter().all(|it| it.deleted.is_superset(&own.deleted));
+                if agree || answers.is_empty() || has_waited {
+                    return disks;
                 }
             }
             let answer = timeout(patience, answers.next()).await;
@@ -112,27 +119,38 @@ impl Host {
     /// judge by the same facts.
     pub(super) async fn testimony(&self) -> Result<Testimony, Error> {
         let group = self.group(GroupId::CATALOGUE)?;
-        if let Some(found) = self.0.testimony.lock().clone() {
+        let found = self.0.testimony.lock().clone();
+        if !group.status().ready {
+            let mut found = found.ok_or(Refusal::Unknown)?;
+            // Peers may have heard of this start already.
+            let (seat, start) = (group.seat(), group.start());
+            found.starts.insert(Stream { seat, start });
             return Ok(found);
         }
-        if !group.status().ready {
-            return Err(Refusal::Unknown.into());
-        }
+        let (provenance, is_damaged) = match found {
+            Some(it) if it.provenance != Provenance::Original => (Provenance::Stale, it.is_damaged),
+            found => (Provenance::Original, found.is_some_and(|it| it.is_damaged)),
+        };
         let reader = group.clone();
         let notes = on_disk(&group, move |_| Ok(reader.with(|replica| replica.notes(0))));
         let notes = notes.await.map_err(|_| Refusal::Unknown)??;
         Ok(Testimony {
             seat: group.seat(),
-            provenance: Provenance::Original,
+            provenance,
+            is_damaged,
             starts: group.holdings().held.heads().map(|it| it.stream).collect(),
             deleted: notes.iter().filter_map(|it| deleted_by(it)).collect(),
         })
     }
 
     /// Notes that the catalogue's replica is ready, and so part of the running cluster.
-    pub(super) fn end_vetting(&self) {
-        (self.0.data.iter()).for_each(DataFolder::mark_catalogue_original);
-        *self.0.testimony.lock() = None;
+    pub(super) fn end_vetting(&self, status: &GroupStatus) {
+        if let Some(data) = &self.0.data
+            && let Err(cause) = data.note_catalogue_ready(status.stale, status.stats.damaged_bytes)
+        {
+            tracing::debug!(%cause, "cannot note which file the catalogue's log is");
+        }
+        self.0.testimony.lock().take_if(|_| !status.stale);
     }
 }
 

@@ -16,6 +16,10 @@ pub struct CatalogueLog {
     pub starts: Vec<Stream>,
     /// Its notes, with those of stranded entries.
     pub notes: Vec<Vec<u8>>,
+    /// How much of it is stepped over as damaged. That stays after a repair.
+    pub damaged_bytes: u64,
+    /// Whether its end is torn or damaged. Its replica will cut that off.
+    pub has_bad_end: bool,
     cluster: ClusterTag,
     is_partly_unreadable: bool,
 }
@@ -43,6 +47,8 @@ impl CatalogueLog {
         Ok(Self {
             starts: log.held().heads().map(|head| head.stream).collect(),
             notes,
+            damaged_bytes: log.harm.damaged_bytes,
+            has_bad_end: log.harm.dropped_bytes > 0 || file.has_lost_sectors(),
             cluster,
             is_partly_unreadable: file.has_lost_sectors(),
         })

@@ -68,7 +68,7 @@ impl Replica {
     }
 
     /// The size of the log that held those.
-    pub fn saved_log_size(&self) -> u64 {
+    pub fn entries_log_size(&self) -> u64 {
         self.saving.entries_log_size
     }
 

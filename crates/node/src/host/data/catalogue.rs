@@ -14,6 +14,10 @@ use crate::testimony::Provenance;
 
 /// Holds the log's path, inode and time of birth. A copy keeps the file and changes those.
 const IDENTITY_FILE: &str = "identity";
+/// Follows them while the node has only gone on stale with that file.
+const STALE_MARK: &[u8] = b"stale\n";
+/// Holds how many bytes of the log were damaged when it last caught up, unless none ever were.
+const REPAIRED_FILE: &str = "repaired";
 
 impl DataFolder {
     pub fn read_catalogue(&self) -> io::Result<CatalogueLog> {
@@ -27,6 +31,18 @@ impl DataFolder {
         write_private(&self.catalogue_file(LOG_FILE), log)
     }
 
+    /// Whether `log` has lost frames since it last caught up. It remembers a bad end, which leaves no trace.
+    pub fn is_catalogue_damaged(&self, log: &CatalogueLog) -> bool {
+        if log.has_bad_end {
+            let _only_a_hint = private_file(&self.catalogue_file(REPAIRED_FILE));
+        }
+        log.has_bad_end || self.repaired_bytes() != Some(log.damaged_bytes)
+    }
+
+    fn repaired_bytes(&self) -> Option<u64> {
+        fs::read_to_string(self.catalogue_file(REPAIRED_FILE)).map_or(Some(0), |it| it.parse().ok())
+    }
+
     pub fn catalogue_provenance(&self) -> Provenance {
         if self.is_new_to(GroupId::CATALOGUE) || !self.has_log(GroupId::CATALOGUE) {
             return Provenance::New;
@@ -38,25 +54,36 @@ impl DataFolder {
             io::Result::Ok(file.created()? > file.modified()?)
         };
         match fs::read(self.catalogue_file(IDENTITY_FILE)) {
-            Ok(noted) if self.identity().is_ok_and(|it| it == noted) => Provenance::Original,
-            Err(_) if !is_born_late().unwrap_or(false) => Provenance::Unmarked,
+            Ok(noted) => match (self.identity().ok()).and_then(|it| noted.strip_prefix(&*it)) {
+                Some([]) => Provenance::Original,
+                Some(STALE_MARK) => Provenance::Stale,
+                _ => Provenance::Copy,
+            },
+            // An earlier release noted nothing.
+            Err(_) if !is_born_late().unwrap_or(false) => Provenance::Original,
             Err(_) => {
                 let _only_a_hint = private_file(&self.catalogue_file(IDENTITY_FILE));
                 Provenance::Copy
             }
-            Ok(_) => Provenance::Copy,
         }
     }
 
-    /// Notes that the log has become part of the running cluster. If the note is lost, the log is
+    /// Notes that the log has become part of the running cluster. If a note is lost, the log is
     /// only trusted less at the next start.
-    pub fn mark_catalogue_original(&self) {
-        let write = |it: Vec<u8>| write_private(&self.catalogue_file(IDENTITY_FILE), &it);
-        if self.catalogue_provenance() != Provenance::Original
-            && let Err(cause) = self.identity().and_then(write)
-        {
-            tracing::debug!(%cause, "cannot note which file the catalogue's log is");
+    pub fn note_catalogue_ready(&self, is_stale: bool, damaged_bytes: u64) -> io::Result<()> {
+        let mut identity = self.identity()?;
+        if is_stale && self.catalogue_provenance() != Provenance::Original {
+            identity.extend(STALE_MARK);
         }
+        let path = self.catalogue_file(IDENTITY_FILE);
+        if !fs::read(&path).is_ok_and(|noted| noted == identity) {
+            write_private(&path, &identity)?;
+        }
+        if !is_stale && self.repaired_bytes() != Some(damaged_bytes) {
+            let path = self.catalogue_file(REPAIRED_FILE);
+            write_private(&path, damaged_bytes.to_string().as_bytes())?;
+        }
+        Ok(())
     }
 
     fn identity(&self) -> io::Result<Vec<u8>> {

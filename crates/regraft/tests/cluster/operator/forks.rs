@@ -245,6 +245,24 @@ fn a_folder_that_ran_apart_while_the_cluster_stood_still_deletes_no_job() {
 
 #[test]
 fn a_node_that_has_missed_a_whole_restore_deletes_no_job_again() {
+    miss_a_whole_restore(back_up);
+}
+
+#[test]
+fn nor_does_it_if_the_copies_were_made_one_node_at_a_time() {
+    miss_a_whole_restore(|cluster, name| {
+        for node in nodes(cluster) {
+            cluster.kill(&node);
+            copy(
+                &folder(cluster, &node, "data"),
+                &folder(cluster, &node, name),
+            );
+            up(cluster);
+        }
+    });
+}
+
+fn miss_a_whole_restore(back_up: fn(&Cluster, &str)) {
     let cluster = Cluster::new(5);
     let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
     delete(&cluster, &deleted);
@@ -279,6 +297,46 @@ fn three_copies_from_another_history_delete_no_job_while_an_original_is_left() {
         });
         restore_from_a_copy_that_has_run_apart((start, 5, 3), |_| ());
     }
+}
+
+#[test]
+fn a_deletion_outlives_the_move_of_its_holders_folders() {
+    let cluster = Cluster::new(5);
+    let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
+    let (saved, nodes) = (kept.save(&kept.cancellations(0..2)), nodes(&cluster));
+    cluster.kill(&nodes[0]);
+    delete(&cluster, &deleted);
+    expect_success(cluster.down());
+    for node in &nodes[1..] {
+        let [data, moved] = ["data", "moved"].map(|name| folder(&cluster, node, name));
+        std::fs::rename(&data, &moved).unwrap();
+        std::os::unix::fs::symlink(moved, data).unwrap();
+    }
+    up(&cluster);
+    expect_only(&cluster, &kept, &saved, &deleted);
+}
+
+#[test]
+fn a_deletion_outlives_damage_to_three_logs() {
+    let cluster = Cluster::new(5);
+    let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
+    let saved = kept.save(&kept.cancellations(0..2));
+    delete(&cluster, &deleted);
+    expect_success(cluster.down());
+    up(&cluster);
+    expect_success(cluster.down());
+    for node in &nodes(&cluster)[..3] {
+        let log = folder(
+            &cluster,
+            node,
+            &format!("data/groups/{}/log", "0".repeat(32)),
+        );
+        let mut bytes = std::fs::read(&log).unwrap();
+        bytes[100..].fill(0x5a);
+        std::fs::write(log, bytes).unwrap();
+    }
+    cluster.up(5);
+    expect_only(&cluster, &kept, &saved, &deleted);
 }
 
 /// The disks show two histories, and nothing but their number tells which is the cluster's.
