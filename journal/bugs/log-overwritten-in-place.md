@@ -11,6 +11,6 @@ its fingerprint. A write that coincides with the log's own leaves no such trace,
 
 Stopping the replica at any change of time would have been shorter. But a `touch`, or a flipped bit, would then cost it its standing, and with two nodes down all saving.
 
-**Cost.** Two more `stat` calls and a read of 8 bytes at each sync.
+**Cost.** Two or three more `stat` calls and a read of 8 bytes at each sync.
 
 **Test.** `a_log_that_is_overwritten_in_place_is_made_good_before_its_node_is_ready_or_saves`
