@@ -31,6 +31,9 @@ restored singly or have missed it.
 `crates/node/src/testimony/model.rs` checks the rule on five disks for every choice of seats: whole and rolling backups, restores that one or two nodes miss, copies that look original (as after an
 upgrade that is undone), runs apart as four or five, moves, damage, empty disks, and a machine that is off. It checks one joint decision, and not nodes that decide at different times.
 
+**A wrong first version** let any disk contradict any number of holders. It passed the model, and failed 1 of 20 runs on real nodes: the first copy of a rolling backup had just missed a deletion, and
+outweighed the three later ones. Now only an original can contradict more than two, and the model has that history.
+
 ## Histories that leave the same disks
 
 | One history | Its twin | Decision |

@@ -86,6 +86,8 @@ struct Tombstone<'a> {
     holders: Vec<&'a Testimony>,
     /// Without the new disks.
     others: Vec<&'a Testimony>,
+    /// Whether the holders and the new disks are more than may be foreign or lost at once.
+    is_widespread: bool,
 }
 
 impl<'a> Tombstone<'a> {
@@ -93,7 +95,12 @@ impl<'a> Tombstone<'a> {
         let (holders, mut others): (Vec<_>, Vec<_>) =
             disks.iter().partition(|it| it.deleted.contains(job));
         others.retain(|it| it.provenance != Provenance::New);
-        Self { holders, others }
+        let is_widespread = disks.len() - others.len() > TOLERATED;
+        Self {
+            holders,
+            others,
+            is_widespread,
+        }
     }
 
     fn is_foreign(&self) -> bool {
@@ -102,11 +109,8 @@ impl<'a> Tombstone<'a> {
         }
         let (mut own, mut foreign) = (Strays::Many, Vec::new());
         for (current, strays) in self.explanations() {
-            // A disk that has merely missed the deletion contradicts nobody.
-            let is_contradicted = |holder: &&Testimony| {
-                (current.iter())
-                    .any(|it| self.supersedes(it, holder) || self.supersedes(holder, it))
-            };
+            let is_contradicted =
+                |holder: &&Testimony| current.iter().any(|it| self.contradicts(it, holder));
             if current.iter().any(|it| self.is_on(it)) {
                 own = own.min(strays);
             } else if self.holders.iter().all(is_contradicted) {
@@ -114,6 +118,13 @@ impl<'a> Tombstone<'a> {
             }
         }
         foreign.iter().any(|&strays| strays <= own) || self.follows_a_whole_backup()
+    }
+
+    /// A `disk` that has merely missed the deletion contradicts nobody, and only an original can
+    /// contradict many.
+    fn contradicts(&self, disk: &Testimony, holder: &Testimony) -> bool {
+        (!self.is_widespread || disk.provenance == Provenance::Original)
+            && (self.supersedes(disk, holder) || self.supersedes(holder, disk))
     }
 
     /// Each set of disks that can be the current ones, with what that makes of the rest.

@@ -211,3 +211,22 @@ fn a_confirmed_deletion_stands() {
         }
     }
 }
+
+#[test]
+fn a_deletion_from_before_a_rolling_backup_stands_after_its_restore() {
+    for (missing, holders) in splits(0..=2) {
+        let mut backup = Disks::empty().run(&ALL).delete(&holders);
+        let mut cluster = backup.start(&missing, &ALL);
+        for at in holders {
+            backup = backup.put(&[at], &cluster, Copy);
+            cluster = cluster.start(&[at], &ALL);
+        }
+        let restored = backup.moved(&ALL);
+        for (lost, _) in splits(0..=2) {
+            restored.put(&lost, &Disks::empty(), New).expect(true, &ALL);
+        }
+        if missing.len() < 2 {
+            restored.expect_of_any_four(true);
+        }
+    }
+}

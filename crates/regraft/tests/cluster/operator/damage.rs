@@ -166,6 +166,11 @@ fn a_group_goes_on_though_its_last_entry_is_damaged_on_every_replica() {
         write_at(&log, contents(&log).len() - 12, b"spoilt");
     }
     nodes.iter().for_each(|node| cluster.signal(node, SIGCONT));
+    eventually("every node has noticed", || {
+        wait(&cluster, "0s");
+        let said = |node| fs::read_to_string(cluster.path(node).join("log")).unwrap();
+        nodes.iter().all(|node| said(node).contains("has stopped"))
+    });
     expect_success(wait(&cluster, "1m"));
     saved.extend(group.save(&group.cancellations(1..2)));
     group.expect_contents(&nodes, &saved);

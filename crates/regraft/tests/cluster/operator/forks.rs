@@ -48,6 +48,13 @@ fn up(cluster: &Cluster) {
     expect_success(wait(cluster, "1m"));
 }
 
+fn await_a_listener(cluster: &Cluster) {
+    eventually("a node listens", || {
+        let output = cluster.command(&["status"]).output().unwrap();
+        output.status.success()
+    });
+}
+
 fn back_up(cluster: &Cluster, name: &str) {
     expect_success(cluster.down());
     for node in nodes(cluster) {
@@ -275,10 +282,7 @@ fn miss_a_whole_restore(back_up: fn(&Cluster, &str)) {
         copy(&folder(&cluster, node, "monday"), &data);
         cluster.run(node)
     }));
-    eventually("a node listens", || {
-        let output = cluster.command(&["status"]).output().unwrap();
-        output.status.success()
-    });
+    await_a_listener(&cluster);
     eventually("four nodes go on without the fifth", || {
         let is_stale = |node: &&Value| node["state"] == "stale";
         (items(&cluster.status()["nodes"]).iter().filter(is_stale)).count() == 4
@@ -312,7 +316,11 @@ fn a_deletion_outlives_the_move_of_its_holders_folders() {
         std::fs::rename(&data, &moved).unwrap();
         std::os::unix::fs::symlink(moved, data).unwrap();
     }
-    up(&cluster);
+    // The others must hear it before they decide.
+    let mut running = vec![cluster.run(&nodes[0])];
+    await_a_listener(&cluster);
+    running.extend(nodes[1..].iter().map(|node| cluster.run(node)));
+    expect_success(wait(&cluster, "1m"));
     expect_only(&cluster, &kept, &saved, &deleted);
 }
 
