@@ -177,6 +177,7 @@ impl Replica {
             self.saving.holders = holders;
             self.fresh = commit.caught_up;
             self.saving.entries.clone_from(&commit.entries);
+            self.saving.entries_log_size = commit.log_size;
             self.saving.commits.pop_front();
             self.ready = true;
             self.show(mark);
