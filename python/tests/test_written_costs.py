@@ -55,13 +55,13 @@ def test_pytkets_native_gates_count_as_one_each(gate: str, angles: int) -> None:
     promise_no_more_calls(9)
 
 
-@known_issue
-def test_known_issue_an_unchanged_result_is_lowered_if_a_gate_from_u_is_inverted() -> None:
+def test_an_unchanged_result_keeps_its_gates_if_a_gate_from_u_is_inverted() -> None:
     gates = ["gate h a { U(pi/2,0,pi) a; }", "gate rzz(t) a,b { cx a,b; rz(t) b; cx a,b; }"]
     chain = [f"rzz(0.{at}1) q[{at}],q[{at + 1}];" for at in range(6)]
     write("a.qasm", ["OPENQASM 3.0;", *gates, "qubit[7] q;", "h q[0];", *chain, "inv @ h q[0];"])
-    optimize()
+    assert optimize()["unchanged"]
     promise_no_more_calls(6)
+    run("verify a.qasm out/a.qasm out/a.proof")
 
 
 @known_issue
@@ -73,8 +73,7 @@ def test_known_issue_a_free_layout_doubles_rzz_that_need_no_swap() -> None:
     promise_no_more_calls(21)
 
 
-@known_issue
-def test_known_issue_the_t_count_rises_if_a_library_defines_h_with_t() -> None:
+def test_the_t_count_does_not_rise_if_a_library_defines_h_with_t() -> None:
     def h(wire: int) -> str:
         return f"t {wire}; t {wire}; sx {wire}; t {wire}; t {wire}"
 
@@ -87,6 +86,7 @@ def test_known_issue_the_t_count_rises_if_a_library_defines_h_with_t() -> None:
     write_circuit("a.qasm", 3, ["cz q[0],q[1];"] * 2 + [step] * 3)
     after = optimize("--rules own.rules --coupling all")["after"]
     promise(after["t"] == 0 and "\nt " not in Path("out/a.qasm").read_text(), after)
+    run("verify a.qasm out/a.qasm out/a.proof --rules own.rules")
 
 
 @known_issue
@@ -109,13 +109,23 @@ def test_a_placed_input_is_reported_with_its_new_pairs() -> None:
     promise(said == verdict["new_qubit_pairs"], said)
 
 
-@known_issue
-def test_known_issue_an_unchanged_result_is_reported_in_lowered_gates() -> None:
+def test_an_unchanged_result_is_counted_in_its_own_gates() -> None:
     write_circuit("a.qasm", 7, [f"rzz(0.{at}1) q[{at}],q[{at + 1}];" for at in range(6)])
     circuit = optimize()
     assert circuit["unchanged"]
     assert two_qubit_calls("out/a.qasm") == 6
-    promise(circuit["after"]["two_qubit"] == 6, circuit["after"])
+    verdict = json.loads(run("verify a.qasm out/a.qasm out/a.proof --json").stdout)
+    for when in ("before", "after"):
+        assert [circuit[when][it] for it in ("two_qubit", "gates", "depth")] == [6, 6, 6]
+        assert verdict[when] == {"two_qubit": 6, "gates": 6}
+
+
+def test_compare_counts_an_unchanged_result_as_its_file_has_it() -> None:
+    write_circuit("a.qasm", 2, ["rzz(0.1) q[0],q[1];"] * 3)
+    run("optimize a.qasm --out old --tries 50k")
+    run("optimize a.qasm --out new --tries 0")
+    assert [two_qubit_calls(f"{it}/a.qasm") for it in ("old", "new")] == [2, 3]
+    assert run("compare old new", check=False).stdout.startswith("worse    a.qasm: 2 -> 3\n")
 
 
 def test_carried_gain_is_neither_saved_nor_redone() -> None:

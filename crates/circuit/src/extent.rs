@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{Circuit, Gate, Kind};
+use crate::{Circuit, Frame, Gate, Op};
 
 /// The size and the depth of a circuit. Fences order its gates, and count in only one depth.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -15,15 +15,15 @@ pub struct Extent {
     pub depth: u64,
     /// The most gates on two qubits or more on any path.
     pub multi_qubit_depth: u64,
-    /// The most gates and kept statements, such as measurements, on any path.
+    /// The most gates and kept statements, such as measurements, on any path. Barriers do not count.
     pub depth_with_fences: u64,
 }
 
 impl Extent {
-    /// That of `circuit`.
-    pub fn of(circuit: &Circuit) -> Self {
+    /// That of a `circuit` in this `frame`.
+    pub fn of(circuit: &Circuit, frame: &Frame) -> Self {
         let mut meter = Meter::default();
-        meter.add_gates(&circuit.gates);
+        meter.add_gates(&circuit.gates, |op| frame.takes_time(op));
         meter.extent
     }
 
@@ -46,10 +46,10 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
-    pub fn add_gates(&mut self, gates: &[Gate]) {
+    /// Takes the next `gates`. A fence counts at the gate of it that `takes_time`.
+    pub fn add_gates(&mut self, gates: &[Gate], takes_time: impl Fn(&Op) -> bool) {
         for gate in gates {
-            // Of a fence's gates, only the one with its statement has an angle.
-            let is_statement = gate.op.kind == Kind::FENCE && !gate.op.angle.is_zero();
+            let is_statement = takes_time(&gate.op);
             self.add(gate.wires(), gate.op.kind.is_gate(), is_statement);
         }
     }

@@ -322,17 +322,23 @@ fn a_circuit_is_deeper_if_more_gates_wait_for_a_measurement() {
     };
     assert!(written(result).exceeds(&written(input)));
     let body = format!("{result} reset q[2]; c[0] = measure q[2];");
-    let circuit = read(&format!("{HEADER_3}{body}")).unwrap().circuit;
-    assert_eq!(regraft_circuit::Extent::of(&circuit), written(&body));
+    let program = read(&format!("{HEADER_3}{body}")).unwrap();
+    let extent = regraft_circuit::Extent::of(&program.circuit, &program.frame);
+    assert_eq!(extent, written(&body));
 }
 
 /// Qiskit counts measurements and no barriers, and gives these a depth of 2 and of 3.
 #[test]
-#[should_panic(expected = "barriers hide it")]
-fn known_issue_barriers_can_hide_that_more_gates_wait_for_a_measurement() {
+fn barriers_do_not_hide_that_more_gates_wait_for_a_measurement() {
     let [input, result] = ["h q[1]; x q[1]; h q[0];", "h q[1]; x q[0]; h q[0];"].map(|gates| {
         let text = format!("{HEADER_3}measure q[0]; barrier q[1]; {gates}");
-        regraft_circuit::written_extent(text.as_bytes(), &GateSet::nam()).unwrap()
+        let written = regraft_circuit::written_extent(text.as_bytes(), &GateSet::nam()).unwrap();
+        let program = read(&text).unwrap();
+        assert_eq!(
+            regraft_circuit::Extent::of(&program.circuit, &program.frame),
+            written
+        );
+        written
     });
     assert!(result.exceeds(&input), "barriers hide it");
 }

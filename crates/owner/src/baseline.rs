@@ -204,6 +204,20 @@ impl Original {
         Ok(cost < before && (is_spelt || cost.two_qubit == before.two_qubit))
     }
 
+    /// The counts of its staged baseline in the gates of that file, from the `lowered` ones.
+    pub(crate) fn baseline_counts(&self, lowered: Counts) -> Counts {
+        let Some(source) = self.baseline.source.as_ref().filter(|it| it.is_as_written) else {
+            return lowered;
+        };
+        let cost = self.frame.written().cost(lowered.cost(), source.surplus);
+        Counts {
+            two_qubit: cost.two_qubit,
+            gates: cost.gates,
+            depth: self.extent().expect("staging has measured it").depth,
+            ..lowered
+        }
+    }
+
     /// How many of its two-qubit gates must go before a result has as few as it was written with.
     pub fn surplus(&self) -> i64 {
         self.baseline
@@ -219,8 +233,14 @@ impl Original {
                 Some(source) if source.is_as_written => {
                     written_extent(&source.text()?, library.result_gates())?
                 }
-                Some(source) => Extent::of(&source.declared(self)?.circuit),
-                None => Extent::of(&library.written(&self.circuit(), self.directions())),
+                Some(source) => {
+                    let Program { circuit, frame } = source.declared(self)?;
+                    Extent::of(&circuit, &frame)
+                }
+                None => Extent::of(
+                    &library.written(&self.circuit(), self.directions()),
+                    &self.frame,
+                ),
             })
         })
     }
@@ -229,6 +249,12 @@ impl Original {
     pub fn objection_to(&self, result: &Circuit) -> anyhow::Result<Option<Unchanged>> {
         let (before, gates) = (self.counts()?, self.checker.library().result_gates());
         let (cost, written) = (gates.cost_of(result), before.two_qubit - self.surplus());
+        // The search is bound by the rotations of the lowered input, which has those of the definitions too.
+        if (self.baseline.source.as_ref()).is_some_and(|it| it.is_counted_unspelt)
+            && NonClifford::of(result, gates).exceeds(before.non_clifford)
+        {
+            return Ok(Some(Unchanged::MoreRotations));
+        }
         // A device's own gates are given up only for fewer.
         if cost.two_qubit != written || self.surplus() > 0 {
             return Ok((cost.two_qubit >= written).then_some(Unchanged::MoreTwoQubitGates));
@@ -242,7 +268,8 @@ impl Original {
         } else {
             // The count alone mostly decides, and saves reading the file again.
             is_as_written && cost.gates as u64 > self.frame.written().gates
-                || !self.baseline.ignores_depth && Extent::of(result).exceeds(&self.extent()?)
+                || !self.baseline.ignores_depth
+                    && Extent::of(result, &self.frame).exceeds(&self.extent()?)
         };
         Ok(is_worse.then_some(Unchanged::LargerOrDeeper))
     }
@@ -261,12 +288,13 @@ pub(crate) fn stage_baseline(target: &dyn Target, reason: Unchanged) -> anyhow::
     Ok(pair)
 }
 
-/// Gives `None` if the file's gates cannot be written again, as when two of them have one name, or
-/// if they must be turned round.
+/// Gives `None` if the input in the declared gates cannot be written, or has some that must be turned round.
 fn stage_source(target: &dyn Target, source: &Source) -> anyhow::Result<Option<Pair>> {
     let library = target.original().checker.library().listed();
     let (text, gates) = (source.text()?, library.gate_set());
-    let declared = read_qasm(&text, gates)?;
+    let measure = || source.is_as_written.then(|| target.original().extent());
+    let (declared, extent) = rayon::join(|| read_qasm(&text, gates), measure);
+    let (declared, _) = (declared?, extent.transpose()?);
     let is_against = || {
         target
             .original()
@@ -285,9 +313,17 @@ fn stage_source(target: &dyn Target, source: &Source) -> anyhow::Result<Option<P
         Err(cause) => Err(cause.into()),
     };
     if let Err(cause) = staged {
-        let path = target.circuit_path().display();
-        tracing::warn!("{path} is lowered, since its own gates cannot be written again: {cause:#}");
-        return Ok(None);
+        // Two of its gates may have one name, or stand for standard ones only in the file's own words.
+        tracing::debug!(
+            "{} cannot be written anew: {cause:#}",
+            target.circuit_path().display()
+        );
+        if !source.is_as_written {
+            return Ok(None);
+        }
+        let text = source.text()?;
+        file = Staged::new(target.circuit_path());
+        file.append(|out| Ok(out.write_all(&text)?))?;
     }
     let input = &declared.circuit;
     let draft = Draft::new(library.clone(), root_id(input, library.id()));

@@ -357,6 +357,10 @@ impl CheckedCircuit {
             );
         }
         let line = self.line();
+        let after = match unchanged {
+            Some(_) => self.original().baseline_counts(after),
+            None => after,
+        };
         CircuitReport {
             name: self.name.clone(),
             written: self.original().frame.written(),

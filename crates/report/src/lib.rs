@@ -105,6 +105,8 @@ pub enum Unchanged {
     MoreTwoQubitGates,
     /// It removes no two-qubit or T gate, and has more gates or a greater depth.
     LargerOrDeeper,
+    /// It has more T gates or other rotations.
+    MoreRotations,
     /// It has a gate in a direction that the device may lack, which the library cannot turn round.
     AgainstADirection,
 }
@@ -167,7 +169,7 @@ pub struct CircuitReport {
     pub library: String,
     /// The input as written.
     pub written: WrittenCounts,
-    /// The input, lowered into the library's gates.
+    /// The input, lowered into the library's gates. If it is `unchanged`, as its file has it.
     pub before: Counts,
     /// The result.
     pub after: Counts,

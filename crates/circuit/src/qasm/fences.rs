@@ -15,11 +15,21 @@ use super::lower::LowerError;
 use super::pairs::PairFinder;
 use super::registers::{CLASSICAL, Operand, VARIABLES};
 use super::statement::Statement;
+use super::words;
 use crate::{Angle, Gate, Kind, NO_WIRE, Op};
 
 /// The number of the statement that is written at the fence gate `op`, if it is an apex.
 pub(super) fn statement_number(op: &Op) -> Option<usize> {
     (op.angle.as_turns()?.reverse_bits() as usize).checked_sub(1)
+}
+
+/// The same for any gate.
+pub(super) fn statement_at(op: &Op) -> Option<usize> {
+    (op.kind == Kind::FENCE).then(|| statement_number(op))?
+}
+
+pub(super) fn is_barrier(statement: &str) -> bool {
+    words(statement).next() == Some("barrier")
 }
 
 pub(super) fn apex(number: usize) -> Op {
@@ -38,6 +48,8 @@ pub(super) struct Fences {
     /// By number, the text in its own wording, if that differs. Of several it is the longest, so that a
     /// barrier names its qubits if any like it did.
     own_texts: Vec<Option<String>>,
+    /// The numbers of the barriers.
+    barriers: FxHashSet<usize>,
     /// Each gate once, or twice if it is also named with a modifier.
     pub named: Vec<Arc<Definition>>,
     known: FxHashSet<(usize, bool)>,
@@ -73,6 +85,7 @@ impl Fences {
         }
         self.has_variables |= wires.last() == Some(&VARIABLES);
         let next = self.numbers.len();
+        let is_barrier = is_barrier(&statement.text);
         let (text, own_text) = match statement.standard_text() {
             Some(text) => (text, Some(statement.text)),
             None => (statement.text, None),
@@ -84,6 +97,7 @@ impl Fences {
         let standard_length = text.len();
         let length = |own: &Option<String>| own.as_ref().map_or(standard_length, String::len);
         let number = *(self.numbers.entry((text, own_names.collect()))).or_insert(next);
+        self.barriers.extend(is_barrier.then_some(number));
         match self.own_texts.get_mut(number) {
             None => self.own_texts.push(own_text),
             Some(earlier) if length(earlier) < length(&own_text) => *earlier = own_text,
@@ -106,6 +120,11 @@ impl Fences {
         gates.push(Gate::two(apex(number), last_but_one, last));
         gates.extend(rungs.rev());
         Ok(())
+    }
+
+    /// As [`Frame::takes_time`](super::Frame::takes_time), before the fences are renumbered.
+    pub fn takes_time(&self, op: &Op) -> bool {
+        statement_at(op).is_some_and(|number| !self.barriers.contains(&number))
     }
 
     /// The statements so far, in no order.

@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use super::alike::{declare_alike, defined_gate};
 use super::dialect::{Dialect, Preamble};
+use super::fences::{is_barrier, statement_at};
 use super::integers::compute_alike;
 use super::pairs::Pairs;
 use super::registers::{Form, Holds, Register};
 use super::{Version, words};
 use crate::codec::{DecodeError, Reader, put_bytes, put_varint};
-use crate::{Circuit, Coupling};
+use crate::{Circuit, Cost, Coupling, Op};
 
 /// A file, read and lowered.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -31,6 +32,15 @@ pub struct WrittenCounts {
     pub two_qubit: u64,
     /// Those on three qubits or more.
     pub wider: u64,
+}
+
+impl WrittenCounts {
+    /// What the file costs in its own gates, given its `lowered` cost and its
+    /// [`surplus`](super::Vocabulary::surplus).
+    pub fn cost(&self, lowered: Cost, surplus: u64) -> Cost {
+        let gates = lowered.gates.min(self.gates as i64);
+        Cost::new(lowered.two_qubit - surplus as i64, gates)
+    }
 }
 
 /// The declarations of a file, and the statements that its fences stand for.
@@ -226,6 +236,12 @@ impl Frame {
 
     fn standard_texts(&self) -> &Texts {
         (self.findings.standard_texts.as_ref()).unwrap_or(&self.texts)
+    }
+
+    /// Whether a statement is written at `op`, and is no barrier.
+    pub(crate) fn takes_time(&self, op: &Op) -> bool {
+        let text = statement_at(op).and_then(|number| self.texts.statements.get(number));
+        text.is_some_and(|it| !is_barrier(it))
     }
 
     pub(crate) fn has_wide_gate(&self) -> bool {

@@ -507,7 +507,7 @@ impl<'a> Reader<'a> {
             let two_qubit = || template.gates.iter().filter(|it| it.arity() == 2).count();
             lowered.vocabulary.note(gate, two_qubit);
             if let Some(meter) = &mut lowered.meter {
-                meter.add(&lowered.gates, first, &wires);
+                meter.add((&lowered.gates, &lowered.fences), first, &wires);
             }
         }
         self.calls_in_a_row = (calls + 1) * u64::from(template.fences.is_empty());

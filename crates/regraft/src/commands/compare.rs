@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use regraft_circuit::WrittenCounts;
 use regraft_report::{REPORT_VERSION, grouped};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::arguments::read_file;
@@ -44,6 +46,8 @@ struct Circuit {
     name: String,
     before: Counts,
     after: Counts,
+    written: Option<WrittenCounts>,
+    unchanged: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -56,6 +60,23 @@ struct Counts {
 struct Figures {
     before: u64,
     after: u64,
+    #[serde(skip)]
+    written: Option<WrittenCounts>,
+    /// Such an input is counted in its own gates, and any other as it lowers.
+    #[serde(skip)]
+    is_unchanged: bool,
+}
+
+impl Figures {
+    /// The two-qubit gates of this input and of a `later` one, counted alike.
+    fn inputs(self, later: Self) -> [u64; 2] {
+        match self.written.zip(later.written) {
+            Some((old, new)) if self.is_unchanged || later.is_unchanged => {
+                [old.two_qubit, new.two_qubit]
+            }
+            _ => [self.before, later.before],
+        }
+    }
 }
 
 /// One name in both jobs. At least one has it.
@@ -93,8 +114,13 @@ fn read(folder: &Path) -> anyhow::Result<Inputs> {
         "{path} is of version {version}, and this program reads up to {REPORT_VERSION}"
     );
     let entry = |it: Circuit| {
-        let (before, after) = (it.before.two_qubit, it.after.two_qubit);
-        (it.name, Some(Figures { before, after }))
+        let figures = Figures {
+            before: it.before.two_qubit,
+            after: it.after.two_qubit,
+            written: it.written,
+            is_unchanged: it.unchanged.is_some(),
+        };
+        (it.name, Some(figures))
     };
     let failed = failures.into_iter().map(|it| (it.name, None));
     Ok(failed.chain(circuits.into_iter().map(entry)).collect())
@@ -130,13 +156,11 @@ impl Comparison {
                 let sides = || old.iter().chain(new);
                 let counts = Vec::from_iter(sides().map(|it| grouped(it.after))).join(" -> ");
                 let counts = old.or(*new).map_or("it failed", |_| &counts);
-                let input = match old.zip(*new).filter(|(old, new)| old.before != new.before) {
-                    Some((old, new)) => format!(
-                        " (its input: {} -> {})",
-                        grouped(old.before),
-                        grouped(new.before)
-                    ),
-                    None => String::new(),
+                let input = match old.zip(*new).map(|(old, new)| old.inputs(new)) {
+                    Some([old, new]) if old != new => {
+                        format!(" (its input: {} -> {})", grouped(old), grouped(new))
+                    }
+                    _ => String::new(),
                 };
                 writeln!(Stdout, "{word:<8} {}: {counts}{input}", name.escape_debug())?;
             }

@@ -152,6 +152,16 @@ fn verdict_by(
         .map(|pairs| lowering.directions_on(&pairs.kept, &program.circuit, &program.frame))
         .unwrap_or_default();
     accepted.verified.before = reported_cost([&edition, &lowering], &accepted, &directions, text);
+    if accepted.verified.steps == 0 {
+        // Such an output may have its input's own gates.
+        let (output, gates) = read_with_vocabulary(result, edition.result_gates())?;
+        let verified = &mut accepted.verified;
+        let cost = output.frame.written().cost(verified.after, gates.surplus);
+        if verified.before == verified.after {
+            verified.before = cost;
+        }
+        verified.after = cost;
+    }
     Ok(Ok((accepted.verified, accepted.has_phase)))
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::{Definition, MAX_GATES, Program, Purpose, Result, Template, read};
 use crate::extent::Meter;
 use crate::qasm::definition::Call;
+use crate::qasm::fences::Fences;
 use crate::qasm::lower::LowerError;
 use crate::qasm::routes::Route;
 use crate::real::Real;
@@ -33,15 +34,15 @@ pub(super) struct CallMeter {
 
 impl CallMeter {
     /// Takes a call on `wires`, which has made the `gates` from the position `first` on.
-    pub fn add(&mut self, gates: &[Gate], first: usize, wires: &[u32]) {
-        self.meter.add_gates(&gates[self.seen..first]);
+    pub fn add(&mut self, (gates, fences): (&[Gate], &Fences), first: usize, wires: &[u32]) {
+        (self.meter).add_gates(&gates[self.seen..first], |op| fences.takes_time(op));
         self.meter.add(wires, !wires.is_empty(), false);
         self.seen = gates.len();
     }
 
     /// That of the file, which has made these `gates`.
-    pub fn extent(mut self, gates: &[Gate]) -> Extent {
-        self.meter.add_gates(&gates[self.seen..]);
+    pub fn extent(mut self, gates: &[Gate], fences: &Fences) -> Extent {
+        (self.meter).add_gates(&gates[self.seen..], |op| fences.takes_time(op));
         self.meter.extent
     }
 }

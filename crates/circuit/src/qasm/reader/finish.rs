@@ -32,7 +32,7 @@ impl Reader<'_> {
             meter,
             long_angle_bytes: _,
         } = std::mem::take(&mut self.lowered);
-        let extent = meter.map(|it| it.extent(&gates));
+        let extent = meter.map(|it| it.extent(&gates, &fences));
         let version = cursor.version;
         let dialect = self.final_dialect(&fences);
         if dialect == Dialect::Braket
