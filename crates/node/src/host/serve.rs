@@ -84,9 +84,12 @@ impl Host {
     pub fn serve_metrics(&self, port: u16) -> Result<(), StartError> {
         let listener = listen((Ipv4Addr::LOCALHOST, port).into())?;
         let host = self.clone();
-        self.spawn(transport::accept_all(listener, move |socket| {
+        self.spawn(transport::accept_all(listener, move |socket, stranger| {
             let host = host.clone();
-            async move { metrics::serve_http(&host, socket).await }
+            async move {
+                let _shows_no_key = stranger;
+                metrics::serve_http(&host, socket).await
+            }
         }));
         Ok(())
     }
