@@ -192,7 +192,7 @@ impl Reported {
     /// Fails if the circuit has ended with another best since `best` was read. Its client may have
     /// written that already, and a note must not beat a final result.
     async fn ensure_timely(&self, lineage: &Lineage, best: &CircuitBest) -> anyhow::Result<()> {
-        self.client.read_catalogue().await?;
+        self.client.read_job(Some(&self.job)).await?;
         if self.read(|notes| notes.is_closed || notes.ended.contains(&lineage.home.id)) {
             let last = lineage.best(&self.client, best.regions.clone(), self.client.patience());
             ensure!(

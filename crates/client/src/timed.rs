@@ -204,18 +204,23 @@ impl Job {
     /// are being read meanwhile.
     async fn open(&self, names: &[String], time: Duration) -> anyhow::Result<()> {
         let standing = &self.session.standing;
+        let greeter = || {
+            let left = time
+                .mul_f64(GREETING_SHARE)
+                .saturating_sub(standing.elapsed());
+            let excuse = match left < time / 4 {
+                true => "--time ran out as the job began; give more, or use a machine that is less busy",
+                false => "cannot reach the cluster",
+            };
+            (self.client.with_patience(GREETING.min(left)), excuse)
+        };
         let greet = async {
+            let (client, excuse) = greeter();
+            client.begin_job(&self.id).await.context(excuse)?;
             for part in names.chunks(MAX_NOTE_NAMES) {
-                let left = time
-                    .mul_f64(GREETING_SHARE)
-                    .saturating_sub(standing.elapsed());
                 let note = Announcement::Inputs(part.into()).to_bytes();
-                let client = self.client.with_patience(GREETING.min(left));
-                let saved = client.announce(&self.id, note.into()).await;
-                saved.context(match left < time / 4 {
-                    true => "--time ran out as the job began; give more, or use a machine that is less busy",
-                    false => "cannot reach the cluster",
-                })?;
+                let (client, excuse) = greeter();
+                (client.announce(&self.id, note.into()).await).context(excuse)?;
             }
             standing.job.get_or_init(|| self.id.clone());
             anyhow::Ok(())

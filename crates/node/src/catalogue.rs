@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use regraft_runtime::collections::HashSet;
-use regraft_store::{BlobId, GroupId, MAX_REPLICAS, Seat, Wire};
+use regraft_store::{BlobId, GroupId, MAX_REPLICAS, Seat, StartId, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeName;
@@ -58,6 +58,8 @@ pub(crate) enum Entry {
     Circuit(Listing),
     Announcement { job: String, bytes: Bytes },
     Tombstone { job: String },
+    /// These starts of the catalogue's replicas are older than every other note of the job.
+    Beginning { job: String, starts: Vec<StartId> },
 }
 
 impl Wire for Entry {}
@@ -77,6 +79,8 @@ pub struct Job {
 #[derive(Debug, Default)]
 pub struct Catalogue {
     jobs: BTreeMap<String, Job>,
+    /// What each [`Entry::Beginning`] says.
+    beginnings: HashSet<(String, StartId)>,
     seen: HashSet<BlobId>,
 }
 
@@ -99,6 +103,12 @@ impl Catalogue {
         self.jobs.get(job).is_some_and(|job| job.deleted)
     }
 
+    /// Whether a replica's `start` is known to be older than `job`. It then holds all that its seat has
+    /// acknowledged of the job, whatever its disk had lost before.
+    pub(crate) fn began_after(&self, job: &str, start: StartId) -> bool {
+        self.beginnings.contains(&(job.into(), start))
+    }
+
     /// How many notes have been read.
     pub(crate) fn entries(&self) -> usize {
         self.seen.len()
@@ -119,6 +129,9 @@ impl Catalogue {
                 let job = self.job(job);
                 job.deleted = true;
                 job.announcements = Vec::new();
+            }
+            Ok(Entry::Beginning { job, starts }) => {
+                (self.beginnings).extend(starts.into_iter().map(|start| (job.clone(), start)));
             }
             Err(cause) => tracing::warn!(%cause, "skipping an unreadable entry of the catalogue"),
         }

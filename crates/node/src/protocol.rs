@@ -155,6 +155,8 @@ pub(crate) enum Call {
     Census(Option<String>),
     /// Has it call its replicas' peers. Answered by [`Answer::Fits`].
     TryLinks,
+    /// Asks after its replica of the catalogue. Answered by [`Answer::CatalogueStart`].
+    CatalogueStart,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -172,6 +174,8 @@ pub(crate) enum Answer {
     Census(Vec<HeldGroup>),
     Misplaced(Vec<Member>),
     Testimony(Testimony),
+    /// The replica's start, and whether it has caught up.
+    CatalogueStart(StartId, bool),
 }
 
 /// The body of a reply.

@@ -22,7 +22,7 @@ use super::failover::Backoff;
 use crate::catalogue::Entry;
 use crate::cluster::Fitness;
 use crate::host::room::{plain_replica_bytes, replica_bytes};
-use crate::protocol::Call;
+use crate::protocol::{Answer, Call};
 use crate::{Catalogue, Cluster, Error, GroupSpec, Listing, NodeName};
 
 /// How many of a new group's nodes may fail and be swapped for the next in line, before it asks all
@@ -105,6 +105,45 @@ impl Client {
         outcome.map_err(|error| error.blaming(self.absent(&spec)))?;
         claims.hand_over();
         Ok(spec)
+    }
+
+    /// Lets the new `job` be [read fresh](Client::read_job) while the catalogue as a whole is stale. Call
+    /// it before any note of the job is sent.
+    pub async fn begin_job(&self, job: &str) -> Result<(), Error> {
+        let (spec, began) = (self.catalogue_spec(), Instant::now());
+        let starts = self.persist(|| self.starts_unless_fresh(&spec)).await;
+        let Some(starts) = starts.map_err(|error| error.blaming(self.absent(&spec)))? else {
+            return Ok(());
+        };
+        let client = self.with_patience(self.patience.saturating_sub(began.elapsed()));
+        let job = job.into();
+        client.save_entry(Entry::Beginning { job, starts }).await
+    }
+
+    /// The starts of the `catalogue`'s replicas, unless the first majority to answer has caught up.
+    async fn starts_unless_fresh(
+        &self,
+        catalogue: &GroupSpec,
+    ) -> Result<Option<Vec<StartId>>, Error> {
+        let ask = |node| async move {
+            match self.call(node, Call::CatalogueStart).await? {
+                Answer::CatalogueStart(start, is_caught_up) => Ok((start, is_caught_up)),
+                _ => Err(Error::wrong_answer()),
+            }
+        };
+        let (nodes, needed) = (&catalogue.replicas, quorum(catalogue.replicas.len()));
+        let mut answers: FuturesUnordered<_> = nodes.iter().map(ask).collect();
+        let mut caught_up = 0;
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok((_, true)) if caught_up + 1 == needed => return Ok(None),
+                Ok((_, true)) => caught_up += 1,
+                Ok((_, false)) => break,
+                Err(_) => {}
+            }
+        }
+        let replicas = majority(without_stragglers(nodes.iter().map(ask), needed).await)?;
+        Ok(Some(replicas.into_iter().map(|(start, _)| start).collect()))
     }
 
     pub(crate) async fn list(&self, listing: Listing) -> Result<(), Error> {

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
-use regraft_store::{Cursor, GroupId, MAX_REPLICAS, Refusal, Request, Response, quorum};
+use regraft_store::{Cursor, GroupId, MAX_REPLICAS, Refusal, Request, Response, StartId, quorum};
 use tokio::time::sleep;
 
 use super::Client;
@@ -22,12 +22,20 @@ const DOUBT_GAP_PER_NODE: Duration = Duration::from_millis(10);
 const KEEPING_UP_GAP: Duration = Duration::from_secs(1);
 
 type Ask = fn(Option<Cursor>) -> Request;
+/// The start of the replica that was read, if it may lack notes that were saved before that.
+type StaleStart = Option<StartId>;
 
 impl Client {
     /// Reads from a majority, so that [`Client::catalogue`] holds every entry saved before now.
     /// After an error it holds those that the replicas within reach know to be saved.
     pub async fn read_catalogue(&self) -> Result<(), Error> {
-        let stale = self.read_catalogue_even_if_stale().await?;
+        self.read_job(None).await
+    }
+
+    /// The same, but it vouches only for the entries of `job`, if one is given. For those, a stale replica
+    /// will do that has run since the job [began](Client::begin_job).
+    pub async fn read_job(&self, job: Option<&str>) -> Result<(), Error> {
+        let stale = self.read_job_even_if_stale(job).await?;
         let nodes = self.absent(&self.catalogue_spec());
         let cause = "what was read of it may be stale".into();
         match stale {
@@ -40,7 +48,14 @@ impl Client {
     /// The same, but replicas that have gone on without one of their peers will do. Tells whether it
     /// took such, which lack an entry only if two of its holders' disks have gone back.
     pub async fn read_catalogue_even_if_stale(&self) -> Result<bool, Error> {
+        self.read_job_even_if_stale(None).await
+    }
+
+    async fn read_job_even_if_stale(&self, job: Option<&str>) -> Result<bool, Error> {
         let spec = &self.catalogue_spec();
+        let will_do = |start| {
+            job.is_some_and(|job| self.shared.catalogue.borrow().began_after(job, start))
+        };
         let gleaning = async {
             sleep(self.patience / 2).await;
             let glean = |node| self.catalogue_at(node, Request::SavedNotes);
@@ -52,7 +67,7 @@ impl Client {
             self.check_seats(node, spec).await.map(|()| stale)
         };
         tokio::select! {
-            stale = self.read_majority(spec, read) => stale,
+            stale = self.read_majority(spec, read, will_do) => stale,
             never = gleaning => never,
         }
     }
@@ -154,39 +169,42 @@ impl Client {
         let all = Mutex::new(BTreeSet::new());
         let take = |notes: Vec<Vec<u8>>, _| all.lock().extend(notes);
         let read = |node| self.notes_at((node, group.id), Request::Notes, None, &take);
-        self.read_majority(group, read).await?;
+        self.read_majority(group, read, |_| false).await?;
         Ok(all.into_inner().into_iter().collect())
     }
 
-    /// Has a majority of `group` `read`, and tells whether too many of them were stale.
+    /// Has a majority of `group` `read`, and tells whether too many of them were stale, other than in a
+    /// start that `will_do`.
     async fn read_majority<'a, F>(
         &self,
         group: &'a GroupSpec,
         read: impl Fn(&'a NodeName) -> F,
+        will_do: impl Fn(StartId) -> bool,
     ) -> Result<bool, Error>
     where
-        F: Future<Output = Result<bool, Error>>,
+        F: Future<Output = Result<StaleStart, Error>>,
     {
         let attempt = || async {
             let mut reads: FuturesUnordered<_> = group.replicas.iter().map(&read).collect();
             let needed = quorum(group.replicas.len());
-            let (mut answers, mut fresh, mut last) = (0, 0, Refusal::NoQuorum.into());
+            let (mut answers, mut fresh, mut last) = (Vec::new(), 0, Refusal::NoQuorum.into());
             while fresh < needed
                 && let Some(outcome) = reads.next().await
             {
                 match outcome {
-                    Ok(stale) => (answers, fresh) = (answers + 1, fresh + usize::from(!stale)),
+                    Ok(stale) => answers.push(stale),
                     Err(error) => last = error,
                 }
+                fresh = answers.iter().filter(|it| it.is_none_or(&will_do)).count();
             }
-            (answers >= needed).then_some(fresh < needed).ok_or(last)
+            (answers.len() >= needed).then_some(fresh < needed).ok_or(last)
         };
         let outcome = self.persist(attempt).await;
         outcome.map_err(|error| error.blaming(self.absent(group)))
     }
 
     /// Learns what one replica of the catalogue has added since it was last read.
-    async fn catalogue_at(&self, node: &NodeName, ask: Ask) -> Result<bool, Error> {
+    async fn catalogue_at(&self, node: &NodeName, ask: Ask) -> Result<StaleStart, Error> {
         let cursors = &self.shared.replica_cursors;
         let cursor = cursors.lock().get(node).copied();
         let take = |notes, next| {
@@ -197,14 +215,14 @@ impl Client {
             .await
     }
 
-    /// Passes each page after `cursor` to `take`, and tells whether saved notes may be missing.
+    /// Passes each page after `cursor` to `take`.
     async fn notes_at(
         &self,
         (node, group): (&NodeName, GroupId),
         ask: Ask,
         mut cursor: Option<Cursor>,
         take: &impl Fn(Vec<Vec<u8>>, Cursor),
-    ) -> Result<bool, Error> {
+    ) -> Result<StaleStart, Error> {
         loop {
             let Response::Notes(page) = self.ask(node, group, ask(cursor)).await? else {
                 return Err(Error::wrong_answer());
@@ -215,7 +233,7 @@ impl Client {
             );
             cursor = Some(page.next);
             if !page.more {
-                return Ok(page.stale);
+                return Ok(page.stale.then_some(page.next.start));
             }
         }
     }

@@ -328,6 +328,11 @@ impl Host {
             Call::Listing(group) => Ok(Answer::Listing(self.group(group)?.listing().clone())),
             Call::Misplaced(members) => Ok(Answer::Misplaced(self.misplaced(&members).await)),
             Call::CatalogueRoom => self.check_last_room().map(|()| Answer::Fits),
+            Call::CatalogueStart => {
+                let group = self.group(GroupId::CATALOGUE)?;
+                let is_caught_up = group.status().is_caught_up();
+                Ok(Answer::CatalogueStart(group.start(), is_caught_up))
+            }
             Call::Testimony => self.testimony().await.map(Answer::Testimony),
             Call::Census(job) => Ok(Answer::Census(self.census(job.as_deref()))),
             Call::TryLinks => {

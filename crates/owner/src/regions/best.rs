@@ -119,7 +119,7 @@ impl Atlas {
     /// Reads the catalogue.
     /// It audits `job`, or every job, by a `census` of that.
     pub async fn read(client: &Client, job: Option<&str>, census: &[HeldGroup]) -> Self {
-        let (gap, catalogue) = (client.read_catalogue().await.err(), client.catalogue());
+        let (gap, catalogue) = (client.read_job(job).await.err(), client.catalogue());
         let catalogue = catalogue.borrow();
         // One process has no disks to lose.
         let is_auditable = gap.is_none() && client.cluster().is_some();

@@ -63,7 +63,7 @@ impl Ender {
                     if let Some(note) = note {
                         client.announce(&job, note.into()).await?;
                     }
-                    client.read_catalogue().await
+                    client.read_job(Some(&job)).await
                 };
                 let is_fenced = fence.await.is_ok();
                 for Wish { home, reply, .. } in waiting.drain(..) {

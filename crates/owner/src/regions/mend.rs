@@ -87,7 +87,7 @@ impl Site {
         let current = rounds.current().context("it has no round")?;
         if rounds.path(current.id()).is_none() {
             // Its parent may only be on its way.
-            self.client.read_catalogue().await?;
+            self.client.read_job(Some(&self.job)).await?;
             if (self.feed.course(home.id).rounds.path(current.id())).is_some() {
                 return Ok(false);
             }

@@ -1,6 +1,7 @@
 //! The steps that the manual gives an operator, followed as they are written.
 
 mod backup;
+mod blackouts;
 mod damage;
 mod examples;
 mod forks;
@@ -11,6 +12,7 @@ mod logging;
 mod losses;
 mod readiness;
 mod retiring;
+mod strangers;
 mod undeleting;
 mod vanishing;
 
