@@ -209,7 +209,9 @@ impl Job {
                 .mul_f64(GREETING_SHARE)
                 .saturating_sub(standing.elapsed());
             let excuse = match left < time / 4 {
-                true => "--time ran out as the job began; give more, or use a machine that is less busy",
+                true => {
+                    "--time ran out as the job began; give more, or use a machine that is less busy"
+                }
                 false => "cannot reach the cluster",
             };
             (self.client.with_patience(GREETING.min(left)), excuse)

@@ -56,10 +56,18 @@ pub struct Listing {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Entry {
     Circuit(Listing),
-    Announcement { job: String, bytes: Bytes },
-    Tombstone { job: String },
+    Announcement {
+        job: String,
+        bytes: Bytes,
+    },
+    Tombstone {
+        job: String,
+    },
     /// These starts of the catalogue's replicas are older than every other note of the job.
-    Beginning { job: String, starts: Vec<StartId> },
+    Beginning {
+        job: String,
+        starts: Vec<StartId>,
+    },
 }
 
 impl Wire for Entry {}

@@ -159,6 +159,18 @@ pub(crate) enum Call {
     CatalogueStart,
 }
 
+impl Call {
+    /// The circuit's group whose replica answers it, if one does.
+    pub fn group(&self) -> Option<GroupId> {
+        match self {
+            Self::Found(listing, _) => Some(listing.spec.id),
+            Self::Store(group, _) | Self::GroupStatus(group) | Self::Listing(group) => Some(*group),
+            _ => None,
+        }
+        .filter(|&group| group != GroupId::CATALOGUE)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Answer {
     Start(StartId),

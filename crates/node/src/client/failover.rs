@@ -186,7 +186,8 @@ impl Client {
             Some(host) => host.carry_out(errand.call.clone()).await,
             None => {
                 let body = errand.encoded.get_or_init(|| errand.call.to_bytes().into());
-                self.call_remote(node, body.clone()).await
+                self.call_remote(node, errand.call.group(), body.clone())
+                    .await
             }
         };
         store_response(answer?)

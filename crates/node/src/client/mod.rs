@@ -4,6 +4,7 @@ mod berth;
 mod best;
 mod census;
 mod claims;
+mod deletion;
 mod failover;
 mod greeting;
 mod input;
@@ -284,13 +285,22 @@ impl Client {
         let answer = async {
             match self.local(node) {
                 Some(host) => host.carry_out(call).await,
-                None => self.call_remote(node, call.to_bytes().into()).await,
+                None => {
+                    self.call_remote(node, call.group(), call.to_bytes().into())
+                        .await
+                }
             }
         };
         (self.within(self.patience, answer).await).unwrap_or(Err(Error::TimedOut))
     }
 
-    async fn call_remote(&self, node: &NodeName, body: Bytes) -> Result<Answer, Error> {
+    /// `body` is a call, and `group` [its group](Call::group).
+    async fn call_remote(
+        &self,
+        node: &NodeName,
+        group: Option<GroupId>,
+        body: Bytes,
+    ) -> Result<Answer, Error> {
         let unreachable = |cause| Error::Unreachable {
             node: node.clone(),
             cause,
@@ -311,7 +321,10 @@ impl Client {
             })?;
         let unreadable =
             |cause| Error::Protocol(format!("cannot read the answer of {node}: {cause}"));
-        Outcome::from_bytes(&reply).map_err(unreadable)?.0
+        match (Outcome::from_bytes(&reply).map_err(unreadable)?.0, group) {
+            (Err(Error::Deleted), Some(group)) => Err(self.check_deletion(node, group).await),
+            (outcome, _) => outcome,
+        }
     }
 
     /// This process's host, if it is `node`.

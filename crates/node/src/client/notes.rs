@@ -53,9 +53,8 @@ impl Client {
 
     async fn read_job_even_if_stale(&self, job: Option<&str>) -> Result<bool, Error> {
         let spec = &self.catalogue_spec();
-        let will_do = |start| {
-            job.is_some_and(|job| self.shared.catalogue.borrow().began_after(job, start))
-        };
+        let will_do =
+            |start| job.is_some_and(|job| self.shared.catalogue.borrow().began_after(job, start));
         let gleaning = async {
             sleep(self.patience / 2).await;
             let glean = |node| self.catalogue_at(node, Request::SavedNotes);
@@ -197,7 +196,9 @@ impl Client {
                 }
                 fresh = answers.iter().filter(|it| it.is_none_or(&will_do)).count();
             }
-            (answers.len() >= needed).then_some(fresh < needed).ok_or(last)
+            (answers.len() >= needed)
+                .then_some(fresh < needed)
+                .ok_or(last)
         };
         let outcome = self.persist(attempt).await;
         outcome.map_err(|error| error.blaming(self.absent(group)))

@@ -3,6 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use serde_json::Value;
 
 use super::{copy, expect_success, file_of, items, wait};
@@ -386,4 +387,33 @@ fn known_issue_three_nodes_forget_a_deletion_if_an_old_disk_looks_like_an_origin
         items(&status["circuits"]).is_empty(),
         "the deleted job is back"
     );
+}
+
+#[test]
+fn a_node_that_has_hung_through_a_whole_restore_calls_no_live_job_deleted() {
+    let cluster = Cluster::new(6);
+    let nodes = nodes(&cluster);
+    let (hung, others) = nodes.split_last().unwrap();
+    let group = std::iter::repeat_with(|| cluster.create_pairs(2))
+        .find(|it| it.replicas().contains(&hung.as_str()))
+        .unwrap();
+    back_up(&cluster, "monday");
+    delete(&cluster, &group);
+    eventually("it has the deletion", || !group.folder(hung).exists());
+    // The others are restored while it cannot be stopped.
+    cluster.signal(hung, SIGSTOP);
+    others.iter().for_each(|node| cluster.kill(node));
+    let _running = Vec::from_iter(others.iter().map(|node| {
+        let data = folder(&cluster, node, "data");
+        std::fs::remove_dir_all(&data).unwrap();
+        copy(&folder(&cluster, node, "monday"), &data);
+        cluster.run(node)
+    }));
+    cluster.signal(hung, SIGCONT);
+    group.save(&group.cancellations(0..1));
+
+    let options = ["--node", hung, "--timeout=10s"];
+    let outcome = group.store("save", &options, &group.cancellations(1..2));
+    assert_eq!(outcome[0]["status"], "unknown", "{outcome:?}");
+    assert!(outcome[0]["error"].to_string().contains("missed a restore"));
 }
