@@ -40,11 +40,15 @@ if [[ $left =~ ^((([0-9]+)-)?([0-9]+):)?([0-9]+):([0-9]+)$ ]]; then
 fi
 
 dir=$(mktemp -d "$PWD/regraft-cluster.XXXXXX")
+waiter=
 stop() {
+    [ -z "$waiter" ] || kill "$waiter" || true
     scancel --quiet --signal TERM "$SLURM_JOB_ID" || true
     wait
 }
 trap 'stop; rm -rf "$dir"' EXIT
+# Until there is a cluster, USR1 gets the results of a short run on this machine.
+trap 'trap "" USR1; regraft optimize "$input" --time 20s --out "$out" || exit $?; exit 130' USR1
 
 # A node's name is Slurm's name for its machine. The first machine also runs the client, which
 # checks every proof, so it does not search unless it is alone.
@@ -72,7 +76,13 @@ start() {
     srun --overlap --ntasks-per-node 1 --cpu-bind none --no-kill --kill-on-bad-exit=0 --wait 0 --task-epilog "$dir/clean" "$@" \
         bash -c 'exec regraft node --cluster "$0" --name "$SLURMD_NODENAME" --data "$REGRAFT_DATA-$SLURMD_NODENAME"' \
         "$dir/cluster.toml" &
-    regraft status --cluster "$dir/cluster.toml" --wait "${REGRAFT_START_TIME:-2m}" | tee "$dir/status"
+    regraft status --cluster "$dir/cluster.toml" --wait "${REGRAFT_START_TIME:-2m}" >"$dir/status" &
+    waiter=$!
+    local code=0
+    wait "$waiter" || code=$?
+    waiter=
+    cat "$dir/status"
+    return "$code"
 }
 
 # A new catalogue needs all of its machines, so the cluster begins again if it lacks one.

@@ -90,8 +90,25 @@ fn slurms_early_signal_has_the_client_write_while_the_nodes_run() {
     expect_only_a_result(dir.path());
 }
 
-/// With `WARN`, the script gets Slurm's early signal once its job has begun.
+#[test]
+fn slurms_early_signal_gives_a_result_before_the_nodes_have_started() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut batch = slurm_script(dir.path(), 4, "20m");
+    batch.envs([("WARN_AT_START", "yes"), ("REGRAFT_START_TIME", "10m")]);
+    let output = batch.output().unwrap();
+    assert_eq!(output.status.code(), Some(130), "{output:?}");
+    expect_only_a_result(dir.path());
+}
+
+/// With `WARN`, the script gets Slurm's early signal once its job has begun. With `WARN_AT_START`, it
+/// gets it once three nodes have been started.
 const REGRAFT: &str = r#"
+if [ -n "$WARN_AT_START" ]; then
+    case $1 in
+        status) until [ "$(wc -l <tasks)" = 3 ]; do sleep 0.1; done; kill -USR1 $PPID ;;
+        optimize) set -- "$@" --threads 1 ;;
+    esac
+fi
 [ "$1" != node ] || set -- "$@" --threads 1
 if [ "$1" = optimize ] && [ -n "$WARN" ]; then
     { until "$PROGRAM" status --cluster "$4" | grep -q adder; do sleep 0.1; done; kill -USR1 $PPID; } &

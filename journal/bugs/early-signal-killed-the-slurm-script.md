@@ -1,0 +1,14 @@
+# USR1 killed the Slurm script while its nodes started
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it showed.** With a dead machine the start takes minutes. USR1 in that time ended the script with no result and no report.
+
+**Cause.** The trap was set only once the client ran.
+
+**Fix.** Until then another trap optimises for 20 s on the first machine, and exits with 130. The script waits for `status` in the background, since a shell runs
+no trap during a foreground command.
+
+**Cost.** None for a run that gets no early signal.
+
+**Test.** `slurms_early_signal_gives_a_result_before_the_nodes_have_started`.
