@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use regraft_node::{Cluster, GroupSpec, NodeName, NodeStatus};
-use regraft_store::{GroupId, SAVED_COPIES, quorum};
+use regraft_store::{GroupId, SAVED_COPIES};
 use serde::Serialize;
 
 /// Something to do, the most pressing kind first.
@@ -69,10 +69,9 @@ pub fn advice(
         };
         let copies = replicas.iter().filter(is_outdated).map(Step::CopyFile);
         let is_cut_off = |name: &&NodeName| serving(name).is_some_and(|it| it.cannot_save);
-        let cut_off = Vec::from_iter(replicas.iter().filter(is_cut_off).map(Step::MendLinks));
         let mut repairs = spreading(cluster, replicas);
-        if repairs.is_empty() && !stuck && ready.len() - cut_off.len() < quorum(replicas.len()) {
-            repairs = cut_off;
+        if repairs.is_empty() && !stuck {
+            repairs.extend(replicas.iter().filter(is_cut_off).map(Step::MendLinks));
         }
         let stuck = stuck || !repairs.is_empty();
         for step in returns.chain(copies).chain(repairs) {
@@ -88,8 +87,7 @@ pub fn advice(
         is_pressing: false,
     });
     let advise = |(step, harm): (Step, Harm)| Advice {
-        // Nodes are moved one at a time, with a wait between.
-        is_pressing: harm.stuck && !matches!(step, Step::Move(_) | Step::AllowFewHosts),
+        is_pressing: harm.stuck,
         text: line(step, harm),
     };
     harms.into_iter().map(advise).chain(widening).collect()

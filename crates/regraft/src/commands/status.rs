@@ -11,12 +11,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures_util::future::{OptionFuture, join_all};
 use regraft_circuit::Cost;
+use regraft_job::announcement::Announcement;
 use regraft_job::{Rounds, is_region};
 use regraft_node::{
     Catalogue, Client, Cluster, Error, GroupSpec, GroupStatus, Listing, Member, NodeName,
     NodeStatus,
 };
-use regraft_owner::regions::{Audit, SPARE_SUFFIX, provable_rounds};
+use regraft_owner::regions::{Audit, SPARE_SUFFIX, UNSEARCHED_JOB, provable_rounds};
 use regraft_store::GroupId;
 use serde::Serialize;
 
@@ -152,12 +153,8 @@ struct Samples {
 }
 
 impl Samples {
-    async fn take(
-        client: &Client,
-        cluster: &Cluster,
-        node: &NodeName,
-        tries_links: bool,
-    ) -> Result<Self, Error> {
+    /// Takes the first sample, which stands for both until [`Samples::finish`], and lets the gap pass.
+    async fn begin(client: &Client, node: &NodeName, tries_links: bool) -> Result<Self, Error> {
         let before = client.status(node).await?;
         let gap = tokio::time::sleep(SAMPLE_GAP);
         let trial = OptionFuture::from(tries_links.then(|| client.try_links(node)));
@@ -165,9 +162,19 @@ impl Samples {
         tried.transpose()?;
         Ok(Self {
             misplaced: misplaced?,
+            after: before.clone(),
             before,
-            after: readiness::discount_outdated(client.status(node).await?, cluster),
         })
+    }
+
+    async fn finish(
+        self,
+        client: &Client,
+        cluster: &Cluster,
+        node: &NodeName,
+    ) -> Result<Self, Error> {
+        let after = readiness::discount_outdated(client.status(node).await?, cluster);
+        Ok(Self { after, ..self })
     }
 
     /// How fast a figure grew; zero if a sample lacks it or the node restarted between the two.
@@ -267,16 +274,26 @@ async fn survey_when_ready(client: &Client, wait: Option<Duration>) -> anyhow::R
     }
 }
 
+/// The nodes answer only for what the catalogue said before their last samples, and still says after them.
 async fn survey(client: &Client, tries_links: bool) -> anyhow::Result<Overview> {
     let cluster = client.cluster().context("there is no cluster")?;
     let members = cluster.members();
     let sampling = join_all(
         members
             .iter()
-            .map(|member| Samples::take(client, &cluster, &member.name, tries_links)),
+            .map(|member| Samples::begin(client, &member.name, tries_links)),
     );
     let reader = client.with_patience(CATALOGUE_PATIENCE);
-    let (mut samples, audit) = tokio::join!(sampling, audit(&reader));
+    let (begun, mut audit) = tokio::join!(sampling, audit(&reader));
+    let mut listings = Vec::from_iter(client.catalogue().borrow().circuits().cloned());
+    let finish = async |(member, begun): (&Member, Result<Samples, Error>)| {
+        begun?.finish(client, &cluster, &member.name).await
+    };
+    let mut samples = join_all(members.iter().zip(begun).map(finish)).await;
+    if audit.is_ok() {
+        audit = reader.read_catalogue().await.and(audit);
+    }
+    drop_deleted(&client.catalogue().borrow(), &mut listings, &mut samples);
     // Of a node that is down, nobody can tell which address is right.
     let running = members.iter().zip(&samples).filter(|(_, it)| it.is_ok());
     let running = BTreeSet::from_iter(running.map(|(member, _)| &member.name));
@@ -295,7 +312,6 @@ async fn survey(client: &Client, tries_links: bool) -> anyhow::Result<Overview> 
     let provable = provable_rounds(&reader, statuses).await;
     let mut circuits = circuit_rows(&client.catalogue().borrow(), &provable, &by_name);
     circuits.sort_by(|a, b| (&a.job, &a.name).cmp(&(&b.job, &b.name)));
-    let listings = Vec::from_iter(client.catalogue().borrow().circuits().cloned());
     let mut held = holdings(&listings);
     let row = |(member, samples): (&Member, _)| {
         let held = held.remove(&member.name).unwrap_or_default();
@@ -345,6 +361,20 @@ async fn survey(client: &Client, tries_links: bool) -> anyhow::Result<Overview> 
         circuits,
         missing_nodes: held.into_keys().cloned().collect(),
     })
+}
+
+/// Leaves out the groups of the jobs that `catalogue` has as deleted.
+fn drop_deleted(
+    catalogue: &Catalogue,
+    listings: &mut Vec<Listing>,
+    samples: &mut [Result<Samples, Error>],
+) {
+    let is_deleted =
+        |it: &mut Listing| catalogue.jobs().get(&it.job).is_some_and(|job| job.deleted);
+    let deleted = BTreeSet::from_iter(listings.extract_if(.., is_deleted).map(|it| it.spec.id));
+    for samples in samples.iter_mut().flatten() {
+        samples.after.groups.retain(|it| !deleted.contains(&it.id));
+    }
 }
 
 /// Reads the catalogue, and compares it with what the nodes hold.
@@ -410,6 +440,10 @@ fn circuit_rows(
     }
     let cut = Rounds::of_all(catalogue);
     let sum_up = |(id, mut row): (GroupId, CircuitRow)| {
+        // The own group of a circuit that is sent in regions has no gates.
+        if row.input_cost == Some(Cost::new(0, 0)) && !is_sent_whole(catalogue, &row.job, id) {
+            (row.input_cost, row.best_cost) = (None, None);
+        }
         if let Some(rounds) = cut.get(&id)
             && let Some(current) = rounds.current()
         {
@@ -441,6 +475,15 @@ fn circuit_rows(
         row
     };
     circuits.into_iter().map(row).map(sum_up).collect()
+}
+
+/// Whether `group` is known to hold all of a circuit of `job`.
+fn is_sent_whole(catalogue: &Catalogue, job: &str, group: GroupId) -> bool {
+    let opens_it = |note| match note {
+        Announcement::Open(part) => part.circuits.iter().any(|it| it.spec.id == group),
+        _ => false,
+    };
+    job.starts_with(UNSEARCHED_JOB) || Announcement::of(&catalogue.jobs()[job]).any(opens_it)
 }
 
 /// A group as its ready replica with the most saved diffs sees it.

@@ -21,7 +21,7 @@ fn add_unstarted(cluster: &Cluster, count: usize) {
 }
 
 /// Starts `node`, which is down, with a cluster `file` of its own.
-fn run_with(cluster: &Cluster, node: &str, file: &Path) -> Node {
+pub fn run_with(cluster: &Cluster, node: &str, file: &Path) -> Node {
     let mut command = regraft();
     command.args(["node", "--threads=0", "--name", node, "--cluster"]);
     let data = cluster.path(node).join("data");
@@ -246,7 +246,10 @@ fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved()
     let text = text.replace(r#"machine = "node2""#, r#"machine = "node0""#);
     std::fs::write(cluster.path("cluster.toml"), text).unwrap();
     let mut nodes = ["node0", "node1", "node2"].map(|node| Some(cluster.run(node)));
-    expect_success(wait(&cluster, "1m"));
+    eventually("all are ready", || {
+        (items(&cluster.status()["nodes"]).iter()).all(|it| it["state"] == "ready")
+    });
+    expect_failure(wait(&cluster, "0s"), 1, "move node2");
     group.expect_contents(&group.replicas(), &saved);
     let refused = group.store("save", &["--timeout", "1s"], &group.cancellations(2..3));
     assert_eq!(refused[0]["status"], "unknown");
