@@ -247,7 +247,9 @@ fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved()
     std::fs::write(cluster.path("cluster.toml"), text).unwrap();
     let mut nodes = ["node0", "node1", "node2"].map(|node| Some(cluster.run(node)));
     eventually("all are ready", || {
-        (items(&cluster.status()["nodes"]).iter()).all(|it| it["state"] == "ready")
+        let printed = wait(&cluster, "0s").stdout;
+        let status: serde_json::Value = serde_json::from_slice(&printed).unwrap();
+        (items(&status["nodes"]).iter()).all(|it| it["state"] == "ready")
     });
     expect_failure(wait(&cluster, "0s"), 1, "move node2");
     group.expect_contents(&group.replicas(), &saved);
