@@ -68,6 +68,11 @@ pub(crate) enum Entry {
         job: String,
         starts: Vec<StartId>,
     },
+    /// Saved before the job's one group is listed, and again once its input is saved.
+    Creation {
+        job: String,
+        is_done: bool,
+    },
 }
 
 impl Wire for Entry {}
@@ -81,6 +86,9 @@ pub struct Job {
     pub announcements: Vec<Bytes>,
     /// Whether it has a tombstone.
     pub deleted: bool,
+    /// Whether its [creation](crate::Client::create) has been confirmed. `None` for any other job, and
+    /// for those of releases that did not tell.
+    pub is_created: Option<bool>,
 }
 
 /// The saved entries of the catalogue that this process has read.
@@ -140,6 +148,9 @@ impl Catalogue {
             }
             Ok(Entry::Beginning { job, starts }) => {
                 (self.beginnings).extend(starts.into_iter().map(|start| (job.clone(), start)));
+            }
+            Ok(Entry::Creation { job, is_done }) => {
+                *self.job(job).is_created.get_or_insert(false) |= is_done;
             }
             Err(cause) => tracing::warn!(%cause, "skipping an unreadable entry of the catalogue"),
         }

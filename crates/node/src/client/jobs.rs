@@ -12,7 +12,7 @@ use regraft_circuit::Circuit;
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::task::spawn;
 use regraft_runtime::time::Instant;
-use regraft_store::{GroupId, MAX_REPLICAS, Refusal, SAVED_COPIES, StartId, Wire, quorum};
+use regraft_store::{Batch, GroupId, MAX_REPLICAS, Refusal, SAVED_COPIES, StartId, Wire, quorum};
 use tokio::sync::watch;
 use tokio::time::{timeout, timeout_at};
 
@@ -40,7 +40,8 @@ impl Client {
     /// Call it once for an ID, before anything is saved in the group. After an error, pack the
     /// input again with a fresh salt.
     pub async fn found(&self, job: &str, name: &str, id: GroupId) -> Result<GroupSpec, Error> {
-        self.found_with(job, name, id, plain_replica_bytes(0)).await
+        self.found_with(job, name, id, plain_replica_bytes(0), None)
+            .await
     }
 
     /// The same for an input that may be large. It fails if the nodes lack the memory for `root`.
@@ -51,7 +52,26 @@ impl Client {
         id: GroupId,
         root: &Circuit,
     ) -> Result<GroupSpec, Error> {
-        self.found_with(job, name, id, replica_bytes(root)).await
+        self.found_with(job, name, id, replica_bytes(root), None)
+            .await
+    }
+
+    /// Makes a new `job` of one group, whose input is `batches`. The catalogue then tells a group that has
+    /// lost its input from one whose creation has failed.
+    pub async fn create(
+        &self,
+        job: &str,
+        name: &str,
+        root: &Circuit,
+        (id, batches): (GroupId, Vec<Batch>),
+    ) -> Result<GroupSpec, Error> {
+        let note = |is_done| Entry::Creation {
+            job: job.into(),
+            is_done,
+        };
+        let spec = (self.found_with(job, name, id, replica_bytes(root), Some(note(false)))).await?;
+        self.save_input(&spec, batches).await?;
+        self.save_entry(note(true)).await.map(|()| spec)
     }
 
     /// The same client, which `waits` for nodes that may soon have the memory for a new group, as by
@@ -63,12 +83,14 @@ impl Client {
         }
     }
 
+    /// It saves any `preface` before it lists the group.
     pub(crate) async fn found_with(
         &self,
         job: &str,
         name: &str,
         id: GroupId,
         bytes: u64,
+        preface: Option<Entry>,
     ) -> Result<GroupSpec, Error> {
         let berth = self.berth.as_ref().and_then(|it| it.lock().clone());
         let mut claims = Claims::new(self, id, berth);
@@ -88,6 +110,9 @@ impl Client {
             name: name.into(),
             spec: spec.clone(),
         };
+        if let Some(entry) = preface {
+            self.save_entry(entry).await?;
+        }
         self.list(listing.clone()).await?;
         self.berth.iter().for_each(|it| *it.lock() = None);
         let call = Call::Found(listing, starts);

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | a job's first note | its groups | [`Loss::Entries`] |
 //! | the note that opens a group for search, or for carried diffs | its diffs | [`Loss::Entries`] |
-//! | a group's input | the note that opens it | [`Loss::Group`] |
+//! | a group's input | the note that opens it, or that confirms its creation | [`Loss::Group`] |
 //! | a circuit's result | the note of its cost | [`Loss::Result`] |
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -19,6 +19,7 @@ use regraft_store::GroupId;
 use super::weighing::Root;
 use super::{SPARE_SUFFIX, UNSEARCHED_JOB};
 use regraft_job::announcement::Announcement;
+use regraft_job::is_region;
 
 /// What a job has lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +57,8 @@ pub struct Audit {
     reached: HashMap<GroupId, Cost>,
     /// The groups whose inputs were saved, and that have no spare.
     needed: HashSet<GroupId>,
+    /// Those of `store create`, from a release that did not tell whether it had succeeded.
+    maybe_needed: HashSet<GroupId>,
 }
 
 impl Audit {
@@ -70,7 +73,16 @@ impl Audit {
         let searched: HashSet<_> = searched.map(|it| it.listing.spec.id).collect();
         let mut audit = Self::default();
         for (id, job) in jobs {
-            if job.deleted || id.starts_with(UNSEARCHED_JOB) {
+            if job.deleted {
+                continue;
+            } else if id.starts_with(UNSEARCHED_JOB) {
+                let own = job.circuits.iter().filter(|it| !is_region(it));
+                let own = own.map(|it| it.spec.id);
+                match job.is_created {
+                    Some(true) => audit.needed.extend(own),
+                    Some(false) => {}
+                    None => audit.maybe_needed.extend(own),
+                }
                 continue;
             }
             let (mut opened, mut spared) = (HashSet::new(), HashSet::new());
@@ -129,7 +141,7 @@ impl Audit {
         let loss = |Listing { job, name, spec }: &Listing| {
             let is_gone = match Root::by(spec, &statuses(spec)) {
                 Root::Presumed => false,
-                Root::Lost if job.starts_with(UNSEARCHED_JOB) => true,
+                Root::Lost if self.maybe_needed.contains(&spec.id) => true,
                 Root::Lost | Root::Undone => self.needed.contains(&spec.id),
             };
             if self.lacks_entries(job) {

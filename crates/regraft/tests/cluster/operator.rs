@@ -2,6 +2,7 @@
 
 mod backup;
 mod blackouts;
+mod creating;
 mod damage;
 mod examples;
 mod forks;

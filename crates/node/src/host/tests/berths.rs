@@ -70,7 +70,7 @@ async fn a_founder_waits_for_a_dead_ones_claim_and_keeps_no_room_meanwhile() {
     hosts[0].claim(dead, bytes).await.unwrap();
 
     let client = hosts[1].client().with_patience(Duration::from_secs(600));
-    let founding = spawn(async move { client.found_with("job", "a", waiting, bytes).await });
+    let founding = spawn(async move { client.found_with("job", "a", waiting, bytes, None).await });
     sleep(Duration::from_secs(1)).await;
     until(|| hosts[2].0.room.claim(other, bytes)).await;
     assert!(!founding.is_finished(), "the refusal is final");
@@ -104,7 +104,9 @@ async fn known_issue_a_killed_clients_claim_stands_for_a_minute() {
     let bytes = room::plain_replica_bytes(large_gates(&host));
     host.claim(GroupId([1; 16]), bytes).await.unwrap();
     let client = host.client().with_patience(Duration::from_secs(5));
-    let founded = client.found_with("job", "a", GroupId([2; 16]), bytes).await;
+    let founded = client
+        .found_with("job", "a", GroupId([2; 16]), bytes, None)
+        .await;
     host.shut_down();
     assert!(founded.is_ok(), "a short job does not get the room");
 }
