@@ -74,7 +74,6 @@ impl Input {
         OVERHEAD
             + match self {
                 Self::Request(Request::Save(batch), _) => batch.weight(),
-                Self::Request(Request::Adopt(adoption), _) => adoption.weight(),
                 Self::Request(
                     Request::Blob(_) | Request::Follow(_) | Request::Contents(_) | Request::Merges,
                     _,

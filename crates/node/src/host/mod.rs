@@ -351,6 +351,10 @@ impl Host {
     }
 
     async fn request(&self, id: GroupId, mut request: Request) -> Result<Answer, Error> {
+        // It would log entries under any replica's name, and no seat of a node moves.
+        if let Request::Adopt(_) = request {
+            return Err(Error::Protocol("a node adopts no log".into()));
+        }
         let group = self.group(id)?;
         group.note_call();
         if let Request::Found(starts) = &mut request
