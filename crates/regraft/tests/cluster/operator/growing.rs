@@ -197,14 +197,24 @@ fn begin_anew(cluster: &Cluster, catalogue: &str) -> Vec<Node> {
         std::fs::remove_dir_all(cluster.path(name)).unwrap();
     }
     let nodes = Vec::from(names.map(|name| cluster.run(name)));
-    expect_success(wait(cluster, "1m"));
+    await_ready_nodes(cluster);
     nodes
+}
+
+/// Unlike `--wait`, it does not ask that they can save.
+fn await_ready_nodes(cluster: &Cluster) {
+    eventually("all are ready", || {
+        let printed = wait(cluster, "0s").stdout;
+        let status: serde_json::Value = serde_json::from_slice(&printed).unwrap();
+        (items(&status["nodes"]).iter()).all(|it| it["state"] == "ready")
+    });
 }
 
 #[test]
 fn a_catalogue_that_an_earlier_release_left_small_is_widened_onto_running_nodes() {
     let cluster = Cluster::new(5);
     let mut nodes = begin_anew(&cluster, r#"["node0", "node1", "node2"]"#);
+    expect_success(wait(&cluster, "1m"));
     cluster.create_pairs(1);
     let advice = cluster.status()["advice"].to_string();
     assert!(advice.contains("run `cluster init` again"), "{advice}");
@@ -220,6 +230,7 @@ fn a_catalogue_that_an_earlier_release_left_small_is_widened_onto_running_nodes(
 fn running_nodes_that_join_a_catalogue_of_one_do_not_go_on_without_it() {
     let cluster = Cluster::new(5);
     let mut nodes = begin_anew(&cluster, r#"["node0"]"#);
+    expect_failure(wait(&cluster, "0s"), 1, "saves wait in the catalogue");
 
     // It would know nothing of what they saved, and with its old file would answer as fresh.
     nodes.remove(0);
@@ -246,11 +257,7 @@ fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved()
     let text = text.replace(r#"machine = "node2""#, r#"machine = "node0""#);
     std::fs::write(cluster.path("cluster.toml"), text).unwrap();
     let mut nodes = ["node0", "node1", "node2"].map(|node| Some(cluster.run(node)));
-    eventually("all are ready", || {
-        let printed = wait(&cluster, "0s").stdout;
-        let status: serde_json::Value = serde_json::from_slice(&printed).unwrap();
-        (items(&status["nodes"]).iter()).all(|it| it["state"] == "ready")
-    });
+    await_ready_nodes(&cluster);
     expect_failure(wait(&cluster, "0s"), 1, "move node2");
     group.expect_contents(&group.replicas(), &saved);
     let refused = group.store("save", &["--timeout", "1s"], &group.cancellations(2..3));
