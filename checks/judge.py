@@ -6,6 +6,7 @@ from pathlib import Path
 from checks import (
     judge_client,
     judge_contents,
+    judge_exits,
     judge_freshness,
     judge_jobs,
     judge_ledger,
@@ -22,6 +23,7 @@ JUDGES = (
     judge_store,
     judge_freshness,
     judge_jobs,
+    judge_exits,
     judge_client,
     judge_outings,
     judge_rounds,

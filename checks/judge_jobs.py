@@ -7,7 +7,6 @@ from checks.evidence import Evidence, Finding, Violation, cost, within
 from checks.record import Json
 
 FAILOVER_SECONDS = 5
-INTERRUPTED = 130
 LEAST_SHARE = 0.95
 WRITING_SECONDS = 0.5
 """A fault this close to a client's exit may have come after its last read."""
@@ -24,34 +23,6 @@ def nothing_hangs_or_crashes(record: Evidence) -> Iterator[Finding]:
         yield Violation("recovery", crash["what"], crash)
     if not record("done"):
         yield Violation("recovery", "the scenario did not reach its end", record("run")[0])
-
-
-def _could_not_save(record: Evidence, result: Json, name: str) -> bool:
-    """Whether a circuit lacked a majority from the middle of its job to the end."""
-    circuit, middle = f"{result['job']}/{name}", (result["start"] + result["end"]) / 2
-    return circuit in record.replicas and any(
-        window["start"] <= middle
-        and result["end"] <= window["end"]
-        and not record.has_majority(circuit, window)
-        for window in record("window")
-    )
-
-
-def every_circuit_comes_back(record: Evidence) -> Iterator[Finding]:
-    """An input that a killed client had no time to send may be named as a failure instead."""
-    for result in record("result"):
-        names = {circuit["name"] for circuit in result["report"]["circuits"]}
-        failures = result["report"].get("failures", [])
-        excused = {f["name"] for f in failures if record("cut short", job=result["job"])}
-        stopped = record("fault", action="SIGINT to the client", job=result["job"])
-        faulty = [each["name"] for each in result["report"]["circuits"] if each.get("fault")]
-        has_fault = bool(faulty) and all(_could_not_save(record, result, it) for it in faulty)
-        code = int(bool(excused) or has_fault)
-        if stopped and result["command"] == "optimize":
-            code = INTERRUPTED
-        if result["code"] != code or names | excused != set(result["inputs"]):
-            what = f"{result['command']} exited with {result['code']} and {sorted(names)}"
-            yield Violation("results", f"{what}: {result['said']}", result)
 
 
 def only_unsent_inputs_are_excused(record: Evidence) -> Iterator[Finding]:
@@ -301,7 +272,6 @@ def _readings(record: Evidence, node: str) -> list[tuple[Json, Json]]:
 
 RULES = (
     nothing_hangs_or_crashes,
-    every_circuit_comes_back,
     only_unsent_inputs_are_excused,
     jobs_end_on_time,
     extraction_fails_over,
