@@ -93,7 +93,7 @@ fn nodes_move_a_lost_circuit_after_a_restart_that_one_node_of_the_catalogue_miss
         let is_running = |&node: &usize| status["nodes"][node]["readings"].is_object();
         (0..11).filter(is_running).count() == 10
     });
-    let mut job = Job::start_with(&cluster, &["--time", "100s"]);
+    let mut job = cluster.placed_apart(1, || Job::start_with(&cluster, &["--time", "100s"]));
     let circuit = job.improves_on(i64::MAX);
     job.client.kill().unwrap();
 

@@ -47,12 +47,12 @@ fn rounds_go_on_without_the_client_and_the_first_two_coordinators() {
 
 /// A job that has begun to gain, its circuit's status, and most of that circuit's replicas.
 fn doomed_job<'a>(cluster: &'a Cluster, time: &str) -> (Job<'a>, Value, Vec<String>) {
-    let job = Job::start_with(cluster, &["--time", time]);
+    let job = cluster.placed_apart(1, || Job::start_with(cluster, &["--time", time]));
     let circuit = job.improves_on(i64::MAX);
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let (catalogue, _) = cluster.catalogue_and_others();
     let mut doomed: Vec<String> = serde_json::from_value(circuit["replicas"].clone()).unwrap();
     // Those that also hold the catalogue go first, which must keep its majority all the same.
-    doomed.sort_by_key(|node| !(file.catalogue_replicas().iter()).any(|it| it.as_str() == node));
+    doomed.sort_by_key(|node| !catalogue.contains(node));
     doomed.truncate(3);
     (job, circuit, doomed)
 }
@@ -162,15 +162,16 @@ fn a_move_is_fetched_though_its_client_dies_as_soon_as_it_is_saved() {
 /// Kills the three of eight nodes that hold no catalogue, and so most of each group of a cut circuit.
 fn regions_move_together_and_are_fetched_without_their_own_group(has_client: bool) {
     let cluster = Cluster::searching(8);
-    let mut job = Job::start_with(&cluster, &["--time=150s", "--regions=6"]);
+    let mut job = cluster.placed_apart(6, || {
+        Job::start_with(&cluster, &["--time=150s", "--regions=6"])
+    });
     let circuit = job.improves_on(i64::MAX);
     if !has_client {
         job.client.kill().unwrap();
     }
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    let is_doomed = |node: &&str| (file.catalogue_replicas().iter()).all(|it| it.as_str() != *node);
-    let nodes = Vec::from_iter(file.members().iter().map(|it| it.name.as_str()));
-    (nodes.into_iter().filter(is_doomed)).for_each(|node| cluster.kill(node));
+    let (_, doomed) = cluster.catalogue_and_others();
+    let is_doomed = |node: &&str| doomed.iter().any(|it| it == node);
+    cluster.kill_all(&doomed);
     let count_lost = |circuit: &Value| {
         let replicas = |region: &Value| {
             strings(&region["replicas"])
@@ -207,13 +208,6 @@ fn a_node_moves_all_lost_regions_at_once_with_all_that_their_proof_needs() {
     regions_move_together_and_are_fetched_without_their_own_group(false);
 }
 
-/// The nodes that hold the catalogue, and the others.
-fn catalogue_and_others(cluster: &Cluster) -> (Vec<String>, Vec<String>) {
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    let names = file.members().iter().map(|it| it.name.to_string());
-    names.partition(|node| (file.catalogue_replicas().iter()).any(|it| it.as_str() == node))
-}
-
 /// Restarts `nodes`, whose replicas then say nothing until they have heard from most of their peers.
 fn restart(cluster: &Cluster, nodes: &[String]) -> Vec<Node> {
     nodes.iter().for_each(|node| cluster.kill(node));
@@ -243,9 +237,9 @@ fn moved_off(cluster: &Cluster, dead: &[String]) -> Value {
 #[test]
 fn a_second_move_saves_anew_the_spare_that_is_out_of_reach_by_then() {
     let cluster = Cluster::searching(11);
-    let mut job = Job::start(&cluster);
+    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
     let circuit = job.improves_on(i64::MAX);
-    let (catalogue, mut others) = catalogue_and_others(&cluster);
+    let (catalogue, mut others) = cluster.catalogue_and_others();
     others.sort_by_key(|node| !strings(&circuit["replicas"]).contains(&node.as_str()));
     // The first spare and the new group then have the last three.
     others[..3].iter().for_each(|node| cluster.kill(node));
@@ -264,9 +258,11 @@ fn a_second_move_saves_anew_the_spare_that_is_out_of_reach_by_then() {
 #[test]
 fn a_cut_circuit_that_moves_gets_a_spare_of_its_own_group_though_that_is_silent() {
     let cluster = Cluster::searching(8);
-    let mut job = Job::start_with(&cluster, &["--time=10m", "--regions=2"]);
+    let mut job = cluster.placed_apart(2, || {
+        Job::start_with(&cluster, &["--time=10m", "--regions=2"])
+    });
     let circuit = job.improves_on(i64::MAX);
-    let (catalogue, others) = catalogue_and_others(&cluster);
+    let (catalogue, others) = cluster.catalogue_and_others();
     others.iter().for_each(|node| cluster.kill(node));
     let _running = restart(&cluster, &catalogue);
     moved_off(&cluster, &others);
@@ -279,10 +275,12 @@ fn a_cut_circuit_that_moves_gets_a_spare_of_its_own_group_though_that_is_silent(
 #[should_panic(expected = "the moved circuit cannot be fetched")]
 fn known_issue_without_a_client_a_silent_earlier_group_gets_no_spare() {
     let cluster = Cluster::searching(8);
-    let mut job = Job::start_with(&cluster, &["--time=150s", "--regions=8"]);
+    let mut job = cluster.placed_apart(8, || {
+        Job::start_with(&cluster, &["--time=150s", "--regions=8"])
+    });
     let circuit = job.improves_on(i64::MAX);
     job.client.kill().unwrap();
-    let (mut silent, others) = catalogue_and_others(&cluster);
+    let (mut silent, others) = cluster.catalogue_and_others();
     silent.retain(|node| strings(&circuit["replicas"]).contains(&node.as_str()));
     others.iter().for_each(|node| cluster.kill(node));
     let _running = restart(&cluster, &silent);

@@ -49,6 +49,20 @@ fn a_cluster_with_no_search_thread_is_a_fault() {
     expect_fault(&output, "no node that answers has a search thread");
 }
 
+/// A built-in library loads at once, so such a time may run out at any step.
+#[test]
+fn a_time_that_is_too_short_for_any_search_is_not_blamed_on_the_cluster() {
+    let cluster = Cluster::searching(1);
+    for time in ["1ms", "5ms", "25ms"] {
+        let output = optimize(&cluster, time).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.success() || said.contains("--time ran out"),
+            "{time}: {said}"
+        );
+    }
+}
+
 #[test]
 fn a_time_that_loading_has_used_up_is_not_blamed_on_the_cluster() {
     // Only a library that has not been prepared takes that long.
@@ -116,7 +130,7 @@ fn nodes_that_die_before_any_search_are_named() {
     eventually("the circuit is saved", || {
         cluster.status()["circuits"][0]["input_cost"].is_object()
     });
-    (0..5).for_each(|node| cluster.kill(&format!("node{node}")));
+    cluster.kill_all(&cluster.catalogue_and_others().0);
     expect_fault(&client.wait_with_output().unwrap(), "cannot reach node");
 }
 
@@ -162,16 +176,13 @@ fn a_circuit_that_had_ample_time_and_no_search_is_a_fault() {
 #[test]
 fn nodes_that_die_before_any_search_are_named_though_the_circuit_has_moved() {
     let cluster = Cluster::new(8);
-    let output = with_starved_node(&cluster, |file| {
-        let client = optimize(&cluster, "40s").spawn().unwrap();
+    let output = with_starved_node(&cluster, |_| {
+        let client = cluster.placed_apart(1, || Node::spawn(&mut optimize(&cluster, "40s")));
         eventually("the circuit is saved", || {
             cluster.status()["circuits"][0]["input_cost"].is_object()
         });
-        // On eight machines every group has these three.
-        let names = file.members().iter().map(|member| &member.name);
-        let others = names.filter(|name| !file.catalogue_replicas().contains(name));
-        others.for_each(|name| cluster.kill(name.as_str()));
-        client.wait_with_output().unwrap()
+        cluster.kill_all(&cluster.catalogue_and_others().1);
+        client.output()
     });
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(said.contains("it goes on from its checked best"), "{said}");
@@ -215,10 +226,8 @@ fn one_dead_machine_of_three_is_named() {
 /// Runs a job of which three replicas, and none of the catalogue's, can be called and cannot call.
 fn optimize_on_mute_replicas() -> Output {
     let cluster = Cluster::new(8);
-    with_starved_node(&cluster, |file| {
-        let names = file.members().iter().map(|member| &member.name);
-        let others = names.filter(|name| !file.catalogue_replicas().contains(name));
-        let others = Vec::from_iter(others.map(|name| name.as_str()));
+    with_starved_node(&cluster, |_| {
+        let (_, others) = cluster.catalogue_and_others();
         let _nodes = Vec::from_iter(others.iter().map(|node| {
             cluster.kill(node);
             std::fs::copy(
@@ -229,13 +238,13 @@ fn optimize_on_mute_replicas() -> Output {
             start_apart(&cluster, node, "0", &format!("{node}/data"))
         }));
         succeed(&mut cluster.command(&["status", "--wait=60s"]));
-        let client = optimize(&cluster, "40s").spawn().unwrap();
+        let client = cluster.placed_apart(1, || Node::spawn(&mut optimize(&cluster, "40s")));
         eventually("the circuit is saved", || {
             let circuit = &cluster.status()["circuits"][0];
             circuit["input_cost"].is_object() && circuit["ready_replicas"] == 5
         });
         let _silent = Vec::from_iter(others.iter().map(|node| write_island(&cluster, node)));
-        client.wait_with_output().unwrap()
+        client.output()
     })
 }
 

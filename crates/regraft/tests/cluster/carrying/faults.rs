@@ -106,13 +106,10 @@ fn carried_gain_does_not_hide_that_nothing_searches() {
 fn lose_the_group(blocks: usize, is_due: impl Fn(&Cluster, &str) -> bool) {
     let cluster = Cluster::new(8);
     last_night(&cluster, blocks);
-    let (_client, mut log, job) = tonight(&cluster, &["--time=2m", "--regions=1"]);
+    let (_client, mut log, job) =
+        cluster.placed_apart(1, || tonight(&cluster, &["--time=2m", "--regions=1"]));
     eventually("the group is there", || is_due(&cluster, &job));
-    // On eight machines every group has the three that are not the catalogue's.
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    let names = file.members().iter().map(|member| &member.name);
-    (names.filter(|it| !file.catalogue_replicas().contains(it)))
-        .for_each(|it| cluster.kill(it.as_str()));
+    cluster.kill_all(&cluster.catalogue_and_others().1);
     assert!(
         log.any(|line| line.contains("a group of a.qasm is out of reach")),
         "it never moves"

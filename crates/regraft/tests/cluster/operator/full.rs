@@ -5,10 +5,10 @@ use std::process::Command;
 
 use super::expect_success;
 
-const MOUNT: &str = "mkdir -p small; mount -t tmpfs -o size=24m,nr_inodes=1000 small small";
-
 /// The steps that the scripts share. The cluster is in `$D`.
 const STEPS: &str = r#"
+    mount_small() { mkdir -p $1 && mount -t tmpfs -o size=24m,nr_inodes=1000 small $1; }
+    mount_small small
     D=D
     trap 'kill $alone 2> /dev/null || true; "$0" cluster down --dir $D' EXIT
     up() { "$0" cluster up --nodes "$1" --threads 0 --dir $D; }
@@ -37,7 +37,7 @@ fn run(script: &str) {
     let dir = tempfile::tempdir().unwrap();
     let circuit = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; cx q[0],q[1];";
     std::fs::write(dir.path().join("in.qasm"), circuit).unwrap();
-    let script = format!("{MOUNT}\n{STEPS}\n{script}");
+    let script = format!("{STEPS}\n{script}");
     let mut command = Command::new("unshare");
     command.args(["-Urm", "sh", "-ec", &script, env!("CARGO_BIN_EXE_regraft")]);
     expect_success(command.current_dir(&dir).output().unwrap());
@@ -220,15 +220,16 @@ fn no_job_takes_that_room_through_a_node_of_the_catalogue_that_is_not_full() {
 fn a_batch_that_full_disks_keep_out_of_the_store_names_them() {
     run(r#"
         for node in 0 1 2; do
-            place node$node small/node$node
+            # On a shared disk, two that gave up their reserves would leave room for the third.
+            mount_small small$node
+            place node$node small$node/data
         done
         up 5
         "$0" cluster down --dir D
-        fill small/filler
+        for node in 0 1 2; do
+            fill small$node/filler
+        done
         "$0" cluster up --nodes 5 --threads 1 --dir D || true
-        # They share a disk. Two that give up their reserves at once leave room for the third.
-        spare=$(($(df -k --output=avail small | tail -n 1) - 512))
-        test $spare -le 0 || head -c ${spare}K /dev/zero > small/more
 
         "$0" generate --gates 9000 --circuits 30 --out batch
         code=0

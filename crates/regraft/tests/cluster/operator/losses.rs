@@ -11,8 +11,7 @@ use crate::jobs::{Job, best};
 const LOST: &str = "the cluster has lost part of job";
 
 fn catalogue(cluster: &Cluster) -> Vec<String> {
-    let file = file_of(cluster);
-    Vec::from_iter(file.catalogue_replicas().iter().map(|it| it.to_string()))
+    cluster.catalogue_and_others().0
 }
 
 fn replicas(circuit: &Value) -> Vec<String> {
@@ -109,7 +108,7 @@ fn a_cut_job_that_the_catalogue_has_lost_can_be_deleted() {
 #[test]
 fn a_catalogue_that_has_gone_back_to_before_a_move_is_noticed() {
     let cluster = Cluster::searching(11);
-    let mut job = Job::start(&cluster);
+    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
     let circuit = job.improves_on(i64::MAX);
     while_down(&cluster, &catalogue(&cluster), copy);
     move_and_finish(&cluster, &mut job, &circuit);
