@@ -4,6 +4,7 @@ The proof covers neither control flow nor a device whose gates differ from site 
 standard gate that its sites lack is written in those that they have, and checked by its matrix.
 """
 
+from cmath import phase
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import cache
@@ -42,12 +43,7 @@ class Fitter:
 
     def __init__(self, target: Target) -> None:
         self._target, self._dead = target, dead_sites(target)
-        self._gates = {
-            name: gate
-            for name in target
-            if isinstance(gate := target.operation_from_name(name), Gate) and gate.num_qubits
-            if gate.name == name and not target.gate_has_angle_bounds(name)
-        }
+        self._gates = _gates_for_translation(target)
         self._basis, self._template = cache(self._gates_on), cache(self._translated)
 
     def fitted(self, circuit: QuantumCircuit, sites: Sequence[int] = ()) -> QuantumCircuit:
@@ -106,15 +102,45 @@ class Fitter:
         gate = _STANDARD[name]
         local = Target(num_qubits=gate.num_qubits)
         for each in sorted({each for each, _ in basis}):
+            own = self._gates[each]
             local.add_instruction(
-                self._gates[each], {at: None for it, at in sorted(basis) if it == each}
+                own if own.name == each else _STANDARD[each],
+                {at: None for it, at in sorted(basis) if it == each},
             )
         translate = BasisTranslator(SessionEquivalenceLibrary, None, target=local)
         with suppress(QiskitError):
             body = translate(GateDirection(None, local)(translate(alone(gate))))
             used = {(it.name, tuple(map(body.qubits.index, it.qubits))) for it in body.data}
-            return _checked(body, gate) if used <= basis else None
+            return _checked(self._with_own_gates(body), gate) if used <= basis else None
         return None
+
+    def _with_own_gates(self, body: QuantumCircuit) -> QuantumCircuit:
+        result = body.copy_empty_like()
+        for step in body.data:
+            if (own := self._gates[step.name]).name == step.name:
+                result._append(step)
+            else:
+                result.append(own, step.qubits)
+                rest = Operator(own).adjoint() @ Operator(step.operation)
+                result.global_phase += phase(rest.data[0, 0])
+        return result
+
+
+def _gates_for_translation(target: Target) -> dict[str, Gate]:
+    """The target's gates that take any angle, by name. One that has a fixed angle is listed under
+    the standard gate that it equals up to a phase, as `rx(pi/2)` under `sx`."""
+    gates, fixed = dict[str, Gate](), dict[str, Gate]()
+    for name in target:
+        gate = target.operation_from_name(name)
+        if not isinstance(gate, Gate) or not gate.num_qubits or gate.name != name:
+            continue
+        is_free = [isinstance(angle, ParameterExpression) for angle in gate.params]
+        if all(is_free) and not target.gate_has_angle_bounds(name):
+            gates[name] = gate
+        elif not any(is_free):
+            plain = (it for it in _STANDARD.values() if isinstance(it, Gate) and not it.params)
+            fixed |= {it.name: gate for it in plain if Operator(it).equiv(gate)}
+    return fixed | gates
 
 
 def dead_sites(target: Target) -> set[frozenset[int]]:

@@ -51,12 +51,11 @@ def opened(circuit: QuantumCircuit, target: Target) -> QuantumCircuit:
 
 def splice(circuit: QuantumCircuit, body: QuantumCircuit, step: CircuitInstruction) -> None:
     """Appends `body` on the wires of `step`. Its phase becomes a gate, so that no sum is made."""
-    wires = dict(zip([*body.qubits, *body.clbits], [*step.qubits, *step.clbits], strict=True))
     if body.global_phase != 0:
         circuit._append(CircuitInstruction(GlobalPhaseGate(body.global_phase)))
-    for inner in body.data:
-        qubits, clbits = ([wires[it] for it in own] for own in (inner.qubits, inner.clbits))
-        circuit._append(inner.replace(qubits=qubits, clbits=clbits))
+        body = body.copy()
+        body.global_phase = 0
+    circuit.compose(body, step.qubits, step.clbits, inplace=True, copy=False)
 
 
 def is_named_rightly(step: CircuitInstruction, target: Target) -> bool:

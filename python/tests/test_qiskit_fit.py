@@ -1,6 +1,7 @@
 """Every instruction of a result is one that the target has at that place."""
 
 from collections.abc import Callable
+from math import pi
 from typing import Literal
 
 import pytest
@@ -10,6 +11,7 @@ from qiskit.circuit import (
     AnnotatedOperation,
     ControlModifier,
     Gate,
+    Instruction,
     Operation,
     Parameter,
     ParameterVector,
@@ -281,3 +283,31 @@ def test_a_dead_pair_is_not_used_though_it_is_the_last(layout: Literal["keep", "
         optimized(circuit, target, layout)
     circuit.cx(0, 1)
     assert optimized(circuit, target, layout).num_nonlocal_gates() == 0
+
+
+@pytest.mark.parametrize("bits", [(0, 1), (1, 0), (2, 1)])
+@pytest.mark.parametrize("reads_a_register", [False, True])
+def test_an_opened_condition_reads_the_bits_that_it_was_given(
+    bits: tuple[int, int], reads_a_register: bool
+) -> None:
+    body, circuit = QuantumCircuit(2, 2), QuantumCircuit(3, 3)
+    with body.if_test((body.cregs[0] if reads_a_register else 0, 1)):
+        body.x(1)
+    feed = Instruction("feed_forward", 2, 2, [])
+    feed.definition = body
+    circuit.append(feed, [0, 1], bits)
+    result = RegraftPass(device(3, cz=LINE), tries=2000)(circuit)
+    (step,) = result.data
+    read = step.operation.condition[0]
+    places = [result.find_bit(it).index for it in (read if reads_a_register else [read])]
+    assert places == [*bits][: 1 + reads_a_register]
+
+
+def test_a_gate_that_the_target_has_at_one_angle_gets_no_other() -> None:
+    target = Target(num_qubits=3)
+    for gate in (library.RZGate(Parameter("a")), library.RXGate(pi / 2)):
+        target.add_instruction(gate, dict.fromkeys(first(3)))
+    target.add_instruction(library.CZGate(), dict.fromkeys(LINE))
+    result = RegraftPass(target, rules="auto", layout="free", tries=5000)(triangle())
+    assert_runs_alike(result, triangle(), target)
+    assert {step.params[0] for step in result.data if step.name == "rx"} == {pi / 2}
