@@ -45,6 +45,8 @@ pub(crate) struct Sources {
     by_stem: HashMap<String, Vec<usize>>,
     /// The places of those that an earlier run may have failed to carry, perhaps to another name.
     left_over: Vec<usize>,
+    /// The places of those that have the name of an input, and so may give way to its result.
+    current: Vec<usize>,
     /// Whether a proof of the same input in the output folder is a source.
     resumes: bool,
     /// Whether inputs are placed before they are compared.
@@ -119,6 +121,7 @@ impl Sources {
             proofs: Vec::new(),
             by_stem: HashMap::new(),
             left_over: Vec::new(),
+            current: Vec::new(),
             resumes: !options.force && matches!(options.limit, Limit::Time(_)),
             is_layout_free: options.layout == LayoutChoice::Free,
             turns: Semaphore::new(options.threads),
@@ -155,6 +158,8 @@ impl Sources {
             let is_current = source.path.parent() == Some(folder) && names.contains(&*source.stem);
             if is_copy(&source.path) || !is_current && behind.has(&real_path(&source.path)) {
                 self.left_over.push(place);
+            } else if is_current {
+                self.current.push(place);
             }
         }
         (self.resources.uncarried).expect(inputs.len(), proofs.iter().map(|it| it.stamp));
@@ -194,7 +199,8 @@ impl Sources {
         places.map(|&place| &self.proofs[place])
     }
 
-    /// The one of `proofs` whose input is most like that of `target`. Of equals, one of its library and its name.
+    /// The one of `proofs` whose input is most like that of `target`. Of equals, the latest with its library and
+    /// any gain, since each night goes on from those before.
     fn likest<'a>(
         &self,
         proofs: impl Iterator<Item = &'a Source> + Clone,
@@ -206,7 +212,8 @@ impl Sources {
             let library = source.ids.map(|(library, _)| library);
             (
                 library == Some(original.checker.library().id()),
-                source.stem == target.stem,
+                !source.is_bare(),
+                source.stamp,
             )
         };
         if let Some(same) = proofs
@@ -239,9 +246,10 @@ impl Sources {
         target: &Destination,
         is_wanted: impl Fn() -> bool,
     ) -> anyhow::Result<Vec<&Source>> {
-        let left_over = self.left_over.iter().map(|&place| &self.proofs[place]);
+        let at = |&place: &usize| &self.proofs[place];
         let likest = [
-            self.likest(left_over, target, &is_wanted)?,
+            self.likest(self.left_over.iter().map(at), target, &is_wanted)?,
+            self.likest(self.current.iter().map(at), target, &is_wanted)?,
             self.likest(self.proofs.iter(), target, &is_wanted)?,
         ];
         Ok(likest

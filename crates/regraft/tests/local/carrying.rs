@@ -429,3 +429,27 @@ fn known_issue_an_edition_that_lowers_its_input_otherwise_carries_nothing() {
     let (gain, carried) = gain_and_carried(&desk, [&text; 2], ["--rules base", "--rules later"]);
     assert_eq!(carried, gain, "the edition carries nothing");
 }
+
+#[test]
+fn a_proof_under_an_old_name_does_not_hide_a_later_one() {
+    // The old name sorts first or last, and its proof is of the very input or of one with one more gate.
+    for (old_name, edit, other_takes_its_name) in
+        [("z", "", false), ("0", "", true), ("z", "x q[0];\n", true)]
+    {
+        let desk = Desk::new();
+        desk.succeed("generate --gates 3000 --qubits 12 --out x.qasm");
+        let text = desk.read("x.qasm");
+        let tonight = |files: &[(&str, &str)], tries: &str| {
+            let _first_night = fs::remove_dir_all(desk.path("in"));
+            (files.iter()).for_each(|(name, text)| desk.write(&format!("in/{name}.qasm"), text));
+            desk.succeed(&format!("optimize in --out out --from out --tries {tries}"));
+            desk.report("out")["circuits"][files.len() - 1].clone()
+        };
+        let first = gain(&tonight(&[(old_name, &text)], "3k"));
+        let second = gain(&tonight(&[("a", &(text.clone() + edit))], "2M"));
+        assert!(0 < first && first < second, "{first}, {second}");
+        let files = [("a", HEADER), ("b", &text)];
+        let third = tonight(&files[usize::from(!other_takes_its_name)..], "1");
+        assert_eq!(third["carried"], second, "{old_name}, {edit:?}");
+    }
+}

@@ -15,11 +15,15 @@ const UNIT: &str = include_str!("../../../../../examples/systemd/regraft-nightly
 
 /// The unit's command that follows `key`.
 fn command(cluster: &Cluster, key: &str) -> Command {
+    command_of(env!("CARGO_BIN_EXE_regraft"), cluster, key)
+}
+
+fn command_of(program: &str, cluster: &Cluster, key: &str) -> Command {
     let line = UNIT
         .lines()
         .find_map(|line| line.strip_prefix(key))
         .unwrap();
-    let line = (line.replace("/usr/local/bin/regraft", env!("CARGO_BIN_EXE_regraft")))
+    let line = (line.replace("/usr/local/bin/regraft", program))
         .replace("/etc/regraft/", "../")
         .replace("/srv/", "../");
     std::fs::create_dir_all(cluster.path("state")).unwrap();
@@ -122,4 +126,37 @@ fn the_gain_of_a_night_whose_client_was_killed_is_carried_before_its_job_is_dele
             .current_dir(cluster.path("")),
     );
     assert!(total(&cluster, "carried") >= gain);
+}
+
+/// The program is a script that fetches nothing, as from nodes whose disks have filled.
+#[test]
+fn a_job_that_cannot_be_fetched_goes_only_if_disks_are_full_and_its_results_are_here() {
+    let lost = r#"{"error": "it is lost"}"#;
+    for (state, failures, is_deleted) in [
+        ("full", "", true),
+        ("down", "", false),
+        ("full", lost, false),
+    ] {
+        let cluster = Cluster::unstarted();
+        let mut clean_up = command_of("sh ../program", &cluster, "ExecStartPre=-");
+        let status = format!(r#"{{"nodes": [{{"state": "ready"}}, {{"state": "{state}"}}]}}"#);
+        let program = format!(
+            "case $1 in status) echo '{status}';; cluster) touch deleted;; *) exit 1;; esac"
+        );
+        let report =
+            format!(r#"{{"job": "J", "circuits": [{{"stale": true}}], "failures": [{failures}]}}"#);
+        for (name, text) in [
+            ("program", &*program),
+            ("state/report.json", &report),
+            ("state/jobs", "J\n"),
+        ] {
+            std::fs::write(cluster.path(name), text).unwrap();
+        }
+        succeed(&mut clean_up);
+        assert_eq!(
+            cluster.path("state/deleted").exists(),
+            is_deleted,
+            "{state}, {failures}"
+        );
+    }
 }
