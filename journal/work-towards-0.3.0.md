@@ -34,8 +34,11 @@ It has 31 new entries in `journal/bugs`.
 | Entries | In `a729cc34` |
 |---|---|
 | `threads-kept-by-a-trickle`, `pid-file-stayed-empty`, `shuffle-gave-two-gates-one-time`, `stacks-unproved` | Yes. Each is ported. |
-| `routed-circuits-ended-stale`, `heaps-took-the-address-space`, `half-removed-group`, `no-standby-after-a-job`, `out-of-memory-left-no-report` | The same code is there. Each has its own entry here once it is fixed. |
-| `library-taken-for-present`, `results-gone-back`, `unused-group-called-lost`, `waiting-to-be-placed`, `periods-stopped-at-a-loss` | The code differs, but the like may happen. The second and third are known issues of `status`. The others are yet to be tried. |
+| `routed-circuits-ended-stale`, `heaps-took-the-address-space`, `no-standby-after-a-job`, `out-of-memory-left-no-report` | The same code is there. Each has its own entry here once it is fixed. |
+| `half-removed-group` | Yes. It went with setting deleted groups aside, which is one rename. |
+| `results-gone-back`, `unused-group-called-lost`, `waiting-to-be-placed` | The like showed in `status`, and in placing many files. Each has its own entry here once it is fixed. |
+| `library-taken-for-present` | No, by reading. A greeting renews what a client remembers after 15 s, and a refused root is sent again whole. |
+| `periods-stopped-at-a-loss` | No, by reading. |
 | The other 17 | No, by reading. They lie in control, in owners on nodes, or in the thin client. |
 
 The deadlock among its simulator's tests came from its own wait for open files.

@@ -1,7 +1,8 @@
 """A transpiler pass for Qiskit."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from copy import copy
 from dataclasses import replace
 from typing import Any, Literal, Unpack
 
@@ -15,6 +16,7 @@ from qiskit.circuit import (
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.converters import circuit_to_dag
 from qiskit.dagcircuit import DAGCircuit, DAGOpNode
+from qiskit.passmanager import PassManagerState
 from qiskit.transpiler import (
     PassManager,
     PassManagerConfig,
@@ -83,7 +85,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         # A new graph lists its nodes as the circuit did. Turning it back would sort them by qubit.
         dag = circuit_to_dag(circuit)
         earlier = properties["layout"]
-        result = self._optimize(dag, dag.op_nodes())
+        result = self._optimize(dag, dag.op_nodes(), properties)
         if property_set is not None:
             for key in _LAYOUT_KEYS:
                 property_set.pop(key, None)
@@ -97,16 +99,29 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
             result._layout = TranspileLayout.from_property_set(blank, properties)
         return result
 
+    def execute(
+        self,
+        passmanager_ir: DAGCircuit,
+        state: PassManagerState,
+        callback: Callable[..., None] | None = None,
+    ) -> tuple[DAGCircuit, PassManagerState]:
+        # Qiskit hands `run` its properties in an attribute, which other threads would overwrite.
+        self.property_set = state.property_set
+        dag, state = TransformationPass.execute(copy(self), passmanager_ir, state, callback)
+        return dag, state
+
     def run(self, dag: DAGCircuit) -> DAGCircuit:
-        result = self._optimize(dag, dag.topological_op_nodes())
+        result = self._optimize(dag, dag.topological_op_nodes(), self.property_set)
         return dag if result is None else circuit_to_dag(result, copy_operations=False)
 
-    def _optimize(self, dag: DAGCircuit, nodes: Iterable[DAGOpNode]) -> QuantumCircuit | None:
+    def _optimize(
+        self, dag: DAGCircuit, nodes: Iterable[DAGOpNode], properties: PropertySet
+    ) -> QuantumCircuit | None:
         """The result for `dag`, whose `nodes` are in a causal order. There is none if `dag` is best
         left as it is."""
         options = self._options.copy()
         if self._target is None:
-            is_routed = self.property_set["layout"] is not None
+            is_routed = properties["layout"] is not None
             if is_routed and options.get("coupling") in (None, "auto"):
                 options["coupling"] = "input"
             result, report = _optimized(dag, nodes, options)
@@ -114,9 +129,9 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
             steps = (CircuitInstruction(node.op, node.qargs, node.cargs) for node in nodes)
             circuit = _rebuild(blank_like(dag, None), steps)
             result, report = _for_target(circuit, self._target, options)
-        self.property_set["regraft"] = report
+        properties["regraft"] = report
         if result is not None and report.layout is not None:
-            record(report.layout, dag, result.qubits, self.property_set)
+            record(report.layout, dag, result.qubits, properties)
         return result
 
 

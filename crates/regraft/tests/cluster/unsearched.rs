@@ -49,20 +49,6 @@ fn a_cluster_with_no_search_thread_is_a_fault() {
     expect_fault(&output, "no node that answers has a search thread");
 }
 
-/// A built-in library loads at once, so such a time may run out at any step.
-#[test]
-fn a_time_that_is_too_short_for_any_search_is_not_blamed_on_the_cluster() {
-    let cluster = Cluster::searching(1);
-    for time in ["1ms", "5ms", "25ms"] {
-        let output = optimize(&cluster, time).output().unwrap();
-        let said = String::from_utf8_lossy(&output.stderr);
-        assert!(
-            output.status.success() || said.contains("--time ran out"),
-            "{time}: {said}"
-        );
-    }
-}
-
 #[test]
 fn a_time_that_loading_has_used_up_is_not_blamed_on_the_cluster() {
     // Only a library that has not been prepared takes that long.

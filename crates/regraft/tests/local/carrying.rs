@@ -445,7 +445,7 @@ fn a_proof_under_an_old_name_does_not_hide_a_later_one() {
             desk.succeed(&format!("optimize in --out out --from out --tries {tries}"));
             desk.report("out")["circuits"][files.len() - 1].clone()
         };
-        let first = gain(&tonight(&[(old_name, &text)], "3k"));
+        let first = gain(&tonight(&[(old_name, &text)], "30k"));
         let second = gain(&tonight(&[("a", &(text.clone() + edit))], "2M"));
         assert!(0 < first && first < second, "{first}, {second}");
         let files = [("a", HEADER), ("b", &text)];

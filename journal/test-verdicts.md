@@ -1,0 +1,27 @@
+# Tests that failed now and then, or were changed
+
+The design review named fifteen tests as likely to fail by chance. Four of them had [refused a landing](work-towards-0.3.0.md#why-it-was-refused). These are the other eleven.
+
+| Test | Wrong | Cause and fix |
+|---|---|---|
+| `a_client_moves_all_lost_regions...`, `a_node_moves_all_lost_regions...` | The test | A client passes over a node that is late, so under load too few regions lay on the doomed nodes. `placed_apart` in the harness now builds that placement, and the nodes die together. |
+| `a_cut_circuit_that_moves_gets_a_spare...` | Both | With another placement nothing moved, and [only a move made a spare](bugs/only-a-move-saved-spares.md). |
+| `nodes_that_die_before_any_search_are_named` | The test | Its kills raced the client's survey. It now waits for that, and so do the two tests that slept to set up. |
+| `a_batch_that_full_disks_keep_out...` | The test | Three nodes shared one disk, and two that gave up their reserves made room for the third. Each now has its own. |
+| `a_time_that_loading_has_used_up...` | The product | See the table below. |
+| `rounds_go_on_without_the_client...`, `a_job_and_its_fetch_prove_the_same_layout`, `a_timed_job_goes_on_from_its_own_folder...`, `a_stalled_disk_does_not_keep_a_circuit...` | CI | Each needs a gain within seconds, which no program has without a core. They are unchanged, and [count for eight cores](arranging-ci.md). |
+| `a_short_job_ends_fresh_though_its_client_is_far_away` | CI, and a limit of the product | The time for closing is an estimate, and a starved client misses it. It then says `stale`, which is true. It counts for eight cores too. |
+
+The review also named two weaknesses that have made no test fail, and are not mended. Three tests in `client/src/simulation/coordinating.rs` assert that nothing has happened after a wait.
+`Host::shut_down` does not wait for its threads.
+
+## Earlier changes to tests
+
+They were judged by a model that had not written them.
+
+| Change | Verdict |
+|---|---|
+| `a_time_that_loading_has_used_up...` got an unprepared library (`5676234d`) | It no longer covered a built-in one. A new test of that failed 3 of 7 runs: with `--time 25ms` the client blamed a sound cluster. So the change had hidden a bug. |
+| Three restore tests in `client/src/simulation/spares.rs` came to demand `stale` (`bfc5d034`) | Right. A round that the catalogue has lost may have had a better result, so no later one may be called fresh. |
+| Four set-ups changed after failures (`a729cc34`, `b45c411a`, `33e02829`, `5676234d`) | As strict. Each builds a premise that it had assumed. |
+| The test of a beaten final result came to accept `stale`, and three of earlier releases' results came to demand a refusal (`d793ace0`) | Looser. The entries of those bugs name the strict tests. |
