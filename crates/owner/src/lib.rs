@@ -12,6 +12,7 @@ mod placement;
 mod proof_writer;
 mod readback;
 pub mod regions;
+pub mod repair;
 pub mod stored_frame;
 mod target;
 

@@ -3,7 +3,11 @@
 use std::sync::Arc;
 
 use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service};
-use regraft_owner::regions::RegionService;
+use regraft_owner::regions::{RegionService, SPARE_SUFFIX};
+use regraft_owner::repair::{answer_roll_call, keep_spares};
+use regraft_runtime::collections::HashMap;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::spawn;
 use regraft_steward::Stewards;
 use regraft_store::GroupId;
 use regraft_worker::{self as worker, WorkerPool};
@@ -14,10 +18,13 @@ pub fn serve(host: &Host, threads: usize) -> anyhow::Result<Serving> {
     let stewards = Arc::new(Stewards::new(host.client(), threads)?);
     let workers = worker::start(host, stewards.clone(), threads)?;
     host.set_service(Arc::new(JobService {
+        host: host.clone(),
+        spares: Mutex::default(),
         regions: RegionService::start(host),
         stewards: stewards.clone(),
         workers: workers.clone(),
     }));
+    spawn(keep_spares(host.clone()));
     Ok(Serving(stewards, workers))
 }
 
@@ -33,6 +40,10 @@ impl Serving {
 }
 
 struct JobService {
+    host: Host,
+    /// The spares that have no steward. One gets it when a reader first asks, for want of the spare's group.
+    /// Until then it only has that group's selections.
+    spares: Mutex<HashMap<GroupId, GroupHandle>>,
     regions: RegionService,
     stewards: Arc<Stewards>,
     workers: Arc<WorkerPool>,
@@ -41,20 +52,31 @@ struct JobService {
 impl Service for JobService {
     fn group_ready(&self, group: GroupHandle) {
         self.regions.add(&group);
-        self.stewards.start(group);
+        match group.listing().name.ends_with(SPARE_SUFFIX) {
+            true => _ = self.spares.lock().insert(group.id(), group),
+            false => self.stewards.start(group),
+        }
     }
 
     fn group_deleted(&self, group: GroupId) {
         self.regions.remove(group);
+        self.spares.lock().remove(&group);
         self.stewards.stop(group);
     }
 
     fn call(self: Arc<Self>, group: GroupId, request: Bytes) -> BoxFuture<'static, Bytes> {
         Box::pin(async move {
-            match self.regions.answer(group, &request).await {
-                Some(reply) => reply.into(),
-                None => self.stewards.answer(group, &request).await.into(),
+            if let Some(reply) = answer_roll_call(&self.host, &request) {
+                return reply.into();
             }
+            if let Some(reply) = self.regions.answer(group, &request).await {
+                return reply.into();
+            }
+            // The lock is kept, so that the group is not deleted in between.
+            if let Some(spare) = self.spares.lock().remove(&group) {
+                self.stewards.start(spare);
+            }
+            self.stewards.answer(group, &request).await.into()
         })
     }
 

@@ -13,13 +13,15 @@ use super::Client;
 use super::claims::Claims;
 use crate::host::room::{CLAIM_LIFE, plain_replica_bytes};
 use crate::protocol::Call;
-use crate::{Error, GroupSpec};
+use crate::{Error, GroupSpec, NodeName};
 
 /// Nodes that a group could be placed on, which keep its memory until this is dropped. They refuse no
 /// group that [takes its place](Client::with_berth).
 pub struct Berth {
     /// Its ID is that of the claims, and of no group.
     pub(super) spec: GroupSpec,
+    /// How many of them have agreed to it. The others only make up the number.
+    willing: usize,
     renewal: AbortHandle,
     _claims: Claims,
 }
@@ -28,6 +30,12 @@ pub struct Berth {
 pub(super) type Vacancy = Arc<Mutex<Option<Arc<Berth>>>>;
 
 impl Berth {
+    /// At most so many of its nodes can be relied on, if the `doubted` ones cannot.
+    pub fn sound_nodes(&self, doubted: &[NodeName]) -> usize {
+        let nodes = self.spec.replicas.iter();
+        (self.willing).min(nodes.filter(|it| !doubted.contains(it)).count())
+    }
+
     /// Leaves it to a group's own claims to keep the memory.
     pub(super) fn enter(&self) {
         self.renewal.abort();
@@ -45,7 +53,7 @@ impl Client {
     pub async fn reserve(&self, gates: u64) -> Result<Berth, Error> {
         let (id, bytes) = (GroupId(random()), plain_replica_bytes(gates));
         let mut claims = Claims::new(self, id, None);
-        let (spec, _) = self.place(&claims, bytes).await?;
+        let (spec, starts) = self.place(&claims, bytes).await?;
         claims.keep_only(&spec.replicas);
         let (client, nodes) = (self.clone(), spec.replicas.clone());
         let renewal = spawn(async move {
@@ -57,6 +65,7 @@ impl Client {
         });
         Ok(Berth {
             spec,
+            willing: starts.len(),
             renewal: renewal.abort_handle(),
             _claims: claims,
         })

@@ -11,6 +11,7 @@ mod inbox;
 mod outdated;
 mod owner;
 mod pool;
+mod replicas;
 pub(crate) mod room;
 mod running;
 mod scrub;

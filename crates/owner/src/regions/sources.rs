@@ -10,9 +10,9 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_circuit::Circuit;
 use regraft_diff::{Rank, SelectionId};
-use regraft_job::announcement::Spare;
-use regraft_node::{Client, Error, GroupSpec, NodeName};
-use regraft_runtime::collections::HashSet;
+use regraft_job::announcement::{Announcement, Spare};
+use regraft_node::{Catalogue, Client, Error, GroupSpec, NodeName};
+use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_store::{Best, Follow, GroupId, Refusal, Request, better, quorum};
 use tokio::time::{sleep, timeout};
 
@@ -128,17 +128,46 @@ impl Losses {
 
 /// The spares that the catalogue names.
 #[derive(Clone, Default)]
-pub struct Sources(Arc<[Spare]>);
+pub struct Sources(Arc<Index>);
+
+#[derive(Default)]
+struct Index {
+    /// By the group that they stand for.
+    spares: HashMap<GroupId, Vec<Spare>>,
+    /// That group, by the spare.
+    originals: HashMap<GroupId, GroupId>,
+}
 
 impl FromIterator<Spare> for Sources {
     fn from_iter<T: IntoIterator<Item = Spare>>(spares: T) -> Self {
-        Self(spares.into_iter().collect())
+        let mut index = Index::default();
+        for spare in spares {
+            index.originals.insert(spare.spec.id, spare.of);
+            index.spares.entry(spare.of).or_default().push(spare);
+        }
+        Self(index.into())
     }
 }
 
 impl Sources {
-    pub(super) fn spares_of(&self, group: GroupId) -> impl Iterator<Item = &Spare> {
-        self.0.iter().filter(move |spare| spare.of == group)
+    /// Those of all jobs.
+    pub fn of_all(catalogue: &Catalogue) -> Self {
+        let notes = catalogue.jobs().values().flat_map(Announcement::of);
+        let spare = |note| match note {
+            Announcement::Spare(spare) => Some(spare),
+            _ => None,
+        };
+        notes.filter_map(spare).collect()
+    }
+
+    /// Those that stand for `group`.
+    pub fn spares_of(&self, group: GroupId) -> impl Iterator<Item = &Spare> {
+        self.0.spares.get(&group).into_iter().flatten()
+    }
+
+    /// The group that `spare` stands for, if it is one.
+    pub fn original_of(&self, spare: GroupId) -> Option<GroupId> {
+        self.0.originals.get(&spare).copied()
     }
 
     /// Where the root of `group` and the ways to `selections` are to be had. If nobody shows them

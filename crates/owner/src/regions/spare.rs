@@ -23,21 +23,32 @@ pub const SPARE_SUFFIX: &str = "/spare";
 /// A spare that is being filled.
 pub struct NewSpare<'a> {
     site: &'a Site,
-    spec: GroupSpec,
+    /// Its group.
+    pub spec: GroupSpec,
     /// What the log calls the work.
     what: String,
 }
 
 impl<'a> NewSpare<'a> {
-    /// For a group of the circuit `name`, with this `root` and `frame`.
+    /// For a group of the circuit `name`, with this root and frame, however many attempts that takes.
     pub async fn found(
+        site: &'a Site,
+        name: &str,
+        input: (&Arc<Circuit>, &[u8]),
+    ) -> Result<Self, Error> {
+        let what = format!("save {name}{SPARE_SUFFIX}");
+        insist(&what, || Self::try_found(site, name, input)).await
+    }
+
+    /// The same, in one attempt.
+    pub(crate) async fn try_found(
         site: &'a Site,
         name: &str,
         (root, frame): (&Arc<Circuit>, &[u8]),
     ) -> Result<Self, Error> {
         let name = format!("{name}{SPARE_SUFFIX}");
+        let spec = site.found(&name, root, frame).await?;
         let what = format!("save {name}");
-        let spec = insist(&what, || site.found(&name, root, frame)).await?;
         Ok(Self { site, spec, what })
     }
 
@@ -49,14 +60,19 @@ impl<'a> NewSpare<'a> {
         Ok(())
     }
 
-    /// Says that it holds the way to `best` of the group `of`.
+    /// Says that it holds the way to `best` of the group `of`, and will get no more.
     pub async fn announce(self, of: GroupId, best: Option<Rank>) -> Result<(), Error> {
+        self.announce_open(of, best).await?;
+        // Its extractor has nothing to add.
+        let _serves_all_the_same = self.site.client.begin_closing(&self.spec).await;
+        Ok(())
+    }
+
+    /// The same for one that may get more.
+    pub(crate) async fn announce_open(&self, of: GroupId, best: Option<Rank>) -> Result<(), Error> {
         let (Site { client, job, .. }, spec) = (self.site, self.spec.clone());
         let note = Announcement::Spare(Spare { of, best, spec });
-        insist(&self.what, || client.announce(job, note.to_bytes().into())).await?;
-        // Its extractor has nothing to add.
-        let _serves_all_the_same = client.begin_closing(&self.spec).await;
-        Ok(())
+        insist(&self.what, || client.announce(job, note.to_bytes().into())).await
     }
 }
 

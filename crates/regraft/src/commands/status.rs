@@ -17,7 +17,7 @@ use regraft_node::{
     Catalogue, Client, Cluster, Error, GroupSpec, GroupStatus, Listing, Member, NodeName,
     NodeStatus,
 };
-use regraft_owner::regions::{Audit, SPARE_SUFFIX, UNSEARCHED_JOB, provable_rounds};
+use regraft_owner::regions::{Audit, SPARE_SUFFIX, Sources, UNSEARCHED_JOB, provable_rounds};
 use regraft_store::GroupId;
 use serde::Serialize;
 
@@ -142,6 +142,9 @@ struct GroupRow {
     group: String,
     replicas: Vec<NodeName>,
     ready_replicas: usize,
+    /// The group that it holds a copy of, if it is a spare.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    spare_of: Option<String>,
 }
 
 /// Two samples of one node.
@@ -428,7 +431,8 @@ fn circuit_rows(
     provable: &HashMap<GroupId, Rounds>,
     nodes: &HashMap<&NodeName, &Samples>,
 ) -> Vec<CircuitRow> {
-    let row = |listing: &Listing| (listing.spec.id, circuit_row(listing, nodes));
+    let sources = Sources::of_all(catalogue);
+    let row = |listing: &Listing| (listing.spec.id, circuit_row(listing, &sources, nodes));
     let (regions, circuits): (Vec<_>, Vec<_>) = catalogue.circuits().partition(|it| is_region(it));
     let regions: HashMap<_, _> = regions.into_iter().map(row).collect();
     let mut spares = HashMap::<_, Vec<GroupRow>>::new();
@@ -486,34 +490,40 @@ fn is_sent_whole(catalogue: &Catalogue, job: &str, group: GroupId) -> bool {
     job.starts_with(UNSEARCHED_JOB) || Announcement::of(&catalogue.jobs()[job]).any(opens_it)
 }
 
-/// A group as its ready replica with the most saved diffs sees it.
-fn circuit_row(listing: &Listing, nodes: &HashMap<&NodeName, &Samples>) -> CircuitRow {
-    let replica = |status: &NodeStatus| -> Option<GroupStatus> {
-        status
-            .group(listing.spec.id)
-            .filter(|group| group.ready)
-            .copied()
+/// A group as its ready replica with the most saved diffs sees it, or else such a replica of a spare.
+fn circuit_row(
+    listing: &Listing,
+    sources: &Sources,
+    nodes: &HashMap<&NodeName, &Samples>,
+) -> CircuitRow {
+    let replica = |status: &NodeStatus, id| status.group(id).filter(|group| group.ready).copied();
+    let ready_of = |group: &GroupSpec| {
+        let holders = group.replicas.iter().filter_map(|name| nodes.get(name));
+        Vec::from_iter(holders.filter_map(|it| Some((replica(&it.after, group.id)?, it))))
     };
-    let holders = listing
-        .spec
-        .replicas
-        .iter()
-        .filter_map(|name| nodes.get(name));
-    let ready: Vec<_> = holders
-        .filter_map(|samples| Some((replica(&samples.after)?, samples)))
-        .collect();
+    let ready = ready_of(&listing.spec);
+    let spared = match ready.iter().any(|(group, _)| group.is_serving()) {
+        true => Vec::new(),
+        false => {
+            Vec::from_iter((sources.spares_of(listing.spec.id)).flat_map(|it| ready_of(&it.spec)))
+        }
+    };
     let foremost = ready
         .iter()
+        .chain(spared.iter().filter(|(spare, _)| spare.is_serving()))
         .max_by_key(|(group, _)| (group.stats.saved, group.stats.selections));
     let rate = |figure: fn(GroupStatus) -> Option<f64>| {
-        foremost.map_or(0.0, |(_, samples)| {
-            samples.rate(|status| figure(replica(status)?))
+        foremost.map_or(0.0, |(group, samples)| {
+            samples.rate(|status| figure(replica(status, group.id)?))
         })
     };
     let own = GroupRow {
         group: listing.spec.id.to_string(),
         replicas: listing.spec.replicas.clone(),
         ready_replicas: ready.iter().filter(|(it, _)| it.is_caught_up()).count(),
+        spare_of: sources
+            .original_of(listing.spec.id)
+            .map(|it| it.to_string()),
     };
     CircuitRow {
         job: listing.job.clone(),

@@ -1,5 +1,7 @@
 //! Groups that die for good, and the spares that hold their data afterwards.
 
+mod repair;
+
 use std::process::Output;
 
 use serde_json::Value;

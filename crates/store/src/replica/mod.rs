@@ -8,6 +8,7 @@
 
 mod ceilings;
 mod closing;
+mod copying;
 mod fetching;
 mod intake;
 mod library;

@@ -73,12 +73,21 @@ fn node_cells(node: &NodeRow) -> Vec<String> {
 
 fn circuit_cells(circuit: &CircuitRow) -> Vec<String> {
     let missing = |group: &&GroupRow| group.replicas.len() - group.ready_replicas;
-    let weakest = circuit.groups.iter().max_by_key(missing);
+    let originals = circuit.groups.iter().filter(|it| it.spare_of.is_none());
+    let weakest = originals.max_by_key(missing);
     let ready = |group: &GroupRow| format!("{}/{}", group.ready_replicas, group.replicas.len());
+    let with_spare = |group: &GroupRow| {
+        let spares =
+            (circuit.groups.iter()).filter(|it| it.spare_of.as_ref() == Some(&group.group));
+        match spares.min_by_key(missing) {
+            Some(spare) => format!("{}, spare {}", ready(group), ready(spare)),
+            None => ready(group),
+        }
+    };
     let mut cells = vec![
         circuit.job.escape_debug().to_string(),
         circuit.name.escape_debug().to_string(),
-        weakest.map(ready).unwrap_or_default(),
+        weakest.map(with_spare).unwrap_or_default(),
     ];
     if let (Some(input), Some(best)) = (circuit.input_cost, circuit.best_cost) {
         let cut = (input.two_qubit - best.two_qubit) as f64 / input.two_qubit.max(1) as f64;

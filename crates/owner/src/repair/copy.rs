@@ -1,0 +1,202 @@
+//! Copies the saved records of one of this node's replicas into a spare.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use regraft_diff::{DiffId, Placed, Rank, Selection};
+use regraft_node::{Client, GroupHandle, GroupSpec, GroupStatus};
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::task::spawn_blocking;
+use regraft_store::{
+    BATCH_WEIGHT, Batch, Closure, GroupId, Record, Replica, StartId, Stats, Stop, better,
+};
+
+use crate::regions::{JobFeed, NewSpare, Site};
+
+/// Whether a replica of a `spare` shows all that one of its `group` does.
+pub(super) fn is_level(spare: &GroupStatus, group: &GroupStatus) -> bool {
+    let (has, needs) = (spare.stats, group.stats);
+    spare.is_serving()
+        && has.saved >= needs.saved
+        && better(spare.best, group.best) == spare.best
+        && (has.is_closing || (!needs.is_closing && has.selections >= needs.selections))
+}
+
+/// Reads the replica of `group`, off the async threads.
+async fn read<T: Send + 'static>(
+    group: &GroupHandle,
+    read: impl FnOnce(&Replica) -> Result<T, Stop> + Send + 'static,
+) -> anyhow::Result<T> {
+    let group = group.clone();
+    Ok(spawn_blocking(move || group.with(|replica| read(replica))).await??)
+}
+
+/// Saves the input of `group` in a new spare of the group `of`, and announces that. Whoever holds the
+/// group can then fill it, if this node dies.
+pub(super) async fn found_spare(
+    client: &Client,
+    group: &GroupHandle,
+    of: GroupId,
+) -> anyhow::Result<GroupSpec> {
+    let input = |replica: &Replica| {
+        let origin = replica.origin();
+        Ok(origin.map(|it| {
+            let setting = (it.library.clone(), it.coupling.clone());
+            (it.circuit.clone(), it.root.frame.clone(), setting)
+        }))
+    };
+    let input = read(group, input).await?;
+    let (root, frame, (library, coupling)) = input.context("it has no input")?;
+    let frame = client.blobs(group.spec(), &frame).await?;
+    let listing = group.listing();
+    let site = Site {
+        client: client.clone(),
+        job: listing.job.as_str().into(),
+        feed: JobFeed::new(client, &listing.job),
+        library,
+        coupling,
+        local: None,
+        shortage: Arc::default(),
+    };
+    let circuit = listing.name.split('/').next().unwrap_or_default();
+    let spare = NewSpare::try_found(&site, circuit, (&root, &frame)).await?;
+    spare.announce_open(of, None).await?;
+    Ok(spare.spec)
+}
+
+/// How many of a replica's saved diffs and selections one spare holds.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    /// The spare, and the [numbering](Replica::numbering) of the replica.
+    of: Option<(GroupId, StartId)>,
+    diffs: u32,
+    selections: u32,
+}
+
+/// One pass over what a replica had saved when it began.
+struct Pass<'a> {
+    client: &'a Client,
+    group: &'a GroupHandle,
+    spare: &'a GroupSpec,
+    numbering: StartId,
+    stats: Stats,
+    best: Option<Rank>,
+}
+
+impl Progress {
+    /// Copies what `group` has saved by now into `spare`, and closes that if the group is closed.
+    pub async fn copy(
+        &mut self,
+        client: &Client,
+        group: &GroupHandle,
+        spare: &GroupSpec,
+    ) -> anyhow::Result<()> {
+        let survey = |it: &Replica| Ok((it.numbering(), it.stats(), it.best()));
+        let (numbering, stats, best) = read(group, survey).await?;
+        if self.of != Some((spare.id, numbering)) {
+            *self = Self::default();
+            self.of = Some((spare.id, numbering));
+        }
+        let pass = Pass {
+            client,
+            group,
+            spare,
+            numbering,
+            stats,
+            best,
+        };
+        pass.copy_diffs(&mut self.diffs).await?;
+        pass.copy_selections(&mut self.selections).await?;
+        if stats.is_closing {
+            pass.close().await?;
+        }
+        Ok(())
+    }
+}
+
+impl Pass<'_> {
+    /// The first of the items with these `numbers`, up to about a batch by `weight`.
+    async fn page<T: Send + 'static>(
+        &self,
+        numbers: Range<u32>,
+        item: fn(&Replica, u32) -> Result<Option<T>, Stop>,
+        weight: fn(&T) -> usize,
+    ) -> anyhow::Result<Vec<T>> {
+        let numbering = self.numbering;
+        let page = read(self.group, move |replica| {
+            let (mut page, mut total) = (Vec::new(), 0);
+            for number in numbers.filter(|_| replica.numbering() == numbering) {
+                match item(replica, number)?.filter(|_| total < BATCH_WEIGHT) {
+                    Some(item) => {
+                        total += weight(&item);
+                        page.push(item);
+                    }
+                    None => break,
+                }
+            }
+            Ok(page)
+        });
+        Some(page.await?)
+            .filter(|page| !page.is_empty())
+            .context("its replica has slept meanwhile")
+    }
+
+    async fn copy_diffs(&self, copied: &mut u32) -> anyhow::Result<()> {
+        let (saved, mut sent) = (self.stats.saved as u32, HashSet::default());
+        while *copied < saved {
+            let diff = |it: &Replica, number| Ok(it.diffs(number..=number)?.pop());
+            let weight = |it: &Placed| it.rewrite.memory_bytes();
+            let diffs = self.page(*copied..saved, diff, weight).await?;
+            for batch in Batch::of_diffs(&diffs, |id| sent.contains(&id)) {
+                self.client.save(self.spare, batch).await?;
+            }
+            sent.extend(diffs.iter().map(|it| it.diff.rewrite));
+            *copied += diffs.len() as u32;
+        }
+        Ok(())
+    }
+
+    /// It leaves out those that came too late for a closed group, and would beat its best.
+    async fn copy_selections(&self, copied: &mut u32) -> anyhow::Result<()> {
+        let (saved, mut late) = (self.stats.selections as u32, HashSet::default());
+        let mut next = *copied;
+        while next < saved {
+            let selection = |it: &Replica, number| it.selection(number);
+            let weight = |it: &Selection| size_of::<DiffId>() * (it.added.len() + it.removed.len());
+            let mut page = self.page(next..saved, selection, weight).await?;
+            next += page.len() as u32;
+            page.retain(|it| {
+                let is_late = better(self.best, Some(it.rank())) != self.best
+                    || it.parent.is_some_and(|parent| late.contains(&parent));
+                !(is_late && late.insert(it.id()))
+            });
+            for batch in Batch::split(page.into_iter().map(Record::from)) {
+                self.client.save(self.spare, batch).await?;
+            }
+            if late.is_empty() {
+                *copied = next;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the group's best final in the spare.
+    async fn close(&self) -> anyhow::Result<()> {
+        let read = self.client.read_best_in_full(self.group.spec(), self.best);
+        let read = read.await?;
+        let may_rise = read.has_majority() && !read.best().stale && !read.is_final();
+        ensure!(
+            read.best().rank == self.best && !may_rise,
+            "it is still being closed"
+        );
+        let closure = Closure {
+            best: self.best,
+            is_confirmed: true,
+        };
+        self.client
+            .save(self.spare, Record::from(closure).into())
+            .await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! Nodes give a dying group a spare, with no client and no operator.
+
+use std::time::Duration;
+
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use serde_json::Value;
+
+use crate::harness::{Cluster, eventually, exchange, strings, succeed};
+use crate::jobs::Job;
+
+/// The status of each spare of the only circuit.
+fn spares(cluster: &Cluster) -> Vec<Value> {
+    let groups = cluster.status()["circuits"][0]["groups"].take();
+    groups.as_array().unwrap()[1..].to_vec()
+}
+
+fn read(cluster: &Cluster, action: &str, group: &Value, options: &[&str]) -> Vec<Value> {
+    let mut command = cluster.command(&["store", action, group["group"].as_str().unwrap()]);
+    exchange(command.arg("--timeout=5s").args(options), &[])
+}
+
+/// Waits for a spare that has the diffs and the best selection of `group` on five nodes.
+fn await_spare(cluster: &Cluster, group: &Value) -> Value {
+    let shown = |group: &Value| {
+        let merges = |node| read(cluster, "merges", group, &["--node", node]).remove(0);
+        let answers = strings(&group["replicas"]).into_iter().map(merges);
+        let answers = answers.filter(|it| it["selection"].is_string());
+        Vec::from_iter(
+            answers.map(|it| [it["digest"]["diff_sum"].clone(), it["selection"].clone()]),
+        )
+    };
+    let mut spare = None;
+    eventually("a spare holds all", || {
+        let own = shown(group).pop();
+        let holds_all =
+            |spare: &Value| shown(spare) == Vec::from_iter(own.iter().cycle().take(5).cloned());
+        spare = spares(cluster)
+            .into_iter()
+            .find(holds_all)
+            .filter(|_| own.is_some());
+        spare.is_some()
+    });
+    spare.unwrap()
+}
+
+/// The replicas of `group`, with those that hold the catalogue last.
+fn replicas<'a>(cluster: &Cluster, group: &'a Value) -> Vec<&'a str> {
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let mut replicas = strings(&group["replicas"]);
+    replicas.sort_by_key(|node| (file.catalogue_replicas().iter()).any(|it| it.as_str() == *node));
+    replicas
+}
+
+#[test]
+fn deaths_in_turn_lose_no_diff_that_was_saved_before_or_between_them() {
+    let cluster = Cluster::new(8);
+    let group = cluster.create_pairs(4);
+    let mut saved = group.save(&group.cancellations(0..1));
+    let replicas = group.replicas();
+    replicas[..2].iter().for_each(|node| cluster.destroy(node));
+    await_spare(&cluster, &group.created);
+    saved.extend(group.save(&group.cancellations(1..3)));
+    assert_eq!(group.best()["cost"]["two_qubit"], 2);
+    let spare = await_spare(&cluster, &group.created);
+    assert_eq!(spares(&cluster).len(), 1);
+    replicas[2..].iter().for_each(|node| cluster.destroy(node));
+
+    let best = read(&cluster, "best", &group.created, &[]).remove(0);
+    assert!(
+        best["cost"]["two_qubit"] == 2 && best["stale"] == true,
+        "{best}"
+    );
+    let circuit = cluster.status()["circuits"][0].take();
+    assert!(
+        circuit["best_cost"] == best["cost"] && circuit["diffs_saved"] == 3,
+        "{circuit}"
+    );
+    assert_eq!(spare["spare_of"], circuit["group"]);
+    let files = ["circuit.qasm", "b.qasm", "b.proof"].map(|name| cluster.path(name));
+    let mut export = cluster.command(&["store", "export", group.field("group"), "--timeout=5s"]);
+    assert_eq!(exchange(export.args(files), &[])[0]["cost"], best["cost"]);
+
+    let mut holders = strings(&spare["replicas"]);
+    holders.retain(|node| !replicas.contains(node));
+    let contents = read(&cluster, "contents", &spare, &["--node", holders[0]]);
+    assert!(
+        saved
+            .iter()
+            .all(|diff| contents.iter().any(|it| it["id"] == diff["id"]))
+    );
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    let folder =
+        |node| (cluster.path(node).join("data/groups")).join(spare["group"].as_str().unwrap());
+    eventually("the spare is deleted", || {
+        holders.iter().all(|node| !folder(node).exists())
+    });
+}
+
+#[test]
+fn a_finished_jobs_result_outlives_its_group() {
+    let cluster = Cluster::searching(8);
+    let mut job = Job::start(&cluster);
+    let circuit = job.improves_on(i64::MAX);
+    job.interrupt();
+    let replicas = replicas(&cluster, &circuit);
+    replicas[..2].iter().for_each(|node| cluster.destroy(node));
+    let result = job.fetch(&circuit, "30s");
+    await_spare(&cluster, &circuit);
+    replicas[2..].iter().for_each(|node| cluster.destroy(node));
+    let fetched = job.fetch(&circuit, "5s");
+    assert!(fetched["after"]["two_qubit"].as_i64() <= result["after"]["two_qubit"].as_i64());
+}
+
+#[test]
+fn a_spare_that_is_dying_gets_a_spare_in_turn() {
+    let cluster = Cluster::new(14);
+    let group = cluster.create_pairs(1);
+    group.save(&group.cancellations(0..1));
+    let own = replicas(&cluster, &group.created);
+    own[..2].iter().for_each(|node| cluster.destroy(node));
+    let first = await_spare(&cluster, &group.created);
+    own[2..].iter().for_each(|node| cluster.destroy(node));
+    let mut left = replicas(&cluster, &first);
+    left.retain(|node| !own.contains(node));
+    (left.iter().rev().skip(3)).for_each(|node| cluster.destroy(node));
+    let second = await_spare(&cluster, &first);
+    assert_ne!(second["group"], first["group"]);
+}
+
+#[test]
+fn a_short_partition_starts_no_copy() {
+    let cluster = Cluster::new(8);
+    let group = cluster.create_pairs(1);
+    let away = &group.replicas()[..2];
+    away.iter().for_each(|node| cluster.signal(node, SIGSTOP));
+    group.save(&group.cancellations(0..1));
+    std::thread::sleep(Duration::from_secs(8));
+    away.iter().for_each(|node| cluster.signal(node, SIGCONT));
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    assert_eq!(spares(&cluster), [] as [Value; 0]);
+}
