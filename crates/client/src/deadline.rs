@@ -49,6 +49,8 @@ pub(crate) enum Task {
     BareResult,
     /// Waiting for a disk that has stalled. It ends in time for the reports.
     StalledSync,
+    /// Waiting for the record of a result that is written. It takes no work, so it has all of the time.
+    Record,
 }
 
 impl Task {
@@ -148,7 +150,7 @@ impl Deadline {
         let patience = match task {
             Task::Wait => Some(AFTER_INTERRUPTION),
             Task::SmallWait => Some(AFTER_INTERRUPTION + GRACE),
-            Task::BareResult | Task::StalledSync => None,
+            Task::BareResult | Task::StalledSync | Task::Record => None,
         };
         if let Some(patience) = patience.filter(|_| standing.interrupted.load(Relaxed))
             && self.interrupted.get_or_init(Instant::now).elapsed() >= patience
@@ -161,7 +163,7 @@ impl Deadline {
         let (time, pulse) = (self.time?, self.pulse.lock().beat(standing));
         let end = match task {
             Task::Wait | Task::StalledSync => time - (time / RESERVES_PER_TIME).min(MOST_RESERVE),
-            Task::BareResult => time,
+            Task::BareResult | Task::Record => time,
             Task::SmallWait => time.max(pulse.progressed).saturating_add(GRACE),
         };
         let end = pulse.woke.map_or(end, |woke| end.max(woke + GRACE));

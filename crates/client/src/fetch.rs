@@ -13,7 +13,8 @@ use regraft_job::announcement::{Announcement, Entry};
 use regraft_job::{Rounds, is_region};
 use regraft_node::{Client, GroupSpec, Job, Listing};
 use regraft_owner::regions::{
-    Atlas, BestReader, CircuitBest, Freshness, Lineage, Loss, Sources, UNSEARCHED_JOB, rejoin,
+    Atlas, BestReader, CircuitBest, Freshness, Lineage, Loss, Sources, UNSEARCHED_JOB, note_costs,
+    rejoin,
 };
 use regraft_owner::stored_frame::StoredFrame;
 use regraft_owner::{Baseline, Original, Placement};
@@ -107,6 +108,8 @@ async fn fetch_within(
     resources.buffers.waiting_bytes = resources.headroom.fitted(resources.buffers.waiting_bytes);
     let (resources, deadline) = (Arc::new(resources), &*deadline);
     let (turns, headroom, is_lone) = (&Turns::of_process(), &resources.headroom, groups.len() == 1);
+    let homes = groups.iter().map(|(name, it)| (result_name(name), it.0.id));
+    let homes = HashMap::<_, _>::from_iter(homes);
     let tasks = stream::iter(groups).map(|(name, (spec, gates))| {
         let (client, libraries, resources) = (client.clone(), libraries.clone(), resources.clone());
         let (job, file) = (reported.clone(), name.clone());
@@ -138,7 +141,21 @@ async fn fetch_within(
                 .map_err(|error| failure(&name, &error))
         }
     });
-    let fetched: Vec<_> = tasks.buffer_unordered(UNDER_WAY).collect().await;
+    let mut fetched: Vec<_> = tasks.buffer_unordered(UNDER_WAY).collect().await;
+    let (reports, costs): (Vec<_>, Vec<_>) = (fetched.iter_mut().flatten())
+        .filter_map(|(Finished { report, .. }, _, best)| {
+            let cost = (homes[&report.name], best.unrecorded()?);
+            Some((report, cost))
+        })
+        .unzip();
+    let record = async { Ok(note_costs(client, job, Announcement::Read, &costs).await?) };
+    let recorded = deadline
+        .within(Task::SmallWait, "they were saved", record)
+        .await;
+    if let Some(cause) = recorded.err().filter(|_| !costs.is_empty()) {
+        tracing::warn!("cannot record the costs that were read: {cause:#}");
+        reports.into_iter().for_each(|it| it.stale = true);
+    }
     if let Some((_, library, _)) = fetched.iter().flatten().next() {
         report.name_library(library);
     }
@@ -162,12 +179,12 @@ async fn fetch_within(
     concluded.map(|_| report)
 }
 
-/// Writes the best that `reader` finds into `out`, under this `name`, and returns what it has written.
-/// With the `listing` of a job's group, that is what `fetch` would write.
+/// Writes the best of what `reader` has surveyed into `out`, under this `name`, and returns what it has written.
+/// For a job's group, that is what `fetch` would write.
 /// The group of a job that [needs its files](crate::needs_its_files) must be given its `input`.
 pub async fn fetch_circuit(
     client: &Client,
-    (reader, listing): (&mut BestReader, Option<Listing>),
+    reader: &BestReader,
     input: Option<&Path>,
     (out, name): (&Path, &str),
 ) -> anyhow::Result<(CircuitBest, Arc<Library>)> {
@@ -178,14 +195,14 @@ pub async fn fetch_circuit(
         false,
         true,
     )?);
-    let (libraries, lineage) = (Libraries::default(), reader.survey().await);
+    let (libraries, (lineage, listing)) = (Libraries::default(), reader.surveyed());
     let source = input.map(|path| Source {
         path: path.into(),
         pairs: Pairs::Stored,
     });
     // A group from `store create` is written in the gates that it is stored in.
     let listing = listing.filter(|it| !it.job.starts_with(UNSEARCHED_JOB));
-    let job = listing.map(|it| (Reported::of(client, &it.job), it.name));
+    let job = listing.map(|it| (Reported::of(client, &it.job), it.name.clone()));
     let fetched = fetch_one(
         client,
         &libraries,
@@ -199,6 +216,11 @@ pub async fn fetch_circuit(
     )
     .await;
     let (finished, library, mut best) = fetched?;
+    if finished.report.stale {
+        best.mark_stale();
+    } else if let Some((reported, _)) = &job {
+        best.record(client, &reported.job, lineage.home.id).await;
+    }
     // A result may be spelt in other gates than those that were searched.
     let after = finished.report.after;
     best.cost = best.cost.map(|_| Cost::new(after.two_qubit, after.gates));
@@ -243,6 +265,8 @@ fn groups_of(
             | Announcement::Ended(_)
             | Announcement::Founded(..)
             | Announcement::Reached(_)
+            | Announcement::Final(_)
+            | Announcement::Read(_)
             | Announcement::Carrying(_)
             | Announcement::Written(_)
             | Announcement::Spare(_) => {}

@@ -3,7 +3,8 @@
 //! The store ranks selections by their cost in the search's gates. Of two with as many two-qubit gates,
 //! the better may be spelt or turned round in more gates, or be too deep to write. Only whoever writes
 //! one finds that out. So before a reader calls such a result fresh, it notes its selections and its
-//! written cost in the catalogue, and a later writer that would do worse goes back to them.
+//! written cost in the catalogue, and a later writer that would do worse goes back to them. A final result
+//! names the last such note that counts.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -36,12 +37,23 @@ pub(crate) fn name_on(name: &str, coupling: Option<&Coupling>) -> String {
     format!("{name}/{}", blake3::hash(&bytes))
 }
 
+/// The selections that `subject` has checked, as a note of this `name` and `cost`.
+pub(crate) fn best_of(subject: &Subject, name: String, cost: Cost) -> WrittenBest {
+    let line = subject.best_line();
+    WrittenBest {
+        name,
+        round: line.round_id(),
+        selections: (line.regions.iter())
+            .filter_map(|region| Some((region.group()?, region.best()?)))
+            .collect(),
+        cost,
+    }
+}
+
 /// What has been reported of a job, as far as `client` has read the catalogue.
 pub(crate) struct Reported {
     client: Client,
     pub job: String,
-    /// Whether its search was over at first, so that no selection can follow one that is read.
-    was_closed: bool,
     notes: Mutex<Notes>,
 }
 
@@ -51,6 +63,8 @@ struct Notes {
     read: usize,
     /// By name.
     cheapest: HashMap<String, WrittenBest>,
+    /// Of each circuit whose result is final, the cheapest before that.
+    last: HashMap<String, Option<WrittenBest>>,
     ended: HashSet<GroupId>,
     is_closed: bool,
 }
@@ -66,6 +80,9 @@ impl Notes {
             {
                 self.cheapest.insert(best.name.clone(), best);
             }
+            Announcement::Final(results) => {
+                (self.last).extend(results.into_iter().map(|it| (it.best.name, it.fetched)));
+            }
             Announcement::Ended(groups) => self.ended.extend(groups),
             Announcement::Closed => self.is_closed = true,
             _ => {}
@@ -75,17 +92,14 @@ impl Notes {
 
 impl Reported {
     pub fn of(client: &Client, job: &str) -> Self {
-        let mut reported = Self {
+        Self {
             client: client.clone(),
             job: job.into(),
-            was_closed: false,
             notes: Mutex::default(),
-        };
-        reported.was_closed = reported.read(|notes| notes.is_closed);
-        reported
+        }
     }
 
-    fn read<T>(&self, look: impl FnOnce(&Notes) -> T) -> T {
+    fn read<T>(&self, look: impl FnOnce(&mut Notes) -> T) -> T {
         let (mut notes, catalogue) = (self.notes.lock(), self.client.catalogue());
         if let Some(job) = catalogue.borrow().jobs().get(&self.job) {
             let read = std::mem::replace(&mut notes.read, job.announcements.len());
@@ -93,7 +107,7 @@ impl Reported {
             (unread.filter_map(|bytes| Announcement::from_bytes(bytes).ok()))
                 .for_each(|it| notes.take(it));
         }
-        look(&notes)
+        look(&mut notes)
     }
 
     fn home_of(&self, name: &str) -> Option<GroupSpec> {
@@ -110,11 +124,18 @@ impl Reported {
 
     fn cheaper_than(&self, name: &str, cost: Cost) -> Option<WrittenBest> {
         self.read(|notes| {
-            notes
-                .cheapest
-                .get(name)
-                .filter(|it| it.cost < cost)
-                .cloned()
+            let cheapest = (notes.last.get(name)).map_or(notes.cheapest.get(name), Option::as_ref);
+            cheapest.filter(|it| it.cost < cost).cloned()
+        })
+    }
+
+    /// For the job's own client, once it has ended the circuit `name`: lets no further note count, and returns
+    /// the cheapest so far.
+    pub fn end(&self, name: &str) -> Option<WrittenBest> {
+        self.read(|notes| {
+            let cheapest = notes.cheapest.get(name).cloned();
+            notes.last.insert(name.into(), cheapest.clone());
+            cheapest
         })
     }
 
@@ -167,26 +188,24 @@ impl Reported {
             }
             return Ok(());
         }
-        if self.was_closed
-            || self.read(|notes| notes.cheapest.get(&name).is_some_and(|it| it.cost <= cost))
+        // No selection can follow a final one.
+        let is_needless = |notes: &mut Notes| {
+            notes
+                .last
+                .contains_key(name.split('/').next().unwrap_or_default())
+                || notes.cheapest.get(&name).is_some_and(|it| it.cost <= cost)
+        };
+        if self.read(is_needless)
             || best.freshness().is_stale()
             || !block_in_place(|| subject.original().may_be_written_dearer_than(cost))?
         {
             return Ok(());
         }
         self.ensure_timely(lineage, best).await?;
-        let note = Announcement::Written(WrittenBest {
-            name,
-            round: best.round.as_ref().map(|round| round.id()),
-            selections: (subject.best_line().regions.iter())
-                .filter_map(|region| Some((region.group()?, region.best()?)))
-                .collect(),
-            cost,
-        });
-        Ok(self
-            .client
-            .announce(&self.job, note.to_bytes().into())
-            .await?)
+        let note = Announcement::Written(best_of(subject, name, cost)).to_bytes();
+        self.client.announce(&self.job, note.into()).await?;
+        // The job's client has seen the note for certain only if its end comes after this.
+        self.ensure_timely(lineage, best).await
     }
 
     /// Fails if the circuit has ended with another best since `best` was read. Its client may have

@@ -2,13 +2,14 @@
 
 mod checkpointing;
 mod chores;
+mod recording;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use regraft_circuit::Cost;
 use regraft_job::announcement::{Announcement, Entry, Part};
@@ -16,7 +17,7 @@ use regraft_job::protocol::Tally;
 use regraft_job::{Demand, Plan};
 use regraft_node::{Client, Error};
 use regraft_owner::blocking::{in_background, work_on};
-use regraft_owner::regions::{Base, Ender, Freshness, JobFeed, Shortage, Site};
+use regraft_owner::regions::{Base, Ender, Freshness, JobFeed, Shortage, Site, note_costs};
 use regraft_report::{Report, Sample, StopReason};
 use regraft_store::{GroupId, Libraries, Wire};
 use tokio::sync::{OnceCell, Semaphore, SetOnce, mpsc};
@@ -54,8 +55,6 @@ const REWRITE_HOLDERS: usize = 8;
 const LARGE_JOB_GATES: u64 = 500_000;
 /// So many file names of the greatest length fit into one note.
 const MAX_NOTE_NAMES: usize = 1024;
-/// Likewise for circuits with their costs.
-const MAX_NOTE_COSTS: usize = 16_384;
 /// Each note makes every node go over all open circuits, so a huge batch has few.
 const NOTE_GAP_PER_CIRCUIT: Duration = Duration::from_micros(20);
 /// Results wait for the notes that end their circuits.
@@ -82,8 +81,9 @@ struct Job {
     workers: OnceCell<usize>,
     /// Why the last note could not be announced, until one is.
     unannounced: Mutex<Option<String>>,
-    /// The own group and the result's cost of each circuit that has gained.
+    /// The own group and the saved cost of each circuit that has gained, and has no final result.
     reached: Mutex<Vec<(GroupId, Cost)>>,
+    records: mpsc::UnboundedSender<recording::Unsaved>,
     readers: Readers,
     uploads: Semaphore,
     /// Saved circuits, with the end of their search.
@@ -112,6 +112,7 @@ pub(crate) async fn run(
     let id = job_id(SystemTime::now());
     let names = Vec::from_iter(inputs.iter().map(|input| input.name.clone()));
     let (saved, to_announce) = mpsc::unbounded_channel();
+    let (records, to_record) = mpsc::unbounded_channel();
     // A coordinator would not hear of an early end.
     let staying = match session.options.regions {
         Some(2..) => inputs.len(),
@@ -156,6 +157,7 @@ pub(crate) async fn run(
         workers: OnceCell::new(),
         unannounced: Mutex::default(),
         reached: Mutex::default(),
+        records,
         readers: Readers::new(session.options.threads),
         uploads: Semaphore::new(UPLOADS),
         saved,
@@ -164,6 +166,7 @@ pub(crate) async fn run(
     chores.spawn(job.clone().announce(to_announce));
     chores.spawn(job.clone().keep_in_touch(time));
     chores.spawn(ending);
+    chores.spawn(job.clone().save_records(to_record));
     chores.spawn(job.clone().look_around());
     chores.spawn(job.clone().prepare_inquest(time));
     chores.spawn(job.clone().end_some_early());
@@ -387,7 +390,7 @@ impl Job {
                 }
             }
         };
-        let is_unsettled = freshness.is_stale();
+        let (is_unsettled, saved_cost) = (freshness.is_stale(), subject.cost());
         if let Some(own) = &mut own_start {
             if own.cost < subject.cost() {
                 self.finish_check(own, ticket).await;
@@ -419,10 +422,19 @@ impl Job {
         drop(line);
         let home = home.map(|spec| spec.id);
         let gained = Some(subject.cost()).filter(|&cost| cost < subject.input_cost);
-        self.reached.lock().extend(home.zip(gained));
+        let reached = home.zip(Some(saved_cost).filter(|&cost| cost < subject.input_cost));
+        let is_final = self.local.is_none() && !freshness.is_stale();
+        let receipt = (home.filter(|_| is_final)).map(|home| self.begin_record(&subject, home));
+        self.reached.lock().extend(reached.filter(|_| !is_final));
         // What was carried shows no search.
         let has_found_gain = subject.cost() < own_start.map_or(subject.input_cost, |it| it.cost);
         let (mut finished, tallies) = self.write(subject, ticket, stopped, freshness).await?;
+        if let Some(receipt) = receipt
+            && !self.is_recorded(receipt).await
+        {
+            finished.report.stale = true;
+            self.reached.lock().extend(reached);
+        }
         let lost_gain = lost_gain(&finished).filter(|_| gained.is_none());
         let report = &mut finished.report;
         // Whatever was searched, nothing shows that there was nothing to gain.
@@ -631,7 +643,7 @@ impl Job {
         self.local.is_none() && self.session.standing.job().is_none()
     }
 
-    /// Stops the workers and saves the results' costs, if it can be done quickly. Otherwise they stop at
+    /// Stops the workers and saves the stale results' costs, if it can be done quickly. Otherwise they stop at
     /// the end of the search.
     async fn close(&self) {
         self.is_open.wait().await;
@@ -639,13 +651,9 @@ impl Job {
             return;
         }
         let reached = std::mem::take(&mut *self.reached.lock());
-        let costs = reached
-            .chunks(MAX_NOTE_COSTS)
-            .map(|it| Announcement::Reached(it.into()));
-        let announce = |note: Announcement| self.client.announce(&self.id, note.to_bytes().into());
-        let closing = try_join_all(Vec::from_iter(
-            costs.chain([Announcement::Closed]).map(announce),
-        ));
+        let costs = note_costs(&self.client, &self.id, Announcement::Reached, &reached);
+        let end = Announcement::Closed.to_bytes().into();
+        let closing = async { tokio::try_join!(costs, self.client.announce(&self.id, end)) };
         if !matches!(timeout(self.spare_time(), closing).await, Ok(Ok(_))) {
             tracing::debug!("the job could not be closed");
         }

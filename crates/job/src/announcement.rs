@@ -28,13 +28,30 @@ pub enum Announcement {
     Founded(GroupId, Vec<GroupSpec>),
     /// A group was out of reach, and its client has saved a copy.
     Spare(Spare),
-    /// The client has written results of these costs, as searched, for the circuits whose own groups these are.
+    /// The client has written stale results of these costs, as searched, for the circuits whose own groups these are.
     Reached(Vec<(GroupId, Cost)>),
     /// `fetch` has called this result fresh, and a better selection may be written dearer.
     Written(WrittenBest),
     /// This group gets diffs from an earlier result, before any note opens it.
     Carrying(GroupId),
+    /// The client calls these results final once this is saved.
+    Final(Vec<FinalResult>),
+    /// A reader calls these costs fresh once this is saved, for the circuits whose own groups these are.
+    Read(Vec<(GroupId, Cost)>),
 }
+
+/// What every later fresh read of a circuit gives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinalResult {
+    /// The circuit's own group.
+    pub home: GroupId,
+    /// Its best, with the cost as searched.
+    pub best: WrittenBest,
+    /// The cheapest [`Announcement::Written`] that came before its end. No later one counts.
+    pub fetched: Option<WrittenBest>,
+}
+
+impl Wire for FinalResult {}
 
 /// The selections that a result was written from, and what it came to.
 #[derive(Clone, Debug, Serialize, Deserialize)]

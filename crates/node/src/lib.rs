@@ -29,7 +29,7 @@ pub use cluster::{
 pub use futures_util::future::BoxFuture;
 pub use host::{GroupHandle, Host, Service, StartError};
 pub use protocol::Error;
-pub use status::{GroupStatus, HeldGroup, Holdings, NodeStatus, Reading};
+pub use status::{Diffs, GroupStatus, HeldGroup, Holdings, NodeStatus, Reading};
 pub use transport::MAX_MESSAGE_BYTES;
 #[doc(hidden)]
 pub use transport::fuzz;

@@ -84,8 +84,19 @@ impl NodeStatus {
 pub struct HeldGroup {
     /// The node's own copy of its entry in the catalogue.
     pub listing: Listing,
-    /// Whether the replica is known to hold a diff.
-    pub has_diffs: bool,
+    /// Whether it has been searched.
+    pub diffs: Diffs,
+}
+
+/// Whether a replica holds a diff. Of several, the greatest speaks for their group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Diffs {
+    /// It holds none.
+    Absent,
+    /// It has yet to read its log.
+    Unread,
+    /// It holds one.
+    Held,
 }
 
 /// Which entries one replica has at one moment. Unlike counts, these can be compared between replicas.

@@ -207,6 +207,8 @@ impl Board {
                 | Announcement::Founded(..)
                 | Announcement::Spare(_)
                 | Announcement::Reached(_)
+                | Announcement::Final(_)
+                | Announcement::Read(_)
                 | Announcement::Carrying(_)
                 | Announcement::Written(_) => {}
             }

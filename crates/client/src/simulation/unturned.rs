@@ -72,13 +72,8 @@ async fn a_saved_best_against_the_inputs_direction_is_turned_by_clifford_gates_o
         let fetched = &report.circuits[0];
         assert_eq!((fetched.after.two_qubit, fetched.stale), expected);
         let mut reader = BestReader::new(&client, &spec, Duration::from_secs(60));
-        let exported = fetch_circuit(
-            &client,
-            (&mut reader, None),
-            None,
-            (folder.path(), "b.qasm"),
-        )
-        .await;
+        reader.survey().await;
+        let exported = fetch_circuit(&client, &reader, None, (folder.path(), "b.qasm")).await;
         assert_eq!(exported.unwrap().0.freshness().is_stale(), expected.1);
     }
 }

@@ -34,8 +34,9 @@ impl Client {
                 continue;
             };
             for group in held {
-                let (id, has_diffs) = (group.listing.spec.id, group.has_diffs);
-                groups.entry(id).or_insert(group).has_diffs |= has_diffs;
+                let (id, diffs) = (group.listing.spec.id, group.diffs);
+                let known = groups.entry(id).or_insert(group);
+                known.diffs = known.diffs.max(diffs);
             }
         }
         self.learn((groups.values()).map(|it| Entry::Circuit(it.listing.clone()).to_bytes()));

@@ -9,7 +9,7 @@ use regraft_runtime::collections::HashSet;
 use regraft_store::{GroupId, Stop};
 
 use super::{DataFolder, GroupHandle, Host, holding, stall};
-use crate::{Client, Cluster, GroupStatus, HeldGroup, NodeName, NodeStatus};
+use crate::{Client, Cluster, Diffs, GroupStatus, HeldGroup, NodeName, NodeStatus};
 
 impl Host {
     /// The node's figures now. A replica whose log is gone is not ready, and is opened again.
@@ -87,7 +87,18 @@ impl Host {
         };
         let held = |group: &GroupHandle| HeldGroup {
             listing: group.listing().clone(),
-            has_diffs: group.status().stats.held > 0,
+            diffs: match group.status() {
+                status if status.stats.held > 0 => Diffs::Held,
+                // A log that has stalled is a witness that is down.
+                status
+                    if status == GroupStatus::opening(status.id)
+                        && !group.may_be_founded()
+                        && !group.has_stalled() =>
+                {
+                    Diffs::Unread
+                }
+                _ => Diffs::Absent,
+            },
         };
         let groups = self.0.groups.lock();
         groups.open.values().filter(is_asked).map(held).collect()

@@ -8,14 +8,15 @@
 //! | a job's first note | its groups | [`Loss::Entries`] |
 //! | the note that opens a group for search, or for carried diffs | its diffs | [`Loss::Entries`] |
 //! | a group's input | the note that opens it, or that confirms its creation | [`Loss::Group`] |
-//! | a circuit's result | the note of its cost | [`Loss::Result`] |
+//! | a circuit's result, or a best that is read | its [record](super::record) | [`Loss::Result`] |
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use regraft_circuit::Cost;
-use regraft_node::{GroupSpec, GroupStatus, HeldGroup, Job, Listing};
+use regraft_node::{Diffs, GroupSpec, GroupStatus, HeldGroup, Job, Listing};
 use regraft_store::GroupId;
 
+use super::record::Record;
 use super::weighing::Root;
 use super::{SPARE_SUFFIX, UNSEARCHED_JOB};
 use regraft_job::announcement::Announcement;
@@ -28,7 +29,7 @@ pub enum Loss {
     Entries,
     /// All copies of a group, of this name.
     Group(String),
-    /// The result that was written for the circuit of this name.
+    /// A result that was written or read for the circuit of this name.
     Result(String),
 }
 
@@ -53,8 +54,10 @@ pub struct Audit {
     /// The jobs that have lost [entries](Loss::Entries), and their groups.
     forgotten_jobs: HashSet<String>,
     forgotten_groups: HashSet<GroupId>,
-    /// The cost of each circuit's result, by its own group.
-    reached: HashMap<GroupId, Cost>,
+    /// The groups of jobs for which a replica that is still reading its log may yet show that.
+    doubtful_groups: HashSet<GroupId>,
+    /// By each circuit's own group.
+    records: HashMap<GroupId, Record>,
     /// The groups whose inputs were saved, and that have no spare.
     needed: HashSet<GroupId>,
     /// Those of `store create`, from a release that did not tell whether it had succeeded.
@@ -67,10 +70,9 @@ impl Audit {
         jobs: impl IntoIterator<Item = (&'a String, &'a Job)>,
         census: &[HeldGroup],
     ) -> Self {
-        let is_searched =
-            |it: &&HeldGroup| it.has_diffs && !it.listing.name.ends_with(SPARE_SUFFIX);
-        let searched = census.iter().filter(is_searched);
-        let searched: HashSet<_> = searched.map(|it| it.listing.spec.id).collect();
+        let is_spare = |it: &HeldGroup| it.listing.name.ends_with(SPARE_SUFFIX);
+        let witnesses = census.iter().filter(|it| !is_spare(it));
+        let diffs: HashMap<_, _> = witnesses.map(|it| (it.listing.spec.id, it.diffs)).collect();
         let mut audit = Self::default();
         for (id, job) in jobs {
             if job.deleted {
@@ -98,21 +100,32 @@ impl Audit {
                     }
                     Announcement::Spare(spare) => _ = spared.insert(spare.of),
                     Announcement::Carrying(group) => _ = carrying.insert(group),
-                    Announcement::Reached(costs) => audit.reached.extend(costs),
+                    Announcement::Reached(costs) => (costs.into_iter())
+                        .for_each(|(home, cost)| audit.record_mut(home).note_result(cost)),
+                    Announcement::Read(costs) => (costs.into_iter())
+                        .for_each(|(home, cost)| audit.record_mut(home).note_read(cost)),
+                    Announcement::Final(results) => (results.into_iter())
+                        .for_each(|it| audit.record_mut(it.home).note_final(it)),
                     _ => {}
                 }
             }
             let groups = job.circuits.iter().map(|it| it.spec.id);
-            let is_unopened = |group| {
-                searched.contains(&group) && !opened.contains(&group) && !carrying.contains(&group)
-            };
-            if job.announcements.is_empty() || groups.clone().any(is_unopened) {
+            let unopened =
+                (groups.clone()).filter(|it| !opened.contains(it) && !carrying.contains(it));
+            let unopened = unopened.filter_map(|it| diffs.get(&it)).max();
+            if job.announcements.is_empty() || unopened == Some(&Diffs::Held) {
                 audit.forgotten_jobs.insert(id.clone());
                 audit.forgotten_groups.extend(groups);
+            } else if unopened == Some(&Diffs::Unread) {
+                audit.doubtful_groups.extend(groups);
             }
             audit.needed.extend(opened.difference(&spared));
         }
         audit
+    }
+
+    fn record_mut(&mut self, home: GroupId) -> &mut Record {
+        self.records.entry(home).or_default()
     }
 
     /// Whether `job` has lost [entries](Loss::Entries).
@@ -120,14 +133,15 @@ impl Audit {
         self.forgotten_jobs.contains(job)
     }
 
-    /// Whether the job of `group` has.
-    pub(super) fn may_lack_rounds(&self, group: GroupId) -> bool {
-        self.forgotten_groups.contains(&group)
+    /// Whether the job of `home` has, or that is not known yet. No round follows a final result.
+    pub(super) fn may_lack_rounds(&self, home: GroupId) -> bool {
+        self.forgotten_groups.contains(&home)
+            || self.doubtful_groups.contains(&home) && self.record(home).final_best.is_none()
     }
 
-    /// The cost of the result of the circuit whose own group is `home`, if its client has told.
-    pub(super) fn reached(&self, home: GroupId) -> Option<Cost> {
-        self.reached.get(&home).copied()
+    /// That of the circuit whose own group is `home`.
+    pub(super) fn record(&self, home: GroupId) -> Record {
+        self.records.get(&home).cloned().unwrap_or_default()
     }
 
     /// One loss of each job of these `groups` that has any. `statuses` gives those of a group's replicas
@@ -149,10 +163,44 @@ impl Audit {
             } else if is_gone {
                 Some(Loss::Group(name.clone()))
             } else {
-                (self.reached(spec.id)? < best(spec.id)?).then(|| Loss::Result(name.clone()))
+                (self.record(spec.id).least? < best(spec.id)?).then(|| Loss::Result(name.clone()))
             }
         };
         let with_job = |it: &'a Listing| Some((it.job.as_str(), loss(it)?));
         groups.iter().filter_map(with_job).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_store::Wire;
+
+    use super::*;
+
+    #[test]
+    fn a_log_that_is_still_being_read_shows_neither_a_loss_nor_that_there_is_none() {
+        let (id, group) = ("job".to_owned(), GroupId([1; 16]));
+        let listing = Listing {
+            job: id.clone(),
+            name: "a.qasm/2.0".into(),
+            spec: GroupSpec {
+                id: group,
+                replicas: Vec::new(),
+            },
+        };
+        let job = Job {
+            circuits: vec![listing.clone()],
+            announcements: vec![Announcement::Inputs(Vec::new()).to_bytes().into()],
+            ..Job::default()
+        };
+        let verdict = |diffs| {
+            let listing = listing.clone();
+            let audit = Audit::of([(&id, &job)], &[HeldGroup { listing, diffs }]);
+            (audit.may_lack_rounds(group), audit.lacks_entries(&id))
+        };
+        assert_eq!(
+            [Diffs::Absent, Diffs::Unread, Diffs::Held].map(verdict),
+            [(false, false), (true, false), (true, true)]
+        );
     }
 }

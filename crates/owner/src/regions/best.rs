@@ -3,7 +3,8 @@
 //! A read is fresh on positive evidence alone: a majority of the catalogue, read for this answer,
 //! and a majority of every group that the circuit has had, whose diffs are [weighed](super::weighing).
 //! A job's own result also needs evidence that [nothing more can count](super::finale). A timeout or an
-//! error is no evidence. Nor is a read fresh if anything shows that the job has [lost](Audit) a part.
+//! error is no evidence. Nor is a read fresh if anything shows that the job has [lost](Audit) a part,
+//! or if it goes against the circuit's [record](super::record).
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,10 +15,13 @@ use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_job::announcement::Announcement;
 use regraft_job::{Round, Rounds, is_region};
-use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, HeldGroup, Listing};
+use regraft_node::{
+    Catalogue, Client, Diffs, Error, GroupSpec, GroupStatus, HeldGroup, Job, Listing,
+};
 use regraft_store::{GroupId, better};
 
 use super::home::may_be_packed_home;
+use super::record::{Record, note_costs};
 use super::sources::{Holding, Losses};
 use super::weighing::{Root, Shown, ask_for_root, read_weighed_best};
 use super::{Audit, Sources};
@@ -56,8 +60,10 @@ pub struct CircuitBest {
     pub has_rounds: bool,
     /// Why no replica at all answered, if none did.
     pub silence: Option<Error>,
-    /// Whether a better result was written, which no group has any more.
+    /// Whether a better result was written or read, which no group has any more.
     pub has_gone_back: bool,
+    /// Whether it is better than the circuit's record has.
+    is_new: bool,
     freshness: Freshness,
 }
 
@@ -79,6 +85,7 @@ impl CircuitBest {
             has_rounds: rounds.current().is_some(),
             silence: None,
             has_gone_back: false,
+            is_new: false,
             regions,
             freshness,
         }
@@ -87,6 +94,28 @@ impl CircuitBest {
     /// That of this answer.
     pub fn freshness(&self) -> Freshness {
         self.freshness
+    }
+
+    /// The cost that must be [noted](note_costs) as read before this answer is given as fresh, if any.
+    pub fn unrecorded(&self) -> Option<Cost> {
+        self.cost
+            .filter(|_| self.is_new && !self.freshness.is_stale())
+    }
+
+    /// Notes that for the circuit of `job` whose own group is `home`. If that fails, this is stale.
+    pub async fn record(&mut self, client: &Client, job: &str, home: GroupId) {
+        let costs = Vec::from_iter(self.unrecorded().map(|cost| (home, cost)));
+        if note_costs(client, job, Announcement::Read, &costs)
+            .await
+            .is_err()
+        {
+            self.mark_stale();
+        }
+    }
+
+    /// For an answer that lacks some further evidence.
+    pub fn mark_stale(&mut self) {
+        self.freshness = Freshness::default();
     }
 
     /// Whether a result that costs so much is as good.
@@ -113,6 +142,7 @@ pub struct Atlas {
     pub gap: Option<Error>,
     /// What it is seen to have lost.
     pub audit: Audit,
+    is_audited: bool,
 }
 
 impl Atlas {
@@ -126,6 +156,7 @@ impl Atlas {
         let is_audited = |(id, _): &(&String, _)| is_auditable && job.is_none_or(|job| job == *id);
         Self {
             audit: Audit::of(catalogue.jobs().iter().filter(is_audited), census),
+            is_audited: is_auditable,
             ..Self::of(&catalogue, gap)
         }
     }
@@ -141,6 +172,7 @@ impl Atlas {
             sources: notes.filter_map(spare).collect(),
             gap,
             audit: Audit::default(),
+            is_audited: false,
         }
     }
 
@@ -150,7 +182,7 @@ impl Atlas {
             rounds: self.rounds.remove(&home.id).unwrap_or_default(),
             sources: self.sources.clone(),
             is_complete: self.gap.is_none() && !self.audit.may_lack_rounds(home.id),
-            reached: self.audit.reached(home.id),
+            record: self.is_audited.then(|| self.audit.record(home.id)),
             home,
         }
     }
@@ -185,8 +217,8 @@ pub struct Lineage {
     pub sources: Sources,
     /// Whether there is evidence that these are all.
     is_complete: bool,
-    /// The cost of the result that its client has written, if that is known.
-    reached: Option<Cost>,
+    /// Its record, if it keeps one and that has been read.
+    record: Option<Record>,
 }
 
 impl Lineage {
@@ -272,30 +304,61 @@ impl Lineage {
         let provable = self.provable(|group, pick| losses.has(group, pick));
         let are_losses_known = !(losses.may_be_fewer || losses.may_be_more);
         let rounds = provable.as_ref().unwrap_or(&self.rounds);
-        let is_vouched = |it: &&GroupSpec| shown.get(&it.id).is_some_and(|it| !it.best.stale);
-        let is_vouched = provable.is_some() && rounds.groups(&self.home).iter().all(is_vouched);
+        let record = self.record.clone().unwrap_or_default();
+        let is_vouched = |group: &GroupSpec| {
+            let (shown, record, group) = (shown.get(&group.id).copied(), &record, group.clone());
+            async move {
+                match shown {
+                    Some(it) => !it.best.stale || record.excuses(client, &group).await,
+                    None => false,
+                }
+            }
+        };
+        let vouched = join_all(Vec::from_iter(
+            rounds.groups(&self.home).into_iter().map(is_vouched),
+        ))
+        .await;
+        let is_vouched = provable.is_some() && !vouched.contains(&false);
         // A round that is passed over may have been the best, unless a restore has undone it and
         // the job's result is known.
         let is_none_missed =
-            rounds.iter().count() == self.rounds.iter().count() || self.reached.is_some();
+            rounds.iter().count() == self.rounds.iter().count() || record.has_result;
         let is_whole = |it: &&GroupSpec| shown.get(&it.id).is_none_or(|it| it.root != Root::Lost);
         let is_known =
             self.is_complete && is_vouched && are_losses_known && groups.iter().all(is_whole);
         let own = seen.get(&self.home.id);
         let is_known = is_known && is_none_missed && !self.may_lack_first_round(client, own).await;
-        let best = CircuitBest::new((self.home.id, rounds), seen, Freshness::default());
-        let is_worse = |reached| best.cost.is_none_or(|cost| cost > reached);
-        let has_gone_back = is_known && self.reached.is_some_and(is_worse);
+        let mut best = CircuitBest::new((self.home.id, rounds), seen, Freshness::default());
+        let has_gone_back = is_known && record.is_undercut(&best);
+        let circuit = (&self.home, rounds, &self.sources);
+        let is_known = record.impose(client, circuit, &mut best).await && is_known;
         let silence =
             |(read, spared): (Result<_, _>, Option<_>)| read.err().filter(|_| spared.is_none());
         let errors: Option<Vec<Error>> = reads.into_iter().map(silence).collect();
         CircuitBest {
             silence: errors.and_then(|mut errors| errors.pop()),
             has_gone_back,
+            is_new: self.record.is_some() && record.is_beaten(&best),
             freshness: Freshness::of(is_known && !has_gone_back),
             ..best
         }
     }
+}
+
+/// Whether the client of `job` has yet to open `circuit`, and so may hold carried gain that is not saved.
+fn awaits_opening(job: &Job, circuit: &Listing) -> bool {
+    let (home, mut is_input) = (circuit.spec.id, false);
+    for note in Announcement::of(job) {
+        match note {
+            Announcement::Inputs(names) => is_input |= names.contains(&circuit.name),
+            Announcement::Open(part) if part.circuits.iter().any(|it| it.spec.id == home) => {
+                return false;
+            }
+            Announcement::Round(round) if round.home.spec.id == home => return false,
+            _ => {}
+        }
+    }
+    is_input
 }
 
 /// Reads the best of one group's circuit again and again, and never gives worse than it has.
@@ -304,7 +367,7 @@ pub struct BestReader {
     catalogue_patience: Duration,
     extraction_patience: Duration,
     listing: Option<Listing>,
-    /// One will do, since the client keeps whatever the catalogue shows or loses later.
+    /// One that is certain will do, since the client keeps whatever the catalogue shows or loses later.
     census: Option<Vec<HeldGroup>>,
     /// It keeps the rounds that a tombstone takes out of the catalogue.
     lineage: Lineage,
@@ -325,7 +388,7 @@ impl BestReader {
                 rounds: Rounds::default(),
                 sources: Sources::default(),
                 is_complete: false,
-                reached: None,
+                record: None,
             },
             last: CircuitBest::default(),
         }
@@ -341,16 +404,25 @@ impl BestReader {
     pub async fn read(&mut self) -> CircuitBest {
         self.survey().await;
         let seen = self.last.regions.clone();
-        let best = self
+        let mut best = self
             .lineage
             .best(&self.client, seen, self.extraction_patience)
             .await;
+        if let Some(Listing { job, spec, .. }) = &self.listing {
+            let client = self.client.with_patience(self.catalogue_patience);
+            best.record(&client, job, spec.id).await;
+        }
         match best.cost.is_some_and(|cost| self.last.is_met_by(cost)) || self.last.cost.is_none() {
             true => self.last = best,
             // A round that it has shown has been lost since.
             false => self.last.freshness = Freshness::default(),
         }
         self.last.clone()
+    }
+
+    /// What the last survey has found. Without a listing, no answer is fresh.
+    pub fn surveyed(&self) -> (&Lineage, Option<&Listing>) {
+        (&self.lineage, self.listing.as_ref())
     }
 
     /// Finds out which groups the circuit has had by now.
@@ -363,6 +435,7 @@ impl BestReader {
         let mut is_complete = self.listing.as_ref().is_some_and(stands_alone);
         if !is_complete {
             let job = self.listing.as_ref().map(|it| it.job.as_str());
+            (self.census).take_if(|census| census.iter().any(|it| it.diffs == Diffs::Unread));
             let census = match &self.census {
                 Some(census) => census,
                 None => self.census.insert(client.census(job).await),
@@ -372,12 +445,14 @@ impl BestReader {
                 .lineage(self.lineage.home.clone());
             self.lineage.rounds.merge(now.rounds);
             self.lineage.sources = now.sources;
-            self.lineage.reached = now.reached;
             let catalogue = client.catalogue();
             let catalogue = catalogue.borrow();
             let listed = catalogue.circuits().find(|it| it.spec.id == now.home.id);
             // The rounds of a deleted job are forgotten.
-            is_complete = now.is_complete && listed.is_some();
+            let is_alone = listed.is_some_and(stands_alone);
+            let is_sent = listed.is_some_and(|it| !awaits_opening(&catalogue.jobs()[&it.job], it));
+            is_complete = is_alone || now.is_complete && is_sent;
+            self.lineage.record = now.record.filter(|_| !is_alone);
             self.listing = listed.cloned().or(self.listing.take());
         }
         if let Some(listing) = &self.listing {

@@ -136,6 +136,8 @@ impl JobFeed {
                 Announcement::Open(_)
                 | Announcement::Inputs(_)
                 | Announcement::Reached(_)
+                | Announcement::Final(_)
+                | Announcement::Read(_)
                 | Announcement::Carrying(_)
                 | Announcement::Written(_) => {}
             }

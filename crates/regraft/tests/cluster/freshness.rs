@@ -3,6 +3,7 @@
 mod catalogue;
 mod closing;
 mod distance;
+mod records;
 mod spelling;
 
 use std::io::{BufRead, BufReader};

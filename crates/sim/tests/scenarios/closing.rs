@@ -351,17 +351,7 @@ fn restored_beside_an_absent_holder() -> (Group, Option<Rank>) {
     (group, first)
 }
 
-#[test]
-#[should_panic(expected = "the final best is not given again")]
-fn known_issue_a_final_best_is_beaten_while_its_last_closed_replica_is_away() {
-    let (mut group, first) = restored_beside_an_absent_holder();
-    let (best, is_fresh, _) = read(&mut group, &[0, 1, 2, 3, 4]);
-    assert!(
-        best == first && is_fresh,
-        "the final best is not given again"
-    );
-}
-
+/// The catalogue's record then gives readers the final best again.
 #[test]
 fn a_final_best_that_is_beaten_while_its_last_closed_replica_is_away_reads_stale() {
     let (mut group, first) = restored_beside_an_absent_holder();

@@ -41,11 +41,9 @@ pub async fn export(
         interruption.await;
         left.clear_and_exit(EXIT_INTERRUPTED)
     });
-    let listing = client
-        .with_patience(CATALOGUE_PATIENCE)
-        .listing(group)
-        .await;
-    let listing = listing.ok().flatten();
+    let mut reader = BestReader::new(client, group, CATALOGUE_PATIENCE);
+    reader.survey().await;
+    let (_, listing) = reader.surveyed();
     // Any other result is verified against the input all the same, once it is written.
     let is_current = listing.as_ref().is_some_and(|it| !needs_its_files(&it.job));
     let input = (!is_current).then_some(files.input.as_path());
@@ -54,14 +52,7 @@ pub async fn export(
         bail!("that group is a region of {circuit}, and no file: give the circuit's own group");
     }
     let scratch = pair::Scratch::new(files, litter)?;
-    let mut reader = BestReader::new(client, group, CATALOGUE_PATIENCE);
-    let (best, own) = fetch_circuit(
-        client,
-        (&mut reader, listing),
-        input,
-        (scratch.path(), FETCHED),
-    )
-    .await?;
+    let (best, own) = fetch_circuit(client, &reader, input, (scratch.path(), FETCHED)).await?;
     let library = rules.map_or(Ok(own), |rules| Library::resolve(Some(rules)))?;
     scratch.deliver(FETCHED, &library)?;
     print_best(group.id, &best)

@@ -1,5 +1,7 @@
 //! Fresh results that are searched in other gates than they are written in.
 
+mod notes;
+
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use regraft_circuit::read_qasm;
@@ -31,7 +33,10 @@ struct Stored {
 impl Stored {
     /// By an `optimize` with these options that keeps running.
     fn new(text: &str, rules: &'static str, coupling: &str) -> Self {
-        let cluster = Cluster::new(3);
+        Self::on(Cluster::new(3), text, rules, coupling)
+    }
+
+    fn on(cluster: Cluster, text: &str, rules: &'static str, coupling: &str) -> Self {
         let input = cluster.path("a.qasm");
         std::fs::write(&input, text).unwrap();
         let mut optimize =

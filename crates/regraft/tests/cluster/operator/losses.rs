@@ -146,9 +146,8 @@ fn a_wiped_group_is_noticed_though_its_client_was_killed() {
     expect_ready_once_deleted(&cluster, &circuit);
 }
 
-#[test]
-#[should_panic(expected = "it is called fresh")]
-fn known_issue_a_group_that_goes_back_is_not_noticed_if_its_client_was_killed() {
+/// A group goes back to before a gain that came after its client's death, and after which there was a `read`.
+fn expect_loss_after(read: fn(&Cluster, &Value)) {
     let cluster = Cluster::new(8);
     let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
     job.client.kill().unwrap();
@@ -156,6 +155,33 @@ fn known_issue_a_group_that_goes_back_is_not_noticed_if_its_client_was_killed() 
     let store = |action| cluster.command(&["store", action, circuit["group"].as_str().unwrap()]);
     assert_eq!(exchange(&mut store("save"), &[diff])[0]["status"], "saved");
     job.improves_on(i64::MAX);
+    read(&cluster, &circuit);
     roll_back(&cluster, &replicas(&circuit));
     expect_loss(&cluster, &circuit);
+}
+
+#[test]
+fn a_group_that_goes_back_to_before_a_fresh_fetch_is_noticed() {
+    expect_loss_after(|cluster, circuit| {
+        eventually("a fetch is fresh", || {
+            let report = serde_json::from_slice::<Value>(&fetch(cluster, circuit).stdout);
+            report.is_ok_and(|it| it["circuits"][0]["stale"] == false)
+        })
+    });
+}
+
+#[test]
+fn a_group_that_goes_back_to_before_a_fresh_best_is_noticed() {
+    expect_loss_after(|cluster, circuit| {
+        let mut read = cluster.command(&["store", "best", circuit["group"].as_str().unwrap()]);
+        eventually("the best is fresh", || {
+            exchange(&mut read, &[])[0]["stale"] == false
+        })
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is called fresh")]
+fn known_issue_a_group_that_goes_back_is_not_noticed_if_its_client_was_killed() {
+    expect_loss_after(|_, _| ());
 }
