@@ -15,6 +15,7 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from checks import (
+    answer_scenarios,
     batch_scenarios,
     client_scenarios,
     content_scenarios,
@@ -93,6 +94,17 @@ FRESHNESS: dict[str, Callable[[Trial], None]] = {
     "watch-through-move": freshness_scenarios.watch_through_move,
     "fetch-after-move": freshness_scenarios.fetch_after_move,
 }
+ANSWERS: dict[str, Callable[[Trial], None]] = {
+    "carried-no-worker": answer_scenarios.carried_with_no_worker,
+    "regions-gone-back": answer_scenarios.regions_gone_back,
+    "wait-parted": answer_scenarios.wait_in_a_partition,
+    "unfinished-create": answer_scenarios.unfinished_create,
+    "fetch-another-map": answer_scenarios.fetch_for_another_map,
+    "after-a-blackout": answer_scenarios.job_after_a_blackout,
+    "routed-hot-spot": answer_scenarios.routed_hot_spot,
+    "orders": answer_scenarios.orders_of_arrival,
+    "compare": answer_scenarios.failed_input_compared,
+}
 RECENT: dict[str, Callable[[Trial], None]] = {
     "recent-upgrade": rest_scenarios.upgrade,
     "recent-rounds": region_scenarios.upgraded,
@@ -131,6 +143,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     **REGIONS,
     **MOVES,
     **FRESHNESS,
+    **ANSWERS,
     "whole-first-round": region_scenarios.whole_first_round,
     "wardens-lost": batch_scenarios.wardens_lost,
     "late-job": batch_scenarios.late_job,
@@ -208,6 +221,8 @@ WAVES = {
         [*MOVES, "late-job"],
         list(FRESHNESS)[:4],
         list(FRESHNESS)[4:],
+        list(ANSWERS)[:4],
+        list(ANSWERS)[4:],
         ["whole-first-round"],
         ["wardens-lost", "huge-batch", "slow-links", "slow-extractor"],
         [*RECENT, "rotations", "long-files"],

@@ -31,7 +31,7 @@ VICTIMS: dict[str, Victims] = {
 }
 
 
-def _apart(trial: Trial, roles: Sequence[str], spare: int = 0, namespaces: bool = False) -> Cluster:
+def apart(trial: Trial, roles: Sequence[str], spare: int = 0, namespaces: bool = False) -> Cluster:
     """Five nodes that hold only the catalogue, and then these. The `spare` last wait to join."""
     cluster = trial.cluster([STORES] * 5 + [*roles], namespaces=namespaces, late=len(roles))
     for _ in range(len(roles) - spare):
@@ -120,7 +120,7 @@ def exhausted_rounds(trial: Trial) -> None:
 
 def at_the_deadline(trial: Trial) -> None:
     """Each kind of node freezes shortly before a job's deadline, and wakes after it."""
-    cluster = _apart(trial, [STORES] * 5 + [SEARCHES] * 2)
+    cluster = apart(trial, [STORES] * 5 + [SEARCHES] * 2)
     turns = [(kind, 1.8) for kind in VICTIMS] + [("extractor", 1.1), ("extractor", 1.4)]
     for number, (kind, seconds_left) in enumerate(turns):
         job = _start(trial, cluster, f"{kind}{number}", 10)
@@ -137,7 +137,7 @@ def at_the_deadline(trial: Trial) -> None:
 
 def at_ctrl_c(trial: Trial) -> None:
     """Each kind of node freezes just before Ctrl-C, and wakes once the client has gone."""
-    cluster = _apart(trial, [STORES] * 5 + [SEARCHES] * 2)
+    cluster = apart(trial, [STORES] * 5 + [SEARCHES] * 2)
     for kind, choose in VICTIMS.items():
         for name, options in ((kind, ()), (f"{kind}-cut", CUT)):
             job = _start(trial, cluster, name, 1_200, options)
@@ -156,7 +156,7 @@ def at_ctrl_c(trial: Trial) -> None:
 
 def catalogue_lost(trial: Trial) -> None:
     """A cut job is ended by Ctrl-C, read without most of the catalogue, and deleted in a watch."""
-    cluster = _apart(trial, [STORES] * 5 + [SEARCHES] * 2)
+    cluster = apart(trial, [STORES] * 5 + [SEARCHES] * 2)
     job = _start(trial, cluster, "job", 1_200, CUT, gates=8_000)
     group, dead = job.groups[0], cluster.catalogue()[:3]
     group.watch()
@@ -176,7 +176,7 @@ def catalogue_lost(trial: Trial) -> None:
 
 def catalogue_behind(trial: Trial) -> None:
     """Two of the catalogue's nodes sleep through the second round, and then are alone."""
-    cluster = _apart(trial, [STORES] * 5 + [SEARCHES] * 3)
+    cluster = apart(trial, [STORES] * 5 + [SEARCHES] * 3)
     job = _start(trial, cluster, "job", 30, CUT, gates=30_000)
     behind, others = cluster.catalogue()[:2], cluster.catalogue()[2:]
     cluster.pause(*behind)
@@ -195,7 +195,7 @@ def round_left_behind(trial: Trial) -> None:
 
     They go on saving. The next round is made on the other side, where three more nodes join.
     """
-    cluster = _apart(trial, [BOTH] * 3 + [STORES] * 5, spare=3, namespaces=True)
+    cluster = apart(trial, [BOTH] * 3 + [STORES] * 5, spare=3, namespaces=True)
     island = cluster.nodes[5:8]
     job = _start(trial, cluster, "job", 30, ("--regions", 2))
     rounds = Rounds(trial, cluster, job)
@@ -212,7 +212,7 @@ def round_left_behind(trial: Trial) -> None:
 
 def watch_through_move(trial: Trial) -> None:
     """A circuit is moved, and its old group comes back, between two reads of a slow watch."""
-    cluster = _apart(trial, [STORES] * 8 + [SEARCHES] * 2)
+    cluster = apart(trial, [STORES] * 8 + [SEARCHES] * 2)
     job = _start(trial, cluster, "job", 60)
     rounds = Rounds(trial, cluster, job)
     frozen = rounds.whole.replicas[:3]
@@ -231,7 +231,7 @@ def watch_through_move(trial: Trial) -> None:
 
 def fetch_after_move(trial: Trial) -> None:
     """All five replicas of a circuit die. Its client moves it, and `fetch` must do without them."""
-    cluster = _apart(trial, [STORES] * 10 + [SEARCHES] * 2)
+    cluster = apart(trial, [STORES] * 10 + [SEARCHES] * 2)
     job = _start(trial, cluster, "job", 45, gates=30_000)
     group = job.groups[0]
     group.watch()
