@@ -46,14 +46,24 @@ def run_in_memory(line: str, mib: int) -> str:
     return done.stderr
 
 
-@known_issue
-def test_known_issue_the_proof_of_dense_qaoa_takes_the_memory_of_its_batch() -> None:
+def test_a_proof_that_outgrows_the_memory_is_dropped() -> None:
     dice = random.Random(0)
     layer = [f"rzz({dice.random()}) q[{a}],q[{b}];" for a in range(600) for b in range(a)]
     write_circuit("in/large.qasm", 600, layer)
     write_circuit("in/small.qasm", 2, ["cx q[0],q[1];"] * 3)
-    said = run_in_memory("optimize in --out out --time 2m --threads 1", 1024)
-    promise(len(reported("out")) == 2, said)
+    run("optimize in --out out --tries 20M --threads 1", mib=1024)
+    assert sound_results("out") == {"large.qasm", "small.qasm"}
+
+
+def test_a_node_outlives_a_search_that_makes_diffs_faster_than_it_can_hold_them() -> None:
+    for seed in range(4):
+        pairs = enumerate(random_pairs(50, 50_000, seed))
+        gadget = "cx q[{1}],q[{2}]; rz(0.{0}1) q[{2}]; cx q[{1}],q[{2}]; rz(0.{0}1) q[0];"
+        write_circuit(f"in/{seed}.qasm", 50, [gadget.format(at, *pair) for at, pair in pairs])
+    run("cluster up --nodes 1 --threads 4 --dir cluster", mib=1200)
+    run(f"optimize in --out out --time 30s {CLUSTER}", check=False)
+    assert "memory allocation" not in Path("cluster/node0/log").read_text()
+    assert len(sound_results("out")) == 4
 
 
 @known_issue

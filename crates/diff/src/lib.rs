@@ -12,6 +12,7 @@ mod id;
 mod replay;
 mod rewrite;
 mod selection;
+pub mod spare;
 mod tile;
 
 pub use diff::{Diff, MAX_PLACEHOLDERS, Placed};

@@ -99,9 +99,10 @@ impl Draft {
         let spare = (self.rotations).inherit(rewrite, consumed, self.library.gate_set())?;
         let (placeholders, made) = self.tile.replace(rewrite, consumed)?;
         self.rotations.settle(spare, &made);
+        let held_bytes = self.backlog.bytes();
         self.cost -= (self.backlog).record(rewrite, finder, [consumed, &placeholders, &made]);
         self.note(&made);
-        meter.wins += 1;
+        meter.count_win(self.backlog.bytes() - held_bytes);
         Some(made)
     }
 

@@ -14,7 +14,7 @@ const STANDBY_PATIENCE_MS: u64 = 2_500;
 /// How often a worker that cannot get a new tile publishes what it has found in the old one.
 const OVERTIME_MS: u64 = 2_000;
 /// How soon a worker that rests looks again.
-const REST_MS: u64 = 20;
+pub(crate) const REST_MS: u64 = 20;
 /// It searches again after this long, since it may be cut off.
 const LONGEST_REST_MS: u64 = 6_000;
 /// An opening goes on while each stretch of it removes more than one part in this many of the cost.
@@ -147,6 +147,13 @@ impl Cycle {
     /// Takes the answer to give the tile back.
     pub fn recall(&mut self) {
         self.phase = Phase::Recalled;
+    }
+
+    /// Gives the tile back, unless the lease is at its end anyway.
+    pub fn give_back(&mut self) {
+        if let Phase::Serving { .. } | Phase::Resting { .. } | Phase::Idling { .. } = self.phase {
+            self.recall();
+        }
     }
 
     /// Takes the news that another worker has the tile.

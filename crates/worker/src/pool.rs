@@ -38,9 +38,9 @@ const SWEEP: Duration = Duration::from_secs(2);
 /// Each reading of the catalogue goes over all open circuits, so it is followed by this pause for each.
 const READING_PER_CIRCUIT: Duration = Duration::from_micros(2);
 /// About what a first pass takes of a worker's memory.
-const BYTES_A_TILE_GATE: u64 = 450;
+pub(crate) const BYTES_A_TILE_GATE: u64 = 450;
 /// A worker takes a tile of this size however little memory its node has left.
-const SURE_TILE_GATES: usize = 20_000;
+pub(crate) const SURE_TILE_GATES: usize = 20_000;
 
 /// A library, and the rewrites that this process has met for it.
 type Knowledge = (Arc<Checker>, Arc<Memory>);
@@ -180,7 +180,7 @@ impl WorkerPool {
         });
         let coming: usize = asked.map(|it| size(it)).sum();
         let spare = (self.host.spare_bytes()).saturating_sub(self.client.borrowed_bytes());
-        let room = (spare / BYTES_A_TILE_GATE) as usize;
+        let room = (spare.min(regraft_diff::spare::bytes()) / BYTES_A_TILE_GATE) as usize;
         let max_gates = room.saturating_sub(held + coming).max(SURE_TILE_GATES);
         (max_gates < size(circuit)).then_some(max_gates)
     }

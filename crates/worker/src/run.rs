@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use regraft_circuit::Cost;
+use regraft_diff::spare;
 use regraft_job::cpu::timed;
 use regraft_job::pace::TRIES_PER_MS;
 use regraft_job::protocol::Progress;
@@ -16,12 +17,18 @@ use crate::circuit::CircuitHandle;
 use crate::cycle::Facts;
 use crate::holding::Holding;
 use crate::outbox::Parcel;
+use crate::pool::{BYTES_A_TILE_GATE, SURE_TILE_GATES};
 
 /// A search pauses after this many wins, so that a flood of them can be published as it comes.
 const MAX_RUN_WINS: u32 = 16_384;
 /// For how many times its lease a worker may stay on to finish a walk, and the limit of that.
 const GRACE_LEASES: u32 = 2;
 const MAX_GRACE: Duration = Duration::from_secs(3);
+
+/// What a tile and its lease keep for each gate that a win has made,
+const BYTES_A_MADE_GATE: u64 = 10;
+/// and the growth for which it is worth giving back.
+const OVERGROWN_BYTES: u64 = 4 * spare::SURE_BYTES;
 
 /// A search pauses after this part of its circuit's time that is left, so that its wins are published.
 /// Folding, saving and checking them take about as long as finding them did.
@@ -68,6 +75,18 @@ impl TileRun {
             two_qubit: (self.cost - self.search.withheld()).two_qubit,
             is_clear: self.circuit.is_clear(worker),
         }
+    }
+
+    /// Whether the process is short of memory, and a new tile would take much less than this one. Its size
+    /// counts only while a harvest of `worker` waits, which a node that is short does not save.
+    pub fn is_overgrown(&self, worker: u64) -> bool {
+        let mut bytes = self.search.withheld_bytes();
+        bytes += self.search.gates_made() as u64 * BYTES_A_MADE_GATE;
+        if !self.circuit.is_clear(worker) {
+            let excess = (self.cost.gates as usize).saturating_sub(SURE_TILE_GATES);
+            bytes += excess as u64 * BYTES_A_TILE_GATE;
+        }
+        bytes > OVERGROWN_BYTES && spare::bytes() == 0
     }
 
     /// Searches for at most `time`, and returns its tries and the processor time that they took.

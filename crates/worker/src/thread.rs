@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
 
+use regraft_diff::spare::SURE_BYTES;
 use regraft_job::cpu::CoreShare;
 use regraft_job::panics::{AFTER_PANIC, survive};
 use regraft_job::protocol::{Grant, LeaseTerms, Quote};
 use regraft_runtime::sync::Queue;
 use regraft_runtime::thread;
 use regraft_runtime::time::Instant;
-use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats};
+use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats, room_for_wins};
 
 use crate::circuit::OpenJob;
-use crate::cycle::{Cycle, Step};
+use crate::cycle::{Cycle, REST_MS, Step};
 use crate::extra_worker::ExtraWorker;
 use crate::holding::Holding;
 use crate::outbox::{Delivery, Outbox};
@@ -195,9 +196,7 @@ impl Worker {
             .take_if(|(memory, _)| !Arc::ptr_eq(memory, &setting.memory));
         let (_, searcher) = self.searcher.get_or_insert_with(|| {
             let seed = circuit.job.seed ^ self.id ^ leased.quote.steward;
-            let mut searcher = Searcher::new(setting.memory.clone(), seed);
-            let client = self.pool.client.clone();
-            searcher.borrow_from(move |bytes| client.try_borrow_bytes(bytes));
+            let searcher = Searcher::new(setting.memory.clone(), seed);
             (setting.memory.clone(), searcher)
         });
         let terms = lease.map(|(_, terms)| terms);
@@ -213,6 +212,7 @@ impl Worker {
             tracing::debug!(name, ms, cost.gates, is_opening, "a first pass begins");
         }
         let mut search = searcher.open(tile, setting.coupling, effort);
+        search.pause_when_full();
         search.set_whole(terms.is_some_and(|terms| terms.is_whole));
         set_methods(&mut search, terms, leased.is_frugal, leased.quote);
         if leased.is_brief {
@@ -292,7 +292,12 @@ impl Worker {
                 }
                 None => {}
             }
+            let is_overgrown = run.is_overgrown(self.id);
+            if is_overgrown {
+                cycle.give_back();
+            }
             let facts = run.facts(self.id);
+            let must_rest = is_overgrown || !facts.is_clear && self.is_full(&run);
             let is_in_first_pass = cycle.is_leased() && !facts.has_had_first_pass;
             self.post.is_in_first_pass.store(is_in_first_pass, Relaxed);
             let step = cycle.next(facts, self.now_ms());
@@ -302,6 +307,11 @@ impl Worker {
                 gates = run.cost.gates
             );
             match step {
+                // Its time passes all the same, so that a lease or a stay ends when it is due.
+                Step::Search(_) if must_rest => {
+                    self.search(&mut run, Duration::ZERO, &interrupt);
+                    pause = Duration::from_millis(REST_MS);
+                }
                 Step::Search(ms) => self.search(&mut run, Duration::from_millis(ms), &interrupt),
                 Step::Wait(ms) => pause = Duration::from_millis(ms),
                 Step::Publish => published = self.publish(&mut run, false),
@@ -324,6 +334,13 @@ impl Worker {
                 }
             }
         }
+    }
+
+    /// Whether wins that have yet to be saved take all their room.
+    fn is_full(&self, run: &TileRun) -> bool {
+        let sent_bytes = self.pool.outbox_bytes.load(Relaxed) / self.pool.threads.max(1);
+        let bytes = run.search.withheld_bytes() + sent_bytes as u64;
+        bytes > SURE_BYTES && bytes > room_for_wins()
     }
 
     fn search(&mut self, run: &mut TileRun, time: Duration, stop: &AtomicBool) {

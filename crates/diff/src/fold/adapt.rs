@@ -30,6 +30,7 @@ pub fn adapt(
     circuit: &Circuit,
     places: &[Option<u32>],
 ) -> Result<Adapted, ReplayError> {
+    let _loan = super::borrow(library, [rewrite.steps()])?;
     let ends = places_in_after(library, rewrite)?;
     let mut replay = Replay::new(library, circuit, rewrite.steps().len());
     let mut numbers = Vec::from_iter(places.iter().map(|place| place.unwrap_or(NONE)));

@@ -104,22 +104,14 @@ impl Drop for Borrowed {
 impl Client {
     /// Sets aside the memory for a circuit of so many `gates`, whether or not there is that much.
     pub fn borrow(&self, gates: u64) -> Borrowed {
-        self.borrow_bytes(plain_replica_bytes(gates))
-    }
-
-    fn borrow_bytes(&self, bytes: u64) -> Borrowed {
+        let bytes = plain_replica_bytes(gates);
         self.shared.borrowed.fetch_add(bytes, Relaxed);
         Borrowed(self.shared.clone(), bytes)
     }
 
     /// The same, if this process can spare it. One that is no node is taken to.
     pub fn try_borrow(&self, gates: u64) -> Option<Borrowed> {
-        self.try_borrow_bytes(plain_replica_bytes(gates))
-    }
-
-    /// The same, for work that takes so many `bytes`.
-    pub fn try_borrow_bytes(&self, bytes: u64) -> Option<Borrowed> {
-        let borrowed = self.borrow_bytes(bytes);
+        let borrowed = self.borrow(gates);
         let fits = |host: &Host| self.borrowed_bytes() <= host.spare_bytes();
         self.host.as_ref().is_none_or(fits).then_some(borrowed)
     }

@@ -35,9 +35,7 @@ const BYTES_A_GATE: u64 = 240;
 const BYTES_A_GROUP: u64 = 48 << 10;
 /// One part in this many of the usable memory is left to tiles and to the growth of histories.
 const SLACK_PART: u64 = 4;
-/// A node is short of memory when less than one part in this many of its ceiling is left.
-const LAST_PART: u64 = 5;
-/// Its replicas never take the last part in this many.
+/// A node's replicas never take the last part in this many of its ceiling.
 const SAFETY_PART: u64 = 16;
 /// Search gets one part in this many of what is free while replicas may still take it, which after a
 /// start is for so long at most.
@@ -153,7 +151,7 @@ impl Room {
 
     /// From how many resident bytes on the node is short of memory.
     fn brim(&self) -> u64 {
-        self.ceiling - self.ceiling / LAST_PART
+        memory_limit::brim(self.ceiling)
     }
 
     /// Takes the node to be at its ceiling or to use nothing, for the next hour.
@@ -167,6 +165,11 @@ impl Room {
     #[cfg(test)]
     pub fn hold_up(&self) -> impl Sized {
         self.ended.lock()
+    }
+
+    /// What may still become resident before the node is short of memory.
+    pub fn free_bytes(&self) -> u64 {
+        self.brim().saturating_sub(self.resident())
     }
 
     fn resident(&self) -> u64 {
@@ -280,8 +283,7 @@ impl Host {
     pub fn spare_bytes(&self) -> u64 {
         let room = &self.0.room;
         let unclaimed = room.usable.saturating_sub(room.ledger.lock().total);
-        let free = room.brim().saturating_sub(room.resident());
-        unclaimed.min(free / if self.is_filling() { FILLING_PART } else { 1 })
+        unclaimed.min(room.free_bytes() / if self.is_filling() { FILLING_PART } else { 1 })
     }
 
     fn is_filling(&self) -> bool {

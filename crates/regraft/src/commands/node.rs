@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::bail;
+use regraft_node::memory_limit::Gauge;
 use regraft_node::{Cluster, Host, NodeName, NodeStatus};
 use regraft_service::Serving;
 use tokio::signal::unix::{SignalKind, signal};
@@ -72,9 +73,19 @@ async fn give_back_memory(serving: Serving) {
     }
 }
 
+/// Search takes only what the node's replicas leave, and what is left of the process's own limits.
+fn follow_spare_memory(host: &Host) {
+    let (host, client, gauge) = (host.clone(), host.client(), Gauge::of_process());
+    regraft_diff::spare::follow(move || {
+        let unborrowed = host.spare_bytes().saturating_sub(client.borrowed_bytes());
+        unborrowed.min(gauge.spare_bytes())
+    });
+}
+
 async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let host = Host::start(cluster, &args.name, &args.data)?;
+    follow_spare_memory(&host);
     if let Some(port) = args.metrics_port {
         host.serve_metrics(port)?;
     }

@@ -103,6 +103,8 @@ fn parse_time(text: &str) -> Result<Duration, String> {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allocator::unmap_when_freed();
     allocator::wait_when_refused();
+    let gauge = regraft_node::memory_limit::Gauge::of_process();
+    regraft_diff::spare::follow(move || gauge.spare_bytes());
     let standing = Arc::new(Standing::new(Instant::now()).listed_in(args.job_list.clone()));
     if args.tries.is_none() {
         outlet::end_by(Instant::now() + args.time);

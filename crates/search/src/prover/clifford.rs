@@ -73,7 +73,7 @@ pub(crate) fn prove(
         .then_some(())
         .ok_or(Unproved::Differs)?;
     fabric.spell();
-    let steps = cloth.into_steps(old.gates.len() as u32);
+    let steps = cloth.into_steps(old.gates.len() as u32)?;
     (steps.len() <= most_steps)
         .then_some(steps)
         .ok_or(Unproved::TooLong)
