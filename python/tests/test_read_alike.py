@@ -33,14 +33,12 @@ def in_pennylane(text: str) -> object:
     return [(operation.name, *operation.wires) for operation in tape.operations]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_pennylane_refuses_a_split_measurement(tmp_path: Path) -> None:
+def test_pennylane_reads_a_whole_measurement(tmp_path: Path) -> None:
     source = "OPENQASM 3.0; qubit[2] q; bit[2] c; h q[0]; cx q[0],q[1]; c = measure q;"
     assert_read_alike(in_pennylane, source, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_pennylane_refuses_a_split_initialiser(tmp_path: Path) -> None:
+def test_pennylane_reads_an_initialiser(tmp_path: Path) -> None:
     source = (
         'OPENQASM 3.0; qubit a; qubit b; bit[3] secret = "101"; h a; cx a,b;'
         "for int i in [0:2] { if (secret[i] == 1) x b; }"
@@ -48,19 +46,16 @@ def test_known_issue_pennylane_refuses_a_split_initialiser(tmp_path: Path) -> No
     assert_read_alike(in_pennylane, source, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_file_with_no_version_comes_back_as_version_2(tmp_path: Path) -> None:
+def test_a_file_with_stdgates_and_no_version_stays_of_version_3(tmp_path: Path) -> None:
     source = 'include "stdgates.inc"; qreg q[2]; creg c[2]; h q[0]; cx q[0],q[1]; measure q -> c;'
     assert_read_alike(lambda text: dict(qasm3.loads(text).count_ops()), source, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_an_added_include_clashes_with_a_register(tmp_path: Path) -> None:
+def test_no_added_include_clashes_with_a_register(tmp_path: Path) -> None:
     source = "OPENQASM 2.0; qreg c[1]; qreg t[1]; U(pi/2,0,pi) c[0]; CX c[0],t[0];"
     assert_read_alike(lambda text: qasm2.loads(text, strict=True).qregs, source, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize(
     "call",
     [
@@ -70,7 +65,7 @@ def test_known_issue_an_added_include_clashes_with_a_register(tmp_path: Path) ->
         "rc3x q[0],q[1],q[2],q[3]",
     ],
 )
-def test_known_issue_pytket_reads_quantinuum_gates_otherwise(tmp_path: Path, call: str) -> None:
+def test_pytket_reads_quantinuum_gates_alike(tmp_path: Path, call: str) -> None:
     source = f'OPENQASM 2.0; include "hqslib1.inc"; qreg q[4]; cx q[0],q[2]; cx q[0],q[2]; {call};'
     a, b = (circuit_from_qasm_str(it).get_unitary() for it in (source, optimized(source, tmp_path)))
     assert abs(np.vdot(a, b)) == pytest.approx(16)

@@ -34,9 +34,9 @@ pub use proof::{
     Accepted, Draft, History, Layout, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, MeasurementOrder,
     Move, Numbered, Numbering, Outline, Placed, ProofError, Proved, Refused, Routing, RuleUse,
     Spliced, Summary, Verified, bridge_header, busy_qubits, check_fences, check_gates,
-    check_placed, edition_for, explain, explain_lemma, ids_of, input_of, is_proof_file, judge,
-    library_of, lowering_for, pack_layout, place, placed_by, proof_count, proofs_in, prove_steps,
-    unlisted_qubits, verify, verify_circuits, without_swaps, write_proof,
+    check_placed, edition_for, eras_of, explain, explain_lemma, ids_of, input_of, is_proof_file,
+    judge, library_of, lowering_for, pack_layout, place, placed_by, proof_count, proofs_in,
+    prove_steps, unlisted_qubits, verify, verify_circuits, without_swaps, write_proof,
 };
 pub use shelf::{Key, MemoryShelf, Shelf, Spill, Table};
 

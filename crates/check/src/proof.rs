@@ -31,7 +31,9 @@ pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};
 pub use swaps::{Move, Routing, without_swaps};
 pub use verdict::{Accepted, LayoutTerms, Lowered, Refused, judge};
-pub use verify::{Verified, edition_for, library_of, lowering_for, verify, verify_circuits};
+pub use verify::{
+    Verified, edition_for, eras_of, library_of, lowering_for, verify, verify_circuits,
+};
 pub use write::{Draft, prove_steps, write_proof};
 
 use regraft_circuit::codec::DecodeError;

@@ -4,7 +4,7 @@ mod common;
 
 use common::{assert_same_matrix, device_gates, read, read_in, written};
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Frame, GateSet, read_input};
+use regraft_circuit::{Angle, Frame, GateSet, read_input};
 
 fn result(source: &str, gate_set: &GateSet) -> String {
     let program = read_in(source, gate_set).unwrap();
@@ -147,8 +147,10 @@ fn a_quantinuum_result_does_not_rely_on_the_included_cp() {
         result(&source, &with_phase_gates(&["cp", "cu1"])),
         format!("{QUANTINUUM} {own} qreg q[2]; cp(pi/2) q[0],q[1];")
     );
-    let zero = format!("{QUANTINUUM} qreg q[2]; cp(0) q[0],q[1];");
-    assert!(result(&zero, &with_phase_gates(&["cp"])).contains(own));
+    let gates = with_phase_gates(&["cp"]);
+    let mut zero = read_in(&source, &gates).unwrap();
+    zero.circuit.gates[0].op.angle = Angle::from_turns(0);
+    assert!(written(&zero, &gates).contains(own));
 }
 
 #[test]
@@ -270,18 +272,6 @@ fn known_issue_pennylane_cannot_read_the_result_of_a_cx_that_is_defined_from_u()
     let source = "OPENQASM 3.0; gate cx a,b { ctrl @ U(pi,0,pi) a,b; } qubit[2] q; cx q[0],q[1];";
     let text = result(source, &GateSet::nam());
     assert!(text.ends_with("cx q[0],q[1];"), "PennyLane has no U");
-}
-
-/// Braket ignores a barrier inside a gate, and a result has it outside.
-#[test]
-#[should_panic(expected = "Braket's circuit gains a qubit")]
-fn known_issue_a_barrier_in_a_gate_names_an_idle_qubit_in_a_braket_result() {
-    let source = "OPENQASM 3.0; qubit[2] q; gate f a,b { x a; barrier a,b; } f q[0],q[1];";
-    let text = result(source, &GateSet::nam());
-    assert!(
-        !text.contains("barrier q[0],q[1]"),
-        "Braket's circuit gains a qubit"
-    );
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use regraft_circuit::{Angle, Coupling, GateSet, Program, read_qasm_with_phase};
+use regraft_circuit::{Angle, Coupling, Era, GateSet, Program, read_qasm_as_in};
 use regraft_client::{CouplingChoice, LayoutChoice};
 use regraft_rules::Library;
 
@@ -29,12 +29,17 @@ pub fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
 
 /// A lowered file, and the phase `p` for which `file = exp(i * p) * circuit`.
 pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, Angle)> {
-    lower(path, &read_file(path)?, library.gate_set())
+    lower(path, &read_file(path)?, library.gate_set(), Era::Current)
 }
 
-/// As [`read_program`], for the `text` of `path` and one gate set.
-pub fn lower(path: &Path, text: &[u8], gates: &GateSet) -> anyhow::Result<(Program, Angle)> {
-    read_qasm_with_phase(text, gates).map_err(|error| anyhow!("{}: {error}", path.display()))
+/// As [`read_program`], for the `text` of `path` and one gate set, as releases of this `era` did.
+pub fn lower(
+    path: &Path,
+    text: &[u8],
+    gates: &GateSet,
+    era: Era,
+) -> anyhow::Result<(Program, Angle)> {
+    read_qasm_as_in(text, gates, era).map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 
 /// Reads a `--layout` argument.

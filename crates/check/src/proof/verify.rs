@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hashbrown::HashSet;
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Angle, Circuit, Cost, Coupling, Effects, Kind, Program};
+use regraft_circuit::{Angle, Circuit, Cost, Coupling, Effects, Era, Kind, Program};
 use regraft_diff::root_id;
 use regraft_rules::{Library, LibraryId};
 
@@ -66,6 +66,15 @@ pub(super) struct Placer<'a> {
 /// The listed library that a proof names, if it can be read.
 pub fn library_of(proof: &[u8]) -> Option<LibraryId> {
     Some(ProofFile::read(proof).ok()?.listed())
+}
+
+/// The ways in which the input of a proof may have been lowered, the latest first. A job that an earlier
+/// release has stored gets a proof of today's version.
+pub fn eras_of(proof: &[u8]) -> &'static [Era] {
+    match ProofFile::read(proof).is_ok_and(|it| !it.orders_measurements) {
+        true => &[Era::Current, Era::Second, Era::First],
+        false => &[Era::Current, Era::Second],
+    }
 }
 
 /// The edition of `library` that a proof names, or else `library` itself.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::definition::{Body, Definition};
-use super::dialect::Dialect;
+use super::dialect::{Dialect, Preamble};
 use super::lexer::{Cursor, Token};
 use super::namespace::Role;
 use super::reader::Reader;
@@ -36,7 +36,7 @@ impl Reader<'_> {
     pub(super) fn first_clash(
         &self,
         cursor: &Cursor,
-        dialect: Dialect,
+        (dialect, preamble): (Dialect, Preamble),
         defined: &[Arc<Definition>],
     ) -> Option<Clash> {
         let version = cursor.version;
@@ -49,13 +49,14 @@ impl Reader<'_> {
         let defined = rustc_hash::FxHashMap::from_iter(defined);
         let is_in_include = |name: &str| match dialect {
             Dialect::Braket => name == "U",
+            _ if preamble == Preamble::BuiltIn => name == "U" || name == "CX",
             _ => is_included(name, version),
         };
         let taken = |name: &str| {
             format!("`{name}` is also a gate that the result needs: give it another name")
         };
         // A file that calls gates which it neither defines nor includes means the standard include.
-        let has_include = self.has_include || self.scope.has_used_any_outer_gate();
+        let has_include = self.has_include || self.scope.needs_outer_gates(version);
 
         let values = self.namespace.globals().filter_map(|(name, role, offset)| {
             let is_function = Function::named(name).is_some_and(|it| {
@@ -63,7 +64,8 @@ impl Reader<'_> {
                     && it != Function::Abs
                     && (matches!(role, Role::Subroutine) || may_need(cursor.clone(), it))
             });
-            let is_needed = is_in_include(name) || is_spelt(name) || defined.contains_key(name);
+            let is_called = is_spelt(name) || defined.contains_key(name);
+            let is_needed = is_in_include(name) || is_called;
             // Braket and pytket keep gates apart from values, and so does any reader of a file that
             // has such a clash itself.
             let is_tolerated = || {
@@ -85,7 +87,8 @@ impl Reader<'_> {
                 && is_called_before(cursor.clone(), name, offset)
             {
                 format!("`{name}` is declared after it is called as a built-in function")
-            } else if is_needed && (matches!(role, Role::Subroutine) || !is_tolerated()) {
+            } else if is_called && matches!(role, Role::Subroutine) || is_needed && !is_tolerated()
+            {
                 taken(name)
             } else {
                 return None;

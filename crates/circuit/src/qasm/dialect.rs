@@ -23,7 +23,7 @@ pub(super) enum Dialect {
     QuantinuumDev,
 }
 
-/// Where the readers of a result find its gates. All but the first are for OpenQASM 3 with no include,
+/// Where the readers of a result find its gates. All but the first are for a file with no include,
 /// since a reader of such a file may refuse every include.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Preamble {
@@ -35,7 +35,7 @@ pub(super) enum Preamble {
     /// The input has only names that Braket and PennyLane share. The result has the standard names,
     /// and defines those that Braket lacks.
     Shared,
-    /// The input builds all its gates from `U` and `gphase`, and so does the result.
+    /// The input builds all its gates from `U` and `gphase`, or `U` and `CX`, and so does the result.
     BuiltIn,
 }
 
@@ -44,7 +44,7 @@ impl Preamble {
     pub const ALL: [Preamble; 4] = [Self::Usual, Self::Bare, Self::Shared, Self::BuiltIn];
 
     /// What it defines the standard gate `name` as, with the angle `#t` on the qubits `#a` and `#b`.
-    pub fn body(self, name: &str) -> Option<&'static str> {
+    pub fn body(self, name: &str, version: Version) -> Option<&'static str> {
         Some(match (self, name) {
             (Self::Shared, "id") => "rz(0.0) #a;",
             (Self::Shared, "sdg") => "z #a; s #a;",
@@ -56,6 +56,10 @@ impl Preamble {
             (Self::BuiltIn, "x") => "U(pi,0,pi) #a;",
             (Self::BuiltIn, "sx") => "U(pi/2,-pi/2,pi/2) #a;",
             (Self::BuiltIn, "rz") => "U(0,0,#t) #a;",
+            (Self::BuiltIn, "cx") if version == Version::Two => "CX #a,#b;",
+            (Self::BuiltIn, "cz") if version == Version::Two => {
+                "U(pi/2,0,pi) #b; CX #a,#b; U(pi/2,0,pi) #b;"
+            }
             (Self::BuiltIn, "cz") => "ctrl @ ctrl @ gphase(pi) #a,#b;",
             (Self::BuiltIn, "cx") => {
                 "U(pi/2,0,pi) #b; ctrl @ ctrl @ gphase(pi) #a,#b; U(pi/2,0,pi) #b;"

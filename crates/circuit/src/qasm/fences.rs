@@ -48,8 +48,8 @@ pub(super) struct Fences {
     /// By number, the text in its own wording, if that differs. Of several it is the longest, so that a
     /// barrier names its qubits if any like it did.
     own_texts: Vec<Option<String>>,
-    /// The numbers of the barriers.
-    barriers: FxHashSet<usize>,
+    /// By the number of each barrier, whether the file has it only inside gates.
+    barriers: FxHashMap<usize, bool>,
     /// Each gate once, or twice if it is also named with a modifier.
     pub named: Vec<Arc<Definition>>,
     known: FxHashSet<(usize, bool)>,
@@ -97,7 +97,9 @@ impl Fences {
         let standard_length = text.len();
         let length = |own: &Option<String>| own.as_ref().map_or(standard_length, String::len);
         let number = *(self.numbers.entry((text, own_names.collect()))).or_insert(next);
-        self.barriers.extend(is_barrier.then_some(number));
+        if is_barrier {
+            *self.barriers.entry(number).or_insert(true) &= !statement.gates.is_empty();
+        }
         match self.own_texts.get_mut(number) {
             None => self.own_texts.push(own_text),
             Some(earlier) if length(earlier) < length(&own_text) => *earlier = own_text,
@@ -124,7 +126,14 @@ impl Fences {
 
     /// As [`Frame::takes_time`](super::Frame::takes_time), before the fences are renumbered.
     pub fn takes_time(&self, op: &Op) -> bool {
-        statement_at(op).is_some_and(|number| !self.barriers.contains(&number))
+        statement_at(op).is_some_and(|number| !self.barriers.contains_key(&number))
+    }
+
+    /// The barriers that the file has only inside gates.
+    pub fn inner_barriers(&self) -> impl Iterator<Item = &String> {
+        let all = self.numbers.iter();
+        all.filter(|(_, number)| self.barriers.get(number) == Some(&true))
+            .map(|((text, _), _)| text)
     }
 
     /// The statements so far, in no order.

@@ -10,6 +10,7 @@ use super::fences::{is_barrier, statement_at};
 use super::integers::compute_alike;
 use super::pairs::Pairs;
 use super::registers::{Form, Holds, Register};
+use super::split::Split;
 use super::{Version, words};
 use crate::codec::{DecodeError, Reader, put_bytes, put_varint};
 use crate::{Circuit, Cost, Coupling, Op};
@@ -104,17 +105,19 @@ pub(super) struct Manner {
     pub phased: Vec<u32>,
     /// The names of annotated registers, each with the lines to write before it.
     pub annotations: Vec<(String, String)>,
+    pub split: Split,
 }
 
 /// The format of a frame with the default manner and findings. The second format has the manner at
 /// its end, and the third the manner and the findings. The fourth is the third for one that
 /// [is spelt](Findings::is_spelt). The fifth is the third, and then whether it is spelt, the preamble
-/// and the phased qubits.
+/// and the phased qubits. The sixth is the fifth, and then what has been [split](Split).
 const PLAIN_FORMAT: u8 = 1;
 const MANNERED_FORMAT: u8 = 2;
 const FULL_FORMAT: u8 = 3;
 const SPELT_FORMAT: u8 = 4;
 const PREAMBLE_FORMAT: u8 = 5;
+const SPLIT_FORMAT: u8 = 6;
 
 impl Frame {
     /// The frame of an OpenQASM 2 file with one register, `q`, and no fences. Only suits a gate set
@@ -260,7 +263,9 @@ impl Frame {
 
     /// The oldest format that can hold the frame.
     fn format(&self) -> u8 {
-        if self.manner.preamble != Preamble::Usual || !self.manner.phased.is_empty() {
+        if self.manner.split != Split::default() {
+            SPLIT_FORMAT
+        } else if self.manner.preamble != Preamble::Usual || !self.manner.phased.is_empty() {
             PREAMBLE_FORMAT
         } else if self.findings.is_spelt {
             SPELT_FORMAT
@@ -301,12 +306,15 @@ impl Frame {
             out.extend([self.findings.is_spelt.into(), self.manner.preamble as u8]);
             put_numbers(out, &self.manner.phased);
         }
+        if format >= SPLIT_FORMAT {
+            self.manner.split.encode(out);
+        }
     }
 
     /// Reads what [`Frame::encode`] wrote.
     pub fn decode(reader: &mut Reader) -> Result<Frame, DecodeError> {
         let format = reader.byte()?;
-        if !(PLAIN_FORMAT..=PREAMBLE_FORMAT).contains(&format) {
+        if !(PLAIN_FORMAT..=SPLIT_FORMAT).contains(&format) {
             return Err(DecodeError::Invalid("a frame of an unknown version"));
         }
         let version = one_of(reader, [Version::Two, Version::Three])?;
@@ -344,6 +352,9 @@ impl Frame {
             findings.is_spelt = one_of(reader, [false, true])?;
             manner.preamble = one_of(reader, Preamble::ALL)?;
             manner.phased = list(reader, |reader| reader.u32())?;
+        }
+        if format >= SPLIT_FORMAT {
+            manner.split = Split::decode(reader)?;
         }
         let frame = Frame {
             version,
@@ -449,7 +460,7 @@ fn one_of<T: Copy, const N: usize>(reader: &mut Reader, values: [T; N]) -> Resul
         .ok_or(DecodeError::Invalid("an unknown tag"))
 }
 
-fn list<T>(
+pub(super) fn list<T>(
     reader: &mut Reader,
     item: impl Fn(&mut Reader) -> Result<T, DecodeError>,
 ) -> Result<Vec<T>, DecodeError> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::definition::{Body, Call, Definition, Origin};
+use super::dialect::Dialect;
 use super::limits::{LONG_ANGLE_BYTES, MAX_CALLS_IN_GATE, MAX_GATES, MAX_PHASES, MAX_TERMS};
 use super::modifier::Modified;
 use super::outline;
@@ -49,6 +50,8 @@ pub(super) struct Template {
     pub room: usize,
     /// The φ for which the call is e^{iφ} times the template, if that is being tracked.
     pub phase: Option<Real>,
+    /// That of the file which makes the call.
+    pub dialect: Dialect,
 }
 
 /// Checks that the text of an angle which lowering has made can be read.
@@ -72,6 +75,7 @@ impl Template {
             most_long_angle_bytes: usize::MAX,
             room: usize::MAX,
             phase: tracks_phase.then(Real::default),
+            dialect: Dialect::Standard,
         }
     }
 
@@ -89,7 +93,7 @@ impl Template {
         self.fences.clear();
         (self.fence_wires, self.long_angle_bytes) = (0, 0);
         self.phase = self.phase.take().map(|_| Real::default());
-        self.expand(
+        self.expand_written(
             gate_set,
             gate,
             arguments,
@@ -107,6 +111,20 @@ impl Template {
             self.drop_zero_rotations(gate_set);
         }
         Ok(())
+    }
+
+    /// Expands a call that the file itself has. It is kept if its readers differ on what it means.
+    fn expand_written(
+        &mut self,
+        gate_set: &GateSet,
+        gate: &Arc<Definition>,
+        arguments: &[Real],
+        wires: &[u32],
+    ) -> Result<(), LowerError> {
+        match self.dialect.misreads(&gate.name) && matches!(gate.origin, Origin::Standard(_)) {
+            true => self.keep(gate, arguments, wires),
+            false => self.expand(gate_set, gate, arguments, wires),
+        }
     }
 
     pub fn expand(
@@ -147,12 +165,11 @@ impl Template {
                     return self.add_phase(|| call.arguments[0].substitute_freely(arguments));
                 }
                 let wires: Wires = call.bound_qubits(wires);
-                self.expand(
-                    gate_set,
-                    &call.target,
-                    &call.bound_arguments(arguments)?,
-                    &wires,
-                )
+                let arguments = &call.bound_arguments(arguments)?;
+                match gate.origin {
+                    Origin::File => self.expand_written(gate_set, &call.target, arguments, &wires),
+                    _ => self.expand(gate_set, &call.target, arguments, &wires),
+                }
             }),
             Body::Alias { written, .. } if gate_set.gives_outline && written.is_for_a_device => {
                 self.expand(gate_set, written, arguments, wires)
@@ -170,13 +187,23 @@ impl Template {
                 is_inverted: false,
             }
             .expand(self, gate_set),
-            Body::Opaque | Body::Copied(..) | Body::Barrier => self.push_fence(Call {
-                target: gate.clone(),
-                arguments: arguments.to_vec(),
-                spelling: Default::default(),
-                qubits: wires.to_vec(),
-            }),
+            Body::Opaque | Body::Copied(..) | Body::Barrier => self.keep(gate, arguments, wires),
         }
+    }
+
+    /// Makes a call a fence.
+    pub fn keep(
+        &mut self,
+        gate: &Arc<Definition>,
+        arguments: &[Real],
+        wires: &[u32],
+    ) -> Result<(), LowerError> {
+        self.push_fence(Call {
+            target: gate.clone(),
+            arguments: arguments.to_vec(),
+            spelling: Default::default(),
+            qubits: wires.to_vec(),
+        })
     }
 
     fn check_room(&self) -> Result<(), LowerError> {

@@ -3,7 +3,8 @@
 //! `reader` walks the statements. Gate calls go through `lower`, which expands `definition`s until
 //! only library gates are left; whatever cannot be expanded is a `statement` that `fences` keeps as
 //! text in the `frame`. Loops and classical code are copied `verbatim`, and kept likewise. `writer` puts
-//! frame and circuit together again, in the input's `dialect`. The `namespace` says what a name stands
+//! frame and circuit together again, in the input's `dialect`, and joins what reading has `split`.
+//! The `namespace` says what a name stands
 //! for, and `clashes` whether a result can keep it. `integers` finds the calls whose arguments must keep
 //! their types. `relocate` moves kept statements onto other qubits, and `audit` confirms that it has.
 
@@ -34,6 +35,7 @@ mod relocate;
 mod routes;
 mod scope;
 mod spelling;
+mod split;
 mod standard;
 mod statement;
 mod subscript;
@@ -47,8 +49,8 @@ pub use frame::{Frame, Program, WrittenCounts};
 pub(crate) use lexer::is_identifier;
 pub use outline::WrittenDirections;
 pub use reader::{
-    read_as_written, read_input, read_input_within, read_qasm, read_qasm_with_phase,
-    read_with_vocabulary, written_extent,
+    read_as_written, read_input, read_input_within, read_qasm, read_qasm_as_in,
+    read_qasm_with_phase, read_with_vocabulary, written_extent,
 };
 pub use relocate::{Immovable, Movable, Relocation};
 pub(crate) use routes::Routes;
@@ -64,6 +66,25 @@ pub enum Version {
     Two,
     /// OpenQASM 3.
     Three,
+}
+
+/// Which releases a file is lowered like, oldest first. Each gives the file's meaning, but in other gates
+/// and fences for a few files, and a proof starts from those of the release that made it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Era {
+    /// Up to `e74ece1`. As in the next, and:
+    ///
+    /// - A call of a gate with the name of some bits is a fence.
+    /// - A gate such as `h_custom` is the file's own, and only a kept gate takes a name from another.
+    /// - A standard gate is that on whatever pairs the file defines it.
+    /// - A file whose names Braket resolves in its own way is a standard one.
+    First,
+    /// Up to `a729cc34`. Quantinuum's `cp` and its like are lowered, and a file with no version line is
+    /// OpenQASM 2 if it can be, whatever it includes.
+    Second,
+    /// This release.
+    #[default]
+    Current,
 }
 
 /// Why a file cannot be read.

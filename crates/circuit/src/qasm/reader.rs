@@ -28,10 +28,11 @@ use super::lower::{LowerError, Template};
 use super::namespace::Namespace;
 use super::registers::{Operand, Registers, rounds};
 use super::scope::{Scope, check_qubits};
-use super::statement::{Statement, StatementReader, begins_with_bits};
+use super::split::Split;
+use super::statement::{Action, Statement, StatementReader, begins_with_bits};
 use super::verbatim::{Copier, Copy};
 use super::vocabulary::Vocabulary;
-use super::{QasmError, Result, Version};
+use super::{Era, QasmError, Result, Version};
 use crate::real::Function;
 use crate::{Angle, AngleSum, Circuit, Extent, Gate, GateSet};
 
@@ -66,7 +67,12 @@ pub fn read_input_within(
 /// The gates of the file have the matrices that Qiskit gives them, and those of the circuit have
 /// the matrices of [`simulate`](crate::simulate).
 pub fn read_qasm_with_phase(source: &[u8], gate_set: &GateSet) -> Result<(Program, Angle)> {
-    read(source, gate_set, Purpose::Phase, MAX_GATES)
+    read_qasm_as_in(source, gate_set, Era::Current)
+}
+
+/// As [`read_qasm_with_phase`], for a proof that may be of an earlier `era`.
+pub fn read_qasm_as_in(source: &[u8], gate_set: &GateSet, era: Era) -> Result<(Program, Angle)> {
+    read(source, gate_set, Purpose::Phase(era), MAX_GATES)
         .map(|reading| (reading.program, reading.phase))
 }
 
@@ -75,7 +81,7 @@ pub fn read_qasm_with_phase(source: &[u8], gate_set: &GateSet) -> Result<(Progra
 enum Purpose {
     Circuit,
     Input,
-    Phase,
+    Phase(Era),
     AsWritten,
     Extent,
 }
@@ -89,6 +95,8 @@ struct Reading {
     extent: Extent,
     /// Why the file can have no valid result.
     clash: Option<QasmError>,
+    /// See [`Reader::nameless`].
+    nameless: Vec<usize>,
 }
 
 impl Reading {
@@ -99,7 +107,7 @@ impl Reading {
 
 fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Result<Reading> {
     let room = if room < MAX_GATES { room } else { usize::MAX };
-    let tracks_phase = purpose == Purpose::Phase;
+    let tracks_phase = matches!(purpose, Purpose::Phase(_));
     let most_long_angle_bytes = match purpose {
         Purpose::Input => max_long_angle_bytes(source.len()),
         _ => usize::MAX,
@@ -110,17 +118,21 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Res
     refuse_ambiguous_comments(text)?;
     let text = text.trim_start_matches('\u{feff}');
     let mut cursor = Cursor::new(text);
+    if let Purpose::Phase(era) = purpose {
+        cursor.era = era;
+    }
     let (stated, minor_version) = header(&mut cursor)?;
     let read_as = |version| {
         let mut registers = Registers::default();
         let mut aliasing = Aliasing::WithRenamed;
-        let mut may_be_brakets = true;
+        let (mut may_be_brakets, mut nameless) = (true, Vec::new());
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
             let mut reader = Reader::new(source, version, gate_set, tracks_phase, room);
             (reader.registers, reader.aliasing) = (registers, aliasing);
             reader.integers = Integers::new(may_be_brakets);
+            reader.nameless.clone_from(&nameless);
             reader.limit_long_angles(most_long_angle_bytes);
             reader.keeps_calls = purpose == Purpose::AsWritten;
             reader.lowered.meter = (purpose == Purpose::Extent).then(CallMeter::default);
@@ -137,6 +149,9 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Res
                     (Err(_), Some(stricter)) => {
                         (registers, aliasing) = (Registers::default(), stricter)
                     }
+                    (Ok(it), _) if nameless.is_empty() && !it.nameless.is_empty() => {
+                        (registers, nameless) = (Registers::default(), it.nameless)
+                    }
                     (reading, _) => return reading,
                 }
             } else {
@@ -144,21 +159,32 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Res
             }
         }
     };
-    match stated {
-        Some(version) => read_as(version),
-        None => read_as(Version::Two).or_else(|two| {
-            // A reading that lacked room has not shown whether the file is of its version.
-            if lacks_room(&two) {
-                return Err(two);
-            }
-            read_as(Version::Three).map_err(|three| {
-                match lacks_room(&three) || three.line > two.line {
-                    true => three,
-                    false => two,
-                }
-            })
-        }),
-    }
+    let [likely, other] = match stated {
+        Some(version) => return read_as(version),
+        None if cursor.era == Era::Current && includes_stdgates(text) => {
+            [Version::Three, Version::Two]
+        }
+        None => [Version::Two, Version::Three],
+    };
+    read_as(likely).or_else(|first| {
+        // A reading that lacked room has not shown whether the file is of its version.
+        if lacks_room(&first) {
+            return Err(first);
+        }
+        read_as(other).map_err(
+            |second| match lacks_room(&second) || second.line > first.line {
+                true => second,
+                false => first,
+            },
+        )
+    })
+}
+
+fn includes_stdgates(text: &str) -> bool {
+    const NAME: &str = "stdgates.inc";
+    let mut cursor = Cursor::new(text);
+    let mut tokens = std::iter::from_fn(|| (cursor.peek() != Token::End).then(|| cursor.take()));
+    text.contains(NAME) && tokens.any(|it| it.trim_matches(['"', '\'']) == NAME)
 }
 
 fn lacks_room(error: &QasmError) -> bool {
@@ -235,6 +261,9 @@ pub(super) struct Reader<'a> {
     pub own_gates: Vec<(usize, &'a str, Arc<Definition>)>,
     /// The names that those have in a result.
     pub written_names: FxHashSet<String>,
+    /// The offsets, in order, of the gates that leave their names to others. In [`Era::First`] those that
+    /// no result kept did so.
+    pub nameless: Vec<usize>,
     pub aliasing: Aliasing,
     pub integers: Integers<'a>,
     /// Whether a gate such as `rz_custom` has been taken for a standard one.
@@ -249,6 +278,7 @@ pub(super) struct Reader<'a> {
     pub annotations: Vec<(String, String)>,
     pub namespace: Namespace<'a>,
     pub declarations: Vec<String>,
+    pub split: Split,
     /// Indexed by a hash of the head.
     recent: Vec<Recent<'a>>,
     /// Whether calls stay as they are written.
@@ -295,6 +325,7 @@ impl<'a> Reader<'a> {
             has_include: false,
             own_gates: Vec::new(),
             written_names: FxHashSet::default(),
+            nameless: Vec::new(),
             aliasing: Aliasing::WithRenamed,
             integers: Integers::new(true),
             has_undone_a_renaming: false,
@@ -305,6 +336,7 @@ impl<'a> Reader<'a> {
             annotations: Vec::new(),
             namespace: Namespace::default(),
             declarations: Vec::new(),
+            split: Split::default(),
             recent: vec![empty; slots.min(MAX_SLOTS)],
             keeps_calls: false,
             calls_expanded: 0,
@@ -433,6 +465,9 @@ impl<'a> Reader<'a> {
             return Err(cursor.error("a gate is too large for a piece"));
         }
         let recent = &mut self.recent[slot];
+        if cursor.era == Era::Current {
+            recent.template.dialect = self.dialect;
+        }
         recent
             .template
             .fill(self.gate_set, &gate, &arguments)
@@ -529,6 +564,14 @@ impl<'a> Reader<'a> {
             self.refuse_to_lose_integers(cursor, start)?;
             return self.push_fence(cursor, statement);
         };
+        if let Action::Measure {
+            qubit: qubits @ Operand::Whole { .. },
+            bit: bits @ Operand::Whole { .. },
+        } = &action
+        {
+            let names = [qubits, bits].map(|it| self.registers.text(it));
+            self.split.measurements.insert(names);
+        }
         (0..rounds(cursor, &action.operands())?).try_for_each(|round| {
             let part = Statement::action(action.part(round), &self.registers, cursor.version);
             self.push_fence(cursor, part)

@@ -76,6 +76,7 @@ impl<'a> Relocation<'a> {
         });
         let mut frame = old.clone();
         frame.texts.statements.clear();
+        frame.manner.split.measurements.clear();
         Ok(Self {
             old,
             statements: statements.collect::<Result<_, _>>()?,

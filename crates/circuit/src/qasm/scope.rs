@@ -23,6 +23,8 @@ pub(super) struct Scope<'a> {
     /// Whether a gate of the outer scope itself has been used, and whether one from beyond it has.
     has_used: [AtomicBool; 2],
     has_used_a_makers: AtomicBool,
+    /// Whether any of those is not `CX`, which is part of OpenQASM 2 itself.
+    has_used_more_than_cx: AtomicBool,
 }
 
 impl<'a> Scope<'a> {
@@ -47,6 +49,9 @@ impl<'a> Scope<'a> {
             };
             if !matches!(name, "U" | "gphase" | "barrier") {
                 self.has_used[distance].store(true, Relaxed);
+                if name != "CX" {
+                    self.has_used_more_than_cx.store(true, Relaxed);
+                }
             }
             if gate.origin == Origin::Maker || matches!(name, "iswap" | "ecr") {
                 self.has_used_a_makers.store(true, Relaxed);
@@ -63,6 +68,14 @@ impl<'a> Scope<'a> {
     /// Whether the file calls any gate that it does not define, bar those of the language itself.
     pub fn has_used_any_outer_gate(&self) -> bool {
         self.has_used.iter().any(|flag| flag.load(Relaxed))
+    }
+
+    /// The same, bar all that the language has in this `version`.
+    pub fn needs_outer_gates(&self, version: Version) -> bool {
+        match version {
+            Version::Two => self.has_used_more_than_cx.load(Relaxed),
+            Version::Three => self.has_used_any_outer_gate(),
+        }
     }
 
     /// Whether the file calls a gate that, with no include, only a maker's reader knows.

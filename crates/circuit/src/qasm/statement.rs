@@ -10,7 +10,7 @@ use super::limits::MAX_NESTING;
 use super::pairs::PairFinder;
 use super::registers::{Holds, Operand, Operands, Registers, rounds};
 use super::scope::{Scope, check_qubits};
-use super::{Result, Version, comma_list};
+use super::{Era, Result, Version, comma_list};
 use crate::real::Real;
 
 /// A statement, in a spelling that does not depend on how the file spelt it.
@@ -371,10 +371,11 @@ impl StatementReader<'_, '_> {
 pub(super) fn begins_with_bits(cursor: &Cursor, registers: &Registers) -> bool {
     cursor.version == Version::Three
         && registers.holds(cursor.text()) == Some(Holds::Bits)
-        && !matches!(
-            cursor.peek_second(),
-            Token::Name | Token::HardwareQubit | Token::OpenRound
-        )
+        && (cursor.era == Era::First
+            || !matches!(
+                cursor.peek_second(),
+                Token::Name | Token::HardwareQubit | Token::OpenRound
+            ))
 }
 
 /// Checks that each repetition of a call of `gate` has the qubits that it takes.

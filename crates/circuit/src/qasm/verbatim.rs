@@ -28,7 +28,7 @@ use super::pairs::PairFinder;
 use super::registers::{Operand, Registers, VARIABLES};
 use super::scope::Scope;
 use super::statement::Statement;
-use super::{Result, Version, is_among};
+use super::{Result, Version, is_among, words};
 
 /// A statement as it was written.
 pub(super) struct Copy<'a> {
@@ -309,6 +309,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         if line.split_whitespace().nth(1) == Some("braket") {
             // Such a file is Braket's even if it calls nothing but `U`.
             self.scope.used("i");
+            self.note_matrix_gate(line);
         }
         self.touch_everything();
         match (
@@ -318,6 +319,37 @@ impl<'r, 'a> Copier<'r, 'a> {
             (true, "box") => self.statement(cursor),
             (true, _) => Err(cursor.unexpected("the `box` that is to be verbatim")),
             (false, _) => Ok(()),
+        }
+    }
+
+    /// Adds the pair of `#pragma braket unitary(...) q[0], q[2]`, if `line` is such a gate.
+    fn note_matrix_gate(&mut self, line: &str) {
+        let is_gate = words(line).nth(2) == Some("unitary");
+        let Some((_, operands)) = line.rsplit_once(')').filter(|_| is_gate) else {
+            return;
+        };
+        let qubits = self.registers.totals()[0];
+        let operand = |text: &str| match text.trim().strip_prefix('$') {
+            // A pragma does not widen the file.
+            Some(number) => number
+                .parse()
+                .ok()
+                .filter(|&it| it < qubits)
+                .map(Operand::Wire),
+            None => {
+                let mut cursor = Cursor::new(text);
+                cursor.version = Version::Three;
+                self.registers.fixed_operand(&mut cursor)
+            }
+        };
+        let operands: Option<Vec<_>> = operands.split(',').map(operand).collect();
+        let wires = operands.map(|it| Vec::from_iter(it.iter().flat_map(Operand::wires).take(3)));
+        match wires.as_deref() {
+            Some([_]) => {}
+            Some(&[a, b]) if a != b && a.max(b) < qubits && self.parameters.is_none() => {
+                self.pairs.pairs.known.insert((a, b));
+            }
+            _ => self.pairs.pairs.has_unknown = true,
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod idle;
 mod preamble;
+mod rejoin;
 
 use std::borrow::Cow;
 use std::io::{self, Write};
@@ -11,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use idle::IdleCalls;
 use preamble::{needs_own_name, preamble, spelling};
+use rejoin::Body;
 
 use super::Version;
 use super::fences::statement_number;
@@ -37,7 +39,9 @@ pub fn write_qasm(
             .kinds()
             .map(|it| spelling(frame, gate_set.name(it))),
     );
+    let body = Body::new(frame, circuit);
     let writer = || Writer {
+        body: &body,
         spellings: &spellings,
         frame,
         gate_set,
@@ -51,7 +55,7 @@ pub fn write_qasm(
     // Each core keeps one writer, with its memory and its angles, for a piece of every round.
     let count = rayon::current_num_threads().min(circuit.gates.len().div_ceil(PIECE_GATES));
     let mut writers = Vec::from_iter((0..count).map(|_| writer()));
-    for round in circuit.gates.chunks(count.max(1) * PIECE_GATES) {
+    for round in body.gates.chunks(count.max(1) * PIECE_GATES) {
         let pieces = writers.par_iter_mut().zip(round.par_chunks(PIECE_GATES));
         pieces.try_for_each(|(writer, gates)| writer.gates(gates))?;
         for writer in &mut writers {
@@ -122,6 +126,7 @@ struct Writer<'a> {
     /// By kind.
     spellings: &'a [&'a str],
     frame: &'a Frame,
+    body: &'a Body<'a>,
     gate_set: &'a GateSet,
     qubits: &'a QubitNames<'a>,
     angles: FxHashMap<&'a Angle, String>,
@@ -137,30 +142,20 @@ impl<'a> Writer<'a> {
         let manner = &self.frame.manner;
         let idle = IdleCalls::new(self.frame, circuit);
         let preamble = preamble(self.frame, circuit, self.gate_set, idle.has_identity);
-        write!(self.text, "{preamble}{}", idle.definitions)?;
+        write!(
+            self.text,
+            "{preamble}{}{}",
+            idle.definitions, self.body.definitions
+        )?;
         let declarations = &self.frame.texts.declarations;
-        for (declaration, position) in declarations.iter().zip(0..) {
+        for (text, position) in declarations.iter().zip(0..) {
             if !manner.unwritten.contains(&position) {
-                writeln!(self.text, "{}", laid_out(declaration))?;
+                writeln!(self.text, "{}", laid_out(text))?;
             }
         }
-        let annotations: FxHashMap<_, _> = manner.annotations.iter().cloned().collect();
         for register in &self.frame.registers {
-            let Register { name, size, .. } = register;
-            if let Some(lines) = annotations.get(name) {
-                self.text.extend_from_slice(lines.as_bytes());
-            }
-            let is_quantum = register.holds == Holds::Qubits;
-            let (old, new) = if is_quantum {
-                ("qreg", "qubit")
-            } else {
-                ("creg", "bit")
-            };
-            match (register.form, version) {
-                (Form::Hardware, _) => {}
-                (_, Version::Two) => writeln!(self.text, "{old} {name}[{size}];")?,
-                (Form::Array, _) => writeln!(self.text, "{new}[{size}] {name};")?,
-                (Form::Single, _) => writeln!(self.text, "{new} {name};")?,
+            if register.form != Form::Hardware && !self.body.declared.contains(&*register.name) {
+                writeln!(self.text, "{};", self.body.declaration(register))?;
             }
         }
         for (gate, wire) in idle.calls {
@@ -184,11 +179,7 @@ impl<'a> Writer<'a> {
             Kind::PLACEHOLDER => {}
             Kind::FENCE if gate.op.angle.is_zero() => {}
             Kind::FENCE => {
-                let statement = self
-                    .frame
-                    .texts
-                    .statements
-                    .get(statement_number(&gate.op)?)?;
+                let statement = self.body.statements.get(statement_number(&gate.op)?)?;
                 self.text.extend_from_slice(laid_out(statement).as_bytes());
                 self.text.push(b'\n');
             }

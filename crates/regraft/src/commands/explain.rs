@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use regraft_check::{
-    Checker, ProofError, edition_for, explain, explain_lemma, library_of, lowering_for, placed_by,
-    proofs_in,
+    Checker, ProofError, edition_for, eras_of, explain, explain_lemma, library_of, lowering_for,
+    placed_by, proofs_in,
 };
+use regraft_circuit::Program;
 use regraft_rules::RulesChoice;
 
 use super::verify::{EXIT_INVALID, complain};
@@ -39,15 +40,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let library = edition_for(rules.for_proof(library_of(proof)), proof);
     let (source, lowering) = (read_file(&args.input)?, lowering_for(&library, proof));
     let checker = Checker::new(library);
-    let (input, _) = lower(&args.input, &source, lowering.gate_set())?;
-    let text = placed_by(&checker, &input, proof).and_then(|placed| {
-        let input = placed.map_or(input, |it| it.program);
+    let explained = |input: Program| {
+        let input = placed_by(&checker, &input, proof)?.map_or(input, |it| it.program);
         let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
         match args.lemma {
             Some(number) => explain_lemma(&checker, &input.circuit, proof, number),
             None => explain(&checker, &input.circuit, proof, args.diff, wire_name),
         }
-    });
+    };
+    let mut text = Err(ProofError::OtherInput);
+    for &era in eras_of(proof) {
+        if matches!(text, Err(ProofError::OtherInput)) {
+            text = explained(lower(&args.input, &source, lowering.gate_set(), era)?.0);
+        }
+    }
     match text {
         Ok(text) => {
             writeln!(Stdout, "{text}")?;

@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use regraft_check::{
-    Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, edition_for, judge,
-    library_of, lowering_for, proofs_in,
+    Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, edition_for, eras_of,
+    judge, library_of, lowering_for, proofs_in,
 };
 use regraft_circuit::{
-    Angle, Cost, Directions, Program, WrittenDirections, read_as_written, read_with_vocabulary,
+    Angle, Cost, Directions, Era, Program, WrittenDirections, read_as_written, read_qasm,
+    read_with_vocabulary,
 };
 use regraft_client::{CouplingChoice, LayoutChoice};
 use regraft_rules::{Library, RulesChoice};
@@ -70,7 +71,20 @@ pub fn verdict(
     let mut libraries = Vec::from_iter(proofs.map(|it| rules.for_proof(library_of(it))));
     libraries.dedup_by_key(|it| it.id());
     let result = read_file(output)?;
-    let by = |library| verdict_by(library, [(input, &text), (output, &result)], &file, terms);
+    let circuits = [(input, &*text), (output, &*result)];
+    let eras = eras_of(proofs_in(&file).next().unwrap_or_default());
+    let by = |library: &Arc<Library>| {
+        let mut verdicts =
+            (eras.iter()).map(|&it| verdict_by((library, it), circuits, &file, terms));
+        let current = verdicts.next().expect("there is a current era");
+        // No era vouches for a result whose meaning is in doubt today.
+        let may_be_earlier = matches!(
+            current,
+            Err(_) | Ok(Err(ProofError::OtherInput | ProofError::Frame))
+        ) && read_qasm(&result, library.result_gates()).is_ok();
+        let earlier = may_be_earlier.then(|| verdicts.find(|it| matches!(it, Ok(Ok(_)))));
+        earlier.flatten().unwrap_or(current)
+    };
     let latest = by(&libraries[0]);
     if let Ok(Ok(_)) = latest {
         return latest;
@@ -82,9 +96,9 @@ pub fn verdict(
     earlier.unwrap_or(latest)
 }
 
-/// The same by one `library`, for the paths and texts of the circuits and the bytes of the proof.
+/// The same by one `library` and `era`, for the paths and texts of the circuits and the bytes of the proof.
 fn verdict_by(
-    library: &Arc<Library>,
+    (library, era): (&Arc<Library>, Era),
     [(input, text), (output, result)]: [(&Path, &[u8]); 2],
     file: &[u8],
     (coupling, layout): (&CouplingChoice, LayoutChoice),
@@ -94,7 +108,7 @@ fn verdict_by(
         pairs.map_err(|error| anyhow!("{}: {error}", input.display()))
     };
     let read_input = |lowering: &Library, is_directed| {
-        let (program, phase) = lower(input, text, lowering.gate_set())?;
+        let (program, phase) = lower(input, text, lowering.gate_set(), era)?;
         Ok(Lowered {
             coupling: pairs_for(&program, lowering)?.map(|it| match is_directed {
                 true => it.required.into(),
@@ -113,7 +127,7 @@ fn verdict_by(
             phase,
         })
     };
-    let read_output = |gates: &_| lower(output, result, gates);
+    let read_output = |gates: &_| lower(output, result, gates, era);
     let judged = |is_directed| judge(library, file, |it| read_input(it, is_directed), read_output);
     let is_the_input = || {
         let [ours, theirs] =

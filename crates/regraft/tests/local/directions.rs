@@ -148,7 +148,7 @@ fn a_standard_gate_that_a_file_spells_for_its_device_stays_on_it() {
 #[test]
 fn an_earlier_result_with_the_standard_gates_pairs_is_not_kept() {
     let desk = Desk::new();
-    let case = "tests/local/reading/read-otherwise/own-one-way-swap";
+    let case = "tests/local/reading/equal/own-one-way-swap";
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join(case);
     fs::create_dir(desk.path("out")).unwrap();
     for (from, to) in [

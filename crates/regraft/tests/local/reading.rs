@@ -12,10 +12,14 @@ use crate::harness::{Desk, assert_success, stderr};
 
 const HEADER_3: &str = "OPENQASM 3.0;\ninclude \"stdgates.inc\";\n";
 
-/// The verdicts on the inputs, results and proofs in one folder, which release e74ece1 wrote and accepted.
-fn verdicts_on_released(kind: &str) -> Vec<(PathBuf, Output)> {
+/// A folder of inputs with the results and proofs that a release wrote and accepted, as a rule e74ece1.
+fn released(kind: &str) -> PathBuf {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/local/reading");
-    let cases = fs::read_dir(folder.join(kind)).unwrap();
+    folder.join(kind)
+}
+
+fn verdicts_on_released(kind: &str) -> Vec<(PathBuf, Output)> {
+    let cases = fs::read_dir(released(kind)).unwrap();
     let verdicts = Vec::from_iter(cases.map(|case| {
         let (case, desk) = (case.unwrap().path(), Desk::new());
         let mut verify = desk.command("verify input.qasm output.qasm output.proof --json");
@@ -45,11 +49,39 @@ fn released_proofs_of_equal_circuits_verify() {
     }
 }
 
-/// A file has one reading. These results are of another, or agree with theirs only by chance.
+/// Release a729cc34 wrote these.
 #[test]
-fn a_released_result_of_another_reading_is_not_accepted() {
-    for (case, verdict) in verdicts_on_released("read-otherwise") {
-        assert!(matches!(verdict.status.code(), Some(1 | 2)), "{case:?}");
+fn released_results_of_quantinuum_files_and_of_those_with_no_version_verify() {
+    for (case, verdict) in verdicts_on_released("second-era") {
+        assert_success(&case.to_string_lossy(), &verdict);
+    }
+    let desk = Desk::new();
+    let mut explain = desk.command("explain input.qasm output.proof");
+    let explained = explain.current_dir(released("second-era/quantinuum-cp"));
+    assert_success("explain", &explained.output().unwrap());
+}
+
+#[test]
+#[should_panic(expected = "an equal result is refused")]
+fn known_issue_a_released_result_that_divides_in_other_terms_is_refused() {
+    for (_, verdict) in verdicts_on_released("refused-division") {
+        assert!(verdict.status.success(), "an equal result is refused");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an equal result gets no verdict")]
+fn known_issue_a_released_braket_result_with_a_hidden_name_gets_no_verdict() {
+    for (_, verdict) in verdicts_on_released("refused-name") {
+        assert!(verdict.status.success(), "an equal result gets no verdict");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an equal result is refused")]
+fn known_issue_a_released_result_that_merged_two_equal_gates_is_refused() {
+    for (_, verdict) in verdicts_on_released("refused-namesake") {
+        assert!(verdict.status.success(), "an equal result is refused");
     }
 }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use super::{Definition, MAX_GATES, Program, Purpose, Result, Template, read};
 use crate::extent::Meter;
-use crate::qasm::definition::Call;
 use crate::qasm::fences::Fences;
 use crate::qasm::lower::LowerError;
 use crate::qasm::routes::Route;
@@ -61,12 +60,7 @@ impl Template {
         }
         self.gates.clear();
         self.fences.clear();
-        self.push_fence(Call {
-            target: gate.clone(),
-            arguments: arguments.to_vec(),
-            spelling: Default::default(),
-            qubits: (0..gate.qubits as u32).collect(),
-        })
+        self.keep(gate, arguments, &Vec::from_iter(0..gate.qubits as u32))
     }
 }
 

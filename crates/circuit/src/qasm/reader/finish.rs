@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 
 use super::{
-    Cursor, Definition, Dialect, Lowered, Program, Reader, Reading, Result, Token, Version,
+    Cursor, Definition, Dialect, Era, Lowered, Program, Reader, Reading, Result, Token, Version,
 };
 use crate::Circuit;
 use crate::qasm::definition::{Body, Wording};
@@ -16,6 +16,7 @@ use crate::qasm::frame::{Findings, Frame, Manner, Texts};
 use crate::qasm::limits::MAX_WIRES;
 use crate::qasm::needed::Needed;
 use crate::qasm::registers::{Form, Holds};
+use crate::qasm::split::Split;
 use crate::qasm::standard::STANDARD;
 
 type Gates = Vec<Arc<Definition>>;
@@ -34,11 +35,14 @@ impl Reader<'_> {
         } = std::mem::take(&mut self.lowered);
         let extent = meter.map(|it| it.extent(&gates, &fences));
         let version = cursor.version;
-        let dialect = self.final_dialect(&fences);
+        let mut dialect = self.final_dialect(&fences);
         if dialect == Dialect::Braket
             && let Some((offset, cause)) = self.first_dispute(cursor)
         {
-            return Err(cursor.error_at(offset, cause));
+            if cursor.era > Era::First {
+                return Err(cursor.error_at(offset, cause));
+            }
+            dialect = Dialect::Standard;
         }
         let totals = self.registers.totals();
         let wires = totals[0] + totals[1] + u32::from(fences.has_variables);
@@ -49,7 +53,7 @@ impl Reader<'_> {
 
         let [own, standard] =
             (self.definitions(&fences, version, dialect)).map_err(|error| cursor.error(error))?;
-        let preamble = self.preamble(&fences, &own, dialect);
+        let preamble = self.preamble(&fences, &own, dialect, version);
         let own_formals = self.formals(&fences, &own, version, dialect);
         let declarations = |gates: &Gates, wording, formals| -> Result<Vec<String>> {
             let texts = gates
@@ -73,6 +77,11 @@ impl Reader<'_> {
             .filter(|(gate, _)| dialect.knows(gate) && !relies_on_its_own(&gate.name));
         let unwritten = unwritten.map(|(_, position)| position).collect();
 
+        // Only the readers of OpenQASM 3 with no include tell a statement from its parts.
+        let split = (self.dialect == Dialect::Braket).then(|| Split {
+            inner_barriers: fences.inner_barriers().cloned().collect(),
+            ..std::mem::take(&mut self.split)
+        });
         let pairs = std::mem::take(&mut fences.pairs).pairs;
         let [mut statements, standard_statements] = fences.finish(&mut gates, totals);
         if dialect == Dialect::Braket && !self.scope.defines("cx") {
@@ -98,7 +107,8 @@ impl Reader<'_> {
             pairs,
         };
 
-        let clash = self.first_clash(cursor, dialect, &own);
+        let nameless = (cursor.era == Era::First).then(|| self.unkept_rivals(&own));
+        let clash = self.first_clash(cursor, (dialect, preamble), &own);
         let [busy, phased] = match (dialect, preamble, self.used.finish()) {
             (_, Preamble::Bare, [busy, _]) => [busy, Vec::new()],
             (Dialect::Braket, _, both) | (_, Preamble::BuiltIn, both) => both,
@@ -117,6 +127,7 @@ impl Reader<'_> {
                 busy,
                 phased,
                 annotations: self.annotations,
+                split: split.unwrap_or_default(),
             },
             findings,
         };
@@ -127,7 +138,17 @@ impl Reader<'_> {
             vocabulary,
             extent: extent.unwrap_or_default(),
             clash: clash.map(|(offset, cause)| cursor.error_at(offset, cause)),
+            nameless: nameless.unwrap_or_default(),
         })
+    }
+
+    /// The offsets of the file's gates that are not `kept`, if one that is has had to take another name.
+    fn unkept_rivals(&self, kept: &Gates) -> Vec<usize> {
+        let names = FxHashSet::from_iter(kept.iter().map(|it| &it.name));
+        let has_rival = kept.iter().any(|it| it.is_displaced);
+        let gates = self.own_gates.iter().filter(|_| has_rival);
+        let unkept = gates.filter(|(.., gate)| !names.contains(&gate.worded(Wording::Own).name));
+        unkept.map(|(offset, ..)| *offset).collect()
     }
 
     /// The names inside the `kept` definitions, in the file's own wording.
@@ -185,25 +206,41 @@ impl Reader<'_> {
     }
 
     /// The preamble of a result in `dialect` that needs the `kept` definitions.
-    fn preamble(&self, fences: &Fences, kept: &Gates, dialect: Dialect) -> Preamble {
-        if self.dialect != Dialect::Braket || self.scope.has_used_a_makers_gate() {
+    fn preamble(
+        &self,
+        fences: &Fences,
+        kept: &Gates,
+        dialect: Dialect,
+        version: Version,
+    ) -> Preamble {
+        let needs_outer_gates = self.scope.needs_outer_gates(version);
+        if self.has_include
+            || self.scope.has_used_a_makers_gate()
+            || version == Version::Two && needs_outer_gates
+        {
             return Preamble::Usual;
         }
         let is_for_a_device = self.registers.has_hardware_qubits();
-        let (preamble, suits) = match (dialect, self.scope.has_used_any_outer_gate()) {
+        let (preamble, suits) = match (dialect, needs_outer_gates) {
             (Dialect::Standard, true) => (Preamble::Bare, !is_for_a_device),
             (Dialect::Standard, false) => {
                 let defined = FxHashSet::from_iter(kept.iter().map(|it| &*it.name));
                 let is_at_hand = |gate: &Arc<Definition>| {
                     let gate = gate.without_modifiers();
-                    matches!(&*gate.name, "U" | "gphase" | "barrier")
-                        || defined.contains(&*gate.name)
+                    matches!(
+                        (&*gate.name, version),
+                        ("U" | "gphase" | "barrier", _) | ("CX", Version::Two)
+                    ) || defined.contains(&*gate.name)
                 };
                 let needs_no_other = |gate: &Arc<Definition>| match &gate.body {
                     Body::Calls(calls) => calls.iter().all(|it| is_at_hand(&it.target)),
                     _ => false,
                 };
-                let has_body = |kind| Preamble::BuiltIn.body(self.gate_set.name(kind)).is_some();
+                let has_body = |kind| {
+                    Preamble::BuiltIn
+                        .body(self.gate_set.name(kind), version)
+                        .is_some()
+                };
                 let suits = kept.iter().all(needs_no_other)
                     && (fences.named.iter().chain(&fences.named_by_phases)).all(is_at_hand)
                     && self.gate_set.kinds().all(has_body);

@@ -121,7 +121,7 @@ pub(super) fn preamble(
     };
     for name in defined.into_iter().filter(|name| !defines(frame, name)) {
         let signature = standard_signature(name).expect("a library's gates are standard");
-        let body = match frame.manner.preamble.body(name) {
+        let body = match frame.manner.preamble.body(name, frame.version) {
             Some(body) => body.to_owned(),
             None => format!("{}{};", dialect.spelling(name), operands(signature)),
         };
