@@ -1,5 +1,6 @@
 //! Finds the fault that kept a circuit from being searched, if it was not mere lack of time.
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -72,6 +73,7 @@ pub(super) fn lost_gain(finished: &Finished) -> Option<String> {
 /// What the client has found of one node.
 struct Witness {
     name: NodeName,
+    machine: String,
     /// Why the client cannot reach it, if it cannot. One that is only slow has no such error.
     absence: Option<Error>,
     may_search: bool,
@@ -83,7 +85,11 @@ struct Witness {
 }
 
 /// All nodes at one moment.
-struct Survey(Vec<Witness>);
+struct Survey {
+    nodes: Vec<Witness>,
+    /// Whether a group may save on fewer machines than [`SAVED_COPIES`], if it has no more.
+    allows_few_hosts: bool,
+}
 
 /// Asks the nodes what is wrong, a few times for a whole job.
 #[derive(Default)]
@@ -126,9 +132,9 @@ impl Inquest {
     pub async fn watch(&self, client: &Client, gap: Duration) {
         loop {
             let survey = Survey::take(&client.with_patience(WATCH_PATIENCE)).await;
-            let is_well = (survey.0.iter())
-                .all(|it| it.absence.is_none() && it.unreached.is_empty())
-                && survey.0.iter().any(|it| it.may_search);
+            let is_well = (survey.nodes.iter()).all(|it| {
+                it.absence.is_none() && it.disk_fault.is_none() && it.unreached.is_empty()
+            }) && survey.nodes.iter().any(|it| it.may_search);
             self.second_half.lock().push(survey);
             if is_well {
                 return;
@@ -221,6 +227,7 @@ impl Witness {
         );
         Self {
             name: name.clone(),
+            machine: member.machine(),
             stores: member.store,
             disk_fault: disk_fault.ok().flatten(),
             may_search: match &status {
@@ -237,6 +244,10 @@ impl Witness {
     }
 }
 
+fn machines<'a>(nodes: impl Iterator<Item = &'a Witness>) -> usize {
+    BTreeSet::from_iter(nodes.map(|it| &it.machine)).len()
+}
+
 fn is_majority_lost(replicas: &[NodeName], lost: usize) -> bool {
     replicas.len() - lost < quorum(replicas.len())
 }
@@ -245,7 +256,10 @@ impl Survey {
     async fn take(client: &Client) -> Self {
         let cluster = client.cluster();
         let members = cluster.iter().flat_map(|cluster| cluster.members());
-        Self(join_all(members.map(|member| Witness::hear(client, member))).await)
+        Self {
+            nodes: join_all(members.map(|member| Witness::hear(client, member))).await,
+            allows_few_hosts: cluster.is_none_or(|it| it.allows_few_hosts()),
+        }
     }
 
     /// What keeps workers from a circuit whose groups have these replicas.
@@ -261,7 +275,7 @@ impl Survey {
     }
 
     fn lack_of_workers(&self, groups: &[&[NodeName]], catalogue: &[NodeName]) -> Option<String> {
-        let searchers = || self.0.iter().filter(|node| node.may_search);
+        let searchers = || self.nodes.iter().filter(|node| node.may_search);
         let Some(first) = searchers().next() else {
             return Some("no node that answers has a search thread".into());
         };
@@ -275,7 +289,11 @@ impl Survey {
     }
 
     fn absence(&self, node: &NodeName) -> Option<&Error> {
-        self.0.iter().find(|it| it.name == *node)?.absence.as_ref()
+        self.nodes
+            .iter()
+            .find(|it| it.name == *node)?
+            .absence
+            .as_ref()
     }
 
     fn lost_majority(&self, replicas: &[NodeName]) -> Option<String> {
@@ -292,16 +310,32 @@ impl Survey {
             let unreached = Vec::from_iter(unreached.map(NodeName::as_str));
             let cut_off = (unreached.len() > spare)
                 .then(|| format!("{} cannot reach {}", node.name, unreached.join(", ")));
-            node.absence.as_ref().map(Error::to_string).or(cut_off)
+            let error = node.absence.as_ref().or(node.disk_fault.as_ref());
+            error.map(Error::to_string).or(cut_off)
         };
-        let nodes = self.0.iter().filter(|it| replicas.contains(&it.name));
-        let causes = Vec::from_iter(nodes.filter_map(cause));
-        (causes.len() > spare).then(|| format!("too few replicas can save: {}", causes.join("; ")))
+        let nodes = || self.nodes.iter().filter(|it| replicas.contains(&it.name));
+        let mut causes = Vec::from_iter(nodes().filter_map(cause));
+        let (all, left) = (
+            machines(nodes()),
+            machines(nodes().filter(|it| cause(it).is_none())),
+        );
+        if all < SAVED_COPIES && !self.allows_few_hosts {
+            causes.push(format!(
+                "they are on only {all} of the {SAVED_COPIES} machines that a save needs"
+            ));
+        } else if causes.len() <= spare && left >= SAVED_COPIES.min(all) {
+            return None;
+        }
+        Some(format!("too few replicas can save: {}", causes.join("; ")))
     }
 
     /// What is wrong with the disks, if too few are left for a group as large as the `catalogue`.
     fn lack_of_disks(&self, catalogue: &[NodeName]) -> Option<String> {
-        let present = || self.0.iter().filter(|it| it.stores && it.absence.is_none());
+        let present = || {
+            self.nodes
+                .iter()
+                .filter(|it| it.stores && it.absence.is_none())
+        };
         let faults = || present().filter_map(|node| node.disk_fault.as_ref());
         let causes = Vec::from_iter(faults().take(catalogue.len()).map(Error::to_string));
         let left = present().count() - faults().count();
@@ -334,14 +368,14 @@ impl Survey {
 mod tests {
     use super::*;
 
-    /// The fault that is found for a group on nodes 0 to 4, with the catalogue on 5 to 7. Nodes 8 and
-    /// 9 search, and have these `unreached`.
-    fn fault(dead: &[usize], unreached: [&[usize]; 2]) -> Option<String> {
+    /// Ten nodes, of which 8 and 9 search, and have these `unreached`.
+    fn survey(dead: &[usize], unreached: [&[usize]; 2]) -> (Survey, Vec<NodeName>) {
         let hosts = String::from_iter((0..10).map(|node| format!("h{node} name=n{node}\n")));
         let members = regraft_node::parse_hosts(&hosts).unwrap();
         let names = Vec::from_iter(members.into_iter().map(|member| member.name));
         let witness = |node: usize| Witness {
             name: names[node].clone(),
+            machine: node.to_string(),
             absence: dead.contains(&node).then(|| Error::Unreachable {
                 node: names[node].clone(),
                 cause: "it does not answer".into(),
@@ -356,7 +390,35 @@ mod tests {
             .map(|&other| names[other].clone())
             .collect(),
         };
-        Survey((0..10).map(witness).collect()).fault(&[&names[..5]], &names[5..8])
+        let (nodes, allows_few_hosts) = ((0..10).map(witness).collect(), false);
+        (
+            Survey {
+                nodes,
+                allows_few_hosts,
+            },
+            names,
+        )
+    }
+
+    /// The fault that is found for a group on nodes 0 to 4, with the catalogue on 5 to 7.
+    fn fault(dead: &[usize], unreached: [&[usize]; 2]) -> Option<String> {
+        let (survey, names) = survey(dead, unreached);
+        survey.fault(&[&names[..5]], &names[5..8])
+    }
+
+    #[test]
+    fn replicas_that_are_left_on_too_few_machines_cannot_save() {
+        let can_save = |machines: &str, dead: &[usize], allows_few_hosts| {
+            let (mut survey, names) = survey(dead, [&[], &[]]);
+            survey.allows_few_hosts = allows_few_hosts;
+            for (node, machine) in survey.nodes.iter_mut().zip(machines.chars()) {
+                node.machine = machine.into();
+            }
+            survey.lost_saving(&names[..5]).is_none()
+        };
+        assert!(can_save("aabbc", &[0, 2], false) && !can_save("aabbc", &[4], false));
+        assert!(can_save("aabbb", &[0], true) && !can_save("aabbb", &[], false));
+        assert!(!can_save("aabbb", &[0, 1], true));
     }
 
     #[test]

@@ -9,8 +9,8 @@ use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use regraft_circuit::{Circuit, Cost, Effects, Held, Program};
-use regraft_job::announcement::{Announcement, Entry};
-use regraft_job::{Rounds, is_region};
+use regraft_job::Rounds;
+use regraft_job::announcement::{Announcement, Entry, homes};
 use regraft_node::{Client, GroupSpec, Job, Listing};
 use regraft_owner::regions::{
     Atlas, BestReader, CircuitBest, Freshness, Lineage, Loss, Sources, UNSEARCHED_JOB, note_costs,
@@ -268,12 +268,13 @@ fn groups_of(
             | Announcement::Final(_)
             | Announcement::Read(_)
             | Announcement::Carrying(_)
+            | Announcement::Carried(..)
             | Announcement::Written(_)
             | Announcement::Spare(_) => {}
         }
     }
     // An input is sent once it is announced. Until then its group may be partial, and gets no search.
-    for Listing { name, spec, .. } in job.circuits.iter().filter(|it| !is_region(it)) {
+    for Listing { name, spec, .. } in homes(job) {
         if lacks_entries || !names.contains(name) {
             groups
                 .entry(name.clone())
@@ -420,6 +421,11 @@ async fn fetch_one(
     }
     let subject = block_in_place(|| Subject::of(name, original, resources))?;
     subject.whole().spec.get_or_init(|| spec.clone());
+    if let Some((group, gain)) = job.and_then(|(it, _)| it.carried(&rounds.groups(spec))) {
+        subject
+            .carried
+            .get_or_init(|| (Some(group), gain.two_qubit));
+    }
     let following = Following {
         client: client.clone(),
         subject: Arc::new(subject),

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use regraft_circuit::{Cost, Coupling};
-use regraft_job::announcement::{Announcement, WrittenBest};
+use regraft_job::announcement::{Announcement, WrittenBest, homes};
 use regraft_node::{Client, GroupSpec};
 use regraft_owner::Pair;
 use regraft_owner::regions::{BestReader, CircuitBest, Lineage};
@@ -65,6 +65,8 @@ struct Notes {
     cheapest: HashMap<String, WrittenBest>,
     /// Of each circuit whose result is final, the cheapest before that.
     last: HashMap<String, Option<WrittenBest>>,
+    /// The gain that each group began with.
+    carried: HashMap<GroupId, Cost>,
     ended: HashSet<GroupId>,
     is_closed: bool,
 }
@@ -83,6 +85,7 @@ impl Notes {
             Announcement::Final(results) => {
                 (self.last).extend(results.into_iter().map(|it| (it.best.name, it.fetched)));
             }
+            Announcement::Carried(group, gain) => _ = self.carried.insert(group, gain),
             Announcement::Ended(groups) => self.ended.extend(groups),
             Announcement::Closed => self.is_closed = true,
             _ => {}
@@ -113,13 +116,22 @@ impl Reported {
     fn home_of(&self, name: &str) -> Option<GroupSpec> {
         let catalogue = self.client.catalogue();
         let catalogue = catalogue.borrow();
-        let mut listings = catalogue.jobs().get(&self.job)?.circuits.iter();
+        let mut listings = homes(catalogue.jobs().get(&self.job)?);
         Some(
             listings
                 .find(|it| result_name(&it.name) == name)?
                 .spec
                 .clone(),
         )
+    }
+
+    /// The one of a circuit's `groups` into which gain was carried, and that gain.
+    pub fn carried(&self, groups: &[&GroupSpec]) -> Option<(GroupId, Cost)> {
+        self.read(|notes| {
+            groups
+                .iter()
+                .find_map(|it| Some((it.id, *notes.carried.get(&it.id)?)))
+        })
     }
 
     fn cheaper_than(&self, name: &str, cost: Cost) -> Option<WrittenBest> {

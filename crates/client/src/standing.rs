@@ -29,6 +29,8 @@ pub struct Standing {
     pub(crate) interrupted: AtomicBool,
     /// Why the job cannot go on, if it cannot.
     pub(crate) fault: OnceLock<String>,
+    /// When a circuit was last read, sent or first searched.
+    advanced: Mutex<Instant>,
     wake: Notify,
 }
 
@@ -47,6 +49,7 @@ impl Standing {
             holders: Mutex::default(),
             interrupted: AtomicBool::new(false),
             fault: OnceLock::new(),
+            advanced: started.into(),
             wake: Notify::new(),
         }
     }
@@ -109,6 +112,15 @@ impl Standing {
     pub(crate) fn halt(&self, cause: String) {
         self.fault.get_or_init(|| cause);
         self.interrupt();
+    }
+
+    /// Notes that a circuit has been read, sent or searched for the first time.
+    pub(crate) fn note_advance(&self) {
+        *self.advanced.lock() = Instant::now();
+    }
+
+    pub(crate) fn last_advance(&self) -> Instant {
+        *self.advanced.lock()
     }
 
     pub(crate) fn expect(&self, circuits: usize) {

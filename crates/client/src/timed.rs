@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use regraft_circuit::Cost;
@@ -45,6 +45,10 @@ use crate::track::Following;
 const GREETING: Duration = Duration::from_secs(15);
 /// The share of a short job's time that it may have, which leaves enough to say that it did not.
 const GREETING_SHARE: f64 = 0.9;
+/// A sound cluster may take so long.
+const LEAST_GREETING: Duration = Duration::from_secs(1);
+const NO_TIME_TO_BEGIN: &str =
+    "--time ran out as the job began; give more, or use a machine that is less busy";
 /// How long it has for each answer that shows how far away it is.
 const SOUNDING: Duration = Duration::from_secs(2);
 /// How many circuits are sent at once.
@@ -207,25 +211,13 @@ impl Job {
     /// are being read meanwhile.
     async fn open(&self, names: &[String], time: Duration) -> anyhow::Result<()> {
         let standing = &self.session.standing;
-        let greeter = || {
-            let left = time
-                .mul_f64(GREETING_SHARE)
-                .saturating_sub(standing.elapsed());
-            let excuse = match left < time / 4 {
-                true => {
-                    "--time ran out as the job began; give more, or use a machine that is less busy"
-                }
-                false => "cannot reach the cluster",
-            };
-            (self.client.with_patience(GREETING.min(left)), excuse)
-        };
         let greet = async {
-            let (client, excuse) = greeter();
-            client.begin_job(&self.id).await.context(excuse)?;
+            self.greet(time, async |it| it.begin_job(&self.id).await)
+                .await?;
             for part in names.chunks(MAX_NOTE_NAMES) {
-                let note = Announcement::Inputs(part.into()).to_bytes();
-                let (client, excuse) = greeter();
-                (client.announce(&self.id, note.into()).await).context(excuse)?;
+                let note = Announcement::Inputs(part.into()).to_bytes().into();
+                self.greet(time, async |it| it.announce(&self.id, note).await)
+                    .await?;
             }
             standing.job.get_or_init(|| self.id.clone());
             anyhow::Ok(())
@@ -246,6 +238,23 @@ impl Job {
             }
         }
         Ok(self.is_open.set(())?)
+    }
+
+    /// Takes one `step` towards opening a job of this `time`. Silence is the cluster's fault only if it had the
+    /// time to answer.
+    async fn greet(
+        &self,
+        time: Duration,
+        step: impl AsyncFnOnce(Client) -> Result<(), Error>,
+    ) -> anyhow::Result<()> {
+        let left = (time.mul_f64(GREETING_SHARE)).saturating_sub(self.session.standing.elapsed());
+        ensure!(!left.is_zero(), NO_TIME_TO_BEGIN);
+        let outcome = step(self.client.with_patience(GREETING.min(left))).await;
+        let is_hasty = left < LEAST_GREETING && outcome == Err(Error::TimedOut);
+        outcome.context(match is_hasty || left < time / 4 {
+            true => NO_TIME_TO_BEGIN,
+            false => "cannot reach the cluster",
+        })
     }
 
     /// Does what a large job will need of the network while its first input is being read.
@@ -307,6 +316,7 @@ impl Job {
                 demand
             };
             let (start, demand) = tokio::join!(carrying, sizing);
+            self.session.standing.note_advance();
             self.see_through((subject, start), (rank, demand)).await
         };
         let finished = finished.await;
@@ -462,7 +472,9 @@ impl Job {
                 let (inquest, circuit) = (&self.inquest, (&groups[..], &tallies[..]));
                 let cause = inquest.cause(&self.client, self.spare_time(), circuit, symptom);
                 let is_sent = !groups.is_empty();
-                let had_time = self.client.cluster().is_some() && self.timetable.is_ample();
+                let had_time = self.client.cluster().is_some()
+                    && (self.timetable.is_ample()
+                        || self.timetable.is_standstill(standing.last_advance()));
                 let unexplained = || match is_searched {
                     true => lost_gain,
                     false => Some(overload(is_sent, shortage.lock().as_ref())),
@@ -619,6 +631,7 @@ impl Job {
         subject.whole().spec.get_or_init(|| entry.spec.clone());
         let ticket = self.closing.ticket(rank).clone();
         ticket.group.get_or_init(|| entry.spec.id);
+        session.standing.note_advance();
         let plan = Plan::whole(demand.share, job_ms(search_end));
         Ok(RoundFollower {
             following: Following {

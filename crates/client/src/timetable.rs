@@ -3,6 +3,7 @@
 //! How long the end takes depends on the machine and on what else runs there. Reading the inputs
 //! is much the same work as writing the results, so its pace sets what is kept back.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -200,6 +201,8 @@ pub(crate) struct Timetable {
     write_share: f64,
     is_spelt: OnceCell<()>,
     guessed: Load,
+    /// Those of the largest input, as guessed or as read.
+    most_gates: AtomicU64,
     /// As it bears on writing, and on the last diffs.
     read: Mutex<[Read; 2]>,
 }
@@ -232,6 +235,7 @@ impl Timetable {
             write_share: WRITE_SHARE + if learns { LEARN_SHARE } else { 0.0 },
             is_spelt: OnceCell::new(),
             guessed,
+            most_gates: AtomicU64::new(guessed.largest as u64),
             read: Mutex::default(),
         }
     }
@@ -239,6 +243,7 @@ impl Timetable {
     /// Takes note that an input with so many `guessed` gates was lowered to so many `gates`, and how long that `took`.
     pub fn note_read(&self, guessed: u64, gates: usize, took: Duration, writing: Writing) {
         let seconds = took.as_secs_f64().min(MOST_READ_S_PER_GATE * gates as f64);
+        self.most_gates.fetch_max(gates as u64, Relaxed);
         let pieces = if writing.is_cut {
             [CUT_WRITE_PIECES, CUT_DRAIN_PIECES]
         } else {
@@ -276,12 +281,23 @@ impl Timetable {
     pub fn is_ample(&self) -> bool {
         let [_, read] = *self.read.lock();
         let gates = read.gates.total + (self.guessed.total - read.guessed).max(0.0);
-        let trips = (self.round_trip.get()).map_or(Duration::ZERO, |&trip| trip * JOB_TRIPS);
-        let lemmas = LEMMAS_TIME * u32::from(self.is_spelt.get().is_some());
-        let time = self
-            .time
-            .saturating_sub(trips + lemmas + *self.carrying.lock());
+        let time = (self.time).saturating_sub(self.overhead() + *self.carrying.lock());
         is_ample(time, self.circuits as usize, gates as u64)
+    }
+
+    /// Whether a job in which no circuit has advanced `since` then has stood still for most of its time, and for
+    /// longer than any one circuit's turn. Those that still wait have then not lacked time either.
+    pub fn is_standstill(&self, since: Instant) -> bool {
+        let still =
+            (self.moments().search_end.min(Instant::now())).saturating_duration_since(since);
+        let gates = self.most_gates.load(Relaxed);
+        still >= self.time / 2 && is_ample(still.saturating_sub(self.overhead()), 1, gates)
+    }
+
+    /// What a job takes besides its circuits' turns.
+    fn overhead(&self) -> Duration {
+        let trips = (self.round_trip.get()).map_or(Duration::ZERO, |&trip| trip * JOB_TRIPS);
+        trips + LEMMAS_TIME * u32::from(self.is_spelt.get().is_some())
     }
 
     /// What is kept back for each round trip.
@@ -452,6 +468,19 @@ pub(crate) mod tests {
         let (is_cut, spelling) = (false, Spelling::Anew);
         spelt.note_read(10, 10, Duration::ZERO, Writing { is_cut, spelling });
         assert!(!expands.is_ample() && !far.is_ample() && !spelt.is_ample());
+    }
+
+    #[test]
+    fn a_late_advance_or_the_turn_of_a_large_circuit_is_no_standstill() {
+        let time = Duration::from_secs(20);
+        let started = Instant::now() - time;
+        let is_standstill = |gates, advanced| {
+            let inputs = [vec![input(100); 500], vec![input(gates)]].concat();
+            Timetable::new(started, time, &inputs, 64, true, false)
+                .is_standstill(started + advanced)
+        };
+        assert!(is_standstill(100, time / 20));
+        assert!(!is_standstill(100, time / 2) && !is_standstill(500_000, Duration::ZERO));
     }
 
     #[test]

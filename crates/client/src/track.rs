@@ -298,7 +298,9 @@ impl Track {
             let is_carried = self.following.subject.carried.get().is_some();
             self.is_searched |=
                 quote.is_some_and(|it| it.is_searched && (!is_carried || it.workers > 0));
-            (self.following.ticket.is_searched).fetch_or(self.is_searched, Relaxed);
+            if self.is_searched && !self.following.ticket.is_searched.swap(true, Relaxed) {
+                self.following.standing.note_advance();
+            }
             // A look asks every replica, so it waits for the steward to have news. But the roll call
             // must hear of a majority now and then.
             let is_known = |it: Quote| !it.exhausted && it.cost == self.region.cost();

@@ -1,13 +1,15 @@
 //! What a client says about its job in the catalogue.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
-use regraft_node::{GroupSpec, Job};
+use regraft_node::{GroupSpec, Job, Listing};
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
 
 pub use crate::part::{Entry, Part};
-use crate::round::{Round, RoundId};
+use crate::round::{Round, RoundId, is_region};
 
 /// One note about a job. Notes are stored, so a new format gets a new variant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,12 +34,14 @@ pub enum Announcement {
     Reached(Vec<(GroupId, Cost)>),
     /// `fetch` has called this result fresh, and a better selection may be written dearer.
     Written(WrittenBest),
-    /// This group gets diffs from an earlier result, before any note opens it.
+    /// An earlier form of [`Announcement::Carried`], which is only read.
     Carrying(GroupId),
     /// The client calls these results final once this is saved.
     Final(Vec<FinalResult>),
     /// A reader calls these costs fresh once this is saved, for the circuits whose own groups these are.
     Read(Vec<(GroupId, Cost)>),
+    /// This group gets diffs of so much gain from an earlier result, before any note opens it.
+    Carried(GroupId, Cost),
 }
 
 /// What every later fresh read of a circuit gives.
@@ -86,6 +90,29 @@ impl Announcement {
             .iter()
             .filter_map(|bytes| Self::from_bytes(bytes).ok())
     }
+}
+
+/// The own group of each circuit of `job`. A client whose saving fails tries again in a new group of the same
+/// name, so that is the one which it has opened, or until then any one.
+pub fn homes(job: &Job) -> impl Iterator<Item = &Listing> {
+    let own = || job.circuits.iter().filter(|it| !is_region(it));
+    let (mut inputs, mut chosen) = (BTreeSet::new(), BTreeMap::new());
+    for note in Announcement::of(job) {
+        match note {
+            Announcement::Inputs(names) => inputs.extend(names),
+            Announcement::Open(part) => {
+                chosen.extend(part.circuits.into_iter().map(|it| (it.name, it.spec.id)))
+            }
+            Announcement::Round(round) => _ = chosen.insert(round.home.name, round.home.spec.id),
+            _ => {}
+        }
+    }
+    for listing in own().rev().filter(|it| inputs.contains(&it.name)) {
+        chosen
+            .entry(listing.name.clone())
+            .or_insert(listing.spec.id);
+    }
+    own().filter(move |it| chosen.get(&it.name).is_none_or(|&id| id == it.spec.id))
 }
 
 #[cfg(test)]

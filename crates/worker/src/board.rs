@@ -210,6 +210,7 @@ impl Board {
                 | Announcement::Final(_)
                 | Announcement::Read(_)
                 | Announcement::Carrying(_)
+                | Announcement::Carried(..)
                 | Announcement::Written(_) => {}
             }
         }

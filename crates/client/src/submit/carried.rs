@@ -43,7 +43,11 @@ impl Submission<'_> {
         let what = format!("save what is carried for {}", self.subject.name);
         // Without the note, diffs in a group that is not open would show a loss.
         if self.site.local.is_none() {
-            let note = || Announcement::Carrying(group.id).to_bytes().into();
+            let note = || {
+                Announcement::Carried(group.id, start.gain)
+                    .to_bytes()
+                    .into()
+            };
             insist(&what, || client.announce(&self.site.job, note())).await?;
         }
         for batch in &start.batches {

@@ -99,7 +99,9 @@ impl Audit {
                         opened.insert(round.home.spec.id);
                     }
                     Announcement::Spare(spare) => _ = spared.insert(spare.of),
-                    Announcement::Carrying(group) => _ = carrying.insert(group),
+                    Announcement::Carrying(group) | Announcement::Carried(group, _) => {
+                        _ = carrying.insert(group)
+                    }
                     Announcement::Reached(costs) => (costs.into_iter())
                         .for_each(|(home, cost)| audit.record_mut(home).note_result(cost)),
                     Announcement::Read(costs) => (costs.into_iter())

@@ -139,6 +139,7 @@ impl JobFeed {
                 | Announcement::Final(_)
                 | Announcement::Read(_)
                 | Announcement::Carrying(_)
+                | Announcement::Carried(..)
                 | Announcement::Written(_) => {}
             }
         }

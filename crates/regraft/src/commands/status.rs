@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures_util::future::{OptionFuture, join_all};
 use regraft_circuit::Cost;
-use regraft_job::announcement::Announcement;
+use regraft_job::announcement::{Announcement, homes};
 use regraft_job::{Rounds, is_region};
 use regraft_node::{
     Catalogue, Client, Cluster, Error, GroupSpec, GroupStatus, Listing, Member, NodeName,
@@ -433,8 +433,9 @@ fn circuit_rows(
 ) -> Vec<CircuitRow> {
     let sources = Sources::of_all(catalogue);
     let row = |listing: &Listing| (listing.spec.id, circuit_row(listing, &sources, nodes));
-    let (regions, circuits): (Vec<_>, Vec<_>) = catalogue.circuits().partition(|it| is_region(it));
-    let regions: HashMap<_, _> = regions.into_iter().map(row).collect();
+    let circuits = (catalogue.jobs().values().filter(|it| !it.deleted)).flat_map(homes);
+    let regions = catalogue.circuits().filter(|it| is_region(it));
+    let regions: HashMap<_, _> = regions.map(row).collect();
     let mut spares = HashMap::<_, Vec<GroupRow>>::new();
     for it in catalogue.circuits() {
         if let Some(name) = it.name.strip_suffix(SPARE_SUFFIX) {
@@ -478,7 +479,7 @@ fn circuit_rows(
         );
         row
     };
-    circuits.into_iter().map(row).map(sum_up).collect()
+    circuits.map(row).map(sum_up).collect()
 }
 
 /// Whether `group` is known to hold all of a circuit of `job`.

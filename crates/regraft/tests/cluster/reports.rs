@@ -5,8 +5,7 @@ use serde_json::Value;
 use crate::harness::{Cluster, regraft, succeed};
 
 #[test]
-#[should_panic(expected = "fetch does not say what was carried")]
-fn known_issue_fetch_reports_nothing_as_carried() {
+fn fetch_reports_what_was_carried() {
     let cluster = Cluster::searching(3);
     let (input, old) = (cluster.path("a.qasm"), cluster.path("old"));
     succeed(

@@ -49,6 +49,35 @@ fn a_cluster_with_no_search_thread_is_a_fault() {
     expect_fault(&output, "no node that answers has a search thread");
 }
 
+/// A built-in library loads at once, so such a time may run out at any step.
+#[test]
+fn a_time_that_is_too_short_for_any_search_is_not_blamed_on_the_cluster() {
+    let cluster = Cluster::searching(1);
+    for time in ["1ms", "5ms", "25ms"] {
+        let output = optimize(&cluster, time).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.success() || said.contains("--time ran out"),
+            "{time}: {said}"
+        );
+    }
+}
+
+#[test]
+fn a_silent_cluster_is_blamed_only_if_it_had_the_time_to_answer() {
+    let cluster = Cluster::new(1);
+    cluster.signal("node0", nix::sys::signal::SIGSTOP);
+    let outputs = ["300ms", "4s"].map(|time| optimize(&cluster, time).output().unwrap());
+    cluster.signal("node0", nix::sys::signal::SIGCONT);
+    for (output, cause) in outputs
+        .iter()
+        .zip(["--time ran out", "cannot reach the cluster"])
+    {
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains(cause), "{said}");
+    }
+}
+
 #[test]
 fn a_time_that_loading_has_used_up_is_not_blamed_on_the_cluster() {
     // Only a library that has not been prepared takes that long.
@@ -156,6 +185,19 @@ fn with_starved_node<T>(cluster: &Cluster, work: impl FnOnce(&regraft_node::Clus
 fn a_circuit_that_had_ample_time_and_no_search_is_a_fault() {
     let cluster = Cluster::new(5);
     let output = with_starved_node(&cluster, |_| optimize(&cluster, "12s").output().unwrap());
+    expect_fault(&output, "though the job had the time");
+}
+
+/// Its 100 circuits would need 21 s.
+#[test]
+fn a_short_batch_that_stands_still_is_a_fault() {
+    let cluster = Cluster::new(1);
+    let mut batch = optimize(&cluster, "20s");
+    for copy in (1..100).map(|number| cluster.path(&format!("a{number}.qasm"))) {
+        std::fs::copy(cluster.path("a.qasm"), &copy).unwrap();
+        batch.arg(copy);
+    }
+    let output = with_starved_node(&cluster, |_| batch.output().unwrap());
     expect_fault(&output, "though the job had the time");
 }
 

@@ -2,9 +2,9 @@
 
 use std::process::Command;
 
-use regraft_circuit::read_qasm;
-use regraft_job::announcement::Announcement;
-use regraft_node::Client;
+use regraft_circuit::{Cost, read_qasm};
+use regraft_job::announcement::{Announcement, Entry, Part};
+use regraft_node::{Client, GroupSpec};
 use regraft_rules::Library;
 use regraft_store::{Input, Wire};
 use tokio::runtime::Runtime;
@@ -60,38 +60,62 @@ fn a_final_result_is_given_again_once_its_last_holder_is_back() {
     );
 }
 
-#[test]
-fn a_circuit_that_was_never_opened_does_not_read_as_fresh() {
-    let (cluster, library) = (Cluster::new(3), Library::builtin());
-    let input = read_qasm(PAIRS.as_bytes(), library.gate_set())
-        .unwrap()
-        .circuit;
+/// Saves the input of a job in a new group, as its client does at each attempt before it opens that.
+async fn attempt(client: &Client, salt: u8) -> GroupSpec {
+    let library = Library::builtin();
+    let input = read_qasm(PAIRS.as_bytes(), library.gate_set()).unwrap();
     let packed = Input {
         library: &library,
-        circuit: &input,
+        circuit: &input.circuit,
         frame: &[],
         coupling: None,
     };
-    let (group, batches) = packed.pack([1; 16]);
-    // As a client does that is stopped before it has saved what it carries.
-    Runtime::new().unwrap().block_on(async {
-        let (client, note) = (
-            connect(&cluster),
-            Announcement::Inputs(vec!["a.qasm".into()]),
-        );
-        client
-            .announce("job", note.to_bytes().into())
-            .await
-            .unwrap();
-        let spec = client
-            .found_for("job", "a.qasm", group, &input)
-            .await
-            .unwrap();
-        client.save_input(&spec, batches).await.unwrap();
+    let (group, batches) = packed.pack([salt; 16]);
+    let note = Announcement::Inputs(vec!["a.qasm".into()]).to_bytes();
+    client.announce("job", note.into()).await.unwrap();
+    let spec = client.found("job", "a.qasm", group).await.unwrap();
+    client.save_input(&spec, batches).await.unwrap();
+    spec
+}
+
+#[test]
+fn a_circuit_that_was_never_opened_does_not_read_as_fresh() {
+    let cluster = Cluster::new(3);
+    let group = Runtime::new()
+        .unwrap()
+        .block_on(async { attempt(&connect(&cluster), 1).await });
+    let mut read = cluster.command(&["store", "best", &group.id.to_string()]);
+    assert_eq!(exchange(&mut read, &[])[0]["stale"], true);
+}
+
+#[test]
+fn a_circuit_whose_saving_was_tried_again_has_one_group() {
+    let (cluster, runtime) = (Cluster::new(3), Runtime::new().unwrap());
+    let _within = runtime.enter();
+    let client = connect(&cluster);
+    let [_, second] = [1, 2].map(|salt| runtime.block_on(attempt(&client, salt)));
+    let shown_group = || {
+        let status = cluster.status();
+        assert_eq!(status["circuits"].as_array().unwrap().len(), 1, "{status}");
+        status["circuits"][0]["group"].clone()
+    };
+    shown_group();
+    let entry = Entry {
+        spec: second.clone(),
+        ..Entry::unsaved("a.qasm".into(), Cost::ZERO)
+    };
+    let open = Announcement::Open(Part {
+        submitted_ms: 0,
+        until_ms: 0,
+        seed: 0,
+        job_circuits: 1,
+        job_gates: 0,
+        circuits: vec![entry],
     });
-    let best = exchange(
-        &mut cluster.command(&["store", "best", &group.to_string()]),
-        &[],
-    );
-    assert_eq!(best[0]["stale"], true);
+    runtime
+        .block_on(client.announce("job", open.to_bytes().into()))
+        .unwrap();
+    // The listing of an attempt that was given up may be saved late.
+    runtime.block_on(attempt(&client, 3));
+    assert_eq!(shown_group(), second.id.to_string());
 }

@@ -239,6 +239,24 @@ fn a_batch_that_full_disks_keep_out_of_the_store_names_them() {
     "#);
 }
 
+#[test]
+fn a_short_batch_that_one_full_disk_of_three_keeps_out_names_it() {
+    run(r#"
+        place node0 small
+        "$0" cluster up --nodes 3 --threads 1 --dir D
+        # Its catalogue can still grow, but a new group gets no inode.
+        (mkdir small/filler && cd small/filler && touch $(seq 1000) 2> /dev/null) || true
+        rm small/filler/1
+        fill small/more && truncate -s -512K small/more
+
+        "$0" generate --gates 100k --out large.qasm
+        code=0
+        ask optimize large.qasm --time 6s --out out || code=$?
+        test $code -eq 1
+        grep '"fault": ".*no space' out/report.json
+    "#);
+}
+
 /// The node has room to open its replica, and then copies more than fits.
 #[test]
 fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
