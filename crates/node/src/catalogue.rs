@@ -130,6 +130,11 @@ impl Catalogue {
         self.seen.len()
     }
 
+    /// Whether `note` has been read.
+    pub(crate) fn has(&self, note: &[u8]) -> bool {
+        self.seen.contains(&BlobId::of(note))
+    }
+
     /// Takes a saved note, and tells whether it was new.
     pub(crate) fn learn(&mut self, note: &[u8]) -> bool {
         if !self.seen.insert(BlobId::of(note)) {

@@ -12,7 +12,9 @@ use regraft_circuit::Circuit;
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::task::spawn;
 use regraft_runtime::time::Instant;
-use regraft_store::{Batch, GroupId, MAX_REPLICAS, Refusal, SAVED_COPIES, StartId, Wire, quorum};
+use regraft_store::{
+    Batch, GroupId, MAX_REPLICAS, Record, Refusal, SAVED_COPIES, StartId, Wire, quorum,
+};
 use tokio::sync::watch;
 use tokio::time::{timeout, timeout_at};
 
@@ -113,7 +115,7 @@ impl Client {
         if let Some(entry) = preface {
             self.save_entry(entry).await?;
         }
-        self.list(listing.clone()).await?;
+        self.save_entry(Entry::Circuit(listing.clone())).await?;
         self.berth.iter().for_each(|it| *it.lock() = None);
         let call = Call::Found(listing, starts);
         let found = || async {
@@ -171,10 +173,6 @@ impl Client {
         Ok(Some(replicas.into_iter().map(|(start, _)| start).collect()))
     }
 
-    pub(crate) async fn list(&self, listing: Listing) -> Result<(), Error> {
-        self.save_entry(Entry::Circuit(listing)).await
-    }
-
     /// Saves `bytes` in the catalogue, for every node to read. They must be under 1 MiB.
     pub async fn announce(&self, job: &str, bytes: Bytes) -> Result<(), Error> {
         self.save_entry(Entry::Announcement {
@@ -196,9 +194,14 @@ impl Client {
     }
 
     async fn save_entry(&self, entry: Entry) -> Result<(), Error> {
-        let note = entry.to_bytes();
-        self.save_note(&self.catalogue_spec(), note.clone()).await?;
-        self.learn([note]);
+        self.save_entries(vec![entry.to_bytes()]).await
+    }
+
+    pub(crate) async fn save_entries(&self, entries: Vec<Vec<u8>>) -> Result<(), Error> {
+        for batch in Batch::split(entries.iter().cloned().map(Record::Note)) {
+            self.save(&self.catalogue_spec(), batch).await?;
+        }
+        self.learn(entries);
         Ok(())
     }
 

@@ -102,12 +102,17 @@ impl Client {
         }
     }
 
+    /// How far [`Client::await_catalogue`] has read, and in which replica.
+    pub(crate) fn catalogue_cursor(&self) -> Option<Cursor> {
+        *self.shared.catalogue_cursor.lock()
+    }
+
     /// Reads what is new in the catalogue from any one replica, which waits a while for there to be
     /// something. It turns to another if that has more.
     pub async fn await_catalogue(&self) -> Result<(), Error> {
         let spec = &self.catalogue_spec();
         loop {
-            let cursor = *self.shared.catalogue_cursor.lock();
+            let cursor = self.catalogue_cursor();
             let response = tokio::select! {
                 biased;
                 response = self.call_any(spec, Call::AwaitCatalogue(spec.replicas.len(), cursor)) => response?,

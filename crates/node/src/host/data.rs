@@ -3,6 +3,7 @@
 mod catalogue;
 mod deleted;
 mod inputs;
+mod jobs;
 mod libraries;
 mod listing;
 mod reserve;
@@ -177,6 +178,7 @@ impl DataFolder {
             COPYING_FILE,
             reserve::FILE,
             inputs::FILE,
+            jobs::FOLDER,
             deleted::FOLDER,
             deleted::UNDELETE_FILE,
             GROUPS_FOLDER,

@@ -1,6 +1,7 @@
 //! A host as a member of a cluster: its listeners and its background tasks.
 
 mod following;
+mod relisting;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -75,7 +76,8 @@ impl Host {
         ));
         host.spawn(host.clone().follow_cluster_file(network.clone()));
         host.spawn(host.clone().poll_catalogue(network));
-        host.spawn(host.clone().join(listings));
+        host.spawn(host.clone().join());
+        host.spawn(host.clone().copy_jobs());
         host.spawn(host.clone().scrub());
         Ok(host)
     }

@@ -7,11 +7,12 @@ use futures_util::future::join_all;
 use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::time::Instant;
 use regraft_store::{Cursor, GroupId, Refusal, quorum};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::host::{GroupHandle, Host};
 use crate::network::Network;
-use crate::{Error, GroupStatus, Job, Listing};
+use crate::{Error, GroupStatus, Listing};
 
 /// The least time between one node's reads of the catalogue is this for each node of the cluster, so
 /// that the load of a changing catalogue does not grow with the cluster.
@@ -35,7 +36,7 @@ fn poll_gap(network: &Network) -> Duration {
 impl Host {
     /// Reads the catalogue from a majority, since one replica may be behind without knowing it. A
     /// majority that goes on without its fifth will do, or the cluster could take no job.
-    pub(super) async fn join(self, stored: Vec<Listing>) {
+    pub(super) async fn join(self) {
         let client = self.client();
         while client.read_catalogue().await.is_err() {
             if client.notes(&client.catalogue_spec()).await.is_ok() {
@@ -46,11 +47,8 @@ impl Host {
         }
         self.begin_inputs();
         self.joined();
-        for listing in stored {
-            while self.is_unlisted(&listing) && client.list(listing.clone()).await.is_err() {
-                sleep(MIN_COMPARISON_GAP).await;
-            }
-        }
+        let catalogue = client.catalogue();
+        self.relist(|entry| catalogue.borrow().has(entry)).await;
     }
 
     /// An earlier disk of this node may have held any group that is listed by now.
@@ -72,25 +70,31 @@ impl Host {
         spawn_blocking(begin);
     }
 
-    /// Whether a replica is here that the catalogue does not know, as after a restore from copies of
-    /// different ages. Until it is listed again, its peers never start and it cannot be deleted.
-    fn is_unlisted(&self, listing: &Listing) -> bool {
-        let (id, catalogue) = (listing.spec.id, self.client().catalogue());
-        let lists_it = |job: &Job| job.circuits.iter().any(|it| it.spec.id == id);
-        let is_listed = (catalogue.borrow().jobs().get(&listing.job)).is_some_and(lists_it);
-        // One that has stopped is opened again later, and nothing looks at it then.
-        let is_here = matches!(self.group(id), Ok(_) | Err(Error::Stopped { .. }));
-        !is_listed && id != GroupId::CATALOGUE && is_here
-    }
-
     pub(super) async fn poll_catalogue(self, network: Arc<Network>) {
-        let client = self.client().with_patience(POLL_PATIENCE);
-        loop {
-            if let Err(cause) = client.await_catalogue().await {
-                tracing::debug!(%cause, "cannot read the catalogue");
+        let (client, doubt) = (self.client().with_patience(POLL_PATIENCE), Notify::new());
+        let polling = async {
+            loop {
+                let before = client.catalogue_cursor();
+                if let Err(cause) = client.await_catalogue().await {
+                    tracing::debug!(%cause, "cannot read the catalogue");
+                }
+                // A replica loses nothing within one start.
+                if let Some((before, now)) = before.zip(client.catalogue_cursor())
+                    && now.start != before.start
+                    && (now.position as usize) < client.catalogue().borrow().entries()
+                {
+                    doubt.notify_one();
+                }
+                sleep(poll_gap(&network)).await;
             }
-            sleep(poll_gap(&network)).await;
-        }
+        };
+        let relisting = async {
+            loop {
+                doubt.notified().await;
+                self.relist_lost().await;
+            }
+        };
+        tokio::join!(polling, relisting);
     }
 
     /// Returns once this node's replica of the catalogue may have notes after `cursor`, or it has

@@ -45,6 +45,32 @@ fn roll_back(cluster: &Cluster, nodes: &[String]) {
     });
 }
 
+/// Nodes that cannot keep copies of their jobs' entries, as earlier releases did not.
+fn without_copies(nodes: usize) -> Cluster {
+    let cluster = Cluster::searching(nodes);
+    for member in file_of(&cluster).members() {
+        std::fs::write(copies(&cluster, member.name.as_str()), "").unwrap();
+    }
+    cluster
+}
+
+fn copies(cluster: &Cluster, node: &str) -> std::path::PathBuf {
+    cluster.path(node).join("data/jobs")
+}
+
+/// `fetch` gives what `job` has written, as fresh.
+#[track_caller]
+fn expect_whole(cluster: &Cluster, job: &Job, circuit: &Value) {
+    let cost = |result: &Value| result["after"]["two_qubit"].as_i64();
+    let written = job.verified();
+    expect_success(wait(cluster, "1m"));
+    let fetched = job.fetch(circuit, "30s");
+    assert!(
+        cost(&fetched) <= cost(&written) && fetched["stale"] == false,
+        "{written} {fetched}"
+    );
+}
+
 fn fetch(cluster: &Cluster, circuit: &Value) -> Output {
     let out = tempfile::tempdir().unwrap();
     let job = circuit["job"].as_str().unwrap();
@@ -82,8 +108,69 @@ fn move_and_finish(cluster: &Cluster, job: &mut Job, circuit: &Value) {
 }
 
 #[test]
-fn a_wiped_catalogue_is_noticed_before_and_after_its_circuits_are_listed_again() {
+fn running_nodes_give_a_wiped_catalogue_a_cut_job_back() {
     let cluster = Cluster::searching(8);
+    let mut job = cluster.placed_apart(3, || {
+        Job::start_with(&cluster, &["--time=10m", "--regions=3"])
+    });
+    let circuit = job.improves_on(i64::MAX);
+    job.interrupt();
+    wipe(&cluster, &catalogue(&cluster));
+    expect_whole(&cluster, &job, &circuit);
+    expect_ready_once_deleted(&cluster, &circuit);
+    let has_copy = |node: &String| copies(&cluster, node).read_dir().unwrap().next().is_some();
+    eventually("the copies are removed", || {
+        !cluster.catalogue_and_others().1.iter().any(has_copy)
+    });
+}
+
+#[test]
+fn so_do_nodes_that_start_though_each_copy_was_torn_and_all_but_one_are_damaged() {
+    let cluster = Cluster::searching(8);
+    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
+    let circuit = job.improves_on(i64::MAX);
+    job.interrupt();
+    let (catalogue, others) = cluster.catalogue_and_others();
+    let harm = |nodes: &[String], harm: fn(&mut Vec<u8>)| {
+        expect_success(cluster.down());
+        for file in nodes
+            .iter()
+            .flat_map(|it| copies(&cluster, it).read_dir().unwrap().flatten())
+        {
+            let mut bytes = std::fs::read(file.path()).unwrap();
+            harm(&mut bytes);
+            std::fs::write(file.path(), bytes).unwrap();
+        }
+    };
+    harm(&others, |bytes| bytes.truncate(30));
+    cluster.up(8);
+    eventually("the torn copy is mended", || {
+        let mut files = copies(&cluster, &others[0]).read_dir().unwrap().flatten();
+        files.any(|file| file.metadata().unwrap().len() > 30)
+    });
+    harm(&others[1..], |bytes| bytes[30] ^= 1);
+    for node in catalogue {
+        std::fs::remove_dir_all(cluster.path(&node).join("data")).unwrap();
+    }
+    cluster.up(8);
+    expect_whole(&cluster, &job, &circuit);
+    assert!(cluster.status()["circuits"][1].is_null());
+}
+
+#[test]
+fn a_catalogue_that_has_gone_back_to_before_a_move_gets_the_move_back() {
+    let cluster = Cluster::searching(11);
+    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
+    let circuit = job.improves_on(i64::MAX);
+    while_down(&cluster, &catalogue(&cluster), copy);
+    move_and_finish(&cluster, &mut job, &circuit);
+    roll_back(&cluster, &catalogue(&cluster));
+    expect_whole(&cluster, &job, &circuit);
+}
+
+#[test]
+fn a_wiped_catalogue_is_noticed_before_and_after_its_circuits_are_listed_again() {
+    let cluster = without_copies(8);
     let mut job = Job::start(&cluster);
     let circuit = job.improves_on(i64::MAX);
     job.interrupt();
@@ -96,7 +183,7 @@ fn a_wiped_catalogue_is_noticed_before_and_after_its_circuits_are_listed_again()
 
 #[test]
 fn a_cut_job_that_the_catalogue_has_lost_can_be_deleted() {
-    let cluster = Cluster::searching(8);
+    let cluster = without_copies(8);
     let mut job = Job::start_with(&cluster, &["--time=10m", "--regions=3"]);
     let circuit = job.improves_on(i64::MAX);
     job.interrupt();
@@ -107,7 +194,7 @@ fn a_cut_job_that_the_catalogue_has_lost_can_be_deleted() {
 
 #[test]
 fn a_catalogue_that_has_gone_back_to_before_a_move_is_noticed() {
-    let cluster = Cluster::searching(11);
+    let cluster = without_copies(11);
     let mut job = cluster.placed_apart(1, || Job::start(&cluster));
     let circuit = job.improves_on(i64::MAX);
     while_down(&cluster, &catalogue(&cluster), copy);
