@@ -54,7 +54,7 @@ pub use message::Message;
 pub use prover::{Proofs, Prover};
 pub use read::{Best, BestRead, better};
 pub use record::{MAX_BLOB_BYTES, Record, RecordId};
-pub use replica::{Output, Replica, Stats, Stop};
+pub use replica::{Extent, Output, Replica, Stats, Stop};
 pub use request::{
     BestAnswer, Cursor, Digest, Follow, Followed, Listed, Merge, Merges, Page, Receipt, Refusal,
     Request, Response, Token,

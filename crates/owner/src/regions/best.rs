@@ -432,7 +432,10 @@ impl BestReader {
             self.listing = client.listing(&self.lineage.home).await.ok().flatten();
         }
         let stands_alone = |it: &Listing| is_region(it) || it.job.starts_with(UNSEARCHED_JOB);
-        let mut is_complete = self.listing.as_ref().is_some_and(stands_alone);
+        // Only the catalogue knows of spares.
+        let mut is_complete = self.listing.as_ref().is_some_and(stands_alone)
+            && (ask_for_root(&client, &self.lineage.home).await.iter())
+                .any(GroupStatus::is_serving);
         if !is_complete {
             let job = self.listing.as_ref().map(|it| it.job.as_str());
             (self.census).take_if(|census| census.iter().any(|it| it.diffs == Diffs::Unread));

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
 use futures_util::future::join_all;
 use regraft_node::{Client, GroupHandle, GroupSpec, GroupStatus, NodeName};
 use regraft_runtime::time::Instant;
-use regraft_store::{GroupId, SAVED_COPIES};
+use regraft_store::{Extent, GroupId, SAVED_COPIES};
 
-use super::copy::{Progress, found_spare, is_level};
+use super::copy::{Progress, extent, found_spare, input_gates, is_level};
 use crate::regions::ROLL_CALL_GAP;
 
 /// What each running replica in an earlier seat is given to do the same.
@@ -44,8 +43,8 @@ pub(super) struct Care {
     progress: Progress,
     /// The last situation that was seen to, and when to look again if it stays.
     settled: Option<(Situation, Instant)>,
-    /// What the replica showed when that was first missed in a spare, and when that was.
-    owed: Option<(GroupStatus, Instant)>,
+    /// What the replica had when that was first missed in a spare, its version, and when that was.
+    owed: Option<(Extent, u64, Instant)>,
     /// The last rest after a failure, and when it ends.
     rest: Option<(Duration, Instant)>,
 }
@@ -77,7 +76,13 @@ impl Care {
         group: &GroupHandle,
         situation: &Situation,
     ) -> anyhow::Result<Duration> {
-        let (own, since) = *(self.owed).get_or_insert_with(|| (group.status(), Instant::now()));
+        let status = group.status();
+        let now = (
+            extent(group, &status).await?,
+            status.version,
+            Instant::now(),
+        );
+        let (own, version, since) = *self.owed.get_or_insert(now);
         let (mut most, mut behind) = (situation.left, None);
         for (copy, left) in &situation.copies {
             let statuses = statuses(client, copy).await;
@@ -91,7 +96,7 @@ impl Care {
         let is_weak = most < situation.wanted;
         if !is_weak && behind.is_none() {
             self.owed = None;
-            return Ok(DOUBT * u32::from(own.version >= situation.version));
+            return Ok(DOUBT * u32::from(version >= situation.version));
         }
         let wait = (SENIORS_TURN * situation.seniors).saturating_sub(since.elapsed());
         if !wait.is_zero() {
@@ -121,11 +126,11 @@ async fn found_stronger(
     situation: &Situation,
     most: usize,
 ) -> anyhow::Result<Option<GroupSpec>> {
-    let gates = group.status().input_cost.context("it has no input")?.gates;
+    let gates = input_gates(group).await?;
     let reserve = async {
         let hasty = client.with_patience(ROLL_CALL_GAP);
         hasty.read_catalogue_even_if_stale().await?;
-        client.reserve(gates as u64).await
+        client.reserve(gates).await
     };
     let berth = (reserve.await)
         .inspect_err(|cause| tracing::debug!(group = %group.id(), %cause, "no place for a spare"));

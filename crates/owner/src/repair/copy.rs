@@ -4,23 +4,48 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use regraft_diff::{DiffId, Placed, Rank, Selection};
+use regraft_diff::{DiffId, Placed, Selection};
 use regraft_node::{Client, GroupHandle, GroupSpec, GroupStatus};
 use regraft_runtime::collections::HashSet;
 use regraft_runtime::task::spawn_blocking;
 use regraft_store::{
-    BATCH_WEIGHT, Batch, Closure, GroupId, Record, Replica, StartId, Stats, Stop, better,
+    BATCH_WEIGHT, Batch, Closure, Extent, GroupId, Origin, Record, Replica, StartId, Stop, better,
 };
 
 use crate::regions::{JobFeed, NewSpare, Site};
 
-/// Whether a replica of a `spare` shows all that one of its `group` does.
-pub(super) fn is_level(spare: &GroupStatus, group: &GroupStatus) -> bool {
-    let (has, needs) = (spare.stats, group.stats);
+/// Whether a replica of a `spare` shows all that it `needs` to.
+pub(super) fn is_level(spare: &GroupStatus, needs: &Extent) -> bool {
+    let has = spare.stats;
     spare.is_serving()
-        && has.saved >= needs.saved
-        && better(spare.best, group.best) == spare.best
+        && has.saved >= needs.diffs
+        && better(spare.best, needs.best) == spare.best
         && (has.is_closing || (!needs.is_closing && has.selections >= needs.selections))
+}
+
+/// That of the replica of `group`, which has this `status`. One that is ready need not wake for it.
+pub(super) async fn extent(group: &GroupHandle, status: &GroupStatus) -> anyhow::Result<Extent> {
+    if !status.ready {
+        return read(group, |replica| Ok(replica.extent())).await;
+    }
+    Ok(Extent {
+        diffs: status.stats.saved,
+        selections: status.stats.selections,
+        best: status.best,
+        is_closing: status.stats.is_closing,
+    })
+}
+
+/// How many gates the input of `group` has, likewise.
+pub(super) async fn input_gates(group: &GroupHandle) -> anyhow::Result<u64> {
+    Ok(match group.status().input_cost {
+        Some(cost) => cost.gates as u64,
+        None => input(group).await?.0.circuit.gates.len() as u64,
+    })
+}
+
+async fn input(group: &GroupHandle) -> anyhow::Result<(Origin, Vec<u8>)> {
+    (read(group, Replica::held_input).await?).context("it has no input")
 }
 
 /// Reads the replica of `group`, off the async threads.
@@ -39,28 +64,19 @@ pub(super) async fn found_spare(
     group: &GroupHandle,
     of: GroupId,
 ) -> anyhow::Result<GroupSpec> {
-    let input = |replica: &Replica| {
-        let origin = replica.origin();
-        Ok(origin.map(|it| {
-            let setting = (it.library.clone(), it.coupling.clone());
-            (it.circuit.clone(), it.root.frame.clone(), setting)
-        }))
-    };
-    let input = read(group, input).await?;
-    let (root, frame, (library, coupling)) = input.context("it has no input")?;
-    let frame = client.blobs(group.spec(), &frame).await?;
+    let (origin, frame) = input(group).await?;
     let listing = group.listing();
     let site = Site {
         client: client.clone(),
         job: listing.job.as_str().into(),
         feed: JobFeed::new(client, &listing.job),
-        library,
-        coupling,
+        library: origin.library,
+        coupling: origin.coupling,
         local: None,
         shortage: Arc::default(),
     };
     let circuit = listing.name.split('/').next().unwrap_or_default();
-    let spare = NewSpare::try_found(&site, circuit, (&root, &frame)).await?;
+    let spare = NewSpare::try_found(&site, circuit, (&origin.circuit, &frame)).await?;
     spare.announce_open(of, None).await?;
     Ok(spare.spec)
 }
@@ -80,8 +96,7 @@ struct Pass<'a> {
     group: &'a GroupHandle,
     spare: &'a GroupSpec,
     numbering: StartId,
-    stats: Stats,
-    best: Option<Rank>,
+    extent: Extent,
 }
 
 impl Progress {
@@ -92,8 +107,8 @@ impl Progress {
         group: &GroupHandle,
         spare: &GroupSpec,
     ) -> anyhow::Result<()> {
-        let survey = |it: &Replica| Ok((it.numbering(), it.stats(), it.best()));
-        let (numbering, stats, best) = read(group, survey).await?;
+        let survey = |it: &Replica| Ok((it.numbering(), it.extent()));
+        let (numbering, extent) = read(group, survey).await?;
         if self.of != Some((spare.id, numbering)) {
             *self = Self::default();
             self.of = Some((spare.id, numbering));
@@ -103,12 +118,11 @@ impl Progress {
             group,
             spare,
             numbering,
-            stats,
-            best,
+            extent,
         };
         pass.copy_diffs(&mut self.diffs).await?;
         pass.copy_selections(&mut self.selections).await?;
-        if stats.is_closing {
+        if extent.is_closing {
             pass.close().await?;
         }
         Ok(())
@@ -143,11 +157,12 @@ impl Pass<'_> {
     }
 
     async fn copy_diffs(&self, copied: &mut u32) -> anyhow::Result<()> {
-        let (saved, mut sent) = (self.stats.saved as u32, HashSet::default());
+        let (saved, mut sent) = (self.extent.diffs as u32, HashSet::default());
         while *copied < saved {
-            let diff = |it: &Replica, number| Ok(it.diffs(number..=number)?.pop());
             let weight = |it: &Placed| it.rewrite.memory_bytes();
-            let diffs = self.page(*copied..saved, diff, weight).await?;
+            let diffs = self
+                .page(*copied..saved, Replica::held_diff, weight)
+                .await?;
             for batch in Batch::of_diffs(&diffs, |id| sent.contains(&id)) {
                 self.client.save(self.spare, batch).await?;
             }
@@ -159,15 +174,16 @@ impl Pass<'_> {
 
     /// It leaves out those that came too late for a closed group, and would beat its best.
     async fn copy_selections(&self, copied: &mut u32) -> anyhow::Result<()> {
-        let (saved, mut late) = (self.stats.selections as u32, HashSet::default());
-        let mut next = *copied;
+        let (saved, mut late) = (self.extent.selections as u32, HashSet::default());
+        let (mut next, best) = (*copied, self.extent.best);
         while next < saved {
-            let selection = |it: &Replica, number| it.selection(number);
             let weight = |it: &Selection| size_of::<DiffId>() * (it.added.len() + it.removed.len());
-            let mut page = self.page(next..saved, selection, weight).await?;
+            let mut page = self
+                .page(next..saved, Replica::held_selection, weight)
+                .await?;
             next += page.len() as u32;
             page.retain(|it| {
-                let is_late = better(self.best, Some(it.rank())) != self.best
+                let is_late = better(best, Some(it.rank())) != best
                     || it.parent.is_some_and(|parent| late.contains(&parent));
                 !(is_late && late.insert(it.id()))
             });
@@ -183,20 +199,17 @@ impl Pass<'_> {
 
     /// Makes the group's best final in the spare.
     async fn close(&self) -> anyhow::Result<()> {
-        let read = self.client.read_best_in_full(self.group.spec(), self.best);
-        let read = read.await?;
-        let may_rise = read.has_majority() && !read.best().stale && !read.is_final();
-        ensure!(
-            read.best().rank == self.best && !may_rise,
-            "it is still being closed"
-        );
-        let closure = Closure {
-            best: self.best,
-            is_confirmed: true,
-        };
-        self.client
-            .save(self.spare, Record::from(closure).into())
-            .await?;
+        let (best, is_confirmed) = (self.extent.best, self.group.status().ready);
+        if is_confirmed {
+            let read = (self.client.read_best_in_full(self.group.spec(), best)).await?;
+            let may_rise = read.has_majority() && !read.best().stale && !read.is_final();
+            ensure!(
+                read.best().rank == best && !may_rise,
+                "it is still being closed"
+            );
+        }
+        let closure = Record::from(Closure { best, is_confirmed });
+        self.client.save(self.spare, closure.into()).await?;
         Ok(())
     }
 }

@@ -177,7 +177,7 @@ impl Keeper {
         let has_work = present.len() < wanted || (!is_spare && !copies.is_empty());
         let status = has_work
             .then(|| group.status())
-            .filter(|it| it.is_serving())?;
+            .filter(|it| it.is_serving() || it.stats.awaits_peers)?;
         let (mut gone, mut usable) = (Vec::new(), Vec::new());
         for copy in copies.into_iter().chain([spec]) {
             let left = self.attendance.present(copy, GONE);

@@ -272,8 +272,7 @@ fn a_cut_circuit_that_moves_gets_a_spare_of_its_own_group_though_that_is_silent(
 }
 
 #[test]
-#[should_panic(expected = "the moved circuit cannot be fetched")]
-fn known_issue_without_a_client_a_silent_earlier_group_gets_no_spare() {
+fn without_a_client_a_silent_earlier_group_gets_a_spare() {
     let cluster = Cluster::searching(8);
     let mut job = cluster.placed_apart(8, || {
         Job::start_with(&cluster, &["--time=150s", "--regions=8"])
@@ -293,13 +292,8 @@ fn known_issue_without_a_client_a_silent_earlier_group_gets_no_spare() {
         (moved["regions"].as_array()).is_some_and(|it| it.iter().any(holds_none))
     });
     let mut fetch = cluster.command(&["fetch", circuit["job"].as_str().unwrap(), "--timeout=5s"]);
-    let fetched = fetch
-        .arg("--out")
-        .arg(cluster.path("fetched"))
-        .output()
-        .unwrap();
-    assert!(
-        fetched.status.success(),
-        "the moved circuit cannot be fetched"
-    );
+    fetch.arg("--out").arg(cluster.path("fetched"));
+    eventually("the moved circuit is fetched", || {
+        fetch.output().unwrap().status.success()
+    });
 }

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use regraft_check::{CheckError, PREFETCH_DIFFS};
 use serde::{Deserialize, Serialize};
 
+pub use self::copying::Extent;
 use crate::disk::is_full;
 use crate::frame::invalid;
 use crate::history::{Fault, History, Mark, Outcome};

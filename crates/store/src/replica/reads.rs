@@ -9,7 +9,7 @@ use super::saving::Promise;
 use super::{Replica, Stop};
 use crate::history::{Ledger, MergeScan, Origin, Rooted};
 use crate::planted::Bug;
-use crate::{BlobId, Cursor, Listed, Page, Record, Refusal, Request, Response, StartId, Token};
+use crate::{BlobId, Cursor, Listed, Page, Record, Refusal, Request, Response, Token};
 
 /// The most requests that wait for one scan.
 const MAX_MERGE_READERS: usize = 64;
@@ -245,8 +245,7 @@ impl Replica {
         count: u32,
         item: impl Fn(u32) -> Result<(usize, T), Stop>,
     ) -> Result<Page<T>, Stop> {
-        // Waking may change the order, so it voids cursors as a start does.
-        let start = StartId(self.roster.me().start.0.wrapping_add(self.wakes));
+        let start = self.numbering();
         let mut position = cursor
             .filter(|at| at.start == start)
             .map_or(0, |at| at.position);

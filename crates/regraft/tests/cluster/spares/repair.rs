@@ -97,6 +97,23 @@ fn deaths_in_turn_lose_no_diff_that_was_saved_before_or_between_them() {
 }
 
 #[test]
+fn replicas_that_can_never_catch_up_still_hand_on_what_they_hold() {
+    let cluster = Cluster::new(8);
+    let group = cluster.create_pairs(2);
+    group.save(&group.cancellations(0..1));
+    assert_eq!(group.best()["cost"]["two_qubit"], 2);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let replicas = replicas(&cluster, &group.created);
+    replicas.iter().for_each(|node| cluster.kill(node));
+    let _restarted = Vec::from_iter(replicas[3..].iter().map(|node| cluster.run(node)));
+    eventually("the saved best is read again", || {
+        let best = read(&cluster, "best", &group.created, &[]).remove(0);
+        assert_ne!(best["stale"], false);
+        best["cost"]["two_qubit"] == 2
+    });
+}
+
+#[test]
 fn a_finished_jobs_result_outlives_its_group() {
     let cluster = Cluster::searching(8);
     let mut job = Job::start(&cluster);
