@@ -96,7 +96,7 @@ impl Error {
     }
 
     /// The same error, naming the `nodes` that are down if they may be to blame.
-    pub(crate) fn blaming(self, nodes: Vec<NodeName>) -> Self {
+    pub fn blaming(self, nodes: Vec<NodeName>) -> Self {
         match self {
             Self::Refused(Refusal::Unknown | Refusal::NoQuorum)
             | Self::Unreachable { .. }

@@ -311,6 +311,17 @@ impl Client {
         join_all(outcomes).await
     }
 
+    /// Whether a new group could have a node that answers promptly, and that `group` has not.
+    pub async fn has_prompt_store_besides(&self, group: &GroupSpec) -> bool {
+        let Some(cluster) = self.cluster() else {
+            return false;
+        };
+        self.call_roll(&cluster).await.iter().any(|(node, found)| {
+            let is_prompt = *found == Fitness::Prompt && self.is_narrow(node) != Some(true);
+            is_prompt && !group.replicas.contains(node)
+        })
+    }
+
     /// How each storing node answers.
     async fn call_roll(&self, cluster: &Cluster) -> HashMap<NodeName, Fitness> {
         let stores = cluster.members().iter().filter(|member| member.store);

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use regraft_runtime::net::{TcpListener, TcpStream};
 use regraft_runtime::task::{JoinSet, spawn};
+use regraft_runtime::time::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
@@ -27,6 +28,8 @@ const MAX_CALLS_PER_CONNECTION: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a caller keeps an unused connection, so that only lost callers are timed out.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(150);
+/// Each piece of a chunk that takes longer is answered, lest the caller take this node for down.
+const SLOW_CHUNK: Duration = Duration::from_millis(100);
 
 /// What a server does with the bytes that reach it.
 pub(crate) trait Handler: Clone + Send + Sync + 'static {
@@ -149,11 +152,20 @@ impl<H: Handler> Server<H> {
         let own_name = self.name.as_bytes();
         let mut greeted = false;
         loop {
-            let Some(frame) = timeout(SILENCE_TIMEOUT, reader.read_chunk()).await?? else {
-                // On a narrow link the caller's ping is far behind its bulk, which is a sign of life too.
+            // On a narrow link the caller's ping is far behind its bulk, which is a sign of life too.
+            let pong = || {
                 if greeted {
                     outbox.offer(Frame::signal(Kind::Pong, CONTROL_LANE));
                 }
+            };
+            let began = Instant::now();
+            let chunk = reader.read_chunk_noting(|_| {
+                if began.elapsed() >= SLOW_CHUNK {
+                    pong();
+                }
+            });
+            let Some(frame) = timeout(SILENCE_TIMEOUT, chunk).await?? else {
+                pong();
                 continue;
             };
             match frame.kind {

@@ -13,7 +13,7 @@ use regraft_rules::Library;
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::{Handle, spawn_blocking};
-use regraft_store::{Input, Libraries, Root, Wire};
+use regraft_store::{Batch, Input, Libraries, Root, Wire};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -22,7 +22,7 @@ use crate::blocking::work_on;
 
 /// How long a node has to show that it is there, or to tell something that is only a hint.
 pub(super) const PROBE: Duration = Duration::from_secs(1);
-/// A new group that takes longer has a slow replica, and another is tried.
+/// A new group that takes longer has a slow replica. If there are other nodes, another is tried, for twice as long.
 const FOUNDING: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(250);
 /// How many regions are moved at once.
@@ -100,9 +100,34 @@ impl Site {
         }
         let spec = self.client.found_for(&self.job, name, group, root).await?;
         let mut founded = Unlisted(&self.client, vec![spec.clone()]);
-        self.client.save_input(&spec, batches).await?;
+        self.save_input(name, &spec, batches).await?;
         founded.keep();
         Ok(spec)
+    }
+
+    /// Keeps to `group` for as long as another could do no better. That would begin from nothing, on links
+    /// that this one's replicas would go on filling.
+    async fn save_input(
+        &self,
+        name: &str,
+        group: &GroupSpec,
+        batches: Vec<Batch>,
+    ) -> Result<(), Error> {
+        let (client, patient) = (&self.client, self.client.with_patience(Duration::MAX));
+        let giving_up = async {
+            loop {
+                sleep(client.patience()).await;
+                if client.has_prompt_store_besides(group).await {
+                    return Err(Error::TimedOut);
+                }
+                let cause = Error::TimedOut.blaming(client.absent(group));
+                tracing::warn!(%cause, "cannot save {name} yet");
+            }
+        };
+        tokio::select! {
+            saved = patient.save_input(group, batches) => saved,
+            failure = giving_up => failure,
+        }
     }
 
     /// Notes the `cause` of a refusal if it is a lack of memory that may pass, and tells whether it is.
@@ -122,16 +147,19 @@ impl Site {
         root: Arc<Circuit>,
         holds_room: bool,
     ) -> Result<GroupSpec, Error> {
-        let is_refused = AtomicBool::new(false);
+        let (is_refused, patience) = (AtomicBool::new(false), Mutex::new(FOUNDING));
         let found = || async {
             let (mut site, waits) = (self.clone(), is_refused.load(Relaxed));
             site.client =
-                (site.client.with_patience(FOUNDING)).waiting_for_room(waits || holds_room);
+                (site.client.with_patience(*patience.lock())).waiting_for_room(waits || holds_room);
             let _turn = if waits { &WAITS } else { &TRANSFERS }.acquire().await;
             let mut founded = site.found(&name, &root, &[]).await;
             match &mut founded {
                 Err(Error::NoRoom { may_pass, .. }) if holds_room => *may_pass = false,
-                Err(cause) => is_refused.store(site.note_shortage(cause), Relaxed),
+                Err(cause) => {
+                    is_refused.store(site.note_shortage(cause), Relaxed);
+                    *patience.lock() *= 1 + u32::from(*cause == Error::TimedOut);
+                }
                 Ok(_) => {}
             }
             founded

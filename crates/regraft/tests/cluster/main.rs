@@ -19,6 +19,7 @@ mod region_faults;
 mod regions;
 mod reports;
 mod scheduling;
+mod slow_links;
 mod spares;
 mod store;
 mod unsearched;
