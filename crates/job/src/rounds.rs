@@ -95,7 +95,7 @@ impl Rounds {
     /// The groups that the way to the current round leads through, each with the selection at which it
     /// was left.
     pub fn left_groups(&self) -> Vec<(GroupSpec, Option<Rank>)> {
-        let path = self.current_id().and_then(|current| self.path(current));
+        let path = self.current_path();
         let mut left = Vec::new();
         for (_, round) in path.into_iter().flatten() {
             let picked = self
@@ -136,6 +136,11 @@ impl Rounds {
             (self.path(id)).is_some_and(|path| path.iter().all(|(step, _)| !broken.contains(step)))
         });
         all
+    }
+
+    /// The [path](Rounds::path) to the current one.
+    pub fn current_path(&self) -> Option<Vec<(RoundId, Arc<Round>)>> {
+        self.path(self.current_id()?)
     }
 
     /// The rounds that lead to `last`, from the first, if all have been heard of.

@@ -11,9 +11,14 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// The cost of the round `first` once its diffs are weighed, and that of the second at its start and once
 /// it is as cheap, which is waited for with so much `patience`.
 async fn costs(world: &World, first: &Round, patience: Duration) -> [Cost; 3] {
+    costs_in(2, world, first, patience).await
+}
+
+/// The same for the current round, which has this `number`.
+async fn costs_in(number: u32, world: &World, first: &Round, patience: Duration) -> [Cost; 3] {
     let mut reader = BestReader::new(&world.site.client, &world.home, Duration::MAX);
     let (second, began) = (world.rounds().current().unwrap().clone(), Instant::now());
-    assert_eq!(second.number(), 2);
+    assert_eq!(second.number(), number);
     loop {
         let best = reader.read().await;
         let cost = |(spec, root): (&GroupSpec, Cost)| {
@@ -156,29 +161,21 @@ async fn late_gain_is_carried_on_after_a_long_absence() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the third round lacks the first's late gain")]
-async fn known_issue_a_moved_group_that_is_back_only_after_the_next_round_is_not_carried_on() {
-    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
-    let (mut world, first) = searched(1, &host, folder.path()).await;
-    let current = |world: &World| Round::clone(world.rounds().current().unwrap());
-    move_all(&world.site, &first).await;
-    let second = current(&world);
-    move_all(&world.site, &second).await;
-    for _ in 0..20 {
-        world.search().await;
+async fn a_moved_group_that_is_back_only_after_later_rounds_is_carried_on() {
+    for seed in 0..4 {
+        let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+        let (mut world, first) = searched(seed, &host, folder.path()).await;
+        for _ in 0..2 + seed % 2 {
+            move_all(&world.site, world.rounds().current().unwrap()).await;
+        }
+        for _ in 0..20 {
+            world.search().await;
+        }
+        let _extractors = regraft_service::serve(&host, 0).unwrap();
+        let [late, start, now] = costs_in(3 + seed as u32 % 2, &world, &first, PATIENCE).await;
+        assert!(late < start && now <= late, "seed {seed}");
+        end_fresh(&host, folder.path()).await;
     }
-    let third = current(&world);
-    let is_carried = || {
-        let held = |id| host.status().group(id).unwrap().stats.held;
-        third.regions().any(|(spec, _)| held(spec.id) > 0)
-    };
-    for round in [second, third.clone()] {
-        tokio::spawn(world.site.clone().carry_late_gain(round, 0));
-    }
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    let is_carried = is_carried();
-    host.shut_down();
-    assert!(is_carried, "the third round lacks the first's late gain");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use regraft_diff::Rank;
+use regraft_diff::{GateId, Rank};
 use regraft_node::{Bytes, Client, NodeName};
 use regraft_runtime::task::block_in_place;
 use regraft_store::{GroupId, Root, Wire};
@@ -33,7 +33,8 @@ pub(super) async fn ask_outcome(
     Some(Outcome { pick, circuit })
 }
 
+/// A selection, and more gates to look for in it.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Pick(pub Option<Rank>);
+pub(super) struct Pick(pub Option<Rank>, pub Vec<GateId>);
 
 impl Wire for Pick {}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use regraft_job::Round;
 use regraft_node::{Error, GroupSpec, NodeName};
+use regraft_runtime::collections::HashSet;
 use regraft_runtime::random::random;
 use regraft_runtime::task::{JoinSet, block_in_place, spawn};
 use regraft_runtime::time::Instant;
@@ -49,13 +50,17 @@ pub async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
     let (mut coordinator, mut room) = (Coordinator::new(site.library.clone()), None);
     let (mut founded, mut berths) = (Unlisted(&site.client, Vec::new()), Berths::default());
     let (mut next_try, mut rest) = (Instant::now(), PROBE);
+    let mut carrying = HashSet::default();
     loop {
         let course = news.borrow_and_update().clone();
         if coordinator.hear(&course.rounds) {
             (actions, next_try, rest) = (JoinSet::new(), Instant::now(), PROBE);
             founded.abandon();
-            if let Some(round) = course.rounds.current().filter(|it| it.may_leave_gain()) {
-                spawn(site.clone().carry_late_gain(Round::clone(round), seniors));
+            let path = course.rounds.current_path();
+            for (id, round) in path.into_iter().flatten() {
+                if round.may_leave_gain() && carrying.insert(id) {
+                    spawn(site.clone().carry_late_gain(Round::clone(&round), seniors));
+                }
             }
         }
         let is_over =

@@ -5,18 +5,19 @@
 //!
 //! The new regions have the gates of the picks under other IDs. But on each wire they keep their order,
 //! so a gate is known on both sides by its first wire and its number among such gates. A late diff
-//! is placed again in the region that has its gates, and weighed like any other. Every coordinator
+//! is placed again in the region that has its gates, and weighed like any other. If that region has been
+//! left too, the diff is placed again in the same way, round by round. Every coordinator
 //! does this in its turn, from the groups alone, and all come to the same diffs.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use regraft_circuit::{Circuit, Gate, Kind};
 use regraft_diff::{DiffId, GateId, Placed, Rank, root_id};
-use regraft_job::Round;
+use regraft_job::{Round, RoundId};
 use regraft_node::{Client, GroupHandle, GroupSpec, NodeName};
 use regraft_rules::Library;
 use regraft_runtime::collections::{HashMap, HashSet};
@@ -24,7 +25,7 @@ use regraft_runtime::task::block_in_place;
 use regraft_runtime::time::Instant;
 use regraft_store::{Batch, GroupId, Record, Wire, better};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::sleep;
 
 use super::calls::{ASK_LATE_GAIN, Pick};
@@ -60,13 +61,17 @@ fn wire_of(gate: &Gate) -> u32 {
     gate.wires()[0]
 }
 
+fn spent_by(diffs: &[Placed]) -> impl Iterator<Item = GateId> {
+    diffs.iter().flat_map(|it| it.diff.spent().copied())
+}
+
 /// What a replica's best has beyond a pick.
 #[derive(Serialize, Deserialize)]
 pub(super) struct LateGain {
     best: Option<Rank>,
     /// Those of the pick.
     counts: Counts,
-    /// The gates of the pick that the diffs consume. A placeholder has no spot.
+    /// The gates of the pick that the diffs consume, or that were asked for. A placeholder has no spot.
     spots: Vec<(GateId, Option<Spot>)>,
     /// The diffs, parents first, after their rewrites.
     batches: Vec<Batch>,
@@ -79,9 +84,9 @@ async fn ask_late_gain(
     client: &Client,
     node: &NodeName,
     group: GroupId,
-    pick: Option<Rank>,
+    pick: &Pick,
 ) -> Option<LateGain> {
-    let request = [ASK_LATE_GAIN, &Pick(pick).to_bytes()].concat();
+    let request = [ASK_LATE_GAIN, &pick.to_bytes()].concat();
     let reply = client
         .call_service(node, group, request.into())
         .await
@@ -89,13 +94,38 @@ async fn ask_late_gain(
     block_in_place(|| LateGain::from_bytes(&reply)).ok()
 }
 
+/// The same from the first replica of `group` that gives it.
+async fn ask_any(client: &Client, group: &GroupSpec, pick: Pick) -> anyhow::Result<LateGain> {
+    for node in &group.replicas {
+        if let Some(late) = ask_late_gain(client, node, group.id, &pick).await {
+            return Ok(late);
+        }
+    }
+    bail!("no replica of {} has its pick", group.id)
+}
+
+/// The diffs of `batches`.
+fn diffs_of(batches: Vec<Batch>) -> Vec<Placed> {
+    let (mut rewrites, mut diffs) = (HashMap::default(), Vec::new());
+    for record in batches.into_iter().flat_map(|batch| batch.records) {
+        match record {
+            Record::Rewrite(rewrite) => drop(rewrites.insert(rewrite.id(), rewrite)),
+            Record::Diff(diff) => {
+                let rewrite = rewrites.get(&diff.rewrite).cloned();
+                diffs.extend(rewrite.map(|it| Placed::new(it, diff.consumed, diff.placeholders)));
+            }
+            _ => {}
+        }
+    }
+    diffs
+}
+
 impl LateGain {
     /// It blocks.
-    pub fn read(group: &GroupHandle, pick: Option<Rank>) -> Option<Self> {
+    pub fn read(group: &GroupHandle, Pick(pick, wanted): Pick) -> Option<Self> {
         let read = group.with(|replica| Ok((replica.best(), replica.beyond(pick, MAX_DIFFS)?)));
         let (best, (picked, diffs)) = read.ok().and_then(|(best, it)| Some((best, it?)))?;
-        let spent =
-            HashSet::<GateId>::from_iter(diffs.iter().flat_map(|it| it.diff.spent().copied()));
+        let spent = HashSet::<GateId>::from_iter(spent_by(&diffs).chain(wanted));
         let (mut counts, mut spots) = (vec![0; picked.circuit.wires as usize], Vec::new());
         for (gate, id) in picked.circuit.gates.iter().zip(picked.ids) {
             let spot = (gate.op.kind != Kind::PLACEHOLDER).then(|| {
@@ -179,50 +209,47 @@ impl Whereabouts {
         Some((place, GateId { diff, index }))
     }
 
-    /// The late diffs of the region at `old`, placed anew, by the place of their new region.
-    fn transplant(&self, old: usize, late: LateGain) -> HashMap<u32, Vec<Placed>> {
-        let spots = HashMap::<GateId, Option<Spot>>::from_iter(late.spots);
-        let (mut rewrites, mut moved) = (
-            HashMap::default(),
-            HashMap::<DiffId, (u32, DiffId)>::default(),
-        );
+    /// Late `diffs` of the region at `old`, whose gates have these `spots` in its pick. They are placed anew,
+    /// by the place of their new region.
+    fn transplant(
+        &self,
+        old: usize,
+        spots: Vec<(GateId, Option<Spot>)>,
+        diffs: Vec<Placed>,
+    ) -> HashMap<u32, Vec<Placed>> {
+        let spots = HashMap::<GateId, Option<Spot>>::from_iter(spots);
+        let mut moved = HashMap::<DiffId, (u32, DiffId)>::default();
         let mut all = HashMap::<u32, Vec<Placed>>::default();
-        for record in late.batches.into_iter().flat_map(|batch| batch.records) {
-            match record {
-                Record::Rewrite(rewrite) => drop(rewrites.insert(rewrite.id(), rewrite)),
-                Record::Diff(diff) => {
-                    let mut region = None;
-                    let mut rename = |gate: &GateId| {
-                        let (place, gate) = match spots.get(gate) {
-                            Some(&spot) => self.find(old, spot?)?,
-                            None => {
-                                let &(place, diff) = moved.get(&gate.diff)?;
-                                (place, GateId { diff, ..*gate })
-                            }
-                        };
-                        (*region.get_or_insert(place) == place).then_some(gate)
-                    };
-                    let consumed: Option<_> = diff.consumed.iter().map(&mut rename).collect();
-                    // The cut has dropped the pick's own placeholders.
-                    let kept = diff
-                        .placeholders
-                        .iter()
-                        .filter(|it| !spots.contains_key(it));
-                    let placeholders: Option<_> = kept.map(&mut rename).collect();
-                    if let (Some(consumed), Some(placeholders), Some(place), Some(rewrite)) =
-                        (consumed, placeholders, region, rewrites.get(&diff.rewrite))
-                    {
-                        let placed = Placed::new(Arc::clone(rewrite), consumed, placeholders);
-                        moved.insert(diff.id(), (place, placed.id));
-                        all.entry(place).or_default().push(placed);
+        for Placed { id, diff, rewrite } in diffs {
+            let mut region = None;
+            let mut rename = |gate: &GateId| {
+                let (place, gate) = match spots.get(gate) {
+                    Some(&spot) => self.find(old, spot?)?,
+                    None => {
+                        let &(place, diff) = moved.get(&gate.diff)?;
+                        (place, GateId { diff, ..*gate })
                     }
-                }
-                _ => {}
+                };
+                (*region.get_or_insert(place) == place).then_some(gate)
+            };
+            let consumed: Option<_> = diff.consumed.iter().map(&mut rename).collect();
+            // The cut has dropped the pick's own placeholders.
+            let kept = (diff.placeholders.iter()).filter(|it| !spots.contains_key(it));
+            let placeholders: Option<_> = kept.map(&mut rename).collect();
+            if let (Some(consumed), Some(placeholders), Some(place)) =
+                (consumed, placeholders, region)
+            {
+                let placed = Placed::new(rewrite, consumed, placeholders);
+                moved.insert(id, (place, placed.id));
+                all.entry(place).or_default().push(placed);
             }
         }
         all
     }
 }
+
+/// The [`Whereabouts`] of each round that has been retraced.
+type Retraced = Mutex<HashMap<RoundId, Whereabouts>>;
 
 /// A region that a round has left.
 struct Left {
@@ -231,11 +258,11 @@ struct Left {
     pick: Option<Rank>,
     /// The best whose gain has been carried, and the new diffs that have been saved for that.
     carried: Option<Rank>,
-    sent: HashSet<DiffId>,
+    sent: HashSet<(GroupId, DiffId)>,
 }
 
 impl Site {
-    /// Carries late gain into `round` for a while, unless that is no longer the one that is searched.
+    /// Carries on the late gain of the groups that `round` has left, for a while or until they are back.
     /// The coordinators of the first `seniors` nodes of the circuit's own group come first.
     pub async fn carry_late_gain(self, round: Round, seniors: usize) {
         let (client, home) = (self.client.with_patience(PATIENCE), round.home.spec.id);
@@ -253,10 +280,7 @@ impl Site {
             carried: pick,
             sent: HashSet::default(),
         }));
-        let locate = |cutting| block_in_place(|| Whereabouts::new(cutting, &site.library));
-        let whereabouts = OnceCell::new();
-        let retrace = async || anyhow::Ok(locate(site.retrace(&old, &round).await?));
-        let whereabouts = || whereabouts.get_or_try_init(&retrace);
+        let retraced = Retraced::default();
         let seniors = &round.home.spec.replicas[..seniors];
         let (hasty, turns) = (
             site.client.with_patience(PROBE),
@@ -267,7 +291,8 @@ impl Site {
             while let Some(pause_ms) = pauses.next() {
                 sleep(Duration::from_millis(pause_ms)).await;
                 let course = site.feed.course(home);
-                if course.has_ended || course.rounds.current_id() != Some(id) {
+                let path = course.rounds.current_path();
+                if course.has_ended || path.is_some_and(|path| path.iter().all(|it| it.0 != id)) {
                     return;
                 }
                 let read = hasty.read_best(&left.spec, left.carried).await.ok();
@@ -278,7 +303,7 @@ impl Site {
                         retry = Some(RETRIES.0);
                     } else {
                         let _turn = turns.acquire().await;
-                        match site.carry((&mut left, best), &round, whereabouts()).await {
+                        match site.carry((&mut left, best), &round, &retraced).await {
                             Ok(()) => noticed = None,
                             Err(cause) => {
                                 let group = left.spec.id;
@@ -308,12 +333,8 @@ impl Site {
                     if round.regions().any(|(new, _)| new.id == spec.id) {
                         return Ok(None);
                     }
-                    for node in &spec.replicas {
-                        if let Some(late) = ask_late_gain(&self.client, node, spec.id, pick).await {
-                            return Ok(Some(late.counts));
-                        }
-                    }
-                    bail!("no replica of {} has its pick", spec.id)
+                    let late = ask_any(&self.client, spec, Pick(pick, Vec::new())).await;
+                    late.map(|late| Some(late.counts))
                 }),
         );
         let counts: Vec<_> = stream::iter(counts)
@@ -335,36 +356,83 @@ impl Site {
         })
     }
 
+    /// Places the `late` diffs of the `group` that the round `first` has left in the regions of the current one.
+    async fn bring_forward(
+        &self,
+        (group, late): (&GroupSpec, LateGain),
+        first: &Round,
+        retraced: &Retraced,
+    ) -> anyhow::Result<HashMap<GroupSpec, Vec<Placed>>> {
+        let (rounds, first) = (self.feed.course(first.home.spec.id).rounds, first.id());
+        let path = rounds.current_path().unwrap_or_default();
+        let start = (path.iter().position(|(id, _)| *id == first)).context("its round has lost")?;
+        let mut spots = Some(late.spots);
+        let mut all =
+            HashMap::from_iter([(group.clone(), block_in_place(|| diffs_of(late.batches)))]);
+        for (id, round) in &path[start..] {
+            let old = rounds.before(round).expect("it is on a path");
+            for (place, spec) in old.iter().enumerate() {
+                let is_left = round.regions().all(|(new, _)| new != spec);
+                let Some(diffs) = is_left.then(|| all.remove(spec)).flatten() else {
+                    continue;
+                };
+                let spots = match spots.take() {
+                    Some(spots) => spots,
+                    None => {
+                        let pick = Pick(round.picks[place], spent_by(&diffs).collect());
+                        ask_any(&self.client, spec, pick).await?.spots
+                    }
+                };
+                let mut retraced = retraced.lock().await;
+                if !retraced.contains_key(id) {
+                    let cutting = self.retrace(&old, round).await?;
+                    retraced.insert(
+                        *id,
+                        block_in_place(|| Whereabouts::new(cutting, &self.library)),
+                    );
+                }
+                for (new, diffs) in block_in_place(|| retraced[id].transplant(place, spots, diffs))
+                {
+                    let spec = round.part.circuits[new as usize].spec.clone();
+                    all.entry(spec).or_default().extend(diffs);
+                }
+            }
+        }
+        Ok(all)
+    }
+
     /// Carries what `left` has gained up to its `best`, at least.
     async fn carry(
         &self,
         (left, best): (&mut Left, Option<Rank>),
         round: &Round,
-        whereabouts: impl Future<Output = anyhow::Result<&Whereabouts>>,
+        retraced: &Retraced,
     ) -> anyhow::Result<()> {
-        let whereabouts = whereabouts.await?;
+        let pick = Pick(left.pick, Vec::new());
         for node in left.spec.replicas.iter() {
             if better(best, left.carried) == left.carried {
                 break;
             }
-            let Some(late) = ask_late_gain(&self.client, node, left.spec.id, left.pick).await
-            else {
+            let Some(late) = ask_late_gain(&self.client, node, left.spec.id, &pick).await else {
                 continue;
             };
             let shown = late.best;
             tracing::debug!(from = left.place, pick = ?left.pick.map(|it| it.cost), best = ?shown.map(|it| it.cost), "a region has late gain");
-            for (place, mut diffs) in block_in_place(|| whereabouts.transplant(left.place, late)) {
-                diffs.retain(|placed| !left.sent.contains(&placed.id));
-                let spec = &round.part.circuits[place as usize].spec;
+            for (spec, mut diffs) in self
+                .bring_forward((&left.spec, late), round, retraced)
+                .await?
+            {
+                diffs.retain(|placed| !left.sent.contains(&(spec.id, placed.id)));
                 for batch in Batch::of_diffs(&diffs, |_| false) {
-                    self.client.save(spec, batch).await?;
+                    self.client.save(&spec, batch).await?;
                 }
                 let gain: i64 = (diffs
                     .iter()
                     .map(|it| it.rewrite.gain(self.library.gate_set()).two_qubit))
                 .sum();
-                tracing::debug!(from = left.place, to = place, gain, "late gain is carried");
-                left.sent.extend(diffs.iter().map(|placed| placed.id));
+                tracing::debug!(from = left.place, to = %spec.id, gain, "late gain is carried");
+                left.sent
+                    .extend(diffs.iter().map(|placed| (spec.id, placed.id)));
             }
             left.carried = better(left.carried, shown);
         }

@@ -46,7 +46,7 @@ impl RegionService {
         let is_own = pick.is_some() || request == ASK_OUTCOME;
         let group = is_own.then(|| self.0.lock().get(&group).cloned())?;
         let reply = move || match pick {
-            Some(Pick(pick)) => Some(LateGain::read(&group?, pick)?.to_bytes()),
+            Some(pick) => Some(LateGain::read(&group?, pick)?.to_bytes()),
             None => reply(&group?),
         };
         let reply = spawn_blocking(reply).await;
