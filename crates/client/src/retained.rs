@@ -2,7 +2,7 @@
 //! though none of their replicas answers.
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use regraft_owner::Region;
@@ -18,6 +18,8 @@ pub(crate) struct RetainedRegions {
     /// The circuit's own group and its frame, if it was cut from the start. That root has no gates.
     cut_home: OnceLock<(GroupId, Vec<u8>)>,
     regions: Mutex<HashMap<GroupId, (Arc<Region>, SemaphorePermit<'static>)>>,
+    /// The region of the circuit's [`StartLine`](crate::start::StartLine). It is locked while that is checked.
+    pub start: Arc<tokio::sync::Mutex<Weak<Region>>>,
 }
 
 impl RetainedRegions {

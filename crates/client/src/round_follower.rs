@@ -145,6 +145,8 @@ impl Following {
         if pick.is_none() && region.best().is_none() {
             return Ok(region);
         }
+        let own = self.subject.carried_copy(region.spec()).await;
+        region = own.filter(|it| it.best() == pick).unwrap_or(region);
         let way = (region.best(), pick);
         if !block_in_place(|| region.follower.read().can_reach(pick))
             || (self.sources.lack_start(&self.client, region.spec(), way)).await

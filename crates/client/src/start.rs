@@ -80,7 +80,10 @@ impl StartLine {
         let line = Arc::new(work_on(subject.size(), whole));
         let (region, batches) = (line.regions[0].clone(), start.batches.clone());
         let (cost, mut checking) = (subject.input_cost - start.gain, JoinSet::new());
+        let kept = subject.retained.start.clone().try_lock_owned();
+        let mut kept = kept.expect("a circuit has one start");
         checking.spawn(async move {
+            *kept = Arc::downgrade(&region);
             for batch in batches {
                 let core = resources.core().await;
                 let take = || {

@@ -4,8 +4,9 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use regraft_node::GroupSpec;
 use regraft_owner::regions::Freshness;
-use regraft_owner::{CheckedCircuit, Original, Pair};
+use regraft_owner::{CheckedCircuit, Original, Pair, Region};
 use regraft_report::{CircuitReport, StopReason};
 use regraft_store::GroupId;
 
@@ -66,6 +67,14 @@ impl Subject {
             carried: OnceLock::new(),
             memory: None,
         }
+    }
+
+    /// The client's own copy of `group`, once it is checked, if that holds what was carried.
+    pub async fn carried_copy(&self, group: &GroupSpec) -> Option<Arc<Region>> {
+        self.carried.get().filter(|it| it.0 == Some(group.id))?;
+        let region = self.retained.start.lock().await.upgrade()?;
+        region.spec.get_or_init(|| group.clone());
+        Some(region)
     }
 
     /// Writes the best checked graph so far, with a copy of the proof.

@@ -58,7 +58,7 @@ impl LeftGroups {
     pub async fn save(&self) {
         let (site, subject, mut unsaved) = (&self.site, &self.subject, self.unsaved.lock().await);
         for (group, pick) in site.spare_left_groups(self.home).await {
-            if let Err(cause) = copy_kept(site, subject, self.home, (group.id, pick)).await {
+            if let Err(cause) = copy_kept(site, subject, self.home, (&group, pick)).await {
                 tracing::debug!("cannot copy {}: {cause:#}", subject.name);
                 if unsaved.insert(group.id) {
                     warn_of_no_spare(&subject.name, &group);
@@ -120,20 +120,21 @@ pub(crate) async fn copy_kept(
     site: &Site,
     subject: &Subject,
     home: GroupId,
-    (group, pick): (GroupId, Option<Rank>),
+    (group, pick): (&GroupSpec, Option<Rank>),
 ) -> anyhow::Result<()> {
     let (name, kept) = (&subject.name, &subject.retained);
-    if let Some(frame) = kept.frame(group) {
+    if let Some(frame) = kept.frame(group.id) {
         let empty = Arc::new(Circuit::new(subject.line().regions[0].root.circuit().wires));
         let spare = NewSpare::found(site, name, (&empty, frame)).await?;
         return Ok(spare.announce(home, None).await?);
     }
-    let region = kept.region(group).context("it has not been kept")?;
+    let region = kept.region(group.id).or(subject.carried_copy(group).await);
+    let region = region.context("it has not been kept")?;
     let mut chain = block_in_place(|| region.follower.read().chain().to_vec());
     while chain.last().map(Selection::rank) != pick {
         chain.pop().context("its pick has not been kept")?;
     }
-    let frame = (group == home).then(|| subject.encoded_frame());
+    let frame = (group.id == home).then(|| subject.encoded_frame());
     copy(site, &region, (name, &frame.unwrap_or_default()), &chain).await
 }
 

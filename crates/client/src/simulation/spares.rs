@@ -230,7 +230,7 @@ async fn the_client_can_save_a_spare_of_each_group_that_it_has_left() {
     let (site, left) = (&world.site, rounds.left_groups());
     assert!(left.iter().any(|(_, pick)| pick.is_some()));
     for (group, pick) in left {
-        let copied = copy_kept(site, &following.subject, home.id, (group.id, pick));
+        let copied = copy_kept(site, &following.subject, home.id, (&group, pick));
         copied.await.unwrap();
         let notes = Vec::from_iter(Announcement::of(
             &site.client.catalogue().borrow().jobs()["job"],

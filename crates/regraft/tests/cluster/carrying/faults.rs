@@ -139,3 +139,47 @@ fn a_group_that_is_lost_while_carried_diffs_are_saved_is_replaced() {
         cluster.status()["circuits"][0]["diffs_saved"].as_u64() > Some(0)
     });
 }
+
+#[test]
+fn a_cut_circuit_outlives_an_opening_that_dies_before_it_is_read() {
+    use nix::sys::signal::{Signal, kill};
+
+    let cluster = Cluster::new(8);
+    last_night(&cluster, 10_000);
+    let (client, log, job) = tonight(&cluster, &["--time=10m", "--regions=2"]);
+    std::thread::spawn(|| log.for_each(|line| eprintln!("{line}")));
+    let signal = |it| kill(nix::unistd::Pid::from_raw(client.0.id() as i32), it).unwrap();
+    let folder_of = |node: &String, name: &str| {
+        let groups = cluster.path(node).join("data/groups").read_dir().unwrap();
+        groups.flatten().map(|it| it.path()).find(|folder| {
+            std::fs::read(folder.join("listing"))
+                .is_ok_and(|it| String::from_utf8_lossy(&it).contains(name))
+        })
+    };
+    let (catalogue, others) = cluster.catalogue_and_others();
+    // It runs for a moment at a time, so that it cannot get much further.
+    eventually("a region is listed", || {
+        signal(Signal::SIGCONT);
+        let is_listed = (0..500).any(|_| {
+            catalogue
+                .iter()
+                .chain(&others)
+                .any(|it| folder_of(it, "a.qasm/2.").is_some())
+        });
+        signal(Signal::SIGSTOP);
+        is_listed
+    });
+    cluster.kill_all(&others);
+    let mut restarted = Vec::new();
+    for node in &catalogue {
+        if let Some(opening) = folder_of(node, "a.qasm/1.0") {
+            cluster.kill(node);
+            std::fs::remove_dir_all(opening).unwrap();
+            restarted.push(node);
+        }
+    }
+    let _running = Vec::from_iter(restarted.into_iter().map(|node| cluster.run(node)));
+    signal(Signal::SIGCONT);
+    eventually("it can be fetched", || is_fetched(&cluster, &job));
+    assert_eq!(result(&cluster, "fetched")["after"]["two_qubit"], 0);
+}
