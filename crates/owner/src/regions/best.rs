@@ -324,12 +324,14 @@ impl Lineage {
         let is_none_missed =
             rounds.iter().count() == self.rounds.iter().count() || record.has_result;
         let is_whole = |it: &&GroupSpec| shown.get(&it.id).is_none_or(|it| it.root != Root::Lost);
-        let is_known =
-            self.is_complete && is_vouched && are_losses_known && groups.iter().all(is_whole);
+        let is_all_that_is_left = self.is_complete && is_vouched && are_losses_known;
+        let has_lost_a_group = !groups.iter().all(is_whole);
+        let is_known = is_all_that_is_left && !has_lost_a_group;
         let own = seen.get(&self.home.id);
         let is_known = is_known && is_none_missed && !self.may_lack_first_round(client, own).await;
         let mut best = CircuitBest::new((self.home.id, rounds), seen, Freshness::default());
-        let has_gone_back = is_known && record.is_undercut(&best);
+        let is_certain = is_known || (is_all_that_is_left && has_lost_a_group);
+        let has_gone_back = is_certain && record.is_undercut(&best);
         let circuit = (&self.home, rounds, &self.sources);
         let is_known = record.impose(client, circuit, &mut best).await && is_known;
         let silence =

@@ -223,9 +223,16 @@ impl Site {
 
 /// The root of a group.
 pub async fn fetch_root(client: Client, spec: GroupSpec) -> anyhow::Result<Arc<Circuit>> {
-    let bytes = client
-        .blobs(&spec, &client.root(&spec).await?.circuit)
-        .await?;
+    fetch_gates(&client, &spec, &client.root(&spec).await?).await
+}
+
+/// The circuit that the `root` of `group` names.
+pub(super) async fn fetch_gates(
+    client: &Client,
+    group: &GroupSpec,
+    root: &Root,
+) -> anyhow::Result<Arc<Circuit>> {
+    let bytes = client.blobs(group, &root.circuit).await?;
     Ok(Arc::new(
         spawn_blocking(move || Root::decode_circuit(&bytes)).await??,
     ))

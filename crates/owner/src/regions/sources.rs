@@ -16,7 +16,8 @@ use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_store::{Best, Follow, GroupId, Refusal, Request, better, quorum};
 use tokio::time::{sleep, timeout};
 
-use super::fetch_root;
+use super::Loss;
+use super::site::fetch_gates;
 use super::weighing::{Root, Shown, ask_for_root, is_settled, read_weighed_best};
 
 /// Spares are asked so much later than their group, so that they can mostly stay asleep.
@@ -224,7 +225,36 @@ impl Sources {
 
     /// The root of `group`, from wherever it is to be had.
     pub async fn root(&self, client: &Client, group: &GroupSpec) -> anyhow::Result<Arc<Circuit>> {
-        fetch_root(client.clone(), self.of(client, group, &[]).await).await
+        let (holder, root) = self.of_root(client, group).await?;
+        fetch_gates(client, &holder, &root).await
+    }
+
+    /// Where the root of `group` is to be had, and its record. It fails at once if that is known to be lost.
+    pub async fn of_root(
+        &self,
+        client: &Client,
+        group: &GroupSpec,
+    ) -> anyhow::Result<(GroupSpec, regraft_store::Root)> {
+        let found = async {
+            let holder = self.of(client, group, &[]).await;
+            client.root(&holder).await.map(|root| (holder, root))
+        };
+        let loss = async {
+            sleep(HEAD_START).await;
+            let losses = self.losses(client, vec![(group.clone(), None, None)]).await;
+            (losses.has(group.id, None) && !losses.may_be_fewer).then_some(())?;
+            let catalogue = client.catalogue();
+            let listing = catalogue
+                .borrow()
+                .circuits()
+                .find(|it| it.spec.id == group.id)
+                .cloned()?;
+            Some(Loss::Group(listing.name).describe(&listing.job))
+        };
+        tokio::select! {
+            found = found => Ok(found?),
+            Some(loss) = loss => anyhow::bail!(loss),
+        }
     }
 
     /// Asks each replica of `group` and of its spares once, and returns the first that shows them.

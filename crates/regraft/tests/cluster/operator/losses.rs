@@ -233,6 +233,32 @@ fn a_wiped_group_is_noticed_though_its_client_was_killed() {
     expect_ready_once_deleted(&cluster, &circuit);
 }
 
+/// Wipes one region of a finished job.
+fn fetch_without_a_region() -> Output {
+    let cluster = Cluster::searching(11);
+    let mut job = cluster.placed_apart(2, || {
+        Job::start_with(&cluster, &["--time=10m", "--regions=2"])
+    });
+    let circuit = job.improves_on(i64::MAX);
+    job.interrupt();
+    wipe(&cluster, &replicas(&circuit["regions"][0]));
+    fetch(&cluster, &circuit)
+}
+
+#[test]
+fn a_fetch_names_the_region_that_is_lost() {
+    expect_failure(fetch_without_a_region(), 1, "no replica has a.qasm");
+}
+
+#[test]
+#[should_panic(expected = "the result is lost")]
+fn known_issue_a_result_is_lost_with_the_five_disks_of_one_region() {
+    assert!(
+        fetch_without_a_region().status.success(),
+        "the result is lost"
+    );
+}
+
 /// A group goes back to before a gain that came after its client's death, and after which there was a `read`.
 fn expect_loss_after(read: fn(&Cluster, &Value)) {
     let cluster = Cluster::new(8);
