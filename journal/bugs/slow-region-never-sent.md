@@ -14,7 +14,7 @@ With `tc` at 50 kB/s each way, one run each:
 | Gates, regions | Before | After |
 |---|---|---|
 | 200,000, 2 | not sent in 200 s | sent after 53 s |
-| 500,000, 3 | not sent in 120 s | sent after 126 s |
+| 500,000, 3 | not sent in 300 s | sent after 126 s |
 
 **What failed.** Keeping the group only while most of its replicas answered within each 10 s. On a full link the client takes the slow node for down for a minute on end, while its peers still get through.
 
