@@ -13,7 +13,7 @@ The same mistakes kept out a diff whose cycle a later one breaks in its middle, 
 **A failed attempt** forgot a diff that had given up its rotations in the joint component, so a later saving did not bring it back. That showed in the 869th random set.
 I first blamed the marks of which diffs are unsettled, wrongly. The 2,622nd needed an ancestor that adds rotations to be unsettled like a losing one. Then 20,000 sets passed.
 
-**Bounds.** Once 65,536 gates are watched in all, a diff watches 256 as before. The joint component has the last twelve diffs that wait, and the last twelve that could free rotations.
+**Bounds.** Once 65,536 gates are watched in all, a diff watches 256 as before. The joint component had the last twelve diffs that wait, and the last twelve that could free rotations, which was [too few](merges-crowded-out-contenders.md).
 
 **Cost.** A second solution for components that contend for rotations, out of the same ration of work, and up to about 5 MB for watched gates.
 

@@ -8,6 +8,7 @@ use regraft_circuit::{Circuit, DenseWires, Gate, Kind, NO_WIRE, Op};
 use regraft_diff::graph::{Graph, Node, Port, node_table};
 use regraft_diff::{GateId, Snapshot};
 
+use crate::allowance::ByKind;
 use crate::exchange::Exchange;
 use crate::pool::{DiffIx, Entry, GateIx, Holder, Pool};
 use crate::sweep::Item;
@@ -20,8 +21,8 @@ pub(crate) enum Refusal {
     Cycle(Vec<GateIx>),
     /// Its diffs conflict with each other, or do not fit the gates that they name.
     Misfit,
-    /// It would leave more non-Clifford rotations than the root has.
-    Rotations,
+    /// It would leave more non-Clifford rotations than the root has, of these kinds.
+    Rotations(ByKind<bool>),
 }
 
 /// The net effect of the open exchange on the graph.

@@ -8,7 +8,7 @@ use regraft_diff::graph::{Node, prefetch_range};
 use regraft_diff::{DiffId, GateId, Placed, Selection, SelectionId, Snapshot, Tile};
 use regraft_rules::Library;
 
-use crate::allowance::{Allowance, is_reserve};
+use crate::allowance::{Allowance, ByKind, by_kind, is_reserve};
 use crate::best::{Best, Refusal, by_wire};
 use crate::changes::Changes;
 use crate::component::Component;
@@ -413,7 +413,7 @@ impl Extractor {
                     self.set_fate(diff, Fate::Refused);
                     self.pool.watch(diff, &cycle);
                 }
-                Err(Refusal::Rotations) => self.allowance.defer(diff),
+                Err(Refusal::Rotations(lacking)) => self.allowance.defer(diff, lacking),
                 Err(Refusal::Misfit) => {}
             }
         }
@@ -438,15 +438,16 @@ impl Extractor {
     /// Makes an exchange that gains, or changes nothing.
     fn make(&mut self, exchange: &Exchange) -> Result<(), Refusal> {
         let spare = self.allowance.after(&self.pool, exchange);
-        let spare = spare.ok_or(Refusal::Rotations)?;
+        if spare.is_overdrawn() {
+            return Err(Refusal::Rotations(by_kind(spare).map(|left| left < 0)));
+        }
         self.best.open(&mut self.pool, exchange)?;
         self.best.commit();
         self.stats.doubtful += u64::from(self.pool.has_forgotten_watchers);
-        for diff in self.allowance.settle(spare) {
-            match self.pool.summary(diff) {
-                Some(_) => self.unsettle(diff),
-                None => self.doubt(),
-            }
+        if let Some(mut woken) = self.allowance.settle(spare) {
+            self.doubt();
+            woken.retain(|&diff| self.pool.summary(diff).is_some());
+            woken.into_iter().for_each(|diff| self.unsettle(diff));
         }
         self.sweep
             .follow(&self.best.graph, &self.best.turnover, exchange.gain.gates);
@@ -538,40 +539,59 @@ impl Extractor {
         for &diff in component.members.iter().chain([&seed]) {
             self.pool.set_unsettled(diff, false);
         }
-        work += self.solve_component(&component, starts, seed);
-        let others = self.allowance.contenders(&self.pool, &component.members);
-        if !others.is_empty() {
-            let joint = Component::around(&mut self.pool, (seed, &others), &mut work, reader);
-            let before = joint.those(|diff| self.pool.entry(diff).is_chosen());
-            work += self.solve_component(&joint, joint.those(|diff| diff == seed), seed);
-            // Whatever has given up its rotations now waits for others.
-            let way_back = joint.exchange(&self.pool, before);
-            for diff in way_back.added.into_iter().chain(way_back.removed) {
-                self.allowance.defer(diff);
-            }
+        let lacking = self.solve_component(&component, starts, seed, &mut work);
+        self.allowance.defer(seed, lacking);
+        let wanted = self.allowance.wanted_from(&self.pool, &component.members);
+        let contested = std::array::from_fn(|kind| lacking[kind] || wanted[kind]);
+        if contested.contains(&true) {
+            self.share_rotations(seed, contested, &mut work, reader);
         }
         self.stats.gain_from_components += cost - self.changes.cost();
         work + (self.best.graph.visits() - visits) as usize
     }
 
-    /// Returns how many choices it has looked at.
-    fn solve_component(&mut self, component: &Component, starts: Set, seed: DiffIx) -> usize {
-        let chosen = component.those(|diff| self.pool.entry(diff).is_chosen());
-        let problem = component.problem(&self.pool);
-        let mut solver = Solver::new(&problem, chosen, |wanted| {
+    /// Solves the component of `seed` together with those that contend for these kinds of rotation.
+    fn share_rotations(
+        &mut self,
+        seed: DiffIx,
+        contested: ByKind<bool>,
+        work: &mut usize,
+        reader: &mut Reader,
+    ) {
+        let others = (self.allowance).contenders(contested, &mut self.pool, work, reader);
+        let joint = Component::around(&mut self.pool, (seed, &others), work, reader);
+        let before = joint.chosen(&self.pool);
+        let lacking = self.solve_component(&joint, joint.those(|diff| diff == seed), seed, work);
+        // Whatever has given up its rotations now waits for others.
+        let way_back = joint.exchange(&self.pool, before);
+        for diff in way_back.added.into_iter().chain(way_back.removed) {
+            self.allowance.defer(diff, lacking);
+        }
+        // To free one kind can take some of the other.
+        if (0..contested.len()).any(|kind| lacking[kind] && !contested[kind]) {
+            self.share_rotations(seed, [true; 2], work, reader);
+        }
+    }
+
+    /// Adds the choices looked at to `work`. Returns the kinds of rotation that a better one may lack.
+    fn solve_component(
+        &mut self,
+        component: &Component,
+        starts: Set,
+        seed: DiffIx,
+        work: &mut usize,
+    ) -> ByKind<bool> {
+        let problem = component.problem(&self.pool, |effect| effect.gain);
+        let (chosen, spare) = (component.chosen(&self.pool), by_kind(self.allowance.spare));
+        let mut solver = Solver::new(&problem, chosen, spare, |wanted| {
             self.choose(component, wanted, seed)
         });
-        let exact = solver.solve_exactly();
-        if !exact {
-            solver.search_locally(starts);
-        }
-        let work = solver.work;
-        *if exact {
-            &mut self.stats.solved_exactly
-        } else {
-            &mut self.stats.searched_locally
-        } += 1;
-        work
+        let is_exact = solver.solve(starts);
+        *work += solver.work;
+        let lacking = solver.lacking;
+        self.stats.solved_exactly += u64::from(is_exact);
+        self.stats.searched_locally += u64::from(!is_exact);
+        lacking
     }
 
     /// Makes `wanted` the component's choice. A cycle may run through diffs outside the component,
@@ -585,14 +605,7 @@ impl Extractor {
                     }
                     component.cyclic(&cycle)
                 }
-                Refusal::Rotations => {
-                    self.allowance.defer(seed);
-                    Cyclic {
-                        with: wanted,
-                        without: component.those(|diff| self.pool.saves_rotations(diff)) - wanted,
-                    }
-                }
-                Refusal::Misfit => Cyclic {
+                Refusal::Rotations(_) | Refusal::Misfit => Cyclic {
                     with: wanted,
                     without: Set::EMPTY,
                 },

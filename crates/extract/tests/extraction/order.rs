@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Cost, NonClifford};
 use regraft_diff::{GateId, Placed, Rewrite, Snapshot, root_id};
@@ -35,16 +35,23 @@ fn orders(diffs: &[Placed]) -> Vec<Vec<usize>> {
     orders
 }
 
+/// With a selection after every so many diffs.
+fn cost_of(root: &Snapshot, diffs: &[Placed], at_once: usize) -> Cost {
+    let mut extractor = Extractor::new(library().clone(), root.clone(), None, 0);
+    for some in diffs.chunks(at_once) {
+        extractor.offer_all(some.into());
+        extractor.select();
+    }
+    extractor.cost()
+}
+
 /// Both with a selection after each diff, and with one after the last.
 fn assert_every_order_gives(least: Cost, root: &Snapshot, diffs: &[Placed], case: u64) {
     for order in orders(diffs) {
+        let diffs = Vec::from_iter(order.iter().map(|&at| diffs[at].clone()));
         for at_once in [1, diffs.len().max(1)] {
-            let mut extractor = Extractor::new(library().clone(), root.clone(), None, 0);
-            for places in order.chunks(at_once) {
-                extractor.offer_all(places.iter().map(|&at| diffs[at].clone()).collect());
-                extractor.select();
-            }
-            assert_eq!(extractor.cost(), least, "case {case}, order {order:?}");
+            let cost = cost_of(root, &diffs, at_once);
+            assert_eq!(cost, least, "case {case}, order {order:?}");
         }
     }
 }
@@ -71,43 +78,41 @@ fn brute_force(root: &Snapshot, diffs: &[Placed]) -> Cost {
     (0..1 << diffs.len()).filter_map(cost_of).min().unwrap()
 }
 
-/// Families of diffs on one wire of rotations by these `turns`. Each replaces a run by any other,
-/// since an extractor reads no proof.
+/// Replaces a run of rotations by any other, since an extractor reads no proof.
+fn replace(ids: &[GateId], before: &[u64], after: &[u64]) -> Placed {
+    let rewrite = Rewrite::new(rotations(before), rotations(after), Vec::new());
+    Placed::new(Arc::new(rewrite.unwrap()), ids.into(), Vec::new())
+}
+
+/// One wire of rotations by these `turns` and then the `rest`, and a family of diffs on the former.
+fn draw_family(rng: &mut SmallRng, turns: &[u64], rest: &[u64]) -> (Snapshot, Vec<Placed>) {
+    let draw =
+        |rng: &mut SmallRng, count| Vec::from_iter((0..count).map(|_| *turns.choose(rng).unwrap()));
+    let first = draw(rng, 12);
+    let all = rotations(&[&first, rest].concat());
+    let root = Snapshot::of_root(all.clone(), root_id(&all, library().id()));
+    let ids = root.ids[..first.len()].to_vec();
+    let (mut views, mut diffs) = (vec![(first, ids)], Vec::<Placed>::new());
+    while diffs.len() < 5 {
+        let (mut turns, mut ids) = views.choose(rng).unwrap().clone();
+        let start = rng.random_range(0..ids.len());
+        let run = start..ids.len().min(start + rng.random_range(1..6));
+        let count = rng.random_range(1..=run.len() + 1);
+        let after = draw(rng, count);
+        let placed = replace(&ids[run.clone()], &turns[run.clone()], &after);
+        if diffs.iter().all(|it| it.id != placed.id) {
+            turns.splice(run.clone(), after);
+            ids.splice(run, placed.made());
+            views.push((turns, ids));
+            diffs.push(placed);
+        }
+    }
+    (root, diffs)
+}
+
 fn check_families(turns: &[u64]) {
     for seed in 0..1_000 {
-        let rng = &mut SmallRng::seed_from_u64(seed);
-        let draw = |rng: &mut SmallRng, count| {
-            Vec::from_iter((0..count).map(|_| *turns.choose(rng).unwrap()))
-        };
-        let first = draw(rng, 12);
-        let root = Snapshot::of_root(
-            rotations(&first),
-            root_id(&rotations(&first), library().id()),
-        );
-        let (mut views, mut diffs) = (vec![(first, root.ids.clone())], Vec::<Placed>::new());
-        while diffs.len() < 5 {
-            let (mut turns, mut ids) = views.choose(rng).unwrap().clone();
-            let start = rng.random_range(0..ids.len());
-            let run = start..ids.len().min(start + rng.random_range(1..6));
-            let count = rng.random_range(1..=run.len() + 1);
-            let after = draw(rng, count);
-            let rewrite = Rewrite::new(
-                rotations(&turns[run.clone()]),
-                rotations(&after),
-                Vec::new(),
-            );
-            let placed = Placed::new(
-                Arc::new(rewrite.unwrap()),
-                ids[run.clone()].into(),
-                Vec::new(),
-            );
-            if diffs.iter().all(|it| it.id != placed.id) {
-                turns.splice(run.clone(), after);
-                ids.splice(run, placed.made());
-                views.push((turns, ids));
-                diffs.push(placed);
-            }
-        }
+        let (root, diffs) = draw_family(&mut SmallRng::seed_from_u64(seed), turns, &[]);
         assert_every_order_gives(brute_force(&root, &diffs), &root, &diffs, seed);
     }
 }
@@ -120,6 +125,38 @@ fn families_with_losses_match_brute_force_in_every_order() {
 #[test]
 fn rivals_for_spare_t_gates_match_brute_force_in_every_order() {
     check_families(&[T, 2 * T, 4 * T]);
+}
+
+/// Rivals for T gates, in random orders among 30 pairs of diffs that merge other rotations.
+#[test]
+fn unrelated_merges_do_not_decide_who_gets_spare_t_gates() {
+    const PAIRS: usize = 30;
+    const ODD: u64 = T / 64;
+    // The better of a pair gains two gates. The worse saves fewer rotations, or more.
+    const BLOCKS: [[u64; 4]; 2] = [[ODD; 4], [ODD, ODD, 2 * T, 2 * T]];
+    for seed in 0..1_000 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let rest = Vec::from_iter((0..PAIRS).flat_map(|_| *BLOCKS.choose(rng).unwrap()));
+        let (root, family) = draw_family(rng, &[T, 2 * T, 4 * T], &rest);
+        let ids = &root.ids[root.ids.len() - rest.len()..];
+        let runs = (0..PAIRS).flat_map(|at| [4 * at..4 * at + 2, 4 * at + 1..4 * at + 4]);
+        let mut merges = Vec::from_iter(runs.map(|run| {
+            let turns = &rest[run.clone()];
+            replace(&ids[run], turns, &[turns.iter().sum()])
+        }));
+        let least = brute_force(&root, &family) - Cost::new(0, 2 * PAIRS as i64);
+        let orders = orders(&family);
+        for at_once in [1, 1, 7, 100] {
+            merges.shuffle(rng);
+            let (mut diffs, mut place) = (merges.clone(), 0);
+            for &member in orders.choose(rng).unwrap() {
+                place = rng.random_range(place..=diffs.len());
+                diffs.insert(place, family[member].clone());
+                place += 1;
+            }
+            assert_eq!(cost_of(&root, &diffs, at_once), least, "case {seed}");
+        }
+    }
 }
 
 #[test]
