@@ -5,8 +5,11 @@
 
 **Cause.** A worker with a tile moves only to a circuit whose quote it has heard. Only a circuit's twelve wardens ask for that. Others find it by sampling, a few a second.
 
-**Fix.** All other nodes that search share a thirteenth rank. Their turn comes after 30% of the circuit's time, or two minutes.
+**Fix.** All other nodes that search share a thirteenth rank. A node with no nearer ward takes its turn after 7.5% of the circuit's time at the latest, or 30 s.
+
+**A first version** gave that rank its turn after 30%. Another tester showed that a new job then waits a third of its time, where a tenth is promised.
+On busy cores it also still left 18 of the 100 unsearched.
 
 **Cost.** Every node then asks after a circuit that is still unsearched. They do so at a crowd's pace, so its steward hears about 100 questions a second at most.
 
-**Test.** `every_searcher_looks_after_a_circuit_that_has_waited_for_a_third_of_its_time`.
+**Test.** `every_searcher_looks_after_a_circuit_that_has_waited_for_a_twelfth_of_its_time`.

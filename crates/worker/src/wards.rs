@@ -28,6 +28,8 @@ const WARDENS: usize = 12;
 /// after the last. A worker that is called away has one, and an extra worker starts after two.
 const NOTICE_PART: u32 = 40;
 const LONGEST_NOTICE: Duration = Duration::from_secs(10);
+/// A node that has no nearer ward to see to waits no longer, since all before it may be dead.
+const MOST_NOTICES: u32 = 3;
 /// A later warden that works for the ward's job already waits so long, while nearer wards have no lease.
 const NOTICES_WHILE_AT_WORK: u32 = 8;
 /// A round goes over all open circuits, so it is followed by this pause for each.
@@ -66,10 +68,10 @@ fn with_turns(
     let nearest = untouched.map(|&(_, rank)| rank).min().unwrap_or(u32::MAX);
     let with_turn = |(ward, rank): (Arc<CircuitHandle>, u32)| {
         let delay = match rank > nearest && jobs.iter().any(|job| Arc::ptr_eq(job, &ward.job)) {
-            true => LONGEST_NOTICE.min(NOTICES_WHILE_AT_WORK * notice(&ward)),
-            false => notice(&ward),
+            true => rank * LONGEST_NOTICE.min(NOTICES_WHILE_AT_WORK * notice(&ward)),
+            false => rank.min(MOST_NOTICES) * notice(&ward),
         };
-        let is_due = ward.opened.elapsed() >= rank * delay;
+        let is_due = ward.opened.elapsed() >= delay;
         (ward, is_due)
     };
     wards.into_iter().map(with_turn).collect()
@@ -193,7 +195,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn every_searcher_looks_after_a_circuit_that_has_waited_for_a_third_of_its_time() {
+    async fn every_searcher_looks_after_a_circuit_that_has_waited_for_a_twelfth_of_its_time() {
         let hosts = String::from_iter((100..200).map(|number| format!("host{number}\n")));
         let searchers = Vec::from_iter(parse_hosts(&hosts).unwrap().into_iter().map(|it| it.name));
         let (client, part) = (Host::in_process().client(), Part::default());
@@ -213,7 +215,7 @@ mod tests {
                 .count()
         };
         assert!(wardens_after(1) <= WARDENS);
-        assert_eq!(wardens_after(30), 100);
+        assert_eq!(wardens_after(7), 100);
     }
 
     #[test]
