@@ -167,4 +167,4 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 ## Bugs
 
-Each has [an entry of its own](bugs/README.md). Some [finds are yet to be fixed](open-finds.md).
+Each has [an entry of its own](bugs/README.md). Their [cost together](cost-of-fixes.md) was measured. Some [finds are yet to be fixed](open-finds.md).
