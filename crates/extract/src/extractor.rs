@@ -14,6 +14,7 @@ use crate::changes::Changes;
 use crate::component::Component;
 use crate::exchange::{Exchange, MAX_EXCHANGE, Reach};
 use crate::pool::{Archive, DiffIx, Entry, Fate, GateIx, Pool, Reader};
+use crate::ration::Ration;
 use crate::set::Set;
 use crate::solve::{Cyclic, Solver};
 use crate::stats::Stats;
@@ -23,11 +24,8 @@ use crate::sweep::{LeaseId, Sweep};
 const POOL_BYTES: usize = 16 << 20;
 /// and this much more for each gate of the circuit.
 const POOL_BYTES_FOR_EACH_GATE: usize = 8;
-/// How far a new diff is weighed as it arrives.
-const REACH: Reach = Reach {
-    added: MAX_EXCHANGE,
-    removed_at_a_loss: 64,
-};
+/// A new diff that loses is weighed against at most so many others as it arrives.
+const REMOVED_AT_A_LOSS: usize = 64;
 /// The work on components, counted in gates and choices looked at, that each gate of a new diff pays for,
 const WORK_FOR_EACH_GATE: usize = 8;
 /// that each call for a selection pays for,
@@ -70,6 +68,7 @@ pub struct Extractor {
     unsettled: VecDeque<DiffIx>,
     /// Work on components that is paid for. A large component leaves a debt.
     work_allowed: isize,
+    ration: Ration,
     stats: Stats,
 }
 
@@ -121,6 +120,7 @@ impl Extractor {
             changes,
             unsettled: VecDeque::new(),
             work_allowed: 0,
+            ration: Ration::default(),
             stats: Stats::default(),
         }
     }
@@ -294,6 +294,15 @@ impl Extractor {
     }
 
     fn solve_with(&mut self, reader: &mut Reader) {
+        self.ration.renew();
+        while let Some(id) = self.ration.next() {
+            if let Some(diff) = self.pool.find(id).filter(|&it| self.pool.is_open(it))
+                && self.pool.recall(diff, reader).is_some()
+            {
+                self.weigh(diff, reader);
+                self.pool.shrink_to(self.max_pool_bytes);
+            }
+        }
         self.allow_work(WORK_FOR_EACH_SELECTION);
         self.settle(reader);
     }
@@ -404,7 +413,13 @@ impl Extractor {
         if effect.gain <= Cost::ZERO && !frees_rotations && !spent.iter().any(is_watched) {
             return self.pool.claim(diff);
         }
-        let exchange = Exchange::to_take(&mut self.pool, diff, REACH, reader);
+        let reach = Reach {
+            added: MAX_EXCHANGE,
+            ancestors_gates: self.ration.reach(),
+            removed_at_a_loss: REMOVED_AT_A_LOSS,
+        };
+        let mut gates = 0;
+        let exchange = Exchange::to_take(&mut self.pool, diff, reach, &mut gates, reader);
         self.stats.unreached += u64::from(exchange.is_none());
         if let Some(exchange) = exchange.filter(|exchange| exchange.gain > Cost::ZERO) {
             match self.make(&exchange) {
@@ -417,6 +432,7 @@ impl Extractor {
                 Err(Refusal::Misfit) => {}
             }
         }
+        self.ration.charge(self.pool.id(diff), gates);
         self.pool.claim(diff);
         self.unsettle(diff);
     }
@@ -518,8 +534,9 @@ impl Extractor {
         self.keep_unsettled(MAX_UNSETTLED / 2);
     }
 
-    /// Gives up the components that still wait to be solved. Nothing then changes until the next diff.
+    /// Gives up the diffs and components that still wait. Nothing then changes until the next diff.
     pub fn drop_backlog(&mut self) {
+        self.ration.drop_backlog();
         self.keep_unsettled(0);
     }
 
