@@ -2,6 +2,7 @@
 
 mod unfinished;
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -31,6 +32,8 @@ use crate::uncarried::{Claim, is_copy, stem_of};
 
 /// An input that shares less with each earlier one is new.
 const LEAST_LIKENESS: f64 = 0.3;
+/// So many proofs of equally like inputs are tried for an input with a new name.
+const MOST_EQUALS: usize = 4;
 /// Of so many files that the process may open, one can be spared for a proof.
 const FILE_LIMIT_PER_PROOF: u64 = 8;
 
@@ -199,29 +202,29 @@ impl Sources {
         places.map(|&place| &self.proofs[place])
     }
 
-    /// The one of `proofs` whose input is most like that of `target`. Of equals, the latest with its library and
-    /// any gain, since each night goes on from those before.
+    /// Those of `proofs` whose input is most like that of `target`. Only carrying tells which of equals has most
+    /// gain. The longest with its library is the likeliest, and will do beside one of its own name.
     fn likest<'a>(
         &self,
         proofs: impl Iterator<Item = &'a Source> + Clone,
         target: &Destination,
         is_wanted: impl Fn() -> bool,
-    ) -> anyhow::Result<Option<&'a Source>> {
+    ) -> anyhow::Result<Vec<&'a Source>> {
         let original = &target.original;
-        let nearness = |source: &Source| {
+        let promise = |source: &&Source| {
             let library = source.ids.map(|(library, _)| library);
-            (
-                library == Some(original.checker.library().id()),
-                !source.is_bare(),
-                source.stamp,
-            )
+            let has_library = library == Some(original.checker.library().id());
+            Reverse((has_library, source.stamp.bytes))
         };
-        if let Some(same) = proofs
-            .clone()
-            .filter(is_of(original))
-            .max_by_key(|it| nearness(it))
-        {
-            return Ok(Some(same));
+        let choose = |mut equals: Vec<&'a Source>| {
+            let has_own = equals.iter().any(|it| it.stem == target.stem);
+            equals.sort_by_key(promise);
+            equals.truncate(if has_own { 1 } else { MOST_EQUALS });
+            Ok(equals)
+        };
+        let same = Vec::from_iter(proofs.clone().filter(is_of(original)));
+        if !same.is_empty() {
+            return choose(same);
         }
         let sketch = std::cell::LazyCell::new(|| Sketch::of(&original.circuit()));
         // A far larger one could be alike only if nearly all of it were fences.
@@ -235,9 +238,9 @@ impl Sources {
                 rated.push((earlier.likeness(&sketch), source));
             }
         }
-        rated.retain(|&(likeness, _)| likeness >= LEAST_LIKENESS);
-        let best = (rated.iter()).max_by_key(|&&(likeness, it)| (likeness.to_bits(), nearness(it)));
-        Ok(best.map(|it| it.1))
+        let most = rated.iter().map(|it| it.0).fold(LEAST_LIKENESS, f64::max);
+        rated.retain(|&(likeness, _)| likeness >= most);
+        choose(rated.into_iter().map(|it| it.1).collect())
     }
 
     /// The proofs of `--from` that are like the input of `target`, with the others of their names.

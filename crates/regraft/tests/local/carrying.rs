@@ -453,3 +453,19 @@ fn a_proof_under_an_old_name_does_not_hide_a_later_one() {
         assert_eq!(third["carried"], second, "{old_name}, {edit:?}");
     }
 }
+
+#[test]
+fn a_later_short_run_does_not_hide_a_better_proof() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 3000 --qubits 12 --out a.qasm");
+    for name in ["trial.qasm", "b.qasm"] {
+        desk.write(name, &desk.read("a.qasm"));
+    }
+    let [best, trial] = ["a.qasm --tries 1M", "trial.qasm --tries 30k"].map(|words| {
+        desk.succeed(&format!("optimize {words} --out out"));
+        gain(&desk.report("out")["circuits"][0])
+    });
+    assert!(0 < trial && trial < best);
+    desk.succeed("optimize b.qasm --out next --from out --tries 1");
+    assert_eq!(desk.report("next")["circuits"][0]["carried"], best);
+}
