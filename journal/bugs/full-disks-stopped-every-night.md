@@ -4,7 +4,9 @@
 
 **Cause.** The unit had been taught to fetch a job with stale results before it deletes it. Nodes with full disks serve nothing until a job is deleted, so each waited for the other.
 
-**Fix.** If a node is `full`, the unit deletes a job of which the night has written every result, though some are stale.
+**Fix.** If a node is `full`, or a replica has stopped for lack of space, the unit deletes a job of which the night has written every result, though some are stale.
+
+The first fix looked only for `full`. A second tester showed on real disks that a node with a stopped replica is `recovering`.
 
 **Cost.** What such a job had saved beyond its written results is not carried. If a result is missing, the job stays, and an operator must make room.
 

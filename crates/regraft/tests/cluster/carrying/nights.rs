@@ -132,8 +132,10 @@ fn the_gain_of_a_night_whose_client_was_killed_is_carried_before_its_job_is_dele
 #[test]
 fn a_job_that_cannot_be_fetched_goes_only_if_disks_are_full_and_its_results_are_here() {
     let lost = r#"{"error": "it is lost"}"#;
+    let stopped = r#"recovering", "error": "its replica has stopped: no space is left on it"#;
     for (state, failures, is_deleted) in [
         ("full", "", true),
+        (stopped, "", true),
         ("down", "", false),
         ("full", lost, false),
     ] {
