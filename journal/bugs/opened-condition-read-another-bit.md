@@ -9,3 +9,6 @@
 **Cost.** None was measured.
 
 **Test.** `test_an_opened_condition_reads_the_bits_that_it_was_given`
+
+**The first fix was wrong too,** as a second tester showed. Qiskit's `compose` adds a register for one that a condition reads, so counts came as `11 00` for `1100`, and it leaves nested blocks on their old bits.
+The test had read that added register, and so agreed. `_qiskit_splice.py` now moves blocks and expressions itself, and reads a register bit by bit. The test runs the result on Aer.

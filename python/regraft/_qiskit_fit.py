@@ -22,8 +22,9 @@ from qiskit.transpiler.passes import BasisTranslator, GateDirection
 from regraft._exchange import Angle
 from regraft._program import RegraftError
 from regraft._qiskit_angles import as_linear, sample, total
-from regraft._qiskit_open import alone, is_named_rightly, splice
+from regraft._qiskit_open import alone, is_named_rightly
 from regraft._qiskit_phase import add_phase
+from regraft._qiskit_splice import splice
 
 Sites = tuple[int, ...]
 _Basis = frozenset[tuple[str, Sites]]

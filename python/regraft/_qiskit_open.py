@@ -17,11 +17,13 @@ from qiskit.circuit import (
     PowerModifier,
     QuantumCircuit,
 )
-from qiskit.circuit.library import GlobalPhaseGate, PermutationGate, UnitaryGate
+from qiskit.circuit.library import PermutationGate, UnitaryGate
 from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import Clifford, Operator
 from qiskit.synthesis import synth_permutation_basic
 from qiskit.transpiler import Target
+
+from regraft._qiskit_splice import splice
 
 
 def parts_of(operation: Operation) -> Sequence[QuantumCircuit]:
@@ -47,15 +49,6 @@ def opened(circuit: QuantumCircuit, target: Target) -> QuantumCircuit:
         else:
             splice(result, opened(body, target), step)
     return result
-
-
-def splice(circuit: QuantumCircuit, body: QuantumCircuit, step: CircuitInstruction) -> None:
-    """Appends `body` on the wires of `step`. Its phase becomes a gate, so that no sum is made."""
-    if body.global_phase != 0:
-        circuit._append(CircuitInstruction(GlobalPhaseGate(body.global_phase)))
-        body = body.copy()
-        body.global_phase = 0
-    circuit.compose(body, step.qubits, step.clbits, inplace=True, copy=False)
 
 
 def is_named_rightly(step: CircuitInstruction, target: Target) -> bool:

@@ -1,12 +1,13 @@
 """Every instruction of a result is one that the target has at that place."""
 
 from collections.abc import Callable
+from contextlib import ExitStack
 from math import pi
 from typing import Literal
 
 import pytest
 from devices import assert_runs_alike, both, device, first, gates_of
-from qiskit import QuantumCircuit, transpile
+from qiskit import QuantumCircuit, qasm3, transpile
 from qiskit.circuit import (
     AnnotatedOperation,
     ControlModifier,
@@ -18,8 +19,11 @@ from qiskit.circuit import (
     PowerModifier,
     library,
 )
+from qiskit.circuit.classical import expr
+from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit.quantum_info import Operator, random_clifford
 from qiskit.transpiler import InstructionProperties, Target
+from qiskit_aer import AerSimulator
 
 from regraft import RegraftError
 from regraft.qiskit import RegraftPass
@@ -286,21 +290,33 @@ def test_a_dead_pair_is_not_used_though_it_is_the_last(layout: Literal["keep", "
 
 
 @pytest.mark.parametrize("bits", [(0, 1), (1, 0), (2, 1)])
-@pytest.mark.parametrize("reads_a_register", [False, True])
+@pytest.mark.parametrize("kind", ["bit", "register", "expression", "nested", "switch"])
 def test_an_opened_condition_reads_the_bits_that_it_was_given(
-    bits: tuple[int, int], reads_a_register: bool
+    bits: tuple[int, int], kind: str
 ) -> None:
-    body, circuit = QuantumCircuit(2, 2), QuantumCircuit(3, 3)
-    with body.if_test((body.cregs[0] if reads_a_register else 0, 1)):
+    body, circuit = QuantumCircuit(2, 2), QuantumCircuit(2, 4)
+    body.x(0)
+    body.measure(0, 0)
+    conditions = {
+        "bit": [(0, 1)],
+        "register": [(body.cregs[0], 1)],
+        "expression": [expr.logic_and(body.clbits[0], expr.logic_not(body.clbits[1]))],
+        "nested": [(1, 0), (0, 1)],
+    }
+    with ExitStack() as scopes:
+        for condition in conditions.get(kind, []):
+            scopes.enter_context(body.if_test(condition))
+        if kind == "switch":
+            scopes.enter_context(scopes.enter_context(body.switch(0))(1))
         body.x(1)
     feed = Instruction("feed_forward", 2, 2, [])
     feed.definition = body
     circuit.append(feed, [0, 1], bits)
-    result = RegraftPass(device(3, cz=LINE), tries=2000)(circuit)
-    (step,) = result.data
-    read = step.operation.condition[0]
-    places = [result.find_bit(it).index for it in (read if reads_a_register else [read])]
-    assert places == [*bits][: 1 + reads_a_register]
+    circuit.measure(1, 3)
+    result = RegraftPass(GenericBackendV2(2, control_flow=True, seed=1).target, tries=2000)(circuit)
+    counts = AerSimulator().run(result, shots=3).result().get_counts()
+    assert counts == {f"{8 + 2 ** bits[0]:b}": 3}
+    assert f"c[{bits[0]}]" in qasm3.dumps(result).split("measure")[1]
 
 
 def test_a_gate_that_the_target_has_at_one_angle_gets_no_other() -> None:
