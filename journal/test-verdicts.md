@@ -6,7 +6,7 @@ The design review named fifteen tests as likely to fail by chance. Four of them 
 |---|---|---|
 | `a_client_moves_all_lost_regions...`, `a_node_moves_all_lost_regions...` | The test | A client passes over a node that is late, so under load too few regions lay on the doomed nodes. `placed_apart` in the harness now builds that placement, and the nodes die together. |
 | `a_cut_circuit_that_moves_gets_a_spare...` | Both | With another placement nothing moved, and [only a move made a spare](bugs/only-a-move-saved-spares.md). |
-| `nodes_that_die_before_any_search_are_named` | The test | Its kills raced the client's survey. It now waits for that, and so do the two tests that slept to set up. |
+| `nodes_that_die_before_any_search_are_named` | The test | It killed five nodes in turn, and waited for each, so under load some still ran at the client's survey. They now die together. The job still has only 8 s. |
 | `a_batch_that_full_disks_keep_out...` | The test | Three nodes shared one disk, and two that gave up their reserves made room for the third. Each now has its own. |
 | `a_time_that_loading_has_used_up...` | The product | See the table below. |
 | `rounds_go_on_without_the_client...`, `a_job_and_its_fetch_prove_the_same_layout`, `a_timed_job_goes_on_from_its_own_folder...`, `a_stalled_disk_does_not_keep_a_circuit...` | CI | Each needs a gain within seconds, which no program has without a core. They are unchanged, and [count for eight cores](arranging-ci.md). |
@@ -25,3 +25,14 @@ They were judged by a model that had not written them.
 | Three restore tests in `client/src/simulation/spares.rs` came to demand `stale` (`bfc5d034`) | Right. A round that the catalogue has lost may have had a better result, so no later one may be called fresh. |
 | Four set-ups changed after failures (`a729cc34`, `b45c411a`, `33e02829`, `5676234d`) | As strict. Each builds a premise that it had assumed. |
 | The test of a beaten final result came to accept `stale`, and three of earlier releases' results came to demand a refusal (`d793ace0`) | Looser. The entries of those bugs name the strict tests. |
+
+## Changes that came with the fixes
+
+A model that had written none of them read all up to `902cbf79`. It found them as strict or stricter, but for these.
+
+| Change | Outcome |
+|---|---|
+| The test of a silent earlier group's spare waits for the `fetch`, which it had demanded at once | The spare comes 20 s later, so that part of the bug is open. |
+| The test of a proof that outgrows the memory has `--tries` for `--time` | A timed batch needs its own test. |
+| Six tests count for eight cores, so they meet less load | Kept. Their assertions are the same. |
+| `placed_apart` no longer meets the placement that had shown a bug by chance | Kept. That bug has a test that builds its placement. |
