@@ -29,6 +29,18 @@ The rest of the growth was the workers': wins that waited for a harvest, harvest
 
 Each has a floor of 1 to 16 MiB, so a process that can spare nothing still searches. Each is a share of what is free *now*, so any number of threads or replicas together stay within it.
 
+## At other sizes
+
+Five nodes with four search threads each, under `ulimit -v`, all on four cores. One run each, and no node ended in any.
+
+| Nodes | Circuits | Time | Admitted | Removed | Resident at the end |
+|---|---|---|---|---|---|
+| 1 GiB | 4 of 50,000 ZZ rotations | 45 s | 4 | 36% | 368 to 481 MiB |
+| 1 GiB | 40 of those | 70 s | 7 | 33% | 616 to 656 MiB |
+| 4 GiB | 4 of 500,000 | 90 s | 4 | 18% | 1,758 to 1,993 MiB |
+| 1 GiB | 3 QAOA layers on 600 qubits | 45 s | 2 | None of the `rzz` | 236 to 269 MiB |
+| 4 GiB | 3 on 1,900 qubits | 90 s | 2 | None of the `rzz` | 1,502 to 1,661 MiB |
+
 ## Options that lost
 
 - **Constants scaled by the ceiling.** They would have to know the number of circuits and threads, and would waste an idle node's memory.

@@ -136,6 +136,8 @@ class Builder(Generic[Gate, Operation, Result]):
     qubits: Callable[[Layout], Sequence[Hashable]]
     """Those of a result that has a layout."""
     circuit: Callable[[Iterator[Operation], Layout | None], Result]
+    own: Callable[[], Iterable[Operation]]
+    """The operations of the circuit that is optimised."""
 
 
 class Exchange(Generic[Operation]):
@@ -242,7 +244,7 @@ class Exchange(Generic[Operation]):
                 source.write_text(self._text(lines), encoding="utf-8")
             report = _optimize_once(source, Path(folder, "out"), _for_the_program(options))
             if report.unchanged and not names_a_library(options):
-                return None, (0.0, []), report
+                return self._as_it_is(report.layout, builder), (0.0, []), report
             verdict = checker.submit(
                 verify,
                 source,
@@ -258,6 +260,16 @@ class Exchange(Generic[Operation]):
             if (phase := verdict.result().global_phase) is None:
                 raise RegraftError("the global phase of the result is not known")
             return result, self._linear(phase), report
+
+    def _as_it_is(
+        self, layout: Layout | None, builder: Builder[Gate, Operation, Result]
+    ) -> Result | None:
+        """The circuit's own operations on the qubits of a `layout` that needs no swap."""
+        if layout is None:
+            return None
+        qubits = builder.qubits(layout)
+        sites = {old: qubits[new] for old, new in zip(self._qubits, layout.initial, strict=False)}
+        return builder.circuit((builder.move(it, sites) for it in builder.own()), layout)
 
     def _text(self, lines: Iterable[str]) -> str:
         # The lines come first, since making them names the symbols and the spare wires.

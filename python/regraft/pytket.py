@@ -130,7 +130,15 @@ def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout |
     def rebuild(commands: Iterable[_Command], layout: Layout | None) -> Circuit:
         return _rebuild(circuit, commands, sites(layout), layout)
 
-    builder = Builder(lambda linear: [_total(linear)], _make_gate, _place, _move, sites, rebuild)
+    builder = Builder(
+        lambda linear: [_total(linear)],
+        _make_gate,
+        _place,
+        _move,
+        sites,
+        rebuild,
+        lambda: ((it.op, it.args, it.opgroup) for it in circuit.get_commands()),
+    )
     result, phase, report = exchange.run(lines, builder)
     if result is None:
         return original, None

@@ -126,8 +126,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
                 options["coupling"] = "input"
             result, report = _optimized(dag, nodes, options)
         else:
-            steps = (CircuitInstruction(node.op, node.qargs, node.cargs) for node in nodes)
-            circuit = _rebuild(blank_like(dag, None), steps)
+            circuit = _rebuild(blank_like(dag, None), _steps(nodes))
             result, report = _for_target(circuit, self._target, options)
         properties["regraft"] = report
         if result is not None and report.layout is not None:
@@ -163,6 +162,7 @@ def _optimized(
     """What the program makes of `dag`. There is no result if it is best left as it is."""
     exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
     parameters: set[ParameterExpression] = set()
+    nodes = list(nodes)
     builder = Builder(
         angles,
         _make_gate,
@@ -170,6 +170,7 @@ def _optimized(
         _move,
         lambda layout: blank_like(dag, layout).qubits,
         lambda instructions, layout: _rebuild(blank_like(dag, layout), instructions),
+        lambda: _steps(nodes),
     )
     pairs = options.get("coupling")
     directions = set(map(tuple, pairs)) if isinstance(pairs, list) else set()
@@ -236,6 +237,10 @@ def _on_live_qubits(
     sites = {old: blank.qubits[places[n]] for n, old in enumerate(circuit.qubits)}
     steps = (_move(step, sites) for step in circuit.data)
     return _rebuild(blank, steps), replace(report, layout=layout)
+
+
+def _steps(nodes: Iterable[DAGOpNode]) -> Iterable[CircuitInstruction]:
+    return (CircuitInstruction(node.op, node.qargs, node.cargs) for node in nodes)
 
 
 def _move(step: CircuitInstruction, sites: dict[Qubit, Qubit]) -> CircuitInstruction:

@@ -66,8 +66,7 @@ def test_a_node_outlives_a_search_that_makes_diffs_faster_than_it_can_hold_them(
     assert len(sound_results("out")) == 4
 
 
-@known_issue
-def test_known_issue_routing_one_circuit_takes_the_memory_of_its_batch() -> None:
+def test_a_circuit_whose_route_outgrows_the_memory_fails_alone() -> None:
     gates = [f"cx q[{a}],q[{b}];" for a, b in random_pairs(1000, 150_000)]
     write_circuit("in/large.qasm", 1000, gates)
     write_circuit("in/small.qasm", 2, ["cx q[0],q[1];"] * 3)
@@ -76,8 +75,7 @@ def test_known_issue_routing_one_circuit_takes_the_memory_of_its_batch() -> None
     promise("out of memory" not in said and "small.qasm" in sound_results("out"), said)
 
 
-@known_issue
-def test_known_issue_fetch_does_not_count_the_memory_of_barriers() -> None:
+def test_fetch_counts_the_memory_of_barriers() -> None:
     for seed in range(16):
         write_circuit(f"in/{seed}.qasm", 127, ["cx q[0],q[1];", *["barrier q;"] * 2000])
     run("cluster up --nodes 1 --threads 1 --dir cluster")

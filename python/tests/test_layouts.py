@@ -92,10 +92,12 @@ def test_qiskit_gets_the_layout_of_an_unrouted_circuit(seed: int) -> None:
         assert_equal_through_its_layout(*(it.assign_parameters([0.3]) for it in (result, circuit)))
 
 
-@pytest.mark.parametrize("level", [0, 3])
+@pytest.mark.parametrize(("level", "seed"), [(0, 5), (3, 2)])
 @pytest.mark.parametrize("coupling", [GRID.get_edges(), None], ids=["map", "own"])
-def test_a_new_layout_follows_the_transpilers(level: int, coupling: list[tuple[int, int]]) -> None:
-    circuit, free = tangle(5), RegraftPass(tries=5 * TRIES, coupling=coupling, layout="free")
+def test_a_new_layout_follows_the_transpilers(
+    level: int, seed: int, coupling: list[tuple[int, int]]
+) -> None:
+    circuit, free = tangle(seed), RegraftPass(tries=5 * TRIES, coupling=coupling, layout="free")
     device = {"coupling_map": GRID, "basis_gates": ["rz", "sx", "x", "cz"], "seed_transpiler": 1}
     manager = generate_preset_pass_manager(level, **device)
     manager.post_optimization = PassManager([free])

@@ -10,6 +10,11 @@ import pytest
 from command_line import known_issue, promise, reported, run, write, write_circuit, write_line_map
 from pytket import Circuit
 from pytket.qasm.qasm import circuit_to_qasm_str
+from qiskit import QuantumCircuit
+from qiskit.quantum_info import Operator
+
+import regraft.pytket
+import regraft.qiskit
 
 FREE = "--coupling line.map --layout free"
 
@@ -64,13 +69,46 @@ def test_an_unchanged_result_keeps_its_gates_if_a_gate_from_u_is_inverted() -> N
     run("verify a.qasm out/a.qasm out/a.proof")
 
 
+CHAIN = list(pairwise([0, 2, 4, 6, 1, 3, 5, 7]))
+
+
+@pytest.mark.parametrize("rest", ["rx(0.3) q;", "sx q; barrier q[1]; reset q[2];"])
+@pytest.mark.parametrize("is_one_way", [False, True])
+def test_a_free_layout_keeps_rzz_that_need_no_swap(rest: str, is_one_way: bool) -> None:
+    chain = [f"rzz(0.{a + 1}) q[{a}],q[{b}];" for a, b in CHAIN]
+    write_circuit("a.qasm", 8, ["creg c[8];", *[*chain, rest] * 3, "measure q -> c;"])
+    write_line_map("line.map", 10)
+    if is_one_way:
+        write("line.map", [f"{at + 1} {at}" for at in range(9)])
+    circuit = optimize(f"{FREE} --syndromes free")
+    promise_no_more_calls(21)
+    verdict = json.loads(run(f"verify a.qasm out/a.qasm out/a.proof --json {FREE}").stdout)
+    assert verdict["layout"]["initial"] == circuit["layout"]["initial"]
+    assert verdict["after"]["two_qubit"] == circuit["after"]["two_qubit"] == 21
+
+
+def test_the_passes_keep_rzz_that_need_no_swap() -> None:
+    line = [pair for at in range(8) for pair in [(at, at + 1), (at + 1, at)]]
+    ours, theirs = QuantumCircuit(8), Circuit(8)
+    for a, b in CHAIN:
+        ours.rzz(0.1 + a, a, b)
+        theirs.ZZPhase(0.1 + a, a, b)
+    result = regraft.qiskit.RegraftPass(tries=5_000, coupling=line, layout="free")(ours)
+    assert result.count_ops() == {"rzz": 7}
+    assert all(tuple(result.find_bit(it).index for it in step.qubits) in line for step in result)
+    assert Operator.from_circuit(result) == Operator(QuantumCircuit(9).compose(ours))
+    regraft.pytket.RegraftPass(tries=5_000, coupling=line, layout="free").apply(theirs)
+    assert theirs.n_gates == 7
+    assert all(tuple(it.index[0] for it in step.qubits) in line for step in theirs.get_commands())
+
+
 @known_issue
-def test_known_issue_a_free_layout_doubles_rzz_that_need_no_swap() -> None:
-    chain = [f"rzz(0.{a + 1}) q[{a}],q[{b}];" for a, b in pairwise([0, 2, 4, 6, 1, 3, 5, 7])]
-    write_circuit("a.qasm", 8, [*chain, "rx(0.3) q;"] * 3)
+def test_known_issue_a_free_layout_doubles_rzz_that_need_a_swap() -> None:
+    chain = [f"rzz(0.{a + 1}) q[{a}],q[{b}];" for a, b in CHAIN]
+    write_circuit("a.qasm", 8, [*[*chain, "rx(0.3) q;"] * 3, "rzz(0.3) q[0],q[4];"])
     write_line_map("line.map", 8)
     optimize(FREE)
-    promise_no_more_calls(21)
+    promise(two_qubit_calls("out/a.qasm") <= 22 + 3, "one swap would do")
 
 
 def test_the_t_count_does_not_rise_if_a_library_defines_h_with_t() -> None:
@@ -89,8 +127,7 @@ def test_the_t_count_does_not_rise_if_a_library_defines_h_with_t() -> None:
     run("verify a.qasm out/a.qasm out/a.proof --rules own.rules")
 
 
-@known_issue
-def test_known_issue_a_routed_circuit_is_moved_for_no_gain() -> None:
+def test_a_routed_circuit_is_not_moved_for_no_gain() -> None:
     gates = ["h q[4];", "cx q[4],q[5];", *["cx q[5],q[6];"] * 2, "rz(0.3) q[5];", "cx q[5],q[6];"]
     write_circuit("a.qasm", 10, gates)
     write_line_map("line.map", 10)

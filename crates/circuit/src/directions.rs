@@ -11,15 +11,47 @@ pub struct Directions {
     lacking: FxHashSet<[u32; 2]>,
 }
 
+fn pairs_of<'a>(gates: impl IntoIterator<Item = &'a Gate>) -> impl Iterator<Item = [u32; 2]> {
+    let gates = (gates.into_iter()).filter(|it| it.op.kind.is_gate() && it.arity() == 2);
+    gates.map(|gate| gate.wires)
+}
+
 fn used_pairs(circuit: &Circuit) -> FxHashSet<[u32; 2]> {
-    let gates = (circuit.gates.iter()).filter(|it| it.op.kind.is_gate() && it.arity() == 2);
-    gates.map(|gate| gate.wires).collect()
+    pairs_of(&circuit.gates).collect()
 }
 
 impl Directions {
     /// What the gates of `circuit` show.
     pub fn of_circuit(circuit: &Circuit) -> Directions {
         Directions::of_pairs(&used_pairs(circuit))
+    }
+
+    /// What the gates of a lowered `circuit` show if those that look like part of a swap are left out. A pair
+    /// with no others goes the way of its first.
+    pub fn outside_swaps(circuit: &Circuit) -> Directions {
+        let is_opposed = |a: &Gate, b: &Gate| a.wires == [b.wires[1], b.wires[0]];
+        let lone = circuit
+            .gates
+            .chunk_by(is_opposed)
+            .filter(|it| it.len() == 1);
+        let lone = FxHashSet::from_iter(pairs_of(lone.flatten()));
+        Directions::of_pairs(&lone).and(&Directions::of_first_gates(circuit, |it| {
+            !lone.contains(&it)
+        }))
+    }
+
+    /// Each pair of `circuit` that `is_open` goes the way of its first gate.
+    pub(crate) fn of_first_gates(
+        circuit: &Circuit,
+        is_open: impl Fn([u32; 2]) -> bool,
+    ) -> Directions {
+        let mut first = FxHashSet::default();
+        for [a, b] in pairs_of(&circuit.gates) {
+            if !first.contains(&[b, a]) && is_open([a, b]) && is_open([b, a]) {
+                first.insert([a, b]);
+            }
+        }
+        Directions::of_pairs(&first)
     }
 
     /// What a result for an input must keep to on `map`. A pair's direction is that of the map,

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
+use regraft_circuit::codec::Reader;
 use regraft_circuit::{Circuit, Cost, Effects, Held, Program};
 use regraft_job::Rounds;
 use regraft_job::announcement::{Announcement, Entry, homes};
@@ -114,6 +115,11 @@ async fn fetch_within(
         let (client, libraries, resources) = (client.clone(), libraries.clone(), resources.clone());
         let (job, file) = (reported.clone(), name.clone());
         let lineage = atlas.lineage(spec);
+        let size = stored_gates(
+            client.clone(),
+            lineage.sources.clone(),
+            lineage.home.clone(),
+        );
         let source = (files.as_mut()).map(|files| files.remove(&result_name(&name)));
         let work = async move {
             let source = source.map(|it| it.context("its file is not among the --inputs"));
@@ -128,6 +134,8 @@ async fn fetch_within(
         };
         async move {
             let task = async {
+                let stored = if is_lone { None } else { size.await };
+                let gates = gates.map(|it| it.max(stored.unwrap_or(0)));
                 // A lone circuit endangers no other, so it is tried whatever its size.
                 turns.admit(gates.filter(|_| !is_lone).unwrap_or(0))?;
                 let _turn = (turns.take(gates.filter(|_| headroom.admit_work().is_ok()))).await;
@@ -299,6 +307,16 @@ fn groups_of(
         error: Loss::Entries.describe(id),
     }));
     Ok((groups, failures))
+}
+
+/// The gates in the root of a circuit's own group. Unlike its announced cost, that counts fences.
+async fn stored_gates(client: Client, sources: Sources, home: GroupSpec) -> Option<u64> {
+    let client = client.with_patience(COUNTER_PATIENCE);
+    let spec = sources.of(&client, &home, &[]).await;
+    let root = client.root(&spec).await.ok()?;
+    let head = client.blobs(&spec, root.circuit.get(..1)?).await.ok()?;
+    let mut sizes = Reader::new(&head);
+    sizes.u32().and_then(|_wires| sizes.varint()).ok()
 }
 
 pub(crate) fn result_name(circuit: &str) -> String {

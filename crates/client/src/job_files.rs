@@ -90,10 +90,19 @@ impl Source {
         self.pairs.hold(&program, stored.is_layout_free)?;
         let direct = |pairs| stored.checker.library().direct(pairs, &text, &program);
         let kept = pairs.as_ref().map(direct).transpose()?;
-        let mut input = in_place_of(&stored, program, kept.map(|it| it.kept.into()));
+        let kept = kept.map(|it| match self.pairs {
+            Pairs::Given(CouplingChoice::Auto | CouplingChoice::Input) => it.kept_without_a_map,
+            _ => it.kept,
+        });
+        let mut input = in_place_of(&stored, program, kept.map(Arc::new));
         input.baseline = baseline_like(&stored, &input, (&text, &vocabulary))?;
+        let is_a_map = matches!(self.pairs, Pairs::Given(CouplingChoice::Fixed(_)));
         Ok(match pairs {
-            Some(map) if input.is_layout_free && !suits(&input, &map) => {
+            Some(map)
+                if input.is_layout_free
+                    && (!suits(&input, &map)
+                        || is_a_map && input.is_written_against(map.directions())) =>
+            {
                 turned_to(input, &map.into())
             }
             _ => input,

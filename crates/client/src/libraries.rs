@@ -20,6 +20,8 @@ pub(crate) struct JobLibrary {
     pub rewrites: OnceLock<Vec<Arc<Rewrite>>>,
     /// What the searches for a free layout start from.
     pub memory: OnceLock<regraft_search::Memory>,
+    /// The job's map, as those route on it.
+    pub grid: OnceLock<regraft_layout::Grid>,
     /// How many circuits have been read for it, and how many of those submitted.
     pub circuits: AtomicUsize,
     pub submitted: AtomicUsize,
@@ -47,6 +49,7 @@ impl JobLibraries {
                 growth: inputs::growth(library),
                 rewrites: OnceLock::new(),
                 memory: OnceLock::new(),
+                grid: OnceLock::new(),
                 circuits: AtomicUsize::new(0),
                 submitted: AtomicUsize::new(0),
                 is_stocked: Default::default(),

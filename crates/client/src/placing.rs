@@ -1,13 +1,15 @@
 //! Gives a circuit whose layout is free the one that it is searched in.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use parking_lot::RwLock;
 use regraft_check::{check_fences, check_placed};
 use regraft_circuit::{Coupling, Frame, Held};
-use regraft_layout::{Allowance, Request};
+use regraft_layout::{Allowance, Grid, Overgrown, Plan, Request};
 use regraft_owner::{Original, Placement};
+use regraft_report::Counts;
 use regraft_search::Memory;
 
 use crate::libraries::JobLibrary;
@@ -21,6 +23,10 @@ const TRIES_A_GATE: u64 = 20_000;
 const LEAST_TRIES: u64 = 2_000_000;
 /// Nor more time than this, since no worker can start on it meanwhile.
 const MAX_TIME: Duration = Duration::from_secs(60);
+/// What making a placed circuit takes for each gate: its list as that grows, its text, and that read back.
+const BYTES_A_PLACED_GATE: u64 = 200;
+/// So many are placed however little memory is left.
+const SURE_GATES: usize = 20_000;
 
 impl Session {
     /// The placed circuit for `input`, or `input` itself if it `is_routed` and none is better.
@@ -33,53 +39,138 @@ impl Session {
         let (mut is_routed, mut is_misfit) = (is_routed, false);
         if let CouplingChoice::Fixed(map) = &self.options.coupling {
             is_routed = is_routed && check_placed(map, &input.program()).is_ok();
-            is_misfit = is_routed && !suits(&input, map);
-            if is_misfit {
-                input = turned_to(input, map);
-            }
+            is_misfit =
+                is_routed && (!suits(&input, map) || input.is_written_against(map.directions()));
         }
         input.is_layout_free = true;
         let input = Arc::new(input);
-        let bar = input.counts()?.two_qubit - input.surplus() + i64::from(is_misfit);
-        match self.placed(&input, library) {
-            placed if !is_routed => return placed,
-            Ok(placed) if placed.counts()?.two_qubit < bar => return Ok(placed),
+        match self.placed(&input, library, is_routed && !is_misfit) {
+            placed if !is_routed => return Ok(placed?.0),
+            Ok((placed, bar)) if written(&placed)? < bar + i64::from(is_misfit) => {
+                return Ok(placed);
+            }
             Err(cause) if input.held.is_empty() => {
                 let path = input.source.clone().unwrap_or_default();
                 tracing::warn!("{} keeps its layout: {cause:#}", path.display());
             }
             _ => {}
         }
-        Ok(Arc::into_inner(input).expect("its placement has gone"))
+        let input = Arc::into_inner(input).expect("its placement has gone");
+        Ok(match &self.options.coupling {
+            CouplingChoice::Fixed(map) if is_misfit => turned_to(input, map),
+            _ => input,
+        })
     }
 
-    fn placed(&self, input: &Arc<Original>, library: &JobLibrary) -> anyhow::Result<Original> {
-        let (options, checker) = (&self.options, &input.checker);
-        let (pairs, is_on_a_map) = match &options.coupling {
-            CouplingChoice::Fixed(map) => (Some(map.clone()), true),
-            _ => (input.coupling.clone(), false),
+    /// Also returns the fewest two-qubit gates that `input` is known to need with no qubit moved. Its own
+    /// gates count for that if it `can_stay` as it is written.
+    fn placed(
+        &self,
+        input: &Arc<Original>,
+        library: &JobLibrary,
+        can_stay: bool,
+    ) -> anyhow::Result<(Original, i64)> {
+        let (options, checker, own) = (&self.options, &input.checker, OnceLock::new());
+        let (pairs, grid) = match &options.coupling {
+            CouplingChoice::Fixed(map) => (Some(map), &library.grid),
+            _ => (input.coupling.as_ref(), &own),
         };
         let request = Request {
             input: &input.program(),
             checker,
             memory: (library.memory).get_or_init(|| Memory::new(checker.library().clone())),
-            pairs: pairs.as_deref(),
-            is_on_a_map,
+            grid: pairs.map(|it| grid.get_or_init(|| Grid::new(it.clone()))),
+            is_on_a_map: matches!(options.coupling, CouplingChoice::Fixed(_)),
             holds_gates: !input.held.is_empty(),
             seed: options.seed,
         };
         // A pool of its own, so that the circuits which are under way are still checked.
         let cores = options.threads as f64 / self.standing.circuits().1.max(1) as f64;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(cores.max(1.0) as usize);
-        let allowance = self.allowance(input.size, cores);
-        let block = pool.build()?.install(|| request.plan(allowance))?;
-        let (placement, program) = Placement::new(input.clone(), block)?;
-        if let Some(pairs) = &pairs {
+        let (pool, allowance) = (pool.build()?, self.allowance(input.size, cores));
+        let mut bar = match can_stay {
+            true => written(input)?,
+            false => input.counts()?.two_qubit,
+        };
+        let plan = self.within_memory(allowance, |it| pool.install(|| request.plan(it)));
+        let routed = plan.and_then(|plan| {
+            if let Some(unmoved) = plan.unmoved {
+                let counts = Counts::of_input(&unmoved, checker.library(), input.directions());
+                bar = bar.min(counts.two_qubit);
+            }
+            self.checked(input, (plan.block, plan.gates), pairs)
+        });
+        let renamed = |turns_gates| {
+            let block = request
+                .renaming(allowance, turns_gates)?
+                .pack_alone()
+                .ok()?;
+            self.checked(input, (block, input.size), pairs).ok()
+        };
+        let mut placed = match routed {
+            // Routing takes swaps out, and a routed code's are among its held gates.
+            Err(cause) if request.holds_gates => renamed(true).ok_or(cause)?,
+            routed => routed?,
+        };
+        // A device's own gates are given up only for fewer.
+        if !can_stay
+            && input.surplus() > 0
+            && written(&placed)? >= written(input)?
+            && let Some(renamed) = renamed(false).and_then(Original::in_its_own_gates)
+        {
+            placed = renamed;
+        }
+        Ok((placed, bar))
+    }
+
+    /// Does `plan` in one reader's part of the spare memory, or else alone in all of it.
+    fn within_memory(
+        &self,
+        allowance: Allowance,
+        plan: impl Fn(Allowance) -> anyhow::Result<Plan>,
+    ) -> anyhow::Result<Plan> {
+        static ALONE: RwLock<()> = RwLock::new(());
+        let within = |part: usize| {
+            let spare_bytes = self.resources.headroom.spare_bytes().unwrap_or(u64::MAX);
+            let gates = (spare_bytes / BYTES_A_PLACED_GATE) as usize / part;
+            plan(Allowance {
+                gates: gates.max(SURE_GATES),
+                ..allowance
+            })
+        };
+        let readers = (self.standing.circuits().1).clamp(1, self.options.threads.max(1));
+        let shared = ALONE.read();
+        match within(readers) {
+            Err(cause) if cause.is::<Overgrown>() && readers > 1 => drop(shared),
+            planned => return planned,
+        }
+        let _alone = ALONE.write();
+        within(1)
+    }
+
+    /// The circuit of about so many `gates` that a proof's `block` makes of `input`, on these `pairs`.
+    fn checked(
+        &self,
+        input: &Arc<Original>,
+        (block, gates): (Vec<u8>, usize),
+        pairs: Option<&Arc<Coupling>>,
+    ) -> anyhow::Result<Original> {
+        let checker = &input.checker;
+        let _share = self.memory.as_ref().map(|it| it.take(gates)).transpose()?;
+        let bytes = gates.saturating_sub(SURE_GATES) as u64 * BYTES_A_PLACED_GATE;
+        let placed =
+            (self.resources.headroom).with_room(bytes, || Placement::new(input.clone(), block));
+        let (placement, program) =
+            placed.context("it would not fit in memory once it is routed")??;
+        if let Some(pairs) = pairs {
             ensure!(
                 check_fences(pairs, [&Frame::default(), &program.frame]).is_ok(),
                 "it cannot be routed: a kept statement has gates among more than two qubits, or \
                  needs both directions of a one-way pair"
             );
+        }
+        if let CouplingChoice::Fixed(map) = &self.options.coupling {
+            check_placed(map, &program)?;
         }
         let held = match input.held.is_empty() {
             true => Held::default(),
@@ -90,7 +181,7 @@ impl Session {
             "its syndrome extraction cannot follow its qubits; with --syndromes free it is routed, \
              and may lose its distance"
         );
-        let mut placed = Original::new(program, checker.clone(), pairs);
+        let mut placed = Original::new(program, checker.clone(), pairs.cloned());
         (placed.held, placed.is_layout_free) = (held, true);
         (placed.source, placed.placement) = (input.source.clone(), Some(placement));
         Ok(placed)
@@ -108,8 +199,18 @@ impl Session {
             }
         };
         let stop = &self.standing.interrupted;
-        Allowance { tries, time, stop }
+        Allowance {
+            tries,
+            time,
+            gates: usize::MAX,
+            stop,
+        }
     }
+}
+
+/// The two-qubit gates with which `input` is written if nothing better is found.
+fn written(input: &Original) -> anyhow::Result<i64> {
+    Ok(input.counts()?.two_qubit - input.surplus())
 }
 
 /// An `input` that goes against the directions of `map`, but whose results must keep to them. So it cannot

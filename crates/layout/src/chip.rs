@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::ensure;
+use rand::rngs::SmallRng;
 use regraft_check::busy_qubits;
 use regraft_circuit::Coupling;
-use regraft_route::{Device, Site};
+use regraft_route::{Device, Legs, Qubit, Site, Terms, embed};
 
 use crate::Request;
 use crate::itinerary::Itinerary;
@@ -14,12 +15,21 @@ use crate::itinerary::Itinerary;
 /// The most qubits of a map or a circuit. A layout lists them all.
 const MAX_QUBITS: u32 = Site::MAX as u32;
 
-/// A map, and the part of it on which routes are found.
-pub(crate) struct Chip {
+/// The part of a map on which routes are found. It takes milliseconds to make, so a job's circuits share it.
+pub struct Grid {
+    /// The whole map.
+    pub(crate) pairs: Arc<Coupling>,
+    /// The qubits of those, rising.
+    listed: Vec<u32>,
     /// Its largest connected part, or as much of that as a device may have.
-    pub device: Arc<Device>,
+    pub(crate) device: Arc<Device>,
     /// The map's number for each site of that, rising.
-    pub numbers: Vec<u32>,
+    pub(crate) numbers: Vec<u32>,
+}
+
+/// A map, as one circuit may use it.
+pub(crate) struct Chip<'a> {
+    pub grid: &'a Grid,
     /// By the map's numbers, whether a site may have gates. One that a map skips is taken for dead, and
     /// with no map one that the input does not use.
     is_live: Vec<bool>,
@@ -47,10 +57,52 @@ fn largest_part(pairs: &[(u32, u32)]) -> Vec<u32> {
     parts.max_by_key(Vec::len).unwrap_or_default()
 }
 
-impl Chip {
-    pub fn new(map: &Coupling, request: &Request) -> anyhow::Result<Self> {
-        let (pairs, qubits) = (map.pairs(), request.input.frame.qubits());
-        let last = pairs.iter().map(|it| it.1.saturating_add(1)).max();
+impl Grid {
+    /// That of `map`.
+    pub fn new(map: Arc<Coupling>) -> Self {
+        let pairs = map.pairs();
+        let mut numbers = largest_part(&pairs);
+        numbers.truncate(Device::MAX_SITES);
+        numbers.sort_unstable();
+        let part = map.renumbered(|it| Some(numbers.binary_search(&it).ok()? as u32));
+        let device = Device::new(numbers.len(), part.pairs()).expect("it is small and connected");
+        let listed = BTreeSet::from_iter(pairs.into_iter().flat_map(|(a, b)| [a, b]));
+        Self {
+            pairs: map,
+            listed: listed.into_iter().collect(),
+            device: Arc::new(device),
+            numbers,
+        }
+    }
+
+    /// The map's number for a `site`.
+    pub(crate) fn number(&self, site: Site) -> u32 {
+        self.numbers[usize::from(site)]
+    }
+
+    /// Does [`embed`], with each `directed` control and target in the direction of their pair.
+    pub(crate) fn embed_directed(
+        &self,
+        (legs, directed): (&Legs, &BTreeSet<[Qubit; 2]>),
+        near: Option<&[Site]>,
+        work: u64,
+        rng: &mut SmallRng,
+    ) -> Option<Vec<Site>> {
+        let is_against = |qubits, sites: [Site; 2]| {
+            directed.contains(&qubits)
+                && (self.pairs.directions()).lacks(sites.map(|it| self.number(it)))
+        };
+        let fits = &|[a, b]: [Qubit; 2], [x, y]: [Site; 2]| {
+            !is_against([a, b], [x, y]) && !is_against([b, a], [y, x])
+        };
+        embed(&self.device, legs, Terms { fits, near }, work, rng)
+    }
+}
+
+impl<'a> Chip<'a> {
+    pub fn new(grid: &'a Grid, request: &Request) -> anyhow::Result<Self> {
+        let qubits = request.input.frame.qubits();
+        let last = grid.listed.last().map(|it| it.saturating_add(1));
         let width = last.filter(|_| request.is_on_a_map).unwrap_or(qubits);
         let sites = width.max(qubits);
         ensure!(
@@ -61,25 +113,19 @@ impl Chip {
         if !request.is_on_a_map {
             (busy_qubits(request.input).iter()).for_each(|&site| is_live[site as usize] = true);
         }
-        (pairs.iter().flat_map(|&(a, b)| [a, b])).for_each(|site| is_live[site as usize] = true);
-        let mut numbers = largest_part(&pairs);
-        numbers.truncate(Device::MAX_SITES);
-        numbers.sort_unstable();
-        let part = map.renumbered(|it| Some(numbers.binary_search(&it).ok()? as u32));
-        let device = Device::new(numbers.len(), part.pairs()).expect("it is small and connected");
+        (grid.listed.iter()).for_each(|&site| is_live[site as usize] = true);
         let own = Coupling::of_circuit(&request.input.circuit).pairs();
         Ok(Self {
-            device: Arc::new(device),
-            numbers,
+            grid,
             is_live,
             left_out: sites - width,
-            is_routed: own.into_iter().all(|(a, b)| map.allows(a, b)),
+            is_routed: own.into_iter().all(|(a, b)| grid.pairs.allows(a, b)),
         })
     }
 
     /// The site of each of these `qubits` if it stays where it is.
     pub fn given(&self, qubits: &[u32]) -> Option<Vec<Site>> {
-        let site = |qubit| Some(self.numbers.binary_search(qubit).ok()? as Site);
+        let site = |qubit| Some(self.grid.numbers.binary_search(qubit).ok()? as Site);
         qubits.iter().map(site).collect()
     }
 
@@ -90,7 +136,7 @@ impl Chip {
         let key = |site: usize| (!self.is_live[site], site);
         let mut vacant = BTreeSet::from_iter((0..layout.len()).map(key));
         for (&qubit, &site) in itinerary.qubits.iter().zip(start) {
-            layout[qubit as usize] = vacant.take(&key(self.numbers[usize::from(site)] as usize));
+            layout[qubit as usize] = vacant.take(&key(self.grid.number(site) as usize));
         }
         let busy = &itinerary.busy;
         let live = self.is_live.iter().filter(|it| **it).count();

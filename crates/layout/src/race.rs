@@ -3,15 +3,15 @@
 //! In the heats, each entry anneals a layout for one rival and routes it with a narrow beam. In the
 //! finals, the best are routed again with ever wider ones.
 
-use anyhow::Context;
+use anyhow::anyhow;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
-use regraft_route::{Legs, Site, Trip, anneal, embed};
+use regraft_route::{Legs, Site, Terms, Trip, anneal, embed};
 
 use crate::chip::Chip;
 use crate::itinerary::Itinerary;
-use crate::pace::Pace;
+use crate::pace::{Overgrown, Pace};
 
 /// The entries that run side by side. It is fixed, so that results do not depend on the cores.
 const LANES: usize = 4;
@@ -33,7 +33,7 @@ const RETURNS: usize = 2;
 type Entry = (usize, Trip);
 
 struct Race<'a> {
-    chip: &'a Chip,
+    chip: &'a Chip<'a>,
     rivals: &'a [Itinerary<'a>],
     /// For each, its [way back](Legs::way_back) and the same forwards.
     openings: Vec<[Legs; 2]>,
@@ -73,9 +73,10 @@ pub(crate) fn run(
             Some((rival, race.enter(rival, (heat, lane), rng)?))
         }));
         rank(&mut entries);
-        let best = entries
-            .first()
-            .context("interrupted before it was routed")?;
+        let best = entries.first().ok_or_else(|| match pace.is_stopped() {
+            true => anyhow!("interrupted before it was routed"),
+            false => anyhow!(Overgrown(pace.allowance.gates)),
+        })?;
         if Some(best.1.cnots) == floor || pace.used() >= heats_end {
             break;
         }
@@ -100,11 +101,13 @@ pub(crate) fn run(
 impl Race<'_> {
     /// One entry of a heat. The very first gets through however late it is.
     fn enter(&self, rival: usize, place: (u64, usize), mut rng: SmallRng) -> Option<Trip> {
-        let (device, Itinerary { legs, qubits, .. }) = (&self.chip.device, &self.rivals[rival]);
+        let (device, Itinerary { legs, qubits, .. }) =
+            (&self.chip.grid.device, &self.rivals[rival]);
         let (is_opening, is_needed) = (place.0 == 0, place == (0, 0));
         (is_needed || !self.pace.is_late()).then_some(())?;
         let work = WORK_A_TRY * self.pace.tries() / START_PART;
-        let embedded = is_opening.then(|| embed(device, legs, LANES as u64 * work, &mut rng));
+        let embedded =
+            is_opening.then(|| embed(device, legs, Terms::NONE, LANES as u64 * work, &mut rng));
         let given = || (self.chip.given(qubits)).filter(|_| is_opening && self.chip.is_routed);
         let start = embedded.flatten().or_else(given).unwrap_or_else(|| {
             let (start, work) = anneal(device, legs, work, &mut rng);
@@ -119,6 +122,7 @@ impl Race<'_> {
     /// The best trip from `start`, or from where so many `returns` through the first leg lead.
     fn improve(&self, rival: usize, start: &[Site], width: usize, returns: usize) -> Option<Trip> {
         let (legs, [there, back]) = (&self.rivals[rival].legs, &self.openings[rival]);
+        (!self.pace.is_late()).then_some(())?;
         let route = |legs, start: &[Site]| self.route(legs, start, width, false);
         let mut best = route(there, start)?;
         let mut end = best.end.clone();
@@ -136,9 +140,10 @@ impl Race<'_> {
     }
 
     fn route(&self, legs: &Legs, start: &[Site], width: usize, is_needed: bool) -> Option<Trip> {
-        legs.route(&self.chip.device, start, width, |work| {
+        legs.route(&self.chip.grid.device, start, width, |work, moves| {
             self.pace.spend(work / WORK_A_TRY);
-            !self.pace.is_late() || is_needed && !self.pace.is_stopped()
+            moves <= self.pace.allowance.gates
+                && (!self.pace.is_late() || is_needed && !self.pace.is_stopped())
         })
     }
 }

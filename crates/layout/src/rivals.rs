@@ -21,6 +21,8 @@ const SHARE: f64 = 0.5;
 const STOPS: [f64; 3] = [0.02, 0.2, 1.0];
 /// A larger circuit is left to the workers.
 const MAX_GATES: usize = 300_000;
+/// The searches and their rivals take the memory of a placed circuit with so many times the input's gates.
+const MEMORY_FACTOR: usize = 12;
 /// A search with more steps is not taken, since its proof might not fit in a column.
 const MAX_STEPS: usize = 20_000_000;
 
@@ -47,9 +49,10 @@ impl Rival {
 pub(crate) fn of(request: &Request, pace: &Pace) -> anyhow::Result<Vec<Rival>> {
     let (input, effects) = (&request.input.circuit, Effects::of(&request.input.frame));
     let mut couplings = Vec::new();
-    if !request.holds_gates && input.gates.len() <= MAX_GATES {
+    let most_gates = MAX_GATES.min(pace.allowance.gates / MEMORY_FACTOR);
+    if !request.holds_gates && input.gates.len() <= most_gates && !pace.is_late() {
         couplings.push(None);
-        couplings.extend((request.pairs).map(|_| Some(Arc::new(Coupling::of_circuit(input)))));
+        couplings.extend((request.grid).map(|_| Some(Arc::new(Coupling::of_circuit(input)))));
     }
     let count = couplings.len();
     let searches = (couplings.into_par_iter()).map(|it| search(request, it, pace, count));

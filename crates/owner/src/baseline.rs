@@ -17,8 +17,9 @@ use std::sync::OnceLock;
 use regraft_check::{Draft, Spliced};
 use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_varint};
 use regraft_circuit::{
-    Circuit, Cost, Extent, GateSet, NonClifford, Program, Vocabulary, read_as_written, read_qasm,
-    write_qasm, written_extent,
+    Circuit, Cost, Directions, Extent, GateSet, NonClifford, Program, Relocation, Vocabulary,
+    WrittenDirections, read_as_written, read_qasm, read_with_vocabulary, write_qasm,
+    written_extent,
 };
 use regraft_diff::root_id;
 use regraft_files::Staged;
@@ -196,6 +197,37 @@ impl Original {
         self.baseline.source.as_ref().map(Source::text)
     }
 
+    /// Whether it may come back in its own gates, and one of those has its qubits against `directions`.
+    pub fn is_written_against(&self, directions: &Directions) -> bool {
+        let source = self.baseline.source.as_ref();
+        let read = |it: &Source| {
+            WrittenDirections::read(&it.text().ok()?, self.checker.library().gate_set()).ok()
+        };
+        (source.filter(|it| it.is_as_written && !directions.is_empty()))
+            .is_some_and(|it| read(it).is_none_or(|it| it.has_any_against(directions)))
+    }
+
+    /// The same placed circuit, with the gates of the user's file as its baseline. `None` unless its layout
+    /// has only renamed their qubits.
+    pub fn in_its_own_gates(mut self) -> Option<Self> {
+        let (library, placement) = (self.checker.library(), self.placement.as_ref()?);
+        let written =
+            read_as_written(&placement.input.text()?.ok()?, library.result_gates()).ok()?;
+        let file = Relocation::new(&written.frame)
+            .ok()?
+            .onto_one_register(self.frame.qubits());
+        let text = (file.renamed(
+            &written.circuit,
+            &placement.layout.initial,
+            library.result_gates(),
+        ))
+        .ok()?;
+        let (read, gates) = read_with_vocabulary(&text, library.gate_set()).ok()?;
+        (read.circuit == *self.circuit() && read.frame.matches(&self.frame)).then_some(())?;
+        self.baseline = Baseline::new(&self, (&text, &gates), false).ok()?;
+        (self.surplus() > 0 && !self.is_written_against(self.directions())).then_some(self)
+    }
+
     /// Whether a better selection than one that is written at this `cost` may be written at a higher.
     pub fn may_be_written_dearer_than(&self, cost: Cost) -> anyhow::Result<bool> {
         let before = self.counts()?.cost();
@@ -283,7 +315,8 @@ pub(crate) fn stage_baseline(target: &dyn Target, reason: Unchanged) -> anyhow::
         Some(pair) => pair,
         None => stage_lowered(target)?,
     };
-    pair.figures.unchanged = Some(reason).filter(|_| original.placement.is_none());
+    pair.figures.unchanged =
+        Some(reason).filter(|_| original.placement.is_none() || !original.baseline.is_lowered());
     pair.figures.layout = original.layout();
     Ok(pair)
 }
@@ -309,7 +342,7 @@ fn stage_source(target: &dyn Target, source: &Source) -> anyhow::Result<Option<P
     drop(text);
     let mut file = Staged::new(target.circuit_path());
     let staged = match written.transpose() {
-        Ok(written) => stage_unlowered(&mut file, written, &declared, gates)?,
+        Ok(written) => stage_unlowered(&mut file, target.original(), written, &declared, gates)?,
         Err(cause) => Err(cause.into()),
     };
     if let Err(cause) = staged {
@@ -326,7 +359,8 @@ fn stage_source(target: &dyn Target, source: &Source) -> anyhow::Result<Option<P
         file.append(|out| Ok(out.write_all(&text)?))?;
     }
     let input = &declared.circuit;
-    let draft = Draft::new(library.clone(), root_id(input, library.id()));
+    let draft =
+        (target.original()).with_layout(Draft::new(library.clone(), root_id(input, library.id())));
     let mut proof = Staged::new(target.proof_path());
     let summary = proof.append(|out| Ok(draft.end(Spliced::new(input, gates), out)?))?;
     Ok(Some(Pair {

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use regraft_check::{Draft, ProofError};
+use regraft_check::Draft;
 use regraft_circuit::{Circuit, Cost, Coupling, Held};
 use regraft_files::Staged;
 use regraft_job::{CheckedPage, Follower};
@@ -239,11 +239,6 @@ impl CheckedCircuit {
                 )
             },
         );
-        let coupling = self.original().coupling.as_deref();
-        let is_off = |&&(a, b): &&(u32, u32)| coupling.is_some_and(|it| !it.allows(a, b));
-        if let Some(&(a, b)) = pairs.iter().find(is_off) {
-            anyhow::bail!(ProofError::Coupling(a, b));
-        }
         written.map(|()| (file, after, self.count_new(&pairs)))
     }
 

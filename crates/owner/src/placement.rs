@@ -93,7 +93,11 @@ impl Original {
 
     /// The beginning of a proof about it.
     pub(crate) fn draft(&self) -> Draft {
-        let mut draft = Draft::new(self.checker.library().clone(), self.root_id());
+        self.with_layout(Draft::new(self.checker.library().clone(), self.root_id()))
+    }
+
+    /// A new `draft` with its block of layout, if it has one.
+    pub(crate) fn with_layout(&self, mut draft: Draft) -> Draft {
         (self.placement.iter()).for_each(|it| draft.set_layout(&it.block));
         draft
     }

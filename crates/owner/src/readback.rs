@@ -3,26 +3,23 @@
 //! A proof is about gates, and its result is a text. No ledger has seen the way from one to the other.
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{MeasurementOrder, ProofError, check_gates, compare};
+use regraft_check::{MeasurementOrder, ProofError, compare, unlisted_qubits};
 use regraft_circuit::{
-    Circuit, Effects, Frame, GateSet, Program, in_written_order, read_qasm_with_phase, write_qasm,
+    Circuit, Coupling, Directions, Effects, Frame, GateSet, Program, in_written_order,
+    read_qasm_with_phase, write_qasm,
 };
 use regraft_files::{self as files, Staged};
 
 use crate::original::Original;
 
 /// Writes `circuit` into `file`, with its measurements in the input's order. Fails unless the file then
-/// reads as that circuit in the input's frame.
+/// reads as that circuit in the input's frame, and runs on its device.
 pub fn stage_checked(
     file: &mut Staged,
     original: &Original,
     circuit: &Circuit,
 ) -> anyhow::Result<()> {
     let (frame, library) = (&original.frame, original.checker.library());
-    if let Some(pairs) = &original.coupling {
-        check_gates(pairs, circuit, library.gate_set())
-            .context("its result would not run on its device, and is not written")?;
-    }
     let mut write = |it: &Circuit| {
         file.append(|mut out| Ok(write_qasm(frame, it, library.gate_set(), &mut out)?))
     };
@@ -35,29 +32,70 @@ pub fn stage_checked(
         write(circuit)?;
     }
     let expected = (frame, circuit, library.result_gates());
-    check(read_back(file)?, expected, order)
-        .context("its result would not verify, and is not written")
+    let read = check(read_back(file)?, expected, order)
+        .context("its result would not verify, and is not written")?;
+    check_device(original, &read, original.directions()).context(OFF_ITS_DEVICE)
+}
+
+const OFF_ITS_DEVICE: &str = "its result would not run on its device, and is not written";
+
+/// Holds a `result` that has been read back to the pairs and the live qubits of `original`, its kept
+/// statements to the directions of that, and its gates to these `directions`.
+fn check_device(
+    original: &Original,
+    result: &Program,
+    directions: &Directions,
+) -> Result<(), ProofError> {
+    let Some(pairs) = &original.coupling else {
+        return Ok(());
+    };
+    let mut used = Coupling::of_circuit(&result.circuit).pairs().into_iter();
+    if let Some((a, b)) = used.find(|&(a, b)| !pairs.allows(a, b)) {
+        return Err(ProofError::Coupling(a, b));
+    }
+    let in_fences =
+        || (original.directions()).first_new_in_fences([&original.frame, &result.frame]);
+    if let Some([a, b]) = directions.first_against(&result.circuit).or_else(in_fences) {
+        return Err(ProofError::Direction(a, b));
+    }
+    // Only a layout moves a qubit.
+    if original.placement.is_some()
+        && let unlisted = unlisted_qubits(result, pairs)
+        && !unlisted.is_empty()
+        && let given = unlisted_qubits(&original.given().program(), pairs)
+        && let Some(&qubit) = unlisted.difference(&given).next()
+    {
+        return Err(ProofError::UnlistedQubit(qubit));
+    }
+    Ok(())
 }
 
 /// Writes an `input` in these `gates` into `file`: as it is `written` if that is given, and in its own
 /// order. The inner error says that the file does not read as that input.
 pub(crate) fn stage_unlowered(
     file: &mut Staged,
+    original: &Original,
     written: Option<Program>,
     input: &Program,
     gates: &GateSet,
 ) -> anyhow::Result<anyhow::Result<()>> {
     let Program { frame, circuit } = written.as_ref().unwrap_or(input);
     file.append(|mut out| Ok(write_qasm(frame, circuit, gates, &mut out)?))?;
+    // A gate that stands as it is written runs wherever it ran, whichever way it is lowered.
+    let directions = match written {
+        Some(_) => &Directions::default(),
+        None => original.directions(),
+    };
     drop(written);
     let effects = Effects::of(&input.frame);
     let order =
         (effects.has_measurements()).then(|| MeasurementOrder::of(&input.circuit, &effects));
-    Ok(check(
+    let read = check(
         read_back(file)?,
         (&input.frame, &input.circuit, gates),
         order,
-    ))
+    );
+    Ok(read.and_then(|read| check_device(original, &read, directions).context(OFF_ITS_DEVICE)))
 }
 
 fn read_back(file: &Staged) -> anyhow::Result<Vec<u8>> {
@@ -68,7 +106,7 @@ fn check(
     text: Vec<u8>,
     (frame, circuit, gates): (&Frame, &Circuit, &GateSet),
     order: Option<MeasurementOrder>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Program> {
     let read = read_qasm_with_phase(&text, gates);
     let (read, _) = read.map_err(|error| anyhow!("it cannot be read: {error}"))?;
     drop(text);
@@ -76,7 +114,8 @@ fn check(
     if read.circuit != *circuit {
         compare(circuit, &read.circuit).map_err(ProofError::Output)?;
     }
-    Ok(order.map_or(Ok(()), |order| order.check(&read.circuit))?)
+    order.map_or(Ok(()), |order| order.check(&read.circuit))?;
+    Ok(read)
 }
 
 #[cfg(test)]
@@ -88,6 +127,40 @@ mod tests {
     use regraft_rules::Library;
 
     use super::*;
+
+    #[test]
+    fn a_circuit_that_would_not_run_on_its_device_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let library = Arc::new(Library::named("rz-sx-x-cz").unwrap().with_lemmas());
+        let read = |gates| {
+            let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[3]; {gates}");
+            read_qasm(text.as_bytes(), library.result_gates()).unwrap()
+        };
+        let (checker, map) = (
+            Checker::new(library.clone()),
+            Coupling::parse("0 1").unwrap(),
+        );
+        let original = Original::new(read("cz q[0],q[1];"), checker.into(), Some(map.into()));
+        for (gates, fault) in [
+            ("cz q[0],q[1];", None),
+            ("cz q[1],q[0];", Some(ProofError::Direction(1, 0))),
+            ("cz q[1],q[2];", Some(ProofError::Coupling(1, 2))),
+        ] {
+            let mut file = Staged::new(&folder.path().join("a.qasm"));
+            let searched = stage_checked(&mut file, &original, &read(gates).circuit);
+            let mut file = Staged::new(&folder.path().join("b.qasm"));
+            let unchanged = stage_unlowered(
+                &mut file,
+                &original,
+                None,
+                &read(gates),
+                library.result_gates(),
+            );
+            for staged in [searched, unchanged.unwrap()] {
+                assert_eq!(staged.err().map(|it| it.downcast().unwrap()), fault);
+            }
+        }
+    }
 
     #[test]
     fn a_circuit_that_does_not_read_back_is_refused() {

@@ -17,7 +17,8 @@ use super::swaps::{Move, Routing, without_swaps};
 use super::verify::{check_order, verify_circuits};
 use crate::checker::Checker;
 
-/// Columns: a proof and the circuit that it leads to, twice; the routing.
+/// Columns: a proof and the circuit that it leads to, twice; the routing. If the first four are empty, the
+/// input itself is routed.
 pub(super) type LayoutBlock<'a> = Block<'a, 5>;
 
 /// Each circuit, the sites and the moves may number so many, and [`ITEMS_A_BYTE`] more for each byte of the
@@ -74,6 +75,23 @@ pub fn pack_layout(
         items = items.max(circuit.gates.len());
         columns.extend([proof, bytes]);
     }
+    pack_routing(columns, items, wire_of, routing)
+}
+
+impl Routing {
+    /// The block that routes the input itself, gate for gate.
+    pub fn pack_alone(&self) -> io::Result<Vec<u8>> {
+        pack_routing(vec![Vec::new(); 4], self.moves.len(), &[], self)
+    }
+}
+
+/// The block with the `columns` of its circuits, and at most so many `items` in those or in its `routing`.
+fn pack_routing(
+    mut columns: Vec<Vec<u8>>,
+    items: usize,
+    wire_of: &[u32],
+    routing: &Routing,
+) -> io::Result<Vec<u8>> {
     let (mut bytes, mut last) = (Vec::new(), 0);
     let mut put = |number: u32| put_varint(&mut bytes, number.into());
     put(u32::from(routing.is_on_a_map) + routing.left_out);
@@ -180,11 +198,18 @@ impl LayoutBlock<'_> {
             let to = Program { circuit, frame };
             check_order(from, &to).map(|()| to)
         };
-        let first = follow(input, first_proof, first)?;
         let (routing, ends) = read_routing(routing, self.count, most)?;
-        let (unrouted, wire_of) = without_swaps(&first, routing.is_on_a_map, gate_set)?;
-        drop(first);
-        let second = follow(&unrouted, second_proof, second)?;
+        let (second, wire_of) = if [first_proof, first, second_proof, second]
+            .iter()
+            .all(|it| it.is_empty())
+        {
+            (input.clone(), Vec::new())
+        } else {
+            let first = follow(input, first_proof, first)?;
+            let (unrouted, wire_of) = without_swaps(&first, routing.is_on_a_map, gate_set)?;
+            drop(first);
+            (follow(&unrouted, second_proof, second)?, wire_of)
+        };
         let (program, routing_phase) = routing.apply(&second, gate_set)?;
         if routing.ends(&wire_of) != ends {
             return Err(

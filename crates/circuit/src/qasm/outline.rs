@@ -23,9 +23,10 @@ use crate::{Directions, Gate, GateSet, Kind, Op};
 /// The marks of an outline.
 const DIRECTED: Kind = Kind(0);
 const SYMMETRIC: Kind = Kind(1);
+const LIKE_A_SWAP: Kind = Kind(2);
 
 /// The pairs on which a file runs gates, each in the order in which it is written. A swap that is
-/// lowered is in none of them.
+/// lowered is only in the last.
 #[derive(Debug, Clone)]
 pub struct WrittenDirections {
     directed: FxHashSet<[u32; 2]>,
@@ -33,6 +34,8 @@ pub struct WrittenDirections {
     in_gates: FxHashSet<[u32; 2]>,
     /// Also those in fences.
     anywhere: FxHashSet<[u32; 2]>,
+    /// Those of the swaps and their like.
+    in_swaps: FxHashSet<[u32; 2]>,
 }
 
 impl WrittenDirections {
@@ -40,21 +43,23 @@ impl WrittenDirections {
     pub fn read(source: &[u8], gate_set: &GateSet) -> Result<Self> {
         let mut marks = gate_set.clone();
         marks.gives_outline = true;
-        Ok(Self::of(&read_qasm(source, &marks)?, |it| it == DIRECTED))
+        Ok(Self::of(&read_qasm(source, &marks)?, |it| it))
     }
 
     /// Takes each gate of a `lowered` file to be written so.
     pub fn of_lowered(lowered: &Program) -> Self {
-        Self::of(lowered, |_| true)
+        Self::of(lowered, |_| DIRECTED)
     }
 
-    fn of(program: &Program, is_directed: impl Fn(Kind) -> bool) -> Self {
+    fn of(program: &Program, mark: impl Fn(Kind) -> Kind) -> Self {
+        let mut in_swaps = FxHashSet::default();
         let (mut directed, mut in_gates) = (FxHashSet::default(), FxHashSet::default());
         let gates = program.circuit.gates.iter();
         for gate in gates.filter(|it| it.op.kind.is_gate() && it.arity() == 2) {
-            match is_directed(gate.op.kind) {
-                true => directed.insert(gate.wires),
-                false => in_gates.insert(gate.wires),
+            match mark(gate.op.kind) {
+                DIRECTED => directed.insert(gate.wires),
+                LIKE_A_SWAP => in_swaps.insert(gate.wires),
+                _ => in_gates.insert(gate.wires),
             };
         }
         in_gates.extend(&directed);
@@ -65,12 +70,18 @@ impl WrittenDirections {
             directed,
             in_gates,
             anywhere,
+            in_swaps,
         }
     }
 
     /// Whether a gate outside the fences is written against `directions`.
     pub fn has_gate_against(&self, directions: &Directions) -> bool {
         self.in_gates.iter().any(|&pair| directions.lacks(pair))
+    }
+
+    /// The same, with swaps and their like counted too.
+    pub fn has_any_against(&self, directions: &Directions) -> bool {
+        (self.in_gates.union(&self.in_swaps)).any(|&pair| directions.lacks(pair))
     }
 
     /// The same among the gates that are not symmetric.
@@ -89,6 +100,11 @@ impl WrittenDirections {
         Directions::of_pairs(&self.directed)
     }
 
+    /// Those of the pairs that have only swaps and their like: each goes the way of its first `lowered` gate.
+    pub fn of_swaps(&self, lowered: &Program) -> Directions {
+        Directions::of_first_gates(&lowered.circuit, |it| !self.anywhere.contains(&it))
+    }
+
     /// What all the gates show, or else those in fences.
     pub fn of_all_gates(&self) -> Directions {
         Directions::of_pairs(&self.in_gates).and(&Directions::of_pairs(&self.anywhere))
@@ -105,7 +121,11 @@ pub(super) fn mark(
     let is_native = matches!(gate_set.routes().of(gate), Some(Route::Native(_)));
     match *wires {
         [] | [_] => {}
-        _ if is_like_a_swap(gate) && !is_native => {}
+        _ if is_like_a_swap(gate) && !is_native => {
+            if let [a, b] = *wires {
+                outline.push(Gate::two(Op::plain(LIKE_A_SWAP), a, b));
+            }
+        }
         [a, b] if gate.origin != Origin::File => {
             let kind = if is_symmetric(gate) {
                 SYMMETRIC

@@ -224,6 +224,29 @@ impl<'a> Relocation<'a> {
         })
     }
 
+    /// The text of the whole file, which has this `circuit`, with each qubit on its site throughout.
+    pub fn renamed(
+        mut self,
+        circuit: &Circuit,
+        site_of: &[u32],
+        gate_set: &GateSet,
+    ) -> Result<Vec<u8>, Immovable> {
+        let gates = (circuit.gates.iter()).filter_map(|it| self.moved(it, site_of).transpose());
+        let gates = gates.collect::<Result<_, _>>()?;
+        self.end_on(site_of);
+        let (wires, mut text) = (self.frame.qubits().max(1), Vec::new());
+        write_qasm(&self.frame, &Circuit { wires, gates }, gate_set, &mut text)
+            .map_err(|it| Immovable::Unwritable(it.to_string()))?;
+        Ok(text)
+    }
+
+    fn end_on(&mut self, site_of: &[u32]) {
+        let manner = &mut self.frame.manner;
+        for qubit in manner.busy.iter_mut().chain(&mut manner.phased) {
+            *qubit = site_of.get(*qubit as usize).copied().unwrap_or(*qubit);
+        }
+    }
+
     /// The file that has these `gates`, and whose qubits end on `site_of`.
     pub fn finish(
         mut self,
@@ -232,10 +255,7 @@ impl<'a> Relocation<'a> {
         gate_set: &GateSet,
     ) -> Result<Program, Immovable> {
         let unwritable = |cause: &dyn ToString| Immovable::Unwritable(cause.to_string());
-        let manner = &mut self.frame.manner;
-        for qubit in manner.busy.iter_mut().chain(&mut manner.phased) {
-            *qubit = site_of.get(*qubit as usize).copied().unwrap_or(*qubit);
-        }
+        self.end_on(site_of);
         let acted_on = gates.iter().filter(|it| it.op.kind.is_gate());
         let mut acted_on =
             (acted_on.flat_map(Gate::wires).copied()).chain(self.frame.busy_qubits());

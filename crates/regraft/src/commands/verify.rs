@@ -162,9 +162,17 @@ fn verdict_by(
     {
         return Ok(Err(ProofError::Direction(a, b)));
     }
-    let directions = pairs
-        .map(|pairs| lowering.directions_on(&pairs.kept, &program.circuit, &program.frame))
-        .unwrap_or_default();
+    let on = |pairs: &_| lowering.directions_on(pairs, &program.circuit, &program.frame);
+    let own = pairs.map(|it| on(&it.kept)).unwrap_or_default();
+    let (directions, text) = match (coupling, layout, &accepted.verified.layout) {
+        // It is turned to the map where it lies, and so does not stand as it is written.
+        (CouplingChoice::Fixed(map), LayoutChoice::Free, None)
+            if map.directions().clone().and(&own) != own =>
+        {
+            (on(map), None)
+        }
+        _ => (own, Some(text)),
+    };
     accepted.verified.before = reported_cost([&edition, &lowering], &accepted, &directions, text);
     if accepted.verified.steps == 0 {
         // Such an output may have its input's own gates.
@@ -186,12 +194,18 @@ fn first_run_against(
     library: &Library,
 ) -> anyhow::Result<Option<[u32; 2]>> {
     let gates = library.result_gates();
-    // The usual definition of a symmetric gate has directions that the device's own gate has not.
-    let is_symmetric = |kind| gates.arity(kind) == 2 && !gates.is_asymmetric(kind);
-    if directions.is_empty() || gates.kinds().any(is_symmetric) {
+    if directions.is_empty() {
         return Ok(None);
     }
-    Ok(WrittenDirections::read(result, gates)?.first_directed_gate_against(directions))
+    let against = WrittenDirections::read(result, gates)?.first_directed_gate_against(directions);
+    let is_symmetric = |kind| gates.arity(kind) == 2 && !gates.is_asymmetric(kind);
+    if against.is_none() || !gates.kinds().any(is_symmetric) {
+        return Ok(against);
+    }
+    // The usual definition of a symmetric gate has directions that the device's own gate has not. So only
+    // a result that calls other gates than the library's is held to its definitions.
+    let (Program { circuit, frame }, _) = read_with_vocabulary(result, gates)?;
+    Ok(against.filter(|_| frame.written().gates < gates.cost_of(&circuit).gates as u64))
 }
 
 /// What the input, whose file has this `text`, costs as a report counts it: in the declared gates if
@@ -200,14 +214,15 @@ fn reported_cost(
     [edition, lowering]: [&Library; 2],
     accepted: &Accepted,
     directions: &Directions,
-    text: &[u8],
+    text: Option<&[u8]>,
 ) -> Cost {
     let (input, unturned) = (&accepted.input.program, accepted.verified.before);
-    if accepted.verified.steps == 0 {
+    if accepted.verified.steps == 0 && accepted.verified.layout.is_none() {
         return unturned;
     }
     let keeps_to_them = |it: &Program| directions.first_against(&it.circuit).is_none();
     if lowering.is_lowered_for_search()
+        && let Some(text) = text
         && let Ok((declared, gates)) = read_with_vocabulary(text, lowering.result_gates())
         && let cost = lowering.result_gates().cost_of(&declared.circuit)
         && (lowering.respells(&gates)

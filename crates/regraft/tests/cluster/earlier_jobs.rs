@@ -169,8 +169,7 @@ fn a_job_of_0_2_0_needs_no_files() {
 
 /// The job had no `--coupling`, and its input is `cx q[0],q[1]; swap q[0],q[1]; cx q[1],q[2];`.
 #[test]
-#[should_panic(expected = "goes against its pair")]
-fn known_issue_a_job_of_0_2_0_with_no_map_is_fetched_against_a_pair() {
+fn a_swap_in_a_job_of_0_2_0_with_no_map_does_not_make_its_pair_two_way() {
     let job = "2027-01-09T005406-7d8c792827dafc5c8fb999ec";
     let stored = Stored::by(["d82d189-no-map", job]);
     stored.fetch("", 0);

@@ -1,6 +1,8 @@
 //! A result with a free layout runs on its device: in its directions, and on its live qubits.
 
-use super::{FREE, VERIFY, desk_in_version_3, desk_with, optimize};
+use super::{
+    FREE, TANGLE, VERIFY, assert_equal_through_the_layout, desk_in_version_3, desk_with, optimize,
+};
 use crate::harness::stderr;
 
 #[test]
@@ -111,11 +113,82 @@ fn known_issue_a_free_layout_refuses_teleportation_that_needs_swaps() {
 }
 
 #[test]
-#[should_panic(expected = "used both ways")]
-fn known_issue_without_a_map_a_pair_with_only_swaps_is_used_both_ways() {
-    let desk = desk_with("cx a[0],a[1]; h a[0]; cx a[0],a[1]; cx a[0],a[1]; swap a[1],a[2];");
-    optimize(&desk, "--tries 20k", "--coupling input");
-    let result = desk.read("out/a.qasm");
-    let is_two_way = result.contains("cx a[1],a[2]") && result.contains("cx a[2],a[1]");
-    assert!(!is_two_way, "the pair is used both ways");
+fn without_a_map_a_pair_with_only_swaps_goes_the_way_of_the_first() {
+    for (swap, against) in [("a[1],a[2]", "cx a[2],a[1]"), ("a[2],a[1]", "cx a[1],a[2]")] {
+        let desk = desk_with(&format!(
+            "cx a[0],a[1]; h a[0]; cx a[0],a[1]; cx a[0],a[1]; swap {swap};"
+        ));
+        let report = optimize(&desk, "--tries 20k", "--coupling input");
+        assert_eq!(report["after"]["two_qubit"], 4);
+        assert!(!desk.read("out/a.qasm").contains(against));
+    }
+}
+
+#[test]
+fn no_swap_follows_the_final_measurements_if_one_layout_serves_the_conditions_among_them() {
+    for pairs in [
+        ["a[0],b[1]", "a[1],b[1]"],
+        ["b[0],a[1]", "a[1],a[2]"],
+        ["a[2],a[0]", "b[1],b[0]"],
+    ] {
+        let [first, second] = pairs.map(|it| format!("if(c==1) cx {it};"));
+        let desk = desk_with(&format!(
+            "{TANGLE} measure a[0] -> c[0]; {first} measure a[1] -> c[1]; {second} measure a[2] -> c[2];"
+        ));
+        let report = optimize(&desk, "--tries 5k", FREE);
+        assert_equal_through_the_layout(&desk, &report);
+        let result = desk.read("out/a.qasm");
+        let ending = result.lines().skip_while(|it| !it.starts_with("measure"));
+        assert_eq!(ending.count(), 5, "{result}");
+    }
+}
+
+#[test]
+fn a_symmetric_gate_against_the_map_does_not_come_back_as_it_is_written() {
+    for gate in ["cz", "rzz(0.3)", "swap", "iswap"] {
+        let desk = desk_with(&format!(
+            "h a[0]; {gate} a[1],a[0]; barrier a[1]; {gate} a[1],a[2];"
+        ));
+        desk.write("map", "0 1\n1 2\n");
+        optimize(&desk, "--tries 5k", FREE);
+        let result = desk.read("out/a.qasm").replace("q[", "a[");
+        assert!(
+            !result.contains("a[1],a[0]") && !result.contains("a[2],a[1]"),
+            "{result}"
+        );
+    }
+}
+
+#[test]
+fn held_gates_with_a_swap_among_them_move_as_they_are() {
+    let round = "reset a[1]; cx a[2],a[1]; cx a[0],a[1]; swap a[1],a[0]; measure a[0] -> c[0]; swap a[1],a[0];";
+    let desk = desk_with(&round.repeat(2));
+    let kept = optimize(&desk, "--tries 5k", "--coupling input");
+    let moved = optimize(&desk, "--tries 5k --force", FREE);
+    assert!(kept["syndrome_gates"].as_u64() > Some(4));
+    assert_eq!(moved["syndrome_gates"], kept["syndrome_gates"]);
+}
+
+#[test]
+fn verify_counts_an_input_that_is_turned_to_the_map_as_the_report_does() {
+    for last in ["cx a[1],a[0];", "cx a[1],a[0]; swap a[0],a[1];"] {
+        let desk = desk_with(&format!(
+            "cx a[0],a[1]; rx(0.3) a[0]; t a[1]; ry(0.2) a[1]; {last}"
+        ));
+        let report = optimize(&desk, "--tries 5k", FREE);
+        let verdict = desk.run(&format!("{VERIFY} --json {FREE}")).stdout;
+        let verdict: serde_json::Value = serde_json::from_slice(&verdict).unwrap();
+        assert_eq!(verdict["before"]["gates"], report["before"]["gates"]);
+    }
+}
+
+#[test]
+fn verify_sees_a_cx_against_the_map_under_a_symmetric_library() {
+    let desk = desk_with("gate g u,v { cx v,u; } g a[0],a[1];");
+    desk.write("my.rules", super::libraries::DEFINING_CX);
+    optimize(&desk, "--tries 0", "--coupling all --rules my.rules");
+    desk.write("out/a.qasm", &desk.read("a.qasm"));
+    desk.succeed(&format!("{VERIFY} --rules my.rules"));
+    let refusal = stderr(&desk.run(&format!("{VERIFY} {FREE} --rules my.rules")));
+    assert!(refusal.contains("from qubit 1 to 0"), "{refusal}");
 }

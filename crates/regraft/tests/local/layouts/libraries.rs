@@ -4,7 +4,7 @@ use super::{assert_equal_through_the_layout, desk_with, optimize};
 use crate::harness::Desk;
 
 const TERMS: &str = "--layout free --coupling map --rules my.rules";
-const DEFINING_CX: &str = "regraft-rules 1
+pub const DEFINING_CX: &str = "regraft-rules 1
 gate rz cost 0
 gate sx cost 0
 gate cz cost 1
