@@ -112,13 +112,17 @@ pub(crate) enum Spelling {
     Back,
     /// Its input was in other gates.
     Anew,
+    /// It is searched in them, but its input has a device's own gates and may well be written instead. That
+    /// is then read twice more.
+    OrAsWritten,
 }
 
 impl Spelling {
     pub fn of(input: &Original) -> Self {
         match input.checker.library().is_lowered_for_search() {
+            false if input.surplus() > 0 => Self::OrAsWritten,
             false => Self::None,
-            true if input.baseline.is_lowered() => Self::Anew,
+            true if input.baseline.is_lowered() || input.surplus() > 0 => Self::Anew,
             true => Self::Back,
         }
     }
@@ -252,9 +256,9 @@ impl Timetable {
         let spelling = match writing.spelling {
             Spelling::None => (1.0, 1.0),
             Spelling::Back => (RESPELLING, 1.0),
-            Spelling::Anew => (SPELLING, SPELLING),
+            Spelling::Anew | Spelling::OrAsWritten => (SPELLING, SPELLING),
         };
-        if !matches!(writing.spelling, Spelling::None) {
+        if matches!(writing.spelling, Spelling::Back | Spelling::Anew) {
             let _known_already = self.is_spelt.set(());
         }
         let stages = pieces.into_iter().zip([spelling, (1.0, 1.0)]);
@@ -536,6 +540,28 @@ pub(crate) mod tests {
                 "{gates} gates: {waited_s} s"
             );
         }
+    }
+
+    #[test]
+    fn an_input_in_rzz_keeps_time_back_to_be_written_as_it_is() {
+        let text = b"OPENQASM 2.0; qreg q[2]; rzz(0.3) q[0],q[1];";
+        let checker = Arc::new(regraft_check::Checker::new(
+            regraft_rules::Library::builtin(),
+        ));
+        let (program, gates) =
+            regraft_circuit::read_with_vocabulary(text, checker.library().gate_set()).unwrap();
+        let mut input = Original::new(program, checker, None);
+        input.baseline = regraft_owner::Baseline::new(&input, (text, &gates), false).unwrap();
+        let (started, time) = (Instant::now(), Duration::from_secs(60));
+        let table = Timetable::new(started, time, &[self::input(1_000_000)], 4, false, false);
+        let (is_cut, spelling) = (false, Spelling::of(&input));
+        table.note_read(
+            1_000_000,
+            3_000_000,
+            Duration::from_millis(700),
+            Writing { is_cut, spelling },
+        );
+        assert!(started + time - table.moments().cutoff > Duration::from_secs(8));
     }
 
     #[test]
