@@ -55,6 +55,19 @@ def test_a_proof_that_outgrows_the_memory_is_dropped() -> None:
     assert sound_results("out") == {"large.qasm", "small.qasm"}
 
 
+def test_gain_that_one_night_lacks_the_memory_to_carry_is_there_for_the_next() -> None:
+    def night(angles: int, tries: str, mib: int) -> int:
+        dice = random.Random(angles)
+        gates = [f"rzz({dice.random()}) q[{a}],q[{b}];" for a, b in random_pairs(50, 5_000)]
+        write_circuit("in/a.qasm", 50, gates)
+        run_in_memory(f"optimize in --out out --from out --tries {tries} --threads 1", mib)
+        return int(reported("out")[0]["after"]["two_qubit"])
+
+    first = night(0, "20M", 4_000)
+    night(1, "1", 330)
+    assert night(1, "1", 4_000) <= first < 5_000
+
+
 def test_a_node_outlives_a_search_that_makes_diffs_faster_than_it_can_hold_them() -> None:
     for seed in range(4):
         pairs = enumerate(random_pairs(50, 50_000, seed))

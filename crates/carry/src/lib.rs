@@ -63,6 +63,9 @@ pub enum CarryError {
     /// It is for another input, and holds no copy of that.
     #[error("the proof is for another input, and holds no copy of it")]
     NoInput,
+    /// Its gain may well hold.
+    #[error("there is no memory to replay its steps")]
+    NoMemory,
     /// One of its rewrites is false.
     #[error("the proof is damaged: {0}")]
     Rewrite(#[from] Invalid),
@@ -84,7 +87,7 @@ pub fn carry(
     let history = History::read(library, &earlier, proof)?;
     let partners = align::partners(&earlier, input.circuit);
     drop(earlier);
-    let Some(carried) = place::place_all(&history, &partners, input, is_wanted) else {
+    let Some(carried) = place::place_all(&history, &partners, input, is_wanted)? else {
         return Ok(None);
     };
     drop(history);

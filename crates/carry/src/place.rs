@@ -7,13 +7,13 @@ use regraft_check::History;
 use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, NonClifford};
 use regraft_diff::graph::{Graph, Node, Port};
 use regraft_diff::{
-    GateId, MAX_PLACEHOLDERS, Placed, Rewrite, RewriteId, Selection, adapt, root_id,
+    GateId, MAX_PLACEHOLDERS, Placed, ReplayError, Rewrite, RewriteId, Selection, adapt, root_id,
 };
 use regraft_rules::Library;
 use rustc_hash::FxHashMap;
 
 use crate::labels::NONE;
-use crate::{Carried, Input};
+use crate::{Carried, CarryError, Input};
 
 /// About how many diffs each selection adds. A client that runs out of time keeps the selections that it has checked.
 const SELECTION_DIFFS: usize = 1 << 14;
@@ -46,6 +46,8 @@ struct Placer<'a> {
     is_complete: bool,
     /// Whether a splice that closes a cycle is refused at once.
     commits_each: bool,
+    /// Whether some steps could not be replayed, so that it is unknown what holds.
+    lacks_memory: bool,
 }
 
 /// `partners` pairs the gates of the history's input with those of `input`. No rewrite is checked.
@@ -54,7 +56,7 @@ pub(crate) fn place_all(
     partners: &[u32],
     input: Input,
     is_wanted: impl Fn() -> bool,
-) -> Option<Carried> {
+) -> Result<Option<Carried>, CarryError> {
     let mut placer = Placer::new(history, partners, input);
     let count = history.diffs.len();
     let (mut next, mut run, mut retries) = (0, 1, RETRIES * count);
@@ -69,9 +71,12 @@ pub(crate) fn place_all(
             placer.place_in_parts(next);
             (next, run) = (next + 1, 1);
         }
+        if placer.lacks_memory {
+            return Err(CarryError::NoMemory);
+        }
     }
     placer.is_complete &= next == count;
-    placer.finish()
+    Ok(placer.finish())
 }
 
 impl<'a> Placer<'a> {
@@ -101,6 +106,7 @@ impl<'a> Placer<'a> {
                 == root.gates.iter().filter(|it| is_free(it)).count(),
             partners,
             commits_each: false,
+            lacks_memory: false,
             diffs: Vec::new(),
             ends: vec![0],
             saved: Default::default(),
@@ -180,7 +186,9 @@ impl<'a> Placer<'a> {
         present.first()?;
         let mut counter = 0..;
         let places = Vec::from_iter(nodes.iter().map(|node| node.and_then(|_| counter.next())));
-        let adapted = adapt(self.library, rewrite, &self.circuit_of(&present), &places).ok()?;
+        let adapted = adapt(self.library, rewrite, &self.circuit_of(&present), &places);
+        self.lacks_memory |= matches!(adapted, Err(ReplayError::NoMemory));
+        let adapted = adapted.ok()?;
         self.is_complete &= adapted.is_whole;
         let (gates, mut partners) = (
             self.library.gate_set(),

@@ -161,6 +161,7 @@ impl Source {
         {
             Err(cause) => (Claim::Unknown, Err(cause)),
             Ok(Err(cause @ CarryError::NoInput)) => (Claim::NOTHING, Err(cause.into())),
+            Ok(Err(cause @ CarryError::NoMemory)) => (Claim::Unknown, Err(cause.into())),
             Ok(Err(cause)) => (Claim::Unusable, Err(cause.into())),
             Ok(Ok(part)) if !is_wanted() => (
                 Claim::Unknown,
