@@ -46,12 +46,13 @@ def run_in_memory(line: str, mib: int) -> str:
     return done.stderr
 
 
-def test_a_proof_that_outgrows_the_memory_is_dropped() -> None:
+@pytest.mark.parametrize("limit", ["--tries 20M", "--time 40s"])
+def test_a_proof_that_outgrows_the_memory_is_dropped(limit: str) -> None:
     dice = random.Random(0)
     layer = [f"rzz({dice.random()}) q[{a}],q[{b}];" for a in range(600) for b in range(a)]
     write_circuit("in/large.qasm", 600, layer)
     write_circuit("in/small.qasm", 2, ["cx q[0],q[1];"] * 3)
-    run("optimize in --out out --tries 20M --threads 1", mib=1024)
+    run(f"optimize in --out out {limit} --threads 1", mib=1024)
     assert sound_results("out") == {"large.qasm", "small.qasm"}
 
 
