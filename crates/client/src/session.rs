@@ -192,7 +192,7 @@ impl Session {
         let rules = &self.options.rules;
         let for_a_device = || {
             let gates = first_gates(text)?;
-            let device = gates.device_entangler()?;
+            let device = gates.device_gates()?;
             Some((
                 Some(device),
                 read(rules.for_circuit(&gates).gate_set()).ok()?,
@@ -206,7 +206,7 @@ impl Session {
             },
         };
         let library = rules.for_circuit(&vocabulary);
-        if matches!(rules, RulesChoice::Auto) && vocabulary.device_entangler() != device {
+        if matches!(rules, RulesChoice::Auto) && vocabulary.device_gates() != device {
             drop(program);
             (program, _, took) = read(library.gate_set())?;
         }

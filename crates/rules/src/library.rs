@@ -302,7 +302,8 @@ impl Library {
                 .kind(name)
                 .is_some_and(|it| self.header.is_declared(it))
         };
-        let is_for_device = is_declared("sx") && gates.device_entangler().is_some_and(is_declared);
+        let is_for_device = matches!(gates.device_gates(), Some(&[_, turn, .., entangler])
+            if (is_declared(turn) || is_declared("sx")) && is_declared(entangler));
         self.is_lowered_for_search() && (is_for_device || gates.is_within(&self.result_gates))
     }
 

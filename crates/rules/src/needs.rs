@@ -11,7 +11,7 @@ use crate::normal::Sides;
 use crate::{Library, Pattern, Rule, RuleIx, text};
 
 /// The gates that only the spelling's needs name. Their kinds follow those of [`SEARCH_GATES`].
-const SPELLING_GATES: [&str; 3] = ["sx", "cz", "ecr"];
+const SPELLING_GATES: [&str; 4] = ["sx", "cz", "ecr", "rx"];
 
 pub(crate) static NEEDS: LazyLock<Needs> = LazyLock::new(|| {
     Needs::parse(include_str!("../libraries/needs.txt")).unwrap_or_else(|cause| panic!("{cause}"))
@@ -96,7 +96,7 @@ pub fn needed_rules() -> impl Iterator<Item = &'static Rule> {
 #[derive(Clone, Copy)]
 pub(crate) struct SearchKinds {
     search: [Option<Kind>; 4],
-    spelling: [Option<Kind>; 3],
+    spelling: [Option<Kind>; SPELLING_GATES.len()],
 }
 
 impl SearchKinds {

@@ -39,11 +39,12 @@ macro_rules! builtin {
 }
 
 /// The default comes first.
-static BUILTINS: [Builtin; 4] = [
+static BUILTINS: [Builtin; 5] = [
     builtin!("h-x-rz-cx"),
     builtin!("rz-sx-x-cz"),
     builtin!("rz-sx-x-ecr"),
     builtin!("rz-sx-x-cx"),
+    builtin!("rz-rx-cz"),
 ];
 
 impl Builtin {
@@ -108,9 +109,9 @@ impl RulesChoice {
 
     /// The library by which a circuit in these gates is searched.
     pub fn for_circuit(&self, gates: &Vocabulary) -> Arc<Library> {
-        let for_device = |gate| Builtin::named(format!("rz-sx-x-{gate}").as_ref());
+        let for_device = |gates: &[&str]| Builtin::named(gates.join("-").as_ref());
         match self {
-            Self::Auto => (gates.device_entangler().and_then(for_device))
+            Self::Auto => (gates.device_gates().and_then(for_device))
                 .unwrap_or(&BUILTINS[0])
                 .library_with_lemmas(),
             Self::Named(library) => library.clone(),

@@ -119,19 +119,22 @@ impl Vocabulary {
         has("u2 u3 u U r") && !has("t tdg ccx ccz cswap rccx")
     }
 
-    /// If the file is in a device's gates, the device's two-qubit gate. One that has `sx` and no such
-    /// gate is taken for a `cz` device's, and those may run `rzz` too. Algorithms are written in `cx` and
-    /// any rotations, so beside that only `sx` shows a device.
-    pub fn device_entangler(&self) -> Option<&'static str> {
+    /// If the file is in a device's gates, those: `rz`, its turns about x, and its two-qubit gate.
+    ///
+    /// One that has `sx` and no two-qubit gate is taken for a `cz` device's, and those may run `rzz` too.
+    /// Algorithms are written in `cx` and any rotations, so beside that only `sx` shows a device.
+    pub fn device_gates(&self) -> Option<&'static [&'static str]> {
         let has = |names| self.standard & set_of(names) != 0;
         let rest = self.standard & !set_of(NO_GATES) & !set_of(DEVICE_ROTATIONS);
         let has_only = |names| rest & !set_of(names) == 0;
-        if has_only("cz rzz") && has("cz sx") {
-            Some("cz")
+        if has_only("cz rzz") && has("cz") && has("rx") && !has("sx sxdg") {
+            Some(&["rz", "rx", "cz"])
+        } else if has_only("cz rzz") && has("cz sx") {
+            Some(&["rz", "sx", "x", "cz"])
         } else if has_only("cx") && has("sx") {
-            Some("cx")
+            Some(&["rz", "sx", "x", "cx"])
         } else {
-            (has_only("ecr") && has("ecr")).then_some("ecr")
+            (has_only("ecr") && has("ecr")).then_some(&["rz", "sx", "x", "ecr"])
         }
     }
 }
