@@ -11,6 +11,7 @@ pytket 2.8 to 2.18 give a custom pass the circuit alone: `CustomPassMap` replace
 | Relabel through `RoutingMethodCircuit` | Not tried. Its source updates both maps from one lookup, which looks wrong after a route. |
 | Steer `FlattenRelabelRegistersPass` with stand-in circuits | Chosen. It composes, and names a stand-in's qubits in their order, so rounds of a radix sort give any renaming into a register that is known beforehand. |
 | Enter spare nodes by making `CustomRoutingPass` bridge a stand-in gate over each | Failed. Its precondition `MaxNQubitsPredicate` became the whole pass's, which then did not compose. |
+| Subclass `BasePass`, so that a sequence calls Python with the unit | Failed. pytket gives it no constructor. |
 
 The renaming is skipped when nothing is renamed, so `apply` still returns false for a circuit that it leaves.
 Callbacks such as `before_apply` see the stand-ins.

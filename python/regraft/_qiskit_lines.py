@@ -44,9 +44,11 @@ def lines_of(
     exchange: Exchange[CircuitInstruction],
     parameters: set[ParameterExpression],
     directions: Container[tuple[int, ...]] | None,
+    aside: Container[Qubit],
 ) -> Iterator[str]:
     """The circuit on its way out. The parameters of its gates are added to `parameters`. Give a
-    map's `directions` if the gates in control flow will be turned to fit it afterwards."""
+    map's `directions` if the gates in control flow will be turned to fit it afterwards.
+    Operations on one qubit that is `aside` are kept, and to the program that qubit only waits."""
     # Each node makes new objects for its qubits, and comparing them is slower than hashing them.
     names = {hash(qubit): exchange.name(qubit) for qubit in dag.qubits}
     if len(names) < dag.num_qubits():
@@ -68,7 +70,10 @@ def lines_of(
         return exchange.gate(_NAMES[name], [*map(text, angles)]) if name in _NAMES else ""
 
     for node in nodes:
-        if node.is_standard_gate() and (gate := head(node.name, *map(noted, node.params))):
+        if aside and node.num_qubits == 1 and node.qargs[0] in aside:
+            kept = CircuitInstruction(node.op, node.qargs, node.cargs)
+            yield exchange.keep(kept, (wire for _, _, wire in dag.edges(node)))
+        elif node.is_standard_gate() and (gate := head(node.name, *map(noted, node.params))):
             match node.qargs:
                 case (a,):
                     yield f"{gate} {names[hash(a)]};\n"

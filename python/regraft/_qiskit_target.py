@@ -3,10 +3,11 @@
 An operation with an error of 1 marks its pair or qubit as dead.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from itertools import combinations, permutations
+from typing import NamedTuple
 
-from qiskit.circuit import CircuitInstruction, QuantumCircuit
+from qiskit.circuit import CircuitInstruction, QuantumCircuit, Qubit
 from qiskit.transpiler import Target
 
 from regraft._exchange import PassOptions
@@ -30,9 +31,40 @@ def library(target: Target) -> str | None:
     )
 
 
-def attempts(target: Target, circuit: QuantumCircuit, given: PassOptions) -> Iterator[PassOptions]:
-    """The `given` options with the target's as defaults. Each is for when those before give nothing
-    that runs: the program knows a device only as pairs of qubits that are all alike."""
+class Attempt(NamedTuple):
+    """One way to put a circuit to the program."""
+
+    options: PassOptions
+    aside: Container[Qubit] = ()
+    """The qubits that it should take for idle."""
+    places: Sequence[int] = ()
+    """The target's qubit for each of the map's, if they differ."""
+
+
+def attempts(target: Target, circuit: QuantumCircuit, given: PassOptions) -> Iterator[Attempt]:
+    """Each is for when those before give nothing that runs: the program knows a device only as
+    pairs of qubits that are all alike."""
+    plain = [*_options(target, circuit, given)]
+    yield from map(Attempt, plain)
+    if given.get("coupling") is not None or not (lone := _lone_qubits(circuit)):
+        return
+    for options in plain:
+        if options.get("layout") == "free" and isinstance(pairs := options.get("coupling"), list):
+            # A map ends at its highest pair, so that must have the target's last qubit.
+            places, highest = [*range(target.num_qubits)], max(map(max, pairs))
+            places[highest], places[-1] = places[-1], highest
+            wide = [(places[a], places[b]) for a, b in pairs]
+            yield Attempt({**options, "coupling": wide}, lone, places)
+
+
+def _lone_qubits(circuit: QuantumCircuit) -> set[Qubit]:
+    """Those that are used, and never with another. They can be on a qubit that is in no pair."""
+    used = [step.qubits for step in circuit.data if step.name not in _IDLE]
+    return {on[0] for on in used if len(on) == 1} - {it for on in used if len(on) > 1 for it in on}
+
+
+def _options(target: Target, circuit: QuantumCircuit, given: PassOptions) -> Iterator[PassOptions]:
+    """The `given` options with the target's as defaults."""
     options = PassOptions(rules=library(target)) | given
     pairs = _live_pairs(target)
     if given.get("coupling") is not None or pairs is None:

@@ -1,6 +1,6 @@
 """A transpiler pass for Qiskit."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 from copy import copy
 from dataclasses import replace
@@ -157,7 +157,12 @@ class RegraftPlugin(PassManagerStagePlugin):  # type: ignore[misc]
 
 
 def _optimized(
-    dag: DAGCircuit, nodes: Iterable[DAGOpNode], options: PassOptions, *, has_target: bool = False
+    dag: DAGCircuit,
+    nodes: Iterable[DAGOpNode],
+    options: PassOptions,
+    aside: Container[Qubit] = (),
+    *,
+    has_target: bool = False,
 ) -> tuple[QuantumCircuit | None, CircuitReport]:
     """What the program makes of `dag`. There is no result if it is best left as it is."""
     exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
@@ -174,7 +179,7 @@ def _optimized(
     )
     pairs = options.get("coupling")
     directions = set(map(tuple, pairs)) if isinstance(pairs, list) else set()
-    lines = lines_of(dag, nodes, exchange, parameters, directions if has_target else None)
+    lines = lines_of(dag, nodes, exchange, parameters, directions if has_target else None, aside)
     result, phase, report = exchange.run(lines, builder)
     if result is not None:
         may_use_p = not has_target and not names_a_library(options)
@@ -193,10 +198,11 @@ def _for_target(
     check_fit(target, circuit, is_free=given.get("layout") == "free")
     dag = circuit_to_dag(circuit, copy_operations=False)
     best, report, errors = None, None, list[RegraftError]()
-    for options in attempts(target, circuit, given):
+    for options, aside, places in attempts(target, circuit, given):
         try:
-            result, report = _optimized(dag, dag.op_nodes(), options, has_target=True)
-            result, report = _on_live_qubits(circuit if result is None else result, report, target)
+            result, report = _optimized(dag, dag.op_nodes(), options, aside, has_target=True)
+            result, report = _moved_to(places, circuit if result is None else result, report)
+            result, report = _moved_to(off_dead_qubits(target, result), result, report)
             best = fitter.fitted(result)
             break
         except OffTargetError as error:
@@ -227,10 +233,10 @@ def _cost(circuit: QuantumCircuit) -> tuple[int, int]:
     return circuit.num_nonlocal_gates() + 5 * sum(wider), len(circuit.data)
 
 
-def _on_live_qubits(
-    circuit: QuantumCircuit, report: CircuitReport, target: Target
+def _moved_to(
+    places: Sequence[int] | None, circuit: QuantumCircuit, report: CircuitReport
 ) -> tuple[QuantumCircuit, CircuitReport]:
-    if not (places := off_dead_qubits(target, circuit)):
+    if not places:
         return circuit, report
     layout = moved(report.layout, places)
     blank = blank_like(circuit_to_dag(circuit.copy_empty_like()), layout)

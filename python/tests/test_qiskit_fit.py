@@ -152,11 +152,12 @@ def test_a_live_qubit_needs_no_pair(run: Callable[..., QuantumCircuit]) -> None:
         run(circuit.measure_all(inplace=False), target)
 
 
-@pytest.mark.xfail(strict=True, raises=RegraftError)
-def test_known_issue_an_unrouted_circuit_cannot_use_a_qubit_in_no_pair() -> None:
+@pytest.mark.parametrize("pairs", [LINE, both((1, 2), (2, 3)), both((0, 2), (2, 3))])
+def test_an_unrouted_circuit_can_use_a_qubit_in_no_pair(pairs: list[tuple[int, int]]) -> None:
     circuit = triangle(4)
     circuit.h(3)
-    optimized(circuit, device(4, cz=LINE))
+    circuit.ry(Parameter("a"), 3)
+    optimized(circuit.measure_all(inplace=False), device(4, cz=pairs))
 
 
 @pytest.mark.parametrize("name", ["cz", "rzz"])
