@@ -60,7 +60,7 @@ and new keys for a `cluster up` folder that does not say where it was made.
 ## Eras
 
 Refusing those nine broke the promise that a right result stays verifiable, and two later fixes changed the lowering again. So the reader has an `Era`,
-which only `verify` and `explain` set. Searching, fetching and keeping a result still have one reading.
+which `verify` and `explain` set. `fetch --inputs` tries the second, but never the first. Searching and keeping a result still have one reading.
 
 | Option | Verdict |
 |---|---|

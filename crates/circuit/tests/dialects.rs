@@ -239,30 +239,61 @@ fn kept_gates_that_are_made_of_u_need_no_include() {
     }
 }
 
-/// The file's own `s` is written as the standard one, which only the include has.
 #[test]
-#[should_panic(expected = "Braket refuses the include")]
-fn known_issue_a_kept_standard_gate_that_is_defined_from_u_gets_an_include() {
-    let source = "OPENQASM 3.0; gate s a { U(0,0,pi/2) a; } qubit q; bit c; if (c) s q;";
-    let text = result(source, &GateSet::nam());
-    assert!(!text.contains("include"), "Braket refuses the include");
+fn a_kept_standard_gate_that_is_defined_from_u_needs_no_include() {
+    let own = "gate s a { U(0,0,pi/2) a; } gate rz(t) a { U(0,0,t) a; } gate x a { U(pi,0,pi) a; }";
+    for (version, registers, condition) in [
+        ("3.0", "qubit[1] q; bit c;", "if (c)"),
+        ("2.0", "qreg q[1]; creg c[1];", "if(c==1)"),
+    ] {
+        for (gates, call) in [
+            (GateSet::nam(), "s"),
+            (GateSet::nam(), "rz(1)"),
+            (device_gates(), "x"),
+        ] {
+            let source = format!(
+                "OPENQASM {version}; {own} {registers} U(1,2,3) q[0]; {call} q[0]; {condition} {call} q[0];"
+            );
+            let unlowered = regraft_circuit::read_as_written(source.as_bytes(), &gates).unwrap();
+            for text in [result(&source, &gates), written(&unlowered, &gates)] {
+                let [input, again] = [&source, &text].map(|it| read_in(it, &gates).unwrap());
+                assert!(!text.contains("include"), "{text}");
+                assert!(input.frame.matches(&again.frame), "{text}");
+                assert!(input.frame.is_written_like(&again.frame), "{text}");
+                assert_eq!(input.circuit, again.circuit, "{text}");
+            }
+        }
+    }
 }
 
-/// Braket's devices need `cnot`, so no spelling suits both.
+/// Braket measures each qubit by itself, and PennyLane only whole registers.
 #[test]
-#[should_panic(expected = "PennyLane has no cnot")]
-fn known_issue_pennylane_cannot_read_the_result_of_brakets_export() {
+fn a_file_that_measures_a_whole_register_is_no_export_of_brakets() {
+    let source = "OPENQASM 3.0; bit[2] b; qubit[2] q; cy q[0], q[1]; b = measure q;";
+    assert!(!result(source, &GateSet::nam()).contains("cnot"));
+}
+
+/// Braket's devices need `cnot` and may take no definition, so no spelling suits both.
+#[test]
+#[should_panic(expected = "PyZX has no cnot")]
+fn known_issue_pyzx_cannot_read_the_result_of_brakets_export() {
     let source = "OPENQASM 3.0; bit[2] b; qubit[2] q; cy q[0], q[1]; b[0] = measure q[0];";
     let text = result(source, &GateSet::nam());
-    assert!(!text.contains("cnot"), "PennyLane has no cnot");
+    assert!(!text.contains("cnot"), "PyZX has no cnot");
 }
 
 /// Braket reads OpenQASM 2 that has only its own gates, and has no `qelib1.inc`.
 #[test]
-#[should_panic(expected = "Braket refuses the include")]
-fn known_issue_a_result_in_openqasm_2_always_has_an_include() {
-    let text = result("OPENQASM 2.0; qreg q[1]; h q[0];", &GateSet::nam());
-    assert!(!text.contains("include"), "Braket refuses the include");
+fn openqasm_2_in_brakets_gates_gets_no_include() {
+    let source = "OPENQASM 2.0; qreg q[3]; cy q[0],q[1]; U(0,0,0) q[2];";
+    let mut program = read(source).unwrap();
+    program.circuit.gates.retain(|it| it.arity() == 2);
+    assert_eq!(
+        written(&program, &GateSet::nam()).replace('\n', " "),
+        "OPENQASM 2.0; gate cx qubit_0,qubit_1 { h qubit_1; cz qubit_0,qubit_1; h qubit_1; } \
+         gate id qubit_0 { rz(0.0) qubit_0; } qreg q[3]; id q[2]; cx q[0],q[1]; "
+    );
+    assert!(result(&format!("{source} sdg q[0];"), &GateSet::nam()).contains("include"));
 }
 
 /// PennyLane has no `U`. It reads the input only because it prefers its own `cx` to the file's.

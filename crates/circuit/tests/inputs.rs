@@ -129,7 +129,7 @@ fn a_conditioned_gate_outside_the_include_file_is_defined() {
     );
     assert_eq!(
         lowered("gate unused a { x a; } gate g(t) a { p(t/2) a; } if(c==0) g(1e-7) q;"),
-        "gate p(angle_0) qubit_0 { rz(angle_0) qubit_0; } \
+        "gate p(angle_0) qubit_0 { u1(angle_0) qubit_0; } \
          gate g(angle_0) qubit_0 { p(angle_0/2) qubit_0; } if(c==0) g(1.0e-7) q;"
     );
 }
@@ -277,7 +277,8 @@ fn limits_are_named() {
 
 #[test]
 fn spelling_does_not_change_the_result() {
-    let body = "h q[0];\nrz(pi/4) q[1];\nrz(pi/4) q[2];\nh q[3];\nmeasure q[0] -> c[1];\n";
+    let body =
+        "h q[0];\nrz(pi/4) q[1];\nrz(pi/4) q[2];\nh q[3];\nsdg q[3];\nmeasure q[0] -> c[1];\n";
     let clean = format!("{HEADER_2}{body}");
     for variant in [
         clean.replace('\n', "\r\n"),

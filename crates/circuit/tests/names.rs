@@ -119,7 +119,7 @@ fn names_that_no_result_can_have_are_refused_with_their_line() {
             INCLUDING,
             "def h_custom() { } gate h a { x a; } qubit q; box { h q; }",
         ),
-        (BARE, "qubit h; U(1,2,3) h;"),
+        (BARE, "qubit h; bit h_custom; U(1,2,3) h;"),
         (
             BARE,
             "const float a = 0.2; box { float a = 1.5; } ry(a) $0;",

@@ -4,7 +4,10 @@ mod common;
 
 use common::{device_gates, read, read_in, written};
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Coupling, Frame, GateSet, Program, Version, read_input, read_qasm};
+use regraft_circuit::{
+    Coupling, Frame, GateSet, Program, Version, read_as_written, read_input, read_qasm,
+    read_qasm_with_phase,
+};
 
 const BARE: &str = "OPENQASM 3.0; qubit[2] q;";
 const QUANTINUUM: &str = "OPENQASM 2.0; include \"hqslib1.inc\";";
@@ -48,6 +51,13 @@ fn statements_stay_whole_in_a_file_with_no_include() {
 fn gates_between_the_parts_of_a_measurement_go_before_it_or_after_it() {
     let source = format!("{BARE} bit[2] c; cx q[0],q[1]; h q[1]; c = measure q; x q[0];");
     assert_eq!(reordered(&source, &[0, 2, 4, 1, 3]), source);
+}
+
+#[test]
+fn resets_and_measurements_are_joined_though_their_parts_alternate() {
+    let head = format!("{BARE} qubit[2] r; bit[2] c; cx q[0],r[1];");
+    let source = format!("{head} reset r; reset q; c = measure q; reset q;");
+    assert_eq!(reordered(&source, &[0, 3, 1, 5, 7, 2, 4, 6, 8]), source);
 }
 
 #[test]
@@ -113,10 +123,20 @@ fn a_file_in_u_and_cx_gets_no_include() {
     };
     let text = result(&source("t"));
     assert!(!text.contains("include") && text.contains("{ CX qubit_0,qubit_1; }"));
-    // The first is a gate that the result defines. That library's `sx` needs the include.
-    for (name, gates) in [("h", GateSet::nam()), ("t", device_gates())] {
-        let error = read_input(source(name).as_bytes(), &gates).unwrap_err();
-        assert!(error.cause.contains("also a gate"), "{error}");
+    // The result's own gates give way to these names.
+    for name in ["t", "h", "rz", "cx", "cz", "id"] {
+        for gates in [GateSet::nam(), device_gates()] {
+            let text = written(
+                &read_input(source(name).as_bytes(), &gates).unwrap(),
+                &gates,
+            );
+            let defined = text.lines().filter_map(|it| it.strip_prefix("gate "));
+            let mut names = defined.map(|it| it.split([' ', '(']).next().unwrap());
+            assert!(
+                !text.contains("include") && names.all(|it| it != name),
+                "{text}"
+            );
+        }
     }
 }
 
@@ -164,5 +184,24 @@ fn brakets_matrix_gate_is_held_to_the_map() {
         let text = format!("OPENQASM 3.0; {head}\n#pragma braket unitary([[0, 1]]) {qubits}\n");
         let program = read_qasm(text.as_bytes(), &GateSet::nam()).unwrap();
         assert_eq!(line.check_fences(&program.frame).is_ok(), fits, "{text}");
+    }
+}
+
+/// Qiskit's `from_qasm_file` prefers its own gates to these definitions, and other readers do not.
+#[test]
+fn standard_gates_are_defined_with_their_phases_in_openqasm_2() {
+    let gates = GateSet::nam();
+    for call in [
+        "p(1) q[0]",
+        "cp(1) q[0],q[1]",
+        "cu(1,2,3,4) q[0],q[1]",
+        "ecr q[0],q[1]",
+        "c3x q[0],q[1],q[2],q[3]",
+    ] {
+        let source = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; {call};");
+        let text = written(&read_as_written(source.as_bytes(), &gates).unwrap(), &gates);
+        let phase = |text: &str| read_qasm_with_phase(text.as_bytes(), &gates).unwrap().1;
+        assert!(text.contains("gate ") && !text.contains("sx"), "{text}");
+        assert_eq!(phase(&text), phase(&source), "{text}");
     }
 }

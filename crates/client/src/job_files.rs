@@ -2,7 +2,7 @@
 //!
 //! The releases before 0.2.0 misread some files, and stored no map's directions. The store shows
 //! neither fault. So nothing is taken from such a job but its diffs: they are used only if they
-//! start from the very gates that its file is lowered to today, and the result gets its
+//! start from the very gates that its file is lowered to, and the result gets its
 //! declarations, its kept statements and its directions from the files.
 
 use std::collections::HashMap;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use regraft_check::{ProofError, check_placed};
-use regraft_circuit::{Coupling, Program, Vocabulary, read_with_vocabulary};
+use regraft_circuit::{Coupling, Era, Program, Vocabulary, read_qasm_as_in, read_with_vocabulary};
 use regraft_owner::{Baseline, Original, Placement};
 
 use crate::inputs;
@@ -141,9 +141,14 @@ impl Source {
         let path = self.path.display();
         let text =
             regraft_files::read(&self.path).with_context(|| format!("cannot read {path}"))?;
-        let read = read_with_vocabulary(&text, stored.checker.library().gate_set());
-        let (program, vocabulary) = read.map_err(|error| anyhow!("{path}: {error}"))?;
-        ensure!(program.circuit == *stored.circuit(), self.is_not_held());
+        let (gates, circuit) = (stored.checker.library().gate_set(), stored.circuit());
+        let read = read_with_vocabulary(&text, gates);
+        let (mut program, vocabulary) = read.map_err(|error| anyhow!("{path}: {error}"))?;
+        if program.circuit != *circuit {
+            let earlier = read_qasm_as_in(&text, gates, Era::Second).ok();
+            let earlier = earlier.filter(|(it, _)| it.circuit == *circuit);
+            (program, _) = earlier.with_context(|| self.is_not_held())?;
+        }
         Ok((text, program, vocabulary))
     }
 
@@ -207,5 +212,29 @@ impl Pairs {
             OTHER_PAIRS
         );
         Ok(Some(given))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_check::Checker;
+    use regraft_rules::Library;
+
+    use super::*;
+
+    #[test]
+    fn a_job_that_lowered_quantinuums_cp_is_of_its_file() {
+        let text = "OPENQASM 2.0; include \"hqslib1.inc\"; qreg q[2]; cp(0.7) q[0],q[1];";
+        let library = Library::named("h-x-rz-cx").unwrap();
+        let (program, _) =
+            read_qasm_as_in(text.as_bytes(), library.gate_set(), Era::Second).unwrap();
+        let checker = Arc::new(Checker::new(library));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (angle, is_held) in [("0.7", true), ("0.8", false)] {
+            std::fs::write(&file, text.replace("0.7", angle)).unwrap();
+            let (path, pairs) = (file.path().into(), Pairs::Stored);
+            let stored = Original::new(program.clone(), checker.clone(), None);
+            assert_eq!(Source { path, pairs }.check(stored).is_ok(), is_held);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::declarations::OWN_SUFFIX;
 use super::definition::{Body, Definition};
 use super::dialect::{Dialect, Preamble};
 use super::lexer::{Cursor, Token};
@@ -49,8 +50,15 @@ impl Reader<'_> {
         let defined = rustc_hash::FxHashMap::from_iter(defined);
         let is_in_include = |name: &str| match dialect {
             Dialect::Braket => name == "U",
-            _ if preamble == Preamble::BuiltIn => name == "U" || name == "CX",
+            _ if preamble == Preamble::BuiltIn => is_among("U CX id", name),
             _ => is_included(name, version),
+        };
+        let gate_can_yield = |name: &str| {
+            let other = [name, OWN_SUFFIX].concat();
+            preamble == Preamble::BuiltIn
+                && preamble.body(name, version).is_some()
+                && is_included(name, version)
+                && !has_token(cursor.clone(), usize::MAX, |word, _| word == other)
         };
         let taken = |name: &str| {
             format!("`{name}` is also a gate that the result needs: give it another name")
@@ -72,6 +80,7 @@ impl Reader<'_> {
                 dialect != Dialect::Standard
                     || has_include && is_in_include(name)
                     || self.scope.defines(name)
+                    || gate_can_yield(name)
                     || defined.contains_key(name) && is_called_as_a_gate(cursor.clone(), name)
             };
             let cause = if version == Version::Three && is_among(KEYWORDS_3, name) {

@@ -6,7 +6,7 @@ use super::formals::{Formals, Spelt};
 use super::modifier::Modifier;
 use super::pairs::Pairs;
 use super::spelling::Spelling;
-use super::standard::{WRITTEN_ECR, is_included};
+use super::standard::{STANDARD, WRITTEN_ECR, is_included};
 use super::vocabulary::Makeup;
 use super::{Version, comma_list};
 use crate::real::{Real, RealError};
@@ -396,8 +396,8 @@ impl Definition {
         }
         let mut text = format!("gate {} {{ ", signature.trim_end_matches(';'));
         let is_ecr = self.standard().is_some() && self.name == WRITTEN_ECR.name;
-        let written = match (version, wording) {
-            (Version::Three, Wording::Own) if is_ecr => &WRITTEN_ECR,
+        let written = match wording {
+            Wording::Own if is_ecr => &WRITTEN_ECR,
             _ => self,
         };
         written.write_body(&parameters, &qubits, (version, wording, formals), &mut text)?;
@@ -414,6 +414,18 @@ impl Definition {
         let Body::Calls(calls) = &self.body else {
             return Ok(());
         };
+        // OpenQASM 2 has no `gphase`, but has `p` under another name.
+        if (version, wording) == (Version::Two, Wording::Own)
+            && self.standard().is_some()
+            && self.name == "p"
+        {
+            let u1 = STANDARD.get("u1").expect("it is standard");
+            text.extend([
+                &u1.call_text(parameters, &formals.qubits(qubits), (version, wording)),
+                " ",
+            ]);
+            return Ok(());
+        }
         for call in calls {
             let target = call.target.worded(wording);
             let arguments = call.bound_arguments(parameters)?;

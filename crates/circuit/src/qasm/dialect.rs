@@ -55,10 +55,14 @@ impl Preamble {
             (Self::BuiltIn, "h") => "U(pi/2,0,pi) #a;",
             (Self::BuiltIn, "x") => "U(pi,0,pi) #a;",
             (Self::BuiltIn, "sx") => "U(pi/2,-pi/2,pi/2) #a;",
+            (Self::BuiltIn, "rx") => "U(#t,-pi/2,pi/2) #a;",
             (Self::BuiltIn, "rz") => "U(0,0,#t) #a;",
             (Self::BuiltIn, "cx") if version == Version::Two => "CX #a,#b;",
             (Self::BuiltIn, "cz") if version == Version::Two => {
                 "U(pi/2,0,pi) #b; CX #a,#b; U(pi/2,0,pi) #b;"
+            }
+            (Self::BuiltIn, "ecr") if version == Version::Two => {
+                "U(0,0,pi/2) #a; U(pi/2,-pi/2,pi/2) #b; CX #a,#b; U(pi,0,pi) #a;"
             }
             (Self::BuiltIn, "cz") => "ctrl @ ctrl @ gphase(pi) #a,#b;",
             (Self::BuiltIn, "cx") => {
@@ -69,7 +73,8 @@ impl Preamble {
     }
 }
 
-const BRAKET_STANDARD_NAMES: &str = "U gphase h x y z s t rx ry rz cy cz swap iswap ecr cswap";
+pub(super) const BRAKET_STANDARD_NAMES: &str =
+    "U gphase h x y z s t rx ry rz cy cz swap iswap ecr cswap";
 /// The standard gates that `hqslib1.inc` has beyond those of `qelib1.inc`.
 const QUANTINUUM_STANDARD_NAMES: &str =
     "u p sx sxdg swap cswap crx cry cp cs csdg csx cu rxx rzz rccx rc3x c3x";

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::Version;
 use super::definition::{Body, Definition, Origin, Wording};
-use super::dialect::Dialect;
+use super::dialect::{Dialect, Preamble};
 
 type Gate = Arc<Definition>;
 
@@ -35,13 +35,14 @@ impl<'a> Needed<'a> {
     }
 
     /// Has the definition that `alias` was written with stand for its standard gate, if the standard
-    /// one could have another phase or the dialect may lack it.
-    pub fn prefer(&mut self, alias: &'a Gate) {
+    /// one could have another phase or a result's readers may lack it.
+    pub fn prefer(&mut self, alias: &'a Gate, preamble: Preamble) {
         if let Body::Alias {
             target, written, ..
         } = &alias.body
             && written.name == target.name
             && (self.dialect == Dialect::Braket
+                || preamble == Preamble::BuiltIn
                 || !target.is_included(self.version)
                     && (alias.hides_a_phase || alias.has_disputed_phase))
         {

@@ -533,7 +533,7 @@ impl<'a> Reader<'a> {
                 operands.iter().map(|operand| operand.wire(round)).collect();
             check_qubits(cursor, gate, &wires)?;
             let is_bare = self.dialect == Dialect::Braket;
-            if is_bare {
+            if self.may_be_for_braket() {
                 self.used.add(gate, template, &wires);
             }
             let (first, lowered) = (self.lowered.gates.len(), &mut self.lowered);
@@ -564,13 +564,16 @@ impl<'a> Reader<'a> {
             self.refuse_to_lose_integers(cursor, start)?;
             return self.push_fence(cursor, statement);
         };
-        if let Action::Measure {
-            qubit: qubits @ Operand::Whole { .. },
-            bit: bits @ Operand::Whole { .. },
-        } = &action
-        {
-            let names = [qubits, bits].map(|it| self.registers.text(it));
-            self.split.measurements.insert(names);
+        let name = |operand| self.registers.text(operand);
+        match &action {
+            Action::Measure {
+                qubit: qubits @ Operand::Whole { .. },
+                bit: bits @ Operand::Whole { .. },
+            } => self.split.measurements.extend([[qubits, bits].map(name)]),
+            Action::Reset(qubits @ Operand::Whole { .. }) => {
+                self.split.resets.extend([name(qubits)])
+            }
+            _ => {}
         }
         (0..rounds(cursor, &action.operands())?).try_for_each(|round| {
             let part = Statement::action(action.part(round), &self.registers, cursor.version);

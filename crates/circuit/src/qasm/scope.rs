@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::definition::{Body, Call, Definition, Origin, Wording};
+use super::dialect::BRAKET_STANDARD_NAMES;
 use super::expression::{Meaning, Names, arguments};
 use super::lexer::{Cursor, Token};
 use super::limits::MAX_NESTING;
@@ -25,6 +26,7 @@ pub(super) struct Scope<'a> {
     has_used_a_makers: AtomicBool,
     /// Whether any of those is not `CX`, which is part of OpenQASM 2 itself.
     has_used_more_than_cx: AtomicBool,
+    has_used_one_that_braket_lacks: AtomicBool,
 }
 
 impl<'a> Scope<'a> {
@@ -49,6 +51,11 @@ impl<'a> Scope<'a> {
             };
             if !matches!(name, "U" | "gphase" | "barrier") {
                 self.has_used[distance].store(true, Relaxed);
+                if !self.has_used_one_that_braket_lacks.load(Relaxed)
+                    && !is_among(BRAKET_STANDARD_NAMES, name)
+                {
+                    self.has_used_one_that_braket_lacks.store(true, Relaxed);
+                }
                 if name != "CX" {
                     self.has_used_more_than_cx.store(true, Relaxed);
                 }
@@ -76,6 +83,11 @@ impl<'a> Scope<'a> {
             Version::Two => self.has_used_more_than_cx.load(Relaxed),
             Version::Three => self.has_used_any_outer_gate(),
         }
+    }
+
+    /// Whether Braket has each gate that the file calls undefined, under its standard name.
+    pub fn has_used_only_brakets(&self) -> bool {
+        !self.has_used_one_that_braket_lacks.load(Relaxed)
     }
 
     /// Whether the file calls a gate that, with no include, only a maker's reader knows.

@@ -3,6 +3,7 @@
 //! ```text
 //! written                   read as                                 since
 //! c = measure q;            c[0] = measure q[0]; c[1] = ...         PennyLane takes no index there
+//! reset q;                  reset q[0]; reset q[1];                 nor there
 //! bit[2] c = "01";          bit[2] c; c = "01";                     PennyLane cannot index that `c`
 //! gate g a { barrier a; }   barrier q; for each `g q;`              Braket ignores it only in a gate
 //! ```
@@ -17,6 +18,8 @@ use crate::codec::{DecodeError, Reader, put_bytes, put_varint};
 pub(super) struct Split {
     /// The names of each register of qubits that is measured whole, and of the bits.
     pub measurements: BTreeSet<[String; 2]>,
+    /// The names of those that are reset whole.
+    pub resets: BTreeSet<String>,
     /// The names of the bits that are declared with a value.
     pub initialised: BTreeSet<String>,
     /// The barriers that the file has only inside gates.
@@ -28,7 +31,7 @@ impl Split {
         let put = |out: &mut Vec<u8>, text: &String| put_bytes(out, text.as_bytes());
         put_varint(out, self.measurements.len() as u64);
         (self.measurements.iter().flatten()).for_each(|it| put(out, it));
-        for texts in [&self.initialised, &self.inner_barriers] {
+        for texts in [&self.resets, &self.initialised, &self.inner_barriers] {
             put_varint(out, texts.len() as u64);
             texts.iter().for_each(|it| put(out, it));
         }
@@ -37,6 +40,7 @@ impl Split {
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self {
             measurements: ordered(reader, |it| Ok([text(it)?, text(it)?]))?,
+            resets: ordered(reader, text)?,
             initialised: ordered(reader, text)?,
             inner_barriers: ordered(reader, text)?,
         })

@@ -3,6 +3,7 @@
 mod idle;
 mod preamble;
 mod rejoin;
+mod wholes;
 
 use std::borrow::Cow;
 use std::io::{self, Write};
@@ -15,6 +16,7 @@ use preamble::{needs_own_name, preamble, spelling};
 use rejoin::Body;
 
 use super::Version;
+use super::dialect::Preamble;
 use super::fences::statement_number;
 use super::frame::Frame;
 use super::registers::{Form, Holds, Register};
@@ -124,7 +126,7 @@ fn laid_out(statement: &str) -> Cow<'_, str> {
 
 struct Writer<'a> {
     /// By kind.
-    spellings: &'a [&'a str],
+    spellings: &'a [String],
     frame: &'a Frame,
     body: &'a Body<'a>,
     gate_set: &'a GateSet,
@@ -142,9 +144,14 @@ impl<'a> Writer<'a> {
         let manner = &self.frame.manner;
         let idle = IdleCalls::new(self.frame, circuit);
         let preamble = preamble(self.frame, circuit, self.gate_set, idle.has_identity);
+        // Of a preamble's `rz` and a kept `rz_custom`, the first to be read gets the latter name.
+        let (first, last) = match manner.preamble {
+            Preamble::BuiltIn => ("", &*preamble),
+            _ => (&*preamble, ""),
+        };
         write!(
             self.text,
-            "{preamble}{}{}",
+            "{first}{}{}",
             idle.definitions, self.body.definitions
         )?;
         let declarations = &self.frame.texts.declarations;
@@ -153,6 +160,7 @@ impl<'a> Writer<'a> {
                 writeln!(self.text, "{}", laid_out(text))?;
             }
         }
+        write!(self.text, "{last}")?;
         for register in &self.frame.registers {
             if register.form != Form::Hardware && !self.body.declared.contains(&*register.name) {
                 writeln!(self.text, "{};", self.body.declaration(register))?;
@@ -188,7 +196,7 @@ impl<'a> Writer<'a> {
                 let name = self.gate_set.name(kind);
                 let name = match needs_own_name(self.frame, self.gate_set, gate) {
                     true => name,
-                    false => self.spellings[usize::from(kind.0)],
+                    false => &self.spellings[usize::from(kind.0)],
                 };
                 self.text.extend_from_slice(name.as_bytes());
                 if self.gate_set.has_angle(kind) {

@@ -51,9 +51,15 @@ impl Reader<'_> {
             return Err(cursor.error(cause));
         }
 
-        let [own, standard] =
-            (self.definitions(&fences, version, dialect)).map_err(|error| cursor.error(error))?;
-        let preamble = self.preamble(&fences, &own, dialect, version);
+        let ([own, standard], preamble) = match self.built_in(&fences, version, dialect) {
+            Some(definitions) => (definitions, Preamble::BuiltIn),
+            None => {
+                let definitions = self.definitions(&fences, version, (dialect, Preamble::Usual));
+                let definitions = definitions.map_err(|error| cursor.error(error))?;
+                let preamble = self.preamble(&definitions[0], dialect, version);
+                (definitions, preamble)
+            }
+        };
         let own_formals = self.formals(&fences, &own, version, dialect);
         let declarations = |gates: &Gates, wording, formals| -> Result<Vec<String>> {
             let texts = gates
@@ -73,8 +79,11 @@ impl Reader<'_> {
         }
         own_declarations.append(&mut fences.phases);
         let relies_on_its_own = |name| dialect.misreads(name) && self.scope.defines(name);
-        let unwritten = (own.iter().zip(self.declarations.len() as u32..))
-            .filter(|(gate, _)| dialect.knows(gate) && !relies_on_its_own(&gate.name));
+        let unwritten =
+            (own.iter().zip(self.declarations.len() as u32..)).filter(|(gate, _)| match preamble {
+                Preamble::BuiltIn => gate.standard().is_some(),
+                _ => dialect.knows(gate) && !relies_on_its_own(&gate.name),
+            });
         let unwritten = unwritten.map(|(_, position)| position).collect();
 
         // Only the readers of OpenQASM 3 with no include tell a statement from its parts.
@@ -110,8 +119,9 @@ impl Reader<'_> {
         let nameless = (cursor.era == Era::First).then(|| self.unkept_rivals(&own));
         let clash = self.first_clash(cursor, (dialect, preamble), &own);
         let [busy, phased] = match (dialect, preamble, self.used.finish()) {
+            _ if !self.may_be_for_braket() => Default::default(),
             (_, Preamble::Bare, [busy, _]) => [busy, Vec::new()],
-            (Dialect::Braket, _, both) | (_, Preamble::BuiltIn, both) => both,
+            (Dialect::Braket, _, both) | (_, Preamble::BuiltIn | Preamble::Shared, both) => both,
             _ => Default::default(),
         };
         gates.shrink_to_fit();
@@ -188,6 +198,11 @@ impl Reader<'_> {
         }
     }
 
+    /// Whether Braket or PennyLane may read the file so far. They leave out a qubit with no gate.
+    pub(super) fn may_be_for_braket(&self) -> bool {
+        self.dialect == Dialect::Braket || !self.has_include && self.scope.has_used_only_brakets()
+    }
+
     /// Whether a file with no include is Braket's.
     fn is_brakets(&self, fences: &Fences) -> bool {
         if self.scope.has_used_any_outer_gate() {
@@ -205,54 +220,74 @@ impl Reader<'_> {
             && registers().all(|it| it.holds == Holds::Bits || matches!(&*it.name, "q" | "$"))
     }
 
-    /// The preamble of a result in `dialect` that needs the `kept` definitions.
-    fn preamble(
-        &self,
-        fences: &Fences,
-        kept: &Gates,
-        dialect: Dialect,
-        version: Version,
-    ) -> Preamble {
-        let needs_outer_gates = self.scope.needs_outer_gates(version);
+    /// The [definitions](Self::definitions) for [`Preamble::BuiltIn`], if a result can have that.
+    fn built_in(&self, fences: &Fences, version: Version, dialect: Dialect) -> Option<[Gates; 2]> {
+        let has_body = |kind| {
+            Preamble::BuiltIn
+                .body(self.gate_set.name(kind), version)
+                .is_some()
+        };
+        if self.has_include
+            || dialect != Dialect::Standard
+            || self.scope.needs_outer_gates(version)
+            || !self.gate_set.kinds().all(has_body)
+        {
+            return None;
+        }
+        let definitions = self
+            .definitions(fences, version, (dialect, Preamble::BuiltIn))
+            .ok()?;
+        let own = || definitions[0].iter().filter(|it| it.standard().is_none());
+        let defined = FxHashSet::from_iter(own().map(|it| &*it.name));
+        let is_at_hand = |gate: &Arc<Definition>| {
+            let name = &*gate.without_modifiers().worded(Wording::Own).name;
+            matches!(
+                (name, version),
+                ("U" | "gphase" | "barrier", _) | ("CX", Version::Two)
+            ) || defined.contains(name)
+        };
+        let needs_no_other = |gate: &Arc<Definition>| match &gate.body {
+            Body::Calls(calls) => calls.iter().all(|it| is_at_hand(&it.target)),
+            _ => false,
+        };
+        let suits = own().all(needs_no_other)
+            && (fences.named.iter().chain(&fences.named_by_phases)).all(is_at_hand);
+        suits.then_some(definitions)
+    }
+
+    /// The preamble of any other result in `dialect`, which needs the `kept` definitions.
+    fn preamble(&self, kept: &Gates, dialect: Dialect, version: Version) -> Preamble {
         if self.has_include
             || self.scope.has_used_a_makers_gate()
-            || version == Version::Two && needs_outer_gates
+            || !self.scope.needs_outer_gates(version)
         {
             return Preamble::Usual;
         }
         let is_for_a_device = self.registers.has_hardware_qubits();
-        let (preamble, suits) = match (dialect, needs_outer_gates) {
-            (Dialect::Standard, true) => (Preamble::Bare, !is_for_a_device),
-            (Dialect::Standard, false) => {
-                let defined = FxHashSet::from_iter(kept.iter().map(|it| &*it.name));
-                let is_at_hand = |gate: &Arc<Definition>| {
-                    let gate = gate.without_modifiers();
-                    matches!(
-                        (&*gate.name, version),
-                        ("U" | "gphase" | "barrier", _) | ("CX", Version::Two)
-                    ) || defined.contains(&*gate.name)
-                };
-                let needs_no_other = |gate: &Arc<Definition>| match &gate.body {
-                    Body::Calls(calls) => calls.iter().all(|it| is_at_hand(&it.target)),
-                    _ => false,
-                };
-                let has_body = |kind| {
-                    Preamble::BuiltIn
-                        .body(self.gate_set.name(kind), version)
-                        .is_some()
-                };
-                let suits = kept.iter().all(needs_no_other)
-                    && (fences.named.iter().chain(&fences.named_by_phases)).all(is_at_hand)
-                    && self.gate_set.kinds().all(has_body);
-                (Preamble::BuiltIn, suits)
-            }
-            (_, has_shared_gate) => {
+        let brakets = Dialect::Braket;
+        let hides_a_gate = (kept.iter())
+            .any(|gate| !brakets.knows(gate) && brakets.gates().get(&gate.name).is_some());
+        let can_be_shared = |kind| {
+            let name = self.gate_set.name(kind);
+            brakets.gates().defines(name) || Preamble::Shared.body(name, version).is_some()
+        };
+        let (preamble, suits) = match (dialect, version) {
+            (_, Version::Two) => (
+                Preamble::Shared,
+                self.scope.has_used_only_brakets()
+                    && !hides_a_gate
+                    && self.gate_set.kinds().all(can_be_shared),
+            ),
+            (Dialect::Standard, _) => (Preamble::Bare, !is_for_a_device),
+            _ => {
                 // A device may take no definition, so what Braket has written gets none.
-                let is_exported = self.own_gates.is_empty() && self.has_brakets_registers();
-                let hides_a_gate = (kept.iter())
-                    .any(|gate| !dialect.knows(gate) && dialect.gates().get(&gate.name).is_some());
-                let is_tied = is_for_a_device || is_exported || hides_a_gate;
-                (Preamble::Shared, has_shared_gate && !is_tied)
+                let is_exported = self.own_gates.is_empty()
+                    && self.has_brakets_registers()
+                    && self.split.measurements.is_empty();
+                (
+                    Preamble::Shared,
+                    !(is_for_a_device || is_exported || hides_a_gate),
+                )
             }
         };
         if suits { preamble } else { Preamble::Usual }
@@ -264,7 +299,7 @@ impl Reader<'_> {
         &self,
         fences: &Fences,
         version: Version,
-        dialect: Dialect,
+        (dialect, preamble): (Dialect, Preamble),
     ) -> Result<[Gates; 2], String> {
         let native =
             || (self.gate_set.kinds()).filter_map(|it| STANDARD.get(self.gate_set.name(it)));
@@ -273,7 +308,7 @@ impl Reader<'_> {
             let mut needed = Needed::new(version, dialect, Wording::Own);
             let own = self.own_gates.iter().map(|(.., gate)| gate);
             own.filter(|it| is_wanted(it))
-                .for_each(|it| needed.prefer(it));
+                .for_each(|it| needed.prefer(it, preamble));
             needed
         };
         // A library gate keeps its standard definition unless a fence needs the file's own.

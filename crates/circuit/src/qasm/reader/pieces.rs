@@ -7,7 +7,7 @@
 
 use rayon::prelude::*;
 
-use super::{Cursor, Dialect, Lowered, MAX_CALLS_IN_FILE, MAX_GATES, Reader, Token};
+use super::{Cursor, Lowered, MAX_CALLS_IN_FILE, MAX_GATES, Reader, Token};
 
 /// So many calls in a row show that the declarations are over.
 const RUN_CALLS: u64 = 256;
@@ -40,7 +40,7 @@ impl<'a> Reader<'a> {
         if self.calls_in_a_row >= RUN_CALLS
             && text.len() >= 4 * PIECE_BYTES
             && rayon::current_num_threads() > 1
-            && self.dialect != Dialect::Braket
+            && !self.may_be_for_braket()
             && self.recent[0].template.phase.is_none()
             && self.lowered.meter.is_none()
             && !self.keeps_calls

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use crate::qasm::alike::defined_gate;
+use crate::qasm::declarations::OWN_SUFFIX;
 use crate::qasm::dialect::{Dialect, Preamble};
 use crate::qasm::formals::Formals;
 use crate::qasm::frame::Frame;
-use crate::qasm::standard_signature;
+use crate::qasm::standard::is_included;
+use crate::qasm::{standard_signature, words};
 use crate::{Circuit, Gate, GateSet};
 
 /// A maker's [spelling](Dialect::spelling) of `p` is read as `u1`, and that of `cp` as `cu1`.
@@ -22,21 +24,33 @@ pub(super) fn needs_own_name(frame: &Frame, gate_set: &GateSet, gate: &Gate) -> 
 }
 
 /// How a result writes the standard gate `name`.
-pub(super) fn spelling<'a>(frame: &Frame, name: &'a str) -> &'a str {
+pub(super) fn spelling(frame: &Frame, name: &str) -> String {
     let (manner, usual) = (&frame.manner, frame.manner.dialect.spelling(name));
-    if manner.preamble == Preamble::Shared {
-        return name;
+    let is_a_value = || !defines(frame, name) && texts(frame).flat_map(words).any(|it| it == name);
+    match manner.preamble {
+        Preamble::Shared => name.into(),
+        Preamble::BuiltIn if is_included(name, frame.version) && is_a_value() => {
+            [name, OWN_SUFFIX].concat()
+        }
+        _ => {
+            let second = manner.dialect.second_spelling(name);
+            second
+                .filter(|_| defines(frame, usual))
+                .unwrap_or(usual)
+                .into()
+        }
     }
-    let second = manner.dialect.second_spelling(name);
-    second.filter(|_| defines(frame, usual)).unwrap_or(usual)
+}
+
+fn written_declarations(frame: &Frame) -> impl Iterator<Item = &str> {
+    let all = frame.texts.declarations.iter().zip(0..);
+    all.filter(|(_, position)| !frame.manner.unwritten.contains(position))
+        .map(|(text, _)| &**text)
 }
 
 /// Whether a written declaration defines the gate `name`.
 fn defines(frame: &Frame, name: &str) -> bool {
-    let defines_it = |(text, position): (&String, u32)| {
-        defined_gate(text) == Some(name) && !frame.manner.unwritten.contains(&position)
-    };
-    frame.texts.declarations.iter().zip(0..).any(defines_it)
+    written_declarations(frame).any(|it| defined_gate(it) == Some(name))
 }
 
 /// All the text of `frame` that can have a name.
@@ -95,7 +109,7 @@ pub(super) fn preamble(
         names.extend(has_identity.then_some("id"));
         names
     };
-    let is_respelt = |name: &&str| dialect.spelling(name) != *name;
+    let is_respelt = |name: &&str| Dialect::Braket.spelling(name) != *name;
     let mut text = String::new();
     let defined = match frame.manner.preamble {
         Preamble::Usual => {
@@ -115,7 +129,15 @@ pub(super) fn preamble(
             }
             BTreeSet::new()
         }
-        Preamble::Shared => all_names().into_iter().filter(is_respelt).collect(),
+        Preamble::Shared => {
+            let calls_cx = |text| defined_gate(text).is_some() && words(text).any(|it| it == "cx");
+            let in_definitions = written_declarations(frame).any(calls_cx).then_some("cx");
+            all_names()
+                .into_iter()
+                .filter(is_respelt)
+                .chain(in_definitions)
+                .collect()
+        }
         // So would one that defines no gate.
         Preamble::BuiltIn => all_names().into_iter().chain(["id"]).collect(),
     };
@@ -125,7 +147,12 @@ pub(super) fn preamble(
             Some(body) => body.to_owned(),
             None => format!("{}{};", dialect.spelling(name), operands(signature)),
         };
-        text += &definition(frame, name, signature, &body);
+        let spelt = spelling(frame, name);
+        text += &match spelt.ends_with(OWN_SUFFIX) {
+            // Only with another phase is such a gate read as the standard one.
+            true => definition(frame, &spelt, signature, &format!("U(2*pi,0,0) #a; {body}")),
+            false => definition(frame, name, signature, &body),
+        };
     }
     text
 }

@@ -6,13 +6,14 @@ use std::collections::BTreeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::preamble::new_name;
+use super::wholes::Wholes;
 use crate::qasm::fences::{apex, statement_at};
 use crate::qasm::formals::Formals;
 use crate::qasm::frame::Frame;
 use crate::qasm::lexer::{Cursor, Token};
 use crate::qasm::registers::{Form, Holds, Register};
 use crate::qasm::{Version, words};
-use crate::{Circuit, Effects, Gate};
+use crate::{Circuit, Gate};
 
 /// The gates of a result in the order of its text, and the statements of its fences.
 pub(super) struct Body<'a> {
@@ -40,8 +41,9 @@ impl<'a> Body<'a> {
                 .collect(),
         };
         let split = &frame.manner.split;
-        if !split.measurements.is_empty() {
-            body.join_measurements(frame);
+        if !(split.measurements.is_empty() && split.resets.is_empty()) {
+            let wholes = Wholes::new(frame, |text| body.add(text));
+            body.gates = wholes.joined(&circuit.gates).into();
         }
         if !split.initialised.is_empty() {
             body.join_initialisers(frame);
@@ -75,43 +77,6 @@ impl<'a> Body<'a> {
     fn add(&mut self, text: String) -> Gate {
         self.statements.to_mut().push(text);
         Gate::one(apex(self.statements.len() - 1), 0)
-    }
-
-    fn join_measurements(&mut self, frame: &Frame) {
-        let statements = frame.texts.statements.iter().map(String::as_str);
-        let numbers = FxHashMap::from_iter(statements.zip(0..));
-        let registers = FxHashMap::from_iter(frame.registers.iter().map(|it| (&it.name, it)));
-        let parts_of = |[qubits, bits]: &[String; 2]| {
-            let (qubits, bits) = (registers.get(qubits)?, registers.get(bits)?);
-            let part = |at| format!("{} = measure {};", bits.wire_name(at), qubits.wire_name(at));
-            let parts = (0..bits.size).map(|at| numbers.get(&*part(at)).copied());
-            parts
-                .collect::<Option<Vec<usize>>>()
-                .filter(|it| !it.is_empty())
-        };
-        let mut by_first = FxHashMap::default();
-        for names @ [qubits, bits] in &frame.manner.split.measurements {
-            if let Some(parts) = parts_of(names) {
-                let whole = self.add(format!("{bits} = measure {qubits};"));
-                by_first.insert(parts[0], (parts, whole));
-            }
-        }
-        let (effects, mut rest) = (Effects::of(frame), &self.gates[..]);
-        let mut gates = Vec::with_capacity(rest.len());
-        while let [first, later @ ..] = rest {
-            let begun = statement_at(&first.op).and_then(|number| by_first.get(&number));
-            match begun.and_then(|(parts, whole)| gathered(rest, (parts, whole), &effects)) {
-                Some((joined, later)) => {
-                    gates.extend(joined.into_iter().cloned());
-                    rest = later;
-                }
-                None => {
-                    gates.push(first.clone());
-                    rest = later;
-                }
-            }
-        }
-        self.gates = gates.into();
     }
 
     /// Declares bits where they get their first value. Registers keep their order, so the bits that are
@@ -173,33 +138,4 @@ fn value_of<'t>(name: &str, statement: &'t str) -> Option<&'t str> {
     let mut cursor = Cursor::new(statement);
     let is_assigned = cursor.accept_word(name) && cursor.peek() == Token::Assign;
     (is_assigned && cursor.text() == "=").then(|| &statement[cursor.start()..])
-}
-
-/// The `gates` up to the last of the statements `parts`, with `whole` for all those, and the gates after
-/// them. There are none if a part must wait for a gate that follows another, or for another measurement.
-fn gathered<'g>(
-    gates: &'g [Gate],
-    (parts, whole): (&[usize], &'g Gate),
-    effects: &Effects,
-) -> Option<(Vec<&'g Gate>, &'g [Gate])> {
-    let (mut before, mut after) = (Vec::new(), vec![whole]);
-    let (mut waiting, mut done) = (FxHashSet::default(), 0);
-    for (position, gate) in gates.iter().enumerate() {
-        let waits = gate.wires().iter().any(|it| waiting.contains(it));
-        if effects.at(&gate.op).is_some_and(|it| it.measures) {
-            (!waits && statement_at(&gate.op) == Some(parts[done])).then_some(())?;
-            done += 1;
-        } else if waits {
-            after.push(gate);
-        } else {
-            before.push(gate);
-            continue;
-        }
-        waiting.extend(gate.wires().iter().copied());
-        if done == parts.len() {
-            before.append(&mut after);
-            return Some((before, &gates[position + 1..]));
-        }
-    }
-    None
 }

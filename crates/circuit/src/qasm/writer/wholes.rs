@@ -1,0 +1,123 @@
+//! Gathers the parts of each measurement or reset of a whole register.
+//!
+//! ```text
+//! reset q[0]; h q[0]; x q[1]; reset q[1];    becomes    x q[1]; reset q; h q[0];
+//! ```
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::qasm::fences::statement_at;
+use crate::qasm::frame::Frame;
+use crate::{Effects, Gate, NO_WIRE};
+
+/// Every measurement is taken to be on this wire too, so that they keep their order.
+const MEASUREMENTS: u32 = NO_WIRE;
+
+/// A statement on a whole register.
+struct Whole {
+    /// The numbers of the statements that it was split into.
+    parts: Vec<usize>,
+    gate: Gate,
+}
+
+/// Those of one file.
+pub(super) struct Wholes {
+    /// By the number of the first part.
+    by_first: FxHashMap<usize, Whole>,
+    effects: Effects,
+}
+
+/// A gate that is yet to be written. One that has been joined has the wires of all its parts.
+type Pending<'a> = (&'a Gate, Vec<u32>);
+
+impl Wholes {
+    /// `gate_for` makes a gate that is written as the given text.
+    pub fn new(frame: &Frame, mut gate_for: impl FnMut(String) -> Gate) -> Self {
+        let statements = frame.texts.statements.iter().map(String::as_str);
+        let numbers = FxHashMap::from_iter(statements.zip(0..));
+        let registers = FxHashMap::from_iter(frame.registers.iter().map(|it| (&it.name, it)));
+        let text = |operands: &[String]| match operands {
+            [qubits, bits] => format!("{bits} = measure {qubits};"),
+            _ => format!("reset {};", operands[0]),
+        };
+        let whole = |names: &[String]| {
+            let operands: Vec<_> = names
+                .iter()
+                .map(|it| registers.get(it))
+                .collect::<Option<_>>()?;
+            let part = |at| {
+                let wires = Vec::from_iter(operands.iter().map(|it| it.wire_name(at).to_string()));
+                numbers.get(&*text(&wires)).copied()
+            };
+            let parts: Vec<usize> = (0..operands[0].size).map(part).collect::<Option<_>>()?;
+            let gate = gate_for(text(names));
+            Some((*parts.first()?, Whole { parts, gate }))
+        };
+        let split = &frame.manner.split;
+        let measured = split.measurements.iter().map(|it| &it[..]);
+        let all = measured.chain(split.resets.iter().map(std::slice::from_ref));
+        Self {
+            by_first: all.filter_map(whole).collect(),
+            effects: Effects::of(frame),
+        }
+    }
+
+    /// The same graph, with each whole statement in place of its parts, unless one of those must wait
+    /// for a gate that follows another.
+    pub fn joined(&self, gates: &[Gate]) -> Vec<Gate> {
+        let mut stack = Vec::from_iter(gates.iter().rev().map(|it| (it, Vec::new())));
+        let mut joined = Vec::with_capacity(gates.len());
+        // One that has failed is given up, which bounds the time.
+        let mut open = FxHashMap::from_iter(&self.by_first);
+        while let Some(&(gate, _)) = stack.last() {
+            let begun = statement_at(&gate.op).and_then(|number| open.remove_entry(&number));
+            if begun.is_some_and(|(_, whole)| self.gather(whole, &mut stack)) {
+                open.extend(begun);
+            } else {
+                joined.push(gate.clone());
+                stack.pop();
+            }
+        }
+        joined
+    }
+
+    /// Joins the parts of `whole`, of which the first is on top of the `stack`. False if it cannot.
+    fn gather<'a>(&self, whole: &'a Whole, stack: &mut Vec<Pending<'a>>) -> bool {
+        let (mut before, mut after) = (Vec::new(), Vec::new());
+        let (mut own, mut waiting) = (FxHashSet::default(), FxHashSet::default());
+        let mut done = 0;
+        for (position, pending @ (gate, joined)) in stack.iter().enumerate().rev() {
+            let measures = self.effects.at(&gate.op).is_some_and(|it| it.measures);
+            let wires = if joined.is_empty() {
+                gate.wires()
+            } else {
+                joined
+            };
+            let wires = || {
+                wires
+                    .iter()
+                    .copied()
+                    .chain(measures.then_some(MEASUREMENTS))
+            };
+            if statement_at(&gate.op) == Some(whole.parts[done]) {
+                if wires().any(|it| waiting.contains(&it)) {
+                    return false;
+                }
+                own.extend(wires());
+                done += 1;
+            } else if wires().any(|it| own.contains(&it) || waiting.contains(&it)) {
+                waiting.extend(wires());
+                after.push(pending.clone());
+            } else {
+                before.push(pending.clone());
+            }
+            if done == whole.parts.len() {
+                before.push((&whole.gate, Vec::from_iter(own)));
+                stack.truncate(position);
+                stack.extend(before.into_iter().chain(after).rev());
+                return true;
+            }
+        }
+        false
+    }
+}
