@@ -87,6 +87,21 @@ def test_a_free_layout_keeps_rzz_that_need_no_swap(rest: str, is_one_way: bool) 
     assert verdict["after"]["two_qubit"] == circuit["after"]["two_qubit"] == 21
 
 
+def test_fetch_keeps_placed_rzz_with_its_inputs_too() -> None:
+    write_circuit("a.qasm", 8, [f"rzz(0.{a + 1}) q[{a}],q[{b}];" for a, b in CHAIN])
+    write_line_map("line.map", 8)
+    cluster = "--cluster cluster/cluster.toml"
+    run("cluster up --nodes 1 --threads 1 --dir cluster")
+    try:
+        done = run(f"optimize a.qasm --out out --time 10s --json {FREE} {cluster}")
+        job = json.loads(done.stdout)["job"]
+        for out, files in [("bare", ""), ("checked", "--inputs a.qasm --coupling line.map")]:
+            run(f"fetch {job} --out {out} {files} {cluster}")
+            assert two_qubit_calls(f"{out}/a.qasm") == 7
+    finally:
+        run("cluster down --dir cluster")
+
+
 def test_the_passes_keep_rzz_that_need_no_swap() -> None:
     line = [pair for at in range(8) for pair in [(at, at + 1), (at + 1, at)]]
     ours, theirs = QuantumCircuit(8), Circuit(8)

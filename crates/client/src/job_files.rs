@@ -132,7 +132,7 @@ impl Source {
         let (placement, program) = placed.with_context(|| self.is_not_held())?;
         self.pairs.hold(&program, true)?;
         let mut placed = in_place_of(&stored, program, pairs);
-        placed.placement = Some(placement);
+        (placed.placement, placed.baseline) = (Some(placement), stored.baseline);
         Ok(placed)
     }
 
