@@ -14,6 +14,7 @@ mod in_the_way;
 mod inputs;
 mod intake;
 mod job_files;
+mod journal;
 mod libraries;
 mod lockstep;
 mod memory;
@@ -47,6 +48,7 @@ mod uncarried;
 
 pub use fetch::{fetch, fetch_circuit};
 pub use job_files::{JobFiles, needs_its_files};
+pub use journal::Salvage;
 pub use optimize::optimize;
 pub use options::{CouplingChoice, LayoutChoice, Limit, Options, Place, Syndromes};
 pub use standing::Standing;

@@ -55,17 +55,19 @@ pub(crate) async fn run(
             input.name.clone(),
             tokio::spawn(async move {
                 let place = (&*turns, &*room);
-                let finished = run_one(&session, libraries, input, place, tries).await;
+                let finished = run_one(&session, libraries, input.clone(), place, tries).await;
                 session.standing.finished.fetch_add(1, Relaxed);
                 turns.end_turn();
-                finished
+                session.note_outcome(&input.name, finished)
             }),
         ));
     }
     let mut outcomes = Vec::new();
     for (name, task) in tasks {
-        let finished = task.await.unwrap_or_else(|panic| Err(panic.into()));
-        outcomes.push(finished.map_err(|error| failure(&name, &error)));
+        outcomes.push(
+            task.await
+                .unwrap_or_else(|panic| Err(failure(&name, &panic.into()))),
+        );
     }
     outcomes
 }

@@ -18,6 +18,8 @@ pub struct Standing {
     started: Instant,
     pub(crate) job: OnceLock<String>,
     job_list: Option<PathBuf>,
+    /// See [`crate::journal`].
+    pub(crate) journal: Option<Mutex<Box<dyn Write + Send>>>,
     circuits: AtomicUsize,
     pub(crate) finished: AtomicUsize,
     pub(crate) before: AtomicI64,
@@ -41,6 +43,7 @@ impl Standing {
             started,
             job: OnceLock::new(),
             job_list: None,
+            journal: None,
             circuits: AtomicUsize::new(0),
             finished: AtomicUsize::new(0),
             before: AtomicI64::new(0),
@@ -60,6 +63,12 @@ impl Standing {
             job_list: path,
             ..self
         }
+    }
+
+    /// Has each input's outcome written to `sink` as it comes, for a [`Salvage`](crate::Salvage).
+    pub fn journaled_in(self, sink: Option<impl Write + Send + 'static>) -> Self {
+        let journal = sink.map(|sink| Mutex::new(Box::new(sink) as _));
+        Self { journal, ..self }
     }
 
     /// Puts the ID `job` on disk, if that was asked for, so that it outlives a client that is killed.

@@ -186,7 +186,6 @@ pub(crate) async fn run(
     excuse_lost_first_passes(reports.collect());
     job.blame_refused_threads(&mut outcomes);
     job.close().await;
-    (outcomes.iter_mut().flatten()).for_each(|it| job.reported.hold_against(&mut it.report));
     let seconds = standing.elapsed().as_secs_f64();
     let (before, _) = standing.two_qubit();
     timeline.push((seconds, standing.removed.load(Relaxed)));
@@ -276,11 +275,11 @@ impl Job {
             let (job, name) = (self.clone(), input.name.clone());
             // Taken here, so that inputs are read in their order: the largest first.
             self.readers.take_turn().await;
-            let task = tokio::spawn(async move { job.run_one(input, rank).await });
-            tasks.push(async move {
-                let outcome = task.await.unwrap_or_else(|panic| Err(panic.into()));
-                outcome.map_err(|error| failure(&name, &error))
+            let task = tokio::spawn(async move {
+                let finished = job.run_one(input.clone(), rank).await;
+                job.session.note_outcome(&input.name, finished)
             });
+            tasks.push(async move { task.await.map_err(|panic| failure(&name, &panic.into()))? });
         }
         let all = join_all(tasks);
         tokio::pin!(all);
@@ -447,6 +446,7 @@ impl Job {
         }
         let lost_gain = lost_gain(&finished).filter(|_| gained.is_none());
         let report = &mut finished.report;
+        self.reported.hold_against(report);
         // Whatever was searched, nothing shows that there was nothing to gain.
         let is_fruitless = self.local.is_none() && is_unsettled && !has_found_gain;
         is_searched |= tallies.iter().any(|tally| tally.experience.is_some());

@@ -11,6 +11,7 @@ mod exhaustion;
 mod images;
 mod outlet;
 mod signals;
+mod watcher;
 mod whole;
 
 use std::backtrace::{Backtrace, BacktraceStatus};

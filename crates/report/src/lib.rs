@@ -10,14 +10,14 @@ use regraft_check::Summary;
 use regraft_circuit::{Circuit, Cost, Coupling, Directions, GateSet, NonClifford, WrittenCounts};
 pub use regraft_job::protocol::GainCounts;
 use regraft_rules::{Library, StageOff};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 pub use words::grouped;
 
 /// The version of the report's layout.
 pub const REPORT_VERSION: u32 = 1;
 
 /// The outcome of one batch.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     /// [`REPORT_VERSION`].
     pub version: u32,
@@ -56,7 +56,7 @@ impl Report {
 }
 
 /// The sums over a batch.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
     /// Two-qubit gates in the inputs as written.
     pub two_qubit_written: u64,
@@ -75,7 +75,7 @@ pub struct Totals {
 }
 
 /// The checked two-qubit count at one moment.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sample {
     /// Time since the command started.
     pub seconds: f64,
@@ -84,7 +84,7 @@ pub struct Sample {
 }
 
 /// The size of a circuit.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
     /// Two-qubit gates.
     pub two_qubit: i64,
@@ -98,7 +98,7 @@ pub struct Counts {
 }
 
 /// How the best result is worse than its input, which is written instead.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Unchanged {
     /// It has more two-qubit gates, or as many `cx` as the input has gates such as `rzz`.
@@ -112,7 +112,7 @@ pub enum Unchanged {
 }
 
 /// The pairs of qubits that a result was allowed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Pairs {
     /// Any.
@@ -124,7 +124,7 @@ pub enum Pairs {
 }
 
 /// What became of a circuit's diffs.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct DiffCounts {
     /// Sent to the store.
     pub proposed: u64,
@@ -143,7 +143,7 @@ pub struct DiffCounts {
 }
 
 /// Why work on a circuit ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StopReason {
     /// The time ran out.
@@ -161,7 +161,7 @@ pub enum StopReason {
 }
 
 /// The outcome for one circuit.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CircuitReport {
     /// The input's file name.
     pub name: String,
@@ -212,7 +212,7 @@ pub struct CircuitReport {
 }
 
 /// An input that gave no result.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Failure {
     /// The input's file name.
     pub name: String,
@@ -221,7 +221,7 @@ pub struct Failure {
 }
 
 /// One search thread's part in the job.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerReport {
     /// The node's name and the thread's number.
     pub name: String,

@@ -8,7 +8,7 @@ use std::io;
 
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
 use regraft_circuit::{Angle, Circuit, Kind, Program};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::ProofError;
 use super::format::{Block, LAYOUT, MAX_COLUMN_BYTES, ProofFile, pack_loosely};
@@ -30,7 +30,7 @@ const COLUMN_BYTES_A_BYTE: usize = 32;
 
 /// Where a result has the qubits of its input. Both lists have each of the result's qubits once: first
 /// for the input's qubits in their order, and then for idle ones.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// Where each starts.
     pub initial: Vec<u32>,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use regraft_client::{LayoutChoice, Limit, Options, Place, Standing, Syndromes};
+use regraft_client::{LayoutChoice, Limit, Options, Place, Salvage, Standing, Syndromes};
 use regraft_node::Cluster;
 use regraft_report::Report;
 use regraft_rules::RulesChoice;
@@ -17,7 +17,8 @@ use tokio::time::timeout;
 
 use crate::arguments::{layout_parser, parse_count, read_coupling};
 use crate::signals::{EXIT_INTERRUPTED, interruption};
-use crate::{allocator, display, images, outlet};
+use crate::watcher::Watcher;
+use crate::{allocator, display, exhaustion, images, outlet};
 
 /// However short the time, loading the files that the options name gets this long.
 const LEAST_LOADING_TIME: Duration = Duration::from_secs(2);
@@ -103,9 +104,16 @@ fn parse_time(text: &str) -> Result<Duration, String> {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allocator::unmap_when_freed();
     allocator::wait_when_refused();
+    let standing = Standing::new(Instant::now()).listed_in(args.job_list.clone());
+    let salvage = Salvage::new(&args.inputs, &args.out, args.force);
+    // SAFETY: no thread has been started yet.
+    let (_watcher, journal) = unsafe { Watcher::start(salvage, &args.out, args.json) }.unzip();
+    run_job(args, standing.journaled_in(journal).into()).inspect_err(|_| exhaustion::end_if_spent())
+}
+
+fn run_job(args: Args, standing: Arc<Standing>) -> anyhow::Result<ExitCode> {
     let gauge = regraft_node::memory_limit::Gauge::of_process();
     regraft_diff::spare::follow(move || gauge.spare_bytes());
-    let standing = Arc::new(Standing::new(Instant::now()).listed_in(args.job_list.clone()));
     if args.tries.is_none() {
         outlet::end_by(Instant::now() + args.time);
     }

@@ -251,25 +251,6 @@ fn a_batch_on_tries_outlives_an_input_that_can_be_read_and_not_searched() {
 
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "it leaves no report")]
-fn known_issue_a_client_that_runs_out_of_memory_all_the_same_leaves_no_report() {
-    let desk = Desk::new();
-    desk.succeed("generate --gates 300k --out a.qasm");
-    // At any one limit, threads race for the last of the memory.
-    for limit in ["--data=70000000", "--data=60000000", "--data=45000000"] {
-        let _first_run = std::fs::remove_dir_all(desk.path("out"));
-        let mut command = Command::new("prlimit");
-        command.args([limit, "--core=0", env!("CARGO_BIN_EXE_regraft")]);
-        command.args("optimize a.qasm --out out --threads 1 --time 1m".split(' '));
-        command.env("RUST_BACKTRACE", "0");
-        let output = command.current_dir(desk.path("")).output().unwrap();
-        assert!(output.status.code().is_some(), "{}", stderr(&output));
-        assert!(desk.path("out/report.json").exists(), "it leaves no report");
-    }
-}
-
-#[test]
-#[cfg(target_os = "linux")]
 fn large_inputs_are_read_in_turns_on_a_budget_of_tries() {
     let desk = Desk::new();
     let pairs = |count: usize| HEADER.to_owned() + &"cx q[0],q[1];      \n".repeat(2 * count);

@@ -1,0 +1,99 @@
+//! What a run has finished, told as it goes to another process. That one writes the report if the run dies.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{anyhow, ensure};
+use regraft_report::{CircuitReport, Failure, Report, WorkerReport};
+
+use crate::outcome::{Finished, Outcome, conclude, failure};
+use crate::session::Session;
+use crate::stamp::Stamp;
+use crate::{inputs, own_reports};
+
+/// One line of JSON: an input's name, the job's and the library's part of the report, and the outcome.
+type Entry = (
+    String,
+    Report,
+    Result<(CircuitReport, Vec<WorkerReport>), Failure>,
+);
+
+impl Session {
+    /// Tells the journal what has become of the input `name`.
+    pub fn note_outcome(&self, name: &str, finished: anyhow::Result<Finished>) -> Outcome {
+        let outcome = finished.map_err(|error| failure(name, &error));
+        if let Some(sink) = &self.standing.journal {
+            let mut head = Report {
+                job: self.standing.job().map(str::to_owned),
+                ..Report::default()
+            };
+            (self.libraries.commonest()).inspect(|it| head.name_library(it));
+            let entry = (
+                name,
+                head,
+                outcome.as_ref().map(|it| (&it.report, &it.workers)),
+            );
+            let mut line = serde_json::to_vec(&entry).expect("all its keys are strings");
+            line.push(b'\n');
+            let _the_run_does_not_need_it = sink.lock().write_all(&line);
+        }
+        tracing::debug!(name, "it has finished");
+        outcome
+    }
+}
+
+/// All that it takes to write a run's report from its journal.
+pub struct Salvage {
+    inputs: Vec<PathBuf>,
+    out: PathBuf,
+    force: bool,
+    earlier_report: Option<Stamp>,
+}
+
+fn report_stamp(out: &Path) -> Option<Stamp> {
+    Some(Stamp::from(&out.join("report.json").metadata().ok()?))
+}
+
+impl Salvage {
+    /// For a run with these [options](crate::Options), before it begins.
+    pub fn new(inputs: &[PathBuf], out: &Path, force: bool) -> Self {
+        Self {
+            earlier_report: report_stamp(out),
+            inputs: inputs.into(),
+            out: out.into(),
+            force,
+        }
+    }
+
+    /// Writes a report of what `journal` holds, in which every other input has failed for `cause`. One that has
+    /// been written since the run began stays.
+    pub fn write_report(&self, journal: &[u8], cause: &str) -> anyhow::Result<Report> {
+        let (mut report, mut outcomes) = (Report::default(), HashMap::new());
+        let entries = serde_json::Deserializer::from_slice(journal).into_iter::<Entry>();
+        for (name, head, outcome) in entries.map_while(Result::ok) {
+            report = head;
+            outcomes.insert(name, outcome);
+        }
+        let outcomes = inputs::list(&self.inputs, &self.out)?
+            .into_iter()
+            .map(|input| {
+                let lost = || Err(failure(&input.name, &anyhow!("{cause}")));
+                let (report, workers) = outcomes.remove(&input.name).unwrap_or_else(lost)?;
+                Ok(Finished {
+                    report,
+                    workers,
+                    earnings: Default::default(),
+                })
+            });
+        ensure!(report_stamp(&self.out) == self.earlier_report, "{cause}");
+        if !self.force {
+            own_reports::refuse_others(&self.out)?;
+        }
+        conclude(&mut report, outcomes.collect(), &self.out).map(|_| report)
+    }
+
+    /// Removes the unfinished files of the run, once its process has ended.
+    pub fn sweep(&self) {
+        regraft_files::Folder::new(&self.out);
+    }
+}
