@@ -1,14 +1,20 @@
 //! Reads a batch's inputs within the client's memory, so that one which is too large fails alone.
 
+mod text;
+
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use regraft_circuit::{GateSet, Program, Vocabulary, read_input_within};
 
+use crate::deadline::Task;
 use crate::headroom::Headroom;
 use crate::inputs::InputFile;
 use crate::memory::{Room, Turn};
+use crate::readers::Readers;
+use crate::resources::Resources;
 
 /// What a list of gates takes for each while it grows.
 const READING_BYTES_PER_GATE: u64 = 64;
@@ -20,6 +26,10 @@ pub(crate) const TINY_FILE_BYTES: u64 = 1 << 20;
 const TEXTS_PART: u64 = 4;
 /// A file that is read alone leaves one part in so many of the spare memory to those that take no turn.
 const OTHERS_PART: u64 = 8;
+/// A file that gives nothing for so long has stalled. It doubles each time, so that any file is read in the end.
+const FIRST_STALL: Duration = Duration::from_secs(1);
+/// A file that is read before all others is waited for only as long as it would take at this pace.
+const LEAST_BYTES_PER_S: f64 = 20e6;
 
 /// An input has more gates than its reader had a turn for. It may fit in a larger turn.
 #[derive(Debug)]
@@ -40,6 +50,8 @@ pub(crate) struct Intake {
     /// Held while more are read.
     alone: Mutex<()>,
     texts: Room,
+    /// A larger text may leave too little memory for the search of other circuits.
+    filling_bytes: u64,
 }
 
 impl Intake {
@@ -52,12 +64,43 @@ impl Intake {
             shared_gates: shared_gates.min(most_gates) as usize,
             alone: Mutex::default(),
             texts: Room::new(bytes / TEXTS_PART),
+            filling_bytes: bytes.max(SMALL_FILE_BYTES),
+        }
+    }
+
+    /// How long the rest of a batch waits for `input` to be read, if they might not fit beside its text.
+    pub fn head_start(&self, input: &InputFile) -> Option<Duration> {
+        let bytes = Some(input.bytes()).filter(|&it| it > self.filling_bytes)?;
+        Some(Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_S))
+    }
+
+    /// Reads `input` in a turn of `readers`. Returns its text, the room for that, and how many gates fit beside it.
+    pub async fn text(
+        &self,
+        input: &InputFile,
+        readers: &Readers,
+        Resources {
+            deadline, headroom, ..
+        }: &Resources,
+    ) -> anyhow::Result<(Vec<u8>, Turn, usize)> {
+        let (task, mut patience) = (Task::reading(input.gates), FIRST_STALL);
+        loop {
+            let admitted = deadline.within(task, "it was read", self.admit_file(input, headroom));
+            let (turn, gates) = readers.step_aside_for(admitted).await?;
+            let read = text::read_unless_stalled(input, turn, patience);
+            if let Some((text, turn)) = readers
+                .wait_for(deadline.within(task, "it was read", read))
+                .await?
+            {
+                return Ok((text, turn, gates));
+            }
+            patience *= 2;
         }
     }
 
     /// Waits until the text of `input` fits beside those that are being read, and keeps room for it.
     /// Fails if it would end the job even alone. Also returns how many gates fit beside it.
-    pub async fn admit_file(
+    async fn admit_file(
         &self,
         input: &InputFile,
         headroom: &Headroom,
@@ -119,7 +162,9 @@ fn share_if_short(spare_bytes: u64, needed_bytes: u64) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
+    use std::io::Write;
+
+    use rustix::fs::{CWD, Mode, mkfifoat};
 
     use super::*;
     use crate::timetable::tests::input;
@@ -133,12 +178,33 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the other file waits")]
-    async fn known_issue_a_file_that_stalls_halfway_keeps_its_turn_for_memory() {
-        let (intake, headroom) = (Intake::new(100 << 20, 100, 2), Headroom::new(2));
-        let (large, other) = (input(2_000_000), input(100_000));
-        let _stalled = intake.admit_file(&large, &headroom).await.unwrap();
-        let turn = intake.admit_file(&other, &headroom).now_or_never();
-        assert!(turn.is_some(), "the other file waits");
+    async fn a_file_that_stalls_halfway_gives_up_its_memory_and_is_read_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let resources = Resources::new(folder.path(), 2, 2, false, false).unwrap();
+        let (intake, readers) = (Intake::new(100 << 20, 100, 2), Readers::new(0));
+        let file = |name, gates| InputFile {
+            path: folder.path().join(name),
+            ..input(gates)
+        };
+        let (large, other) = (file("large", 2_000_000), file("other", 100_000));
+        std::fs::write(&other.path, "all").unwrap();
+        mkfifoat(CWD, &large.path, Mode::RWXU).unwrap();
+        let mut pipe = std::fs::File::options()
+            .read(true)
+            .write(true)
+            .open(&large.path)
+            .unwrap();
+        pipe.write_all(b"a").unwrap();
+        let read = async |file| intake.text(file, &readers, &resources).await.unwrap().0;
+        let meanwhile = async {
+            let text = tokio::time::timeout(Duration::from_secs(60), read(&other)).await;
+            std::fs::rename(&other.path, &large.path).unwrap();
+            drop(pipe);
+            text.expect("the other file waits")
+        };
+        assert_eq!(
+            tokio::join!(read(&large), meanwhile),
+            (b"all".into(), b"all".into())
+        );
     }
 }

@@ -20,7 +20,7 @@ use regraft_owner::blocking::{in_background, work_on};
 use regraft_owner::regions::{Base, Ender, Freshness, JobFeed, Shortage, Site, note_costs};
 use regraft_report::{Report, Sample, StopReason};
 use regraft_store::{GroupId, Libraries, Wire};
-use tokio::sync::{OnceCell, Semaphore, SetOnce, mpsc};
+use tokio::sync::{OnceCell, Semaphore, SetOnce, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -275,11 +275,16 @@ impl Job {
             let (job, name) = (self.clone(), input.name.clone());
             // Taken here, so that inputs are read in their order: the largest first.
             self.readers.take_turn().await;
+            let head_start = (self.session.intake.as_ref()).and_then(|it| it.head_start(&input));
+            let (reading, is_read) = oneshot::channel();
             let task = tokio::spawn(async move {
-                let finished = job.run_one(input.clone(), rank).await;
+                let finished = job.run_one(input.clone(), rank, reading).await;
                 job.session.note_outcome(&input.name, finished)
             });
             tasks.push(async move { task.await.map_err(|panic| failure(&name, &panic.into()))? });
+            if let Some(head_start) = head_start {
+                let _or_it_has_stalled = timeout(head_start, is_read).await;
+            }
         }
         let all = join_all(tasks);
         tokio::pin!(all);
@@ -289,10 +294,30 @@ impl Job {
         }
     }
 
-    async fn run_one(self: &Arc<Self>, input: InputFile, rank: usize) -> anyhow::Result<Finished> {
+    /// An `input` that the others wait for gets only half of the time that is left.
+    async fn read(&self, input: InputFile) -> anyhow::Result<(Subject, Duration)> {
+        let left = (self.timetable.moments().cutoff).saturating_duration_since(Instant::now());
+        let head_start = (self.session.intake.as_ref()).and_then(|it| it.head_start(&input));
+        let read = self.session.read(input, &self.readers, usize::MAX);
+        (timeout(head_start.map_or(Duration::MAX, |_| left / 2), read)
+            .await
+            .ok())
+        .context(
+            "its share of --time ran out before it was read; give it more, or a run of its own",
+        )?
+    }
+
+    /// It drops `reading` once the text of `input` is freed.
+    async fn run_one(
+        self: &Arc<Self>,
+        input: InputFile,
+        rank: usize,
+        reading: oneshot::Sender<()>,
+    ) -> anyhow::Result<Finished> {
         let guessed = input.gates;
-        let read = self.session.read(input, &self.readers, usize::MAX).await;
+        let read = self.read(input).await;
         self.readers.end_turn();
+        drop(reading);
         let finished = async {
             let (subject, took) = read?;
             let gates = subject.size();

@@ -251,6 +251,28 @@ fn a_batch_on_tries_outlives_an_input_that_can_be_read_and_not_searched() {
 
 #[test]
 #[cfg(target_os = "linux")]
+fn a_file_that_nearly_fills_the_memory_does_not_end_the_search_of_its_batch() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 150k --circuits 6 --out in");
+    desk.write("in/large.qasm", &format!("{HEADER}//"));
+    let large = std::fs::File::options()
+        .write(true)
+        .open(desk.path("in/large.qasm"));
+    large.unwrap().set_len(620_000_000).unwrap();
+    let mut command = Command::new("prlimit");
+    command.args([
+        "--data=900000000",
+        "--core=0",
+        env!("CARGO_BIN_EXE_regraft"),
+    ]);
+    command.args("optimize in --out out --threads 1 --time 20s".split(' '));
+    let said = stderr(&command.current_dir(desk.path("")).output().unwrap());
+    assert!(!said.contains("ran short of memory"), "{said}");
+    assert!(desk.report("out")["circuits"].as_array().unwrap().len() >= 6);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn large_inputs_are_read_in_turns_on_a_budget_of_tries() {
     let desk = Desk::new();
     let pairs = |count: usize| HEADER.to_owned() + &"cx q[0],q[1];      \n".repeat(2 * count);
