@@ -412,8 +412,9 @@ impl Job {
                 ending
             }
             None => {
-                // A first round may be on its way to the catalogue. A whole circuit is not.
-                let is_dropped = ticket.dismissal.initialized() && !input.1.pays();
+                // A first round may be on its way to the catalogue, and then leaves a symptom.
+                let is_dropped = ticket.dismissal.initialized() && !input.1.pays()
+                    || standing.interrupted.load(Relaxed) && symptom.is_none();
                 Ending {
                     freshness: match standing.job().is_none() || is_dropped {
                         true => Freshness::UNSHARED,
@@ -433,7 +434,7 @@ impl Job {
             if own.line.cost() < subject.cost() {
                 subject.offer(own.line.clone());
                 (subject.carried).get_or_init(|| (None, (subject.input_cost - own.cost).two_qubit));
-                if standing.job().is_some() {
+                if standing.job().is_some() && home.is_some() {
                     // No reader of the store would get this result.
                     freshness = Freshness::default();
                 }

@@ -206,6 +206,28 @@ fn ctrl_c_ends_the_wait_for_a_cluster_that_is_down() {
 }
 
 #[test]
+fn a_circuit_that_ctrl_c_keeps_from_being_sent_is_not_stale() {
+    let cluster = Cluster::new(1);
+    let input = cluster.path("a.qasm");
+    succeed(std::process::Command::new("mkfifo").arg(&input));
+    let mut command = cluster.command(&["optimize", "--time=10m"]);
+    command.arg(&input).arg("--out").arg(cluster.path("out"));
+    command.env("REGRAFT_LOG", "regraft_client::timed=debug");
+    let mut client = Node::spawn(command.stderr(Stdio::piped()));
+    let mut said = BufReader::new(client.0.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().starts_with("job ")));
+    cluster.signal("node0", nix::sys::signal::SIGSTOP);
+    std::fs::write(&input, PAIRS).unwrap();
+    assert!(said.any(|line| line.unwrap().contains(" read ")));
+    kill(Pid::from_raw(client.0.id() as i32), SIGINT).unwrap();
+    assert_eq!(client.0.wait().unwrap().code(), Some(130));
+    cluster.signal("node0", nix::sys::signal::SIGCONT);
+    let report = std::fs::read(cluster.path("out/report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    assert_eq!(report["circuits"][0]["stale"], false);
+}
+
+#[test]
 fn a_watch_on_a_cut_circuit_keeps_its_best_when_the_job_is_deleted() {
     let cluster = Cluster::searching(5);
     let job = Job::start_with(&cluster, &["--time=10m", "--regions=2"]);
