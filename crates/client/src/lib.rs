@@ -49,6 +49,6 @@ mod uncarried;
 pub use fetch::{fetch, fetch_circuit};
 pub use job_files::{JobFiles, needs_its_files};
 pub use journal::Salvage;
-pub use optimize::optimize;
+pub use optimize::{link_folders, optimize};
 pub use options::{CouplingChoice, LayoutChoice, Limit, Options, Place, Syndromes};
 pub use standing::Standing;

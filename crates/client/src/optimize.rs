@@ -1,8 +1,10 @@
 //! Runs a job from its inputs to its report.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use regraft_files::create_folder;
 use regraft_job::learned::Learned;
 use regraft_node::{Client, Host};
 use regraft_report::Report;
@@ -12,8 +14,20 @@ use crate::deadline::{Deadline, Task};
 use crate::inputs::InputFile;
 use crate::options::{Limit, Options, Place};
 use crate::session::Session;
+use crate::sources::Marks;
 use crate::standing::Standing;
 use crate::{lockstep, outcome, own_reports, timed};
+
+/// Leaves word in `out` that it goes on `from` another folder, so that a later run finds that folder's gain even
+/// if this one never begins. Call it before anything that may fail.
+pub fn link_folders(out: &Path, from: &Path) {
+    if from.is_dir()
+        && out.canonicalize().ok() != from.canonicalize().ok()
+        && create_folder(out).is_ok()
+    {
+        Marks::begin(out, from);
+    }
+}
 
 /// Runs a job to its end, and writes its results and reports. Needs a multi-threaded runtime.
 ///

@@ -203,6 +203,9 @@ async fn see_through(
 
 /// Reads the files that the options name.
 fn load(args: Args, builtin: Option<RulesChoice>, threads: usize) -> anyhow::Result<Options> {
+    if let Some(from) = &args.from {
+        regraft_client::link_folders(&args.out, from);
+    }
     let rules = match builtin {
         Some(rules) => rules,
         None => RulesChoice::Named(images::load(&args.rules)?),

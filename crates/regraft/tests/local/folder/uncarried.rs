@@ -251,6 +251,26 @@ fn a_rerun_of_one_circuit_of_a_bad_night_leaves_the_way_to_the_others() {
 }
 
 #[test]
+fn a_night_that_lacks_a_named_file_leads_on_to_the_one_before() {
+    for lacking in [
+        "gone.qasm",
+        "--rules gone",
+        "--coupling gone",
+        "--cluster gone",
+    ] {
+        let desk = first_night();
+        fs::rename(desk.path("out"), desk.path("first")).unwrap();
+        let failed = desk.run(&format!("optimize in {lacking} --out second --from first"));
+        assert_eq!(failed.status.code(), Some(2));
+        assert_eq!(
+            carried(&desk, "optimize in --out out --from second --tries 0"),
+            GAIN,
+            "{lacking}"
+        );
+    }
+}
+
+#[test]
 fn a_night_that_fails_before_it_reads_any_input_leads_on_to_the_one_before() {
     let desk = first_night_of_two();
     let run = desk.run("optimize in --out tuesday --from monday --tries 0 --rewrites in");
