@@ -47,7 +47,7 @@ if it has answered the last call. The script then holds with deaths 30, 15 and 8
 
 ## Left
 
-- The catalogue's seats are named in the cluster file, so nobody would find its spare. Three deaths among them stop the cluster until they are replaced.
-- A group that has lost its majority takes no saves, and its reads stay stale. A running job moves on; a group from `store create` does not.
+- The catalogue's seats are named in the cluster file, so nobody would find its spare. Three deaths among them stop the cluster until they are replaced: `known_issue_deaths_in_turn_among_the_catalogues_machines_add_up`.
+- A group that has lost its majority takes no saves, and its reads stay stale. A running job moves on; a group from `store create` does not: `known_issue_a_group_of_no_running_job_takes_no_saves_after_a_third_death`.
 - A stale read of a spare that has had to weigh diffs itself may be a little better than a later read of its group, if that comes back open.
 - A selection or rewrite that only an earlier release would have accepted is refused by the spare, and the copy stops there.

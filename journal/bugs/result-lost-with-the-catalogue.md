@@ -24,5 +24,5 @@ If the region is of a later round, it writes the best that is left, and now fail
 
 **Cost.** Each node appends its jobs' entries to a file, with no sync. When it changes replicas and the new one is behind, it reads the catalogue from a majority once more.
 
-**Tests.** In `operator::losses` (regraft): `running_nodes_give_a_wiped_catalogue_a_cut_job_back` and the two after it, and `a_fetch_names_the_region_that_is_lost`. The three tests that such a loss is noticed now run on nodes that cannot keep copies.
+**Tests.** In `operator::losses` (regraft): `running_nodes_give_a_wiped_catalogue_a_cut_job_back` and the two after it, and `a_fetch_names_the_region_that_is_lost` and the next. The three tests that such a loss is noticed now run on nodes that cannot keep copies.
 `known_issue_a_result_is_lost_with_the_five_disks_of_one_region` shows what is left.

@@ -22,4 +22,4 @@ With `tc` at 50 kB/s each way, one run each:
 
 **Left.** The link carries about three times the input, since the library and the gates reach the slow node from several senders. The search on such a cluster saves little, and may end with a fault.
 
-**Test.** `a_slow_region_keeps_its_group_if_there_are_no_other_nodes` (regraft).
+**Tests.** `nor_is_it_while_a_chunk_of_the_call_trickles_out` (node), `a_slow_region_keeps_its_group_if_there_are_no_other_nodes` (regraft).

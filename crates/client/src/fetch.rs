@@ -332,8 +332,7 @@ async fn original_of(
     (sources, known): (&Sources, &mut KnownRoots),
     file: Option<Source>,
 ) -> anyhow::Result<(Original, bool)> {
-    let spec = &sources.of(client, spec, &[]).await;
-    let root = client.root(spec).await?;
+    let (spec, root) = &sources.of_root(client, spec).await?;
     let blobs = |ids| client.blobs(spec, ids);
     let (library, circuit, frame, coupling) = tokio::try_join!(
         blobs(&root.library_text),

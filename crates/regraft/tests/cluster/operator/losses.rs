@@ -228,7 +228,7 @@ fn a_wiped_group_is_noticed_though_its_client_was_killed() {
     let circuit = job.improves_on(i64::MAX);
     job.client.kill().unwrap();
     wipe(&cluster, &replicas(&circuit));
-    expect_failure(fetch(&cluster, &circuit), 1, "a.qasm");
+    expect_failure(fetch(&cluster, &circuit), 1, "no replica has a.qasm");
     expect_failure(wait(&cluster, "3s"), 1, LOST);
     expect_ready_once_deleted(&cluster, &circuit);
 }
@@ -248,6 +248,22 @@ fn fetch_without_a_region() -> Output {
 #[test]
 fn a_fetch_names_the_region_that_is_lost() {
     expect_failure(fetch_without_a_region(), 1, "no replica has a.qasm");
+}
+
+#[test]
+fn a_fetch_fails_if_the_round_of_the_final_result_has_lost_a_region() {
+    let cluster = Cluster::searching(11);
+    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
+    let circuit = job.improves_on(i64::MAX);
+    move_and_finish(&cluster, &mut job, &circuit);
+    let region = cluster.status()["circuits"][0]["regions"][0].take();
+    expect_success(cluster.down());
+    for node in replicas(&region) {
+        let groups = cluster.path(&node).join("data/groups");
+        std::fs::remove_dir_all(groups.join(region["group"].as_str().unwrap())).unwrap();
+    }
+    cluster.up(11);
+    expect_loss(&cluster, &circuit);
 }
 
 #[test]

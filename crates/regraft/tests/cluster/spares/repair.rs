@@ -156,3 +156,32 @@ fn a_short_partition_starts_no_copy() {
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
     assert_eq!(spares(&cluster), [] as [Value; 0]);
 }
+
+#[test]
+#[should_panic(expected = "its spare takes no save")]
+fn known_issue_a_group_of_no_running_job_takes_no_saves_after_a_third_death() {
+    let cluster = Cluster::new(8);
+    let group = cluster.create_pairs(1);
+    let replicas = replicas(&cluster, &group.created);
+    replicas[..2].iter().for_each(|node| cluster.destroy(node));
+    await_spare(&cluster, &group.created);
+    cluster.destroy(replicas[2]);
+    let outcomes = group.store("save", &["--timeout=5s"], &group.cancellations(0..1));
+    assert_eq!(outcomes[0]["status"], "saved", "its spare takes no save");
+}
+
+#[test]
+#[should_panic(expected = "the catalogue has stopped")]
+fn known_issue_deaths_in_turn_among_the_catalogues_machines_add_up() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    cluster.up(8);
+    let (catalogue, _) = cluster.catalogue_and_others();
+    catalogue[..2].iter().for_each(|node| cluster.destroy(node));
+    // A group on the same machines has had the time.
+    await_spare(&cluster, &group.created);
+    cluster.destroy(&catalogue[2]);
+    let mut create = cluster.command(&["store", "create", "--timeout=5s"]);
+    let created = create.arg(cluster.path("circuit.qasm")).output().unwrap();
+    assert!(created.status.success(), "the catalogue has stopped");
+}
