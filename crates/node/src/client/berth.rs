@@ -30,6 +30,11 @@ pub struct Berth {
 pub(super) type Vacancy = Arc<Mutex<Option<Arc<Berth>>>>;
 
 impl Berth {
+    /// Its nodes.
+    pub fn nodes(&self) -> &[NodeName] {
+        &self.spec.replicas
+    }
+
     /// At most so many of its nodes can be relied on, if the `doubted` ones cannot.
     pub fn sound_nodes(&self, doubted: &[NodeName]) -> usize {
         let nodes = self.spec.replicas.iter();

@@ -331,7 +331,12 @@ impl DataFolder {
 
     /// Whether its disk is not nearly full.
     pub fn has_room(&self) -> bool {
-        let free_bytes = || reserve::free_bytes(&self.path);
+        self.can_spare(0)
+    }
+
+    /// Whether that would hold with so many more `bytes` on it.
+    pub fn can_spare(&self, bytes: u64) -> bool {
+        let free_bytes = || Some(reserve::free_bytes(&self.path)?.saturating_sub(bytes));
         !self.stopwatch.has_stalled() && reserve::is_ample(self.stopwatch.time(free_bytes))
     }
 

@@ -13,6 +13,14 @@ impl Host {
         circuits.cloned().collect()
     }
 
+    /// Whether its disk could take so many more `bytes`, and not be short of room. It blocks.
+    pub fn has_disk_to_spare(&self, bytes: u64) -> bool {
+        self.0
+            .data
+            .as_ref()
+            .is_none_or(|data| data.can_spare(bytes))
+    }
+
     /// Those that have stopped, or wait for their disk or for memory. It touches no file.
     pub fn stopped_replicas(&self) -> Vec<GroupId> {
         let is_stuck = |it: &GroupHandle| it.has_stalled() || it.status().stats.is_held_back;

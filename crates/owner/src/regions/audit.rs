@@ -58,8 +58,10 @@ pub struct Audit {
     doubtful_groups: HashSet<GroupId>,
     /// By each circuit's own group.
     records: HashMap<GroupId, Record>,
-    /// The groups whose inputs were saved, and that have no spare.
+    /// The groups whose inputs were saved.
     needed: HashSet<GroupId>,
+    /// The spares of each group that has any.
+    spares: HashMap<GroupId, Vec<GroupSpec>>,
     /// Those of `store create`, from a release that did not tell whether it had succeeded.
     maybe_needed: HashSet<GroupId>,
 }
@@ -87,7 +89,7 @@ impl Audit {
                 }
                 continue;
             }
-            let (mut opened, mut spared) = (HashSet::new(), HashSet::new());
+            let mut opened = HashSet::new();
             let mut carrying = HashSet::new();
             for note in Announcement::of(job) {
                 match note {
@@ -98,7 +100,9 @@ impl Audit {
                         opened.extend(round.regions().map(|(spec, _)| spec.id));
                         opened.insert(round.home.spec.id);
                     }
-                    Announcement::Spare(spare) => _ = spared.insert(spare.of),
+                    Announcement::Spare(spare) => {
+                        audit.spares.entry(spare.of).or_default().push(spare.spec)
+                    }
                     Announcement::Carrying(group) | Announcement::Carried(group, _) => {
                         _ = carrying.insert(group)
                     }
@@ -121,7 +125,7 @@ impl Audit {
             } else if unopened == Some(&Diffs::Unread) {
                 audit.doubtful_groups.extend(groups);
             }
-            audit.needed.extend(opened.difference(&spared));
+            audit.needed.extend(opened);
         }
         audit
     }
@@ -160,9 +164,10 @@ impl Audit {
                 Root::Lost if self.maybe_needed.contains(&spec.id) => true,
                 Root::Lost | Root::Undone => self.needed.contains(&spec.id),
             };
+            let mut spares = self.spares.get(&spec.id).into_iter().flatten();
             if self.lacks_entries(job) {
                 Some(Loss::Entries)
-            } else if is_gone {
+            } else if is_gone && spares.all(|it| Root::by(it, &statuses(it)) != Root::Presumed) {
                 Some(Loss::Group(name.clone()))
             } else {
                 (self.record(spec.id).least? < best(spec.id)?).then(|| Loss::Result(name.clone()))

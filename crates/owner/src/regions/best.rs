@@ -280,7 +280,11 @@ impl Lineage {
         let read = |spec: &&GroupSpec| {
             let (spec, seen) = (GroupSpec::clone(spec), seen.get(&spec.id).copied());
             async move {
-                let read = read_weighed_best(client, &spec, (seen, patience)).await;
+                let mut read = read_weighed_best(client, &spec, (seen, patience)).await;
+                // A group that has lost three disks can have gone back to before its spare.
+                if let Ok(Shown { best, .. }) = &mut read {
+                    best.stale = best.stale || self.sources.outdo(client, spec.id, best.rank).await;
+                }
                 let spared = match read {
                     Ok(it) if !it.best.stale && it.root == Root::Presumed => None,
                     _ => (self.sources.best_of_spares(client, spec.id, patience)).await,

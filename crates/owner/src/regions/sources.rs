@@ -17,7 +17,7 @@ use regraft_store::{Best, Follow, GroupId, Refusal, Request, better, quorum};
 use tokio::time::{sleep, timeout};
 
 use super::Loss;
-use super::site::fetch_gates;
+use super::site::{PROBE, fetch_gates};
 use super::weighing::{Root, Shown, ask_for_root, is_settled, read_weighed_best};
 
 /// Spares are asked so much later than their group, so that they can mostly stay asleep.
@@ -206,6 +206,17 @@ impl Sources {
         let shown = join_all(reads).await.into_iter().flatten();
         let rooted = shown.filter(|it| it.root == Root::Presumed);
         rooted.map(|it| it.best.rank).reduce(better)
+    }
+
+    /// Whether a spare of `group` has a better selection than `best`. It wakes none.
+    pub(super) async fn outdo(&self, client: &Client, group: GroupId, best: Option<Rank>) -> bool {
+        let client = client.with_patience(PROBE);
+        let calls = Vec::from_iter(
+            self.spares_of(group)
+                .map(|it| ask_for_root(&client, &it.spec)),
+        );
+        let mut statuses = join_all(calls).await.into_iter().flatten();
+        statuses.any(|it| it.is_serving() && better(best, it.best) != best)
     }
 
     /// Whether the way `from` one selection of `group` `to` a better one may not be had, because whoever

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use regraft_node::{Client, GroupSpec, Host, NodeName};
 use regraft_runtime::collections::{HashMap, HashSet};
+use regraft_runtime::task::block_in_place;
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,8 @@ use crate::regions::ROLL_CALL_GAP;
 
 /// The request for [`Stopped`]. No request to a steward starts so.
 const ASK_STOPPED: &[u8] = b"\xffstopped";
+/// The request of [`have_room`] begins so.
+const ASK_ROOM: &[u8] = b"\xffroom";
 
 /// A node's replicas that have stopped. One that is catching up has not, since it will need no spare.
 #[derive(Serialize, Deserialize)]
@@ -21,7 +24,24 @@ impl Wire for Stopped {}
 
 /// The answer of `host` to `request`, if that is a roll call.
 pub fn answer_roll_call(host: &Host, request: &[u8]) -> Option<Vec<u8>> {
+    if let Some(bytes) = request.strip_prefix(ASK_ROOM) {
+        let bytes = u64::from_le_bytes(bytes.try_into().ok()?);
+        return Some(vec![
+            block_in_place(|| host.has_disk_to_spare(bytes)).into(),
+        ]);
+    }
     (request == ASK_STOPPED).then(|| Stopped(host.stopped_replicas()).to_bytes())
+}
+
+/// Whether none of `nodes` says that so many more `bytes` would leave its disk short.
+pub(super) async fn have_room(client: &Client, nodes: &[NodeName], bytes: u64) -> bool {
+    let (client, request) = (
+        client.with_patience(ROLL_CALL_GAP),
+        [ASK_ROOM, &bytes.to_le_bytes()].concat(),
+    );
+    let ask = |node| client.call_service(node, GroupId::CATALOGUE, request.clone().into());
+    let answers = join_all(Vec::from_iter(nodes.iter().map(ask))).await;
+    answers.iter().flatten().all(|it| it[..] == [1])
 }
 
 /// For how long each node that is away has been, and each replica that has stopped on a running one.

@@ -7,6 +7,7 @@ use regraft_node::{Client, GroupHandle, GroupSpec, GroupStatus, NodeName};
 use regraft_runtime::time::Instant;
 use regraft_store::{Extent, GroupId, SAVED_COPIES};
 
+use super::attendance::have_room;
 use super::copy::{Progress, extent, found_spare, input_gates, is_level};
 use crate::regions::ROLL_CALL_GAP;
 
@@ -18,6 +19,10 @@ const RESTS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs
 const RETRY: Duration = Duration::from_secs(10);
 /// A spare that is level is asked again after so long, in case its disks have been replaced.
 const DOUBT: Duration = Duration::from_secs(300);
+
+/// A node exits if its disk fills. So one that gets a spare must have room for so many such, which may be on their
+/// way at once, and for so many bytes of other work.
+const DISK_MARGIN: (u64, u64) = (16, 256 << 20);
 
 /// What is known of one of this node's groups and its copies, without asking them.
 #[derive(Clone, PartialEq)]
@@ -41,6 +46,8 @@ pub(super) struct Situation {
 #[derive(Default)]
 pub(super) struct Care {
     progress: Progress,
+    /// The last version of the replica that a spare has had all of.
+    covered: Option<u64>,
     /// The last situation that was seen to, and when to look again if it stays.
     settled: Option<(Situation, Instant)>,
     /// What the replica had when that was first missed in a spare, its version, and when that was.
@@ -84,30 +91,44 @@ impl Care {
         );
         let (own, version, since) = *self.owed.get_or_insert(now);
         let (mut most, mut behind) = (situation.left, None);
+        let mut is_awaited = false;
         for (copy, left) in &situation.copies {
             let statuses = statuses(client, copy).await;
-            let is_level = statuses.iter().any(|it| is_level(it, &own));
+            // After three lost disks, a spare can have more diffs than its group and yet lack some. So the
+            // replica whose turn it is copies whatever is new to it.
+            let do_counts_tell = |it: &GroupStatus| {
+                let is_covered =
+                    (self.covered).map_or(it.stats.saved == own.diffs, |it| it == version);
+                let is_first = situation.seniors == 0 && situation.original == group.id();
+                is_covered || !is_first || it.stats.is_halting
+            };
+            let is_level = statuses
+                .iter()
+                .any(|it| is_level(it, &own) && do_counts_tell(it));
             let open = (statuses.iter()).filter(|it| it.is_serving() && !it.stats.is_halting);
             if is_level || (open.count() >= SAVED_COPIES && copy.id != situation.original) {
                 (most, behind) = (most.max(*left), (!is_level).then(|| copy.clone()));
                 break;
             }
+            // Replicas that are away count as gone soon enough, and a whole group soon catches up.
+            let is_starting = *left == copy.replicas.len() && statuses.iter().any(|it| !it.ready);
+            is_awaited |= copy.id != situation.original && (statuses.len() < *left || is_starting);
         }
         let is_weak = most < situation.wanted;
         if !is_weak && behind.is_none() {
-            self.owed = None;
+            (self.owed, self.covered) = (None, Some(version));
             return Ok(DOUBT * u32::from(version >= situation.version));
         }
         let wait = (SENIORS_TURN * situation.seniors).saturating_sub(since.elapsed());
         if !wait.is_zero() {
             return Ok(wait);
         }
-        if is_weak {
+        if is_weak && !is_awaited {
             behind = (found_stronger(client, group, situation, most).await?).or(behind);
         }
         if let Some(spare) = behind {
             self.progress.copy(client, group, &spare).await?;
-            self.owed = None;
+            (self.owed, self.covered) = (None, Some(version));
         }
         Ok(if is_weak { RETRY } else { DOUBT })
     }
@@ -137,6 +158,11 @@ async fn found_stronger(
     let Some(berth) = (berth.ok()).filter(|it| it.sound_nodes(&situation.gone) > most) else {
         return Ok(None);
     };
+    let bytes = DISK_MARGIN.0 * group.status().stats.disk_bytes + DISK_MARGIN.1;
+    if !have_room(client, berth.nodes(), bytes).await {
+        tracing::debug!(group = %group.id(), "a disk is too full for a spare");
+        return Ok(None);
+    }
     let client = client.with_berth(Some(berth.into()));
     let spare = found_spare(&client, group, situation.original).await?;
     let (job, name) = (&group.listing().job, &group.listing().name);

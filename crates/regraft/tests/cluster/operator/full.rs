@@ -276,3 +276,19 @@ fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
         if grep damaged said; then exit 1; fi
     "#);
 }
+
+#[test]
+fn no_spare_takes_the_last_room_of_a_disk() {
+    run(r#"
+        export REGRAFT_LOG=regraft_owner::repair=debug
+        up 5
+        create in.qasm
+        place node5 small
+        up 6
+        crash node3
+        crash node4
+        timeout 120 sh -c 'until grep -qs "too full\|gets a spare" D/node?/*log; do sleep 0.2; done'
+        grep -s 'too full for a spare' D/node?/*log
+        test -z "$(ls small/groups)"
+    "#);
+}

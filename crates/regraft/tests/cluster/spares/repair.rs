@@ -161,12 +161,13 @@ fn a_short_partition_starts_no_copy() {
 #[should_panic(expected = "its spare takes no save")]
 fn known_issue_a_group_of_no_running_job_takes_no_saves_after_a_third_death() {
     let cluster = Cluster::new(8);
-    let group = cluster.create_pairs(1);
+    let group = cluster.create_pairs(2);
+    group.save(&group.cancellations(0..1));
     let replicas = replicas(&cluster, &group.created);
     replicas[..2].iter().for_each(|node| cluster.destroy(node));
     await_spare(&cluster, &group.created);
     cluster.destroy(replicas[2]);
-    let outcomes = group.store("save", &["--timeout=5s"], &group.cancellations(0..1));
+    let outcomes = group.store("save", &["--timeout=5s"], &group.cancellations(1..2));
     assert_eq!(outcomes[0]["status"], "saved", "its spare takes no save");
 }
 
@@ -175,6 +176,7 @@ fn known_issue_a_group_of_no_running_job_takes_no_saves_after_a_third_death() {
 fn known_issue_deaths_in_turn_among_the_catalogues_machines_add_up() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(1);
+    group.save(&group.cancellations(0..1));
     cluster.up(8);
     let (catalogue, _) = cluster.catalogue_and_others();
     catalogue[..2].iter().for_each(|node| cluster.destroy(node));
@@ -184,4 +186,98 @@ fn known_issue_deaths_in_turn_among_the_catalogues_machines_add_up() {
     let mut create = cluster.command(&["store", "create", "--timeout=5s"]);
     let created = create.arg(cluster.path("circuit.qasm")).output().unwrap();
     assert!(created.status.success(), "the catalogue has stopped");
+}
+
+/// Two replicas of `group` miss a `gain`, which its spare gets. Then they return, and the other three are replaced.
+fn go_back(cluster: &Cluster, group: &Value, gain: impl FnOnce()) {
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let replicas = replicas(cluster, group);
+    replicas[..2].iter().for_each(|node| cluster.kill(node));
+    gain();
+    await_spare(cluster, group);
+    for node in &replicas[2..] {
+        cluster.kill(node);
+        remove_replica(cluster, node, group);
+    }
+    cluster.up(8);
+}
+
+fn remove_replica(cluster: &Cluster, node: &str, group: &Value) {
+    let groups = cluster.path(node).join("data/groups");
+    std::fs::remove_dir_all(groups.join(group["group"].as_str().unwrap())).unwrap();
+}
+
+#[test]
+fn a_spare_outdoes_a_group_that_has_gone_back_and_the_loss_of_both_is_seen() {
+    let cluster = Cluster::new(8);
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
+    go_back(&cluster, &circuit, || {
+        let mut save = cluster.command(&["store", "save", circuit["group"].as_str().unwrap()]);
+        exchange(&mut save, &[diff]);
+        job.improves_on(i64::MAX);
+        job.client.kill().unwrap();
+    });
+    let best = read(&cluster, "best", &circuit, &[]).remove(0);
+    assert_eq!(best["cost"]["two_qubit"], 0, "{best}");
+    let groups = cluster.status()["circuits"][0]["groups"].take();
+    assert!(cluster.down().status.success());
+    for group in groups.as_array().unwrap() {
+        strings(&group["replicas"])
+            .iter()
+            .for_each(|node| remove_replica(&cluster, node, group));
+    }
+    cluster.up(8);
+    let advice = cluster.status()["advice"].to_string();
+    assert!(advice.contains("no replica has a.qasm"), "{advice}");
+}
+
+#[test]
+fn a_spare_gets_new_diffs_though_it_has_more_than_its_group() {
+    let cluster = Cluster::new(8);
+    let group = cluster.create_pairs(4);
+    go_back(&cluster, &cluster.status()["circuits"][0], || {
+        drop(group.save(&group.cancellations(0..3)))
+    });
+    let (saved, spare) = (
+        group.save(&group.cancellations(3..4)),
+        spares(&cluster).remove(0),
+    );
+    eventually("the spare has the new diff", || {
+        let contents = read(
+            &cluster,
+            "contents",
+            &spare,
+            &["--node", strings(&spare["replicas"])[0]],
+        );
+        contents.iter().any(|it| it["id"] == saved[0]["id"])
+    });
+}
+
+#[test]
+#[should_panic(expected = "its spare is passed over")]
+fn known_issue_a_stored_group_that_has_gone_back_hides_its_spare() {
+    let cluster = Cluster::new(8);
+    let group = cluster.create_pairs(1);
+    go_back(&cluster, &cluster.status()["circuits"][0], || {
+        drop(group.save(&group.cancellations(0..1)))
+    });
+    let best = read(&cluster, "best", &group.created, &[]).remove(0);
+    assert_eq!(best["cost"]["two_qubit"], 0, "its spare is passed over");
+}
+
+#[test]
+#[should_panic(expected = "it cannot be fetched yet")]
+fn known_issue_without_a_client_a_silent_group_is_not_fetched_until_it_has_its_spare() {
+    let cluster = Cluster::new(8);
+    let (mut job, circuit, _) = Job::on_one_pair(&cluster);
+    job.client.kill().unwrap();
+    let replicas = replicas(&cluster, &circuit);
+    replicas.iter().for_each(|node| cluster.kill(node));
+    let _restarted = Vec::from_iter(replicas[3..].iter().map(|node| cluster.run(node)));
+    let mut fetch = cluster.command(&["fetch", circuit["job"].as_str().unwrap(), "--timeout=2s"]);
+    let fetched = fetch.arg("--out").arg(cluster.path("fetched")).output();
+    assert!(
+        fetched.unwrap().status.success(),
+        "it cannot be fetched yet"
+    );
 }
