@@ -93,10 +93,12 @@ impl Submission<'_> {
             *self.symptom = Some(unsaved(&cause));
             sleep(RETRY).await;
         }
-        let (mut opening, outcome) = self.found_opening(&home, &input, now_ms).await.unzip();
-        let mut founded = self
-            .found_cut(&home, opening.clone().zip(outcome), now_ms, known)
-            .await;
+        let mut opening = self.found_opening(&home, &input, now_ms).await;
+        let mut founded = self.found_cut(&home, opening.clone(), now_ms, known).await;
+        if let (Err(_), Some(round)) = (&founded, &opening) {
+            self.close_everywhere(&round.part.circuits[0].spec).await;
+            founded = self.found_cut(&home, opening.clone(), now_ms, known).await;
+        }
         if let Err(cause) = &founded
             && opening.take().is_some()
         {
@@ -127,17 +129,17 @@ impl Submission<'_> {
     async fn found_cut(
         &mut self,
         home: &Base,
-        opening: Option<(Round, Outcome)>,
+        opening: Option<Round>,
         now_ms: u64,
         known: &mut KnownRoots,
     ) -> anyhow::Result<(GroupSpec, Vec<u8>, Round)> {
         let (site, input) = (self.site, self.subject.original().searched());
         let times = (now_ms, home.end_ms(now_ms));
-        let (opening, outcome) = opening.unzip();
-        let outcome = outcome.unwrap_or_else(|| Outcome {
-            pick: None,
-            circuit: input.clone(),
-        });
+        let start = self.start.as_ref();
+        let outcome = Outcome {
+            pick: start.and_then(|it| it.pick),
+            circuit: start.map_or(&input, |it| &it.result).clone(),
+        };
         let mut frame = self.subject.encoded_frame();
         let recut = block_in_place(|| {
             let base = (opening.clone()).map_or(home.clone(), |round| Base::Round(round.into()));

@@ -6,6 +6,7 @@
 //! A group that is lost meanwhile is replaced. If the store refuses them, the search starts cold.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use regraft_circuit::Circuit;
 use regraft_job::Round;
@@ -14,9 +15,12 @@ use regraft_job::protocol::Experience;
 use regraft_node::{Error, GroupSpec};
 use regraft_owner::regions::{Base, Outcome, Recut, insist, is_out_of_reach};
 use regraft_store::Wire;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{RETRY, Submission};
+
+/// How long the slowest replica of an opening may take to hear that it is closed.
+const CLOSING: Duration = Duration::from_secs(30);
 
 impl Submission<'_> {
     /// Saves the start, if there is one, in `group`, whose root is the whole input. If this returns false,
@@ -69,6 +73,23 @@ impl Submission<'_> {
         tokio::spawn(async move { client.begin_closing(&group).await });
     }
 
+    /// Waits until each replica of the `opening` that answers is closed. Until then it keeps its memory, and
+    /// its node takes that to be for good.
+    pub(super) async fn close_everywhere(&self, opening: &GroupSpec) {
+        let client = &self.site.client;
+        let closing = async {
+            for node in &opening.replicas {
+                while (client.group_status(node, opening.id).await)
+                    .is_ok_and(|it| !it.stats.is_closing)
+                {
+                    let _tried_again = client.begin_closing(opening).await;
+                    sleep(RETRY).await;
+                }
+            }
+        };
+        let _or_the_regions_are_refused_again = timeout(CLOSING, closing).await;
+    }
+
     pub(super) fn start_cold(&mut self, cause: impl std::fmt::Display) {
         if let Some(start) = self.start.take() {
             start.give_up(&self.subject.name, cause);
@@ -82,13 +103,13 @@ impl Submission<'_> {
         }
     }
 
-    /// Saves the opening, if anything is carried and the nodes take it. Also returns what it leads to.
+    /// Saves the opening, if anything is carried and the nodes take it.
     pub(super) async fn found_opening(
         &mut self,
         home: &Base,
         input: &Arc<Circuit>,
         now_ms: u64,
-    ) -> Option<(Round, Outcome)> {
+    ) -> Option<Round> {
         let site = self.site;
         let mut round = loop {
             self.start.as_ref()?;
@@ -113,7 +134,6 @@ impl Submission<'_> {
             // Regions that have any experience get no first pass.
             round.experience = Experience::default().to_bytes();
         }
-        let (pick, circuit) = (start.pick, start.result.clone());
-        Some((round, Outcome { pick, circuit }))
+        Some(round)
     }
 }
