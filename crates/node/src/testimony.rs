@@ -88,6 +88,8 @@ struct Tombstone<'a> {
     others: Vec<&'a Testimony>,
     /// Whether the holders and the new disks are more than may be foreign or lost at once.
     is_widespread: bool,
+    /// Whether enough disks to save it hold it, or may have lost it.
+    may_have_been_saved: bool,
 }
 
 impl<'a> Tombstone<'a> {
@@ -96,7 +98,9 @@ impl<'a> Tombstone<'a> {
             disks.iter().partition(|it| it.deleted.contains(job));
         others.retain(|it| it.provenance != Provenance::New);
         let is_widespread = disks.len() - others.len() > TOLERATED;
+        let whole = others.iter().filter(|it| it.is_whole()).count();
         Self {
+            may_have_been_saved: disks.len() - whole > TOLERATED,
             holders,
             others,
             is_widespread,
@@ -171,10 +175,10 @@ impl<'a> Tombstone<'a> {
         restored.max(missed) > TOLERATED
     }
 
-    /// Whether `disk` has seen a start that `old` has missed. Damage excuses that, but not in holders
-    /// so few that all may be foreign.
+    /// Whether `disk` has seen a start that `old` has missed. Damage excuses that, but not in the
+    /// holders of a tombstone that too few disks can have had.
     fn supersedes(&self, disk: &Testimony, old: &Testimony) -> bool {
-        (old.is_whole() || (self.is_on(old) && self.holders.len() <= TOLERATED))
+        (old.is_whole() || (self.is_on(old) && !self.may_have_been_saved))
             && disk.starts.iter().any(|start| old.has_missed(start))
     }
 

@@ -28,6 +28,11 @@ impl Message {
         matches!(self.body, Body::Status { .. })
     }
 
+    /// The start of its sender, if it asks for entries.
+    pub fn fetcher(&self) -> Option<Stream> {
+        matches!(self.body, Body::Fetch { .. }).then_some(self.from)
+    }
+
     /// About how many bytes the message takes.
     pub fn weight(&self) -> usize {
         size_of::<Self>()
@@ -92,6 +97,7 @@ pub struct Status {
     /// Whether the disk holds more entries, which wait for one that damage has taken.
     pub stranded: bool,
     /// Whether the disk may hold more, in sectors that gave read errors, and it has not caught up.
+    /// So may one that it has replaced and never copied.
     pub unreadable: bool,
     /// Whether the disk was empty at this start, and it has not caught up.
     pub is_new: bool,

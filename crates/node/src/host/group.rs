@@ -297,6 +297,16 @@ impl GroupHandle {
         if to != self.seat() || self.spec().seat_of(&from) != Some(message.sender()) {
             return tracing::warn!(group = %self.id(), %from, "a peer has other seats for a group");
         }
+        if self.id() == GroupId::CATALOGUE
+            && let Some(peer) = message.fetcher()
+            && !self.host().is_vetted_for(peer)
+        {
+            let group = self.clone();
+            return self.host().spawn(async move {
+                group.host().vet_for(peer).await;
+                let _ = group.queue(Input::Message(message), None);
+            });
+        }
         let proofs = Proofs::of_message(&message);
         let _ = self.queue(Input::Message(message), proofs);
     }
@@ -614,9 +624,12 @@ impl Driver {
     fn note_changes(&self, old: &GroupStatus, new: &GroupStatus) {
         let (group, is_fresh) = (new.id, |at: &GroupStatus| at.ready && !at.stale);
         if is_fresh(new) && !is_fresh(old) {
-            let note =
-                || (self.group.host().0.data.iter()).for_each(|data| data.note_copied(group));
-            self.group.stopwatch().time(note);
+            self.group.stopwatch().time(|| {
+                if let Some(data) = &self.group.host().0.data {
+                    data.note_copied(group);
+                    data.forget_missed(group);
+                }
+            });
         }
         if group == GroupId::CATALOGUE && new.ready && (!old.ready || new.stale != old.stale) {
             (self.group.stopwatch()).time(|| self.group.host().end_vetting(new));

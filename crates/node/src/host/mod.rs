@@ -32,6 +32,7 @@ use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 use regraft_store::planted::Bug;
+use regraft_store::protocol::Stream;
 use regraft_store::protocol::Vector;
 use regraft_store::{
     BestAnswer, Digest, GroupId, Libraries, Refusal, Request, Response, StartId, quorum,
@@ -96,6 +97,8 @@ struct Shared {
     peers_room: Mutex<full::PeersRoom>,
     /// What the catalogue's log held when it was vetted, until its replica has caught up.
     testimony: Mutex<Option<Testimony>>,
+    /// The starts of its peers that may copy from the catalogue's log.
+    vetted_peers: Mutex<HashSet<Stream>>,
     /// Whether it has read the catalogue.
     joined: watch::Sender<bool>,
     /// Why the node has stopped, once it has.
@@ -155,6 +158,7 @@ impl Host {
             has_had_room: AtomicBool::new(false),
             peers_room: Mutex::default(),
             testimony: Mutex::default(),
+            vetted_peers: Mutex::default(),
             joined: watch::Sender::new(false),
             stopped: watch::Sender::new(None),
         }));
@@ -452,6 +456,10 @@ impl Host {
         // The newest first, since those may be of a running job.
         for (place, (listing, deleted)) in changes.into_iter().rev().enumerate() {
             if deleted && !Bug::KeepDeletedGroups.is_planted() {
+                self.0
+                    .data
+                    .iter()
+                    .for_each(|it| it.note_if_missed(&listing));
                 self.delete(listing.spec.id)
             } else if place >= AWAKE_AT_START && data.is_some_and(|at| !at.has_log(listing.spec.id))
             {

@@ -68,6 +68,7 @@ impl Host {
             return Ok(Replica::in_memory(group.id(), libraries));
         };
         let folder = group.stopwatch().time(|| data.folder(group.listing()))?;
+        let has_missed = (group.stopwatch()).time(|| data.has_missed(group.listing()))?;
         let is_circuit = group.id() != GroupId::CATALOGUE;
         let config = Config {
             group: group.id(),
@@ -88,6 +89,9 @@ impl Host {
             },
         };
         let mut replica = Replica::open(config, group.stopwatch().watch(folder))?;
+        if has_missed {
+            replica.doubt_disk();
+        }
         if let Some((saved, log_size)) = self.0.groups.lock().saved.get(&group.id()) {
             replica.require(saved.clone(), *log_size);
         }

@@ -3,12 +3,16 @@
 //! Once it speaks, its peers copy all that it holds, and a tombstone deletes its job everywhere. So those that
 //! are [unfounded](Testimony::unfounded) leave the log first. The check waits for no more peers than
 //! catching up does, and a node answers it while it waits itself.
+//!
+//! A node may also have hung while the others were restored. So a running one checks again before a
+//! peer that has restarted copies from it.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_store::protocol::Stream;
 use regraft_store::{CatalogueLog, GroupId, Limits, Refusal, SAVED_COPIES, Wire};
@@ -25,22 +29,28 @@ use crate::{Error, GroupStatus, NodeName};
 
 /// The pause before a peer that gave no testimony is asked again.
 const ASKING_GAP: Duration = Duration::from_millis(50);
+/// How long a running node waits for testimonies.
+const HEARING: Duration = Duration::from_secs(1);
 
 impl Host {
     /// Returns once the log of the catalogue, which is `group`, may be opened.
     pub(super) async fn vet_catalogue(&self, group: &GroupHandle) -> io::Result<()> {
+        let provenance = on_disk(group, |data| Ok(data.catalogue_provenance())).await?;
         let wanted = on_disk(group, DataFolder::jobs_to_undelete).await?;
         if !wanted.is_empty() {
             tracing::warn!(jobs = ?wanted, "undoing deletions, as the data folder asks");
             let log = on_disk(group, DataFolder::read_catalogue).await?;
-            self.drop_tombstones(group, log, &wanted).await?;
+            if !log.notes.is_empty() {
+                self.drop_tombstones(group, log, &wanted, provenance)
+                    .await?;
+            }
             on_disk(group, DataFolder::end_undeleting).await?;
         }
         let read = |data: &DataFolder| {
-            let (provenance, log) = (data.catalogue_provenance(), data.read_catalogue()?);
-            Ok((provenance, data.is_catalogue_damaged(&log), log))
+            let log = data.read_catalogue()?;
+            Ok((data.is_catalogue_damaged(&log), log))
         };
-        let (provenance, is_damaged, mut log) = on_disk(group, read).await?;
+        let (is_damaged, mut log) = on_disk(group, read).await?;
         let own = Testimony {
             seat: group.seat(),
             provenance,
@@ -63,21 +73,60 @@ impl Host {
         );
         // Peers that copied the other history's starts would no longer contradict its other folders.
         (log.starts).retain(|start| !disks.iter().any(|it| it.is_whole() && it.has_missed(start)));
-        self.drop_tombstones(group, log, &jobs).await
+        self.drop_tombstones(group, log, &jobs, Provenance::Copy)
+            .await
     }
 
-    /// Writes `log` anew without the tombstones of `jobs`.
+    pub(super) fn is_vetted_for(&self, peer: Stream) -> bool {
+        self.0.vetted_peers.lock().contains(&peer)
+    }
+
+    /// Returns once `peer` may copy the catalogue, or the node has stopped. Its next start then drops
+    /// the tombstones that the cluster has undone.
+    pub(super) async fn vet_for(&self, peer: Stream) {
+        match self.undone_deletions(peer).await {
+            Some(jobs) if !jobs.is_empty() => self.stop(format!(
+                "it has missed a restore that brought back {jobs:?}; start it again"
+            )),
+            _ => _ = self.0.vetted_peers.lock().insert(peer),
+        }
+    }
+
+    /// `None` if `peer` lacks no saved tombstone, or too few disks answer.
+    async fn undone_deletions(&self, peer: Stream) -> Option<BTreeSet<String>> {
+        self.group(GroupId::CATALOGUE)
+            .ok()
+            .filter(|it| it.status().ready)?;
+        let own = self
+            .testimony()
+            .await
+            .ok()
+            .filter(|it| !it.deleted.is_empty())?;
+        let nodes = self.client().catalogue_spec().replicas;
+        let hear = async |node: NodeName| timeout(HEARING, self.testimony_of(node)).await.ok();
+        let copier = hear(nodes.get(peer.seat.index())?.clone()).await;
+        if copier.is_some_and(|it| it.deleted.is_superset(&own.deleted)) {
+            return None;
+        }
+        let peers = Vec::from_iter(nodes.iter().filter(|it| *it != self.name()).cloned());
+        let heard = join_all(peers.into_iter().map(hear)).await;
+        let disks = Vec::from_iter(heard.into_iter().flatten().chain([own.clone()]));
+        are_enough(disks.len(), nodes.len()).then(|| own.unfounded(&disks))
+    }
+
+    /// Writes `log` anew without the tombstones of `jobs`. It then has this `provenance`.
     async fn drop_tombstones(
         &self,
         group: &GroupHandle,
         mut log: CatalogueLog,
         jobs: &BTreeSet<String>,
+        provenance: Provenance,
     ) -> io::Result<()> {
         (log.notes).retain(|note| deleted_by(note).is_none_or(|job| !jobs.contains(&job)));
         let (seat, start) = (group.seat(), self.start_for(Opening::Again(Duration::ZERO)));
         let stream = Stream { seat, start };
         on_disk(group, move |data| {
-            data.replace_catalogue(&log.rewritten(stream)?)
+            data.replace_catalogue(&log.rewritten(stream)?, provenance)
         })
         .await
     }
@@ -94,7 +143,7 @@ impl Host {
             let added = nodes.iter().skip(asked).filter(|it| *it != self.name());
             answers.extend(added.map(|node| self.testimony_of(node.clone())));
             asked = asked.max(nodes.len());
-            if disks.len() + usize::from(asked > SAVED_COPIES) >= asked {
+            if are_enough(disks.len(), asked) {
                 let agree = disks.iter().all(|it| it.deleted.is_superset(&own.deleted));
                 if agree || answers.is_empty() || has_waited {
                     return disks;
@@ -152,6 +201,11 @@ impl Host {
         }
         self.0.testimony.lock().take_if(|_| !status.stale);
     }
+}
+
+/// Whether so many `disks` of a catalogue with so many `seats` can judge a tombstone.
+fn are_enough(disks: usize, seats: usize) -> bool {
+    disks + usize::from(seats > SAVED_COPIES) >= seats
 }
 
 fn deleted_by(note: &[u8]) -> Option<String> {

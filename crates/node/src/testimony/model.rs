@@ -103,6 +103,13 @@ impl Disks {
         })
     }
 
+    /// The logs lose every start, and keep their tombstones.
+    fn without_starts(&self, seats: &[usize]) -> Self {
+        self.with(seats, "lose their starts", |it| {
+            (it.is_damaged, it.starts) = (true, BTreeSet::new());
+        })
+    }
+
     #[track_caller]
     fn expect(&self, is_deleted: bool, running: &[usize]) {
         let disks = Vec::from_iter(running.iter().map(|&at| self.disks[at].clone()));
@@ -188,10 +195,10 @@ fn a_confirmed_deletion_stands() {
             for (some, rest) in splits(0..=5) {
                 now.moved(&some).expect_of_any_four(true);
                 if holders.iter().any(|it| rest.contains(it)) {
-                    now.damaged(&some, &backup).expect(true, &ALL);
-                    now.damaged(&some, &backup)
-                        .moved(&holders[..2])
-                        .expect(true, &ALL);
+                    let now = now.damaged(&some, &backup);
+                    now.expect(true, &ALL);
+                    now.moved(&holders[..2]).expect(true, &ALL);
+                    now.without_starts(&holders).expect(true, &ALL);
                 }
             }
             for (lost, _) in splits(1..=2) {

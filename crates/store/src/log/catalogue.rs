@@ -1,5 +1,6 @@
 //! Reading a catalogue's log without a replica, and writing it anew with fewer notes.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -55,7 +56,7 @@ impl CatalogueLog {
     }
 
     /// The bytes of a log with these starts and notes. Peers may hold the old entries, so the notes
-    /// enter anew, in a `stream` that has never been used.
+    /// enter anew, in a `stream` that has never been used. Each enters once, since peers may do the same.
     pub fn rewritten(self, stream: Stream) -> io::Result<Vec<u8>> {
         if self.is_partly_unreadable {
             return Err(invalid("a part of the catalogue's log cannot be read"));
@@ -64,7 +65,9 @@ impl CatalogueLog {
         for start in [stream].into_iter().chain(self.starts) {
             log.append(&Event::Start(start));
         }
-        for (note, number) in self.notes.into_iter().zip(1..) {
+        let mut seen = BTreeSet::new();
+        let notes = self.notes.iter().filter(|&note| seen.insert(note));
+        for (note, number) in notes.cloned().zip(1..) {
             let mut writer = BatchWriter::default();
             writer.push(&Record::Note(note));
             log.append(&Event::Entry(Arc::new(Entry {

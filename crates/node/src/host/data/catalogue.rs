@@ -25,10 +25,22 @@ impl DataFolder {
         CatalogueLog::read(log.as_deref().unwrap_or(&Vec::new()), self.cluster)
     }
 
-    /// Puts `log` in the place of the catalogue's, in one step.
-    pub fn replace_catalogue(&self, log: &[u8]) -> io::Result<()> {
+    /// Puts `log` in the place of the catalogue's, in one step. It counts as damaged if that did, and
+    /// has this `provenance`.
+    pub fn replace_catalogue(&self, log: &[u8], provenance: Provenance) -> io::Result<()> {
+        let is_damaged = self.is_catalogue_damaged(&self.read_catalogue()?);
+        let repaired = self.catalogue_file(REPAIRED_FILE);
+        private_file(&repaired)?;
         private_file(&self.catalogue_file(IDENTITY_FILE))?;
-        write_private(&self.catalogue_file(LOG_FILE), log)
+        write_private(&self.catalogue_file(LOG_FILE), log)?;
+        if !is_damaged {
+            fs::remove_file(repaired)?;
+        }
+        match provenance {
+            Provenance::Original => self.note_identity(false),
+            Provenance::Stale => self.note_identity(true),
+            Provenance::Copy | Provenance::New => Ok(()),
+        }
     }
 
     /// Whether `log` has lost frames since it last caught up. It remembers a bad end, which leaves no trace.
@@ -71,17 +83,22 @@ impl DataFolder {
     /// Notes that the log has become part of the running cluster. If a note is lost, the log is
     /// only trusted less at the next start.
     pub fn note_catalogue_ready(&self, is_stale: bool, damaged_bytes: u64) -> io::Result<()> {
+        self.note_identity(is_stale && self.catalogue_provenance() != Provenance::Original)?;
+        if !is_stale && self.repaired_bytes() != Some(damaged_bytes) {
+            let path = self.catalogue_file(REPAIRED_FILE);
+            write_private(&path, damaged_bytes.to_string().as_bytes())?;
+        }
+        Ok(())
+    }
+
+    fn note_identity(&self, is_stale: bool) -> io::Result<()> {
         let mut identity = self.identity()?;
-        if is_stale && self.catalogue_provenance() != Provenance::Original {
+        if is_stale {
             identity.extend(STALE_MARK);
         }
         let path = self.catalogue_file(IDENTITY_FILE);
         if !fs::read(&path).is_ok_and(|noted| noted == identity) {
             write_private(&path, &identity)?;
-        }
-        if !is_stale && self.repaired_bytes() != Some(damaged_bytes) {
-            let path = self.catalogue_file(REPAIRED_FILE);
-            write_private(&path, damaged_bytes.to_string().as_bytes())?;
         }
         Ok(())
     }

@@ -12,13 +12,17 @@ use std::time::Duration;
 
 use regraft_runtime::fs::{modified, read_dir};
 use regraft_runtime::time::wall_clock;
-use regraft_store::{Folder, GroupId};
+use regraft_store::{BlobId, Folder, GroupId};
 
-use super::{DataFolder, LIBRARIES_FOLDER, LOG_FILE, reserve};
+use super::{DataFolder, LIBRARIES_FOLDER, LOG_FILE, private_file, reserve};
+use crate::Listing;
 
 pub(super) const FOLDER: &str = "deleted";
 /// An operator's list of jobs whose deletion the next start is to undo.
 pub(super) const UNDELETE_FILE: &str = "undelete";
+/// Names the jobs that were deleted before a new disk had copied them, and stands in the folders of
+/// their groups if they come back, until those have caught up.
+const MISSED: &str = "missed";
 
 const RETENTION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
@@ -73,6 +77,40 @@ impl DataFolder {
             fs::rename(file.path(), self.path.join(LIBRARIES_FOLDER).join(name))?;
         }
         fs::rename(source, self.path_of(group))
+    }
+
+    /// Notes that the group of `listing` is deleted, if this disk has yet to copy it.
+    pub fn note_if_missed(&self, listing: &Listing) {
+        if !self.is_new_to(listing.spec.id) {
+            return;
+        }
+        let mark = self.mark_of_missed(listing);
+        let make = || Folder::open(self.path.join(FOLDER)).and_then(|_| fs::create_dir(&mark));
+        if !mark.exists()
+            && let Err(cause) = make()
+        {
+            tracing::warn!(job = listing.job, %cause, "cannot note that a job was never copied");
+        }
+    }
+
+    /// Whether the group of `listing`, which has its folder, is back from such a deletion.
+    pub fn has_missed(&self, listing: &Listing) -> io::Result<bool> {
+        let file = self.path_of(listing.spec.id).join(MISSED);
+        if !self.has_log(listing.spec.id) && self.mark_of_missed(listing).exists() {
+            private_file(&file)?;
+        }
+        file.try_exists()
+    }
+
+    /// Notes that `group` has caught up.
+    pub fn forget_missed(&self, group: GroupId) {
+        let _mostly_absent = fs::remove_file(self.path_of(group).join(MISSED));
+    }
+
+    /// An empty folder, which is purged like a group's.
+    fn mark_of_missed(&self, listing: &Listing) -> PathBuf {
+        let job = u128::from_be_bytes(BlobId::of(listing.job.as_bytes()).0);
+        self.path.join(FOLDER).join(format!("{MISSED}-{job:032x}"))
     }
 
     /// Purges what has had its week, and more while the disk is short of room.

@@ -1,0 +1,17 @@
+# A node of the catalogue that hung through a restore deleted the job again
+
+**Found by** the tester of disks and deletions, a model.
+
+**How it showed.** A job was deleted by mistake. One node was paused while the other four were restored, or given `undelete`. Ten more diffs were saved. When it resumed, the job went from all five.
+
+**Cause.** Tombstones were judged only when their holder's replica opened. Peers copied from a running one unchecked.
+
+**Fix.** Before a peer's new start first fetches entries, a running node asks whether that peer has its saved tombstones. If not, it hears the other disks and applies [the same rule](../whose-tombstone.md).
+If a tombstone is unfounded the node exits and says why, and its next start drops it. It cannot go on, since its memory has the job as deleted.
+
+**Left.** If fewer than three peers answer within a second, the fetch is served. Refusing it could stop three sound nodes, of which one has merely missed a deletion.
+By reading, a node outside the catalogue can also read the tombstone from the resumed node before that exits, and then needs a restart. So a restore still begins with stopping every node.
+
+**Cost.** One more call for each restart of a peer. One that has missed a deletion waits a second longer if another node is down.
+
+**Test.** `a_node_of_the_catalogue_that_has_hung_meanwhile_does_not_delete_the_job_again`
