@@ -22,6 +22,22 @@ input=${1:?usage: optimize.sbatch INPUT OUT [TIME]}
 out=${2:?usage: optimize.sbatch INPUT OUT [TIME]}
 time=${3:-20m}
 
+# After USR1 the nodes stay until the client has written its checked best so far. If no client has
+# begun, a short run on this machine gives the results.
+job_before_client=
+end_early() {
+    trap '' USR1
+    local code=143
+    if [ -n "$job_before_client" ] && [ $! != "$job_before_client" ]; then
+        kill -TERM $! || true
+        wait $! && code=0 || code=$?
+    fi
+    [ "$code" = 143 ] || exit "$code"
+    regraft optimize "$input" --time 20s --out "$out" || exit $?
+    exit 130
+}
+trap end_early USR1
+
 if ! [[ $time =~ ^(([0-9]+)d)?(([0-9]+)h)?(([0-9]+)m)?(([0-9]+)s)?$ ]]; then
     echo "TIME must be like 90s, 20m or 1h30m, and not $time" >&2
     exit 2
@@ -47,8 +63,6 @@ stop() {
     wait
 }
 trap 'stop; rm -rf "$dir"' EXIT
-# Until there is a cluster, USR1 gets the results of a short run on this machine.
-trap 'trap "" USR1; regraft optimize "$input" --time 20s --out "$out" || exit $?; exit 130' USR1
 
 # A node's name is Slurm's name for its machine. The first machine also runs the client, which
 # checks every proof, so it does not search unless it is alone.
@@ -100,9 +114,7 @@ if ! start && grep -q '^cannot read the catalogue' "$dir/status"; then
     start --nodes "$count" --ntasks "$count" --nodelist "$names" || true
 fi
 
-# In the background, so that traps run at once. After USR1 the nodes stay until it has written its
-# checked best so far.
+# In the background, so that traps run at once. One may do so before the next line.
+job_before_client=$!
 regraft optimize "$input" --cluster "$dir/cluster.toml" --time "$time" --out "$out" &
-client=$!
-trap 'trap "" USR1; kill -TERM "$client" || true; wait "$client"; exit $?' USR1
-wait "$client"
+wait $!

@@ -12,6 +12,9 @@ Each of the job's entries is saved on three seats, so any majority has one of th
 
 A stale replica also used to list its notes at once, without those that it held and did not yet know to be saved. So it could omit a confirmed note, which would have broken this argument. It now waits, as a fresh one does.
 
+A first version noted only the replicas that answered. A tester showed that one which was paused just then never counted. Each now also names the starts that its log lists, which are all
+older than the job. See `a_replica_that_was_paused_as_a_job_began_counts_for_it`.
+
 **What stays stale.** Jobs from before the blackout, and newer ones once two more of the four have restarted. "Nothing more was saved" and "two disks have gone back, and the dead one has the rest" leave the same four disks.
 
 **Cost.** One round trip at the start of a job, and a second with one more save while the catalogue is stale. The argument has not been model-checked.

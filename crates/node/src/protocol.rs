@@ -186,8 +186,8 @@ pub(crate) enum Answer {
     Census(Vec<HeldGroup>),
     Misplaced(Vec<Member>),
     Testimony(Testimony),
-    /// The replica's start, and whether it has caught up.
-    CatalogueStart(StartId, bool),
+    /// The replica's start with all others that it knows of, and whether it has caught up.
+    CatalogueStart(Vec<StartId>, bool),
 }
 
 /// The body of a reply.

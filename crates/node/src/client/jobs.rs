@@ -154,7 +154,7 @@ impl Client {
     ) -> Result<Option<Vec<StartId>>, Error> {
         let ask = |node| async move {
             match self.call(node, Call::CatalogueStart).await? {
-                Answer::CatalogueStart(start, is_caught_up) => Ok((start, is_caught_up)),
+                Answer::CatalogueStart(starts, is_caught_up) => Ok((starts, is_caught_up)),
                 _ => Err(Error::wrong_answer()),
             }
         };
@@ -170,7 +170,10 @@ impl Client {
             }
         }
         let replicas = majority(without_stragglers(nodes.iter().map(ask), needed).await)?;
-        Ok(Some(replicas.into_iter().map(|(start, _)| start).collect()))
+        let mut starts = Vec::from_iter(replicas.into_iter().flat_map(|(starts, _)| starts));
+        starts.sort_unstable();
+        starts.dedup();
+        Ok(Some(starts))
     }
 
     /// Saves `bytes` in the catalogue, for every node to read. They must be under 1 MiB.

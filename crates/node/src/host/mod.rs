@@ -336,7 +336,12 @@ impl Host {
             Call::CatalogueStart => {
                 let group = self.group(GroupId::CATALOGUE)?;
                 let is_caught_up = group.status().is_caught_up();
-                Ok(Answer::CatalogueStart(group.start(), is_caught_up))
+                let held = group.holdings().held;
+                let starts = held
+                    .heads()
+                    .map(|it| it.stream.start)
+                    .chain([group.start()]);
+                Ok(Answer::CatalogueStart(starts.collect(), is_caught_up))
             }
             Call::Testimony => self.testimony().await.map(Answer::Testimony),
             Call::Census(job) => Ok(Answer::Census(self.census(job.as_deref()))),

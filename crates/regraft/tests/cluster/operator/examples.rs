@@ -100,15 +100,27 @@ fn slurms_early_signal_gives_a_result_before_the_nodes_have_started() {
     expect_only_a_result(dir.path());
 }
 
+#[test]
+fn slurms_early_signal_gives_a_result_during_squeue_and_as_the_client_starts() {
+    for moment in ["WARN_IN_SQUEUE", "WARN_AT_CLIENT"] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut batch = slurm_script(dir.path(), 2, "20m");
+        let output = batch.env(moment, "yes").output().unwrap();
+        assert_eq!(output.status.code(), Some(130), "{output:?}");
+        expect_only_a_result(dir.path());
+    }
+}
+
 /// With `WARN`, the script gets Slurm's early signal once its job has begun. With `WARN_AT_START`, it
 /// gets it once three nodes have been started.
 const REGRAFT: &str = r#"
-if [ -n "$WARN_AT_START" ]; then
-    case $1 in
-        status) until [ "$(wc -l <tasks)" = 3 ]; do sleep 0.1; done; kill -USR1 $PPID ;;
-        optimize) set -- "$@" --threads 1 ;;
-    esac
+if [ "$1" = status ] && [ -n "$WARN_AT_START" ]; then
+    until [ "$(wc -l <tasks)" = 3 ]; do sleep 0.1; done; kill -USR1 $PPID
 fi
+if [ "$1 $3" = "optimize --cluster" ] && [ -n "$WARN_AT_CLIENT" ]; then
+    kill -USR1 $PPID; exec sleep 600
+fi
+[ "$1 $3" != "optimize --time" ] || set -- "$@" --threads 1
 [ "$1" != node ] || set -- "$@" --threads 1
 if [ "$1" = optimize ] && [ -n "$WARN" ]; then
     { until "$PROGRAM" status --cluster "$4" | grep -q adder; do sleep 0.1; done; kill -USR1 $PPID; } &
@@ -136,7 +148,10 @@ fn slurm_script(dir: &std::path::Path, count: usize, time: &str) -> Command {
         ("scontrol", &*String::from_iter(machines)),
         ("srun", SRUN),
         ("scancel", "xargs kill <tasks; rm tasks"),
-        ("squeue", "echo 24:58"),
+        (
+            "squeue",
+            r#"[ -z "$WARN_IN_SQUEUE" ] || kill -USR1 $PPID; echo 24:58"#,
+        ),
         ("regraft", REGRAFT),
     ] {
         let file = path("bin").join(name);
