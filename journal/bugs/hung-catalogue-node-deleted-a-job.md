@@ -9,7 +9,9 @@
 **Fix.** Before a peer's new start first fetches entries, a running node asks whether that peer has its saved tombstones. If not, it hears the other disks and applies [the same rule](../whose-tombstone.md).
 If a tombstone is unfounded the node exits and says why, and its next start drops it. It cannot go on, since its memory has the job as deleted.
 
-**Left.** If fewer than three peers answer within a second, the fetch is served. Refusing it could stop three sound nodes, of which one has merely missed a deletion.
+**A wrong first version** let two foreign folders that look original stop the third of three nodes. `nor_do_the_very_folders_that_the_whole_restore_replaced` caught it. Now three peers must lack the tombstone.
+
+**Left.** If fewer than three peers answer within a second, as always on three nodes, the fetch is served. Refusing it could stop three sound nodes, of which one has merely missed a deletion.
 By reading, a node outside the catalogue can also read the tombstone from the resumed node before that exits, and then needs a restart. So a restore still begins with stopping every node.
 
 **Cost.** One more call for each restart of a peer. One that has missed a deletion waits a second longer if another node is down.

@@ -111,7 +111,11 @@ impl Host {
         let peers = Vec::from_iter(nodes.iter().filter(|it| *it != self.name()).cloned());
         let heard = join_all(peers.into_iter().map(hear)).await;
         let disks = Vec::from_iter(heard.into_iter().flatten().chain([own.clone()]));
-        are_enough(disks.len(), nodes.len()).then(|| own.unfounded(&disks))
+        let mut jobs = are_enough(disks.len(), nodes.len()).then(|| own.unfounded(&disks))?;
+        // Fewer may all be foreign, however original they look.
+        let lacking = |job: &String| disks.iter().filter(|it| !it.deleted.contains(job)).count();
+        jobs.retain(|job| lacking(job) >= SAVED_COPIES);
+        Some(jobs)
     }
 
     /// Writes `log` anew without the tombstones of `jobs`. It then has this `provenance`.
