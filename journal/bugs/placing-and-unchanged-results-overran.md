@@ -10,6 +10,6 @@
 
 **Cost.** Late circuits get worse routes. A million `rzz` are searched for about 4 s less.
 
-**Left.** Each circuit still gets one route, and takes time in proportion to its map. So thousands of files on a large map overrun a time of a few seconds.
+**Left.** Each circuit still gets one route, and takes time in proportion to its map. So thousands of files on a large map overrun a time of a few seconds: those 4,000 took 14 s for 10, in a test build on a busy machine.
 
 **Tests.** `an_input_in_rzz_keeps_time_back_to_be_written_as_it_is`, `test_known_issue_placing_many_circuits_overruns_the_time`.

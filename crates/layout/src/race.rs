@@ -7,7 +7,7 @@ use anyhow::anyhow;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
-use regraft_route::{Legs, Site, Terms, Trip, anneal, embed};
+use regraft_route::{Legs, SWAP_COST, Site, Terms, Trip, anneal, embed};
 
 use crate::chip::Chip;
 use crate::itinerary::Itinerary;
@@ -142,7 +142,7 @@ impl Race<'_> {
     fn route(&self, legs: &Legs, start: &[Site], width: usize, is_needed: bool) -> Option<Trip> {
         legs.route(&self.chip.grid.device, start, width, |work, moves| {
             self.pace.spend(work / WORK_A_TRY);
-            moves <= self.pace.allowance.gates
+            moves <= self.pace.allowance.gates / SWAP_COST as usize
                 && (!self.pace.is_late() || is_needed && !self.pace.is_stopped())
         })
     }

@@ -22,7 +22,7 @@ const STOPS: [f64; 3] = [0.02, 0.2, 1.0];
 /// A larger circuit is left to the workers.
 const MAX_GATES: usize = 300_000;
 /// The searches and their rivals take the memory of a placed circuit with so many times the input's gates.
-const MEMORY_FACTOR: usize = 12;
+const MEMORY_FACTOR: usize = 30;
 /// A search with more steps is not taken, since its proof might not fit in a column.
 const MAX_STEPS: usize = 20_000_000;
 
