@@ -1,8 +1,8 @@
 # The score of a long route overflowed
 
-**Found by** running the scripts of long routes on a build with overflow checks.
+**Found by** earlier work on long routes, whose case was not recorded.
 
-**How it showed.** 10,000 `cx` on a line of 1,000 qubits panicked in the beam. A release build wraps round instead, and so ranks the dearest routing first.
+**How it showed.** The score overflowed in the beam. A test build then panics. A release build wraps round, and so ranks the dearest routing first.
 
 **Cause.** A score was the cost so far times 1,024, in 32 bits, and one leg can cost over two million `cx`.
 
