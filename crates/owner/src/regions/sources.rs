@@ -252,8 +252,12 @@ impl Sources {
         };
         let loss = async {
             sleep(HEAD_START).await;
-            let losses = self.losses(client, vec![(group.clone(), None, None)]).await;
-            (losses.has(group.id, None) && !losses.may_be_fewer).then_some(())?;
+            let copies = self.spares_of(group.id).map(|it| &it.spec).chain([group]);
+            let holdings = join_all(Vec::from_iter(
+                copies.map(|it| Holding::of(client, it, None)),
+            ));
+            let is_gone = |it: &Holding| matches!(it, Holding::Lost | Holding::Undone);
+            holdings.await.iter().all(is_gone).then_some(())?;
             let catalogue = client.catalogue();
             let listing = catalogue
                 .borrow()

@@ -229,6 +229,8 @@ fn a_spare_outdoes_a_group_that_has_gone_back_and_the_loss_of_both_is_seen() {
     cluster.up(8);
     let advice = cluster.status()["advice"].to_string();
     assert!(advice.contains("no replica has a.qasm"), "{advice}");
+    let error = String::from_utf8(super::fetch(&cluster, &circuit).stderr).unwrap();
+    assert!(error.contains("no replica has a.qasm"), "{error}");
 }
 
 #[test]
