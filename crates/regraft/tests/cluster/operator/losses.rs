@@ -95,13 +95,17 @@ fn expect_ready_once_deleted(cluster: &Cluster, circuit: &Value) {
     expect_success(wait(cluster, "1m"));
 }
 
-/// Has the circuit of `job` move to a new group and gain there, and ends the job.
-fn move_and_finish(cluster: &Cluster, job: &mut Job, circuit: &Value) {
+fn force_move(cluster: &Cluster, circuit: &Value) {
     let mut away = strings(&circuit["replicas"]);
     away.retain(|node| catalogue(cluster).iter().all(|it| it != node));
     away[..3].iter().for_each(|node| cluster.kill(node));
     eventually("it moves", || cluster.status()["circuits"][0]["round"] == 1);
     cluster.up(file_of(cluster).members().len());
+}
+
+/// Has the circuit of `job` move to a new group and gain there, and ends the job.
+fn move_and_finish(cluster: &Cluster, job: &mut Job, circuit: &Value) {
+    force_move(cluster, circuit);
     job.improves_on(best(&cluster.status()["circuits"][0]));
     job.interrupt();
     expect_success(wait(cluster, "1m"));
@@ -252,11 +256,18 @@ fn a_fetch_names_the_region_that_is_lost() {
 
 #[test]
 fn a_fetch_fails_if_the_round_of_the_final_result_has_lost_a_region() {
-    let cluster = Cluster::searching(11);
-    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
-    let circuit = job.improves_on(i64::MAX);
-    move_and_finish(&cluster, &mut job, &circuit);
+    let cluster = Cluster::new(11);
+    let (mut job, circuit, diff) = cluster.placed_apart(1, || Job::on_one_pair(&cluster));
+    force_move(&cluster, &circuit);
     let region = cluster.status()["circuits"][0]["regions"][0].take();
+    let mut save = cluster.command(&["store", "save", region["group"].as_str().unwrap()]);
+    assert_eq!(exchange(&mut save, &[diff])[0]["status"], "saved");
+    let mut read = cluster.command(&["store", "best", circuit["group"].as_str().unwrap()]);
+    eventually("the gain is recorded", || {
+        let best = exchange(&mut read, &[]).remove(0);
+        best["stale"] == false && best["cost"]["two_qubit"] == 0
+    });
+    job.interrupt();
     expect_success(cluster.down());
     for node in replicas(&region) {
         let groups = cluster.path(&node).join("data/groups");
