@@ -92,6 +92,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Chains and lattices that stay on their pairs](parity-checks.md)
 - [A free layout](free-layout.md)
 - [Annealing routes](annealing-routes.md)
+- [Composing with pytket's maps](pytket-maps.md)
 
 ## Extraction
 
@@ -125,6 +126,9 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The transport, and how a client finds a live replica](transport.md)
 - [Nodes behind slow links](slow-links.md)
 - [Seats with generations](seats-with-generations.md)
+- [Whose deletion is it?](whose-tombstone.md)
+- [Deleted groups are set aside](setting-aside.md)
+- [Spares for groups that are dying](spares.md)
 
 ## Control
 
@@ -153,6 +157,10 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Replacing a circuit and its proof together](replacing-results.md)
 - [Short runs](short-runs.md)
 - [Carrying last night's diffs to tonight's inputs](carrying.md)
+- [Final means recorded](final-means-recorded.md)
+- [Search keeps to the memory that is spare](memory-of-proofs.md)
+- [Waits that remain](waits-that-remain.md)
+- [Three known issues of the client that no small change fixes](limits-of-the-client.md)
 
 ## Testing
 
