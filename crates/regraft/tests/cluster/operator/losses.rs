@@ -340,7 +340,12 @@ fn known_issue_running_nodes_keep_a_deletion_that_the_catalogue_has_lost() {
     eventually("the other nodes have set it aside", || {
         (others.iter()).all(|node| !cluster.path(node).join(&group).exists())
     });
-    roll_back(&cluster, &catalogue);
+    cluster.kill_all(&catalogue);
+    for folder in catalogue.iter().map(|node| cluster.path(node)) {
+        std::fs::remove_dir_all(folder.join("data")).unwrap();
+        copy(&folder.join("backup"), &folder.join("data"));
+    }
+    let _running = Vec::from_iter(catalogue.iter().map(|node| cluster.run(node)));
     let is_ready = wait(&cluster, "15s").status.success();
     assert!(is_ready, "the nodes still take the job for deleted");
 }
