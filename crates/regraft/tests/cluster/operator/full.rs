@@ -249,7 +249,8 @@ fn a_short_batch_that_one_full_disk_of_three_keeps_out_names_it() {
         rm small/filler/1
         fill small/more && truncate -s -512K small/more
 
-        "$0" generate --gates 100k --out large.qasm
+        # Too many gates for 6 s to be ample, and too few for a late result to be given up.
+        "$0" generate --gates 90k --out large.qasm
         code=0
         ask optimize large.qasm --time 6s --out out || code=$?
         test $code -eq 1

@@ -325,3 +325,27 @@ fn a_group_that_goes_back_to_before_a_fresh_best_is_noticed() {
 fn known_issue_a_group_that_goes_back_is_not_noticed_if_its_client_was_killed() {
     expect_loss_after(|_, _| ());
 }
+
+#[test]
+#[should_panic(expected = "the nodes still take the job for deleted")]
+fn known_issue_running_nodes_keep_a_deletion_that_the_catalogue_has_lost() {
+    let cluster = Cluster::searching(8);
+    let (catalogue, others) = cluster.catalogue_and_others();
+    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
+    let circuit = job.improves_on(i64::MAX);
+    job.interrupt();
+    while_down(&cluster, &catalogue, copy);
+    expect_ready_once_deleted(&cluster, &circuit);
+    let group = format!("data/groups/{}", circuit["group"].as_str().unwrap());
+    eventually("the other nodes have set it aside", || {
+        (others.iter()).all(|node| !cluster.path(node).join(&group).exists())
+    });
+    cluster.kill_all(&catalogue);
+    for folder in catalogue.iter().map(|node| cluster.path(node)) {
+        std::fs::remove_dir_all(folder.join("data")).unwrap();
+        copy(&folder.join("backup"), &folder.join("data"));
+    }
+    let _running = Vec::from_iter(catalogue.iter().map(|node| cluster.run(node)));
+    let is_ready = wait(&cluster, "15s").status.success();
+    assert!(is_ready, "the nodes still take the job for deleted");
+}
