@@ -12,7 +12,7 @@ The design review named fifteen tests as likely to fail by chance. Four of them 
 | `rounds_go_on_without_the_client...`, `a_job_and_its_fetch_prove_the_same_layout`, `a_timed_job_goes_on_from_its_own_folder...`, `a_stalled_disk_does_not_keep_a_circuit...` | CI | Each needs a gain within seconds, which no program has without a core. They are unchanged, and [count for eight cores](arranging-ci.md). |
 | `a_short_job_ends_fresh_though_its_client_is_far_away` | CI, and a limit of the product | The time for closing is an estimate, and a starved client misses it. It then says `stale`, which is true. It counts for eight cores too. |
 
-The review also named two weaknesses that have made no test fail, and are not mended. Three tests in `client/src/simulation/coordinating.rs` assert that nothing has happened after a wait.
+The review also named two weaknesses that have made no test fail. Three tests in `client/src/simulation/coordinating.rs` asserted that nothing had happened after a wait. Two now wait until the coordinator has logged its second refusal, and the third until [it cuts](bugs/halted-region-lost-its-room.md).
 `Host::shut_down` does not wait for its threads.
 
 ## Earlier changes to tests
@@ -37,12 +37,19 @@ A model that had written none of them read all up to `902cbf79`. It found them a
 | Six tests count for eight cores, so they meet less load | Kept. Their assertions are the same. |
 | `placed_apart` no longer meets the placement that had shown a bug by chance | Kept. That bug has a test that builds its placement. |
 
+These came later. Another model, which had written none of them, judged them.
+
+| Change | Verdict |
+|---|---|
+| `test_a_new_layout_follows_the_transpilers` got another seed at level 3, since keeping the layout is now cheaper for the old one | The premise was right, but nothing checked the old circuit any more. It is back, and must keep its layout, stay on the grid and equal its input. |
+| Three tests of a lost catalogue run on nodes that keep no copies of its entries | As strict. Their assertions are the same, and three new tests put the same faults to ordinary nodes and demand the whole result. |
+| `dialects.rs` sets an angle of zero in place of reading `cp(0)`, which is now kept as written | The writer's case is covered as before, but the file was no longer read. It is back, and must come out unchanged. |
+| `names.rs` adds a clash to `qubit h; U(1,2,3) h;`, which is now accepted | The refusal is covered as before, but the accepted file was in no test. It must now read back. |
+| `circuit/tests/inputs.rs` adds `sdg` to the circuit whose spellings must read alike, and defines `p` by `u1` | Only the variant with no include needed `sdg`. All others have the old circuit again, and that one has both. `u1` is stricter, since `rz` had another phase. |
+
 These came later, and no second reader has judged them.
 
 | Change | Reason given |
 |---|---|
-| `test_a_new_layout_follows_the_transpilers` has another seed | It needs a layout that moves, and for the old seed keeping it is now found to be cheaper. |
 | The new test of a slow replica after a blackout demands a fresh `fetch`, and no longer a fresh result after Ctrl-C | That was stale once in 42 runs. The cause is unknown, so this is looser, and a known issue. |
-| Three tests of a lost catalogue run on nodes that keep no copies of its entries | Otherwise nothing is lost. |
 | The new test of a short job on full disks has another workload | It had failed 1 of 20 runs under load. |
-| Cases in `circuit/tests/dialects.rs`, `names.rs` and `tests/local/inputs.rs` have other gates | The old ones are now kept, accepted or written with no include. |
