@@ -1,6 +1,7 @@
 //! A node's replicas: opening them, routing requests to them, and dropping them.
 
 mod assistants;
+mod claimant;
 mod copying;
 mod data;
 mod full;
@@ -299,6 +300,7 @@ impl Host {
                 Ok(Answer::Greeting(start, self.0.libraries.at_hand()))
             }
             Call::Claim(group, bytes) => fits(self.claim(group, bytes).await),
+            Call::ClaimOwed(group, bytes) => fits(self.claim_owed(group, bytes).await),
             Call::Assign(berth, group, bytes) => {
                 self.assign(berth, group, bytes);
                 Ok(Answer::Fits)
