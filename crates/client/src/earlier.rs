@@ -42,13 +42,29 @@ pub(crate) enum Earlier {
 
 /// The least that the circuit of an earlier pair may be said to cost, if it can be read.
 pub(crate) fn least_cost(original: &Original, [circuit, proof]: [&Path; 2]) -> Option<Cost> {
+    Some(least_cost_of(
+        &read_result(original, circuit)?,
+        original,
+        proof,
+    ))
+}
+
+fn read_result(original: &Original, circuit: &Path) -> Option<Program> {
     let gates = original.checker.library().result_gates();
-    let program = read_qasm(&files::read(circuit).ok()?, gates).ok()?;
-    Some(least_cost_of(&program, original, proof))
+    read_qasm(&files::read(circuit).ok()?, gates).ok()
+}
+
+/// Whether a `result` may have in gates some calls that this run keeps as fences.
+fn may_have_lowered_more(result: &Program, original: &Original) -> bool {
+    !(original.given().frame.kept_calls()).is_subset(&result.frame.kept_calls())
 }
 
 /// Another library may have one gate for what this run's lowers to several.
 fn least_cost_of(result: &Program, original: &Original, proof: &Path) -> Cost {
+    // This run's costs leave those calls out, so none of them shows that it is as cheap.
+    if may_have_lowered_more(result, original) {
+        return Cost::new(i64::MIN, 0);
+    }
     let library = original.checker.library();
     let lowered = library.result_gates().cost_of(&result.circuit);
     let ids = head(proof).ok().and_then(|head| ids_of(&head));
@@ -73,6 +89,9 @@ pub(crate) fn is_of_another_input(original: &Original, [circuit, proof]: [&Path;
     seal::reported_cost(proof).is_some()
         && Source::at(proof.into()).is_some_and(is_other)
         && seal::check(proof, circuit) == Seal::Intact
+        && (original.given().frame.kept_calls().is_empty()
+            || read_result(original, circuit)
+                .is_some_and(|it| !may_have_lowered_more(&it, original)))
 }
 
 /// Gives the verdict of `verify` on a pair, and holds it to all that a new result would keep to. `claimed`
@@ -169,6 +188,10 @@ pub(crate) fn examine(
                     || error == ProofError::Frame && seal::reported_cost(proof).is_some() =>
             {
                 match refused.is_of_another_library {
+                    _ if result.is_some_and(|it| may_have_lowered_more(&it, original)) => {
+                        let reason = "may be cheaper, since it lacks calls that this run keeps";
+                        Earlier::OfUseIfCheaper(reason.into())
+                    }
                     true => Earlier::OfUseIfCheaper(
                         "is cheaper, but was made with another rule library".into(),
                     ),

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use regraft_circuit::limits::MAX_GATES;
-use regraft_circuit::{Coupling, GateSet, Held, Program, Vocabulary, read_input_within};
+use regraft_circuit::{
+    Coupling, Era, GateSet, Held, Program, Vocabulary, read_input_within, read_qasm_as_in,
+};
 use regraft_job::learned::Learned;
 use regraft_owner::{Baseline, Original};
 use regraft_rules::RulesChoice;
@@ -228,33 +230,24 @@ impl Session {
         let lowered = self.lower_into_its_library(&text, most_gates);
         let (program, vocabulary, job_library, began) =
             lowered.with_context(|| path.to_string())?;
-        let library = job_library.checker.library();
-        let pairs = (self.options.coupling).for_input(&program, library, &text);
-        let coupling = (pairs.with_context(|| path.to_string())?).map(|it| Arc::new(it.kept));
-        ensure!(
-            fits_once_spelt(&program.circuit, library, job_library.growth, MAX_GATES),
-            "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
-        );
-        let is_free = self.options.layout == LayoutChoice::Free;
-        let is_routed = match &self.options.coupling {
-            CouplingChoice::Fixed(map) => match check_routed(&program, map) {
-                Err(error) if !is_free => bail!("{path}: {error}"),
-                checked => checked.is_ok(),
-            },
-            _ => true,
-        };
-        let held = match self.options.syndromes {
-            Syndromes::Keep => Held::syndrome_extraction(&program, library.gate_set()),
-            Syndromes::Free => Held::default(),
-        };
-        let mut original = Original::new(program, job_library.checker.clone(), coupling);
+        let terms = self.with_its_terms(input, program, &text, &job_library);
+        let (mut original, is_routed) = terms.with_context(|| path.to_string())?;
         let is_named = matches!(self.options.rules, RulesChoice::Named(_));
         original.baseline = Baseline::new(&original, (&text, &vocabulary), is_named)?;
-        drop(text);
-        (original.held, original.source) = (held, Some(input.path.clone()));
+        let text = original.frame.has_misread_calls().then_some(text);
         let took = began.elapsed();
-        if is_free {
-            let placed = self.place(original, is_routed, &job_library);
+        if self.options.layout == LayoutChoice::Free {
+            let placed = self
+                .place(original, is_routed, &job_library)
+                .or_else(|cause| {
+                    // A call that the device cannot run as it is gets the meaning that its include gives it.
+                    let (text, gates) =
+                        (text.ok_or(cause)?, job_library.checker.library().gate_set());
+                    let (program, _) = read_qasm_as_in(&text, gates, Era::Second)?;
+                    let (lowered, is_routed) =
+                        self.with_its_terms(input, program, &text, &job_library)?;
+                    self.place(lowered, is_routed, &job_library)
+                });
             original = placed.with_context(|| path.to_string())?;
         }
         let share = (self.memory.as_ref()).map(|it| it.take(original.size));
@@ -267,6 +260,38 @@ impl Session {
             .before
             .fetch_add(subject.input_cost.two_qubit, Relaxed);
         Ok((subject, began.elapsed()))
+    }
+
+    /// The `program` that was read from the `text` of `input`, with its pairs and its held gates. Also says
+    /// whether it lies on those pairs.
+    fn with_its_terms(
+        &self,
+        input: &InputFile,
+        program: Program,
+        text: &[u8],
+        job_library: &JobLibrary,
+    ) -> anyhow::Result<(Original, bool)> {
+        let library = job_library.checker.library();
+        let pairs = (self.options.coupling).for_input(&program, library, text)?;
+        ensure!(
+            fits_once_spelt(&program.circuit, library, job_library.growth, MAX_GATES),
+            "in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
+        );
+        let is_routed = match &self.options.coupling {
+            CouplingChoice::Fixed(map) => match check_routed(&program, map) {
+                Err(error) if self.options.layout == LayoutChoice::Keep => return Err(error),
+                checked => checked.is_ok(),
+            },
+            _ => true,
+        };
+        let held = match self.options.syndromes {
+            Syndromes::Keep => Held::syndrome_extraction(&program, library.gate_set()),
+            Syndromes::Free => Held::default(),
+        };
+        let coupling = pairs.map(|it| Arc::new(it.kept));
+        let mut original = Original::new(program, job_library.checker.clone(), coupling);
+        (original.held, original.source) = (held, Some(input.path.clone()));
+        Ok((original, is_routed))
     }
 }
 

@@ -192,6 +192,20 @@ impl Original {
         })
     }
 
+    /// Some `counts` of it or of its results, with the calls that all of them keep for a reader's sake.
+    pub(crate) fn with_misread_calls(&self, counts: [Counts; 2]) -> [Counts; 2] {
+        if !self.frame.has_misread_calls() {
+            return counts;
+        }
+        let gates = self.checker.library().result_gates();
+        let kept = self.frame.cost_of_misread_calls(&self.circuit(), gates);
+        counts.map(|it| Counts {
+            two_qubit: it.two_qubit + kept.two_qubit,
+            gates: it.gates + kept.gates,
+            ..it
+        })
+    }
+
     /// The text of its file, if that has been kept.
     pub fn text(&self) -> Option<anyhow::Result<Vec<u8>>> {
         self.baseline.source.as_ref().map(Source::text)

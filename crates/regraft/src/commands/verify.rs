@@ -184,6 +184,10 @@ fn verdict_by(
         }
         verified.after = cost;
     }
+    let Program { circuit, frame } = &accepted.input.program;
+    let kept = frame.cost_of_misread_calls(circuit, edition.result_gates());
+    accepted.verified.before += kept;
+    accepted.verified.after += kept;
     Ok(Ok((accepted.verified, accepted.has_phase)))
 }
 
