@@ -87,6 +87,8 @@ struct Job {
     unannounced: Mutex<Option<String>>,
     /// The own group and the saved cost of each circuit that has gained, and has no final result.
     reached: Mutex<Vec<(GroupId, Cost)>>,
+    /// Likewise the written cost of each whose carried gain the nodes have not taken.
+    unsaved: Mutex<Vec<(GroupId, Cost)>>,
     records: mpsc::UnboundedSender<recording::Unsaved>,
     readers: Readers,
     uploads: Semaphore,
@@ -127,7 +129,7 @@ pub(crate) async fn run(
     let feed = JobFeed::new(&client, &id);
     let (ender, ending) = Ender::new(client.clone(), (id.clone(), feed.clone()), gap);
     let job = Arc::new(Job {
-        reported: Reported::of(&client, &id),
+        reported: Reported::of_own(&client, &id),
         session: session.clone(),
         client,
         local,
@@ -161,6 +163,7 @@ pub(crate) async fn run(
         workers: OnceCell::new(),
         unannounced: Mutex::default(),
         reached: Mutex::default(),
+        unsaved: Mutex::default(),
         records,
         readers: Readers::new(session.options.threads),
         uploads: Semaphore::new(UPLOADS),
@@ -434,8 +437,9 @@ impl Job {
             if own.line.cost() < subject.cost() {
                 subject.offer(own.line.clone());
                 (subject.carried).get_or_init(|| (None, (subject.input_cost - own.cost).two_qubit));
-                if standing.job().is_some() && home.is_some() {
+                if let (Some(_), Some(home)) = (standing.job(), &home) {
                     // No reader of the store would get this result.
+                    self.unsaved.lock().push((home.id, subject.cost()));
                     freshness = Freshness::default();
                 }
             }
@@ -691,8 +695,11 @@ impl Job {
         }
         let reached = std::mem::take(&mut *self.reached.lock());
         let costs = note_costs(&self.client, &self.id, Announcement::Reached, &reached);
+        let unsaved = std::mem::take(&mut *self.unsaved.lock());
+        let unsaved = note_costs(&self.client, &self.id, Announcement::Unsaved, &unsaved);
         let end = Announcement::Closed.to_bytes().into();
-        let closing = async { tokio::try_join!(costs, self.client.announce(&self.id, end)) };
+        let closing =
+            async { tokio::try_join!(costs, unsaved, self.client.announce(&self.id, end)) };
         if !matches!(timeout(self.spare_time(), closing).await, Ok(Ok(_))) {
             tracing::debug!("the job could not be closed");
         }

@@ -78,7 +78,7 @@ const CLUSTER_S: f64 = 0.3;
 /// get the counts and end the job. However far it is, they get only this share of the time.
 const SETTLING_TRIPS: f64 = 3.0;
 const CLOSING_TRIPS: f64 = 10.0;
-const REPORT_TRIPS: f64 = 2.0;
+const REPORT_TRIPS: f64 = 3.0;
 const MOST_TRIPS_SHARE: f64 = 0.4;
 /// A job's last diffs may call for one more lap of a review, which takes twice as long on a busy node.
 const REVIEW_LAPS: u32 = 2;
@@ -324,17 +324,21 @@ impl Timetable {
         MOST_INTERRUPTED.min(2 * review_lap(gates) + CLOSING_A_GROUP.mul_f64(self.circuits))
     }
 
-    /// Waits for an interruption, and then for as long as a step towards a final result may take.
-    pub fn interruption_and_grace(
+    /// Waits for an interruption, and then for as long as a step towards a final result may take. Busy nodes and
+    /// takeovers outlast any estimate, so it has the most that any step gets for as long as it `can_succeed`.
+    pub async fn interruption_and_grace(
         &self,
-        standing: Arc<Standing>,
+        standing: &Standing,
         gates: usize,
-    ) -> impl Future<Output = ()> + use<> {
-        let grace = INTERRUPTED_CLOSING + self.interrupted_closing(gates);
-        let grace = grace * u32::from(self.cluster_s > 0.0);
-        async move {
-            standing.interruption().await;
-            tokio::time::sleep(grace).await;
+        can_succeed: impl Fn() -> bool,
+    ) {
+        standing.interruption().await;
+        if self.cluster_s > 0.0 {
+            let latest = tokio::time::Instant::now() + INTERRUPTED_CLOSING + MOST_INTERRUPTED;
+            tokio::time::sleep(INTERRUPTED_CLOSING + self.interrupted_closing(gates)).await;
+            while tokio::time::Instant::now() + RECHECK <= latest && can_succeed() {
+                tokio::time::sleep(RECHECK).await;
+            }
         }
     }
 
@@ -528,7 +532,7 @@ pub(crate) mod tests {
                 false,
             );
             let standing = Arc::new(Standing::new(Instant::now()));
-            let wait = table.interruption_and_grace(standing.clone(), gates as usize);
+            let wait = table.interruption_and_grace(&standing, gates as usize, || false);
             let (_, pressed) = tokio::join!(wait, async {
                 tokio::time::sleep(ctrl_c).await;
                 standing.interrupt();

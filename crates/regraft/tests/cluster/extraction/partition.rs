@@ -1,4 +1,4 @@
-//! An extractor that workers can reach, and that cannot reach the other replicas.
+//! Replicas that clients and workers can reach, and that are cut off from their peers.
 
 use std::net::TcpListener;
 
@@ -14,7 +14,7 @@ use crate::jobs::Job;
 struct Wiring<'a> {
     cluster: &'a Cluster,
     file: regraft_node::Cluster,
-    _nodes: Vec<Node>,
+    nodes: Vec<Node>,
     /// Ports at which nobody answers.
     voids: Vec<TcpListener>,
 }
@@ -36,7 +36,7 @@ impl<'a> Wiring<'a> {
         Self {
             cluster,
             file,
-            _nodes: nodes,
+            nodes,
             voids: Vec::new(),
         }
     }
@@ -102,5 +102,26 @@ fn workers_leave_an_extractor_that_is_cut_off_from_its_peers() {
     wiring.cut(first, &others);
     eventually("its successor has workers", || {
         others.iter().any(has_workers)
+    });
+}
+
+#[test]
+fn a_saved_input_is_not_called_missing_on_the_word_of_replicas_that_are_cut_off() {
+    let cluster = Cluster::new(5);
+    let mut wiring = Wiring::new(&cluster, "0");
+    let (holders, behind) = (["node0", "node1", "node2"], ["node3", "node4"]);
+    holders.iter().for_each(|node| wiring.cut(node, &behind));
+    (holders.iter()).for_each(|node| cluster.await_cut(node, &behind));
+    let group = cluster.create_pairs(1);
+    wiring.nodes.drain(1..holders.len());
+    // Which replica is asked first differs from one try to the next.
+    std::thread::scope(|scope| {
+        for _ in 0..6 {
+            scope.spawn(|| {
+                let answers = group.store("save", &["--timeout=3s"], &group.cancellations(0..1));
+                let status = answers[0]["status"].as_str().unwrap();
+                assert!(["unknown", "busy"].contains(&status), "{answers:?}");
+            });
+        }
     });
 }
