@@ -15,7 +15,7 @@ use regraft_circuit::Cost;
 use regraft_job::announcement::{Announcement, Entry, Part};
 use regraft_job::protocol::Tally;
 use regraft_job::{Demand, Plan};
-use regraft_node::{Client, Error};
+use regraft_node::{Client, Error, GroupSpec};
 use regraft_owner::blocking::{in_background, work_on};
 use regraft_owner::regions::{Base, Ender, Freshness, JobFeed, Shortage, Site, note_costs};
 use regraft_report::{Report, Sample, StopReason};
@@ -467,7 +467,17 @@ impl Job {
         self.reached.lock().extend(reached.filter(|_| !is_final));
         // What was carried shows no search.
         let has_found_gain = subject.cost() < own_start.map_or(subject.input_cost, |it| it.cost);
-        let (mut finished, tallies) = self.write(subject, ticket, stopped, freshness).await?;
+        let written = self.write(subject, ticket, stopped, freshness).await;
+        let symptom = symptom.or_else(|| self.unannounced.lock().clone());
+        let (mut finished, tallies) = match written {
+            Err(error) if stopped == StopReason::Deadline && !is_searched && !has_found_gain => {
+                return Err(match self.fault_of(&groups, &[], symptom).await {
+                    Some(fault) => anyhow::anyhow!("{error:#}; its fault: {fault}"),
+                    None => error,
+                });
+            }
+            written => written?,
+        };
         if let Some(receipt) = receipt
             && !self.is_recorded(receipt).await
         {
@@ -498,9 +508,7 @@ impl Job {
         report.fault = match stopped {
             StopReason::Interrupted => standing.fault.get().cloned(),
             StopReason::Deadline if !is_searched || is_fruitless => {
-                let symptom = symptom.or_else(|| self.unannounced.lock().clone());
-                let (inquest, circuit) = (&self.inquest, (&groups[..], &tallies[..]));
-                let cause = inquest.cause(&self.client, self.spare_time(), circuit, symptom);
+                let cause = self.fault_of(&groups, &tallies, symptom);
                 let is_sent = !groups.is_empty();
                 let had_time = self.client.cluster().is_some()
                     && (self.timetable.is_ample()
@@ -519,6 +527,17 @@ impl Job {
             report.stopped = StopReason::Fault;
         }
         Ok(finished)
+    }
+
+    /// See [`Inquest::cause`].
+    async fn fault_of(
+        &self,
+        groups: &[GroupSpec],
+        tallies: &[Tally],
+        symptom: Option<String>,
+    ) -> Option<String> {
+        let (inquest, patience) = (&self.inquest, self.spare_time());
+        (inquest.cause(&self.client, patience, (groups, tallies), symptom)).await
     }
 
     /// Lets the check of what is carried go on, for as long as there is time.
