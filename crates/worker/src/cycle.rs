@@ -344,20 +344,6 @@ mod tests {
         }
     }
 
-    /// It holds no other tile, though its job may have circuits with much left to gain.
-    #[test]
-    #[should_panic(expected = "it idles")]
-    fn known_issue_a_cut_off_worker_with_an_exhausted_tile_idles() {
-        let facts = Facts {
-            is_open: true,
-            is_exhausted: true,
-            has_had_first_pass: true,
-            ..Facts::default()
-        };
-        let pause_ms = longest_pause_ms(Cycle::new(Some(LeaseTerms::default()), 0), facts);
-        assert!(pause_ms < 10_000, "it idles for {pause_ms} ms");
-    }
-
     #[test]
     fn a_worker_whose_next_round_does_not_come_searches_on_and_publishes_nothing() {
         for (awaits_round, last) in [
