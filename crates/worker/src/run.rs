@@ -94,6 +94,7 @@ impl TileRun {
             has_raced: self.search.take_has_raced(),
             two_qubit: (self.cost - self.search.withheld()).two_qubit,
             is_clear: self.circuit.is_clear(worker),
+            is_full: false,
         }
     }
 

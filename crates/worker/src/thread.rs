@@ -14,7 +14,7 @@ use regraft_runtime::time::Instant;
 use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats, room_for_wins};
 
 use crate::circuit::OpenJob;
-use crate::cycle::{Cycle, REST_MS, Step};
+use crate::cycle::{Cycle, Step};
 use crate::extra_worker::ExtraWorker;
 use crate::holding::Holding;
 use crate::outbox::{Delivery, Outbox};
@@ -294,8 +294,8 @@ impl Worker {
             if is_overgrown {
                 cycle.give_back();
             }
-            let facts = run.facts(self.id);
-            let must_rest = is_overgrown || !facts.is_clear && self.is_full(&run);
+            let mut facts = run.facts(self.id);
+            facts.is_full = is_overgrown || !facts.is_clear && self.is_full(&run);
             let is_in_first_pass = cycle.is_leased() && !facts.has_had_first_pass;
             self.post.is_in_first_pass.store(is_in_first_pass, Relaxed);
             let step = cycle.next(facts, self.now_ms());
@@ -305,10 +305,9 @@ impl Worker {
                 gates = run.cost.gates
             );
             match step {
-                // Its time passes all the same, so that a lease or a stay ends when it is due.
-                Step::Search(_) if must_rest => {
+                Step::Rest(ms) => {
                     self.search(&mut run, Duration::ZERO, &interrupt);
-                    pause = Duration::from_millis(REST_MS);
+                    pause = Duration::from_millis(ms);
                 }
                 Step::Search(ms) => {
                     self.search(&mut run, Duration::from_millis(ms), &interrupt);
