@@ -13,7 +13,7 @@ use regraft_report::Counts;
 use regraft_search::Memory;
 
 use crate::libraries::JobLibrary;
-use crate::options::{CouplingChoice, Limit};
+use crate::options::{CouplingChoice, LayoutChoice, Limit};
 use crate::session::Session;
 
 /// The share of the job's time that placing all its circuits may take. A budget of tries grows by as much.
@@ -23,6 +23,10 @@ const TRIES_A_GATE: u64 = 20_000;
 const LEAST_TRIES: u64 = 2_000_000;
 /// Nor more time than this, since no worker can start on it meanwhile.
 const MAX_TIME: Duration = Duration::from_secs(60);
+/// What reading a circuit, its one route and the check of that take of its share, however small it is.
+const OVERHEAD: Duration = Duration::from_millis(5);
+/// What a circuit's layout adds to the writing of the report, for each qubit of the map.
+const REPORTING_A_QUBIT: Duration = Duration::from_nanos(300);
 /// What making a placed circuit takes for each gate: its list as that grows, its text, and that read back.
 const BYTES_A_PLACED_GATE: u64 = 200;
 /// So many are placed however little memory is left.
@@ -187,6 +191,17 @@ impl Session {
         Ok(placed)
     }
 
+    /// What to keep back to report the layouts of so many `circuits`. Each lists all qubits of the map.
+    pub(crate) fn time_for_layouts(&self, circuits: usize) -> Duration {
+        match (&self.options.coupling, self.options.layout) {
+            (CouplingChoice::Fixed(map), LayoutChoice::Free) => {
+                let qubits = map.qubits().max().unwrap_or(0);
+                REPORTING_A_QUBIT.mul_f64(f64::from(qubits) * circuits as f64)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
     /// That of a circuit of so many `gates`, which has so many `cores` to itself.
     fn allowance(&self, gates: usize, cores: f64) -> Allowance<'_> {
         let most = LEAST_TRIES + TRIES_A_GATE * gates as u64;
@@ -195,7 +210,8 @@ impl Session {
             Limit::Time(time) => {
                 let all = time.mul_f64(SHARE);
                 let left = all.saturating_sub(self.standing.elapsed());
-                (most, Some(all.mul_f64(cores).min(left).min(MAX_TIME)))
+                let own = all.mul_f64(cores).saturating_sub(OVERHEAD);
+                (most, Some(own.min(left).min(MAX_TIME)))
             }
         };
         let stop = &self.standing.interrupted;

@@ -5,20 +5,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
 use regraft_circuit::limits::MAX_GATES;
 use regraft_circuit::{
     Coupling, Era, GateSet, Held, Program, Vocabulary, read_input_within, read_qasm_as_in,
 };
 use regraft_job::learned::Learned;
 use regraft_owner::{Baseline, Original};
-use regraft_rules::RulesChoice;
+use regraft_rules::{Library, RulesChoice};
 
 use crate::deadline::{Deadline, Task};
 use crate::inputs::{self, InputFile, fits_once_spelt};
 use crate::intake::{self, Intake};
 use crate::libraries::{JobLibraries, JobLibrary};
 use crate::memory::{self, Memory};
-use crate::options::{CouplingChoice, LayoutChoice, Options, Place, Syndromes};
+use crate::options::{CouplingChoice, LayoutChoice, Limit, Options, Place, Syndromes};
 use crate::readers::Readers;
 use crate::resources::Resources;
 use crate::sources::{Marks, Sources};
@@ -44,6 +45,8 @@ fn first_gates(text: &[u8]) -> Option<Vocabulary> {
 pub(crate) struct Session {
     pub options: Options,
     pub libraries: JobLibraries,
+    /// The file of `--rewrites`, until it is saved.
+    pub learned: Mutex<Option<Learned>>,
     pub sources: Sources,
     /// What bounds a batch that is held all at once.
     pub memory: Option<Memory>,
@@ -60,7 +63,7 @@ impl Session {
         standing: Arc<Standing>,
         deadline: Arc<Deadline>,
         time: Option<Duration>,
-    ) -> anyhow::Result<(Arc<Self>, Vec<InputFile>, Option<Learned>)> {
+    ) -> anyhow::Result<(Arc<Self>, Vec<InputFile>)> {
         let inputs = inputs::list(&options.inputs, &options.out)?;
         let from = options.from.as_deref();
         let marks = from.map_or_else(Marks::default, |from| Marks::begin(&options.out, from));
@@ -69,19 +72,7 @@ impl Session {
             libraries.get(library);
         }
         let learned = options.rewrites.as_deref();
-        let mut learned = (learned.map(|path| Learned::load(path, &options.rules))).transpose()?;
-        let goes_on = || {
-            let has_time =
-                time.is_none_or(|time| standing.elapsed() < time / REWRITE_CHECKS_PER_TIME);
-            has_time && !standing.interrupted.load(Relaxed)
-        };
-        if let Some(learned) = &mut learned {
-            for library in learned.libraries().iter().map(|it| libraries.get(it)) {
-                library
-                    .rewrites
-                    .get_or_init(|| learned.check(&library.checker, goes_on));
-            }
-        }
+        let learned = (learned.map(|path| Learned::load(path, &options.rules))).transpose()?;
         let (circuits, keeps_steps) = (inputs.len(), learned.is_some());
         // A lone input endangers no other, so it is tried whatever its size.
         let is_held_at_once = time.is_some() && circuits > 1;
@@ -105,9 +96,27 @@ impl Session {
             resources,
             options,
             libraries,
+            learned: learned.into(),
             standing,
         };
-        Ok((Arc::new(session), inputs, learned))
+        Ok((Arc::new(session), inputs))
+    }
+
+    /// What the circuits of `library` share. The first call checks its rewrites.
+    fn library_with_rewrites(&self, library: &Arc<Library>) -> Arc<JobLibrary> {
+        let (library, standing) = (self.libraries.get(library), &self.standing);
+        let goes_on = || {
+            let has_time = match self.options.limit {
+                Limit::Time(time) => standing.elapsed() < time / REWRITE_CHECKS_PER_TIME,
+                Limit::Tries(_) => true,
+            };
+            has_time && !standing.interrupted.load(Relaxed)
+        };
+        library.rewrites.get_or_init(|| {
+            (self.learned.lock().as_mut())
+                .map_or_else(Vec::new, |it| it.check(&library.checker, goes_on))
+        });
+        library
     }
 
     /// Does [`InputFile::knock`] in a turn of `readers`. A file that stalls must hold no turn for memory.
@@ -149,7 +158,7 @@ impl Session {
         let (session, file) = (self.clone(), input.clone());
         let (text, _room, fitting) = match &self.intake {
             Some(intake) if file.bytes() >= intake::TINY_FILE_BYTES => {
-                self.knock(&file, readers).await?;
+                intake.watch(&file, self.knock(&file, readers)).await?;
                 let (text, room, fitting) = intake.text(&file, readers, &self.resources).await?;
                 (text, Some(room), fitting)
             }
@@ -214,7 +223,7 @@ impl Session {
         Ok((
             program,
             vocabulary,
-            self.libraries.get(&library),
+            self.library_with_rewrites(&library),
             Instant::now() - took,
         ))
     }

@@ -278,15 +278,18 @@ impl Job {
             let (job, name) = (self.clone(), input.name.clone());
             // Taken here, so that inputs are read in their order: the largest first.
             self.readers.take_turn().await;
-            let head_start = (self.session.intake.as_ref()).and_then(|it| it.head_start(&input));
+            let stall = self.head_start(&input);
             let (reading, is_read) = oneshot::channel();
             let task = tokio::spawn(async move {
                 let finished = job.run_one(input.clone(), rank, reading).await;
                 job.session.note_outcome(&input.name, finished)
             });
             tasks.push(async move { task.await.map_err(|panic| failure(&name, &panic.into()))? });
-            if let Some(head_start) = head_start {
-                let _or_it_has_stalled = timeout(head_start, is_read).await;
+            if let Some(stall) = stall {
+                tokio::select! {
+                    _ = is_read => {}
+                    () = stall => {}
+                }
             }
         }
         let all = join_all(tasks);
@@ -297,10 +300,14 @@ impl Job {
         }
     }
 
+    fn head_start(&self, input: &InputFile) -> Option<impl Future<Output = ()> + use<>> {
+        self.session.intake.as_ref()?.head_start(input)
+    }
+
     /// An `input` that the others wait for gets only half of the time that is left.
     async fn read(&self, input: InputFile) -> anyhow::Result<(Subject, Duration)> {
         let left = (self.timetable.moments().cutoff).saturating_duration_since(Instant::now());
-        let head_start = (self.session.intake.as_ref()).and_then(|it| it.head_start(&input));
+        let head_start = self.head_start(&input);
         let read = self.session.read(input, &self.readers, usize::MAX);
         (timeout(head_start.map_or(Duration::MAX, |_| left / 2), read)
             .await

@@ -17,22 +17,24 @@ fn has_parts(desk: &Desk) -> bool {
 /// Checks the end of a run of this `time` in so many `megabytes`, and returns how long it took.
 #[cfg(target_os = "linux")]
 fn run_out_of_memory(megabytes: u32, time: &str) -> Duration {
-        let desk = Desk::new();
-        desk.succeed("generate --gates 300k --out a.qasm");
-        let mut command = Command::new("prlimit");
-        let limit = format!("--data={megabytes}000000");
-        command.args([&limit, "--core=0", env!("CARGO_BIN_EXE_regraft")]);
-        command.args("optimize a.qasm --out out --threads 1 --time".split(' ')).arg(time);
-        command.env("RUST_BACKTRACE", "0");
-        let began = Instant::now();
-        let output = command.current_dir(desk.path("")).output().unwrap();
-        assert_eq!(output.status.code(), Some(1), "{}", stderr(&output));
-        let report = desk.report("out").to_string();
-        assert!(
-            report.contains("a.qasm") && report.contains("memory"),
-            "{report}"
-        );
-        assert!(!has_parts(&desk));
+    let desk = Desk::new();
+    desk.succeed("generate --gates 300k --out a.qasm");
+    let mut command = Command::new("prlimit");
+    let limit = format!("--data={megabytes}000000");
+    command.args([&limit, "--core=0", env!("CARGO_BIN_EXE_regraft")]);
+    command
+        .args("optimize a.qasm --out out --threads 1 --time".split(' '))
+        .arg(time);
+    command.env("RUST_BACKTRACE", "0");
+    let began = Instant::now();
+    let output = command.current_dir(desk.path("")).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{}", stderr(&output));
+    let report = desk.report("out").to_string();
+    assert!(
+        report.contains("a.qasm") && report.contains("memory"),
+        "{report}"
+    );
+    assert!(!has_parts(&desk));
     began.elapsed()
 }
 
