@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import qiskit
 from pytket import Circuit, OpType
 from pytket.architecture import Architecture
 from pytket.predicates import CompilationUnit, ConnectivityPredicate
@@ -92,7 +93,11 @@ def test_qiskit_gets_the_layout_of_an_unrouted_circuit(seed: int) -> None:
         assert_equal_through_its_layout(*(it.assign_parameters([0.3]) for it in (result, circuit)))
 
 
-@pytest.mark.parametrize(("level", "seed", "moves"), [(0, 5, True), (3, 2, True), (3, 5, False)])
+# Qiskit 2.3 routes the last circuit otherwise, and leaves a better layout to be found.
+@pytest.mark.parametrize(
+    ("level", "seed", "moves"),
+    [(0, 5, True), (3, 2, True), (3, 5, qiskit.__version__.startswith("2.3."))],
+)
 @pytest.mark.parametrize("coupling", [GRID.get_edges(), None], ids=["map", "own"])
 def test_a_new_layout_follows_the_transpilers(
     level: int, seed: int, moves: bool, coupling: list[tuple[int, int]]
