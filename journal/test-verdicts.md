@@ -13,7 +13,7 @@ The design review named fifteen tests as likely to fail by chance. Four of them 
 | `a_short_job_ends_fresh_though_its_client_is_far_away` | CI, and a limit of the product | The time for closing is an estimate, and a starved client misses it. It then says `stale`, which is true. It counts for eight cores too. |
 
 The review also named two weaknesses that have made no test fail. Three tests in `client/src/simulation/coordinating.rs` asserted that nothing had happened after a wait. Two now wait until the coordinator has logged its second refusal, and the third until [it cuts](bugs/halted-region-lost-its-room.md).
-`Host::shut_down` does not wait for its threads.
+`Host::shut_down` [did not wait](bugs/shutdown-did-not-wait.md) for its threads.
 
 ## Earlier changes to tests
 

@@ -19,18 +19,26 @@ struct Wiring<'a> {
     voids: Vec<TcpListener>,
 }
 
+fn run_on_own_file(cluster: &Cluster, name: &str, threads: &str) -> Node {
+    let mut command = regraft();
+    command.args(["node", "--threads", threads, "--name", name, "--data"]);
+    command.arg(cluster.path(name).join("data"));
+    Node::spawn(
+        command
+            .arg("--cluster")
+            .arg(cluster.path(&format!("{name}.toml"))),
+    )
+}
+
 impl<'a> Wiring<'a> {
     fn new(cluster: &'a Cluster, threads: &str) -> Self {
         let shared = cluster.path("cluster.toml");
         let file = regraft_node::Cluster::load(&shared).unwrap();
         assert!(cluster.down().status.success());
         let nodes = Vec::from_iter(file.members().iter().map(|member| {
-            let (name, mut command) = (member.name.as_str(), regraft());
-            let own = cluster.path(&format!("{name}.toml"));
-            std::fs::copy(&shared, &own).unwrap();
-            command.args(["node", "--threads", threads, "--name", name, "--data"]);
-            command.arg(cluster.path(name).join("data"));
-            Node::spawn(command.arg("--cluster").arg(own))
+            let name = member.name.as_str();
+            std::fs::copy(&shared, cluster.path(&format!("{name}.toml"))).unwrap();
+            run_on_own_file(cluster, name, threads)
         }));
         succeed(&mut cluster.command(&["status", "--wait=1m"]));
         Self {
@@ -73,6 +81,40 @@ fn a_report_does_not_take_its_counts_from_a_replica_that_is_cut_off() {
     assert_eq!(saved["status"], "saved");
     job.interrupt();
     assert_eq!(job.fetch(&circuit, "1m")["diffs"]["saved"], 1);
+}
+
+#[test]
+fn a_deletion_that_only_one_node_knows_to_be_saved_does_not_stop_that_node() {
+    let cluster = Cluster::new(5);
+    let mut wiring = Wiring::new(&cluster, "0");
+    let (group, spokes) = (
+        cluster.create_pairs(1),
+        ["node1", "node2", "node3", "node4"],
+    );
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    for spoke in spokes {
+        let others = Vec::from_iter(spokes.into_iter().filter(|it| *it != spoke));
+        wiring.cut(spoke, &others);
+        cluster.await_cut(spoke, &others);
+    }
+    drop(wiring.nodes.pop());
+    let log = cluster.path(&format!("node4/data/groups/{:032}/log", 0));
+    let mentions = || {
+        String::from_utf8_lossy(&std::fs::read(&log).unwrap())
+            .matches(group.field("job"))
+            .count()
+    };
+    let before = mentions();
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    let _last = run_on_own_file(&cluster, "node4", "0");
+    eventually("the last node has copied the deletion", || {
+        assert_eq!(
+            wiring.nodes[0].0.try_wait().unwrap(),
+            None,
+            "the hub has stopped"
+        );
+        mentions() > before
+    });
 }
 
 #[test]
