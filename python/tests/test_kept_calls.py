@@ -59,6 +59,17 @@ def test_a_kept_call_is_routed(call: str, rules: str) -> None:
     assert (f"\n{call[:3]}" in text) == (CALLS[call] == 2)
 
 
+ECR = "gate ecr a,b { U(0,0,pi/2) a; U(pi/2,-pi/2,pi/2) b; CX a,b; U(pi,0,pi) a; }"
+
+
+def test_an_own_rz_in_a_condition_gets_a_result_beside_an_own_ecr() -> None:
+    gates = ["rz(0.2) q[0];", *["ecr q[0],q[1];"] * 3, "if(c==1) rz(0.3) q[1];"]
+    head = ["OPENQASM 2.0; gate rz(t) a { U(0,0,t) a; }", ECR, "qreg q[2]; creg c[2];"]
+    write("a.qasm", head + gates)
+    run("optimize a.qasm --out out --tries 2000")
+    assert json.loads(run(VERIFY).stdout)["after"]["two_qubit"] == 1
+
+
 def test_an_own_rz_in_a_condition_gets_a_result(tmp_path: Path) -> None:
     (file := tmp_path / "a.qasm").write_text(
         "OPENQASM 2.0; gate rz(t) a { U(0,0,pi*t) a; } qreg q[2]; creg c[1];"

@@ -284,7 +284,7 @@ impl CheckedCircuit {
             Ok(staged) => staged,
             Err(objection) => {
                 let mut pair = stage_baseline(&*self.target, objection)?;
-                if pair.figures.layout.is_some() {
+                if pair.figures.layout.is_some() && !self.original().baseline.is_routed() {
                     let placed = Coupling::of_circuit(&self.original().circuit());
                     pair.figures.new_qubit_pairs = self.count_new(&placed.pairs());
                 }

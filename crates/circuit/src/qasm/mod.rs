@@ -50,7 +50,7 @@ pub use frame::{Frame, Program, WrittenCounts};
 pub(crate) use lexer::is_identifier;
 pub use outline::WrittenDirections;
 pub use reader::{
-    read_as_written, read_input, read_input_within, read_qasm, read_qasm_as_in,
+    NativeCalls, read_as_written, read_input, read_input_within, read_qasm, read_qasm_as_in,
     read_qasm_with_phase, read_with_vocabulary, written_extent,
 };
 pub use relocate::{Immovable, Movable, Relocation};
