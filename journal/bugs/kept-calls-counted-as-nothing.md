@@ -13,7 +13,7 @@ A file with `stdgates.inc`, no version line and `cp(1/2)` lost its result in the
 - Reports and `verify` count each of the four as one gate, with the two-qubit gates that it lowers to.
 - A circuit that cannot be placed with those calls is read again with them lowered, by the definitions in `hqslib1.inc`. `verify` already tried that reading.
 
-**Rejected.** Leaving the earlier result in place would keep a file that pytket reads otherwise than its input. Lowering the calls always would bring that bug back for all.
+**Rejected.** The earlier result is cheaper, and right by the include's meaning. It is replaced all the same, since pytket reads it otherwise than its input. Lowering the calls always would bring that bug back for all.
 
 **Cost.** Where the calls are lowered for a device, pytket reads the result rightly and its input wrongly: no `rc3x` runs on a line. Gates in conditions, loops and other fences are still not counted, as in every release.
 

@@ -99,6 +99,8 @@ const JOB_TRIPS: u32 = 40;
 const LEMMAS_TIME: Duration = Duration::from_secs(2);
 /// The share of the other time after the search that the last diffs have, before their groups are closed.
 const SETTLING_SHARE: f64 = 0.5;
+/// The shortest search removes a two-qubit gate for so many gates, unless it finds next to nothing.
+const GATES_A_SURE_GAIN: usize = 1_000;
 /// How often a wait for the cutoff looks whether that has moved.
 const RECHECK: Duration = Duration::from_millis(250);
 
@@ -119,10 +121,11 @@ pub(crate) enum Spelling {
 
 impl Spelling {
     pub fn of(input: &Original) -> Self {
+        let may_stay = input.surplus() as usize * GATES_A_SURE_GAIN > input.size;
         match input.checker.library().is_lowered_for_search() {
-            false if input.surplus() > 0 => Self::OrAsWritten,
+            false if may_stay => Self::OrAsWritten,
             false => Self::None,
-            true if input.baseline.is_lowered() || input.surplus() > 0 => Self::Anew,
+            true if input.baseline.is_lowered() || may_stay => Self::Anew,
             true => Self::Back,
         }
     }
@@ -462,6 +465,25 @@ pub(crate) mod tests {
     pub fn input(gates: u64) -> InputFile {
         let (path, name) = ("a".into(), "a".into());
         InputFile { path, name, gates }
+    }
+
+    #[test]
+    fn one_rzz_among_many_gates_keeps_no_time_back() {
+        let checker = std::sync::Arc::new(regraft_check::Checker::new(
+            regraft_rules::Library::builtin(),
+        ));
+        for (count, may_stay) in [(1, false), (100, true)] {
+            let gates = "cx q[0],q[1];".repeat(2_000) + &"rzz(0.3) q[0],q[1];".repeat(count);
+            let text = format!("OPENQASM 2.0; qreg q[2]; {gates}").into_bytes();
+            let read = regraft_circuit::read_with_vocabulary(&text, checker.library().gate_set());
+            let (program, gates) = read.unwrap();
+            let mut input = Original::new(program, checker.clone(), None);
+            input.baseline = regraft_owner::Baseline::new(&input, (&text, &gates), false).unwrap();
+            assert_eq!(
+                matches!(Spelling::of(&input), Spelling::OrAsWritten),
+                may_stay
+            );
+        }
     }
 
     #[test]
