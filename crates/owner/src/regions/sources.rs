@@ -208,15 +208,21 @@ impl Sources {
         rooted.map(|it| it.best.rank).reduce(better)
     }
 
-    /// Whether a spare of `group` has a better selection than `best`. It wakes none.
-    async fn outdo(&self, client: &Client, group: GroupId, best: Option<Rank>) -> bool {
+    /// The best selection that a spare of `group` has, if that is better than `best`. It wakes none.
+    pub(super) async fn beyond(
+        &self,
+        client: &Client,
+        group: GroupId,
+        best: Option<Rank>,
+    ) -> Option<Rank> {
         let client = client.with_patience(PROBE);
         let calls = Vec::from_iter(
             self.spares_of(group)
                 .map(|it| ask_for_root(&client, &it.spec)),
         );
-        let mut statuses = join_all(calls).await.into_iter().flatten();
-        statuses.any(|it| it.is_serving() && better(best, it.best) != best)
+        let statuses = join_all(calls).await.into_iter().flatten();
+        let shown = statuses.filter(|it| it.is_serving()).map(|it| it.best);
+        shown.fold(best, better).filter(|&it| Some(it) != best)
     }
 
     /// Whether a spare of any of these `groups` does not say what it holds.
@@ -245,7 +251,7 @@ impl Sources {
             root: Root::Presumed,
         }) = read
             && !best.stale
-            && !self.outdo(client, group.id, best.rank).await
+            && self.beyond(client, group.id, best.rank).await.is_none()
         {
             return (read, None);
         }

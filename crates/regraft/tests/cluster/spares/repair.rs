@@ -287,6 +287,38 @@ fn a_stored_group_that_has_gone_back_is_read_from_its_spare() {
 }
 
 #[test]
+fn a_job_ends_with_the_best_of_a_spare_that_is_ahead_of_its_group() {
+    let cluster = Cluster::new(8);
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    cluster.kill_all(&replicas(&cluster, &circuit)[..2]);
+    let mut spare = None;
+    eventually("it has a spare", || {
+        spare = spares(&cluster)
+            .into_iter()
+            .find(|it| it["spare_of"].is_string());
+        spare.is_some()
+    });
+    // As a restarted replica does with a diff that was never confirmed.
+    let spare = spare.unwrap();
+    let mut save = cluster.command(&["store", "save", spare["group"].as_str().unwrap()]);
+    exchange(&mut save, &[diff]);
+    for group in [&spare, &circuit] {
+        eventually("a read has that gain", || {
+            read(&cluster, "best", group, &[])[0]["cost"]["gates"] == 0
+        });
+    }
+    await_spare(&cluster, &spare);
+    job.interrupt();
+    for result in [job.verified(), job.fetch(&circuit, "30s")] {
+        assert!(
+            result["after"]["gates"] == 0 && result["stale"] == false,
+            "{result}"
+        );
+    }
+}
+
+#[test]
 fn every_reader_calls_a_final_result_fresh_that_only_a_spare_has() {
     let cluster = Cluster::new(8);
     let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
