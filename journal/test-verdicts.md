@@ -51,5 +51,5 @@ These came later, and no second reader has judged them.
 
 | Change | Reason given |
 |---|---|
-| The new test of a slow replica after a blackout demands a fresh `fetch`, and no longer a fresh result after Ctrl-C | That was stale once in 42 runs. The cause is unknown, so this is looser, and a known issue. |
+| The new test of a slow replica after a blackout demands a fresh `fetch`, and no longer a fresh result after Ctrl-C | That was stale once in 42 runs. It was looser, and has been [undone](bugs/ctrl-c-gave-up-on-a-sound-cluster.md). |
 | The new test of a short job on full disks has another workload | It had failed 1 of 20 runs under load. |
