@@ -13,6 +13,6 @@ Both times are now counted, the report is streamed, and the map and those rules 
 
 **Cost.** Late circuits get worse routes. A million `rzz` are searched for about 4 s less.
 
-**Left.** Each circuit still gets one route, and takes time in proportion to its map. So thousands of files on a large map overrun a time that is too short to route and write each once.
+**Left.** Each circuit still gets one route, and takes time in proportion to its map. So thousands of files on a large map overrun a time that is too short to route and write each once. On an overloaded machine those 4,000 still took 13 to 22 s for 10. They were not timed on a quiet one, and no test shows the later changes.
 
 **Tests.** `an_input_in_rzz_keeps_time_back_to_be_written_as_it_is`, `test_known_issue_placing_many_circuits_overruns_the_time`.
