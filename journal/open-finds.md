@@ -4,19 +4,19 @@ Testers, which are models, showed each on the real programs, with a control. Cau
 
 | Tester's part | Trigger and effect | Cause |
 |---|---|---|
-| Fixes | A rerun replaces `a729cc34`'s result of a Quantinuum file, with 2 two-qubit gates, by one with 10 `cp`, and reports 0. A free layout refuses `rccx`. Both came with [keeping those calls](bugs/pytket-misread-cp.md), which stays, since pytket had read such results as other matrices. | `expand_written` in `circuit/src/qasm/lower.rs` makes them fences, which cost nothing. |
-| Fixes | The catalogue is rolled back to before a deletion, or wiped while a node has missed one. The job is listed, and `status --wait` and `fetch` fail. | `Catalogue::learn` never forgets a deletion. |
 
 ## Leads
 
 These have not been repeated with a sound control.
 
-- Under 1,600 MiB, a batch with a dense Fourier transform gains nothing, where it gained 31% before [the bound on proofs](memory-of-proofs.md).
-- A stale result with unsaved carried gain can beat later fresh reads.
-- A job that `a729cc34` had deleted came back from `undelete` empty and stale, and `status --wait` passed.
-- `fetch` calls a spare's result fresh while `store best` says stale. Spares may take the memory of new circuits.
-- Nodes do not give the catalogue back its `Beginning` and `Creation` entries. Another cluster's folder `jobs` is untried.
+- A job that `a729cc34` had deleted came back from `undelete` empty and stale, and `status --wait` passed. Two tries did not repeat it.
+- Spares may take the memory of new circuits.
 - Twelve circuits with a cat state and no reset were only partly held.
-- A `--rewrites` file of 68 MiB failed its input at `--time 3s`.
 - The Slurm example gives no result if a machine dies in its second start.
 - `verify` refuses `e74ece1`'s result of a file that redefines `s` and also has `bit s`.
+- One carried, cut circuit stayed stale after a partition had healed. A restarted node dropped a confirmed tombstone, though the job stayed deleted.
+- A batch of 20 circuits behind an uplink of 150 kB/s gains almost nothing.
+- At load averages of up to 500 on 32 cores, 22 of 112 jobs overran `--time`, and 77 of 2,685 saves were `unknown` with three sound replicas.
+- `a_circuit_that_had_waited_for_memory_does_not_blame_busy_nodes` failed twice at such a load, with "no node that answers has a search thread".
+- Braket refuses the result of OpenQASM 2 that has no include, and has `ecr` or `iswap`. A free layout can leave a `ccx` whole. Qiskit disagreed on two files with `ctrl @` on their own `rz`.
+- With a kept layout, one input `cx` against a one-way map drops the map's directions with no warning.
