@@ -4,6 +4,8 @@ Testers, which are models, showed each on the real programs, with a control. Cau
 
 | Tester's part | Trigger and effect | Cause |
 |---|---|---|
+| Fixes | A stored group's spare is ahead, and `store best` gives 12, fresh. With the spare cut off it gives 14, fresh. | `Sources::outdo` takes a silent spare as not ahead. |
+| Fixes | Deleting a running job holds its client for 9.5 s, not 1.7. Ctrl-C takes 14 s on a slow link. | The wait for a cluster that answers is counted anew for each step. |
 
 ## Leads
 

@@ -47,9 +47,13 @@ These came later. Another model, which had written none of them, judged them.
 | `names.rs` adds a clash to `qubit h; U(1,2,3) h;`, which is now accepted | The refusal is covered as before, but the accepted file was in no test. It must now read back. |
 | `circuit/tests/inputs.rs` adds `sdg` to the circuit whose spellings must read alike, and defines `p` by `u1` | Only the variant with no include needed `sdg`. All others have the old circuit again, and that one has both. `u1` is stricter, since `rz` had another phase. |
 
-These came later, and no second reader has judged them.
+Two tests had been loosened after they failed: that of a slow replica after a blackout, and that of a short job on full disks. Each failure was a bug in the product. Both have their first workload and demand again,
+though the second now also takes the fault [from a failure's error](bugs/failure-hid-its-fault.md).
 
-| Change | Reason given |
+These were judged by a model that had not written them, too.
+
+| Change | Verdict |
 |---|---|
-| The new test of a slow replica after a blackout demands a fresh `fetch`, and no longer a fresh result after Ctrl-C | That was stale once in 42 runs. It was looser, and has been [undone](bugs/ctrl-c-gave-up-on-a-sound-cluster.md). |
-| The new test of a short job on full disks has another workload | It had failed 1 of 20 runs under load. |
+| The test of rot beneath the page cache pins its pages, and no longer restarts the node | Stricter. It builds its premise, and its assertions are the same. |
+| The test of a node that has hung through a restore demands `unknown` while its peers are down, and then never `deleted` until `saved` | Stricter. The node must now heal. |
+| Two tests of `undelete` wait until the job is set aside, and for the first answer | As strict. |
