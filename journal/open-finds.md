@@ -13,12 +13,12 @@ These have not been repeated with a sound control.
 
 - A job that `a729cc34` had deleted came back from `undelete` empty and stale, and `status --wait` passed. Two tries did not repeat it.
 - Spares may take the memory of new circuits.
-- Twelve circuits with a cat state and no reset were only partly held.
 - The Slurm example gives no result if a machine dies in its second start.
-- `verify` refuses `e74ece1`'s result of a file that redefines `s` and also has `bit s`.
 - One carried, cut circuit stayed stale after a partition had healed. A restarted node dropped a confirmed tombstone, though the job stayed deleted.
 - A batch of 20 circuits behind an uplink of 150 kB/s gains almost nothing.
 - At load averages of up to 500 on 32 cores, 22 of 112 jobs overran `--time`, and 77 of 2,685 saves were `unknown` with three sound replicas.
 - `a_circuit_that_had_waited_for_memory_does_not_blame_busy_nodes` failed twice at such a load, with "no node that answers has a search thread".
 - Braket refuses the result of OpenQASM 2 that has no include, and has `ecr` or `iswap`. A free layout can leave a `ccx` whole. Qiskit disagreed on two files with `ctrl @` on their own `rz`.
 - With a kept layout, one input `cx` against a one-way map drops the map's directions with no warning.
+- One of 20 routed batches left a core busy.
+- Aer refuses the Qiskit pass's result for a definition that stores to a register. Conditioned Quantinuum calls that are kept count as no gate.

@@ -31,6 +31,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A carried circuit never left a lost group](carried-circuit-never-moved.md)
 - [Carried diffs looked like a lost catalogue](carried-diffs-looked-like-a-loss.md)
 - [Carried gain was reported as redone](carried-gain-as-redone.md)
+- [A cat state with no reset was only partly held](cat-state-was-partly-held.md)
 - [Deaths among the catalogue's machines add up](catalogue-has-fixed-seats.md)
 - [Added machines never widened a small catalogue](catalogue-never-widens.md)
 - [Catch-up fetched each page many times](catch-up-fetched-pages-again.md)
@@ -145,6 +146,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A gain was never chosen once its ancestors were forgotten](forgotten-ancestors.md)
 - [A fresh best was lost when four replicas took a closure without the fifth](four-closed-too-early.md)
 - [A free layout doubled gates that needed no swap](free-layout-doubled-rzz.md)
+- [A free layout refused teleportation, and some circuits under a library that turns no gate](free-layout-refused-teleportation.md)
 - [Under a `ulimit`, a second job aborted nodes that were empty](freed-memory-stayed-mapped.md)
 - [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
 - [A beaten answer was called fresh](fresh-without-evidence.md)
@@ -245,6 +247,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A diff was saved on two machines after a node moved](moved-node-counted-twice.md)
 - [A moved node kept the name of its old machine](moved-node-kept-its-machine.md)
 - [A group that could not save was moved onto the same nodes](moved-onto-the-same-nodes.md)
+- [A circuit in `rzz` that was only moved showed a gain, or kept a `ccx`](moved-rzz-showed-a-gain.md)
 - [Circuits that had moved and were never searched had no fault](moved-unsearched-exit-0.md)
 - [A mover that died left no spare](mover-died-before-its-spare.md)
 - [Moved folders or damaged logs undid a confirmed deletion](moves-and-damage-undid-deletions.md)
@@ -275,6 +278,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A proof under an old name hid a later one, whose gain was then lost](old-name-hid-a-later-proof.md)
 - [An old `owner` file was believed too much and too little](old-owner-file-misread.md)
 - [Takeovers of long ago delayed the next](old-takeovers-delayed-the-next.md)
+- [One `rzz` cancelled a short search](one-rzz-cancelled-a-short-search.md)
 - [A client exited with the last copy of a group](only-a-move-saved-spares.md)
 - [With a target, a condition inside an instruction read another bit](opened-condition-read-another-bit.md)
 - [Classical code crashed the Qiskit pass](opened-instruction-crashed-the-pass.md)
@@ -342,7 +346,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A refused `cluster up` replaced an earlier release's keys](refused-up-replaced-keys.md)
 - [Workers published nothing for 27 s in `regions-flood`](regions-flood-stall.md)
 - [Regions that were lost together moved one by one](regions-moved-one-by-one.md)
+- [Three faults in the results of files with no include](rejoined-statements-were-refused.md)
 - [An earlier release's right result was refused, and a rerun replaced it](released-lowering-refused.md)
+- [A release's cheaper placed result gave way to a dearer one](released-placed-result-was-replaced.md)
 - [Many new jobs at once aborted a searching node](reliefs-aborted-a-node.md)
 - [A replica whose log was gone stayed ready](removed-log-still-ready.md)
 - [A file with two kinds of renamed gate gets no result (open)](renamed-fences-sort-otherwise.md)
@@ -391,6 +397,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Large routed circuits ended stale with no replica lost](routed-circuits-ended-stale.md)
 - [A routed code was refused on its own grid, renumbered](routed-code-could-not-move.md)
 - [A routed circuit came back off its device](routed-off-device.md)
+- [A free layout doubled `rzz` that needed a swap](routed-rzz-doubled.md)
 - [Rule files at the documented limits were refused](rule-limits.md)
 - [Many cancellations on one wire took quadratic time](runs-of-placeholders.md)
 - [A circuit in `rx` and `cz` came back in `sx` and `x`](rx-device-got-sx.md)
