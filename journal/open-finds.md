@@ -17,8 +17,8 @@ These have not been repeated with a sound control.
 - One carried, cut circuit stayed stale after a partition had healed. A restarted node dropped a confirmed tombstone, though the job stayed deleted.
 - A batch of 20 circuits behind an uplink of 150 kB/s gains almost nothing.
 - At load averages of up to 500 on 32 cores, 22 of 112 jobs overran `--time`, and 77 of 2,685 saves were `unknown` with three sound replicas.
-- `a_circuit_that_had_waited_for_memory_does_not_blame_busy_nodes` failed twice at such a load, with "no node that answers has a search thread".
 - Braket refuses the result of OpenQASM 2 that has no include, and has `ecr` or `iswap`. A free layout can leave a `ccx` whole. Qiskit disagreed on two files with `ctrl @` on their own `rz`.
 - With a kept layout, one input `cx` against a one-way map drops the map's directions with no warning.
 - One of 20 routed batches left a core busy.
 - Aer refuses the Qiskit pass's result for a definition that stores to a register. Conditioned Quantinuum calls that are kept count as no gate.
+- With dead wardens, 6 of 100 circuits were not searched in 30 s, in one run under load.
