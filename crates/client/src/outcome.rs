@@ -92,9 +92,7 @@ pub(crate) fn conclude(
     let (json, html) = rayon::join(
         || {
             stage("report.json", &|out| {
-                let mut out = std::io::BufWriter::new(out);
-                serde_json::to_writer_pretty(&mut out, report)?;
-                Ok(out.flush()?)
+                Ok(out.write_all(&serde_json::to_vec_pretty(report)?)?)
             })
         },
         || {

@@ -209,8 +209,6 @@ impl Board {
                 | Announcement::Reached(_)
                 | Announcement::Final(_)
                 | Announcement::Read(_)
-                | Announcement::Staged(_)
-                | Announcement::Unsaved(_)
                 | Announcement::Carrying(_)
                 | Announcement::Carried(..)
                 | Announcement::Written(_) => {}

@@ -15,7 +15,6 @@ mod holding;
 mod orphans;
 mod outbox;
 mod pool;
-mod reserve;
 mod run;
 mod scheduler;
 mod search_period;

@@ -21,7 +21,6 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::asks::Asks;
 use crate::choice::{Prospect, choose};
 use crate::circuit::{CircuitHandle, OpenJob, Setting};
-use crate::extra_worker::is_among;
 use crate::holding::{Holding, call};
 use crate::outbox::Delivery;
 use crate::pool::WorkerPool;
@@ -59,7 +58,7 @@ const KEPT_BACK: u32 = 5;
 /// A worker that wants a tile.
 pub(crate) struct Asker {
     pub worker: u64,
-    /// The job that it was started for, if it is an extra worker.
+    /// The only job that it works for, if there is one.
     pub only: Option<Arc<OpenJob>>,
     /// See [`LeaseAsk::core_share`].
     pub core_share: Option<f32>,
@@ -162,8 +161,7 @@ impl WorkerPool {
         loop {
             let mut circuits = self.circuits();
             if let Some(job) = &asker.only {
-                let jobs = self.jobs_of_extra_worker(job, &circuits);
-                Arc::make_mut(&mut circuits).retain(|it| is_among(&it.job, &jobs));
+                Arc::make_mut(&mut circuits).retain(|it| Arc::ptr_eq(&it.job, job));
             }
             // A worker that has a tile keeps it between two rounds, in case the next does not come.
             let is_left = |it: &Arc<CircuitHandle>| it.is_open() || (!is_idle && it.is_live());
@@ -216,9 +214,6 @@ impl WorkerPool {
             match timeout(patience, asks.next()).await {
                 Ok(Some(leased)) => {
                     self.sample(&circuits, &leased.circuit);
-                    if asker.has_peers {
-                        self.keep_reserve();
-                    }
                     return Some(leased);
                 }
                 Ok(None) => refusals += 1,

@@ -299,13 +299,12 @@ impl GroupHandle {
         }
         if self.id() == GroupId::CATALOGUE
             && let Some(peer) = message.fetcher()
-            && !self.host().is_vetted_for(self, peer)
+            && !self.host().is_vetted_for(peer)
         {
             let group = self.clone();
             return self.host().spawn(async move {
-                if group.host().vet_for(&group, peer).await {
-                    let _ = group.queue(Input::Message(message), None);
-                }
+                group.host().vet_for(peer).await;
+                let _ = group.queue(Input::Message(message), None);
             });
         }
         let proofs = Proofs::of_message(&message);
@@ -633,7 +632,7 @@ impl Driver {
             });
         }
         if group == GroupId::CATALOGUE && new.ready && (!old.ready || new.stale != old.stale) {
-            (self.group.stopwatch()).time(|| self.group.host().end_vetting(&self.group, new));
+            (self.group.stopwatch()).time(|| self.group.host().end_vetting(new));
         }
         if let (None, Some(_), Some(data)) =
             (old.input_cost, new.input_cost, &self.group.host().0.data)

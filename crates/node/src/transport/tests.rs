@@ -18,9 +18,7 @@ use crate::cluster::{Cluster, Keys, Role, parse_hosts};
 struct Echo(mpsc::Sender<Bytes>);
 
 impl Handler for Echo {
-    type Caller = ();
-
-    async fn answer(&self, body: Bytes, _: Arc<()>) -> Bytes {
+    async fn answer(&self, body: Bytes) -> Bytes {
         body
     }
 

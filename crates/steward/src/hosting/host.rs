@@ -382,8 +382,7 @@ impl StewardHost {
         let status = self.group.status();
         let is_large = status.input_cost.is_some_and(|it| it.gates >= EAGER_GATES);
         let wanted = (self.read.is_none() && is_large && status.stats.saved == 0)
-            || (self.calls.iter())
-                .any(|(call, _)| matches!(call, Call::Lease(_) | Call::Claim(_) | Call::Sample));
+            || (self.calls.iter()).any(|(call, _)| matches!(call, Call::Lease(_) | Call::Claim(_)));
         if self.steward.is_working() {
             self.hear_calls();
             self.send(Steward::quick_answer);

@@ -33,9 +33,7 @@ struct StandIn {
 }
 
 impl Handler for StandIn {
-    type Caller = ();
-
-    async fn answer(&self, body: Bytes, _: Arc<()>) -> Bytes {
+    async fn answer(&self, body: Bytes) -> Bytes {
         let closure = *self.closure.lock();
         if closure.is_some() && self.part == Part::Silent {
             std::future::pending::<()>().await;
