@@ -38,8 +38,8 @@ None was timed.
 
 ## Left
 
-A group's return to an earlier best is not seen if nobody had read the later one as fresh, or if the group is from `store create`, whose reads do not need the catalogue.
+A group's return to an earlier best is not seen if nobody had read the later one as fresh. A read of a group from `store create` is fresh [without the catalogue](bugs/stored-groups-read-no-catalogue.md), and then leaves no mark and sees none.
 Nor is a loss seen if the catalogue goes back with the groups, since no disk then knows of it.
 The same holds for a stale result whose client could reach no catalogue at its end.
 
-By reading, one narrow race is left. A `fetch` may note a cheaper spelling after a circuit's end, just before one more selection is saved. If the job's client does not hear of that note until the group is closed and checked, its final result is the dearer one.
+A [race with `fetch`](bugs/fetch-raced-the-end-of-its-job.md) was closed later.

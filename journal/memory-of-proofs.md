@@ -52,5 +52,5 @@ Five nodes with four search threads each, under `ulimit -v`, all on four cores. 
 ## Cost
 
 With ample memory only two things change. A plan of over 2,097,152 steps is given up at that point, even if it would have split into several rewrites, and a steward reads long proofs in more turns.
-A dense Fourier transform under 1,600 MiB lost 30.8% before, and nothing now, in a tester's run: a plan that did fit is dropped.
+A worker whose gainless wins fill their room waits for each harvest to be saved. At first it [never searched again](bugs/full-worker-never-searched.md).
 With little, long proofs are dropped or stay unfused, more diffs are read from disk, and `--tries` may give other bytes than with more memory.

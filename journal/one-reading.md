@@ -67,3 +67,5 @@ which `verify` and `explain` set. `fetch --inputs` tries the second, but never t
 | Choose the era by the proof's version alone | A job that `a729cc34` stored gets a proof of the latest version when it is fetched, which would be refused. |
 | Accept whatever any era accepts | The first era takes a Braket file with disputed names for a standard one, and would so accept a result that Braket reads otherwise. |
 | **Try the eras that the version allows, if today's reader takes the result** | Chosen. The nine wrong results of `e74ece1` in the tests are still refused. |
+
+`e74ece1`'s result of a file that redefines `s` and also has `bit s` is refused by that release's own `verify` too. Its proof has a fence on the bit where its result has a plain gate, so it never held.

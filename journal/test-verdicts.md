@@ -12,8 +12,8 @@ The design review named fifteen tests as likely to fail by chance. Four of them 
 | `rounds_go_on_without_the_client...`, `a_job_and_its_fetch_prove_the_same_layout`, `a_timed_job_goes_on_from_its_own_folder...`, `a_stalled_disk_does_not_keep_a_circuit...` | CI | Each needs a gain within seconds, which no program has without a core. They are unchanged, and [count for eight cores](arranging-ci.md). |
 | `a_short_job_ends_fresh_though_its_client_is_far_away` | CI, and a limit of the product | The time for closing is an estimate, and a starved client misses it. It then says `stale`, which is true. It counts for eight cores too. |
 
-The review also named two weaknesses that have made no test fail, and are not mended. Three tests in `client/src/simulation/coordinating.rs` assert that nothing has happened after a wait.
-`Host::shut_down` does not wait for its threads.
+The review also named two weaknesses that have made no test fail. Three tests in `client/src/simulation/coordinating.rs` asserted that nothing had happened after a wait. Two now wait until the coordinator has logged its second refusal, and the third until [it cuts](bugs/halted-region-lost-its-room.md).
+`Host::shut_down` [did not wait](bugs/shutdown-did-not-wait.md) for its threads.
 
 ## Earlier changes to tests
 
@@ -32,7 +32,31 @@ A model that had written none of them read all up to `902cbf79`. It found them a
 
 | Change | Outcome |
 |---|---|
-| The test of a silent earlier group's spare waits for the `fetch`, which it had demanded at once | The spare comes 20 s later, so that part of the bug is open. |
-| The test of a proof that outgrows the memory has `--tries` for `--time` | A timed batch needs its own test. |
+| The test of a silent earlier group's spare waits for the `fetch`, which it had demanded at once | The spare comes 20 s later, so that part is a known issue with its own test. |
+| The test of a proof that outgrows the memory has `--tries` for `--time` | A timed batch now has its own test. |
 | Six tests count for eight cores, so they meet less load | Kept. Their assertions are the same. |
 | `placed_apart` no longer meets the placement that had shown a bug by chance | Kept. That bug has a test that builds its placement. |
+
+These came later. Another model, which had written none of them, judged them.
+
+| Change | Verdict |
+|---|---|
+| `test_a_new_layout_follows_the_transpilers` got another seed at level 3, since keeping the layout is now cheaper for the old one | The premise was right, but nothing checked the old circuit any more. It is back, and must keep its layout, stay on the grid and equal its input. |
+| Three tests of a lost catalogue run on nodes that keep no copies of its entries | As strict. Their assertions are the same, and three new tests put the same faults to ordinary nodes and demand the whole result. |
+| `dialects.rs` sets an angle of zero in place of reading `cp(0)`, which is now kept as written | The writer's case is covered as before, but the file was no longer read. It is back, and must come out unchanged. |
+| `names.rs` adds a clash to `qubit h; U(1,2,3) h;`, which is now accepted | The refusal is covered as before, but the accepted file was in no test. It must now read back. |
+| `circuit/tests/inputs.rs` adds `sdg` to the circuit whose spellings must read alike, and defines `p` by `u1` | Only the variant with no include needed `sdg`. All others have the old circuit again, and that one has both. `u1` is stricter, since `rz` had another phase. |
+
+Two tests had been loosened after they failed: that of a slow replica after a blackout, and that of a short job on full disks. Each failure was a bug in the product. Both have their first workload and demand again,
+though the second now also takes the fault [from a failure's error](bugs/failure-hid-its-fault.md).
+
+These were judged by a model that had not written them, too.
+
+| Change | Verdict |
+|---|---|
+| The test of rot beneath the page cache pins its pages, and no longer restarts the node | Stricter. It builds its premise, and its assertions are the same. |
+| The test of a node that has hung through a restore demands `unknown` while its peers are down, and then never `deleted` until `saved` | Stricter. The node must now heal. |
+| Two tests of `undelete` wait until the job is set aside, and for the first answer | As strict. |
+
+No second reader has judged this one. `with_starved_node` gave a search thread to a node whose cluster file said that it has none. A client goes by the file where a node is slow to answer,
+which, by reading, is why two such tests said "no node that answers has a search thread" under load. The file now agrees with the node.

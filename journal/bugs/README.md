@@ -5,6 +5,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A 33rd new job waited for an older one's first pass](33rd-new-job-waited.md)
 - [An export got dearer, and a fetch made a job stale](a-read-spoilt-a-job.md)
 - [A copy from before a whole restore deletes a job again](abandoned-deletion-came-back.md)
+- [A node that was down for `undelete` deleted the job again](absent-node-deleted-a-job-again.md)
 - [A result gained an include that its input lacked](added-include-clashed.md)
 - [`status` gave no advice when ready replicas shared a machine](advice-counts-replicas.md)
 - [A healthy job that lacked time got a `fault`](ample-time-misjudged.md)
@@ -30,6 +31,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A carried circuit never left a lost group](carried-circuit-never-moved.md)
 - [Carried diffs looked like a lost catalogue](carried-diffs-looked-like-a-loss.md)
 - [Carried gain was reported as redone](carried-gain-as-redone.md)
+- [A cat state with no reset was only partly held](cat-state-was-partly-held.md)
+- [Deaths among the catalogue's machines add up](catalogue-has-fixed-seats.md)
 - [Added machines never widened a small catalogue](catalogue-never-widens.md)
 - [Catch-up fetched each page many times](catch-up-fetched-pages-again.md)
 - [A cheaper result gave way to a dearer one over braces](cheaper-result-in-other-words.md)
@@ -60,7 +63,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [With two nodes down, one corrected bit ended all saving](corrected-bit-ended-saving.md)
 - [A report took its counts from a replica that was cut off](counts-from-cut-off-replica.md)
 - [A map was not applied to gates in fences](coupling-skips-fences.md)
+- [A dense crowd redoes gain](crowds-redo-gain.md)
+- [Ctrl-C gave up on a cluster that was still answering](ctrl-c-gave-up-on-a-sound-cluster.md)
 - [After a cut circuit had moved, `fetch` still needed old replicas](cut-circuit-needs-old-replicas.md)
+- [A cut-off worker with an exhausted tile idled](cut-off-worker-had-nothing-to-try.md)
 - [A worker that was cut off while it rested idled for 12 s](cut-off-worker-rested.md)
 - [Workers that were cut off looked like a lack of time](cut-off-workers-exit-0.md)
 - [The CZ stage planned with rules that its library lacked](cz-stage-without-its-rules.md)
@@ -78,6 +84,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A gate under two modifiers got no result](definitions-reordered.md)
 - [The client of a deleted job founded groups until its deadline](deleted-job-goes-on.md)
 - [A deleted job's claim made an empty cluster refuse a circuit](deleted-job-kept-its-claim.md)
+- [A deletion during a partition stopped a sound node](deletion-in-a-partition-stopped-a-node.md)
 - [A closed group confirmed diffs that could never be chosen](diff-saved-after-closing.md)
 - [Directions were taken from the lowered gates](directions-from-lowered-gates.md)
 - [Circuits that started cold without a word](displaced-proofs.md)
@@ -87,6 +94,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An earlier job's right result did not read back, even with `--force`](earlier-job-did-not-read-back.md)
 - [`fetch` wrote an earlier job's gates, which Braket computes otherwise](earlier-job-in-braket.md)
 - [USR1 killed the Slurm script while its nodes started](early-signal-killed-the-slurm-script.md)
+- [A hung node that woke early in a restore deleted the restored job](early-waking-deleted-a-restored-job.md)
 - [An edit was lost once its folder had lost its attributes](edit-was-lost-with-the-seal.md)
 - [Four intact replicas never saved, and a wiped one counted at its second start](empty-disk-misjudged.md)
 - [An empty selection became a cut circuit's best](empty-group-beats-rounds.md)
@@ -99,6 +107,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`store export` left its scratch folder on a signal](export-left-scratch.md)
 - [`store export` of a region said "the data ends too soon"](export-of-a-region.md)
 - [`store export` refused the circuits of jobs and of earlier releases](export-with-another-library.md)
+- [A fifth new job waited for the first four to end](extra-workers-kept-to-their-jobs.md)
+- [A failed input hid its circuit's fault](failure-hid-its-fault.md)
 - [A short job ended stale because its client was far away](far-client-ends-stale.md)
 - [Fault tests passed without running](fault-tests-passed-unrun.md)
 - [Two kept calls of different gates became calls of one](fences-of-one-text.md)
@@ -106,6 +116,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`fetch` failed after a move while the old group was away](fetch-after-move.md)
 - [`fetch` looked for syndrome extraction in the routed circuit](fetch-judged-syndromes-after-routing.md)
 - [Ctrl-C killed `fetch` outright](fetch-killed-by-signal.md)
+- [A fetch in the moment that its job ended could beat the final result](fetch-raced-the-end-of-its-job.md)
 - [`fetch` reported nothing as carried](fetch-reported-nothing-as-carried.md)
 - [`fetch --inputs` ignored the file of a placed or `unchanged` circuit](fetch-skipped-placed-circuits.md)
 - [A fifth new job waited for an older one's first pass](fifth-new-job-waited.md)
@@ -117,6 +128,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The first `cluster init` after an upgrade undid edits of `store`, `search` and `threads`](first-init-undoes-settings.md)
 - [Every idle worker did the first pass of one small circuit](first-pass-of-small-circuit-repeated.md)
 - [Half of a huge batch was never searched](first-turns-too-long.md)
+- [A result is lost with the five disks of one region](five-disks-of-a-region.md)
 - [A gate that a target has at one angle got any angle](fixed-angle-got-any-angle.md)
 - [One flipped bit lost a large note](flipped-bit-in-large-note.md)
 - [A frame with one flipped bit was lost if it followed worse damage](flipped-frame-after-damage.md)
@@ -134,6 +146,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A gain was never chosen once its ancestors were forgotten](forgotten-ancestors.md)
 - [A fresh best was lost when four replicas took a closure without the fifth](four-closed-too-early.md)
 - [A free layout doubled gates that needed no swap](free-layout-doubled-rzz.md)
+- [A free layout refused teleportation, and some circuits under a library that turns no gate](free-layout-refused-teleportation.md)
 - [Under a `ulimit`, a second job aborted nodes that were empty](freed-memory-stayed-mapped.md)
 - [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
 - [A beaten answer was called fresh](fresh-without-evidence.md)
@@ -144,6 +157,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Full disks stopped every later night](full-disks-stopped-every-night.md)
 - [A node with a full disk was given new circuits](full-node-gets-circuits.md)
 - [A node whose disk had filled exited at every start](full-node-never-starts.md)
+- [A worker with many gainless wins never searched again](full-worker-never-searched.md)
 - [The report's gain was lost or counted twice at a takeover](gain-counts-lost.md)
 - [`generate` missed a file that its caller had open](generate-missed-an-open-file.md)
 - [A proof that would have served was passed over](good-proof-was-passed-over.md)
@@ -151,6 +165,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A group on two machines went on saving](group-on-two-machines-saved.md)
 - [A group that answered and could not save was called busy, and is not moved](group-that-answers-and-cannot-save.md)
 - [`fetch` took its guess at an earlier job's directions for the map](guess-became-the-map.md)
+- [A halted region lost the room for its next round](halted-region-lost-its-room.md)
 - [A circuit was halted for a round that did not fit](halted-without-room.md)
 - [Closing the terminal lost a local run's search](hangup-lost-the-search.md)
 - [Harmless names were refused](harmless-names-refused.md)
@@ -158,6 +173,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [In a batch, a valid file with no header failed with a false syntax error](headerless-line-misread.md)
 - [Nodes under `ulimit -v` died with memory to spare](heaps-took-the-address-space.md)
 - [The test of a huge batch needs a quick machine](huge-batch-test-needed-a-quick-machine.md)
+- [A huge group kept a slow steward for over 5 s](huge-group-kept-a-slow-steward.md)
 - [A node of the catalogue that hung through a restore deleted the job again](hung-catalogue-node-deleted-a-job.md)
 - [A node that hung through a restore called a live job deleted](hung-node-called-a-job-deleted.md)
 - [A terminal that had hung up, or a non-blocking pipe, gave exit 2](hung-up-or-non-blocking-output.md)
@@ -171,6 +187,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The names in a kept definition captured the file's own](invented-names-captured.md)
 - [A node whose host name has only an IPv6 address could not be reached](ipv6-name.md)
 - [Two jobs could share an ID](job-id-collision.md)
+- [Kept Quantinuum calls counted as nothing, and a cheaper result was lost](kept-calls-counted-as-nothing.md)
 - [Braket divided a kept gate's parameter as an integer](kept-gate-divided-integers.md)
 - [A free layout dropped the map's directions, and `verify` agreed](kept-layout-dropped-directions.md)
 - [A kept result did not suit the run's map](kept-result-did-not-suit-the-map.md)
@@ -178,6 +195,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A kept result had the idle qubits of another input](kept-result-idle-qubits.md)
 - [Verifying an earlier result overran `--time`](kept-result-overruns-time.md)
 - [Keys never expire](keys-never-expire.md)
+- [A killed client's claim stood for a minute](killed-clients-claim-stood.md)
 - [A `rules` command that died left part of a library](killed-write-left-part-of-a-library.md)
 - [A batch that did not fit in memory killed the client](large-batch-killed-the-client.md)
 - [A file whose text only just fitted ended the search of its batch](large-text-ended-its-batch.md)
@@ -203,6 +221,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [One long line left others without an outcome](long-line-ends-save.md)
 - [Sums of symbols took memory as the square of the circuit](long-sums.md)
 - [What was left after five lost disks passed for all](lost-catalogue-looked-whole.md)
+- [Running nodes kept a deletion that the catalogue had lost](lost-deletion-was-kept.md)
 - [A last entry that was damaged everywhere silenced its group](lost-last-entry.md)
 - [A round that had lost every log gave way to a worse one, marked fresh](lost-round-looks-restored.md)
 - [Sending all but stopped with thousands of cut circuits](many-cut-circuits.md)
@@ -228,6 +247,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A diff was saved on two machines after a node moved](moved-node-counted-twice.md)
 - [A moved node kept the name of its old machine](moved-node-kept-its-machine.md)
 - [A group that could not save was moved onto the same nodes](moved-onto-the-same-nodes.md)
+- [A circuit in `rzz` that was only moved showed a gain, or kept a `ccx`](moved-rzz-showed-a-gain.md)
 - [Circuits that had moved and were never searched had no fault](moved-unsearched-exit-0.md)
 - [A mover that died left no spare](mover-died-before-its-spare.md)
 - [Moved folders or damaged logs undid a confirmed deletion](moves-and-damage-undid-deletions.md)
@@ -258,8 +278,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A proof under an old name hid a later one, whose gain was then lost](old-name-hid-a-later-proof.md)
 - [An old `owner` file was believed too much and too little](old-owner-file-misread.md)
 - [Takeovers of long ago delayed the next](old-takeovers-delayed-the-next.md)
+- [One `rzz` cancelled a short search](one-rzz-cancelled-a-short-search.md)
 - [A client exited with the last copy of a group](only-a-move-saved-spares.md)
 - [With a target, a condition inside an instruction read another bit](opened-condition-read-another-bit.md)
+- [Classical code crashed the Qiskit pass](opened-instruction-crashed-the-pass.md)
 - [A carried circuit lost all new gain with its opening](opening-died-unread.md)
 - [A circuit with no client was never moved if its three watchers were dead](orphan-never-moved.md)
 - [A rerun with an imported library replaced a cheaper result, with no copy](other-numbering-of-gates.md)
@@ -295,6 +317,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A free layout used qubits that are dead, or that the device lacks](placed-on-dead-qubits.md)
 - [Placing and fences took memory that was not counted](placing-and-fences-took-uncounted-memory.md)
 - [Placing many files, or a large unchanged result, overran `--time`](placing-and-unchanged-results-overran.md)
+- [Placing doubled a target's own gates](placing-doubled-a-targets-gates.md)
 - [The Qiskit pass and plugin refused sound inputs](plugin-failed-where-qiskit-works.md)
 - [`(-pi)**17` was refused as not real](power-of-a-negative-number.md)
 - [A fractional power of zero was refused](power-of-zero.md)
@@ -313,15 +336,19 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A race switched the stages' budgets off](race-switched-budgets-off.md)
 - [A read error beside two new disks gave an empty circuit as fresh](read-error-beside-new-disks.md)
 - [A passing read error erased an intact log](read-error-cut-the-log.md)
+- [Readers disagreed about a spare that was ahead of its group](readers-disagreed-on-spares.md)
 - [An unread terminal, or a slow reader of the log, held a run past `--time`](readers-held-the-end.md)
 - [A node was `ready` without its data](ready-without-data.md)
 - [A redefined gate under a kept modifier was refused](redefined-gate-under-a-modifier.md)
+- [Carried gain that the nodes had not taken beat later fresh reads](refused-carried-gain-beat-fresh-reads.md)
 - [A diff that a cycle kept out was not tried again](refused-diff-not-tried-again.md)
 - [A round that did not fit left its first regions behind](refused-round-leaked-groups.md)
 - [A refused `cluster up` replaced an earlier release's keys](refused-up-replaced-keys.md)
 - [Workers published nothing for 27 s in `regions-flood`](regions-flood-stall.md)
 - [Regions that were lost together moved one by one](regions-moved-one-by-one.md)
+- [Three faults in the results of files with no include](rejoined-statements-were-refused.md)
 - [An earlier release's right result was refused, and a rerun replaced it](released-lowering-refused.md)
+- [A release's cheaper placed result gave way to a dearer one](released-placed-result-was-replaced.md)
 - [Many new jobs at once aborted a searching node](reliefs-aborted-a-node.md)
 - [A replica whose log was gone stayed ready](removed-log-still-ready.md)
 - [A file with two kinds of renamed gate gets no result (open)](renamed-fences-sort-otherwise.md)
@@ -337,6 +364,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Every start stayed in each acknowledgement](restarts-grew-acknowledgements.md)
 - [After a restore of the whole cluster, nodes were `recovering` for ever](restore-leaves-unlisted-groups.md)
 - [A job that outlived a restore gained nothing more](restored-job-searches-lost-round.md)
+- [A job that was had back after restores or purges lacked diffs, and read fresh](restored-or-purged-job-was-fresh.md)
 - [After a restore, the best was a round that had no proof](restored-round-without-proof.md)
 - [After a restore across a move, `fetch` failed for good](restored-spare-is-empty.md)
 - [An input in the library's own gates came back at a higher cost](result-dearer-than-input.md)
@@ -345,6 +373,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A finished job's result was lost with the catalogue](result-lost-with-the-catalogue.md)
 - [A result did not load in its input's tool](result-names-clash.md)
 - [A result that did not verify was reported as checked](result-not-read-back.md)
+- [Qiskit 2.3 could not load a result from QPY](results-failed-qpy-on-qiskit-2-3.md)
 - [Retiring nodes destroyed a job that had been cut](retiring-loses-rounds.md)
 - [A circuit whose saving was tried again had two groups](retried-circuit-had-two-groups.md)
 - [A library that defines `cx` in reverse gave results against the map](reversed-definition-off-map.md)
@@ -360,6 +389,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A full file of rewrites overran `--time`](rewrites-overrun-time.md)
 - [A run gave up on a shared `--rewrites` file while others were taking their turns](rewrites-queue-given-up.md)
 - [`verify` refused right results of earlier releases](right-old-results-refused.md)
+- [The test of rot failed now and then](rot-test-lost-its-cache.md)
 - [A damaged proof could be kept as checked](rotten-proof-kept.md)
 - [A round whose parent a restore had undone was the best, and could not be fetched](round-without-a-parent.md)
 - [The score of a long route overflowed](route-score-overflowed.md)
@@ -367,6 +397,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Large routed circuits ended stale with no replica lost](routed-circuits-ended-stale.md)
 - [A routed code was refused on its own grid, renumbered](routed-code-could-not-move.md)
 - [A routed circuit came back off its device](routed-off-device.md)
+- [A free layout doubled `rzz` that needed a swap](routed-rzz-doubled.md)
 - [Rule files at the documented limits were refused](rule-limits.md)
 - [Many cancellations on one wire took quadratic time](runs-of-placeholders.md)
 - [A circuit in `rx` and `cz` came back in `sx` and `x`](rx-device-got-sx.md)
@@ -376,6 +407,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`store save` gave its lines no outcome if it could not look its group up](save-gave-no-outcomes.md)
 - [An earlier job's best was fetched as the bare input, marked fresh](saved-best-fetched-as-input.md)
 - [The scrub read the page cache, so rot added up](scrub-read-the-cache.md)
+- [The scrub rested ten times as long as it had waited](scrub-rested-for-its-waits.md)
 - [Setting up a search aborted a client that was short of memory](search-setup-aborted.md)
 - [A job was searched again after its deadline](searched-after-deadline.md)
 - [After a second move, `fetch` needed the first spare](second-move-strands-spare.md)
@@ -387,6 +419,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A time too short for an answer was blamed on the cluster](short-time-blamed-the-cluster.md)
 - [A moment's lack of memory took a group's majority](short-wait-stopped-a-group.md)
 - [A shuffle gave two entanglers one time](shuffle-gave-two-gates-one-time.md)
+- [A host's shutdown did not wait for its replicas](shutdown-did-not-wait.md)
 - [A cut circuit moved with no spare of its own group](silent-group-gets-no-spare.md)
 - [The cluster's simulation ran out of open files](simulation-ran-out-of-files.md)
 - [A slow reader got half of the report](slow-reader-cut-off.md)
@@ -396,6 +429,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A very slow worker kept a large first pass, and so cost more than a dead one](slow-worker-kept-a-first-pass.md)
 - [The Slurm example gave no result if a machine never started](slurm-first-start.md)
 - [The Slurm example searched nothing if only its first machine started](slurm-nobody-searched.md)
+- [A small circuit that was refused once waited behind large ones](small-circuit-waited-behind-large.md)
 - [A node that lacked the memory for its replicas died, and again at each start](small-node-outgrown.md)
 - [A slow reader on a socket got half of the report](socket-reader-cut-off.md)
 - [A client could not follow a spare from a selection that the spare lacks](spare-lacks-the-clients-branch.md)
@@ -425,6 +459,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A replica that had been stopped could depose a steward that was well](stopped-replica-deposed-a-steward.md)
 - [After a whole restore, a replica that was stopped at the start was never listed again](stopped-replica-never-relisted.md)
 - [A steward that had been stopped handed a first pass out again](stopped-steward-blamed-workers.md)
+- [Reads of a group from `store create` missed its spare, and left no mark](stored-groups-read-no-catalogue.md)
 - [A steward that answered no request held a worker for 20 s](stuck-steward-held-workers.md)
 - [A first `init` that swapped the storing nodes advised `--allow-few-hosts`](swap-advised-few-hosts.md)
 - [One `swap` voided all directions of a one-way map](swap-voided-a-map.md)
@@ -434,6 +469,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Codes lost their flags or their distance](syndromes-not-recognised.md)
 - [The report's `t` rose with a library that defines `cx` by `ch`](t-count-of-definitions.md)
 - [The T count rose under a library that defines `h` with T gates](t-count-rose-under-a-definition.md)
+- [A target overrode a given map's directions](target-overrode-a-maps-directions.md)
 - [A test's node could not listen on its port](test-lost-its-port.md)
 - [Some tests of nodes showed less than they seemed to](tests-that-showed-nothing.md)
 - [Some tests were weaker than they looked](tests-weaker-than-they-looked.md)
@@ -463,6 +499,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An input that was too large to be read aborted its batch](unreadable-input-lost-its-batch.md)
 - [A circuit that Ctrl-C kept from being sent was called stale](unsent-circuit-was-stale.md)
 - [Added nodes that had not started blocked new circuits](unstarted-nodes-block-placement.md)
+- [Rewrites that no input could use took a run's time and memory](unused-rewrites-took-the-time.md)
 - [A log line that could not be written was a panic](unwritable-log.md)
 - [`cluster up` on a copy used the original's nodes](up-on-a-copy.md)
 - [`cluster up` could not start the nodes of a full disk](up-on-a-full-disk.md)
@@ -477,7 +514,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`verify` and the report gave different costs for an input on a one-way map](verify-counted-swaps-unturned.md)
 - [`verify` looked at no written direction under a symmetric library](verify-skipped-directions-under-cz.md)
 - [`verify` panicked on a valid proof](verify-without-definition-lemma.md)
+- [A change of `status --wait` had no upgrade step](wait-between-moves-had-no-upgrade-step.md)
 - [`status --wait` called the peers of a silent node down](wait-blamed-healthy-nodes.md)
+- [A client with no memory left overran `--time` by half a minute](wait-for-memory-overran.md)
 - [`status --wait` passed though saves waited](wait-passed-though-saves-waited.md)
 - [Circuits that waited for the nodes' memory held up the rest, and had no fault](waited-for-memory-in-silence.md)
 - [Circuits that waited for the nodes' memory crowded each other out](waiting-circuits-crowded-each-other.md)

@@ -12,5 +12,6 @@
 
 **Cost.** A cluster with nearly full disks gets no spares. A read of a group that has a spare asks that for its status, and waits up to 1 s for a silent one.
 
-**Left.** A read of a group from `store create` needs no catalogue while a replica serves, so it misses a better spare: `known_issue_a_stored_group_that_has_gone_back_hides_its_spare`.
-Without a client, a silent group cannot be fetched until its spare is made, even if the circuit has moved: `known_issue_without_a_client_a_silent_group_is_not_fetched_until_it_has_its_spare`.
+The second fix [missed groups from `store create`](stored-groups-read-no-catalogue.md), and [made sound groups stale](readers-disagreed-on-spares.md).
+
+**Left.** Without a client, a silent group cannot be fetched until its spare is made, even if the circuit has moved: `known_issue_without_a_client_a_silent_group_is_not_fetched_until_it_has_its_spare`.

@@ -15,4 +15,4 @@ Carrying has turns of its own, and the wait counts. Work that would not fit in m
 **Tests.** `rotations_that_only_later_diffs_pay_for_do_not_fail_an_input`, `a_proof_that_is_too_large_for_the_memory_gives_a_cold_start`, `a_batch_that_takes_too_long_to_carry_still_has_every_result` (local).
 
 **Afterwards.** On overloaded cores the cut circuit was still refused, in 2 of 5 runs. By the refusal's figures only the opening held the memory: a slow replica had not heard that it was closed, so its node refused for good, and the cold start too.
-After a refusal the client now waits up to 30 s until every replica is closed, and tries again with its carried gain. Six runs then passed, which is weak evidence. No test shows this, since it needs a replica that is slow at that moment.
+After a refusal the client now waits up to 30 s until every replica is closed, and tries again with its carried gain. Six runs then passed, which is weak evidence. No test shows this, since it needs a replica that is slow at that moment. One node whose syncs or writes were delayed by 0.2 to 1 s did not bring it about.

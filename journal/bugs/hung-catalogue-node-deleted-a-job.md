@@ -11,8 +11,7 @@ If a tombstone is unfounded the node exits and says why, and its next start drop
 
 **A wrong first version** let two foreign folders that look original stop the third of three nodes. `nor_do_the_very_folders_that_the_whole_restore_replaced` caught it. Now three peers must lack the tombstone.
 
-**Left.** If fewer than three peers answer within a second, as always on three nodes, the fetch is served. Refusing it could stop three sound nodes, of which one has merely missed a deletion.
-By reading, a node outside the catalogue can also read the tombstone from the resumed node before that exits, and then needs a restart. So a restore still begins with stopping every node.
+It still served the fetch [if too few peers answered](early-waking-deleted-a-restored-job.md).
 
 **Cost.** One more call for each restart of a peer. One that has missed a deletion waits a second longer if another node is down.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A running node never takes a deletion back, and a client took one replica's word as final.
 
-**Fix.** A client believes that word only once the catalogue bears it out. Otherwise the replica counts as stopped, the next one is asked, and the error says to restart the node.
+**Fix.** A client believes that word only once the catalogue bears it out. Otherwise the replica counts as stopped, the next one is asked, and the error says why. Nodes have since [learnt to take it back](lost-deletion-was-kept.md).
 This is done where a node's answer is decoded, so it holds for every request, and for workers too.
 
 **A wrong first version** believed the node if the catalogue was out of reach. But that is just how a cluster looks while it starts from its copies.

@@ -10,7 +10,8 @@ And the solver knew nothing of rotations. It learnt each refused choice as a cyc
 **Fix.** The solver counts rotations itself. T gates and other rotations each have their own lists, of 1,024 diffs. A listed diff joins only if its component
 has a choice that gains more, or frees more of the kind that is lacking. The twelve with most to offer are taken from each list, whenever they came.
 
-**Left.** The choice is a knapsack problem. With more true contenders than that, it is good but need not be the best.
+**Left.** The choice is a knapsack problem. With more true contenders than that, it is good but need not be the best. A longer list would only move the bound, since the solver's branches double with each member.
+A table over the two counts of rotations would not know of conflicts or cycles. `known_issue_the_best_of_many_rivals_for_spare_t_gates_depends_on_their_order` shows it with thirty.
 
 **Cost.** One more small solution for each listed component, only while a diff lacks rotations, and out of the same ration of work.
 

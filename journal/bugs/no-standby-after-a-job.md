@@ -10,5 +10,4 @@
 
 **Test.** `a_worker_whose_job_has_ended_takes_a_standby_of_another`.
 
-**Left.** A worker that is cut off, and has tried everything on its tile, still idles: it holds nothing else to search. The only cure is a new feature, a second tile
-that every worker fetches in advance. `known_issue_a_cut_off_worker_with_an_exhausted_tile_idles` shows it.
+**Left.** A worker that was cut off, and had [tried everything on its tile](cut-off-worker-had-nothing-to-try.md), still idled.

@@ -8,8 +8,11 @@
 
 **Fix.** A job's circuits share the distances. Once the time is used up there are no rivals, and a small circuit keeps its order. An input with gates such as `rzz` keeps as much time back as a result that must be spelt.
 
+**Afterwards.** Those 4,000 still took 14 s. A circuit's share of the time for placing left out what its reading and its one route take, and nothing was kept back for a report of 128 MiB, which was also built whole in memory. Each circuit copied the map three times, which no budget counted, and went over all rules for those that turn a gate.
+Both times are now counted, the report is streamed, and the map and those rules are shared.
+
 **Cost.** Late circuits get worse routes. A million `rzz` are searched for about 4 s less.
 
-**Left.** Each circuit still gets one route, and takes time in proportion to its map. So thousands of files on a large map overrun a time of a few seconds: those 4,000 took 14 s for 10, in a test build on a busy machine.
+**Left.** Each circuit still gets one route, and takes time in proportion to its map. So thousands of files on a large map overrun a time that is too short to route and write each once. On an overloaded machine those 4,000 still took 13 to 22 s for 10. They were not timed on a quiet one, and no test shows the later changes.
 
 **Tests.** `an_input_in_rzz_keeps_time_back_to_be_written_as_it_is`, `test_known_issue_placing_many_circuits_overruns_the_time`.

@@ -13,3 +13,6 @@ Two stewards had each leased a first pass, so that review may have had very larg
 
 **Not reproduced later.** Three runs of `d82d189` and five of a later build all held, two or three at a time on three to five cores of a busy machine. In the one whose review was
 traced, that weighed 13,000 diffs in about 0.2 s. `REGRAFT_LOG=regraft_steward=debug,regraft_steward::steward::review=trace` shows each of its turns.
+
+**Runs of the two scripts for [endless reviews](review-never-ended.md).** On `08640908`, side by side on five busy cores, each held in 9 of 10 runs. Both stale results came within 15 s of each other, while some
+hundred other nodes ran on one of those cores and the machine's load was 560. Their logs were not kept. The runs with Ctrl-C saved far fewer diffs than a quiet machine would, mostly under 4,000.

@@ -7,7 +7,7 @@
 **Cause.** A new disk copies nothing that is set aside, and then counts as the node's own. So five replicas had heard each other, and took that for all.
 
 **Fix.** A new disk notes each deleted job that it has not copied, as an empty folder in `deleted`. If the job comes back, its replicas there say that their seats may have held more, as after a read error.
-Three such keep the group stale, across restarts.
+Three such keep the group stale, across restarts. That mark was [replaced later](restored-or-purged-job-was-fresh.md).
 
 **Other ways.** Copying what is set aside would need running replicas of deleted groups, and would fill a new disk with what its operator has deleted. A record of the best at the deletion needs each group's majority, and a deletion must work without.
 

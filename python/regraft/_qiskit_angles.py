@@ -54,7 +54,12 @@ def scaled(atom: ParameterExpression, factor: float) -> Angle:
 
 def total(terms: list[Angle]) -> Angle:
     """Adds one term at a time. Qiskit takes minutes to add two sums of a hundred terms."""
-    return reduce(add, terms)
+    result = reduce(add, terms)
+    # Qiskit 2.3 cannot load an expression from QPY that has no operation left, such as `a * 1`.
+    if isinstance(result, ParameterExpression) and result.is_symbol():
+        first, *cancelled = result.parameters
+        return result if cancelled else first
+    return result
 
 
 def sample(parameters: Iterable[Parameter]) -> dict[Parameter, float]:

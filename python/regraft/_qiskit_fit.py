@@ -5,7 +5,7 @@ standard gate that its sites lack is written in those that they have, and checke
 """
 
 from cmath import phase
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from functools import cache
 from itertools import permutations
@@ -24,7 +24,7 @@ from regraft._program import RegraftError
 from regraft._qiskit_angles import as_linear, sample, total
 from regraft._qiskit_open import alone, is_named_rightly
 from regraft._qiskit_phase import add_phase
-from regraft._qiskit_splice import splice
+from regraft._qiskit_splice import JUMPS, has_blocks, splice
 
 Sites = tuple[int, ...]
 _Basis = frozenset[tuple[str, Sites]]
@@ -32,7 +32,7 @@ _Basis = frozenset[tuple[str, Sites]]
 
 _STANDARD = get_standard_gate_name_mapping()
 # Qiskit's own checks do not ask a target about these.
-_UNLISTED = ("barrier", "store", "break_loop", "continue_loop")
+_UNLISTED = ("barrier", "store", *JUMPS)
 
 
 class OffTargetError(RegraftError):
@@ -40,10 +40,12 @@ class OffTargetError(RegraftError):
 
 
 class Fitter:
-    """Holds circuits to one target, which must not change meanwhile."""
+    """Holds circuits to one target, which must not change meanwhile. A gate that the target has
+    both ways on a pair goes only the ways that are `listed`, if any is."""
 
-    def __init__(self, target: Target) -> None:
+    def __init__(self, target: Target, listed: Collection[Sites] = ()) -> None:
         self._target, self._dead = target, dead_sites(target)
+        self._backwards = {on[::-1] for on in listed}.difference(listed)
         self._gates = _gates_for_translation(target)
         self._basis, self._template = cache(self._gates_on), cache(self._translated)
 
@@ -55,7 +57,7 @@ class Fitter:
             on = tuple(map(places.__getitem__, step.qubits))
             if not self._runs(step, on):
                 splice(result, self._rewritten(step, on), step)
-            elif step.is_control_flow():
+            elif has_blocks(step):
                 blocks = [self.fitted(block, on) for block in step.operation.blocks]
                 result._append(step.replace(operation=step.operation.replace_blocks(blocks)))
             else:
@@ -69,7 +71,10 @@ class Fitter:
     def _runs(self, step: CircuitInstruction, on: Sites) -> bool:
         if step.name in _UNLISTED or step.name == "global_phase":
             return True
-        if len(on) == 2 and frozenset(on) in self._dead and not step.is_control_flow():
+        if len(on) == 2 and frozenset(on) in self._dead and not has_blocks(step):
+            return False
+        is_backwards = on in self._backwards and step.is_standard_gate()
+        if is_backwards and self._runs(step, on[::-1]):
             return False
         angles = step.params if step.is_standard_gate() else None
         is_there = self._target.instruction_supported(step.name, on, parameters=angles)

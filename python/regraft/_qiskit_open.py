@@ -23,7 +23,7 @@ from qiskit.quantum_info import Clifford, Operator
 from qiskit.synthesis import synth_permutation_basic
 from qiskit.transpiler import Target
 
-from regraft._qiskit_splice import splice
+from regraft._qiskit_splice import has_blocks, splice
 
 
 def parts_of(operation: Operation) -> Sequence[QuantumCircuit]:
@@ -41,7 +41,7 @@ def opened(circuit: QuantumCircuit, target: Target) -> QuantumCircuit:
     """`circuit` in standard gates, the target's own operations, and what cannot be opened."""
     result = circuit.copy_empty_like()
     for step in circuit.data:
-        if step.is_control_flow():
+        if has_blocks(step):
             blocks = [opened(block, target) for block in step.operation.blocks]
             result._append(step.replace(operation=step.operation.replace_blocks(blocks)))
         elif _stays(step, target) or (body := _body(step.operation)) is None:
@@ -55,7 +55,7 @@ def is_named_rightly(step: CircuitInstruction, target: Target) -> bool:
     """Whether `step` is the operation that the target has by that name."""
     if step.name not in target:
         return False
-    if step.is_standard_gate() or step.is_control_flow():
+    if step.is_standard_gate() or has_blocks(step):
         return True
     own, theirs = step.operation, target.operation_from_name(step.name)
     kinds = {getattr(it, "base_class", type(it)) for it in (own, theirs)}

@@ -122,5 +122,8 @@ def _grouped(phase: _Sum) -> Iterator[Angle]:
     for factor, parameters in by_factor.items():
         # Qiskit's own order, which it is slow to restore: by name, and a vector's by index.
         parameters.sort(key=lambda it: (it.name.partition("[")[0], len(it.name), it.name))
-        for start in range(0, len(parameters), _GROUP_PARAMETERS):
-            yield total(parameters[start : start + _GROUP_PARAMETERS]) * factor
+        size = _GROUP_PARAMETERS if factor else len(parameters)
+        for start in range(0, len(parameters), size):
+            group = total(parameters[start : start + size])
+            # A product with zero does not survive QPY in Qiskit 2.3. A power is never expanded.
+            yield group * factor if factor else group**0 - 1

@@ -13,10 +13,11 @@ from qiskit.transpiler import Target
 from regraft._exchange import PassOptions
 from regraft._program import RegraftError
 from regraft._qiskit_fit import Fitter, OffTargetError, Sites, dead_sites
+from regraft._qiskit_splice import JUMPS, has_blocks
 
 _ONE_QUBIT = ("rz", "sx", "x")
 _ENTANGLERS = ("cz", "ecr", "cx")
-_IDLE = ("barrier", "delay", "break_loop", "continue_loop")
+_IDLE = ("barrier", "delay", *JUMPS)
 
 
 def library(target: Target) -> str | None:
@@ -140,7 +141,7 @@ def _actions(
     places = dict(zip(circuit.qubits, sites or range(circuit.num_qubits), strict=True))
     for step in circuit.data:
         on = tuple(map(places.__getitem__, step.qubits))
-        if step.is_control_flow():
+        if has_blocks(step):
             for block in step.operation.blocks:
                 yield from _actions(block, on)
         elif on and step.name not in _IDLE:

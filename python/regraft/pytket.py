@@ -30,7 +30,8 @@ from regraft._exchange import (
     names_a_library,
     pass_options,
 )
-from regraft._pytket_maps import Names, RenamingPass, can_rename
+from regraft._pytket_maps import can_rename, renaming_pass
+from regraft._pytket_spares import Names
 from regraft._results import Layout
 
 __all__ = ["RegraftPass"]
@@ -94,9 +95,10 @@ def RegraftPass(**options: Unpack[PassOptions]) -> BasePass:
         names = _new_names(circuit, result, layout)
         if can_rename(names):
             return result, names
-        return _optimize(circuit, {**settled, "layout": "keep"})[0], {}
+        result, _ = _optimize(circuit, {**settled, "layout": "keep"})
+        return result, _new_names(circuit, result, None)
 
-    return RenamingPass(with_names)
+    return renaming_pass(with_names)
 
 
 def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Names:

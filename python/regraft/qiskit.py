@@ -1,6 +1,6 @@
 """A transpiler pass for Qiskit."""
 
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from copy import copy
 from dataclasses import replace
@@ -34,7 +34,7 @@ from regraft._api import CircuitsFailedError
 from regraft._exchange import Angle, Builder, Exchange, PassOptions, names_a_library, pass_options
 from regraft._program import RegraftError
 from regraft._qiskit_angles import angles
-from regraft._qiskit_fit import Fitter, OffTargetError
+from regraft._qiskit_fit import Fitter, OffTargetError, Sites
 from regraft._qiskit_layout import blank_like, moved, record
 from regraft._qiskit_lines import lines_of
 from regraft._qiskit_open import opened
@@ -177,9 +177,8 @@ def _optimized(
         lambda instructions, layout: _rebuild(blank_like(dag, layout), instructions),
         lambda: _steps(nodes),
     )
-    pairs = options.get("coupling")
-    directions = set(map(tuple, pairs)) if isinstance(pairs, list) else set()
-    lines = lines_of(dag, nodes, exchange, parameters, directions if has_target else None, aside)
+    directions = _listed_pairs(options) if has_target else None
+    lines = lines_of(dag, nodes, exchange, parameters, directions, aside)
     result, phase, report = exchange.run(lines, builder)
     if result is not None:
         may_use_p = not has_target and not names_a_library(options)
@@ -194,7 +193,7 @@ def _for_target(
 ) -> tuple[QuantumCircuit, CircuitReport]:
     """The better of what the program makes of `circuit` and the circuit itself, as `target` runs
     them. The report's layout is the result's."""
-    circuit, fitter = opened(circuit, target), Fitter(target)
+    circuit, fitter = opened(circuit, target), Fitter(target, _listed_pairs(given))
     check_fit(target, circuit, is_free=given.get("layout") == "free")
     dag = circuit_to_dag(circuit, copy_operations=False)
     best, report, errors = None, None, list[RegraftError]()
@@ -213,18 +212,36 @@ def _for_target(
             errors.append(error)
     if report is None:
         raise errors[-1]
-    is_on_given_pairs = given.get("coupling") is None or report.layout is None
-    if not names_a_library(given) and is_on_given_pairs and is_placed(target, circuit):
+    for placed, plain in (
+        () if names_a_library(given) else _unrouted(circuit, target, given, report)
+    ):
         with suppress(OffTargetError):
-            same = fitter.fitted(circuit)
+            same = fitter.fitted(placed)
             if best is None or _cost(same) < _cost(best):
                 has_more = best is not None and _cost(same)[0] < _cost(best)[0]
                 why = "more_two_qubit_gates" if has_more else "larger_or_deeper"
                 why = "off_target" if best is None else why
-                return same, replace(report, after=report.before, layout=None, unchanged=why)
+                return same, replace(plain, unchanged=why)
     if best is None:
         raise errors[-1]
     return best, report
+
+
+def _unrouted(
+    circuit: QuantumCircuit, target: Target, given: PassOptions, report: CircuitReport
+) -> Iterator[tuple[QuantumCircuit, CircuitReport]]:
+    """`circuit` where it is, and where the program's result starts, if it needs no swap there."""
+    plain = replace(report, after=report.before, layout=None)
+    starts = [()] if report.layout is None else [(), report.layout.initial]
+    for places in starts if given.get("coupling") is None or report.layout is None else ():
+        placed, its_report = _moved_to(places, circuit, plain)
+        if is_placed(target, placed):
+            yield placed, its_report
+
+
+def _listed_pairs(options: PassOptions) -> set[Sites]:
+    pairs = options.get("coupling")
+    return set(map(tuple, pairs)) if isinstance(pairs, list) else set()
 
 
 def _cost(circuit: QuantumCircuit) -> tuple[int, int]:

@@ -1,8 +1,9 @@
 """Qiskit targets, and Qiskit's own judgement of a result for one."""
 
 from collections.abc import Sequence
+from io import BytesIO
 
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, qpy
 from qiskit.circuit import ForLoopOp, IfElseOp
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.quantum_info import Operator
@@ -48,6 +49,12 @@ def assert_runs_alike(result: QuantumCircuit, circuit: QuantumCircuit, target: T
     got, given = (gates_of(it.assign_parameters(values)) for it in (result, circuit))
     wide = QuantumCircuit(result.num_qubits).compose(given)
     assert Operator(got) == moved(Operator(wide), result)
+
+
+def reloaded(circuit: QuantumCircuit) -> QuantumCircuit:
+    """What a device gets, since circuits are sent to it as QPY."""
+    qpy.dump(circuit, file := BytesIO())
+    return qpy.load(BytesIO(file.getvalue()))[0]
 
 
 def moved(matrix: Operator, result: QuantumCircuit) -> Operator:

@@ -105,7 +105,7 @@ def test_known_issue_placing_many_circuits_overruns_the_time() -> None:
         write_circuit(f"in/{seed}.qasm", 6, gates)
     write_grid_map()
     start = time.monotonic()
-    done = run(f"optimize in --out out --time 3s --threads 2 {FREE}", check=False)
+    done = run(f"optimize in --out out --time 1s --threads 1 {FREE}", check=False)
     seconds = time.monotonic() - start
     assert done.returncode in (0, 1), done.stderr
-    promise(seconds < 4 and len(reported("out")) == 4000, seconds)
+    promise(seconds < 2 and len(reported("out")) == 4000, seconds)

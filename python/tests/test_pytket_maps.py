@@ -6,7 +6,14 @@ import numpy as np
 import pytest
 from pytket import Circuit
 from pytket.architecture import Architecture, SquareGrid
-from pytket.passes import BasePass, DefaultMappingPass, RenameQubitsPass, RoutingPass, SequencePass
+from pytket.passes import (
+    BasePass,
+    CustomPass,
+    DefaultMappingPass,
+    RenameQubitsPass,
+    RoutingPass,
+    SequencePass,
+)
 from pytket.predicates import CompilationUnit
 from pytket.unit_id import Qubit, UnitID
 
@@ -66,17 +73,34 @@ def assert_all_units_are_mapped(unit: CompilationUnit) -> None:
     assert set(unit.initial_map.values()) == set(unit.final_map.values()) == units
 
 
-def test_a_mapping_pass_can_follow_on_a_wider_device() -> None:
-    free(LINE).apply(unit := CompilationUnit(knot(0)))
-    assert_all_units_are_mapped(unit)
-    DefaultMappingPass(Architecture(LINE)).apply(unit)
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("circuit", [knot(0), Circuit(2), Circuit(1).H(0)], ids=["4", "2", "1"])
+def test_a_mapping_pass_can_follow_on_a_wider_device(circuit: Circuit, is_nested: bool) -> None:
+    unit = CompilationUnit(circuit)
+    for each in (free(LINE[:4]), free(LINE), DefaultMappingPass(Architecture(LINE))):
+        (SequencePass([each]) if is_nested else each).apply(unit)
+        assert_all_units_are_mapped(unit)
+
+
+def test_many_spare_nodes_are_entered() -> None:
+    wide = RegraftPass(coupling=[(n, n + 1) for n in range(70)], layout="free", tries=100)
+    SequencePass([wide]).apply(unit := CompilationUnit(knot(0)))
+    assert unit.circuit.n_qubits == 71
     assert_all_units_are_mapped(unit)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_spare_nodes_are_in_no_map_inside_a_sequence() -> None:
-    SequencePass([free(LINE)]).apply(unit := CompilationUnit(knot(0)))
-    assert_all_units_are_mapped(unit)
+def test_a_free_layout_asks_and_promises_no_predicate() -> None:
+    assert free(LINE).get_preconditions() == free(LINE).get_postconditions() == []
+
+
+@pytest.mark.parametrize("name", ["a", "z"])
+def test_an_earlier_pass_may_leave_a_qubit_out_of_the_maps(name: str) -> None:
+    def widen(circuit: Circuit) -> Circuit:
+        circuit.add_qubit(Qubit(name, 0))
+        return circuit
+
+    SequencePass([CustomPass(widen), free(LINE)]).apply(unit := CompilationUnit(knot(0)))
+    assert_equal_through_maps(unit, knot(0))
 
 
 def test_a_pass_that_changes_nothing_says_so() -> None:

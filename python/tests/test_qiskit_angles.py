@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from devices import device, reloaded
 from qiskit import QuantumCircuit
 from qiskit.circuit import Parameter, ParameterVector
 from qiskit.quantum_info import Operator
@@ -39,6 +40,21 @@ def test_angles_and_the_phase_keep_their_values(seed: int) -> None:
         rng.choice([circuit.p, circuit.rz, circuit.ry])(rng.choice(angles), rng.randrange(2))
     circuit.cp(rng.choice(angles), 0, 1)
     assert_equal_when_bound(optimized(circuit, "rz-sx-x-cz"), circuit)
+
+
+@pytest.mark.parametrize("sign", [0, -1], ids=["alone", "cancelled"])
+def test_a_parameter_survives_qpy(sign: int) -> None:
+    circuit, angle = QuantumCircuit(2), Parameter("a")
+    circuit.p(angle, 0)
+    circuit.p(sign and -angle, 0)
+    assert_equal_when_bound(reloaded(optimized(circuit)), circuit)
+
+
+def test_a_parameter_of_a_translated_gate_survives_qpy() -> None:
+    circuit = QuantumCircuit(1)
+    with circuit.for_loop(range(2)):
+        circuit.p(Parameter("a"), 0)
+    assert reloaded(RegraftPass(device(1), tries=100)(circuit)).parameters == circuit.parameters
 
 
 def ansatz(parameters: int) -> QuantumCircuit:

@@ -185,6 +185,25 @@ def test_native_gates_do_not_double(run: Callable[..., QuantumCircuit]) -> None:
     assert run(circuit, device(3, cz=LINE, rzz=LINE)).num_nonlocal_gates() == 6
 
 
+def test_native_gates_that_need_only_placing_do_not_double() -> None:
+    circuit, pairs = QuantumCircuit(3), both((2, 3), (3, 4))
+    circuit.rzz(0.3, 0, 2)
+    circuit.rx(0.2, 2)
+    circuit.rzz(0.3, 1, 2)
+    assert optimized(circuit, device(5, cz=pairs, rzz=pairs)).num_nonlocal_gates() == 2
+
+
+@pytest.mark.parametrize("layout", ["keep", "free"])
+def test_a_given_maps_directions_hold_on_a_two_way_target(layout: Literal["keep", "free"]) -> None:
+    circuit, target = QuantumCircuit(2, 1), device(2, cx=both((0, 1)))
+    circuit.swap(0, 1)
+    with circuit.if_test((0, 1)):
+        circuit.swap(0, 1)
+    result = RegraftPass(target, coupling=[(0, 1)], layout=layout, tries=300)(circuit)
+    assert_runs_alike(result, circuit, target)
+    assert {it.qubits for it in gates_of(result).get_instructions("cx")} == {(*result.qubits,)}
+
+
 def test_an_angle_out_of_bounds_is_written_in_other_gates() -> None:
     target, circuit = device(3, cz=LINE), QuantumCircuit(3)
     gate = library.RZZGate(Parameter("a"))

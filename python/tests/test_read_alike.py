@@ -7,6 +7,7 @@ import numpy as np
 import pennylane
 import pytest
 from pytket.qasm.qasm import circuit_from_qasm_str
+from pyzx.circuit import Circuit as ZXCircuit
 from qiskit import qasm2, qasm3
 
 import regraft
@@ -28,7 +29,7 @@ def assert_read_alike(read: Callable[[str], object], source: str, folder: Path) 
     assert got == expected
 
 
-def in_pennylane(text: str) -> object:
+def in_pennylane(text: str) -> list[object]:
     tape = pennylane.tape.make_qscript(pennylane.from_qasm3(text))()
     return [(operation.name, *operation.wires) for operation in tape.operations]
 
@@ -36,6 +37,36 @@ def in_pennylane(text: str) -> object:
 def test_pennylane_reads_a_whole_measurement(tmp_path: Path) -> None:
     source = "OPENQASM 3.0; qubit[2] q; bit[2] c; h q[0]; cx q[0],q[1]; c = measure q;"
     assert_read_alike(in_pennylane, source, tmp_path)
+
+
+def test_pennylane_reads_a_whole_reset_whose_parts_have_changed_places(tmp_path: Path) -> None:
+    source = "OPENQASM 3.0; qubit[2] q; h q[0]; reset q; h q[0];" + "cx q[0],q[1];" * 3
+    assert in_pennylane(optimized(source, tmp_path)) == in_pennylane(source)[:-2]
+
+
+def test_pyzx_reads_a_whole_measurement(tmp_path: Path) -> None:
+    source = "OPENQASM 3.0;\nqubit[2] q;\nbit[2] c;\nh q[0];\ncx q[0],q[1];\nmeasure q -> c;\n"
+    assert_read_alike(lambda text: str(ZXCircuit.from_qasm(text).gates), source, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it drops a defined gate's indices")
+def test_known_issue_pennylane_misplaces_a_defined_ecr(tmp_path: Path) -> None:
+    (file := tmp_path / "a.qasm").write_text("OPENQASM 3.0; qubit[2] q; cx q[0],q[1];")
+    (done,) = regraft.optimize(file, tmp_path / "out", tries=500, rules="rz-sx-x-ecr").circuits
+    assert "qubit_0" not in str(in_pennylane(done.output.read_text()))
+
+
+@pytest.mark.xfail(strict=True, raises=NotImplementedError, reason="it measures no indexed qubit")
+def test_known_issue_pennylane_refuses_a_measurement_that_a_layout_has_split(
+    tmp_path: Path,
+) -> None:
+    source = "OPENQASM 3.0; qubit[3] q; bit[3] c; h q[1]; cx q[0],q[2]; c = measure q;"
+    (file := tmp_path / "a.qasm").write_text(source)
+    line = [(0, 1), (1, 0), (1, 2), (2, 1)]
+    (done,) = regraft.optimize(
+        file, tmp_path / "out", tries=500, coupling=line, layout="free"
+    ).circuits
+    in_pennylane(done.output.read_text())
 
 
 def test_pennylane_reads_an_initialiser(tmp_path: Path) -> None:

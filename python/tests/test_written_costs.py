@@ -2,7 +2,7 @@
 
 import json
 import re
-from itertools import pairwise
+from itertools import pairwise, permutations
 from pathlib import Path
 from typing import Any
 
@@ -87,8 +87,30 @@ def test_a_free_layout_keeps_rzz_that_need_no_swap(rest: str, is_one_way: bool) 
     assert verdict["after"]["two_qubit"] == circuit["after"]["two_qubit"] == 21
 
 
-def test_fetch_keeps_placed_rzz_with_its_inputs_too() -> None:
-    write_circuit("a.qasm", 8, [f"rzz(0.{a + 1}) q[{a}],q[{b}];" for a, b in CHAIN])
+def test_a_free_layout_leaves_no_wide_gate_beside_rzz() -> None:
+    write_circuit(
+        "a.qasm",
+        3,
+        ["rzz(0.3) q[0],q[1]; rx(0.2) q; rzz(0.4) q[1],q[2];"] * 5 + ["ccx q[0],q[1],q[2];"],
+    )
+    write("line.map", [f"{a} {b}" for a, b in permutations([1, 2, 3], 2)])
+    assert optimize(FREE)["after"]["two_qubit"] <= 16
+    assert "ccx" not in Path("out/a.qasm").read_text()
+
+
+def test_rzz_that_are_only_moved_show_no_gain() -> None:
+    write_circuit("a.qasm", 3, ["rzz(0.3) q[0],q[1]; rx(0.2) q[1]; rzz(0.4) q[1],q[2];"])
+    write("line.map", ["1 0", "2 1"])
+    circuit = optimize(FREE)
+    verdict = json.loads(run(f"verify a.qasm out/a.qasm out/a.proof --json {FREE}").stdout)
+    for counts in circuit, verdict:
+        assert [counts[it]["two_qubit"] for it in ["before", "layout", "after"]] == [2, 2, 2]
+
+
+@pytest.mark.parametrize("needs_a_swap", [False, True])
+def test_fetch_keeps_placed_rzz_with_its_inputs_too(needs_a_swap: bool) -> None:
+    more = ["rx(0.3) q; rzz(0.3) q[0],q[4];"] * needs_a_swap
+    write_circuit("a.qasm", 8, [f"rzz(0.{a + 1}) q[{a}],q[{b}];" for a, b in CHAIN] + more)
     write_line_map("line.map", 8)
     cluster = "--cluster cluster/cluster.toml"
     run("cluster up --nodes 1 --threads 1 --dir cluster")
@@ -97,7 +119,8 @@ def test_fetch_keeps_placed_rzz_with_its_inputs_too() -> None:
         job = json.loads(done.stdout)["job"]
         for out, files in [("bare", ""), ("checked", "--inputs a.qasm --coupling line.map")]:
             run(f"fetch {job} --out {out} {files} {cluster}")
-            assert two_qubit_calls(f"{out}/a.qasm") == 7
+            assert two_qubit_calls(f"{out}/a.qasm") == 7 + 4 * needs_a_swap
+            run(f"verify a.qasm {out}/a.qasm {out}/a.proof {FREE}")
     finally:
         run("cluster down --dir cluster")
 
@@ -117,13 +140,63 @@ def test_the_passes_keep_rzz_that_need_no_swap() -> None:
     assert all(tuple(it.index[0] for it in step.qubits) in line for step in theirs.get_commands())
 
 
-@known_issue
-def test_known_issue_a_free_layout_doubles_rzz_that_need_a_swap() -> None:
-    chain = [f"rzz(0.{a + 1}) q[{a}],q[{b}];" for a, b in CHAIN]
-    write_circuit("a.qasm", 8, [*[*chain, "rx(0.3) q;"] * 3, "rzz(0.3) q[0],q[4];"])
+RING = [*CHAIN * 3, (0, 4)]
+
+
+@pytest.mark.parametrize(
+    ("gate", "rest"), [("rzz", "rx(0.3) q;"), ("rxx", "rz(0.3) q;"), ("rzz", "sx q; barrier q;")]
+)
+@pytest.mark.parametrize("is_one_way", [False, True])
+def test_a_free_layout_adds_only_swaps_to_rzz(gate: str, rest: str, is_one_way: bool) -> None:
+    chain = [f"{gate}(0.{a + 1}) q[{a}],q[{b}];" for a, b in CHAIN]
+    last = [f"{gate}(0.3) q[0],q[4];", "measure q -> c;"]
+    write_circuit("a.qasm", 8, ["creg c[8];", *[*chain, rest] * 3, *last])
     write_line_map("line.map", 8)
-    optimize(FREE)
-    promise(two_qubit_calls("out/a.qasm") <= 22 + 3, "one swap would do")
+    if is_one_way:
+        # One of the line's two ends is against its three gates, which are then turned.
+        write("line.map", sorted({*Path("line.map").read_text().splitlines()} - {"0 1", "7 6"}))
+    circuit = optimize(FREE)
+    calls = len(re.findall(r"^\S+ q\[\d\],q\[\d\];", Path("out/a.qasm").read_text(), re.MULTILINE))
+    assert calls <= 22 + 3 + 3 * is_one_way
+    verdict = json.loads(run(f"verify a.qasm out/a.qasm out/a.proof --json {FREE}").stdout)
+    assert (verdict["layout"], None) == (circuit["layout"], circuit["unchanged"])
+    assert verdict["after"]["two_qubit"] == circuit["after"]["two_qubit"] == calls
+    assert verdict["after"]["gates"] == circuit["after"]["gates"]
+
+
+def write_a_ring_with_an_early_measurement(first: str) -> None:
+    gates = [f"rzz(0.{a + 1}) q[{a}],q[{b}]; rx(0.3) q[{a}];" for a, b in RING]
+    gates.insert(-1, " ".join(f"measure q[{it}] -> c[{it}];" for it in [1, 2, 3, 5, 6, 7]))
+    write_circuit("a.qasm", 8, ["creg c[8];", first, *gates])
+    write_line_map("line.map", 8)
+
+
+def test_no_swap_among_rzz_follows_a_last_measurement() -> None:
+    write_a_ring_with_an_early_measurement("h q;")
+    assert optimize(FREE)["after"]["two_qubit"] <= 22 + 3
+    assert "],q[" not in Path("out/a.qasm").read_text().partition("measure")[2]
+    run(f"verify a.qasm out/a.qasm out/a.proof {FREE}")
+
+
+@known_issue
+def test_known_issue_rzz_beside_a_swap_and_an_early_measurement_are_doubled() -> None:
+    write_a_ring_with_an_early_measurement("swap q[0],q[2]; h q;")
+    gates = optimize(FREE)["after"]["two_qubit"]
+    promise(gates <= 3 + 22 + 3, gates)
+
+
+def test_the_passes_add_only_swaps_to_rzz() -> None:
+    line = [pair for at in range(7) for pair in [(at, at + 1), (at + 1, at)]]
+    ours, theirs = QuantumCircuit(8), Circuit(8)
+    for a, b in RING:
+        ours.rzz(0.1 + a, a, b)
+        ours.rx(0.3, [a, b])
+        theirs.ZZPhase(0.1 + a, a, b).Rx(0.3, a).Rx(0.3, b)
+    result = regraft.qiskit.RegraftPass(tries=20_000, coupling=line, layout="free")(ours)
+    assert result.num_nonlocal_gates() <= 22 + 3
+    assert Operator.from_circuit(result) == Operator(ours)
+    regraft.pytket.RegraftPass(tries=20_000, coupling=line, layout="free").apply(theirs)
+    assert theirs.n_2qb_gates() <= 22 + 3
 
 
 def test_the_t_count_does_not_rise_if_a_library_defines_h_with_t() -> None:

@@ -81,6 +81,14 @@ impl Directions {
         self
     }
 
+    /// Those of the pairs of `map`.
+    pub(crate) fn within(&self, map: &Coupling) -> Directions {
+        let lacking = self.lacking.iter().copied();
+        Directions {
+            lacking: lacking.filter(|&[a, b]| map.allows(a, b)).collect(),
+        }
+    }
+
     /// Whether the device may lack the direction from the first qubit to the second.
     #[inline]
     pub fn lacks(&self, pair: [u32; 2]) -> bool {

@@ -29,9 +29,9 @@ pub use gate_set::{GateSet, GateSetError, Part};
 pub use held::Held;
 pub use list::list_items;
 pub use qasm::{
-    Audit, Effect, Effects, Era, Frame, Immovable, Misplaced, Movable, Program, QasmError,
-    Relocation, Version, Vocabulary, WrittenCounts, WrittenDirections, limits, read_as_written,
-    read_input, read_input_within, read_qasm, read_qasm_as_in, read_qasm_with_phase,
-    read_with_vocabulary, write_qasm, written_extent,
+    Audit, Effect, Effects, Era, Frame, Immovable, Misplaced, Movable, NativeCalls, Program,
+    QasmError, Relocation, Version, Vocabulary, WrittenCounts, WrittenDirections, limits,
+    read_as_written, read_input, read_input_within, read_qasm, read_qasm_as_in,
+    read_qasm_with_phase, read_with_vocabulary, write_qasm, written_extent,
 };
 pub use written_order::in_written_order;

@@ -9,6 +9,8 @@
 //! - It begins and ends by meeting one qubit, as `f` does, or a bridge from that qubit to others.
 //! - It is part of a cat state, whose qubits each end by meeting one other.
 //!
+//! So is one that first meets such a qubit, or that such a qubit first meets: the rest of a cat state.
+//!
 //! ```text
 //! d0 ──●──────────────────
 //! d1 ──│─────●────────────
@@ -106,6 +108,15 @@ fn follow(
 }
 
 impl Held {
+    /// Whether any qubit of `program` may check a parity. None does in teleportation, whose gates are held
+    /// only because its qubits are reused.
+    pub fn may_be_a_code(program: &Program, gates: &GateSet) -> bool {
+        let effects = &Effects::with_subroutines(&program.frame);
+        let circuit = &DenseWires::of(&program.circuit).narrow(&program.circuit);
+        let (qubits, has_blocks) = follow(circuit, gates, effects, false);
+        has_blocks || qubits.iter().any(|it| it.may_check)
+    }
+
     /// The two-qubit gates that extract syndromes in `program`, which has been read into `gates`.
     pub fn syndrome_extraction(program: &Program, gates: &GateSet) -> Held {
         let effects = &Effects::with_subroutines(&program.frame);

@@ -151,6 +151,8 @@ fn a_quantinuum_result_does_not_rely_on_the_included_cp() {
     let mut zero = read_in(&source, &gates).unwrap();
     zero.circuit.gates[0].op.angle = Angle::from_turns(0);
     assert!(written(&zero, &gates).contains(own));
+    let kept = format!("{QUANTINUUM} qreg q[2]; cp(0.0) q[0],q[1];");
+    assert_eq!(result(&kept, &gates), kept);
 }
 
 #[test]

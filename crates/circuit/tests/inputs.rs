@@ -277,8 +277,7 @@ fn limits_are_named() {
 
 #[test]
 fn spelling_does_not_change_the_result() {
-    let body =
-        "h q[0];\nrz(pi/4) q[1];\nrz(pi/4) q[2];\nh q[3];\nsdg q[3];\nmeasure q[0] -> c[1];\n";
+    let body = "h q[0];\nrz(pi/4) q[1];\nrz(pi/4) q[2];\nh q[3];\nmeasure q[0] -> c[1];\n";
     let clean = format!("{HEADER_2}{body}");
     for variant in [
         clean.replace('\n', "\r\n"),
@@ -291,12 +290,16 @@ fn spelling_does_not_change_the_result() {
             .replace('[', " [ ")
             .replace('(', " ( ")
             .replace("h ", "h() "),
-        clean.replace("include \"qelib1.inc\";", ""),
         clean.replace("pi/4", "0.7853981633974483"),
         format!("\u{feff}// first\n{clean}"),
     ] {
         assert_eq!(read(&variant).unwrap(), read(&clean).unwrap(), "{variant}");
     }
+    // Only a file that Braket cannot read gets its include back.
+    let bare = |text: &str| read(&text.replace("include \"qelib1.inc\";", "")).unwrap();
+    assert_eq!(bare(&clean).circuit, read(&clean).unwrap().circuit);
+    let not_brakets = format!("{clean}sdg q[3];");
+    assert_eq!(bare(&not_brakets), read(&not_brakets).unwrap());
 }
 
 #[test]

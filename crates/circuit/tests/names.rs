@@ -159,6 +159,7 @@ fn a_value_may_have_the_name_of_a_gate() {
     for source in [
         format!("{BARE}qubit[2] h; bit[2] x; y h[0]; x[0] = measure h[0]; x h[1]; x = measure h;"),
         format!("{INCLUDING}input float t; qubit s; bit rz; rx(t) s; rz = measure s; t s;"),
+        format!("{BARE}qubit h; U(1,2,3) h;"),
         format!("{HEADER_2}qreg sx[2]; if(c==1) sx sx[1];"),
     ] {
         read(&source).unwrap();

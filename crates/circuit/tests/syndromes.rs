@@ -187,18 +187,31 @@ fn a_cat_state_needs_no_reset() {
             "h a; cx a,f; cx a,d[2]; cx f,d[2]; cx a,d[0]; cx f,d[1]; h a; h f; M a; M f; M d;",
             5,
         ),
-        // GHZ states and a rotated one, in which at most `a` measures a parity.
-        ("h a; cx a,f; cx a,d[0]; cx f,d[1]; M a; M f; M d;", 0),
         (
             "h a; cx a,f; cx a,d[0]; cx f,d[1]; h a; h f; h d; M a; M f; M d;",
-            2,
+            3,
         ),
+        // A GHZ state, and a rotated cat state in which only `a` measures a parity.
+        ("h a; cx a,f; cx a,d[0]; cx f,d[1]; M a; M f; M d;", 0),
         (
             "h a; cx a,f; t f; cx a,d[0]; cx f,d[1]; h a; h f; M a; M f;",
             2,
         ),
     ] {
         assert_eq!(held(body).len(), count, "{body}");
+    }
+}
+
+#[test]
+fn a_cat_state_is_held_whole_however_it_is_used() {
+    for gates in [
+        "h k[0]; cx k[0],k[1]; cz k[0],e[0]; cz k[0],e[1]; cz k[1],e[2]; cz k[1],e[3]; h k;",
+        "h k[1]; cx k[1],k[2]; cx k[1],k[0]; cx k[2],k[3]; cz k,e;
+        cx k[0],k[3]; cx k[1],k[2]; cx k[1],k[0]; h k[1];",
+    ] {
+        let body = format!("qreg k[4]; qreg e[4]; creg ck[4]; {gates} measure k -> ck;");
+        let all = GateSet::nam().cost_of(&read(&body).circuit).two_qubit;
+        assert_eq!(held(&body).len() as i64, all, "{gates}");
     }
 }
 

@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
 use regraft_check::{
-    Layout, LayoutTerms, Lowered, ProofError, Summary, ids_of, judge, unlisted_qubits,
+    Checker, Layout, LayoutTerms, Lowered, ProofError, Summary, edition_for, ids_of, judge,
+    lowering_for, placed_by, proofs_in, unlisted_qubits,
 };
 use regraft_circuit::{Angle, Circuit, Cost, GateSet, Program, read_qasm, read_qasm_with_phase};
 use regraft_files::{self as files, Staged};
@@ -42,15 +43,32 @@ pub(crate) enum Earlier {
 
 /// The least that the circuit of an earlier pair may be said to cost, if it can be read.
 pub(crate) fn least_cost(original: &Original, [circuit, proof]: [&Path; 2]) -> Option<Cost> {
-    let gates = original.checker.library().result_gates();
-    let program = read_qasm(&files::read(circuit).ok()?, gates).ok()?;
-    Some(least_cost_of(&program, original, proof))
+    Some(least_cost_of(
+        &read_result(original, circuit)?,
+        original,
+        proof,
+    ))
 }
 
-/// Another library may have one gate for what this run's lowers to several.
+fn read_result(original: &Original, circuit: &Path) -> Option<Program> {
+    let gates = original.checker.library().result_gates();
+    read_qasm(&files::read(circuit).ok()?, gates).ok()
+}
+
+/// Whether a `result` may have in gates some calls that this run keeps as fences.
+fn may_have_lowered_more(result: &Program, original: &Original) -> bool {
+    !(original.given().frame.kept_calls()).is_subset(&result.frame.kept_calls())
+}
+
+/// Another library, or a device, may have one gate for what this run's library lowers to several.
 fn least_cost_of(result: &Program, original: &Original, proof: &Path) -> Cost {
+    // This run's costs leave those calls out, so none of them shows that it is as cheap.
+    if may_have_lowered_more(result, original) {
+        return Cost::new(i64::MIN, 0);
+    }
     let library = original.checker.library();
     let lowered = library.result_gates().cost_of(&result.circuit);
+    let lowered = lowered.min(seal::reported_cost(proof).unwrap_or(lowered));
     let ids = head(proof).ok().and_then(|head| ids_of(&head));
     if ids.is_some_and(|(its, _)| [library.id(), library.listed_id()].contains(&its)) {
         return lowered;
@@ -60,7 +78,7 @@ fn least_cost_of(result: &Program, original: &Original, proof: &Path) -> Cost {
         (written.two_qubit + written.wider) as i64,
         written.gates as i64,
     );
-    (lowered.min(written)).min(seal::reported_cost(proof).unwrap_or(lowered))
+    lowered.min(written)
 }
 
 /// Whether a pair shows without being verified that it is [`Earlier::OfAnotherInput`].
@@ -73,6 +91,9 @@ pub(crate) fn is_of_another_input(original: &Original, [circuit, proof]: [&Path;
     seal::reported_cost(proof).is_some()
         && Source::at(proof.into()).is_some_and(is_other)
         && seal::check(proof, circuit) == Seal::Intact
+        && (original.given().frame.kept_calls().is_empty()
+            || read_result(original, circuit)
+                .is_some_and(|it| !may_have_lowered_more(&it, original)))
 }
 
 /// Gives the verdict of `verify` on a pair, and holds it to all that a new result would keep to. `claimed`
@@ -117,7 +138,8 @@ pub(crate) fn examine(
     Ok(match verdict {
         Ok(Ok(it))
             if (original.placement.is_some() || it.verified.layout.is_some())
-                && (!it.is_written_alike || it.is_of_an_earlier_release) =>
+                && (!it.is_written_alike || it.is_of_an_earlier_release)
+                && (it.proof.len() < file.len() || reworded(original, pair).is_err()) =>
         {
             Earlier::OfUseIfCheaper(
                 "is cheaper, but is not written as a new result would be".into(),
@@ -169,6 +191,10 @@ pub(crate) fn examine(
                     || error == ProofError::Frame && seal::reported_cost(proof).is_some() =>
             {
                 match refused.is_of_another_library {
+                    _ if result.is_some_and(|it| may_have_lowered_more(&it, original)) => {
+                        let reason = "may be cheaper, since it lacks calls that this run keeps";
+                        Earlier::OfUseIfCheaper(reason.into())
+                    }
                     true => Earlier::OfUseIfCheaper(
                         "is cheaper, but was made with another rule library".into(),
                     ),
@@ -197,7 +223,9 @@ fn objection(
     };
     // An input that was returned in its own gates is written again if that is still best.
     let is_unlowered = result.frame.written().gates < gates.cost_of(&result.circuit).gates as u64;
-    let reason = if is_unlowered || original.objection_to(&result.circuit)?.is_some() {
+    let reason = if is_unlowered && layout.is_some() {
+        "is cheaper, but has the input's own gates on another route"
+    } else if is_unlowered || original.objection_to(&result.circuit)?.is_some() {
         "is worse than its input as that is written"
     } else if directions.first_against(&result.circuit).is_some() {
         let reason = "has a gate in a direction that the device may lack";
@@ -260,14 +288,42 @@ fn uses_other_qubits(result: &Program, original: &Original) -> bool {
         || !unlisted_qubits(result, map).is_subset(&unlisted_qubits(&original.program(), map))
 }
 
-/// The gates of the result at `path`, written as a new result would be. Its proof serves both files.
-pub(crate) fn reworded(original: &Original, path: &Path) -> anyhow::Result<Staged> {
+/// The gates of the result at `path`, written as a new result would be. Its `proof` serves both files.
+pub(crate) fn reworded(original: &Original, [path, proof]: [&Path; 2]) -> anyhow::Result<Staged> {
     let library = original.checker.library();
     let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let (result, _) = read_qasm_with_phase(&text, library.result_gates())?;
+    let placed = (original.is_layout_free).then(|| as_placed_by(original, proof));
+    let placed = placed.transpose()?.flatten();
     let mut file = Staged::new(path);
-    stage_checked(&mut file, original, &result.circuit)?;
+    stage_checked(
+        &mut file,
+        placed.as_ref().unwrap_or(original.given()),
+        &result.circuit,
+    )?;
     Ok(file)
+}
+
+/// The input of `original` in the layout of the proof at `path`, if that has one and is no bridge.
+fn as_placed_by(original: &Original, path: &Path) -> anyhow::Result<Option<Original>> {
+    let proof = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    if proofs_in(&proof).nth(1).is_some() {
+        return Ok(None);
+    }
+    let edition = edition_for(library_of(original).listed(), &proof);
+    let input = lowered(original.given(), &lowering_for(&edition, &proof))?;
+    let Some(placed) = placed_by(&Checker::new(edition), &input, &proof)? else {
+        return Ok(None);
+    };
+    ensure!(
+        !uses_other_qubits(&placed.program, original),
+        "it would act on a qubit that is in no pair"
+    );
+    Ok(Some(Original::new(
+        placed.program,
+        original.checker.clone(),
+        None,
+    )))
 }
 
 /// The library that `verify` would be given. A fetched job may have had an earlier edition of a

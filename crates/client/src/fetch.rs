@@ -275,6 +275,8 @@ fn groups_of(
             | Announcement::Reached(_)
             | Announcement::Final(_)
             | Announcement::Read(_)
+            | Announcement::Staged(_)
+            | Announcement::Unsaved(_)
             | Announcement::Carrying(_)
             | Announcement::Carried(..)
             | Announcement::Written(_)

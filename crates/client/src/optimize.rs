@@ -41,23 +41,20 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
     let deadline = Arc::new(Deadline::new(standing.clone(), time));
     let opening = deadline.clone();
     let open = move || Session::open(options, standing, opening, time);
-    let (session, inputs, learned) = (deadline.run(Task::SmallWait, "the job began", open)).await?;
-    let report = see_through(&session, inputs, learned).await;
+    let (session, inputs) = (deadline.run(Task::SmallWait, "the job began", open)).await?;
+    let report = see_through(&session, inputs).await;
     session.sources.close();
     session.resources.out.sweep();
     report
 }
 
-async fn see_through(
-    session: &Arc<Session>,
-    inputs: Vec<InputFile>,
-    learned: Option<Learned>,
-) -> anyhow::Result<Report> {
-    let for_rewrites = learned
+async fn see_through(session: &Arc<Session>, inputs: Vec<InputFile>) -> anyhow::Result<Report> {
+    let for_rewrites = (session.learned.lock())
         .as_ref()
         .map_or(Duration::ZERO, Learned::saving_time);
+    let afterwards = for_rewrites + session.time_for_layouts(inputs.len());
     let limit = match session.options.limit {
-        Limit::Time(time) => Limit::Time(time - for_rewrites.min(time / 4)),
+        Limit::Time(time) => Limit::Time(time - afterwards.min(time / 4)),
         tries => tries,
     };
     session.standing.expect(inputs.len());
@@ -101,6 +98,7 @@ async fn see_through(
         own_reports::refuse_others(&session.options.out)?;
     }
     let earnings = outcome::conclude(&mut report, outcomes, &session.options.out)?;
+    let learned = session.learned.lock().take();
     if let Some(learned) = learned {
         let has_time = || session.resources.deadline.cause(Task::Wait).is_none();
         learned.save(earnings, has_time)?;

@@ -7,13 +7,13 @@ use anyhow::{Context, ensure};
 use parking_lot::RwLock;
 use regraft_check::{check_fences, check_placed};
 use regraft_circuit::{Coupling, Frame, Held};
-use regraft_layout::{Allowance, Grid, Overgrown, Plan, Request};
-use regraft_owner::{Original, Placement};
+use regraft_layout::{Allowance, Grid, Overgrown, Request};
+use regraft_owner::{Baseline, Original, Placement};
 use regraft_report::Counts;
 use regraft_search::Memory;
 
 use crate::libraries::JobLibrary;
-use crate::options::{CouplingChoice, Limit};
+use crate::options::{CouplingChoice, LayoutChoice, Limit};
 use crate::session::Session;
 
 /// The share of the job's time that placing all its circuits may take. A budget of tries grows by as much.
@@ -23,10 +23,18 @@ const TRIES_A_GATE: u64 = 20_000;
 const LEAST_TRIES: u64 = 2_000_000;
 /// Nor more time than this, since no worker can start on it meanwhile.
 const MAX_TIME: Duration = Duration::from_secs(60);
+/// What reading a circuit, its one route and the check of that take of its share, however small it is.
+const OVERHEAD: Duration = Duration::from_millis(5);
+/// What a circuit's layout adds to the writing of the report, for each qubit of the map.
+const REPORTING_A_QUBIT: Duration = Duration::from_nanos(300);
 /// What making a placed circuit takes for each gate: its list as that grows, its text, and that read back.
 const BYTES_A_PLACED_GATE: u64 = 200;
+/// The part of a circuit's allowance that goes to a route in gates such as `rzz`, if it has those.
+const NATIVES_SHARE: f64 = 0.25;
 /// So many are placed however little memory is left.
 const SURE_GATES: usize = 20_000;
+/// A route in gates such as `rzz` takes the memory of so many placed circuits.
+const NATIVE_COPIES: usize = 8;
 
 impl Session {
     /// The placed circuit for `input`, or `input` itself if it `is_routed` and none is better.
@@ -45,6 +53,12 @@ impl Session {
         input.is_layout_free = true;
         let input = Arc::new(input);
         match self.placed(&input, library, is_routed && !is_misfit) {
+            // Its gates cannot stay as they are, and have no distance to lose.
+            Err(_) if !is_routed && !input.held.is_empty() && !may_be_a_code(&input) => {
+                let mut input = Arc::into_inner(input).expect("it has no placement");
+                input.held = Held::default();
+                return self.place(input, false, library);
+            }
             placed if !is_routed => return Ok(placed?.0),
             Ok((placed, bar)) if written(&placed)? < bar + i64::from(is_misfit) => {
                 return Ok(placed);
@@ -92,7 +106,12 @@ impl Session {
             true => written(input)?,
             false => input.counts()?.two_qubit,
         };
-        let plan = self.within_memory(allowance, |it| pool.install(|| request.plan(it)));
+        let has_natives = !can_stay && input.surplus() > 0;
+        let time =
+            (allowance.time).map(|it| it.mul_f64(1.0 - NATIVES_SHARE * f64::from(has_natives)));
+        let plan = self.within_memory(Allowance { time, ..allowance }, |it| {
+            pool.install(|| request.plan(it))
+        });
         let routed = plan.and_then(|plan| {
             if let Some(unmoved) = plan.unmoved {
                 let counts = Counts::of_input(&unmoved, checker.library(), input.directions());
@@ -112,23 +131,59 @@ impl Session {
             Err(cause) if request.holds_gates => renamed(true).ok_or(cause)?,
             routed => routed?,
         };
-        // A device's own gates are given up only for fewer.
-        if !can_stay
-            && input.surplus() > 0
-            && written(&placed)? >= written(input)?
-            && let Some(renamed) = renamed(false).and_then(Original::in_its_own_gates)
+        if has_unturned_gates(&placed)
+            && let Some(renamed) = renamed(false).filter(|it| !has_unturned_gates(it))
         {
             placed = renamed;
+        }
+        // A device's own gates are given up only for fewer.
+        if has_natives && written(&placed)? >= written(input)? {
+            match renamed(false).and_then(Original::in_its_own_gates) {
+                Some(renamed) => placed = renamed,
+                None => match self.in_its_own_gates(&placed, &request, (&pool, allowance)) {
+                    Ok((own, gates)) if gates <= written(&placed)? => placed.baseline = own,
+                    Ok(_) => {}
+                    Err(cause) => tracing::debug!("its gates are lowered: {cause:#}"),
+                },
+            }
         }
         Ok((placed, bar))
     }
 
+    /// A baseline for `placed` with its gates such as `rzz` left whole, and the two-qubit gates of that. It
+    /// takes a part of the `allowance`.
+    fn in_its_own_gates(
+        &self,
+        placed: &Original,
+        request: &Request,
+        (pool, mut allowance): (&rayon::ThreadPool, Allowance),
+    ) -> anyhow::Result<(Baseline, i64)> {
+        ensure!(!request.holds_gates, "no swap may come among held gates");
+        let input = placed.given();
+        let text = input.text().context("its file was not kept")??;
+        allowance.time = allowance.time.map(|it| it.mul_f64(NATIVES_SHARE));
+        allowance.tries = (allowance.tries as f64 * NATIVES_SHARE) as u64;
+        let route = self.within_memory(allowance, |it| {
+            ensure!(input.size <= it.gates / NATIVE_COPIES, Overgrown(it.gates));
+            pool.install(|| {
+                request.route_natives(
+                    &text,
+                    Allowance {
+                        gates: it.gates / NATIVE_COPIES,
+                        ..it
+                    },
+                )
+            })
+        })?;
+        placed.routed_baseline(&route.text, route.block)
+    }
+
     /// Does `plan` in one reader's part of the spare memory, or else alone in all of it.
-    fn within_memory(
+    fn within_memory<T>(
         &self,
         allowance: Allowance,
-        plan: impl Fn(Allowance) -> anyhow::Result<Plan>,
-    ) -> anyhow::Result<Plan> {
+        plan: impl Fn(Allowance) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         static ALONE: RwLock<()> = RwLock::new(());
         let within = |part: usize| {
             let spare_bytes = self.resources.headroom.spare_bytes().unwrap_or(u64::MAX);
@@ -187,6 +242,17 @@ impl Session {
         Ok(placed)
     }
 
+    /// What to keep back to report the layouts of so many `circuits`. Each lists all qubits of the map.
+    pub(crate) fn time_for_layouts(&self, circuits: usize) -> Duration {
+        match (&self.options.coupling, self.options.layout) {
+            (CouplingChoice::Fixed(map), LayoutChoice::Free) => {
+                let qubits = map.qubits().max().unwrap_or(0);
+                REPORTING_A_QUBIT.mul_f64(f64::from(qubits) * circuits as f64)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
     /// That of a circuit of so many `gates`, which has so many `cores` to itself.
     fn allowance(&self, gates: usize, cores: f64) -> Allowance<'_> {
         let most = LEAST_TRIES + TRIES_A_GATE * gates as u64;
@@ -195,7 +261,8 @@ impl Session {
             Limit::Time(time) => {
                 let all = time.mul_f64(SHARE);
                 let left = all.saturating_sub(self.standing.elapsed());
-                (most, Some(all.mul_f64(cores).min(left).min(MAX_TIME)))
+                let own = all.mul_f64(cores).saturating_sub(OVERHEAD);
+                (most, Some(own.min(left).min(MAX_TIME)))
             }
         };
         let stop = &self.standing.interrupted;
@@ -208,9 +275,22 @@ impl Session {
     }
 }
 
+/// Whether `input` extracts syndromes, and more than teleportation seems to.
+pub(crate) fn may_be_a_code(input: &Original) -> bool {
+    Held::may_be_a_code(&input.program(), input.checker.library().gate_set())
+}
+
 /// The two-qubit gates with which `input` is written if nothing better is found.
 fn written(input: &Original) -> anyhow::Result<i64> {
     Ok(input.counts()?.two_qubit - input.surplus())
+}
+
+/// Whether `placed` has a gate against its directions that no rule turns round.
+fn has_unturned_gates(placed: &Original) -> bool {
+    let (library, directions) = (placed.checker.library(), placed.directions());
+    !directions.is_empty()
+        && !library.irreversible_kinds().is_empty()
+        && (directions.first_against(&library.written(&placed.circuit(), directions))).is_some()
 }
 
 /// An `input` that goes against the directions of `map`, but whose results must keep to them. So it cannot

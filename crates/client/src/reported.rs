@@ -5,6 +5,10 @@
 //! one finds that out. So before a reader calls such a result fresh, it notes its selections and its
 //! written cost in the catalogue, and a later writer that would do worse goes back to them. A final result
 //! names the last such note that counts.
+//!
+//! A reader first notes its result as staged, and then makes sure that the circuit has not ended with another best.
+//! The job's client closes the groups, and then reads the notes. So it knows of every result that a reader goes on
+//! to note as written, and other readers heed only those.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -13,10 +17,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use regraft_circuit::{Cost, Coupling};
-use regraft_job::announcement::{Announcement, WrittenBest, homes};
-use regraft_node::{Client, GroupSpec};
+use regraft_job::announcement::{Announcement, FinalResult, WrittenBest, homes};
+use regraft_node::{Client, Error, GroupSpec};
 use regraft_owner::Pair;
-use regraft_owner::regions::{BestReader, CircuitBest, Lineage};
+use regraft_owner::regions::{BestReader, CircuitBest, Lineage, insist};
 use regraft_report::CircuitReport;
 use regraft_store::{GroupId, Wire};
 use tokio::task::block_in_place;
@@ -59,6 +63,8 @@ pub(crate) struct Reported {
 
 #[derive(Default)]
 struct Notes {
+    /// Whether they are read for the job's own client.
+    heeds_staged: bool,
     /// How many of the job's announcements have been read.
     read: usize,
     /// By name.
@@ -74,6 +80,9 @@ struct Notes {
 impl Notes {
     fn take(&mut self, note: Announcement) {
         match note {
+            Announcement::Staged(best) if self.heeds_staged => {
+                self.take(Announcement::Written(best))
+            }
             Announcement::Written(best)
                 if self
                     .cheapest
@@ -100,6 +109,13 @@ impl Reported {
             job: job.into(),
             notes: Mutex::default(),
         }
+    }
+
+    /// The same for the job's own client.
+    pub fn of_own(client: &Client, job: &str) -> Self {
+        let reported = Self::of(client, job);
+        reported.notes.lock().heeds_staged = true;
+        reported
     }
 
     fn read<T>(&self, look: impl FnOnce(&mut Notes) -> T) -> T {
@@ -141,14 +157,20 @@ impl Reported {
         })
     }
 
-    /// For the job's own client, once it has ended the circuit `name`: lets no further note count, and returns
-    /// the cheapest so far.
-    pub fn end(&self, name: &str) -> Option<WrittenBest> {
-        self.read(|notes| {
-            let cheapest = notes.cheapest.get(name).cloned();
-            notes.last.insert(name.into(), cheapest.clone());
-            cheapest
+    /// For the job's own client, once it has closed the groups of these `results`: gives each the cheapest note
+    /// so far, and lets no further one count.
+    pub async fn end(&self, results: &mut [FinalResult]) -> Result<(), Error> {
+        insist("record the results", || {
+            self.client.read_job(Some(&self.job))
         })
+        .await?;
+        self.read(|notes| {
+            for FinalResult { best, fetched, .. } in results {
+                *fetched = notes.cheapest.get(&best.name).cloned();
+                notes.last.insert(best.name.clone(), fetched.clone());
+            }
+        });
+        Ok(())
     }
 
     /// Marks a result stale if a cheaper one has been fetched, and there was no time to go back to it.
@@ -200,24 +222,21 @@ impl Reported {
             }
             return Ok(());
         }
+        let is_noted =
+            |notes: &mut Notes| notes.cheapest.get(&name).is_some_and(|it| it.cost <= cost);
         // No selection can follow a final one.
-        let is_needless = |notes: &mut Notes| {
-            notes
-                .last
-                .contains_key(name.split('/').next().unwrap_or_default())
-                || notes.cheapest.get(&name).is_some_and(|it| it.cost <= cost)
-        };
-        if self.read(is_needless)
+        if lineage.is_final()
+            || self.read(is_noted)
             || best.freshness().is_stale()
             || !block_in_place(|| subject.original().may_be_written_dearer_than(cost))?
         {
             return Ok(());
         }
+        let written = best_of(subject, name, cost);
+        let note = |it: Announcement| self.client.announce(&self.job, it.to_bytes().into());
+        note(Announcement::Staged(written.clone())).await?;
         self.ensure_timely(lineage, best).await?;
-        let note = Announcement::Written(best_of(subject, name, cost)).to_bytes();
-        self.client.announce(&self.job, note.into()).await?;
-        // The job's client has seen the note for certain only if its end comes after this.
-        self.ensure_timely(lineage, best).await
+        Ok(note(Announcement::Written(written)).await?)
     }
 
     /// Fails if the circuit has ended with another best since `best` was read. Its client may have
@@ -226,8 +245,9 @@ impl Reported {
         self.client.read_job(Some(&self.job)).await?;
         if self.read(|notes| notes.is_closed || notes.ended.contains(&lineage.home.id)) {
             let last = lineage.best(&self.client, best.regions.clone(), self.client.patience());
+            let last = last.await;
             ensure!(
-                last.await.regions == best.regions,
+                last.regions == best.regions && !last.freshness().is_stale(),
                 "its job has ended meanwhile"
             );
         }

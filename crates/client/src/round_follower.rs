@@ -206,7 +206,7 @@ pub(crate) struct RoundFollower<'a> {
     pub known: KnownRoots,
 }
 
-impl RoundFollower<'_> {
+impl<'a> RoundFollower<'a> {
     /// Follows until the search has ended and the result has settled, or there is no more time.
     pub async fn run(mut self) -> Ending {
         let (standing, timetable) = (self.following.standing.clone(), self.timetable);
@@ -325,9 +325,18 @@ impl RoundFollower<'_> {
     }
 
     /// Waits for an interruption, and then for as long as a step towards a final result may take.
-    fn interruption_and_grace(&self) -> impl Future<Output = ()> + use<> {
-        let gates = self.following.subject.line().largest_root();
-        (self.timetable).interruption_and_grace(self.following.standing.clone(), gates)
+    fn interruption_and_grace(&self) -> impl Future<Output = ()> + use<'a> {
+        let Following {
+            subject, standing, ..
+        } = self.following.clone();
+        let (timetable, Site { client, feed, .. }) = (self.timetable, self.site.clone());
+        let gates = subject.line().largest_root();
+        let is_in_reach = move || {
+            let home = subject.whole().spec().clone();
+            let rounds = feed.course(home.id).rounds;
+            client.reaches_catalogue() && rounds.groups(&home).iter().all(|it| client.reaches(it))
+        };
+        async move { (timetable.interruption_and_grace(&standing, gates, is_in_reach)).await }
     }
 
     /// Makes the result final, if there is time. Following the rounds has taken so much `turning`.

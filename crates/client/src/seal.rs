@@ -106,6 +106,8 @@ pub(crate) fn reported_cost(proof: &Path) -> Option<Cost> {
 
 /// The figures of `pair`, if it was [vouched](vouch) for and nothing has changed since.
 pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> {
+    // Its results have either of two layouts, and a voucher does not say which.
+    (!original.baseline.is_routed()).then_some(())?;
     let (hash, numbers) = voucher(pair[1])?;
     (case(original, pair, &numbers).ok()? == hash).then_some(())?;
     let ([two_qubit, gates], non_clifford, [depth, new_qubit_pairs], proof): Numbers =

@@ -13,7 +13,7 @@ use regraft_diff::Rewrite;
 use regraft_job::protocol::WORKERS_READING;
 use regraft_job::{Round, learned};
 use regraft_node::{Client, Error, GroupSpec};
-use regraft_owner::regions::{Base, Outcome, Recut, Site, WAITS, pack_home};
+use regraft_owner::regions::{Base, Outcome, Recut, Site, pack_home};
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -165,11 +165,14 @@ impl Submission<'_> {
         frame: &[u8],
         rewrites: &[Arc<Rewrite>],
     ) -> anyhow::Result<GroupSpec> {
-        let (mut site, name) = (self.site.clone(), &self.subject.name);
-        let mut waits = false;
+        let (name, mut waits) = (&self.subject.name, false);
         loop {
-            site.client = site.client.waiting_for_room(waits);
-            let permit = if waits { &WAITS } else { self.uploads }.acquire().await?;
+            let mut site = match waits {
+                true => self.site.with_room_for(root).await,
+                false => self.site.clone(),
+            };
+            site.client = site.client.waiting_for_room(false);
+            let permit = self.uploads.acquire().await?;
             let saved = async {
                 let spec = site.found(name, root, frame).await?;
                 save_rewrites(&site.client, &spec, rewrites)

@@ -15,7 +15,7 @@ use regraft_circuit::Cost;
 use regraft_job::announcement::{Announcement, Entry, Part};
 use regraft_job::protocol::Tally;
 use regraft_job::{Demand, Plan};
-use regraft_node::{Client, Error};
+use regraft_node::{Client, Error, GroupSpec};
 use regraft_owner::blocking::{in_background, work_on};
 use regraft_owner::regions::{Base, Ender, Freshness, JobFeed, Shortage, Site, note_costs};
 use regraft_report::{Report, Sample, StopReason};
@@ -87,6 +87,8 @@ struct Job {
     unannounced: Mutex<Option<String>>,
     /// The own group and the saved cost of each circuit that has gained, and has no final result.
     reached: Mutex<Vec<(GroupId, Cost)>>,
+    /// Likewise the written cost of each whose carried gain the nodes have not taken.
+    unsaved: Mutex<Vec<(GroupId, Cost)>>,
     records: mpsc::UnboundedSender<recording::Unsaved>,
     readers: Readers,
     uploads: Semaphore,
@@ -127,7 +129,7 @@ pub(crate) async fn run(
     let feed = JobFeed::new(&client, &id);
     let (ender, ending) = Ender::new(client.clone(), (id.clone(), feed.clone()), gap);
     let job = Arc::new(Job {
-        reported: Reported::of(&client, &id),
+        reported: Reported::of_own(&client, &id),
         session: session.clone(),
         client,
         local,
@@ -161,6 +163,7 @@ pub(crate) async fn run(
         workers: OnceCell::new(),
         unannounced: Mutex::default(),
         reached: Mutex::default(),
+        unsaved: Mutex::default(),
         records,
         readers: Readers::new(session.options.threads),
         uploads: Semaphore::new(UPLOADS),
@@ -275,15 +278,18 @@ impl Job {
             let (job, name) = (self.clone(), input.name.clone());
             // Taken here, so that inputs are read in their order: the largest first.
             self.readers.take_turn().await;
-            let head_start = (self.session.intake.as_ref()).and_then(|it| it.head_start(&input));
+            let stall = self.head_start(&input);
             let (reading, is_read) = oneshot::channel();
             let task = tokio::spawn(async move {
                 let finished = job.run_one(input.clone(), rank, reading).await;
                 job.session.note_outcome(&input.name, finished)
             });
             tasks.push(async move { task.await.map_err(|panic| failure(&name, &panic.into()))? });
-            if let Some(head_start) = head_start {
-                let _or_it_has_stalled = timeout(head_start, is_read).await;
+            if let Some(stall) = stall {
+                tokio::select! {
+                    _ = is_read => {}
+                    () = stall => {}
+                }
             }
         }
         let all = join_all(tasks);
@@ -294,10 +300,14 @@ impl Job {
         }
     }
 
+    fn head_start(&self, input: &InputFile) -> Option<impl Future<Output = ()> + use<>> {
+        self.session.intake.as_ref()?.head_start(input)
+    }
+
     /// An `input` that the others wait for gets only half of the time that is left.
     async fn read(&self, input: InputFile) -> anyhow::Result<(Subject, Duration)> {
         let left = (self.timetable.moments().cutoff).saturating_duration_since(Instant::now());
-        let head_start = (self.session.intake.as_ref()).and_then(|it| it.head_start(&input));
+        let head_start = self.head_start(&input);
         let read = self.session.read(input, &self.readers, usize::MAX);
         (timeout(head_start.map_or(Duration::MAX, |_| left / 2), read)
             .await
@@ -434,8 +444,9 @@ impl Job {
             if own.line.cost() < subject.cost() {
                 subject.offer(own.line.clone());
                 (subject.carried).get_or_init(|| (None, (subject.input_cost - own.cost).two_qubit));
-                if standing.job().is_some() && home.is_some() {
+                if let (Some(_), Some(home)) = (standing.job(), &home) {
                     // No reader of the store would get this result.
+                    self.unsaved.lock().push((home.id, subject.cost()));
                     freshness = Freshness::default();
                 }
             }
@@ -463,7 +474,17 @@ impl Job {
         self.reached.lock().extend(reached.filter(|_| !is_final));
         // What was carried shows no search.
         let has_found_gain = subject.cost() < own_start.map_or(subject.input_cost, |it| it.cost);
-        let (mut finished, tallies) = self.write(subject, ticket, stopped, freshness).await?;
+        let written = self.write(subject, ticket, stopped, freshness).await;
+        let symptom = symptom.or_else(|| self.unannounced.lock().clone());
+        let (mut finished, tallies) = match written {
+            Err(error) if stopped == StopReason::Deadline && !is_searched && !has_found_gain => {
+                return Err(match self.fault_of(&groups, &[], symptom).await {
+                    Some(fault) => anyhow::anyhow!("{error:#}; its fault: {fault}"),
+                    None => error,
+                });
+            }
+            written => written?,
+        };
         if let Some(receipt) = receipt
             && !self.is_recorded(receipt).await
         {
@@ -494,9 +515,7 @@ impl Job {
         report.fault = match stopped {
             StopReason::Interrupted => standing.fault.get().cloned(),
             StopReason::Deadline if !is_searched || is_fruitless => {
-                let symptom = symptom.or_else(|| self.unannounced.lock().clone());
-                let (inquest, circuit) = (&self.inquest, (&groups[..], &tallies[..]));
-                let cause = inquest.cause(&self.client, self.spare_time(), circuit, symptom);
+                let cause = self.fault_of(&groups, &tallies, symptom);
                 let is_sent = !groups.is_empty();
                 let had_time = self.client.cluster().is_some()
                     && (self.timetable.is_ample()
@@ -515,6 +534,17 @@ impl Job {
             report.stopped = StopReason::Fault;
         }
         Ok(finished)
+    }
+
+    /// See [`Inquest::cause`].
+    async fn fault_of(
+        &self,
+        groups: &[GroupSpec],
+        tallies: &[Tally],
+        symptom: Option<String>,
+    ) -> Option<String> {
+        let (inquest, patience) = (&self.inquest, self.spare_time());
+        (inquest.cause(&self.client, patience, (groups, tallies), symptom)).await
     }
 
     /// Lets the check of what is carried go on, for as long as there is time.
@@ -691,8 +721,11 @@ impl Job {
         }
         let reached = std::mem::take(&mut *self.reached.lock());
         let costs = note_costs(&self.client, &self.id, Announcement::Reached, &reached);
+        let unsaved = std::mem::take(&mut *self.unsaved.lock());
+        let unsaved = note_costs(&self.client, &self.id, Announcement::Unsaved, &unsaved);
         let end = Announcement::Closed.to_bytes().into();
-        let closing = async { tokio::try_join!(costs, self.client.announce(&self.id, end)) };
+        let closing =
+            async { tokio::try_join!(costs, unsaved, self.client.announce(&self.id, end)) };
         if !matches!(timeout(self.spare_time(), closing).await, Ok(Ok(_))) {
             tracing::debug!("the job could not be closed");
         }

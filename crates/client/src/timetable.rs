@@ -78,7 +78,7 @@ const CLUSTER_S: f64 = 0.3;
 /// get the counts and end the job. However far it is, they get only this share of the time.
 const SETTLING_TRIPS: f64 = 3.0;
 const CLOSING_TRIPS: f64 = 10.0;
-const REPORT_TRIPS: f64 = 2.0;
+const REPORT_TRIPS: f64 = 3.0;
 const MOST_TRIPS_SHARE: f64 = 0.4;
 /// A job's last diffs may call for one more lap of a review, which takes twice as long on a busy node.
 const REVIEW_LAPS: u32 = 2;
@@ -99,6 +99,8 @@ const JOB_TRIPS: u32 = 40;
 const LEMMAS_TIME: Duration = Duration::from_secs(2);
 /// The share of the other time after the search that the last diffs have, before their groups are closed.
 const SETTLING_SHARE: f64 = 0.5;
+/// The shortest search removes a two-qubit gate for so many gates, unless it finds next to nothing.
+const GATES_A_SURE_GAIN: usize = 1_000;
 /// How often a wait for the cutoff looks whether that has moved.
 const RECHECK: Duration = Duration::from_millis(250);
 
@@ -119,10 +121,11 @@ pub(crate) enum Spelling {
 
 impl Spelling {
     pub fn of(input: &Original) -> Self {
+        let may_stay = input.surplus() as usize * GATES_A_SURE_GAIN > input.size;
         match input.checker.library().is_lowered_for_search() {
-            false if input.surplus() > 0 => Self::OrAsWritten,
+            false if may_stay => Self::OrAsWritten,
             false => Self::None,
-            true if input.baseline.is_lowered() || input.surplus() > 0 => Self::Anew,
+            true if input.baseline.is_lowered() || may_stay => Self::Anew,
             true => Self::Back,
         }
     }
@@ -324,17 +327,21 @@ impl Timetable {
         MOST_INTERRUPTED.min(2 * review_lap(gates) + CLOSING_A_GROUP.mul_f64(self.circuits))
     }
 
-    /// Waits for an interruption, and then for as long as a step towards a final result may take.
-    pub fn interruption_and_grace(
+    /// Waits for an interruption, and then for as long as a step towards a final result may take. Busy nodes and
+    /// takeovers outlast any estimate, so it has the most that any step gets for as long as it `can_succeed`.
+    pub async fn interruption_and_grace(
         &self,
-        standing: Arc<Standing>,
+        standing: &Standing,
         gates: usize,
-    ) -> impl Future<Output = ()> + use<> {
-        let grace = INTERRUPTED_CLOSING + self.interrupted_closing(gates);
-        let grace = grace * u32::from(self.cluster_s > 0.0);
-        async move {
-            standing.interruption().await;
-            tokio::time::sleep(grace).await;
+        can_succeed: impl Fn() -> bool,
+    ) {
+        standing.interruption().await;
+        if self.cluster_s > 0.0 {
+            let latest = tokio::time::Instant::now() + INTERRUPTED_CLOSING + MOST_INTERRUPTED;
+            tokio::time::sleep(INTERRUPTED_CLOSING + self.interrupted_closing(gates)).await;
+            while tokio::time::Instant::now() + RECHECK <= latest && can_succeed() {
+                tokio::time::sleep(RECHECK).await;
+            }
         }
     }
 
@@ -461,6 +468,25 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn one_rzz_among_many_gates_keeps_no_time_back() {
+        let checker = std::sync::Arc::new(regraft_check::Checker::new(
+            regraft_rules::Library::builtin(),
+        ));
+        for (count, may_stay) in [(1, false), (100, true)] {
+            let gates = "cx q[0],q[1];".repeat(2_000) + &"rzz(0.3) q[0],q[1];".repeat(count);
+            let text = format!("OPENQASM 2.0; qreg q[2]; {gates}").into_bytes();
+            let read = regraft_circuit::read_with_vocabulary(&text, checker.library().gate_set());
+            let (program, gates) = read.unwrap();
+            let mut input = Original::new(program, checker.clone(), None);
+            input.baseline = regraft_owner::Baseline::new(&input, (&text, &gates), false).unwrap();
+            assert_eq!(
+                matches!(Spelling::of(&input), Spelling::OrAsWritten),
+                may_stay
+            );
+        }
+    }
+
+    #[test]
     fn time_is_not_ample_for_a_file_that_expands_a_far_cluster_or_lemmas() {
         let time = Duration::from_secs(3);
         let table = || Timetable::new(Instant::now(), time, &[input(10)], 1, true, false);
@@ -528,7 +554,7 @@ pub(crate) mod tests {
                 false,
             );
             let standing = Arc::new(Standing::new(Instant::now()));
-            let wait = table.interruption_and_grace(standing.clone(), gates as usize);
+            let wait = table.interruption_and_grace(&standing, gates as usize, || false);
             let (_, pressed) = tokio::join!(wait, async {
                 tokio::time::sleep(ctrl_c).await;
                 standing.interrupt();

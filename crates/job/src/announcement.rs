@@ -42,6 +42,10 @@ pub enum Announcement {
     Read(Vec<(GroupId, Cost)>),
     /// This group gets diffs of so much gain from an earlier result, before any note opens it.
     Carried(GroupId, Cost),
+    /// `fetch` may go on to note this result as [written](Announcement::Written). Only the job's client heeds it.
+    Staged(WrittenBest),
+    /// Like [`Announcement::Reached`], for results with carried gain that the nodes have not taken.
+    Unsaved(Vec<(GroupId, Cost)>),
 }
 
 /// What every later fresh read of a circuit gives.
@@ -51,7 +55,7 @@ pub struct FinalResult {
     pub home: GroupId,
     /// Its best, with the cost as searched.
     pub best: WrittenBest,
-    /// The cheapest [`Announcement::Written`] that came before its end. No later one counts.
+    /// The cheapest [`Announcement::Staged`] that came before its groups were closed. No later one counts.
     pub fetched: Option<WrittenBest>,
 }
 

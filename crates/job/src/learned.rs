@@ -6,7 +6,7 @@
 //! they are found again by their gates.
 //!
 //! A file for any other number of libraries than one is of version 3. After its magic line, it has for
-//! each library a length and a file of version 2.
+//! each library a length and a file of an earlier version.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -44,8 +44,8 @@ const LOCK_WAIT: Duration = Duration::from_secs(3);
 const LEAST_LOCK_WAIT: Duration = Duration::from_millis(200);
 /// Reading and merging a full file, which another run may leave there at any moment.
 const MERGING_TIME: Duration = Duration::from_millis(300);
-/// No machine decodes rewrites more slowly.
-const LEAST_BYTES_PER_S: f64 = 4e6;
+/// About how fast rewrites are decoded, or ranked and written.
+const BYTES_PER_S: f64 = 50e6;
 const DAMAGED: &str = "is damaged";
 const UNUSABLE: &str = "has rewrites that do not hold";
 /// One long proof must not crowd out hundreds of short ones.
@@ -125,19 +125,22 @@ struct Section {
 /// By the ID of the listed library.
 type Sections = BTreeMap<LibraryId, Section>;
 
+/// The same as they stand in the file. Decoded they take fifteen times the memory, so only those in use are.
+type Packed = Vec<(LibraryId, Vec<u8>)>;
+
 /// A file of rewrites, from its loading to its saving.
 pub struct Learned {
     /// With links followed.
     path: PathBuf,
     /// What it held. Only those that [`Learned::check`] returns are known to be true.
     earlier: Sections,
+    packed: Packed,
     rules: RulesChoice,
     /// The hash of the file as it was read.
     hash: blake3::Hash,
     /// Why the file must be copied before it is replaced, if it must.
     flaw: Option<&'static str>,
-    /// How long it took to read.
-    took: Duration,
+    file_bytes: usize,
 }
 
 /// The bytes of the file. A missing one has none, and one of another kind is refused.
@@ -194,20 +197,47 @@ fn write_beside(path: &Path, bytes: &[u8]) -> anyhow::Result<PathBuf> {
 }
 
 /// The sections of a file that are for editions of the libraries of `rules`, and what is wrong with it.
-fn parse(bytes: &[u8], rules: &RulesChoice) -> (Sections, Option<&'static str>) {
-    let mut sections = Sections::new();
+fn split(bytes: &[u8], rules: &RulesChoice) -> (Packed, Option<&'static str>) {
+    let mut packed = Packed::new();
+    let mut add = |bytes: &[u8]| {
+        let (_, library, _) = read_head(bytes, rules)?;
+        packed.push((library.listed_id(), bytes.into()));
+        Ok(())
+    };
     let Some(mut rest) = bytes.strip_prefix(MAGIC_OF_SEVERAL).map(Reader::new) else {
-        let flaw = parse_section(bytes, rules, &mut sections).err();
-        return (sections, flaw);
+        let flaw = add(bytes).err();
+        return (packed, flaw);
     };
     let mut flaw = None;
     while !rest.is_empty() {
         let Ok(bytes) = rest.bytes() else {
-            return (sections, Some(DAMAGED));
+            return (packed, Some(DAMAGED));
         };
-        flaw = flaw.or(parse_section(bytes, rules, &mut sections).err());
+        flaw = flaw.or(add(bytes).err());
     }
-    (sections, flaw)
+    (packed, flaw)
+}
+
+/// Moves those of one `library` from `packed` to `sections`. Returns what is wrong with them.
+fn unpack(
+    library: LibraryId,
+    rules: &RulesChoice,
+    packed: &mut Packed,
+    sections: &mut Sections,
+) -> Option<&'static str> {
+    let own = packed.extract_if(.., |(id, _)| *id == library);
+    (own.map(|(_, bytes)| parse_section(&bytes, rules, sections).err())).fold(None, Option::or)
+}
+
+/// The edition that one library's file names, today's library for that, and the rest of the file.
+fn read_head<'a>(
+    bytes: &'a [u8],
+    rules: &RulesChoice,
+) -> Result<(LibraryId, Arc<Library>, Reader<'a>), &'static str> {
+    let mut reader = Reader::new(bytes.get(MAGIC.len()..).ok_or(DAMAGED)?);
+    let id = LibraryId(reader.array().or(Err(DAMAGED))?);
+    let library = (rules.with_edition(id)).ok_or("was made with another rule library")?;
+    Ok((id, library, reader))
 }
 
 /// Adds what can be used of one library's file to `sections`. Fails with what is wrong with the rest.
@@ -216,9 +246,7 @@ fn parse_section(
     rules: &RulesChoice,
     sections: &mut Sections,
 ) -> Result<(), &'static str> {
-    let mut reader = Reader::new(bytes.get(MAGIC.len()..).ok_or(DAMAGED)?);
-    let id = LibraryId(reader.array().or(Err(DAMAGED))?);
-    let library = (rules.with_edition(id)).ok_or("was made with another rule library")?;
+    let (id, library, mut reader) = read_head(bytes, rules)?;
     let edition = library.edition(id).expect("it was found by that");
     let mut numbers = match bytes.starts_with(MAGIC) {
         true => read_lemmas(&mut reader, &edition, &library).ok_or(DAMAGED)?,
@@ -264,23 +292,21 @@ impl Learned {
                 files::replace(&path, &bytes)?;
             }
         }
-        let began = Instant::now();
-        let (earlier, flaw) = parse(&bytes, rules);
-        // Loading its libraries is not repeated.
-        let most = Duration::from_secs_f64(bytes.len() as f64 / LEAST_BYTES_PER_S);
+        let (packed, flaw) = split(&bytes, rules);
         Ok(Self {
             hash: blake3::hash(&bytes),
-            took: began.elapsed().min(most),
+            file_bytes: bytes.len(),
             rules: rules.clone(),
             path,
-            earlier,
+            earlier: Sections::new(),
+            packed,
             flaw,
         })
     }
 
-    /// The libraries that it has rewrites for.
-    pub fn libraries(&self) -> Vec<Arc<Library>> {
-        self.earlier.values().map(|it| it.library.clone()).collect()
+    fn unpack(&mut self, library: LibraryId) {
+        let flaw = unpack(library, &self.rules, &mut self.packed, &mut self.earlier);
+        self.flaw = self.flaw.or(flaw);
     }
 
     /// Checks the rewrites for the library of `checker` in their order while it `goes_on`. Returns those
@@ -288,6 +314,7 @@ impl Learned {
     pub fn check(&mut self, checker: &Checker, goes_on: impl Fn() -> bool) -> Vec<Arc<Rewrite>> {
         const AT_ONCE: usize = 64;
 
+        self.unpack(checker.library().listed_id());
         let earlier = rewrites_for(checker.library(), &mut self.earlier);
         let (mut held, mut unchecked) = (Vec::new(), &earlier[..]);
         while !unchecked.is_empty() && goes_on() {
@@ -303,24 +330,46 @@ impl Learned {
         held
     }
 
-    /// The file with the best of `earnings`, of what `others` have saved, and of what it held.
-    fn merged(&mut self, mut earnings: Earnings, mut others: Sections) -> Vec<u8> {
-        let ids = earnings.0.keys().chain(others.keys());
-        for library in ids.filter_map(|&id| self.rules.with_edition(id)) {
+    /// The file with the best of `earnings`, of what others have saved `since`, and of what it held. Also
+    /// returns what is wrong with theirs.
+    fn merged(
+        &mut self,
+        mut earnings: Earnings,
+        mut since: Packed,
+    ) -> (Vec<u8>, Option<&'static str>) {
+        for library in earnings
+            .0
+            .keys()
+            .filter_map(|&id| self.rules.with_edition(id))
+        {
             rewrites_for(&library, &mut self.earlier);
         }
+        let (mut others, mut flaw) = (Sections::new(), None);
+        for library in Vec::from_iter(self.earlier.keys().copied()) {
+            self.unpack(library);
+            flaw = flaw.or(unpack(library, &self.rules, &mut since, &mut others));
+        }
+        // Whoever saved one of those has merged into it what this run had read.
+        (self.packed).retain(|(library, _)| since.iter().all(|(other, _)| other != library));
+        since.append(&mut self.packed);
         let file = |(id, Section { library, rewrites }): (&LibraryId, &Section)| {
             let earned = earnings.0.remove(id).unwrap_or_default();
             let others = rewrites_for(library, &mut others);
-            file_of(library, &best_of(library, earned, rewrites, others))
+            (
+                *id,
+                file_of(library, &best_of(library, earned, rewrites, others)),
+            )
         };
-        joined(self.earlier.iter().map(file).collect())
+        since.extend(self.earlier.iter().map(file));
+        since.sort_by_key(|&(library, _)| library);
+        (joined(since.into_iter().map(|it| it.1).collect()), flaw)
     }
 
-    /// What to keep back for [`Learned::save`], which goes over the same rewrites as reading did, and
-    /// over those that other runs save meanwhile.
+    /// What to keep back for [`Learned::save`], which goes over the file's rewrites, and over
+    /// those that other runs save meanwhile.
     pub fn saving_time(&self) -> Duration {
-        self.took + self.took.max(MERGING_TIME)
+        let once = Duration::from_secs_f64(self.file_bytes as f64 / BYTES_PER_S);
+        once + once.max(MERGING_TIME)
     }
 
     /// Writes those that earned most, then those that other runs have saved meanwhile, and then as many
@@ -328,20 +377,21 @@ impl Learned {
     /// Another run that is saving is waited for while this one `has_time`.
     pub fn save(mut self, earnings: Earnings, has_time: impl Fn() -> bool) -> anyhow::Result<()> {
         let Some(_lock) = lock(&self.path, has_time)? else {
-            let bytes = self.merged(earnings, Sections::new());
+            let (bytes, _) = self.merged(earnings, Packed::new());
             let beside = write_beside(&self.path, &bytes)?;
             let (path, beside) = (self.path.display(), beside.display());
             tracing::warn!("another process holds {path}; this run's rewrites are in {beside}");
             return Ok(());
         };
         let there = read(&self.path)?;
-        let (others, flaw) = match blake3::hash(&there) == self.hash {
-            true => (Sections::new(), self.flaw),
-            false if there.is_empty() => (Sections::new(), None),
-            false => parse(&there, &self.rules),
+        let is_as_read = blake3::hash(&there) == self.hash;
+        let (since, flaw) = match is_as_read || there.is_empty() {
+            true => (Packed::new(), None),
+            false => split(&there, &self.rules),
         };
-        let bytes = self.merged(earnings, others);
-        if let Some(flaw) = flaw {
+        drop(there);
+        let (bytes, theirs) = self.merged(earnings, since);
+        if let Some(flaw) = flaw.or(theirs).or(self.flaw.filter(|_| is_as_read)) {
             let [copy] = files::set_aside([&self.path], "replaced")?;
             let (path, copy) = (self.path.display(), copy.display());
             tracing::warn!("{path} {flaw}; it is kept as {copy}");
@@ -359,7 +409,7 @@ fn joined(mut files: Vec<Vec<u8>>) -> Vec<u8> {
         return files.remove(0);
     }
     let mut bytes = MAGIC_OF_SEVERAL.to_vec();
-    files.iter().for_each(|file| put_bytes(&mut bytes, file));
+    (files.into_iter()).for_each(|file| put_bytes(&mut bytes, &file));
     bytes
 }
 

@@ -66,7 +66,7 @@ impl Grid {
         numbers.sort_unstable();
         let part = map.renumbered(|it| Some(numbers.binary_search(&it).ok()? as u32));
         let device = Device::new(numbers.len(), part.pairs()).expect("it is small and connected");
-        let listed = BTreeSet::from_iter(pairs.into_iter().flat_map(|(a, b)| [a, b]));
+        let listed = BTreeSet::from_iter(map.qubits());
         Self {
             pairs: map,
             listed: listed.into_iter().collect(),

@@ -9,6 +9,7 @@
 
 mod chip;
 mod itinerary;
+mod natives;
 mod pace;
 mod race;
 mod rivals;
@@ -27,6 +28,7 @@ use regraft_search::Memory;
 use crate::chip::Chip;
 pub use crate::chip::Grid;
 use crate::itinerary::Itinerary;
+pub use crate::natives::NativeRoute;
 use crate::pace::Pace;
 pub use crate::pace::{Allowance, Overgrown};
 

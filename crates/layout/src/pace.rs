@@ -19,7 +19,7 @@ pub struct Allowance<'a> {
 
 /// Every route has more than so many gates, which is all that its allowance has memory for.
 #[derive(Debug)]
-pub struct Overgrown(pub(crate) usize);
+pub struct Overgrown(pub usize);
 
 impl fmt::Display for Overgrown {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {

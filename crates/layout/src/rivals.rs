@@ -125,7 +125,7 @@ fn search(
 
 /// Moves the fences that no gate waits for to the end, as far as the order of measurements allows. No
 /// swap then follows a qubit's last measurement.
-fn put_off_last_fences(circuit: &mut Circuit, effects: &Effects) {
+pub(crate) fn put_off_last_fences(circuit: &mut Circuit, effects: &Effects) {
     let (mut is_awaited, mut holds_measurements) = (vec![false; circuit.wires as usize], false);
     let (mut staying, last): (Vec<_>, Vec<_>) = circuit.gates.drain(..).rev().partition(|gate| {
         let measures = effects.at(&gate.op).is_some_and(|it| it.measures);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use regraft_runtime::collections::HashSet;
+use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_store::{BlobId, GroupId, MAX_REPLICAS, Seat, StartId, Wire};
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +73,12 @@ pub(crate) enum Entry {
         job: String,
         is_done: bool,
     },
+    /// An operator has had the job back for this `number`th time, so a tombstone that does not
+    /// follow this in its log is out of date.
+    Undeletion {
+        job: String,
+        number: u32,
+    },
 }
 
 impl Wire for Entry {}
@@ -98,6 +104,8 @@ pub struct Catalogue {
     /// What each [`Entry::Beginning`] says.
     beginnings: HashSet<(String, StartId)>,
     seen: HashSet<BlobId>,
+    /// The notes from which each job was made.
+    sources: HashMap<String, Vec<BlobId>>,
 }
 
 impl Catalogue {
@@ -137,17 +145,20 @@ impl Catalogue {
 
     /// Takes a saved note, and tells whether it was new.
     pub(crate) fn learn(&mut self, note: &[u8]) -> bool {
-        if !self.seen.insert(BlobId::of(note)) {
+        let source = BlobId::of(note);
+        if !self.seen.insert(source) {
             return false;
         }
         match Entry::from_bytes(note) {
-            Ok(Entry::Circuit(listing)) => self.job(listing.job.clone()).circuits.push(listing),
+            Ok(Entry::Circuit(listing)) => {
+                self.job(listing.job.clone(), source).circuits.push(listing)
+            }
             Ok(Entry::Announcement { job, bytes }) => {
-                let job = self.job(job);
+                let job = self.job(job, source);
                 job.announcements.extend((!job.deleted).then_some(bytes));
             }
             Ok(Entry::Tombstone { job }) => {
-                let job = self.job(job);
+                let job = self.job(job, source);
                 job.deleted = true;
                 job.announcements = Vec::new();
             }
@@ -155,14 +166,24 @@ impl Catalogue {
                 (self.beginnings).extend(starts.into_iter().map(|start| (job.clone(), start)));
             }
             Ok(Entry::Creation { job, is_done }) => {
-                *self.job(job).is_created.get_or_insert(false) |= is_done;
+                *self.job(job, source).is_created.get_or_insert(false) |= is_done;
             }
+            Ok(Entry::Undeletion { .. }) => {}
             Err(cause) => tracing::warn!(%cause, "skipping an unreadable entry of the catalogue"),
         }
         true
     }
 
-    fn job(&mut self, id: String) -> &mut Job {
+    /// Drops `job`, so that its notes can be learnt anew.
+    pub(crate) fn forget(&mut self, job: &str) {
+        self.jobs.remove(job);
+        for source in self.sources.remove(job).unwrap_or_default() {
+            self.seen.remove(&source);
+        }
+    }
+
+    fn job(&mut self, id: String, source: BlobId) -> &mut Job {
+        self.sources.entry(id.clone()).or_default().push(source);
         self.jobs.entry(id).or_default()
     }
 }

@@ -157,9 +157,19 @@ pub(crate) enum Call {
     TryLinks,
     /// Asks after its replica of the catalogue. Answered by [`Answer::CatalogueStart`].
     CatalogueStart,
+    /// As [`Call::Claim`], for room that is owed. Only the node's measured memory can refuse it.
+    ClaimOwed(GroupId, u64),
 }
 
 impl Call {
+    /// The group or berth for which it claims memory, if it does.
+    pub fn claimed(&self) -> Option<GroupId> {
+        match *self {
+            Self::Claim(id, _) | Self::ClaimOwed(id, _) | Self::Assign(_, id, _) => Some(id),
+            _ => None,
+        }
+    }
+
     /// The circuit's group whose replica answers it, if one does.
     pub fn group(&self) -> Option<GroupId> {
         match self {

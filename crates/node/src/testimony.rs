@@ -12,12 +12,13 @@
 //!
 //! An *explanation* divides the disks into current ones, of which none has missed a start of its own
 //! seat that another has seen, and *strays*, which are old or foreign. A tombstone stands unless
-//! "all of its holders are foreign" is as likely an explanation as any in which one is current.
+//! "all of its holders are foreign" is as likely an explanation as any in which one is current, or a
+//! disk of the cluster has a record that an operator has undone it.
 
 #[cfg(test)]
 mod model;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_store::protocol::Stream;
 use regraft_store::{SAVED_COPIES, Seat};
@@ -51,6 +52,8 @@ pub(crate) struct Testimony {
     pub starts: BTreeSet<Stream>,
     /// The jobs for which it has a tombstone.
     pub deleted: BTreeSet<String>,
+    /// How often an operator has had each job back, before any tombstone that the log has for it.
+    pub undeleted: BTreeMap<String, u32>,
 }
 
 /// What an explanation supposes of its strays, the likeliest first.
@@ -76,8 +79,18 @@ impl Testimony {
     /// The jobs that this disk has deleted, and the cluster of `disks` has not. This one is among
     /// them, and at most one is missing.
     pub fn unfounded(&self, disks: &[Self]) -> BTreeSet<String> {
-        let is_unfounded = |job: &&String| Tombstone::new(job, disks).is_foreign();
+        let is_unfounded =
+            |job: &&String| self.is_undone(job, disks) || Tombstone::new(job, disks).is_foreign();
         self.deleted.iter().filter(is_unfounded).cloned().collect()
+    }
+
+    /// Whether one of `disks` has had `job` back since this one's tombstone. A copy may have done so apart.
+    pub fn is_undone(&self, job: &str, disks: &[Self]) -> bool {
+        disks.iter().any(|it| {
+            it.provenance != Provenance::Copy
+                && it.undeleted.get(job) > self.undeleted.get(job)
+                && !it.deleted.contains(job)
+        })
     }
 }
 

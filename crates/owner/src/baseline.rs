@@ -12,6 +12,8 @@
 //! 2 ccx        12 cx        7 cx                 7 cx
 //! ```
 
+mod routed;
+
 use std::sync::OnceLock;
 
 use regraft_check::{Draft, Spliced};
@@ -56,6 +58,8 @@ struct Source {
     has_no_t: bool,
     /// See [`Vocabulary::surplus`]. It is 0 unless the input stands as written.
     surplus: u64,
+    /// If the text is the user's file with swaps added, the block of layout that adds them: see [`routed`].
+    route: Option<Box<[u8]>>,
 }
 
 impl Source {
@@ -101,6 +105,7 @@ impl Baseline {
             is_counted_unspelt,
             has_no_t: is_as_written && gates.has_only_incidental_t(),
             surplus: if is_as_written { gates.surplus } else { 0 },
+            route: None,
         }))
     }
 
@@ -114,6 +119,7 @@ impl Baseline {
             is_counted_unspelt: true,
             has_no_t: false,
             surplus: 0,
+            route: None,
         }))
     }
 
@@ -144,6 +150,11 @@ impl Baseline {
         ]
     }
 
+    /// Whether it is the user's file with swaps added.
+    pub fn is_routed(&self) -> bool {
+        self.source.as_ref().is_some_and(|it| it.route.is_some())
+    }
+
     /// Its encoding, unless it is the default.
     pub(crate) fn encoded(&self) -> Option<Vec<u8>> {
         let source = self.source.as_ref()?;
@@ -154,17 +165,21 @@ impl Baseline {
         ];
         put_varint(&mut out, source.surplus);
         put_bytes(&mut out, &source.compressed);
+        source.route.iter().for_each(|it| put_bytes(&mut out, it));
         Some(out)
     }
 
-    /// Reads what [`Baseline::encoded`] gave.
-    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+    /// Reads what [`Baseline::encoded`] gave for one that [`is_routed`](Self::is_routed) or not.
+    pub(crate) fn decode(reader: &mut Reader, is_routed: bool) -> Result<Self, DecodeError> {
         Ok(Self::of(Source {
             is_as_written: reader.byte()? != 0,
             is_counted_unspelt: reader.byte()? != 0,
             has_no_t: reader.byte()? != 0,
             surplus: reader.u32()?.into(),
             compressed: reader.bytes()?.into(),
+            route: is_routed
+                .then(|| reader.bytes().map(Box::from))
+                .transpose()?,
         }))
     }
 }
@@ -192,6 +207,20 @@ impl Original {
         })
     }
 
+    /// Some `counts` of it or of its results, with the calls that all of them keep for a reader's sake.
+    pub(crate) fn with_misread_calls(&self, counts: [Counts; 2]) -> [Counts; 2] {
+        if !self.frame.has_misread_calls() {
+            return counts;
+        }
+        let gates = self.checker.library().result_gates();
+        let kept = self.frame.cost_of_misread_calls(&self.circuit(), gates);
+        counts.map(|it| Counts {
+            two_qubit: it.two_qubit + kept.two_qubit,
+            gates: it.gates + kept.gates,
+            ..it
+        })
+    }
+
     /// The text of its file, if that has been kept.
     pub fn text(&self) -> Option<anyhow::Result<Vec<u8>>> {
         self.baseline.source.as_ref().map(Source::text)
@@ -208,8 +237,9 @@ impl Original {
     }
 
     /// The same placed circuit, with the gates of the user's file as its baseline. `None` unless its layout
-    /// has only renamed their qubits.
+    /// has only renamed their qubits, and none has more than two.
     pub fn in_its_own_gates(mut self) -> Option<Self> {
+        (self.frame.written().wider == 0).then_some(())?;
         let (library, placement) = (self.checker.library(), self.placement.as_ref()?);
         let written =
             read_as_written(&placement.input.text()?.ok()?, library.result_gates()).ok()?;
@@ -310,14 +340,21 @@ impl Original {
 /// Stages the baseline of the input of `target` as its result, for this `reason`, with a proof of no diffs.
 pub(crate) fn stage_baseline(target: &dyn Target, reason: Unchanged) -> anyhow::Result<Pair> {
     let original = target.original();
-    let unlowered = (original.baseline.source.as_ref()).map(|it| stage_source(target, it));
+    let baseline = &original.baseline;
+    let unlowered = baseline.source.as_ref().map(|source| match &source.route {
+        Some(block) => routed::stage(target, source, block).map(Some),
+        None => stage_source(target, source),
+    });
     let mut pair = match unlowered.transpose()?.flatten() {
         Some(pair) => pair,
         None => stage_lowered(target)?,
     };
-    pair.figures.unchanged =
-        Some(reason).filter(|_| original.placement.is_none() || !original.baseline.is_lowered());
-    pair.figures.layout = original.layout();
+    if !baseline.is_routed() {
+        pair.figures.unchanged =
+            Some(reason).filter(|_| original.placement.is_none() || !baseline.is_lowered());
+        pair.figures.layout = original.layout();
+    }
+    (pair.figures.layout.iter_mut()).for_each(|it| it.two_qubit -= original.surplus());
     Ok(pair)
 }
 

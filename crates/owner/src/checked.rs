@@ -284,7 +284,7 @@ impl CheckedCircuit {
             Ok(staged) => staged,
             Err(objection) => {
                 let mut pair = stage_baseline(&*self.target, objection)?;
-                if pair.figures.layout.is_some() {
+                if pair.figures.layout.is_some() && !self.original().baseline.is_routed() {
                     let placed = Coupling::of_circuit(&self.original().circuit());
                     pair.figures.new_qubit_pairs = self.count_new(&placed.pairs());
                 }
@@ -356,19 +356,18 @@ impl CheckedCircuit {
             Some(_) => self.original().baseline_counts(after),
             None => after,
         };
+        let given = self.original().given();
+        let before = match proof.steps == 0 && unchanged.is_some() {
+            true => after,
+            false => given.counts().expect("its result was compared with them"),
+        };
+        let [before, after] = given.with_misread_calls([before, after]);
         CircuitReport {
             name: self.name.clone(),
             written: self.original().frame.written(),
             library: self.original().checker.library().name(),
             unchanged,
-            before: if proof.steps == 0 && unchanged.is_some() {
-                after
-            } else {
-                self.original()
-                    .given()
-                    .counts()
-                    .expect("its result was compared with them")
-            },
+            before,
             after,
             coupling: Pairs::of(self.original().coupling.as_ref(), self.input_pairs()),
             new_qubit_pairs,

@@ -41,7 +41,7 @@ const OFF_ITS_DEVICE: &str = "its result would not run on its device, and is not
 
 /// Holds a `result` that has been read back to the pairs and the live qubits of `original`, its kept
 /// statements to the directions of that, and its gates to these `directions`.
-fn check_device(
+pub(crate) fn check_device(
     original: &Original,
     result: &Program,
     directions: &Directions,

@@ -12,6 +12,8 @@ use crate::placement::Placement;
 const PLACEMENT_FORMAT: u8 = 131;
 /// Comes before a baseline. No frame has this format.
 const BASELINE_FORMAT: u8 = 129;
+/// The same for one that is [routed](Baseline::is_routed).
+const ROUTED_BASELINE_FORMAT: u8 = 132;
 /// Comes before the frame and the circuit that releases up to 0.2.0 stored in its place.
 const UNLOWERED_FORMAT: u8 = 128;
 
@@ -43,9 +45,12 @@ impl<'a> StoredFrame<'a> {
             let placement = original.placement.as_ref().map(Placement::encoded);
             put_bytes(&mut out, &placement.unwrap_or_default());
         }
-        if let Some(baseline) = baseline.encoded() {
-            out.push(BASELINE_FORMAT);
-            out.extend(baseline);
+        if let Some(encoded) = baseline.encoded() {
+            out.push(match baseline.is_routed() {
+                true => ROUTED_BASELINE_FORMAT,
+                false => BASELINE_FORMAT,
+            });
+            out.extend(encoded);
         }
         frame.encode(&mut out);
         out
@@ -60,7 +65,8 @@ impl<'a> StoredFrame<'a> {
         let (mut baseline, mut unlowered) = (Baseline::default(), None);
         let mut rest = Reader::new(stored);
         match rest.byte()? {
-            BASELINE_FORMAT => baseline = Baseline::decode(&mut rest)?,
+            BASELINE_FORMAT => baseline = Baseline::decode(&mut rest, false)?,
+            ROUTED_BASELINE_FORMAT => baseline = Baseline::decode(&mut rest, true)?,
             UNLOWERED_FORMAT => {
                 let (frame, circuit) = (Frame::decode(&mut rest)?, Circuit::decode(&mut rest)?);
                 unlowered = Some(Program { circuit, frame });

@@ -9,10 +9,11 @@
 //! 5. with no map, the order in which its first swap is written.
 
 use regraft_circuit::{
-    Circuit, Coupling, Directions, Frame, Program, QasmError, WrittenDirections,
+    Angle, Circuit, Coupling, Directions, Frame, Gate, NO_WIRE, Op, Program, QasmError,
+    WrittenDirections,
 };
 
-use crate::Library;
+use crate::{Library, Step};
 
 /// What a result is held to, on some pairs of qubits.
 pub struct DirectedPairs {
@@ -87,6 +88,38 @@ impl Library {
             true => shown.and(&Directions::outside_swaps(circuit)),
             false => shown,
         }
+    }
+
+    /// `circuit` with each gate that goes against `directions` turned round, and the steps. Unlike a
+    /// spelling, it leaves every other gate as it is. `None` if no rule turns some gate.
+    pub fn turned(
+        &self,
+        circuit: &Circuit,
+        directions: &Directions,
+    ) -> Option<(Circuit, Vec<Step>)> {
+        let rules = Vec::from_iter(
+            self.reversals()
+                .map(|it| (it, &self.rules()[it.0 as usize])),
+        );
+        let (mut turned, mut steps) = (Circuit::new(circuit.wires), Vec::new());
+        for (gate, anchor) in circuit.gates.iter().zip(0..) {
+            if !(gate.op.kind.is_gate() && gate.arity() == 2 && directions.lacks(gate.wires)) {
+                turned.gates.push(gate.clone());
+                continue;
+            }
+            let &(rule, sides) = rules.iter().find(|it| it.1.left[0].kind == gate.op.kind)?;
+            let wire = |wire| {
+                let port = sides.left[0].wires.iter().position(|&it| it == wire);
+                port.map_or(NO_WIRE, |port| gate.wires[port])
+            };
+            for made in &sides.right {
+                let op = Op::new(made.kind, Angle::from_turns(made.angle.as_constant()?));
+                let wires = made.wires.map(wire);
+                turned.gates.push(Gate { op, wires });
+            }
+            steps.push(Step { rule, anchor });
+        }
+        Some((turned, steps))
     }
 
     /// Whether a definition turns a gate round, so that no lowered input shows its own directions.

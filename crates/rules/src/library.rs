@@ -84,6 +84,7 @@ pub struct Library {
     /// The rule or lemma for each need, once one has been asked for.
     pub(crate) needs: OnceLock<Vec<Option<RuleIx>>>,
     pub(crate) stages_off: OnceLock<Vec<StageOff>>,
+    pub(crate) reversals: OnceLock<Vec<RuleIx>>,
     pub(crate) compressed_text: OnceLock<Vec<u8>>,
     pub(crate) match_orders: Vec<u8>,
     pub(crate) unproved: usize,
@@ -141,6 +142,7 @@ impl Library {
             listed: OnceLock::new(),
             needs: OnceLock::new(),
             stages_off: OnceLock::new(),
+            reversals: OnceLock::new(),
             compressed_text: OnceLock::new(),
             match_orders: Vec::new(),
             unproved: 0,

@@ -162,6 +162,11 @@ impl Library {
     /// For each kind of gate, the shortest rule or lemma that turns it round with one-qubit
     /// Clifford gates.
     pub fn reversals(&self) -> impl Iterator<Item = RuleIx> {
+        let found = || self.find_reversals().collect();
+        self.reversals.get_or_init(found).iter().copied()
+    }
+
+    fn find_reversals(&self) -> impl Iterator<Item = RuleIx> {
         let is_clifford = move |gate: &Pattern| {
             gate.angle.as_constant().is_some_and(|turns| {
                 let op = Op::new(gate.kind, Angle::from_turns(turns));

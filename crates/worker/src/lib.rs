@@ -15,6 +15,7 @@ mod holding;
 mod orphans;
 mod outbox;
 mod pool;
+mod reserve;
 mod run;
 mod scheduler;
 mod search_period;

@@ -25,6 +25,7 @@ use tokio::sync::watch;
 
 use crate::board::Board;
 use crate::circuit::{CircuitHandle, OpenJob, Setting};
+use crate::reserve::Reserve;
 use crate::shortlist::put_largest_first;
 use crate::starts::JobStarts;
 
@@ -53,6 +54,8 @@ fn knowledge(checker: Arc<Checker>) -> Knowledge {
 /// What others know of one worker.
 #[derive(Default)]
 pub(crate) struct Post {
+    /// Whether it is an [extra worker](crate::extra_worker).
+    is_extra: bool,
     /// That of its tile.
     pub circuit: Mutex<Option<Arc<CircuitHandle>>>,
     /// Makes it stop searching, and look at how things stand.
@@ -84,6 +87,9 @@ pub struct WorkerPool {
     posts: Mutex<Vec<Arc<Post>>>,
     /// The job that each extra worker works for.
     pub(crate) extra_workers: Mutex<Vec<Option<Arc<OpenJob>>>>,
+    /// The jobs that have found no seat, and so share the extra workers of others.
+    pub(crate) unseated_jobs: Mutex<Vec<Arc<OpenJob>>>,
+    pub(crate) reserve: Reserve,
     /// How often workers other than extra workers have ended a lease, and so chosen a circuit anew.
     pub(crate) choices: AtomicU64,
     /// When other circuits were last sampled.
@@ -113,6 +119,8 @@ impl WorkerPool {
             diffs: AtomicU64::new(0),
             posts: Mutex::default(),
             extra_workers: Mutex::default(),
+            unseated_jobs: Mutex::default(),
+            reserve: Reserve::default(),
             choices: AtomicU64::new(0),
             sampled: Mutex::new(Instant::now()),
             lots: AtomicUsize::new(0),
@@ -130,9 +138,12 @@ impl WorkerPool {
     }
 
     /// Takes on the calling thread as a worker.
-    pub(crate) fn enlist(&self) -> Arc<Post> {
+    pub(crate) fn enlist(&self, is_extra: bool) -> Arc<Post> {
         self.give_way();
-        let post = Arc::<Post>::default();
+        let post = Arc::new(Post {
+            is_extra,
+            ..Post::default()
+        });
         self.stewards.search_clocks.join();
         self.posts.lock().push(post.clone());
         post
@@ -192,9 +203,11 @@ impl WorkerPool {
     }
 
     /// Tells one worker to have ended its lease or its stay by `end`, unless all are in first passes.
-    pub(crate) fn summon(&self, end: Instant) {
+    /// It `is_extra`, or else one of the node's own.
+    pub(crate) fn summon(&self, end: Instant, is_extra: bool) {
         let posts = self.posts.lock();
-        let mut free = posts.iter().filter(|it| !it.is_in_first_pass.load(Relaxed));
+        let mut free = (posts.iter())
+            .filter(|it| it.is_extra == is_extra && !it.is_in_first_pass.load(Relaxed));
         if let Some(post) = free.find(|post| post.circuit.lock().is_some()) {
             *post.summons.lock() = Some(end);
             post.interrupt.store(true, Relaxed);

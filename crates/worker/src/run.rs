@@ -63,6 +63,26 @@ pub(crate) struct TileRun {
 }
 
 impl TileRun {
+    /// For a tile of this `cost` that has just come, under no lease.
+    pub fn unleased(circuit: Arc<CircuitHandle>, search: TileSearch, cost: Cost) -> Self {
+        Self {
+            began_ms: circuit.job.clock.now_ms(),
+            circuit,
+            search,
+            holding: None,
+            cost,
+            lease: Duration::ZERO,
+            stay_end: Instant::now(),
+            core_share: 1.0,
+            unreported_s: None,
+        }
+    }
+
+    /// Whether more search of it would be in vain.
+    pub fn is_spent(&self) -> bool {
+        self.search.is_exhausted() || !self.circuit.is_live()
+    }
+
     pub fn facts(&mut self, worker: u64) -> Facts {
         Facts {
             is_open: self.circuit.is_open(),
@@ -74,6 +94,7 @@ impl TileRun {
             has_raced: self.search.take_has_raced(),
             two_qubit: (self.cost - self.search.withheld()).two_qubit,
             is_clear: self.circuit.is_clear(worker),
+            is_full: false,
         }
     }
 

@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::asks::Asks;
 use crate::choice::{Prospect, choose};
 use crate::circuit::{CircuitHandle, OpenJob, Setting};
+use crate::extra_worker::is_among;
 use crate::holding::{Holding, call};
 use crate::outbox::Delivery;
 use crate::pool::WorkerPool;
@@ -58,7 +59,7 @@ const KEPT_BACK: u32 = 5;
 /// A worker that wants a tile.
 pub(crate) struct Asker {
     pub worker: u64,
-    /// The only job that it works for, if there is one.
+    /// The job that it was started for, if it is an extra worker.
     pub only: Option<Arc<OpenJob>>,
     /// See [`LeaseAsk::core_share`].
     pub core_share: Option<f32>,
@@ -161,7 +162,8 @@ impl WorkerPool {
         loop {
             let mut circuits = self.circuits();
             if let Some(job) = &asker.only {
-                Arc::make_mut(&mut circuits).retain(|it| Arc::ptr_eq(&it.job, job));
+                let jobs = self.jobs_of_extra_worker(job, &circuits);
+                Arc::make_mut(&mut circuits).retain(|it| is_among(&it.job, &jobs));
             }
             // A worker that has a tile keeps it between two rounds, in case the next does not come.
             let is_left = |it: &Arc<CircuitHandle>| it.is_open() || (!is_idle && it.is_live());
@@ -214,6 +216,9 @@ impl WorkerPool {
             match timeout(patience, asks.next()).await {
                 Ok(Some(leased)) => {
                     self.sample(&circuits, &leased.circuit);
+                    if asker.has_peers {
+                        self.keep_reserve();
+                    }
                     return Some(leased);
                 }
                 Ok(None) => refusals += 1,

@@ -14,11 +14,12 @@ use regraft_runtime::time::Instant;
 use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats, room_for_wins};
 
 use crate::circuit::OpenJob;
-use crate::cycle::{Cycle, REST_MS, Step};
+use crate::cycle::{Cycle, Step};
 use crate::extra_worker::ExtraWorker;
 use crate::holding::Holding;
 use crate::outbox::{Delivery, Outbox};
 use crate::pool::{Post, WorkerPool};
+use crate::reserve::RESERVE_AFTER;
 use crate::run::TileRun;
 use crate::scheduler::{Asker, Asks, Held, Leased, Standpoint};
 
@@ -46,10 +47,10 @@ struct Worker {
 }
 
 impl WorkerPool {
-    /// Starts an extra worker for `job`, if it gets a seat.
+    /// Starts an extra worker for `job`, if it gets a seat, and else lets it share the others.
     pub(crate) fn start_extra_worker(self: &Arc<Self>, job: &Arc<OpenJob>) {
         let Some(extra_worker) = self.seat_extra_worker(job, self.host.spare_bytes()) else {
-            return;
+            return self.share_extra_workers(job);
         };
         let name = format!("{}/{}", self.node, self.threads + extra_worker.seat);
         if let Err(cause) = spawn(self, name, Some(extra_worker)) {
@@ -75,7 +76,7 @@ fn work(pool: &Arc<WorkerPool>, name: &str, extra_worker: Option<ExtraWorker>) {
         pool: pool.clone(),
         name: name.into(),
         id,
-        post: pool.enlist(),
+        post: pool.enlist(extra_worker.is_some()),
         epoch: Instant::now(),
         searcher: None,
         outbox: Outbox::new(pool.clone(), id),
@@ -229,15 +230,11 @@ impl Worker {
             cycle.begin_opening(cost.two_qubit);
         }
         let run = TileRun {
-            began_ms: circuit.job.clock.now_ms(),
-            circuit,
-            search,
             holding,
-            cost,
             lease: Duration::from_millis(terms.map_or(0, |terms| terms.search_ms)),
             stay_end: Instant::now() + leased.stay,
             core_share: self.core_share.get(),
-            unreported_s: None,
+            ..TileRun::unleased(circuit, search, cost)
         };
         Some((run, cycle))
     }
@@ -246,6 +243,7 @@ impl Worker {
     fn serve(&mut self, mut run: TileRun, mut cycle: Cycle) -> Option<Leased> {
         let (answers, interrupt) = (Arc::new(Queue::default()), self.post.interrupt.clone());
         let (mut published, mut pause) = (None, Duration::ZERO);
+        let (mut searched, mut reserve) = (Instant::now(), None);
         loop {
             interrupt.store(false, SeqCst);
             let answer = answers.pop_within(std::mem::take(&mut pause));
@@ -296,8 +294,8 @@ impl Worker {
             if is_overgrown {
                 cycle.give_back();
             }
-            let facts = run.facts(self.id);
-            let must_rest = is_overgrown || !facts.is_clear && self.is_full(&run);
+            let mut facts = run.facts(self.id);
+            facts.is_full = is_overgrown || !facts.is_clear && self.is_full(&run);
             let is_in_first_pass = cycle.is_leased() && !facts.has_had_first_pass;
             self.post.is_in_first_pass.store(is_in_first_pass, Relaxed);
             let step = cycle.next(facts, self.now_ms());
@@ -307,12 +305,17 @@ impl Worker {
                 gates = run.cost.gates
             );
             match step {
-                // Its time passes all the same, so that a lease or a stay ends when it is due.
-                Step::Search(_) if must_rest => {
+                Step::Rest(ms) => {
                     self.search(&mut run, Duration::ZERO, &interrupt);
-                    pause = Duration::from_millis(REST_MS);
+                    pause = Duration::from_millis(ms);
                 }
-                Step::Search(ms) => self.search(&mut run, Duration::from_millis(ms), &interrupt),
+                Step::Search(ms) => {
+                    self.search(&mut run, Duration::from_millis(ms), &interrupt);
+                    searched = Instant::now();
+                }
+                Step::Wait(ms) if run.is_spent() && searched.elapsed() >= RESERVE_AFTER => {
+                    pause = self.search_reserve(&mut reserve, Duration::from_millis(ms));
+                }
                 Step::Wait(ms) => pause = Duration::from_millis(ms),
                 Step::Publish => published = self.publish(&mut run, false),
                 Step::Release => {
@@ -350,6 +353,18 @@ impl Worker {
             self.core_share.note(search_s, began.elapsed());
             self.pool.count_search(tries, search_s);
         }
+    }
+
+    /// Spends `time` on the node's [reserve](crate::reserve), or returns it if there is none to search.
+    fn search_reserve(&self, open: &mut Option<(TileRun, Searcher)>, time: Duration) -> Duration {
+        open.take_if(|(run, _)| run.is_spent() || run.is_overgrown(self.id));
+        *open = open.take().or_else(|| self.pool.reserve.open());
+        let Some((run, searcher)) = open else {
+            return time;
+        };
+        let (tries, search_s) = run.search(searcher, time, &self.post.interrupt);
+        self.pool.count_search(tries, search_s);
+        Duration::ZERO
     }
 
     /// Asks for the next lease, whose arrival interrupts the search.

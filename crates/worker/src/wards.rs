@@ -149,7 +149,7 @@ impl WorkerPool {
             if !ward.is_touched() && !self.serves(&ward.job) {
                 let (waited, notice) = (ward.opened.elapsed(), notice(&ward));
                 if waited >= notice / 2 {
-                    self.summon(ward.opened + notice);
+                    self.summon(ward.opened + notice, false);
                 }
                 if waited >= 2 * notice {
                     self.start_extra_worker(&ward.job);

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use hashbrown::HashSet;
 use regraft_circuit::{Circuit, Coupling, Frame, Gate, GateSet, Program, Relocation};
 
 use super::ProofError;
@@ -25,9 +26,9 @@ pub fn busy_qubits(program: &Program) -> BTreeSet<u32> {
 /// The qubits that `program` acts on and that are in no pair of `map`, and a hardware qubit that it names
 /// past the map's last.
 pub fn unlisted_qubits(program: &Program, map: &Coupling) -> BTreeSet<u32> {
-    let listed = BTreeSet::from_iter(map.pairs().into_iter().flat_map(|(a, b)| [a, b]));
+    let listed: HashSet<u32> = map.qubits().collect();
     let highest = (program.frame.qubits().checked_sub(1))
-        .filter(|it| program.frame.has_hardware_qubits() && listed.last() < Some(it));
+        .filter(|it| program.frame.has_hardware_qubits() && listed.iter().max() < Some(it));
     let used = busy_qubits(program).into_iter().chain(highest);
     used.filter(|it| !listed.contains(it)).collect()
 }

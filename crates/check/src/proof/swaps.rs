@@ -171,7 +171,7 @@ impl Routing {
     }
 
     /// For each site, the qubit that starts on it.
-    fn starters(&self) -> Vec<usize> {
+    pub fn starters(&self) -> Vec<usize> {
         let mut qubit_at = Vec::from_iter(0..self.initial.len());
         qubit_at.sort_unstable_by_key(|&qubit| self.initial[qubit]);
         qubit_at
@@ -196,6 +196,22 @@ impl Routing {
         program: &Program,
         gate_set: &GateSet,
     ) -> Result<(Program, Angle), ProofError> {
+        let (track, site_of, phase) = self.follow(program, gate_set)?;
+        Ok((track.finish(&site_of, gate_set)?, phase))
+    }
+
+    /// The text of the routed file. It is not read back, so its fences may be calls that reading lowers.
+    pub fn text_of(&self, program: &Program, gate_set: &GateSet) -> Result<Vec<u8>, ProofError> {
+        let (track, site_of, _) = self.follow(program, gate_set)?;
+        Ok(track.file.text(track.gates, &site_of, gate_set)?)
+    }
+
+    /// The routed gates, the sites on which the qubits end, and the phase.
+    fn follow<'a>(
+        &self,
+        program: &'a Program,
+        gate_set: &GateSet,
+    ) -> Result<(Track<'a>, Vec<u32>, Angle), ProofError> {
         let (qubits, sites) = (program.frame.qubits(), self.initial.len() as u32);
         let (mut site_of, mut qubit_at) = (self.initial.clone(), self.starters());
         let fits = sites == qubits || self.is_on_a_map && sites > qubits;
@@ -238,6 +254,6 @@ impl Routing {
         }
         moves.next().map_or(Ok(()), |_| Err(BAD_MOVE))?;
         let phase = track.lower(gate_set)?;
-        Ok((track.finish(&site_of, gate_set)?, phase))
+        Ok((track, site_of, phase))
     }
 }

@@ -47,10 +47,7 @@ pub fn prove_steps(
 ) -> Result<Vec<u8>, CheckError> {
     let (library, mut out) = (checker.library(), Vec::new());
     let mut draft = Draft::new(library.clone(), root_id(circuit, library.id()));
-    let written = &mut draft.written;
-    written.rewrites(&[], &mut out)?;
-    written.emit(&blocks_of(library, circuit, steps)?, &mut out)?;
-    (written.used).extend(steps.iter().map(|step| step.rule.0 as usize));
+    draft.take_steps(circuit, steps, &mut out)?;
     draft.end(Spliced::new(circuit, library.gate_set()), &mut out)?;
     Ok(out)
 }
@@ -202,6 +199,21 @@ impl Draft {
         written.used.extend(spelt.used);
         written.steps += spelt.steps;
         Ok(Some(spelt.circuit))
+    }
+
+    /// Writes some `steps` on the whole of `circuit`, in a proof with no diff. They are not checked.
+    pub fn take_steps(
+        &mut self,
+        circuit: &Circuit,
+        steps: &[Step],
+        mut out: impl Write,
+    ) -> io::Result<()> {
+        let written = &mut self.written;
+        written.rewrites(&[], &mut out)?;
+        written.emit(&blocks_of(&written.library, circuit, steps)?, &mut out)?;
+        (written.used).extend(steps.iter().map(|step| step.rule.0 as usize));
+        written.steps += steps.len() as u64;
+        Ok(())
     }
 
     /// Writes the diffs, which this draft must have placed, and the proof's end.

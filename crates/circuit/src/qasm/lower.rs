@@ -10,6 +10,7 @@ use super::limits::{LONG_ANGLE_BYTES, MAX_CALLS_IN_GATE, MAX_GATES, MAX_PHASES, 
 use super::modifier::Modified;
 use super::outline;
 use super::routes::{Route, as_eighths};
+use super::vocabulary::is_native_entangler;
 use crate::matrix::Shape;
 use crate::real::{Rational, Real, RealError};
 use crate::{Angle, Gate, GateSet, Kind, NO_WIRE, Op};
@@ -52,6 +53,8 @@ pub(super) struct Template {
     pub phase: Option<Real>,
     /// That of the file which makes the call.
     pub dialect: Dialect,
+    /// Whether a call such as `rzz` also stands as a fence before and after its gates.
+    pub marks_natives: bool,
 }
 
 /// Checks that the text of an angle which lowering has made can be read.
@@ -76,6 +79,7 @@ impl Template {
             room: usize::MAX,
             phase: tracks_phase.then(Real::default),
             dialect: Dialect::Standard,
+            marks_natives: false,
         }
     }
 
@@ -121,10 +125,34 @@ impl Template {
         arguments: &[Real],
         wires: &[u32],
     ) -> Result<(), LowerError> {
+        if self.marks_natives && gate.qubits == 2 && is_native_entangler(&gate.name) {
+            return self.expand_between_marks(gate_set, gate, arguments, wires);
+        }
         match self.dialect.misreads(&gate.name) && matches!(gate.origin, Origin::Standard(_)) {
             true => self.keep(gate, arguments, wires),
             false => self.expand(gate_set, gate, arguments, wires),
         }
+    }
+
+    /// A call that has a fence inside gets no marks.
+    fn expand_between_marks(
+        &mut self,
+        gate_set: &GateSet,
+        gate: &Arc<Definition>,
+        arguments: &[Real],
+        wires: &[u32],
+    ) -> Result<(), LowerError> {
+        let mark = self.fences.len();
+        self.keep(gate, arguments, wires)?;
+        self.marks_natives = false;
+        let expanded = self.expand(gate_set, gate, arguments, wires);
+        self.marks_natives = true;
+        expanded?;
+        if self.fences.len() > mark + 1 {
+            self.fences.remove(mark);
+            return Ok(());
+        }
+        self.keep(gate, arguments, wires)
     }
 
     pub fn expand(

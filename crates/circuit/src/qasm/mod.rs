@@ -21,6 +21,7 @@ mod fences;
 mod formals;
 mod frame;
 mod integers;
+mod kept_calls;
 mod lexer;
 pub mod limits;
 mod lower;
@@ -49,7 +50,7 @@ pub use frame::{Frame, Program, WrittenCounts};
 pub(crate) use lexer::is_identifier;
 pub use outline::WrittenDirections;
 pub use reader::{
-    read_as_written, read_input, read_input_within, read_qasm, read_qasm_as_in,
+    NativeCalls, read_as_written, read_input, read_input_within, read_qasm, read_qasm_as_in,
     read_qasm_with_phase, read_with_vocabulary, written_extent,
 };
 pub use relocate::{Immovable, Movable, Relocation};
@@ -80,7 +81,8 @@ pub enum Era {
     /// - A file whose names Braket resolves in its own way is a standard one.
     First,
     /// Up to `a729cc34`. Quantinuum's `cp` and its like are lowered, and a file with no version line is
-    /// OpenQASM 2 if it can be, whatever it includes.
+    /// OpenQASM 2 if it can be, whatever it includes. A file is still read so if it cannot be routed with
+    /// those calls as they are.
     Second,
     /// This release.
     #[default]

@@ -3,6 +3,7 @@
 mod as_written;
 mod finish;
 mod integers;
+mod natives;
 mod pieces;
 mod used;
 
@@ -15,6 +16,7 @@ use smallvec::SmallVec;
 use as_written::CallMeter;
 pub use as_written::{read_as_written, read_with_vocabulary, written_extent};
 use integers::Integers;
+pub use natives::NativeCalls;
 use used::UsedQubits;
 
 use super::declarations::Aliasing;
@@ -84,6 +86,7 @@ enum Purpose {
     Phase(Era),
     AsWritten,
     Extent,
+    Natives,
 }
 
 /// All that reading a file finds.
@@ -136,6 +139,8 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose, room: usize) -> Res
             reader.limit_long_angles(most_long_angle_bytes);
             reader.keeps_calls = purpose == Purpose::AsWritten;
             reader.lowered.meter = (purpose == Purpose::Extent).then(CallMeter::default);
+            let marks = purpose == Purpose::Natives;
+            (reader.recent.iter_mut()).for_each(|it| it.template.marks_natives = marks);
             reader.read_all(text, &mut cursor)?;
             // A result declares its registers first, and must be read just as its input is.
             let has_missed_a_register =
@@ -551,7 +556,7 @@ impl<'a> Reader<'a> {
 
     /// Reads a statement that becomes fences.
     fn keep(&mut self, cursor: &mut Cursor) -> Result<()> {
-        let start = cursor.start();
+        let (start, has_arrow) = (cursor.start(), cursor.text() == "measure");
         let symbols = &|name: &str| self.namespace.meaning(name);
         let mut reader = StatementReader {
             registers: &mut self.registers,
@@ -569,7 +574,10 @@ impl<'a> Reader<'a> {
             Action::Measure {
                 qubit: qubits @ Operand::Whole { .. },
                 bit: bits @ Operand::Whole { .. },
-            } => self.split.measurements.extend([[qubits, bits].map(name)]),
+            } => {
+                self.split.measurements.extend([[qubits, bits].map(name)]);
+                self.split.arrows.extend(has_arrow.then(|| name(qubits)));
+            }
             Action::Reset(qubits @ Operand::Whole { .. }) => {
                 self.split.resets.extend([name(qubits)])
             }

@@ -233,6 +233,16 @@ impl<'a> Relocation<'a> {
     ) -> Result<Vec<u8>, Immovable> {
         let gates = (circuit.gates.iter()).filter_map(|it| self.moved(it, site_of).transpose());
         let gates = gates.collect::<Result<_, _>>()?;
+        self.text(gates, site_of, gate_set)
+    }
+
+    /// The text of the file that has these `gates`, and whose qubits end on `site_of`.
+    pub fn text(
+        mut self,
+        gates: Vec<Gate>,
+        site_of: &[u32],
+        gate_set: &GateSet,
+    ) -> Result<Vec<u8>, Immovable> {
         self.end_on(site_of);
         let (wires, mut text) = (self.frame.qubits().max(1), Vec::new());
         write_qasm(&self.frame, &Circuit { wires, gates }, gate_set, &mut text)

@@ -18,6 +18,8 @@ use crate::codec::{DecodeError, Reader, put_bytes, put_varint};
 pub(super) struct Split {
     /// The names of each register of qubits that is measured whole, and of the bits.
     pub measurements: BTreeSet<[String; 2]>,
+    /// The names of those that are measured as in `measure q -> c;`, the only form that PyZX takes.
+    pub arrows: BTreeSet<String>,
     /// The names of those that are reset whole.
     pub resets: BTreeSet<String>,
     /// The names of the bits that are declared with a value.
@@ -31,7 +33,12 @@ impl Split {
         let put = |out: &mut Vec<u8>, text: &String| put_bytes(out, text.as_bytes());
         put_varint(out, self.measurements.len() as u64);
         (self.measurements.iter().flatten()).for_each(|it| put(out, it));
-        for texts in [&self.resets, &self.initialised, &self.inner_barriers] {
+        for texts in [
+            &self.arrows,
+            &self.resets,
+            &self.initialised,
+            &self.inner_barriers,
+        ] {
             put_varint(out, texts.len() as u64);
             texts.iter().for_each(|it| put(out, it));
         }
@@ -40,6 +47,7 @@ impl Split {
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self {
             measurements: ordered(reader, |it| Ok([text(it)?, text(it)?]))?,
+            arrows: ordered(reader, text)?,
             resets: ordered(reader, text)?,
             initialised: ordered(reader, text)?,
             inner_barriers: ordered(reader, text)?,

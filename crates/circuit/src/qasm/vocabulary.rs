@@ -18,6 +18,13 @@ const NO_GATES: &str = "id gphase barrier";
 /// Stands for any gate under a control.
 const CONTROLLED: u128 = 1 << 127;
 
+/// Whether `name` is one of the [`NATIVE_ENTANGLERS`].
+pub(super) fn is_native_entangler(name: &str) -> bool {
+    // Qiskit numbers the gates that it defines more than once, as in `rzx_1`.
+    let stem = name.trim_end_matches(|it: char| it == '_' || it.is_ascii_digit());
+    is_among(NATIVE_ENTANGLERS, &stem.to_ascii_lowercase())
+}
+
 /// The set of the standard gates with these `names`.
 fn set_of(names: &str) -> u128 {
     let positions = names
@@ -49,9 +56,7 @@ impl Makeup {
             },
             _ => whole.cx = u64::from(name == "cx"),
         }
-        // Qiskit numbers the gates that it defines more than once, as in `rzx_1`.
-        let stem = name.trim_end_matches(|it: char| it == '_' || it.is_ascii_digit());
-        if qubits == 2 && is_among(NATIVE_ENTANGLERS, &stem.to_ascii_lowercase()) {
+        if qubits == 2 && is_native_entangler(name) {
             whole.surplus = whole.cx.saturating_sub(1);
         }
         whole

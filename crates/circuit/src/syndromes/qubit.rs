@@ -47,6 +47,8 @@ pub(super) struct Qubit {
     pub is_sensitive: bool,
     /// Whether it also had one axis, and so read out a product of Pauli operators on the qubits that it met.
     pub is_probe: bool,
+    /// Whether one of them had more meetings than teleportation needs: two by one axis, or three.
+    pub may_check: bool,
     is_measured: bool,
     pub is_reset: bool,
     /// Whether it has had a gate after a measurement.
@@ -119,6 +121,7 @@ impl Qubit {
             if let Some(meetings) = self.restart().filter(|it| !it.is_empty()) {
                 self.is_sensitive = is_sensitive;
                 self.is_probe = is_sensitive && self.has_one_axis;
+                self.may_check |= meetings.len() > 1 + usize::from(!self.has_one_axis);
                 self.measured.extend(meetings);
             }
             self.is_measured = true;

@@ -103,7 +103,7 @@ impl Destination {
             earlier,
             Earlier::Valid(..) | Earlier::OfAnEarlierRelease(_) | Earlier::OfUseIfCheaper(_)
         ) && seal::check(&self.proof, &self.circuit) == Seal::Missing
-            && earlier::reworded(&self.original, &self.circuit)
+            && earlier::reworded(&self.original, self.paths())
                 .is_ok_and(|it| self.has_bytes_of(&it))
     }
 
@@ -136,7 +136,7 @@ impl Destination {
 
     /// Writes the earlier circuit as a new result would be.
     fn reword(&self) -> anyhow::Result<()> {
-        let file = earlier::reworded(&self.original, &self.circuit);
+        let file = earlier::reworded(&self.original, self.paths());
         let name = self.circuit.display();
         let cause = || format!("the earlier {name} is cheaper, and cannot be written anew");
         Synced::new(vec![file.with_context(cause)?])?.name()?;

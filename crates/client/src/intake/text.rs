@@ -50,6 +50,7 @@ pub(super) async fn read_unless_stalled(
     input: &InputFile,
     turn: Turn,
     patience: Duration,
+    on_stall: impl FnOnce(),
 ) -> anyhow::Result<Option<(Vec<u8>, Turn)>> {
     let (text, path) = (Arc::default(), input.path.clone());
     let appender = Appender(Arc::downgrade(&text));
@@ -62,6 +63,7 @@ pub(super) async fn read_unless_stalled(
         let length = text.lock().len();
         if std::mem::replace(&mut seen, length) == length {
             drop((text, turn));
+            on_stall();
             return Ok(reading.await.map(|_| None)?);
         }
     }

@@ -80,7 +80,7 @@ impl Following {
         let mut left = rounds.groups(home);
         left.retain(|group| line.regions.iter().all(|it| it.spec().id != group.id));
         let (end, ..) = tokio::join!(end, join_all(followed), finale.close_all(client, left));
-        let best = finale.best(client, home, &end).await;
+        let best = finale.best(client, (home, &self.sources), &end).await;
         if !best.is_met_by(self.subject.cost())
             && Instant::now() < turn_by
             && let Err(cause) = (self.attain((home, end.rounds()), &best, &KnownRoots::new())).await

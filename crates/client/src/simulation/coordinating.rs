@@ -2,8 +2,11 @@
 
 use regraft_job::Round;
 use regraft_node::{Berth, GroupStatus};
-use regraft_owner::regions::{Recut, coordinate};
-use tokio::time::sleep;
+use regraft_owner::regions::{Recut, Shortage, coordinate};
+use tempfile::NamedTempFile;
+use tokio::time::{sleep, timeout};
+use tracing::Level;
+use tracing::instrument::WithSubscriber;
 
 use super::*;
 
@@ -32,11 +35,24 @@ fn recut(world: &mut World) -> Recut {
     Recut::new(Base::Round(first), outcomes, gate_set, (1, END_MS))
 }
 
-/// Starts a coordinator at the end of the current round.
-fn start_coordinator(world: &World) {
+/// Starts a coordinator at the end of the current round, and returns its log.
+fn start_coordinator(world: &World) -> NamedTempFile {
     let end_ms = world.rounds().current().unwrap().part.end_ms();
     world.site.feed.clock.hear(end_ms);
-    tokio::spawn(coordinate(world.site.clone(), world.home.clone(), 0));
+    let log = NamedTempFile::new().unwrap();
+    let logger = tracing_subscriber::fmt().with_max_level(Level::DEBUG);
+    let logger = logger.with_writer(log.reopen().unwrap()).finish();
+    tokio::spawn(coordinate(world.site.clone(), world.home.clone(), 0).with_subscriber(logger));
+    log
+}
+
+/// Returns once the coordinator of this `log` has found no memory, gone through its loop, and again found none.
+async fn lacks_memory_twice(log: &NamedTempFile) {
+    let said = || std::fs::read_to_string(log).unwrap();
+    until("it is refused", || {
+        said().matches("lacks the memory").count() >= 2
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -44,8 +60,7 @@ async fn a_coordinator_halts_nothing_until_it_has_the_memory_for_the_cut() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (world, ..) = begin(0, &host, folder.path()).await;
     let nearly_all = world.site.client.borrow(u64::MAX / 256);
-    start_coordinator(&world);
-    sleep(Duration::from_secs(2)).await;
+    lacks_memory_twice(&start_coordinator(&world)).await;
     assert!(!has_halted(&host));
     assert_eq!(world.rounds().iter().count(), 1);
     drop(nearly_all);
@@ -79,8 +94,7 @@ async fn a_coordinator_halts_nothing_until_each_new_region_has_its_room() {
         .await;
     let others = take_all_room(&host).await;
     drop(left.unwrap());
-    start_coordinator(&world);
-    sleep(Duration::from_secs(3)).await;
+    lacks_memory_twice(&start_coordinator(&world)).await;
     assert!(!has_halted(&host) && of_second_round(&host).is_empty());
     drop(others);
     until("it cuts", || world.rounds().iter().count() == 2).await;
@@ -103,8 +117,7 @@ async fn others_cannot_take_the_room_of_a_circuit_that_is_halted() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the circuit takes no diff")]
-async fn known_issue_a_halted_region_is_not_searched_until_a_next_round_can_be_saved() {
+async fn regions_that_a_dead_coordinator_has_halted_get_a_round_though_others_have_their_room() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (world, ..) = begin(0, &host, folder.path()).await;
     // A coordinator halts the regions and dies. Others take the room that it has held.
@@ -118,12 +131,75 @@ async fn known_issue_a_halted_region_is_not_searched_until_a_next_round_can_be_s
     }
     let _others = take_all_room(&host).await;
     start_coordinator(&world);
-    sleep(Duration::from_secs(3)).await;
-    let (current, status) = (world.rounds().current().unwrap().clone(), host.status());
+    until("it cuts", || world.rounds().iter().count() == 2).await;
+    assert!(takes_diffs(&world, &host));
     host.shut_down();
-    let is_open = |id| !status.group(id).unwrap().stats.is_halting;
-    let is_searched = current.regions().any(|(spec, _)| is_open(spec.id));
-    assert!(is_searched, "the circuit takes no diff");
+}
+
+/// Whether no region of the current round is halted.
+fn takes_diffs(world: &World, host: &Host) -> bool {
+    let (current, status) = (world.rounds().current().unwrap().clone(), host.status());
+    (current.regions()).all(|(spec, _)| !status.group(spec.id).unwrap().stats.is_halting)
+}
+
+/// A circuit whose second round has carried a halted region, since that was not reviewed.
+async fn carry_halted(host: &Host, folder: &Path) -> World {
+    let (mut world, ..) = begin(0, host, folder).await;
+    world.search().await;
+    stand_in::serve_refining(host);
+    start_coordinator(&world);
+    until("it cuts", || world.rounds().iter().count() == 2).await;
+    assert!(!takes_diffs(&world, host));
+    world
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_halted_region_that_was_carried_moves_though_others_have_its_room() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let world = carry_halted(&host, folder.path()).await;
+    let _others = take_all_room(&host).await;
+    stand_in::serve(&host);
+    world.site.revive(&world.rounds()).await.unwrap();
+    assert!(takes_diffs(&world, &host));
+    host.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a region takes no diff")]
+async fn known_issue_a_halted_region_takes_no_diff_until_it_is_reviewed() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let world = carry_halted(&host, folder.path()).await;
+    world.site.revive(&world.rounds()).await.unwrap();
+    let takes_diffs = takes_diffs(&world, &host);
+    host.shut_down();
+    assert!(takes_diffs, "a region takes no diff");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_small_region_that_was_refused_does_not_wait_for_large_ones_that_were_too() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (world, _, input) = begin(0, &host, folder.path()).await;
+    let small_room = host.client().reserve(0).await.unwrap();
+    let _others = take_all_room(&host).await;
+    let mut large = input.circuit.clone();
+    large.gates = Vec::from_iter(large.gates.iter().cycle().take(1_000).cloned());
+    let mut waiting = Vec::new();
+    for root in std::iter::repeat_n(large, 200).chain([Circuit::new(2)]) {
+        let (mut site, shortage) = (world.site.clone(), Shortage::default());
+        site.shortage = shortage.clone();
+        waiting.push(tokio::spawn(site.found_region(
+            "b/1.1".into(),
+            root.into(),
+            false,
+        )));
+        until("it is refused", || shortage.lock().is_some()).await;
+    }
+    let small = waiting.pop().unwrap();
+    drop(small_room);
+    let founded = timeout(Duration::from_secs(20), small).await;
+    founded.expect("it waits on").unwrap().unwrap();
+    assert!(!waiting.iter().any(|it| it.is_finished()));
+    host.shut_down();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use regraft_check::Checker;
 use regraft_circuit::{Cost, Coupling, Program, read_qasm};
 use regraft_diff::{GateId, Placed, Rewrite, Selection, Step, fold_steps, root_id};
-use regraft_job::announcement::{Announcement, WrittenBest};
+use regraft_job::announcement::{Announcement, FinalResult, WrittenBest};
 use regraft_node::{Client, GroupSpec, Host};
 use regraft_owner::regions::{BestReader, Freshness};
 use regraft_report::StopReason;
@@ -18,7 +18,9 @@ use super::{fetch, stand_in};
 use crate::fetch::fetch_circuit;
 use crate::reported::Reported;
 use crate::resources::Resources;
+use crate::round_follower::KnownRoots;
 use crate::subject::Subject;
+use crate::track::Following;
 use crate::{JobFiles, Standing};
 
 async fn save_program(
@@ -102,6 +104,88 @@ async fn an_earlier_jobs_result_is_no_dearer_than_its_input() {
     assert_eq!(report.unwrap().circuits[0].after.two_qubit, 10);
 }
 
+/// The diff that cancels the `pair` of that number in `program`, by the first rule of `library`.
+fn cancellation(library: &Library, program: &Program, pair: u32) -> Placed {
+    let (rule, diff) = (RuleIx(0), root_id(&program.circuit, library.id()));
+    let [before, after] = library.rules()[0].instance(&[]);
+    let rewrite = Rewrite::new(before, after, vec![Step { rule, anchor: 0 }]).unwrap();
+    let consumed = [2 * pair, 2 * pair + 1].map(|index| GateId { diff, index });
+    Placed::new(rewrite.into(), consumed.into(), Vec::new())
+}
+
+/// Saves these `diffs` and their selection, which has this `cost`.
+async fn choose(client: &Client, spec: &GroupSpec, diffs: &[Placed], cost: Cost) -> WrittenBest {
+    let selection = Selection::adding(None, diffs.iter().map(|it| it.id).collect(), cost);
+    let selections = vec![(spec.id, selection.rank())];
+    for batch in Batch::of_diffs(diffs, |_| false) {
+        client.save(spec, batch).await.unwrap();
+    }
+    client
+        .save(spec, Record::from(selection).into())
+        .await
+        .unwrap();
+    let (name, round) = ("a.qasm".into(), None);
+    WrittenBest {
+        name,
+        round,
+        selections,
+        cost,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fetch_that_hears_of_another_final_result_after_its_read_is_not_fresh() {
+    let (host, library) = (Host::in_process(), sample::library("h 0; h 0 -> nothing\n"));
+    let text = format!("OPENQASM 2.0; qreg q[1]; {}", "h q[0];".repeat(4));
+    let program = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+    let (client, spec) = save_program(&host, "job", (&library, &program), None).await;
+    let diffs = [0, 1].map(|pair| cancellation(&library, &program, pair));
+    choose(&client, &spec, &diffs[..1], Cost::new(0, 2)).await;
+    let mut reader = BestReader::new(&client, &spec, Duration::MAX);
+    let (read, (lineage, _)) = (reader.read().await, reader.surveyed());
+
+    // The fetch of another circuit of its job reads the catalogue meanwhile.
+    let best = choose(&client, &spec, &diffs, Cost::ZERO).await;
+    let (home, fetched) = (spec.id, None);
+    let result = FinalResult {
+        home,
+        best,
+        fetched,
+    };
+    for note in [
+        Announcement::Ended(vec![home]),
+        Announcement::Final(vec![result]),
+    ] {
+        client
+            .announce("job", note.to_bytes().into())
+            .await
+            .unwrap();
+    }
+
+    let (folder, name) = (tempfile::tempdir().unwrap(), String::from("a.qasm"));
+    let resources = Arc::new(Resources::new(folder.path(), 1, 1, false, true).unwrap());
+    let checker = Arc::new(Checker::new(library));
+    let subject = Subject::new(name.clone(), program, checker, None, &resources).unwrap();
+    subject.whole().spec.get_or_init(|| spec.clone());
+    let following = Following {
+        client: client.clone(),
+        subject: subject.into(),
+        standing: Standing::new(Instant::now()).into(),
+        resources,
+        ticket: Arc::default(),
+        sources: Arc::default(),
+    };
+    let known = KnownRoots::new();
+    let attained = following.attain((&spec, &lineage.rounds), &read, &known);
+    attained.await.unwrap();
+    let (reported, mut pair) = (
+        Reported::of(&client, "job"),
+        following.subject.stage().unwrap(),
+    );
+    let kept = reported.keep_to((&following, name), (lineage, &read), &mut pair);
+    assert!(kept.await.unwrap_err().to_string().contains("has ended"));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the result is stale after 10ms")]
 async fn known_issue_a_job_with_no_time_to_go_back_to_a_fetched_result_ends_stale() {
@@ -113,26 +197,9 @@ async fn known_issue_a_job_with_no_time_to_go_back_to_a_fetched_result_ends_stal
     let program = read_qasm(text, library.gate_set()).unwrap();
     let (client, spec) = save_program(&host, "job", (&library, &program), None).await;
 
-    let (rule, diff) = (RuleIx(0), root_id(&program.circuit, library.id()));
-    let [before, after] = library.rules()[0].instance(&[]);
-    let rewrite = Rewrite::new(before, after, vec![Step { rule, anchor: 0 }]).unwrap();
-    let consumed = [0, 1].map(|index| GateId { diff, index });
-    let placed = Placed::new(rewrite.into(), consumed.into(), Vec::new());
-    let selection = Selection::adding(None, vec![placed.id], Cost::ZERO);
-    let name = String::from("a.qasm");
-    let note = Announcement::Written(WrittenBest {
-        name: name.clone(),
-        round: None,
-        selections: vec![(spec.id, selection.rank())],
-        cost: Cost::ZERO,
-    });
-    for batch in Batch::of_diffs(&[placed], |_| false) {
-        client.save(&spec, batch).await.unwrap();
-    }
-    client
-        .save(&spec, Record::from(selection).into())
-        .await
-        .unwrap();
+    let diffs = [cancellation(&library, &program, 0)];
+    let fetched = choose(&client, &spec, &diffs, Cost::ZERO).await;
+    let (name, note) = (fetched.name.clone(), Announcement::Written(fetched));
     client
         .announce("job", note.to_bytes().into())
         .await

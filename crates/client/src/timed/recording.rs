@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use regraft_job::announcement::{Announcement, FinalResult};
+use regraft_node::{Client, Error};
 use regraft_owner::regions::insist;
 use regraft_store::{GroupId, Wire};
 use tokio::sync::{mpsc, oneshot};
@@ -12,7 +14,7 @@ use tokio::time::sleep;
 
 use super::{Job, MAX_END_GAP, NOTE_GAP_PER_CIRCUIT};
 use crate::deadline::Task;
-use crate::reported::best_of;
+use crate::reported::{Reported, best_of};
 use crate::subject::Subject;
 
 /// A note of this size still has room for one more result with the most regions.
@@ -23,32 +25,46 @@ const PATIENCE: Duration = Duration::from_secs(15);
 /// A result, and who waits to hear that it is saved.
 pub(super) type Unsaved = (FinalResult, oneshot::Sender<()>);
 
-/// As many of the waiting `results` as fit into one note.
-async fn next_note(results: &mut mpsc::UnboundedReceiver<Unsaved>) -> Option<Vec<Unsaved>> {
-    let mut note = vec![results.recv().await?];
-    let mut bytes = note[0].0.to_bytes().len();
-    while bytes < FULL_NOTE_BYTES
-        && let Ok(next) = results.try_recv()
-    {
-        bytes += next.0.to_bytes().len();
-        note.push(next);
+/// Records these `results`, as many in one note as fit. Their groups must be closed.
+async fn record(
+    client: &Client,
+    reported: &Reported,
+    mut results: Vec<FinalResult>,
+) -> Result<(), Error> {
+    reported.end(&mut results).await?;
+    let (mut notes, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for result in results {
+        let size = result.to_bytes().len();
+        match notes.last_mut() {
+            Some(note) if bytes < FULL_NOTE_BYTES => note.push(result),
+            _ => {
+                notes.push(vec![result]);
+                bytes = 0;
+            }
+        }
+        bytes += size;
     }
-    Some(note)
+    let mut saving = Vec::new();
+    for note in notes {
+        let note = Announcement::Final(note).to_bytes();
+        let save = move || client.announce(&reported.job, note.clone().into());
+        saving.push(insist("record the results", save));
+    }
+    try_join_all(saving).await.map(drop)
 }
 
 impl Job {
-    /// Saves as many `results` in one note as are waiting. No note waits for another.
+    /// Records as many `results` together as are waiting. No such set waits for another.
     pub(super) async fn save_records(
         self: Arc<Self>,
         mut results: mpsc::UnboundedReceiver<Unsaved>,
     ) {
-        let mut saving = JoinSet::new();
-        while let Some(waiting) = next_note(&mut results).await {
-            let (records, replies): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
-            let (job, note) = (self.clone(), Announcement::Final(records).to_bytes());
+        let (mut saving, mut waiting) = (JoinSet::new(), Vec::new());
+        while results.recv_many(&mut waiting, usize::MAX).await > 0 {
+            let (records, replies): (Vec<_>, Vec<_>) = waiting.drain(..).unzip();
+            let job = self.clone();
             saving.spawn(async move {
-                let save = || job.client.announce(&job.id, note.clone().into());
-                if insist("record the results", save).await.is_ok() {
+                if record(&job.client, &job.reported, records).await.is_ok() {
                     replies.into_iter().for_each(|reply| _ = reply.send(()));
                 }
             });
@@ -64,7 +80,7 @@ impl Job {
         let result = FinalResult {
             home,
             best: best_of(subject, subject.name.clone(), subject.cost()),
-            fetched: self.reported.end(&subject.name),
+            fetched: None,
         };
         let (reply, receipt) = oneshot::channel();
         let _job_is_over = self.records.send((result, reply));
@@ -73,12 +89,12 @@ impl Job {
 
     /// Whether a `receipt` comes in time.
     pub(super) async fn is_recorded(&self, receipt: oneshot::Receiver<()>) -> bool {
-        let standing = self.session.standing.clone();
+        let (standing, is_in_reach) = (&self.session.standing, || self.client.reaches_catalogue());
         tokio::select! {
             biased;
             saved = receipt => saved.is_ok(),
             _ = self.session.resources.deadline.passed(Task::Record) => false,
-            () = self.timetable.interruption_and_grace(standing, 0) => false,
+            () = self.timetable.interruption_and_grace(standing, 0, is_in_reach) => false,
             () = sleep(PATIENCE) => false,
         }
     }
@@ -89,40 +105,62 @@ mod tests {
     use regraft_circuit::Cost;
     use regraft_diff::Selection;
     use regraft_job::announcement::WrittenBest;
-    use regraft_node::Host;
+    use regraft_node::testing::reserved_address;
+    use regraft_node::{Cluster, Host, parse_hosts};
 
     use super::*;
 
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn results_of_many_regions_that_end_together_are_all_saved() {
+    fn result_of(regions: usize) -> FinalResult {
         let rank = Selection::adding(None, Vec::new(), Cost::ZERO).rank();
-        let home = GroupId([1; 16]);
+        let (home, fetched) = (GroupId([1; 16]), None);
         let best = WrittenBest {
             name: "a.qasm".into(),
             round: None,
-            selections: vec![(home, rank); 1024],
+            selections: vec![(home, rank); regions],
             cost: Cost::ZERO,
         };
-        let (sender, mut results) = mpsc::unbounded_channel();
-        for _ in 0..40 {
-            let (best, fetched) = (best.clone(), Some(best.clone()));
-            let result = FinalResult {
-                home,
-                best,
-                fetched,
-            };
-            sender.send((result, oneshot::channel().0)).unwrap();
+        FinalResult {
+            home,
+            best,
+            fetched,
         }
-        drop(sender);
-        let (host, mut saved) = (Host::in_process(), 0);
-        while let Some(waiting) = next_note(&mut results).await {
-            saved += waiting.len();
-            let note = Announcement::Final(waiting.into_iter().map(|it| it.0).collect());
-            host.client()
-                .announce("job", note.to_bytes().into())
-                .await
-                .unwrap();
-        }
-        assert_eq!(saved, 40);
+    }
+
+    /// Records `results` after `reader` has staged the first, and returns what is saved.
+    async fn record_after_a_fetch(
+        [client, reader]: [Client; 2],
+        results: Vec<FinalResult>,
+    ) -> Vec<FinalResult> {
+        let note = Announcement::Staged(results[0].best.clone()).to_bytes();
+        reader.announce("job", note.into()).await.unwrap();
+        let reported = Reported::of_own(&client, "job");
+        record(&client, &reported, results).await.unwrap();
+        let catalogue = client.catalogue();
+        let results = |note| match note {
+            Announcement::Final(results) => results,
+            _ => Vec::new(),
+        };
+        Vec::from_iter(Announcement::of(&catalogue.borrow().jobs()["job"]).flat_map(results))
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn results_of_many_regions_that_end_together_are_all_saved() {
+        let (host, results) = (Host::in_process(), (985..=1024).map(result_of));
+        let saved = record_after_a_fetch([(); 2].map(|()| host.client()), results.collect());
+        assert_eq!(saved.await.len(), 40);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_record_names_a_fetch_of_which_its_client_had_not_heard() {
+        let dir = tempfile::tempdir().unwrap();
+        let line = |at| format!("{} name=n{at} machine=n{at}\n", reserved_address());
+        let hosts = parse_hosts(&String::from_iter((0..3).map(line))).unwrap();
+        let cluster = Cluster::init(dir.path(), hosts).unwrap();
+        let _hosts = Vec::from_iter(cluster.members().iter().map(|it| {
+            Host::start(&cluster, &it.name, &dir.path().join(it.name.as_str())).unwrap()
+        }));
+        let clients = [(); 2].map(|()| Client::connect(&cluster).unwrap());
+        let saved = record_after_a_fetch(clients, vec![result_of(1)]).await;
+        assert!(saved[0].fetched.is_some());
     }
 }

@@ -159,6 +159,30 @@ fn unrelated_merges_do_not_decide_who_gets_spare_t_gates() {
     }
 }
 
+/// One diff frees T gates, and each of many others spends a few for a gain of its own: a knapsack problem.
+#[test]
+#[should_panic(expected = "the order has decided")]
+fn known_issue_the_best_of_many_rivals_for_spare_t_gates_depends_on_their_order() {
+    for seed in 0..20 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut runs = vec![(vec![T; 40], vec![2 * T])];
+        runs.extend((0..30).map(|_| {
+            let (spent, gain) = (rng.random_range(1..9), rng.random_range(1..9));
+            (vec![2 * T; spent + gain], vec![T; spent])
+        }));
+        let all = rotations(&Vec::from_iter(runs.iter().flat_map(|it| it.0.clone())));
+        let root = Snapshot::of_root(all.clone(), root_id(&all, library().id()));
+        let mut ids = &root.ids[..];
+        let mut diffs =
+            Vec::from_iter(runs.iter().map(|(before, after)| {
+                replace(ids.split_off(..before.len()).unwrap(), before, after)
+            }));
+        let first = cost_of(&root, &diffs, 1);
+        diffs.reverse();
+        assert_eq!(cost_of(&root, &diffs, 1), first, "the order has decided");
+    }
+}
+
 #[test]
 fn proved_diffs_match_brute_force_in_every_order() {
     for seed in 0..300 {

@@ -122,8 +122,17 @@ fn earned_by(library: &Library, rule: u32) -> Earnings {
     Earnings([(library.listed_id(), earned.into())].into())
 }
 
+/// All the sections of a file, and what is wrong with it.
+fn parse(bytes: &[u8], rules: &RulesChoice) -> (Sections, Option<&'static str>) {
+    let ((mut packed, mut flaw), mut sections) = (split(bytes, rules), Sections::new());
+    while let Some(&(library, _)) = packed.first() {
+        flaw = flaw.or(unpack(library, rules, &mut packed, &mut sections));
+    }
+    (sections, flaw)
+}
+
 fn rewrites_in(path: &Path) -> Vec<Arc<Rewrite>> {
-    let sections = Learned::load(path, &RulesChoice::Auto).unwrap().earlier;
+    let (sections, _) = parse(&read(path).unwrap(), &RulesChoice::Auto);
     sections.into_values().flat_map(|it| it.rewrites).collect()
 }
 
@@ -193,7 +202,10 @@ fn a_file_past_64_mib_opens_and_is_saved_with_16_mib_for_each_library() {
     let (count, bytes) = (sections.len(), joined(sections));
     assert!(bytes.len() > 64 << 20);
     std::fs::write(&path, bytes).unwrap();
-    let learned = Learned::load(&path, &RulesChoice::Auto).unwrap();
+    let mut learned = Learned::load(&path, &RulesChoice::Auto).unwrap();
+    for name in Library::builtin_names() {
+        learned.check(&Checker::new(Library::named(name).unwrap()), || false);
+    }
     assert_eq!(learned.flaw, None);
     learned.save(Earnings::default(), || true).unwrap();
 
@@ -202,5 +214,23 @@ fn a_file_past_64_mib_opens_and_is_saved_with_16_mib_for_each_library() {
     for _ in 0..count {
         let size = reader.bytes().unwrap().len();
         assert!((15 << 20..=16 << 20).contains(&size), "{size}");
+    }
+}
+
+#[test]
+fn the_rewrites_of_a_library_that_no_input_has_are_passed_on_undecoded() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("rewrites");
+    let [used, unused] = ["h-x-rz-cx", "rz-sx-x-cx"].map(|it| Library::named(it).unwrap());
+    // Decoding would leave each rewrite only once.
+    let twice = |rule| file_of(&unused, &[rule; 2].map(|it| step_by(&unused, RuleIx(it))));
+    for saved_meanwhile in [0, 1] {
+        std::fs::write(&path, twice(0)).unwrap();
+        let learned = Learned::load(&path, &RulesChoice::Auto).unwrap();
+        std::fs::write(&path, twice(saved_meanwhile)).unwrap();
+        learned.save(earned_by(&used, 0), || true).unwrap();
+        let (packed, flaw) = split(&read(&path).unwrap(), &RulesChoice::Auto);
+        assert_eq!((packed.len(), flaw), (2, None));
+        assert!(packed.contains(&(unused.listed_id(), twice(saved_meanwhile))));
     }
 }

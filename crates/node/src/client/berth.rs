@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::join_all;
+use regraft_circuit::Circuit;
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::{AbortHandle, spawn};
@@ -11,7 +12,7 @@ use tokio::time::sleep;
 
 use super::Client;
 use super::claims::Claims;
-use crate::host::room::{CLAIM_LIFE, plain_replica_bytes};
+use crate::host::room::{CLAIM_LIFE, plain_gates, plain_replica_bytes, replica_bytes};
 use crate::protocol::Call;
 use crate::{Error, GroupSpec, NodeName};
 
@@ -30,6 +31,11 @@ pub struct Berth {
 pub(super) type Vacancy = Arc<Mutex<Option<Arc<Berth>>>>;
 
 impl Berth {
+    /// How many gates to reserve for `root`, whose long angles count as several.
+    pub fn gates_for(root: &Circuit) -> u64 {
+        plain_gates(replica_bytes(root))
+    }
+
     /// Its nodes.
     pub fn nodes(&self) -> &[NodeName] {
         &self.spec.replicas
@@ -56,8 +62,19 @@ impl Drop for Berth {
 impl Client {
     /// Finds a berth for a group of so many `gates`. It makes one attempt, which fails where founding would.
     pub async fn reserve(&self, gates: u64) -> Result<Berth, Error> {
+        self.find_berth(gates, false).await
+    }
+
+    /// The same for a group that has had a berth, and that its circuit cannot go on without. Other
+    /// circuits may have been admitted since, so nodes give it whatever memory they are measured to have.
+    pub async fn reserve_owed(&self, gates: u64) -> Result<Berth, Error> {
+        self.find_berth(gates, true).await
+    }
+
+    async fn find_berth(&self, gates: u64, is_owed: bool) -> Result<Berth, Error> {
         let (id, bytes) = (GroupId(random()), plain_replica_bytes(gates));
         let mut claims = Claims::new(self, id, None);
+        claims.is_owed = is_owed;
         let (spec, starts) = self.place(&claims, bytes).await?;
         claims.keep_only(&spec.replicas);
         let (client, nodes) = (self.clone(), spec.replicas.clone());

@@ -26,6 +26,8 @@ const YIELDING: Duration = Duration::from_millis(500);
 pub(super) struct Claims {
     client: Client,
     pub group: GroupId,
+    /// See [`Client::reserve_owed`].
+    pub is_owed: bool,
     berth: Option<Arc<Berth>>,
     nodes: Mutex<HashSet<NodeName>>,
 }
@@ -36,6 +38,7 @@ impl Claims {
         Self {
             client: client.clone(),
             group,
+            is_owed: false,
             berth,
             nodes: Mutex::default(),
         }
@@ -52,6 +55,7 @@ impl Claims {
             Some(berth) if berth.replicas.contains(node) => {
                 Call::Assign(berth.id, self.group, bytes)
             }
+            _ if self.is_owed => Call::ClaimOwed(self.group, bytes),
             _ => Call::Claim(self.group, bytes),
         };
         self.client.call(node, call).await.map(drop)

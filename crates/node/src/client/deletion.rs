@@ -1,5 +1,5 @@
-//! A node never takes a deletion back, but a restore does. So one that has hung through a restore calls a
-//! live job deleted, and the catalogue has the last word.
+//! A node that has run through a restore calls a live job deleted until it notices, so the catalogue has
+//! the last word.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ impl Client {
                 || client.read_catalogue_even_if_stale().await.is_ok();
             let cause = match (self.is_deleted(group), is_read) {
                 (Some(true), _) | (None, true) => return Error::Deleted,
-                (Some(false), true) => "it has missed a restore; restart it",
+                (Some(false), true) => "it has missed a restore, and is yet to notice",
                 (_, false) => "it takes the job for deleted, and the catalogue is out of reach",
             };
             let (node, cause) = (node.clone(), cause.into());

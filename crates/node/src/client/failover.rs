@@ -9,7 +9,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use regraft_runtime::collections::HashSet;
 use regraft_runtime::random::{random_range, rng};
 use regraft_store::{Record, Refusal, Request, Response, Wire, quorum};
 use tokio::time::{sleep, timeout};
@@ -62,13 +61,6 @@ impl Errand<'_> {
     }
 }
 
-/// How an errand has failed so far.
-struct Failures {
-    last: Error,
-    /// The seats whose latest attempt failed for another cause than a missing record.
-    not_lacking: HashSet<usize>,
-}
-
 impl Client {
     pub(super) async fn ask_any(
         &self,
@@ -87,36 +79,17 @@ impl Client {
             encoded: OnceLock::new(),
         };
         let mut backoff = Backoff::new();
-        let mut failures = Failures {
-            last: Error::TimedOut,
-            not_lacking: HashSet::default(),
-        };
+        let mut last = Error::TimedOut;
         let rounds = async {
             loop {
-                if let Some(outcome) = self.go_round(&errand, &mut backoff, &mut failures).await {
+                if let Some(outcome) = self.go_round(&errand, &mut backoff, &mut last).await {
                     return outcome;
                 }
                 backoff.pause().await;
             }
         };
         let outcome = timeout(self.patience, rounds).await;
-        outcome.unwrap_or_else(|_| Err(self.verdict(group, failures)))
-    }
-
-    /// The error of an errand whose time has run out.
-    fn verdict(&self, group: &GroupSpec, failures: Failures) -> Error {
-        let may_lack = |(seat, node): &(usize, &NodeName)| {
-            self.health(node) == Health::Up && !failures.not_lacking.contains(seat)
-        };
-        let lacking = group.replicas.iter().enumerate().filter(may_lack).count();
-        let error = match failures.last {
-            // What only a minority lacks may be saved on the nodes that are silent, stopped or catching up.
-            Error::Refused(Refusal::Missing(_)) if lacking < quorum(group.replicas.len()) => {
-                Refusal::NoQuorum.into()
-            }
-            error => error,
-        };
-        error.blaming(self.absent(group))
+        outcome.unwrap_or_else(|_| Err(last.blaming(self.absent(group))))
     }
 
     /// The nodes of `group` that were down when this client last tried them.
@@ -125,12 +98,23 @@ impl Client {
         group.replicas.iter().filter(is_down).cloned().collect()
     }
 
+    /// Whether those leave `group` a majority.
+    pub fn reaches(&self, group: &GroupSpec) -> bool {
+        let size = group.replicas.len();
+        size - self.absent(group).len() >= quorum(size)
+    }
+
+    /// The same for the catalogue.
+    pub fn reaches_catalogue(&self) -> bool {
+        self.reaches(&self.catalogue_spec())
+    }
+
     /// Asks each replica at most once. `None` if all failed in a way that may pass.
     async fn go_round(
         &self,
         errand: &Errand<'_>,
         backoff: &mut Backoff,
-        Failures { last, not_lacking }: &mut Failures,
+        last: &mut Error,
     ) -> Option<Result<Response, Error>> {
         let group = errand.group;
         let mut seats = self.seats_in_order(group).into_iter();
@@ -151,10 +135,6 @@ impl Client {
                 finished = attempts.next() => finished?,
                 () = stalled => continue,
             };
-            match &outcome {
-                Err(Error::Refused(Refusal::Missing(_))) => _ = not_lacking.remove(&seat),
-                _ => _ = not_lacking.insert(seat),
-            }
             match outcome {
                 Ok(response) => {
                     self.set_favourite(group, seat);
@@ -167,7 +147,6 @@ impl Client {
                     if missing == quorum(group.replicas.len()) {
                         return Some(Err(error));
                     }
-                    *last = error;
                 }
                 // What a replica says tells more than that another is down.
                 Err(Error::Unreachable { .. }) if matches!(last, Error::Refused(_)) => {}

@@ -107,6 +107,20 @@ impl Client {
         *self.shared.catalogue_cursor.lock()
     }
 
+    /// Has [`Client::await_catalogue`] begin at the first note. No call of it may be under way.
+    pub(crate) fn rewind_catalogue(&self) {
+        *self.shared.catalogue_cursor.lock() = None;
+    }
+
+    /// Drops what it has read of `job`, and does `meanwhile` before any of that can be read again.
+    pub(crate) fn forget_job(&self, job: &str, meanwhile: impl FnOnce()) {
+        self.shared.catalogue.send_modify(|catalogue| {
+            catalogue.forget(job);
+            meanwhile();
+        });
+        self.shared.replica_cursors.lock().clear();
+    }
+
     /// Reads what is new in the catalogue from any one replica, which waits a while for there to be
     /// something. It turns to another if that has more.
     pub async fn await_catalogue(&self) -> Result<(), Error> {

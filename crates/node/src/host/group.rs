@@ -299,12 +299,13 @@ impl GroupHandle {
         }
         if self.id() == GroupId::CATALOGUE
             && let Some(peer) = message.fetcher()
-            && !self.host().is_vetted_for(peer)
+            && !self.host().is_vetted_for(self, peer)
         {
             let group = self.clone();
             return self.host().spawn(async move {
-                group.host().vet_for(peer).await;
-                let _ = group.queue(Input::Message(message), None);
+                if group.host().vet_for(&group, peer).await {
+                    let _ = group.queue(Input::Message(message), None);
+                }
             });
         }
         let proofs = Proofs::of_message(&message);
@@ -632,7 +633,7 @@ impl Driver {
             });
         }
         if group == GroupId::CATALOGUE && new.ready && (!old.ready || new.stale != old.stale) {
-            (self.group.stopwatch()).time(|| self.group.host().end_vetting(new));
+            (self.group.stopwatch()).time(|| self.group.host().end_vetting(&self.group, new));
         }
         if let (None, Some(_), Some(data)) =
             (old.input_cost, new.input_cost, &self.group.host().0.data)

@@ -1,8 +1,10 @@
 //! A node's replicas: opening them, routing requests to them, and dropping them.
 
 mod assistants;
+mod claimant;
 mod copying;
 mod data;
+mod deleting;
 mod full;
 mod group;
 mod health;
@@ -24,6 +26,7 @@ mod vetting;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -97,8 +100,8 @@ struct Shared {
     peers_room: Mutex<full::PeersRoom>,
     /// What the catalogue's log held when it was vetted, until its replica has caught up.
     testimony: Mutex<Option<Testimony>>,
-    /// The starts of its peers that may copy from the catalogue's log.
-    vetted_peers: Mutex<HashSet<Stream>>,
+    /// The starts of its peers that have asked to copy from the catalogue's log, and whether they may yet.
+    vetted_peers: Mutex<HashMap<Stream, bool>>,
     /// Whether it has read the catalogue.
     joined: watch::Sender<bool>,
     /// Why the node has stopped, once it has.
@@ -109,6 +112,11 @@ struct Shared {
 struct Groups {
     open: HashMap<GroupId, GroupHandle>,
     deleted: HashSet<GroupId>,
+    /// Those of them that are yet to be set aside, and whose logs may be behind.
+    behind: HashSet<GroupId>,
+    /// Those whose deletion it has forgotten. They may have run under the node's start ID.
+    undeleted: HashSet<GroupId>,
+    lineage: deleting::Lineage,
     /// The replicas that have stopped, and why.
     stopped: HashMap<GroupId, String>,
     /// Those of them that wait for memory, and since when.
@@ -222,14 +230,18 @@ impl Host {
         cause.unwrap_or_default()
     }
 
-    /// Stops listening, closes every replica and lets go of the service.
+    /// Stops listening, closes every replica and lets go of the service. If it has a data folder, it
+    /// blocks until no replica is using that.
     pub fn shut_down(&self) {
         self.stop("it was shut down".into());
+        if self.0.data.is_some() {
+            self.pool().wait_until_idle();
+        }
     }
 
     /// Shuts down a host whose threads will never run again, and frees the work that waits for them.
     pub fn dismantle(&self) {
-        self.shut_down();
+        self.stop("it was shut down".into());
         self.pool().clear();
     }
 
@@ -299,6 +311,7 @@ impl Host {
                 Ok(Answer::Greeting(start, self.0.libraries.at_hand()))
             }
             Call::Claim(group, bytes) => fits(self.claim(group, bytes).await),
+            Call::ClaimOwed(group, bytes) => fits(self.claim_owed(group, bytes).await),
             Call::Assign(berth, group, bytes) => {
                 self.assign(berth, group, bytes);
                 Ok(Answer::Fits)
@@ -461,10 +474,6 @@ impl Host {
         // The newest first, since those may be of a running job.
         for (place, (listing, deleted)) in changes.into_iter().rev().enumerate() {
             if deleted && !Bug::KeepDeletedGroups.is_planted() {
-                self.0
-                    .data
-                    .iter()
-                    .for_each(|it| it.note_if_missed(&listing));
                 self.delete(listing.spec.id)
             } else if place >= AWAKE_AT_START && data.is_some_and(|at| !at.has_log(listing.spec.id))
             {
@@ -489,6 +498,10 @@ impl Host {
         if groups.open.contains_key(&id) || groups.deleted.contains(&id) || self.is_stopped() {
             return;
         }
+        let opening = match groups.undeleted.remove(&id) {
+            true => Opening::Again(Duration::ZERO),
+            false => opening,
+        };
         if matches!(opening, Opening::Again(_)) {
             groups.stopped.remove(&id);
         } else if groups.stopped.contains_key(&id) {
@@ -524,37 +537,12 @@ impl Host {
         }
     }
 
-    fn delete(&self, id: GroupId) {
-        let open = {
-            let mut groups = self.0.groups.lock();
-            if id == GroupId::CATALOGUE || !groups.deleted.insert(id) {
-                return;
-            }
-            groups.stopped.remove(&id);
-            groups.held_back.remove(&id);
-            groups.saved.remove(&id);
-            self.0.room.claim(id, 0);
-            groups.open.remove(&id)
-        };
-        match open {
-            Some(group) => group.inbox().close(),
-            None => self.remove_folder(id),
-        }
-        self.withdraw(id);
-    }
-
     /// Takes a group back from the service.
     fn withdraw(&self, id: GroupId) {
         let mut plug = self.0.plug.lock();
         let was_ready = plug.ready.remove(&id).is_some();
         if was_ready && let Some(service) = &plug.service {
             service.group_deleted(id);
-        }
-    }
-
-    fn remove_folder(&self, id: GroupId) {
-        if let Some(data) = &self.0.data {
-            data.remove(id);
         }
     }
 }

@@ -19,6 +19,7 @@ use regraft_runtime::time::Instant;
 use regraft_runtime::{cpu, memory};
 use regraft_store::{Batch, GroupId, MAX_REPLICAS, Record, Reservation};
 
+use super::claimant::ClaimantId;
 use super::{GroupHandle, Host};
 use crate::{Cluster, Error, Member, memory_limit};
 
@@ -46,7 +47,7 @@ const MEASUREMENT_LIFE: Duration = Duration::from_millis(20);
 const SWEEP_GAP: Duration = Duration::from_secs(2);
 /// Taking more than this outdates a measurement.
 const UNNOTICED_BYTES: u64 = 1 << 20;
-/// How long a claim stands if its group does not come.
+/// How long a claim stands if its group does not come, and its [connection](super::claimant) does not end.
 pub(crate) const CLAIM_LIFE: Duration = Duration::from_secs(60);
 /// A closed replica that has been read so lately does not sleep for one that is being read too.
 const READING: Duration = Duration::from_secs(2);
@@ -71,6 +72,11 @@ pub(super) fn ceiling_bytes(cluster: &Cluster, own: &Member) -> u64 {
 /// About the memory of a replica whose input has so many `gates`, with no long angle.
 pub(crate) fn plain_replica_bytes(gates: u64) -> u64 {
     BYTES_A_GROUP + BYTES_A_GATE * gates
+}
+
+/// The fewest such gates whose replica takes so many `bytes`.
+pub(crate) fn plain_gates(bytes: u64) -> u64 {
+    bytes.saturating_sub(BYTES_A_GROUP).div_ceil(BYTES_A_GATE)
 }
 
 /// About the memory of a replica of `circuit`.
@@ -98,10 +104,17 @@ pub(super) struct Room {
     ended: Mutex<HashSet<Arc<str>>>,
 }
 
+/// When a claim was made, and by whom if that is another process.
+#[derive(Clone, Copy)]
+struct Claim {
+    made: Instant,
+    claimant: Option<ClaimantId>,
+}
+
 #[derive(Clone, Default)]
 struct Ledger {
-    /// The bytes of each group, and when they were claimed if it has no input yet.
-    groups: HashMap<GroupId, (u64, Option<Instant>)>,
+    /// The bytes of each group, and their claim if it has no input yet.
+    groups: HashMap<GroupId, (u64, Option<Claim>)>,
     total: u64,
 }
 
@@ -113,17 +126,25 @@ impl Ledger {
     }
 
     fn add(&mut self, group: GroupId, bytes: u64, claimed: Option<Instant>) {
-        self.groups.insert(group, (bytes, claimed));
+        let claimant = None;
+        (self.groups).insert(group, (bytes, claimed.map(|made| Claim { made, claimant })));
         self.total += bytes;
+    }
+
+    fn end_claims(&mut self, has_ended: impl Fn(Claim) -> bool) {
+        (self.groups).retain(|_, (_, claim)| !claim.is_some_and(&has_ended));
+        self.total = self.groups.values().map(|&(bytes, _)| bytes).sum();
+    }
+
+    fn end_lapsed_claims(&mut self) {
+        self.end_claims(|claim| claim.made.elapsed() >= CLAIM_LIFE);
     }
 
     /// What all need with `bytes` more, in groups up to the `largest`. The largest group counts twice,
     /// since this node may have to extract it.
     fn need(&mut self, bytes: u64, largest: u64) -> u64 {
-        let is_stale = |claimed: Instant| claimed.elapsed() >= CLAIM_LIFE;
-        (self.groups).retain(|_, (_, claimed)| !claimed.is_some_and(is_stale));
+        self.end_lapsed_claims();
         let sizes = self.groups.values().map(|&(bytes, _)| bytes);
-        self.total = sizes.clone().sum();
         let needs = [self.total, bytes, sizes.fold(largest, u64::max)];
         needs.into_iter().fold(0, u64::saturating_add)
     }
@@ -182,13 +203,11 @@ impl Room {
     /// What is resident, `borrowed`, or claimed by groups that have yet to come, if that is more than the
     /// node can bear.
     fn excess(&self, borrowed: u64) -> Option<u64> {
-        let (resident, ledger) = (self.resident() + borrowed, self.ledger.lock());
+        let (resident, mut ledger) = (self.resident() + borrowed, self.ledger.lock());
         let is_over = |more: u64| resident + more > self.brim();
-        let coming = || {
-            let claims = (ledger.groups.values()).filter(|(_, claimed)| claimed.is_some());
-            claims.map(|&(bytes, _)| bytes).sum()
-        };
-        let coming = is_over(ledger.total).then(coming)?;
+        is_over(ledger.total).then(|| ledger.end_lapsed_claims())?;
+        let claims = (ledger.groups.values()).filter(|(_, claim)| claim.is_some());
+        let coming = claims.map(|&(bytes, _)| bytes).sum();
         is_over(coming).then_some(resident + coming)
     }
 
@@ -212,6 +231,18 @@ impl Room {
             ledger.add(group, bytes, Some(Instant::now()));
         }
         fits
+    }
+
+    /// Gives any claim of `group` to `claimant`.
+    pub fn tie(&self, group: GroupId, claimant: ClaimantId) {
+        if let Some((_, Some(claim))) = self.ledger.lock().groups.get_mut(&group) {
+            claim.claimant = Some(claimant);
+        }
+    }
+
+    /// Ends the claims of `claimant`.
+    pub fn release(&self, claimant: ClaimantId) {
+        (self.ledger.lock()).end_claims(|claim| claim.claimant == Some(claimant));
     }
 
     fn assign(&self, berth: GroupId, group: GroupId, bytes: u64) {
@@ -324,6 +355,22 @@ impl Host {
             return Ok(());
         }
         (self.admit((bytes, bytes), |room| room.claim(group, bytes))).await?;
+        self.keep_if_measured_to_fit(group, bytes)
+    }
+
+    /// The same for room that is owed, which may come out of what is left to tiles.
+    pub(super) async fn claim_owed(&self, group: GroupId, bytes: u64) -> Result<(), Error> {
+        match self.claim(group, bytes).await {
+            Err(_) if Ledger::default().fits(bytes, self.0.room.capacity()) => {
+                self.assign(group, group, bytes);
+                self.keep_if_measured_to_fit(group, bytes)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn keep_if_measured_to_fit(&self, group: GroupId, bytes: u64) -> Result<(), Error> {
+        let room = &self.0.room;
         let Some(taken) = room.excess(self.client().borrowed_bytes()) else {
             return Ok(());
         };

@@ -68,7 +68,7 @@ impl Host {
             return Ok(Replica::in_memory(group.id(), libraries));
         };
         let folder = group.stopwatch().time(|| data.folder(group.listing()))?;
-        let has_missed = (group.stopwatch()).time(|| data.has_missed(group.listing()))?;
+        let has_missed = (group.stopwatch()).time(|| data.has_missed(group.id()))?;
         let is_circuit = group.id() != GroupId::CATALOGUE;
         let config = Config {
             group: group.id(),

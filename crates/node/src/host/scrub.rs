@@ -3,7 +3,6 @@
 use std::io;
 use std::time::Duration;
 
-use regraft_runtime::time::Instant;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -14,7 +13,8 @@ use super::{GroupHandle, Host};
 const SLICE_BYTES: u64 = 64 << 10;
 const SLICE_PAUSE: Duration = Duration::from_millis(16);
 const LOG_PAUSE: Duration = Duration::from_millis(2);
-/// After a pass the scrub rests for this many times as long as it took, and at least for so long.
+/// After a pass the scrub rests for this many times its pauses, and at least for so long. What the pass
+/// has waited for besides, such as a busy replica or a paused node, earns no rest.
 const REST_FACTOR: u32 = 10;
 const LEAST_REST: Duration = Duration::from_millis(if cfg!(test) { 100 } else { 10_000 });
 
@@ -44,7 +44,7 @@ impl Host {
         let mut rest = LEAST_REST;
         loop {
             sleep(rest).await;
-            let began = Instant::now();
+            let mut pauses = Duration::ZERO;
             let host = self.clone();
             self.pool().run_in_background(move || {
                 host.0.data.iter().for_each(DataFolder::purge_expired);
@@ -68,10 +68,12 @@ impl Host {
                         break;
                     }
                     sleep(SLICE_PAUSE).await;
+                    pauses += SLICE_PAUSE;
                 }
                 sleep(LOG_PAUSE).await;
+                pauses += LOG_PAUSE;
             }
-            rest = LEAST_REST.max(REST_FACTOR * began.elapsed());
+            rest = LEAST_REST.max(REST_FACTOR * pauses);
         }
     }
 }

@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
 use super::Host;
+use super::claimant::Claimant;
 use super::data::DataFolder;
 use super::inbox::Input;
 use super::running::{AWAKE_AT_START, Opening};
@@ -141,9 +142,13 @@ fn listen(address: SocketAddr) -> Result<TcpListener, StartError> {
 }
 
 impl Handler for Host {
-    async fn answer(&self, body: Bytes) -> Bytes {
+    type Caller = Claimant;
+
+    async fn answer(&self, body: Bytes, caller: Arc<Claimant>) -> Bytes {
         let call = Call::from_bytes(&body);
         drop(body);
+        // Other calls let go of the caller here, since they may be held for long after it has gone.
+        let claim = call.as_ref().ok().and_then(Call::claimed).zip(Some(caller));
         let outcome = match call {
             Ok(call) => timeout(CALL_TIMEOUT, self.carry_out(call))
                 .await
@@ -152,6 +157,9 @@ impl Handler for Host {
                 "a node could not read the request: {cause}"
             ))),
         };
+        if let Some((group, caller)) = claim {
+            caller.own(self, group);
+        }
         let bytes = Outcome(outcome).to_bytes();
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Outcome(Err(Error::Protocol(

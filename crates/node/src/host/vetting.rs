@@ -7,15 +7,14 @@
 //! A node may also have hung while the others were restored. So a running one checks again before a
 //! peer that has restarted copies from it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_store::protocol::Stream;
-use regraft_store::{CatalogueLog, GroupId, Limits, Refusal, SAVED_COPIES, Wire};
+use regraft_store::{CatalogueLog, GroupId, Limits, Refusal, Replica, SAVED_COPIES, Stop, Wire};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -29,8 +28,8 @@ use crate::{Error, GroupStatus, NodeName};
 
 /// The pause before a peer that gave no testimony is asked again.
 const ASKING_GAP: Duration = Duration::from_millis(50);
-/// How long a running node waits for testimonies.
-const HEARING: Duration = Duration::from_secs(1);
+
+type Notes = Vec<Vec<u8>>;
 
 impl Host {
     /// Returns once the log of the catalogue, which is `group`, may be opened.
@@ -39,8 +38,13 @@ impl Host {
         let wanted = on_disk(group, DataFolder::jobs_to_undelete).await?;
         if !wanted.is_empty() {
             tracing::warn!(jobs = ?wanted, "undoing deletions, as the data folder asks");
-            let log = on_disk(group, DataFolder::read_catalogue).await?;
+            let mut log = on_disk(group, DataFolder::read_catalogue).await?;
             if !log.notes.is_empty() {
+                let earlier = undeletions(&log.notes);
+                for job in wanted.iter().cloned() {
+                    let number = earlier.get(&job).map_or(1, |it| it.saturating_add(1));
+                    log.notes.push(Entry::Undeletion { job, number }.to_bytes());
+                }
                 self.drop_tombstones(group, log, &wanted, provenance)
                     .await?;
             }
@@ -56,7 +60,8 @@ impl Host {
             provenance,
             is_damaged,
             starts: log.starts.iter().copied().collect(),
-            deleted: log.notes.iter().filter_map(|it| deleted_by(it)).collect(),
+            deleted: tombstones(&log.notes),
+            undeleted: undeletions(&log.notes),
         };
         *self.0.testimony.lock() = Some(own.clone());
         if own.deleted.is_empty() {
@@ -77,45 +82,61 @@ impl Host {
             .await
     }
 
-    pub(super) fn is_vetted_for(&self, peer: Stream) -> bool {
-        self.0.vetted_peers.lock().contains(&peer)
+    /// Whether `peer` may copy the catalogue, which is `group`. A start that is saved is older than each
+    /// tombstone here, or a majority has held that tombstone since the start.
+    pub(super) fn is_vetted_for(&self, group: &GroupHandle, peer: Stream) -> bool {
+        !group.watch().borrow().ready
+            || group.holdings().saved.lists(peer)
+            || self.0.vetted_peers.lock().get(&peer) == Some(&true)
     }
 
-    /// Returns once `peer` may copy the catalogue, or the node has stopped. Its next start then drops
-    /// the tombstones that the cluster has undone.
-    pub(super) async fn vet_for(&self, peer: Stream) {
-        match self.undone_deletions(peer).await {
-            Some(jobs) if !jobs.is_empty() => self.stop(format!(
+    /// Waits until `peer` may copy the catalogue, unless another call does, and tells whether it may. If it
+    /// never may, the node stops, and its next start drops the tombstones that the cluster has undone.
+    pub(super) async fn vet_for(&self, group: &GroupHandle, peer: Stream) -> bool {
+        if self.0.vetted_peers.lock().insert(peer, false) == Some(false) {
+            return false;
+        }
+        let Ok(jobs) = self.undone_deletions(group, peer).await else {
+            self.0.vetted_peers.lock().remove(&peer);
+            return false;
+        };
+        let may_copy = jobs.is_empty() || self.is_vetted_for(group, peer);
+        if !may_copy {
+            self.stop(format!(
                 "it has missed a restore that brought back {jobs:?}; start it again"
-            )),
-            _ => _ = self.0.vetted_peers.lock().insert(peer),
+            ));
         }
+        self.0.vetted_peers.lock().insert(peer, may_copy);
+        may_copy
     }
 
-    /// `None` if `peer` lacks no saved tombstone, or too few disks answer.
-    async fn undone_deletions(&self, peer: Stream) -> Option<BTreeSet<String>> {
-        self.group(GroupId::CATALOGUE)
-            .ok()
-            .filter(|it| it.status().ready)?;
-        let own = self
-            .testimony()
-            .await
-            .ok()
-            .filter(|it| !it.deleted.is_empty())?;
-        let nodes = self.client().catalogue_spec().replicas;
-        let hear = async |node: NodeName| timeout(HEARING, self.testimony_of(node)).await.ok();
-        let copier = hear(nodes.get(peer.seat.index())?.clone()).await;
-        if copier.is_some_and(|it| it.deleted.is_superset(&own.deleted)) {
-            return None;
+    /// If `peer` lacks a saved tombstone, this waits for as many disks as `peer` needs itself. One that is
+    /// not saved may merely be on its way.
+    async fn undone_deletions(
+        &self,
+        group: &GroupHandle,
+        peer: Stream,
+    ) -> Result<BTreeSet<String>, Error> {
+        let notes = notes_of(group, |it| it.notes(0)).await?;
+        let saved = tombstones(&notes);
+        let copier = &group.spec().replicas[peer.seat.index()];
+        if saved.is_empty() || saved.is_subset(&self.testimony_of(copier.clone()).await.deleted) {
+            return Ok(BTreeSet::new());
         }
-        let peers = Vec::from_iter(nodes.iter().filter(|it| *it != self.name()).cloned());
-        let heard = join_all(peers.into_iter().map(hear)).await;
-        let disks = Vec::from_iter(heard.into_iter().flatten().chain([own.clone()]));
-        let mut jobs = are_enough(disks.len(), nodes.len()).then(|| own.unfounded(&disks))?;
+        tracing::warn!(%copier, "a peer lacks deletions, so the other disks are heard first");
+        let own = Testimony {
+            deleted: saved,
+            undeleted: undeletions(&notes),
+            ..self.testimony().await?
+        };
+        let disks = self.hear_peers(&own).await;
+        let mut jobs = own.unfounded(&disks);
         // Fewer may all be foreign, however original they look.
         let lacking = |job: &String| disks.iter().filter(|it| !it.deleted.contains(job)).count();
-        jobs.retain(|job| lacking(job) >= SAVED_COPIES);
-        Some(jobs)
+        let is_undone_by_all =
+            |job: &String| lacking(job) == disks.len() - 1 && own.is_undone(job, &disks);
+        jobs.retain(|job| lacking(job) >= SAVED_COPIES || is_undone_by_all(job));
+        Ok(jobs)
     }
 
     /// Writes `log` anew without the tombstones of `jobs`. It then has this `provenance`.
@@ -184,26 +205,31 @@ impl Host {
             Some(it) if it.provenance != Provenance::Original => (Provenance::Stale, it.is_damaged),
             found => (Provenance::Original, found.is_some_and(|it| it.is_damaged)),
         };
-        let reader = group.clone();
-        let notes = on_disk(&group, move |_| Ok(reader.with(|replica| replica.notes(0))));
-        let notes = notes.await.map_err(|_| Refusal::Unknown)??;
+        let held = |it: &mut Replica| Ok([it.notes(0)?, it.unsaved_notes()?].concat());
+        let notes = notes_of(&group, held).await?;
         Ok(Testimony {
             seat: group.seat(),
             provenance,
             is_damaged,
             starts: group.holdings().held.heads().map(|it| it.stream).collect(),
-            deleted: notes.iter().filter_map(|it| deleted_by(it)).collect(),
+            deleted: tombstones(&notes),
+            undeleted: undeletions(&notes),
         })
     }
 
     /// Notes that the catalogue's replica is ready, and so part of the running cluster.
-    pub(super) fn end_vetting(&self, status: &GroupStatus) {
+    pub(super) fn end_vetting(&self, group: &GroupHandle, status: &GroupStatus) {
         if let Some(data) = &self.0.data
             && let Err(cause) = data.note_catalogue_ready(status.stale, status.stats.damaged_bytes)
         {
             tracing::debug!(%cause, "cannot note which file the catalogue's log is");
         }
-        self.0.testimony.lock().take_if(|_| !status.stale);
+        let found = self.0.testimony.lock().take_if(|_| !status.stale);
+        if let Some(found) = found {
+            let is_missed = |it: Stream| it.start != group.start() && found.has_missed(&it);
+            let is_old = group.holdings().held.heads().any(|it| is_missed(it.stream));
+            self.note_lineage(found.provenance == Provenance::Original && !is_old);
+        }
     }
 }
 
@@ -212,11 +238,41 @@ fn are_enough(disks: usize, seats: usize) -> bool {
     disks + usize::from(seats > SAVED_COPIES) >= seats
 }
 
+/// The notes that are `read` from the catalogue's replica.
+async fn notes_of(
+    group: &GroupHandle,
+    read: fn(&mut Replica) -> Result<Notes, Stop>,
+) -> Result<Notes, Error> {
+    let reader = group.clone();
+    let notes = on_disk(group, move |_| Ok(reader.with(read)));
+    notes.await.map_err(|_| Refusal::Unknown)?
+}
+
 fn deleted_by(note: &[u8]) -> Option<String> {
     match Entry::from_bytes(note) {
         Ok(Entry::Tombstone { job }) => Some(job),
         _ => None,
     }
+}
+
+fn tombstones(notes: &Notes) -> BTreeSet<String> {
+    notes.iter().filter_map(|it| deleted_by(it)).collect()
+}
+
+/// See [`Testimony::undeleted`].
+fn undeletions(notes: &Notes) -> BTreeMap<String, u32> {
+    let (mut counts, mut deleted) = (BTreeMap::new(), BTreeSet::new());
+    for note in notes {
+        match Entry::from_bytes(note) {
+            Ok(Entry::Tombstone { job }) => _ = deleted.insert(job),
+            Ok(Entry::Undeletion { job, number }) if !deleted.contains(&job) => {
+                let count = counts.entry(job).or_insert(number);
+                *count = number.max(*count);
+            }
+            _ => {}
+        }
+    }
+    counts
 }
 
 /// Does `work` on a replica's thread, timed as a call to the disk of `group`.

@@ -31,6 +31,7 @@ impl Disks {
             is_damaged: false,
             starts: BTreeSet::new(),
             deleted: BTreeSet::new(),
+            undeleted: Default::default(),
         };
         let (disks, story) = (ALL.map(disk).into(), String::new());
         Self { disks, story }

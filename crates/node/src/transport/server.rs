@@ -33,8 +33,10 @@ const SLOW_CHUNK: Duration = Duration::from_millis(100);
 
 /// What a server does with the bytes that reach it.
 pub(crate) trait Handler: Clone + Send + Sync + 'static {
+    /// What it keeps for one connection. That is dropped once the connection and its calls are done with it.
+    type Caller: Default + Send + Sync;
     /// Answers a call.
-    fn answer(&self, body: Bytes) -> impl Future<Output = Bytes> + Send;
+    fn answer(&self, body: Bytes, caller: Arc<Self::Caller>) -> impl Future<Output = Bytes> + Send;
     /// Takes a one-way message, which only a holder of the nodes' key can send. Must not block.
     fn hear(&self, body: Bytes);
     /// Serves a caller that holds a key but speaks HTTP.
@@ -150,7 +152,7 @@ impl<H: Handler> Server<H> {
         let mut reader = FrameReader::new(source, &self.traffic);
         let calls = Arc::new(Semaphore::new(MAX_CALLS_PER_CONNECTION));
         let own_name = self.name.as_bytes();
-        let mut greeted = false;
+        let (caller, mut greeted) = (Arc::<H::Caller>::default(), false);
         loop {
             // On a narrow link the caller's ping is far behind its bulk, which is a sign of life too.
             let pong = || {
@@ -180,7 +182,7 @@ impl<H: Handler> Server<H> {
                 _ if !greeted => {}
                 Kind::Tell if role == Role::Node => self.handler.hear(frame.body),
                 Kind::Call => match calls.clone().try_acquire_owned() {
-                    Ok(permit) => self.start_call(frame, outbox.clone(), permit),
+                    Ok(permit) => self.start_call(frame, caller.clone(), outbox.clone(), permit),
                     Err(_) => outbox.offer(Frame::signal(Kind::Busy, frame.lane)),
                 },
                 kind => return Err(io::Error::other(format!("unexpected {kind:?} message"))),
@@ -188,10 +190,16 @@ impl<H: Handler> Server<H> {
         }
     }
 
-    fn start_call(&self, call: Frame, outbox: Arc<Outbox>, permit: OwnedSemaphorePermit) {
+    fn start_call(
+        &self,
+        call: Frame,
+        caller: Arc<H::Caller>,
+        outbox: Arc<Outbox>,
+        permit: OwnedSemaphorePermit,
+    ) {
         let handler = self.handler.clone();
         spawn(async move {
-            let body = handler.answer(call.body).await;
+            let body = handler.answer(call.body, caller).await;
             outbox
                 .push(Frame {
                     kind: Kind::Reply,

@@ -18,7 +18,9 @@ use crate::cluster::{Cluster, Keys, Role, parse_hosts};
 struct Echo(mpsc::Sender<Bytes>);
 
 impl Handler for Echo {
-    async fn answer(&self, body: Bytes) -> Bytes {
+    type Caller = ();
+
+    async fn answer(&self, body: Bytes, _: Arc<()>) -> Bytes {
         body
     }
 

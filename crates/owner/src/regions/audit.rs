@@ -77,9 +77,10 @@ impl Audit {
         let diffs: HashMap<_, _> = witnesses.map(|it| (it.listing.spec.id, it.diffs)).collect();
         let mut audit = Self::default();
         for (id, job) in jobs {
+            let is_unsearched = id.starts_with(UNSEARCHED_JOB);
             if job.deleted {
                 continue;
-            } else if id.starts_with(UNSEARCHED_JOB) {
+            } else if is_unsearched {
                 let own = job.circuits.iter().filter(|it| !is_region(it));
                 let own = own.map(|it| it.spec.id);
                 match job.is_created {
@@ -87,7 +88,6 @@ impl Audit {
                     Some(false) => {}
                     None => audit.maybe_needed.extend(own),
                 }
-                continue;
             }
             let mut opened = HashSet::new();
             let mut carrying = HashSet::new();
@@ -110,10 +110,15 @@ impl Audit {
                         .for_each(|(home, cost)| audit.record_mut(home).note_result(cost)),
                     Announcement::Read(costs) => (costs.into_iter())
                         .for_each(|(home, cost)| audit.record_mut(home).note_read(cost)),
+                    Announcement::Unsaved(costs) => (costs.into_iter())
+                        .for_each(|(home, cost)| audit.record_mut(home).unsaved = Some(cost)),
                     Announcement::Final(results) => (results.into_iter())
                         .for_each(|it| audit.record_mut(it.home).note_final(it)),
                     _ => {}
                 }
+            }
+            if is_unsearched {
+                continue;
             }
             let groups = job.circuits.iter().map(|it| it.spec.id);
             let unopened =

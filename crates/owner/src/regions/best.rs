@@ -23,7 +23,7 @@ use regraft_store::{GroupId, better};
 use super::home::may_be_packed_home;
 use super::record::{Record, note_costs};
 use super::sources::{Holding, Losses};
-use super::weighing::{Root, Shown, ask_for_root, read_weighed_best};
+use super::weighing::{Root, Shown, ask_for_root};
 use super::{Audit, Sources};
 
 /// How the job of a group begins that no worker searches, and that therefore has no rounds.
@@ -102,13 +102,12 @@ impl CircuitBest {
             .filter(|_| self.is_new && !self.freshness.is_stale())
     }
 
-    /// Notes that for the circuit of `job` whose own group is `home`. If that fails, this is stale.
+    /// Notes that for the circuit of `job` whose own group is `home`. If that fails, this is stale,
+    /// unless its reads do not need the catalogue.
     pub async fn record(&mut self, client: &Client, job: &str, home: GroupId) {
         let costs = Vec::from_iter(self.unrecorded().map(|cost| (home, cost)));
-        if note_costs(client, job, Announcement::Read, &costs)
-            .await
-            .is_err()
-        {
+        let noted = note_costs(client, job, Announcement::Read, &costs).await;
+        if noted.is_err() && !job.starts_with(UNSEARCHED_JOB) {
             self.mark_stale();
         }
     }
@@ -151,8 +150,9 @@ impl Atlas {
     pub async fn read(client: &Client, job: Option<&str>, census: &[HeldGroup]) -> Self {
         let (gap, catalogue) = (client.read_job(job).await.err(), client.catalogue());
         let catalogue = catalogue.borrow();
-        // One process has no disks to lose.
-        let is_auditable = gap.is_none() && client.cluster().is_some();
+        // One process has no disks to lose. The audit of a job with no search makes nothing of a missing note.
+        let is_enough = gap.is_none() || job.is_some_and(|it| it.starts_with(UNSEARCHED_JOB));
+        let is_auditable = is_enough && client.cluster().is_some();
         let is_audited = |(id, _): &(&String, _)| is_auditable && job.is_none_or(|job| job == *id);
         Self {
             audit: Audit::of(catalogue.jobs().iter().filter(is_audited), census),
@@ -227,6 +227,11 @@ impl Lineage {
         self.is_complete
     }
 
+    /// Whether its final result was recorded before it was read, so that a fresh best is that.
+    pub fn is_final(&self) -> bool {
+        (self.record.as_ref()).is_some_and(|it| it.final_best.is_some())
+    }
+
     /// The rounds that are left, or `None` if the input itself is gone. A restore can bring a round back
     /// without all that it was made from.
     fn provable(&self, is_lost: impl Fn(GroupId, Option<Rank>) -> bool) -> Option<Rounds> {
@@ -253,7 +258,10 @@ impl Lineage {
     /// Whether the circuit was cut at once and no round is known, or that cannot be ruled out. Its own
     /// group, whose best is `own`, then has none of its gates.
     async fn may_lack_first_round(&self, client: &Client, own: Option<&Rank>) -> bool {
-        if self.rounds.current().is_some() || own.is_some_and(|it| it.cost.gates > 0) {
+        if self.rounds.current().is_some()
+            || self.is_final()
+            || own.is_some_and(|it| it.cost.gates > 0)
+        {
             return false;
         }
         let is_whole = async {
@@ -279,18 +287,7 @@ impl Lineage {
         let groups = self.rounds.groups(&self.home);
         let read = |spec: &&GroupSpec| {
             let (spec, seen) = (GroupSpec::clone(spec), seen.get(&spec.id).copied());
-            async move {
-                let mut read = read_weighed_best(client, &spec, (seen, patience)).await;
-                // A group that has lost three disks can have gone back to before its spare.
-                if let Ok(Shown { best, .. }) = &mut read {
-                    best.stale = best.stale || self.sources.outdo(client, spec.id, best.rank).await;
-                }
-                let spared = match read {
-                    Ok(it) if !it.best.stale && it.root == Root::Presumed => None,
-                    _ => (self.sources.best_of_spares(client, spec.id, patience)).await,
-                };
-                (read, spared)
-            }
+            async move { self.sources.read(client, &spec, (seen, patience)).await }
         };
         let reads = join_all(Vec::from_iter(groups.iter().map(read))).await;
         let mut shown = HashMap::new();
@@ -330,12 +327,15 @@ impl Lineage {
         let is_whole = |it: &&GroupSpec| shown.get(&it.id).is_none_or(|it| it.root != Root::Lost);
         let is_all_that_is_left = self.is_complete && is_vouched && are_losses_known;
         let has_lost_a_group = !groups.iter().all(is_whole);
-        let is_known = is_all_that_is_left && !has_lost_a_group;
+        // A spare may lag behind a group that is lost, but nothing follows a final result.
+        let is_known = is_all_that_is_left && (!has_lost_a_group || self.is_final());
         let own = seen.get(&self.home.id);
         let is_known = is_known && is_none_missed && !self.may_lack_first_round(client, own).await;
         let mut best = CircuitBest::new((self.home.id, rounds), seen, Freshness::default());
         let is_certain = is_known || (is_all_that_is_left && has_lost_a_group);
-        let has_gone_back = is_certain && record.is_undercut(&best);
+        let is_undercut = record.is_undercut(&best);
+        let has_gone_back =
+            is_certain && is_undercut && !self.sources.are_silent(client, &groups).await;
         let circuit = (&self.home, rounds, &self.sources);
         let is_known = record.impose(client, circuit, &mut best).await && is_known;
         let silence =
@@ -345,7 +345,7 @@ impl Lineage {
             silence: errors.and_then(|mut errors| errors.pop()),
             has_gone_back,
             is_new: self.record.is_some() && record.is_beaten(&best),
-            freshness: Freshness::of(is_known && !has_gone_back),
+            freshness: Freshness::of(is_known && !is_undercut && !record.is_outdone_unsaved(&best)),
             ..best
         }
     }
@@ -438,32 +438,27 @@ impl BestReader {
             self.listing = client.listing(&self.lineage.home).await.ok().flatten();
         }
         let stands_alone = |it: &Listing| is_region(it) || it.job.starts_with(UNSEARCHED_JOB);
-        // Only the catalogue knows of spares.
-        let mut is_complete = self.listing.as_ref().is_some_and(stands_alone)
-            && (ask_for_root(&client, &self.lineage.home).await.iter())
-                .any(GroupStatus::is_serving);
-        if !is_complete {
-            let job = self.listing.as_ref().map(|it| it.job.as_str());
-            (self.census).take_if(|census| census.iter().any(|it| it.diffs == Diffs::Unread));
-            let census = match &self.census {
-                Some(census) => census,
-                None => self.census.insert(client.census(job).await),
-            };
-            let now = Atlas::read(&client, job, census)
-                .await
-                .lineage(self.lineage.home.clone());
-            self.lineage.rounds.merge(now.rounds);
-            self.lineage.sources = now.sources;
-            let catalogue = client.catalogue();
-            let catalogue = catalogue.borrow();
-            let listed = catalogue.circuits().find(|it| it.spec.id == now.home.id);
-            // The rounds of a deleted job are forgotten.
-            let is_alone = listed.is_some_and(stands_alone);
-            let is_sent = listed.is_some_and(|it| !awaits_opening(&catalogue.jobs()[&it.job], it));
-            is_complete = is_alone || now.is_complete && is_sent;
-            self.lineage.record = now.record.filter(|_| !is_alone);
-            self.listing = listed.cloned().or(self.listing.take());
-        }
+        let job = self.listing.as_ref().map(|it| it.job.as_str());
+        (self.census).take_if(|census| census.iter().any(|it| it.diffs == Diffs::Unread));
+        let census = match &self.census {
+            Some(census) => census,
+            None if self.listing.as_ref().is_some_and(stands_alone) => &Vec::new(),
+            None => self.census.insert(client.census(job).await),
+        };
+        let now = Atlas::read(&client, job, census)
+            .await
+            .lineage(self.lineage.home.clone());
+        self.lineage.rounds.merge(now.rounds);
+        self.lineage.sources = now.sources;
+        let catalogue = client.catalogue();
+        let catalogue = catalogue.borrow();
+        let listed = catalogue.circuits().find(|it| it.spec.id == now.home.id);
+        self.listing = listed.cloned().or(self.listing.take());
+        // The rounds of a deleted job are forgotten.
+        let kept = (self.listing.as_ref()).filter(|it| !catalogue.is_deleted(&it.job));
+        let is_sent = listed.is_some_and(|it| !awaits_opening(&catalogue.jobs()[&it.job], it));
+        let is_complete = kept.is_some_and(stands_alone) || now.is_complete && is_sent;
+        self.lineage.record = now.record.filter(|_| !kept.is_some_and(is_region));
         if let Some(listing) = &self.listing {
             self.lineage.home = listing.spec.clone();
         }

@@ -110,7 +110,12 @@ impl JobFeed {
         let notes = match self.catalogue.borrow().jobs().get(&self.job) {
             None => return,
             Some(job) if job.deleted => return heard.close(),
-            Some(job) => job.announcements[heard.read..].to_vec(),
+            Some(job) => job
+                .announcements
+                .iter()
+                .skip(heard.read)
+                .cloned()
+                .collect::<Vec<_>>(),
         };
         heard.read += notes.len();
         for note in notes.iter().flat_map(|note| Announcement::from_bytes(note)) {
@@ -138,6 +143,8 @@ impl JobFeed {
                 | Announcement::Reached(_)
                 | Announcement::Final(_)
                 | Announcement::Read(_)
+                | Announcement::Staged(_)
+                | Announcement::Unsaved(_)
                 | Announcement::Carrying(_)
                 | Announcement::Carried(..)
                 | Announcement::Written(_) => {}

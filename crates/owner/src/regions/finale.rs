@@ -19,7 +19,7 @@ use regraft_store::{GroupId, Wire};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-use super::{CircuitBest, Course, Freshness, JobFeed, drain};
+use super::{CircuitBest, Course, Freshness, JobFeed, Sources, drain};
 
 /// The most circuits that one note ends.
 const MAX_ENDS: usize = 8_192;
@@ -138,12 +138,24 @@ impl Finale {
         .await;
     }
 
-    /// Closes all groups that are still open, and returns the circuit's best.
-    pub async fn best(&self, client: &Client, home: &GroupSpec, End(end): &End) -> CircuitBest {
+    /// Closes all groups that are still open, and returns the circuit's best. Like a reader's, that counts spares.
+    pub async fn best(
+        &self,
+        client: &Client,
+        (home, sources): (&GroupSpec, &Sources),
+        End(end): &End,
+    ) -> CircuitBest {
         let listed = end.rounds.groups(home);
         self.close_all(client, listed.iter().copied().chain(&end.founded).collect())
             .await;
-        let finals = self.0.lock();
+        let mut finals = self.0.lock().clone();
+        let mut raising = Vec::new();
+        for (&id, best) in &mut finals {
+            raising.extend(best.as_mut().map(async move |best| {
+                *best = sources.beyond(client, id, *best).await.or(*best);
+            }));
+        }
+        join_all(raising).await;
         // Gain in a round that is unknown here cannot be weighed.
         let is_weighed = |(id, best): (&GroupId, &Option<Option<Rank>>)| {
             best.is_some_and(|best| best.is_none() || listed.iter().any(|it| it.id == *id))

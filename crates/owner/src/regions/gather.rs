@@ -16,7 +16,7 @@ use regraft_diff::Rank;
 use regraft_job::announcement::Entry;
 use regraft_job::link::StewardLink;
 use regraft_job::protocol::{Answer, Ask, Experience};
-use regraft_node::{Berth, Borrowed, GroupSpec};
+use regraft_node::{Berth, Borrowed, Error, GroupSpec};
 use regraft_runtime::time::Instant;
 use regraft_store::better;
 use tokio::time::{sleep, timeout, timeout_at};
@@ -52,6 +52,17 @@ const WEIGHED_GATES_A_MS: u64 = 100;
 pub struct Berths(VecDeque<Arc<Berth>>);
 
 impl Berths {
+    /// Each of the `reservations` is awaited, lest a claim overtake its own withdrawal.
+    async fn all(
+        reservations: Vec<impl Future<Output = Result<Berth, Error>>>,
+    ) -> Result<Self, Error> {
+        let berths = join_all(reservations).await.into_iter();
+        berths
+            .map(|it| it.map(Arc::new))
+            .collect::<Result<_, _>>()
+            .map(Self)
+    }
+
     /// `site`, for founding the next region. Carried regions can make for more new ones than were
     /// foreseen. Those have no more gates in all, so they share.
     pub(super) fn next(&mut self, site: &Site) -> Site {
@@ -68,7 +79,7 @@ impl Berths {
 impl Site {
     /// Secures what must follow a halt of `regions`: this node's memory for the cut, and a berth for each
     /// of the `successors` of regions with such numbers of gates. It also fails if the catalogue could not
-    /// list those.
+    /// list those. If a region is halted already, the berths are owed: its coordinator had them.
     pub(super) async fn prepare_cut(
         &self,
         regions: &[Entry],
@@ -82,16 +93,34 @@ impl Site {
         };
         let client = self.client.with_patience(VOUCHING);
         let sizes = join_all(Vec::from_iter(regions.iter().map(size)));
+        let halted = join_all(Vec::from_iter(regions.iter().map(|it| self.is_halted(it))));
         let (sizes, listed) = tokio::join!(sizes, client.read_catalogue_even_if_stale());
         listed?;
         let gates = sizes.iter().sum();
-        client.check_room_for_gates(gates).await?;
-        let room = self.borrow(gates)?;
-        let reserve = async |gates| client.reserve(gates).await.map(Arc::new);
-        // Each is awaited, lest a claim overtake its own withdrawal.
-        let berths = join_all(Vec::from_iter(successors(sizes).into_iter().map(reserve))).await;
-        let berths = berths.into_iter().collect::<Result<_, _>>()?;
-        Ok((room, Berths(berths)))
+        let (room, successors) = (self.borrow(gates)?, successors(sizes));
+        let ordinary = async {
+            client.check_room_for_gates(gates).await?;
+            Berths::all(successors.iter().map(|&it| client.reserve(it)).collect()).await
+        };
+        let berths = match ordinary.await {
+            Err(Error::NoRoom { .. }) if halted.await.contains(&true) => {
+                Berths::all(
+                    successors
+                        .iter()
+                        .map(|&it| client.reserve_owed(it))
+                        .collect(),
+                )
+                .await
+            }
+            berths => berths,
+        };
+        Ok((room, berths?))
+    }
+
+    /// Whether a replica of `region` says that it is halted.
+    pub(super) async fn is_halted(&self, region: &Entry) -> bool {
+        let statuses = self.statuses(&region.spec).await;
+        statuses.iter().any(|it| it.stats.is_halting)
     }
 
     /// Claims this node's memory for so many `gates`.

@@ -58,8 +58,7 @@ impl Site {
             || current.plan.next_end_ms(self.feed.clock.now_ms()) == Some(current.part.end_ms());
         let if_halted = async |region: &Entry| {
             (has_time() && old.as_ref()?.contains(&region.spec)).then_some(())?;
-            let statuses = self.statuses(&region.spec).await;
-            (statuses.iter().any(|it| it.stats.is_halting)).then(|| region.clone())
+            self.is_halted(region).await.then(|| region.clone())
         };
         let halted = join_all(Vec::from_iter(regions.iter().map(if_halted))).await;
         let all = Vec::from_iter(halted.iter().flatten().cloned());

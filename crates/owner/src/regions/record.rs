@@ -46,6 +46,8 @@ pub(super) struct Record {
     /// Whether its client has told of its result.
     pub has_result: bool,
     pub final_best: Option<Arc<WrittenBest>>,
+    /// The cost of a result that its client has written with gain which no group ever had.
+    pub unsaved: Option<Cost>,
 }
 
 impl Record {
@@ -68,11 +70,15 @@ impl Record {
 
     /// Whether `best` is worse than an earlier answer.
     pub fn is_undercut(&self, best: &CircuitBest) -> bool {
-        self.least
-            .is_some_and(|least| best.cost.is_none_or(|cost| cost > least))
+        is_worse(best, self.least)
     }
 
-    /// Whether `best` is better than all of them.
+    /// Whether `best` is worse than a result that was never saved. That is no loss.
+    pub fn is_outdone_unsaved(&self, best: &CircuitBest) -> bool {
+        is_worse(best, self.unsaved)
+    }
+
+    /// Whether `best` is better than all earlier answers.
     pub fn is_beaten(&self, best: &CircuitBest) -> bool {
         best.cost
             .is_some_and(|cost| self.least.is_none_or(|least| cost < least))
@@ -125,6 +131,10 @@ impl Record {
         let patience = STATUS_PATIENCE.min(client.patience());
         self.final_best.is_some() && timeout(patience, caught_up).await == Ok(needed)
     }
+}
+
+fn is_worse(best: &CircuitBest, earlier: Option<Cost>) -> bool {
+    earlier.is_some_and(|earlier| best.cost.is_none_or(|cost| cost > earlier))
 }
 
 /// The selection that `best` has in each group of its `round`, or else in its `home`.

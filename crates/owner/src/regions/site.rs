@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use regraft_circuit::{Circuit, Coupling};
 use regraft_job::Round;
 use regraft_job::announcement::Announcement;
-use regraft_node::{Bytes, Client, Error, GroupSpec, GroupStatus};
+use regraft_node::{Berth, Bytes, Client, Error, GroupSpec, GroupStatus};
 use regraft_rules::Library;
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
@@ -27,9 +27,9 @@ const FOUNDING: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(250);
 /// How many regions are moved at once.
 pub(super) static TRANSFERS: Semaphore = Semaphore::const_new(32);
-/// How many groups that were refused ask the nodes for memory again and again. These turns are their own,
-/// so that they hold up no group that fits.
-pub static WAITS: Semaphore = Semaphore::const_new(32);
+/// How many groups that were refused ask the nodes for memory at once. These turns are their own, and
+/// last for one question, so that they hold up no group that fits.
+static WAITS: Semaphore = Semaphore::const_new(32);
 
 /// The latest lack of memory on the nodes that one of a circuit's groups has waited for.
 pub type Shortage = Arc<Mutex<Option<Error>>>;
@@ -139,6 +139,26 @@ impl Site {
         may_pass
     }
 
+    /// This site, with a berth for `root` as soon as the nodes have the memory. It has none if they refuse
+    /// for another cause, or for good.
+    pub async fn with_room_for(&self, root: &Circuit) -> Self {
+        let gates = Berth::gates_for(root);
+        let berth = loop {
+            let _turn = WAITS.acquire().await;
+            match self.client.reserve(gates).await {
+                Err(cause) if self.note_shortage(&cause) => {
+                    // Groups that have each got a part of the room must not meet again.
+                    sleep(RETRY.mul_f64(0.5 + random::<f64>())).await;
+                }
+                berth => break berth.ok(),
+            }
+        };
+        Self {
+            client: self.client.with_berth(berth.map(Arc::new)),
+            ..self.clone()
+        }
+    }
+
     /// Saves a region, for as long as trying again may help. One that `holds_room` for the rest of its round
     /// waits for more only so long, since whoever has that may be waiting too.
     pub async fn found_region(
@@ -149,10 +169,13 @@ impl Site {
     ) -> Result<GroupSpec, Error> {
         let (is_refused, patience) = (AtomicBool::new(false), Mutex::new(FOUNDING));
         let found = || async {
-            let (mut site, waits) = (self.clone(), is_refused.load(Relaxed));
+            let mut site = match is_refused.load(Relaxed) {
+                true => self.with_room_for(&root).await,
+                false => self.clone(),
+            };
             site.client =
-                (site.client.with_patience(*patience.lock())).waiting_for_room(waits || holds_room);
-            let _turn = if waits { &WAITS } else { &TRANSFERS }.acquire().await;
+                (site.client.with_patience(*patience.lock())).waiting_for_room(holds_room);
+            let _turn = TRANSFERS.acquire().await;
             let mut founded = site.found(&name, &root, &[]).await;
             match &mut founded {
                 Err(Error::NoRoom { may_pass, .. }) if holds_room => *may_pass = false,

@@ -193,7 +193,7 @@ impl Sources {
 
     /// The best that any spare of `group` shows, if one answers and holds its root. Extraction is waited
     /// for with so much `patience`.
-    pub(super) async fn best_of_spares(
+    async fn best_of_spares(
         &self,
         client: &Client,
         group: GroupId,
@@ -208,15 +208,54 @@ impl Sources {
         rooted.map(|it| it.best.rank).reduce(better)
     }
 
-    /// Whether a spare of `group` has a better selection than `best`. It wakes none.
-    pub(super) async fn outdo(&self, client: &Client, group: GroupId, best: Option<Rank>) -> bool {
+    /// The best selection that a spare of `group` has, if that is better than `best`. It wakes none.
+    pub(super) async fn beyond(
+        &self,
+        client: &Client,
+        group: GroupId,
+        best: Option<Rank>,
+    ) -> Option<Rank> {
         let client = client.with_patience(PROBE);
         let calls = Vec::from_iter(
             self.spares_of(group)
                 .map(|it| ask_for_root(&client, &it.spec)),
         );
-        let mut statuses = join_all(calls).await.into_iter().flatten();
-        statuses.any(|it| it.is_serving() && better(best, it.best) != best)
+        let statuses = join_all(calls).await.into_iter().flatten();
+        let shown = statuses.filter(|it| it.is_serving()).map(|it| it.best);
+        shown.fold(best, better).filter(|&it| Some(it) != best)
+    }
+
+    /// Whether a spare of any of these `groups` does not say what it holds.
+    pub(super) async fn are_silent(&self, client: &Client, groups: &[&GroupSpec]) -> bool {
+        let (client, mut calls) = (&client.with_patience(PROBE), Vec::new());
+        for spare in groups.iter().flat_map(|it| self.spares_of(it.id)) {
+            calls.push(Holding::of(client, &spare.spec, None));
+        }
+        join_all(calls).await.contains(&Holding::Unknown)
+    }
+
+    /// What `group` shows, and [its spares](Self::best_of_spares) unless that is all that there is.
+    pub(super) async fn read(
+        &self,
+        client: &Client,
+        group: &GroupSpec,
+        (seen, patience): (Option<Rank>, Duration),
+    ) -> (Result<Shown, Error>, Option<Option<Rank>>) {
+        // What was seen may be a spare's, and a group that has lost everything would agree with it.
+        let seen = seen.filter(|_| self.spares_of(group.id).next().is_none());
+        let read = read_weighed_best(client, group, (seen, patience)).await;
+        // A spare is ahead if its group has gone back, but also if it has diffs that were never confirmed, or has
+        // made more of the same ones.
+        if let Ok(Shown {
+            best,
+            root: Root::Presumed,
+        }) = read
+            && !best.stale
+            && self.beyond(client, group.id, best.rank).await.is_none()
+        {
+            return (read, None);
+        }
+        (read, self.best_of_spares(client, group.id, patience).await)
     }
 
     /// Whether the way `from` one selection of `group` `to` a better one may not be had, because whoever

@@ -154,7 +154,7 @@ pub(super) fn is_settled(status: &GroupStatus) -> bool {
 /// What has become of a group's root. Without one it has no steward.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Root {
-    /// No majority that has caught up is known to lack it.
+    /// Neither all replicas nor a majority that has caught up is known to lack it.
     Presumed,
     /// A restore has brought back disks that are older. Any majority that had saved it has one of those.
     Undone,
@@ -168,7 +168,9 @@ impl Root {
             group.replicas.len(),
             statuses.iter().filter(|it| is_settled(it)),
         );
-        if settled.clone().count() < quorum(size)
+        // Replicas that doubt their disks never catch up.
+        let are_all_ready = statuses.iter().filter(|it| it.ready).count() == size;
+        if (settled.clone().count() < quorum(size) && !are_all_ready)
             || statuses.iter().any(|it| it.input_cost.is_some())
         {
             Self::Presumed

@@ -103,7 +103,7 @@ fn parse_time(text: &str) -> Result<Duration, String> {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allocator::unmap_when_freed();
-    allocator::wait_when_refused();
+    allocator::wait_when_refused(args.tries.is_none().then(|| Instant::now() + args.time));
     let standing = Standing::new(Instant::now()).listed_in(args.job_list.clone());
     let salvage = Salvage::new(&args.inputs, &args.out, args.force);
     // SAFETY: no thread has been started yet.

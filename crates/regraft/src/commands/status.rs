@@ -491,7 +491,8 @@ fn is_sent_whole(catalogue: &Catalogue, job: &str, group: GroupId) -> bool {
     job.starts_with(UNSEARCHED_JOB) || Announcement::of(&catalogue.jobs()[job]).any(opens_it)
 }
 
-/// A group as its ready replica with the most saved diffs sees it, or else such a replica of a spare.
+/// A group as its ready replica with the most saved diffs sees it, or else such a replica of a spare. Its best is
+/// that of any of them.
 fn circuit_row(
     listing: &Listing,
     sources: &Sources,
@@ -503,16 +504,16 @@ fn circuit_row(
         Vec::from_iter(holders.filter_map(|it| Some((replica(&it.after, group.id)?, it))))
     };
     let ready = ready_of(&listing.spec);
-    let spared = match ready.iter().any(|(group, _)| group.is_serving()) {
-        true => Vec::new(),
-        false => {
-            Vec::from_iter((sources.spares_of(listing.spec.id)).flat_map(|it| ready_of(&it.spec)))
-        }
-    };
-    let foremost = ready
-        .iter()
-        .chain(spared.iter().filter(|(spare, _)| spare.is_serving()))
-        .max_by_key(|(group, _)| (group.stats.saved, group.stats.selections));
+    let spares = sources.spares_of(listing.spec.id);
+    let spared = Vec::from_iter(spares.flat_map(|it| ready_of(&it.spec)));
+    let serving = || (ready.iter().chain(&spared)).filter(|(group, _)| group.is_serving());
+    let foremost = serving().max_by_key(|(group, _)| {
+        (
+            group.id == listing.spec.id,
+            group.stats.saved,
+            group.stats.selections,
+        )
+    });
     let rate = |figure: fn(GroupStatus) -> Option<f64>| {
         foremost.map_or(0.0, |(group, samples)| {
             samples.rate(|status| figure(replica(status, group.id)?))
@@ -532,7 +533,7 @@ fn circuit_row(
         groups: vec![own.clone()],
         own,
         input_cost: foremost.and_then(|(group, _)| group.input_cost),
-        best_cost: foremost.and_then(|(group, _)| group.cost()),
+        best_cost: serving().filter_map(|(group, _)| group.cost()).min(),
         two_qubit_removed_per_second: rate(|group| Some(-group.cost()?.two_qubit as f64)),
         diffs_saved: foremost.map_or(0, |(group, _)| group.stats.saved),
         diffs_saved_per_second: rate(|group| Some(group.stats.saved as f64)),

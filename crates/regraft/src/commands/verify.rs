@@ -173,17 +173,25 @@ fn verdict_by(
         }
         _ => (own, Some(text)),
     };
+    let is_no_dearer = accepted.verified.before == accepted.verified.after;
     accepted.verified.before = reported_cost([&edition, &lowering], &accepted, &directions, text);
-    if accepted.verified.steps == 0 {
+    if accepted.verified.steps == 0
+        || accepted.verified.diffs == 0 && accepted.verified.layout.is_some()
+    {
         // Such an output may have its input's own gates.
         let (output, gates) = read_with_vocabulary(result, edition.result_gates())?;
         let verified = &mut accepted.verified;
         let cost = output.frame.written().cost(verified.after, gates.surplus);
-        if verified.before == verified.after {
+        if verified.before == verified.after || is_no_dearer && cost != verified.after {
             verified.before = cost;
         }
         verified.after = cost;
+        (verified.layout.iter_mut()).for_each(|it| it.two_qubit -= gates.surplus as i64);
     }
+    let Program { circuit, frame } = &accepted.input.program;
+    let kept = frame.cost_of_misread_calls(circuit, edition.result_gates());
+    accepted.verified.before += kept;
+    accepted.verified.after += kept;
     Ok(Ok((accepted.verified, accepted.has_phase)))
 }
 

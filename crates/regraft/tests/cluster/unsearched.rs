@@ -171,6 +171,13 @@ fn with_starved_node<T>(cluster: &Cluster, work: impl FnOnce(&regraft_node::Clus
     let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
     let name = file.catalogue_replicas().last().unwrap();
     cluster.kill(name.as_str());
+    // A client goes by the file where a node is slow to answer.
+    let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let (before, own) = text.split_at(text.find(&format!("name = \"{name}\"")).unwrap());
+    assert!(own.contains("search = false"), "{text}");
+    let own = own.replacen("search = false", "search = true", 1);
+    std::fs::write(cluster.path("edited.toml"), [before, &own].concat()).unwrap();
+    std::fs::rename(cluster.path("edited.toml"), cluster.path("cluster.toml")).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _within = runtime.enter();
     let host = Host::start(&file, name, &cluster.path(&format!("{name}/data"))).unwrap();

@@ -62,6 +62,26 @@ fn released_results_of_quantinuum_files_and_of_those_with_no_version_verify() {
 }
 
 #[test]
+fn a_result_that_has_lowered_the_calls_which_this_run_keeps_is_copied() {
+    let quantinuum = "OPENQASM 2.0; include \"hqslib1.inc\";";
+    for (header, lowered, kept) in [
+        (quantinuum, "cu1(0.1)", "cp(0.1)"),
+        (HEADER_3, "cp(0.5)", "cp(1/2)"),
+    ] {
+        // The first file is read as release a729cc34 may have read the second.
+        let desk = Desk::new();
+        let [earlier, ..] = [lowered, kept, kept].map(|call| {
+            let calls = format!("{call} q[0],q[1]; t q[0];").repeat(10);
+            desk.write("a.qasm", &format!("{header} qreg q[2]; {calls}"));
+            desk.succeed("optimize a.qasm --out out --tries 2000");
+            desk.read("out/a.qasm")
+        });
+        assert_eq!(desk.read("out/a.qasm.unproved-1"), earlier);
+        assert!(!desk.path("out/a.qasm.unproved-2").exists());
+    }
+}
+
+#[test]
 #[should_panic(expected = "an equal result is refused")]
 fn known_issue_a_released_result_that_divides_in_other_terms_is_refused() {
     for (_, verdict) in verdicts_on_released("refused-division") {

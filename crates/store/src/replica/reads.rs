@@ -56,6 +56,13 @@ impl Replica {
             .collect()
     }
 
+    /// The notes that it holds, and does not know to be saved.
+    pub fn unsaved_notes(&self) -> Result<Vec<Vec<u8>>, Stop> {
+        (self.saved.notes..self.history.mark.notes)
+            .map(|number| self.note(number))
+            .collect()
+    }
+
     /// The best saved selection, or `None` for the bare root.
     pub fn best(&self) -> Option<Rank> {
         self.saved.best

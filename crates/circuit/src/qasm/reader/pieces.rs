@@ -44,6 +44,7 @@ impl<'a> Reader<'a> {
             && self.recent[0].template.phase.is_none()
             && self.lowered.meter.is_none()
             && !self.keeps_calls
+            && !self.recent[0].template.marks_natives
         {
             self.read_pieces(text, &first, cursor);
         }

@@ -26,7 +26,8 @@ pub(super) fn needs_own_name(frame: &Frame, gate_set: &GateSet, gate: &Gate) -> 
 /// How a result writes the standard gate `name`.
 pub(super) fn spelling(frame: &Frame, name: &str) -> String {
     let (manner, usual) = (&frame.manner, frame.manner.dialect.spelling(name));
-    let is_a_value = || !defines(frame, name) && texts(frame).flat_map(words).any(|it| it == name);
+    let is_a_value =
+        || !defines(frame, name) && global_texts(frame).flat_map(words).any(|it| it == name);
     match manner.preamble {
         Preamble::Shared => name.into(),
         Preamble::BuiltIn if is_included(name, frame.version) && is_a_value() => {
@@ -60,6 +61,11 @@ fn texts(frame: &Frame) -> impl Iterator<Item = &str> {
     registers.chain(texts).map(String::as_str)
 }
 
+/// The same without the definitions of gates, which declare no other global name.
+fn global_texts(frame: &Frame) -> impl Iterator<Item = &str> {
+    texts(frame).filter(|text| defined_gate(text).is_none())
+}
+
 /// A name that begins with `stem`, and that `frame` does not have.
 pub(super) fn new_name(frame: &Frame, stem: &str) -> String {
     let mut name = stem.to_owned();
@@ -77,7 +83,7 @@ pub(super) fn definition(
     signature: (usize, usize),
     body: &str,
 ) -> String {
-    let formals = Formals::avoiding(texts(frame).filter(|text| defined_gate(text).is_none()));
+    let formals = Formals::avoiding(global_texts(frame));
     format!("gate {name}{} {{ {body} }}\n", operands(signature))
         .replace("#t", &formals.angle(0, 1))
         .replace("#a", &formals.qubits(&[0]))

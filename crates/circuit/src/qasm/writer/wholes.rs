@@ -17,13 +17,14 @@ const MEASUREMENTS: u32 = NO_WIRE;
 struct Whole {
     /// The numbers of the statements that it was split into.
     parts: Vec<usize>,
+    /// Whether those must come in this order, as measurements must.
+    is_ordered: bool,
     gate: Gate,
 }
 
 /// Those of one file.
 pub(super) struct Wholes {
-    /// By the number of the first part.
-    by_first: FxHashMap<usize, Whole>,
+    all: Vec<Whole>,
     effects: Effects,
 }
 
@@ -36,7 +37,9 @@ impl Wholes {
         let statements = frame.texts.statements.iter().map(String::as_str);
         let numbers = FxHashMap::from_iter(statements.zip(0..));
         let registers = FxHashMap::from_iter(frame.registers.iter().map(|it| (&it.name, it)));
-        let text = |operands: &[String]| match operands {
+        let split = &frame.manner.split;
+        let text = |operands: &[String], has_arrow| match operands {
+            [qubits, bits] if has_arrow => format!("measure {qubits} -> {bits};"),
             [qubits, bits] => format!("{bits} = measure {qubits};"),
             _ => format!("reset {};", operands[0]),
         };
@@ -47,17 +50,21 @@ impl Wholes {
                 .collect::<Option<_>>()?;
             let part = |at| {
                 let wires = Vec::from_iter(operands.iter().map(|it| it.wire_name(at).to_string()));
-                numbers.get(&*text(&wires)).copied()
+                numbers.get(&*text(&wires, false)).copied()
             };
             let parts: Vec<usize> = (0..operands[0].size).map(part).collect::<Option<_>>()?;
-            let gate = gate_for(text(names));
-            Some((*parts.first()?, Whole { parts, gate }))
+            let gate = gate_for(text(names, split.arrows.contains(&names[0])));
+            let is_ordered = names.len() > 1;
+            Some(Whole {
+                parts,
+                is_ordered,
+                gate,
+            })
         };
-        let split = &frame.manner.split;
         let measured = split.measurements.iter().map(|it| &it[..]);
         let all = measured.chain(split.resets.iter().map(std::slice::from_ref));
         Self {
-            by_first: all.filter_map(whole).collect(),
+            all: all.filter_map(whole).collect(),
             effects: Effects::of(frame),
         }
     }
@@ -68,12 +75,18 @@ impl Wholes {
         let mut stack = Vec::from_iter(gates.iter().rev().map(|it| (it, Vec::new())));
         let mut joined = Vec::with_capacity(gates.len());
         // One that has failed is given up, which bounds the time.
-        let mut open = FxHashMap::from_iter(&self.by_first);
+        let mut open = FxHashMap::default();
+        for whole in &self.all {
+            let firsts = whole
+                .parts
+                .iter()
+                .take(if whole.is_ordered { 1 } else { usize::MAX });
+            open.extend(firsts.map(|&it| (it, whole)));
+        }
         while let Some(&(gate, _)) = stack.last() {
-            let begun = statement_at(&gate.op).and_then(|number| open.remove_entry(&number));
-            if begun.is_some_and(|(_, whole)| self.gather(whole, &mut stack)) {
-                open.extend(begun);
-            } else {
+            let begun = statement_at(&gate.op).and_then(|number| open.get(&number).copied());
+            if !begun.is_some_and(|whole| self.gather(whole, &mut stack)) {
+                (begun.iter().flat_map(|it| &it.parts)).for_each(|it| _ = open.remove(it));
                 joined.push(gate.clone());
                 stack.pop();
             }
@@ -81,11 +94,11 @@ impl Wholes {
         joined
     }
 
-    /// Joins the parts of `whole`, of which the first is on top of the `stack`. False if it cannot.
+    /// Joins the parts of `whole`, of which one is on top of the `stack`. False if it cannot.
     fn gather<'a>(&self, whole: &'a Whole, stack: &mut Vec<Pending<'a>>) -> bool {
         let (mut before, mut after) = (Vec::new(), Vec::new());
         let (mut own, mut waiting) = (FxHashSet::default(), FxHashSet::default());
-        let mut done = 0;
+        let mut due = FxHashSet::from_iter(&whole.parts);
         for (position, pending @ (gate, joined)) in stack.iter().enumerate().rev() {
             let measures = self.effects.at(&gate.op).is_some_and(|it| it.measures);
             let wires = if joined.is_empty() {
@@ -99,19 +112,21 @@ impl Wholes {
                     .copied()
                     .chain(measures.then_some(MEASUREMENTS))
             };
-            if statement_at(&gate.op) == Some(whole.parts[done]) {
+            let next = whole.parts[whole.parts.len() - due.len()];
+            if statement_at(&gate.op)
+                .is_some_and(|it| (it == next || !whole.is_ordered) && due.remove(&it))
+            {
                 if wires().any(|it| waiting.contains(&it)) {
                     return false;
                 }
                 own.extend(wires());
-                done += 1;
             } else if wires().any(|it| own.contains(&it) || waiting.contains(&it)) {
                 waiting.extend(wires());
                 after.push(pending.clone());
             } else {
                 before.push(pending.clone());
             }
-            if done == whole.parts.len() {
+            if due.is_empty() {
                 before.push((&whole.gate, Vec::from_iter(own)));
                 stack.truncate(position);
                 stack.extend(before.into_iter().chain(after).rev());

@@ -33,7 +33,9 @@ struct StandIn {
 }
 
 impl Handler for StandIn {
-    async fn answer(&self, body: Bytes) -> Bytes {
+    type Caller = ();
+
+    async fn answer(&self, body: Bytes, _: Arc<()>) -> Bytes {
         let closure = *self.closure.lock();
         if closure.is_some() && self.part == Part::Silent {
             std::future::pending::<()>().await;

@@ -15,13 +15,11 @@ use regraft_runtime::time::wall_clock;
 use regraft_store::{BlobId, Folder, GroupId};
 
 use super::{DataFolder, LIBRARIES_FOLDER, LOG_FILE, private_file, reserve};
-use crate::Listing;
 
 pub(super) const FOLDER: &str = "deleted";
 /// An operator's list of jobs whose deletion the next start is to undo.
 pub(super) const UNDELETE_FILE: &str = "undelete";
-/// Names the jobs that were deleted before a new disk had copied them, and stands in the folders of
-/// their groups if they come back, until those have caught up.
+/// Stands in the folder of a group that was deleted before it had caught up, until it has.
 const MISSED: &str = "missed";
 
 const RETENTION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
@@ -79,24 +77,35 @@ impl DataFolder {
         fs::rename(source, self.path_of(group))
     }
 
-    /// Notes that the group of `listing` is deleted, if this disk has yet to copy it.
-    pub fn note_if_missed(&self, listing: &Listing) {
-        if !self.is_new_to(listing.spec.id) {
-            return;
+    /// Notes that `group` is deleted. It is then no longer caught up or copied, so the disk must remember
+    /// if it `may_be_behind`, or had a folder that it may purge.
+    pub fn note_deleted(&self, group: GroupId, may_be_behind: bool) {
+        let has_folder = self.path_of(group).exists();
+        let is_unknown = self.is_new_to(group) || self.inputs.never_had(group);
+        if has_folder || (may_be_behind && is_unknown) {
+            self.inputs.note(mark_of_deleted(group));
         }
-        let mark = self.mark_of_missed(listing);
-        let make = || Folder::open(self.path.join(FOLDER)).and_then(|_| fs::create_dir(&mark));
-        if !mark.exists()
-            && let Err(cause) = make()
+        // If it comes back empty, it is lost, and no restore has undone it.
+        self.inputs.note(group);
+        if has_folder
+            && may_be_behind
+            && let Err(cause) = private_file(&self.path_of(group).join(MISSED))
         {
-            tracing::warn!(job = listing.job, %cause, "cannot note that a job was never copied");
+            tracing::warn!(%group, %cause, "cannot note that a deleted group had not caught up");
         }
     }
 
-    /// Whether the group of `listing`, which has its folder, is back from such a deletion.
-    pub fn has_missed(&self, listing: &Listing) -> io::Result<bool> {
-        let file = self.path_of(listing.spec.id).join(MISSED);
-        if !self.has_log(listing.spec.id) && self.mark_of_missed(listing).exists() {
+    /// Takes back that the deleted `group` may be behind, whether or not it is set aside yet.
+    pub fn trust_deleted(&self, group: GroupId) {
+        self.forget_missed(group);
+        let folder = self.path.join(FOLDER).join(group.to_string());
+        let _mostly_absent = fs::remove_file(folder.join(MISSED));
+    }
+
+    /// Whether `group`, which has its folder, is back from a deletion with less than it may have had.
+    pub fn has_missed(&self, group: GroupId) -> io::Result<bool> {
+        let file = self.path_of(group).join(MISSED);
+        if !self.has_log(group) && self.inputs.lists(mark_of_deleted(group)) {
             private_file(&file)?;
         }
         file.try_exists()
@@ -105,12 +114,6 @@ impl DataFolder {
     /// Notes that `group` has caught up.
     pub fn forget_missed(&self, group: GroupId) {
         let _mostly_absent = fs::remove_file(self.path_of(group).join(MISSED));
-    }
-
-    /// An empty folder, which is purged like a group's.
-    fn mark_of_missed(&self, listing: &Listing) -> PathBuf {
-        let job = u128::from_be_bytes(BlobId::of(listing.job.as_bytes()).0);
-        self.path.join(FOLDER).join(format!("{MISSED}-{job:032x}"))
     }
 
     /// Purges what has had its week, and more while the disk is short of room.
@@ -160,6 +163,11 @@ impl DataFolder {
     pub fn end_undeleting(&self) -> io::Result<()> {
         fs::remove_file(self.path.join(UNDELETE_FILE))
     }
+}
+
+/// What stands for the deletion of `group` in the list of inputs, which no purge touches.
+fn mark_of_deleted(group: GroupId) -> GroupId {
+    GroupId(BlobId::of(&[b"deleted", &group.0[..]].concat()).0)
 }
 
 /// A kill may leave a part, which a later call takes.

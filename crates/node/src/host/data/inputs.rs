@@ -3,6 +3,8 @@
 //! Replicas that have all lost their logs are as empty as those that were restored from copies older
 //! than their group. This list, which is kept outside the groups' folders, tells the two apart. A folder
 //! without an intact list may have held anything that is older than its start.
+//!
+//! It also keeps a mark for each group that was [deleted](super::deleted).
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -49,6 +51,11 @@ impl Inputs {
     pub fn never_had(&self, group: GroupId) -> bool {
         let listed = self.listed.lock();
         listed.is_whole && !listed.groups.contains(&group)
+    }
+
+    /// Whether `group` has been noted.
+    pub fn lists(&self, group: GroupId) -> bool {
+        self.listed.lock().groups.contains(&group)
     }
 
     /// Begins the list, unless there is one, with the node's groups that are `older` than its start.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::time::Instant;
 use regraft_store::{Cursor, GroupId, Refusal, quorum};
@@ -31,6 +32,27 @@ const COMPARISON_WAIT: Duration = Duration::from_millis(500);
 
 fn poll_gap(network: &Network) -> Duration {
     MIN_POLL.max(POLL_PER_NODE * network.cluster().members().len() as u32)
+}
+
+/// The notes that a node has read, and that the replica which it follows lacks.
+#[derive(Default)]
+struct Shortfall {
+    /// How many of them a majority is known to lack.
+    lost: usize,
+    /// Since when there have been more.
+    since: Option<Instant>,
+}
+
+impl Shortfall {
+    /// For how long a replica may be merely behind.
+    const LAG: Duration = Duration::from_secs(10);
+
+    /// Whether a majority must be asked, now that so many are `lacking`, in a start that `is_new` or not.
+    fn is_doubtful(&mut self, lacking: usize, is_new: bool) -> bool {
+        self.lost = if is_new { 0 } else { self.lost.min(lacking) };
+        self.since = (lacking > self.lost).then(|| self.since.unwrap_or_else(Instant::now));
+        (self.since.take_if(|it| is_new || it.elapsed() >= Self::LAG)).is_some()
+    }
 }
 
 impl Host {
@@ -72,29 +94,51 @@ impl Host {
 
     pub(super) async fn poll_catalogue(self, network: Arc<Network>) {
         let (client, doubt) = (self.client().with_patience(POLL_PATIENCE), Notify::new());
+        let (rewind, shortfall) = (Arc::new(Notify::new()), Mutex::new(Shortfall::default()));
         let polling = async {
             loop {
                 let before = client.catalogue_cursor();
-                if let Err(cause) = client.await_catalogue().await {
+                let outcome = tokio::select! {
+                    biased;
+                    () = rewind.notified() => {
+                        client.rewind_catalogue();
+                        continue;
+                    }
+                    outcome = client.await_catalogue() => outcome,
+                };
+                if let Err(cause) = &outcome {
                     tracing::debug!(%cause, "cannot read the catalogue");
                 }
-                // A replica loses nothing within one start.
-                if let Some((before, now)) = before.zip(client.catalogue_cursor())
-                    && now.start != before.start
-                    && (now.position as usize) < client.catalogue().borrow().entries()
-                {
-                    doubt.notify_one();
+                if let Some(now) = client.catalogue_cursor() {
+                    let known = client.catalogue().borrow().entries();
+                    let lacking = known.saturating_sub(now.position as usize);
+                    let is_new = before.is_some_and(|it| it.start != now.start);
+                    if shortfall.lock().is_doubtful(lacking, is_new) {
+                        doubt.notify_one();
+                    }
                 }
                 sleep(poll_gap(&network)).await;
             }
         };
-        let relisting = async {
+        let comparing = async {
             loop {
                 doubt.notified().await;
-                self.relist_lost().await;
+                let comparison = self.compare_with_catalogue().await;
+                shortfall.lock().lost = comparison.lost;
+                for job in comparison.undeleted {
+                    let (host, rewind) = (self.clone(), rewind.clone());
+                    self.spawn(async move {
+                        while !host.has_dropped(&job) {
+                            sleep(MIN_COMPARISON_GAP).await;
+                        }
+                        host.forget_deletion(&job);
+                        rewind.notify_one();
+                    });
+                }
+                self.relist(|entry| comparison.saved.contains(entry)).await;
             }
         };
-        tokio::join!(polling, relisting);
+        tokio::join!(polling, comparing);
     }
 
     /// Returns once this node's replica of the catalogue may have notes after `cursor`, or it has

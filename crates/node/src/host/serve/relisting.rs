@@ -18,6 +18,15 @@ use crate::{Error, Job, Listing};
 
 const RETRY: Duration = Duration::from_secs(1);
 
+/// What the catalogue holds, against what a node has read in it.
+pub(super) struct Comparison {
+    pub saved: HashSet<Vec<u8>>,
+    /// It has lost at least so many notes.
+    pub lost: usize,
+    /// The jobs whose tombstones are among those.
+    pub undeleted: Vec<String>,
+}
+
 /// How far the catalogue has got with one job.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Length {
@@ -86,13 +95,24 @@ impl Host {
         }
     }
 
-    /// Does [`Host::relist`] for a catalogue that may have lost what this node has read in it.
-    pub(super) async fn relist_lost(&self) {
-        let client = self.client();
+    /// Reads a majority of a catalogue that may have lost what this node has read in it.
+    pub(super) async fn compare_with_catalogue(&self) -> Comparison {
+        let (client, catalogue) = (self.client(), self.client().catalogue());
+        // Only what was saved before the read must be in it.
+        let known = catalogue.borrow().entries();
+        let name = |(id, job): (&String, &Job)| job.deleted.then(|| id.clone());
+        let mut undeleted = Vec::from_iter(catalogue.borrow().jobs().iter().filter_map(name));
         loop {
             if let Ok(notes) = client.notes(&client.catalogue_spec()).await {
-                let notes = HashSet::from_iter(notes);
-                return self.relist(|entry| notes.contains(entry)).await;
+                let saved = HashSet::from_iter(notes);
+                undeleted.retain(|job| {
+                    !saved.contains(&Entry::Tombstone { job: job.clone() }.to_bytes())
+                });
+                return Comparison {
+                    lost: known.saturating_sub(saved.len()),
+                    saved,
+                    undeleted,
+                };
             }
             sleep(RETRY).await;
         }

@@ -97,16 +97,47 @@ async fn a_deleted_group_that_never_had_its_input_gives_back_its_claim() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a short job does not get the room")]
-async fn known_issue_a_killed_clients_claim_stands_for_a_minute() {
+async fn claims_end_with_their_clients_connection_and_not_with_anothers() {
     let dir = tempfile::tempdir().unwrap();
     let host = start(dir.path());
-    let bytes = room::plain_replica_bytes(large_gates(&host));
-    host.claim(GroupId([1; 16]), bytes).await.unwrap();
+    let (gates, cluster) = (large_gates(&host), host.client().cluster().unwrap());
+    let bytes = room::plain_replica_bytes(gates);
+    let killed = tokio::runtime::Runtime::new().unwrap();
+    let founding = killed.spawn({
+        let cluster = cluster.clone();
+        async move {
+            let (client, id) = (Client::connect(&cluster).unwrap(), GroupId([1; 16]));
+            client
+                .found_with("killed", "a", id, bytes, None)
+                .await
+                .unwrap();
+            client
+        }
+    });
+    let _sends_no_input = founding.await.unwrap();
+    let other = Client::connect(&cluster).unwrap();
+    let _third = other.reserve(gates / 3).await.unwrap();
+    assert!(other.reserve(gates).await.is_err());
+
+    killed.shutdown_background();
     let client = host.client().with_patience(Duration::from_secs(5));
-    let founded = client
-        .found_with("job", "a", GroupId([2; 16]), bytes, None)
-        .await;
+    let founded = client.found_with("job", "a", GroupId([2; 16]), bytes, None);
+    founded.await.expect("a short job gets the room");
+    assert!(client.reserve(gates / 3).await.is_err());
     host.shut_down();
-    assert!(founded.is_ok(), "a short job does not get the room");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn room_that_is_owed_is_refused_only_if_the_memory_is_not_there() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let (gates, client) = (large_gates(&host), host.client());
+    host.0.room.pretend(false);
+    assert!(client.reserve_owed(2 * gates).await.is_err());
+    let _other = client.reserve(gates).await.unwrap();
+    assert!(client.reserve(gates).await.is_err());
+    let _owed = client.reserve_owed(gates).await.unwrap();
+    host.0.room.pretend(true);
+    assert!(client.reserve_owed(0).await.is_err());
+    host.shut_down();
 }

@@ -1,7 +1,7 @@
 //! A carried circuit meets faults like any other, and keeps what it has carried.
 
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
@@ -182,4 +182,32 @@ fn a_cut_circuit_outlives_an_opening_that_dies_before_it_is_read() {
     signal(Signal::SIGCONT);
     eventually("it can be fetched", || is_fetched(&cluster, &job));
     assert_eq!(result(&cluster, "fetched")["after"]["two_qubit"], 0);
+}
+
+/// Starts `node2` anew behind a `wrapper`, with room for 52,000 gates. The largest group counts twice.
+#[cfg(target_os = "linux")]
+fn with_a_small_node(cluster: &Cluster, wrapper: &str) -> Node {
+    cluster.kill("node2");
+    let (node, mut command) = (cluster.node_command("node2"), Command::new("prlimit"));
+    command
+        .arg("--data=536870912")
+        .args(wrapper.split_whitespace());
+    command.envs([("RAYON_NUM_THREADS", "2"), ("TOKIO_WORKER_THREADS", "2")]);
+    let node = Node::spawn(command.arg(node.get_program()).args(node.get_args()));
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    node
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "the cluster lacks the carried gain")]
+fn known_issue_a_circuit_that_no_node_can_hold_whole_is_searched_cold() {
+    let cluster = Cluster::new(3);
+    last_night(&cluster, 8_000);
+    let _small = with_a_small_node(&cluster, "");
+    let (_client, log, job) = tonight(&cluster, &["--time=10m", "--regions=4"]);
+    std::thread::spawn(|| log.for_each(|line| eprintln!("{line}")));
+    eventually("it can be fetched", || is_fetched(&cluster, &job));
+    let left = result(&cluster, "fetched")["after"]["two_qubit"].take();
+    assert_eq!(left, 0, "the cluster lacks the carried gain");
 }

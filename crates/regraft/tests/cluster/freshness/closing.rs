@@ -4,7 +4,7 @@ use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use regraft_node::{Client, GroupSpec};
 use regraft_store::{Closure, Record};
 
-use crate::harness::{Cluster, Group, eventually, exchange, strings};
+use crate::harness::{Cluster, Group, eventually, exchange, strings, succeed};
 use crate::jobs::Job;
 
 fn spec_of(group: &Group) -> GroupSpec {
@@ -33,6 +33,28 @@ fn a_job_whose_extractor_is_paused_at_its_end_loses_no_saved_gain() {
     assert!(result["stale"] == true || result["after"]["gates"] == 0);
     let fetched = job.fetch(&circuit, "1m");
     assert!(fetched["stale"] == false && fetched["after"]["gates"] == 0);
+}
+
+#[test]
+fn an_interrupted_job_waits_for_a_takeover_while_a_majority_answers() {
+    let cluster = Cluster::new(5);
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
+    let replicas = strings(&circuit["replicas"]);
+    let signal = |it| {
+        replicas[..2]
+            .iter()
+            .for_each(|node| cluster.signal(node, it))
+    };
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    signal(SIGSTOP);
+    let mut save = cluster.command(&["store", "save", circuit["group"].as_str().unwrap()]);
+    let saved = exchange(save.args(["--node", replicas[2]]), &[diff]).remove(0);
+    job.interrupt();
+    signal(SIGCONT);
+    assert_eq!(saved["status"], "saved");
+    let result = job.verified();
+    assert_eq!(result["stale"], false, "the job ends stale");
+    assert_eq!(result["after"]["gates"], 0);
 }
 
 #[test]

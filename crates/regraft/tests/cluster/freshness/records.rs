@@ -119,3 +119,35 @@ fn a_circuit_whose_saving_was_tried_again_has_one_group() {
     runtime.block_on(attempt(&client, 3));
     assert_eq!(shown_group(), second.id.to_string());
 }
+
+#[test]
+fn a_stored_group_that_goes_back_to_before_a_fresh_read_is_stale_until_it_has_that_gain_again() {
+    let cluster = Cluster::new(3);
+    let group = cluster.create_pairs(1);
+    let while_down = |work: fn(&std::path::Path, &std::path::Path)| {
+        assert!(cluster.down().status.success());
+        for node in group.replicas() {
+            work(&group.folder(node), &cluster.path(node).join("backup"));
+        }
+        let nodes = Vec::from_iter(group.replicas().iter().map(|node| cluster.run(node)));
+        eventually("the nodes are ready", || {
+            let output = cluster.command(&["status", "--json"]).output().unwrap();
+            let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+            (0..nodes.len()).all(|at| status["nodes"][at]["state"] == "ready")
+        });
+        nodes
+    };
+    let nodes = while_down(|data, backup| {
+        succeed(Command::new("cp").arg("-a").args([data, backup]));
+    });
+    group.save(&group.cancellations(0..1));
+    assert_eq!(group.best()["stale"], false);
+    drop(nodes);
+    let _nodes = while_down(|data, backup| {
+        std::fs::remove_dir_all(data).unwrap();
+        std::fs::rename(backup, data).unwrap();
+    });
+    assert_eq!(group.best()["stale"], true, "an older best is fresh");
+    group.save(&group.cancellations(0..1));
+    assert_eq!(group.best()["stale"], false);
+}

@@ -183,6 +183,32 @@ fn write_circuit(path: &Path, thousands: usize) {
 
 #[test]
 #[cfg(target_os = "linux")]
+fn a_read_that_lacks_carried_gain_which_the_nodes_had_no_room_for_is_stale_and_no_loss() {
+    let cluster = capped(1, 0, "-d 614400");
+    let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
+    // Its regions fit, but not the one group that carried diffs need.
+    write_circuit(&input, 200);
+    succeed(
+        regraft()
+            .args(["optimize", "--tries=1M", "--out"])
+            .args([&out, &input]),
+    );
+    let mut job = super::Job::of_input(&cluster, &["--time=10m", "--regions=8"]);
+    let mut circuit = Value::Null;
+    eventually("it is cut", || {
+        circuit = cluster.status()["circuits"][0].clone();
+        circuit["round"] == 1
+    });
+    job.interrupt();
+    assert_eq!(job.verified()["stale"], true);
+    let fetched = job.fetch(&circuit, "1m");
+    assert_eq!(fetched["after"]["gates"], 200_000);
+    assert_eq!(fetched["stale"], true, "a dearer result is fresh");
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn a_node_refuses_new_circuits_that_it_lacks_the_memory_for_and_serves_those_that_it_has() {
     for cap in ["-v 1000000", "-d 800000"] {
         let cluster = capped(3, 0, cap);

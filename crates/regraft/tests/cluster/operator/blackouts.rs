@@ -61,6 +61,6 @@ fn a_replica_that_was_paused_as_a_job_began_counts_for_it() {
     let _restarted = cluster.run(&restarted);
     expect_to_serve(&cluster, 5);
     job.interrupt();
-    job.verified();
+    assert_eq!(job.verified()["stale"], false, "the job ends stale");
     assert_eq!(job.fetch(&circuit, "30s")["stale"], false);
 }

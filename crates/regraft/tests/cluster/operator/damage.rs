@@ -64,6 +64,19 @@ fn mounted_image() -> Option<PathBuf> {
     None
 }
 
+/// Pipes that hold the pages of `file` in the cache. The system may otherwise drop one at any time, and
+/// its rot is then not mended in place, but copied from a peer to another place.
+#[cfg(target_os = "linux")]
+fn keep_cached(file: &Path) -> Vec<std::io::PipeReader> {
+    let file = fs::File::open(file).unwrap();
+    let next_pages = || {
+        let (pipe, inlet) = std::io::pipe().unwrap();
+        let bytes = nix::sys::sendfile::sendfile(inlet, &file, None, 8 * BLOCK).unwrap();
+        (bytes > 0).then_some(pipe)
+    };
+    std::iter::from_fn(next_pages).collect()
+}
+
 #[test]
 #[cfg_attr(not(target_os = "linux"), ignore = "it needs a loop device")]
 fn rot_beneath_the_page_cache_is_mended_in_every_block_of_a_log_and_a_library() {
@@ -77,15 +90,14 @@ fn rot_beneath_the_page_cache_is_mended_in_every_block_of_a_log_and_a_library() 
     let group = large_group(&cluster, 1);
     let saved = group.save(&group.cancellations(0..1));
     group.best();
-    // A pass that has waited for the input's check rests ten times as long. A start begins afresh.
-    cluster.kill("node0");
-    cluster.up(3);
 
     let libraries = fs::read_dir(data.join("libraries")).unwrap();
     let mut files = Vec::from_iter(libraries.map(|entry| entry.unwrap().path()));
     assert!(!files.is_empty());
     files.push(group.folder("node0").join("log"));
     files.push(data.join(format!("groups/{}/log", "0".repeat(32))));
+    #[cfg(target_os = "linux")]
+    let _cached = Vec::from_iter(files.iter().map(|file| keep_cached(file)));
     let files = Vec::from_iter(files.iter().map(|file| contents(file)));
     succeed(Command::new("sync").arg("-f").arg(&data));
     let device = fs::read(&image).unwrap();

@@ -403,6 +403,22 @@ fn a_node_that_has_hung_through_a_whole_restore_calls_no_live_job_deleted() {
     // The others are restored while it cannot be stopped.
     cluster.signal(hung, SIGSTOP);
     others.iter().for_each(|node| cluster.kill(node));
+    cluster.signal(hung, SIGCONT);
+    let options = ["--node", hung, "--timeout=10s"];
+    let save = || {
+        group
+            .store("save", &options, &group.cancellations(1..2))
+            .remove(0)
+    };
+    let outcome = save();
+    assert_eq!(outcome["status"], "unknown", "{outcome}");
+    assert!(
+        outcome["error"]
+            .to_string()
+            .contains("takes the job for deleted")
+    );
+
+    cluster.signal(hung, SIGSTOP);
     let _running = Vec::from_iter(others.iter().map(|node| {
         let data = folder(&cluster, node, "data");
         std::fs::remove_dir_all(&data).unwrap();
@@ -411,9 +427,9 @@ fn a_node_that_has_hung_through_a_whole_restore_calls_no_live_job_deleted() {
     }));
     cluster.signal(hung, SIGCONT);
     group.save(&group.cancellations(0..1));
-
-    let options = ["--node", hung, "--timeout=10s"];
-    let outcome = group.store("save", &options, &group.cancellations(1..2));
-    assert_eq!(outcome[0]["status"], "unknown", "{outcome:?}");
-    assert!(outcome[0]["error"].to_string().contains("missed a restore"));
+    eventually("it saves again", || {
+        let outcome = save();
+        assert_ne!(outcome["status"], "deleted");
+        outcome["status"] == "saved"
+    });
 }

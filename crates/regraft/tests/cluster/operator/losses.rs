@@ -5,7 +5,7 @@ use std::process::Output;
 use serde_json::Value;
 
 use super::{copy, expect_failure, expect_success, file_of, wait};
-use crate::harness::{Cluster, eventually, exchange, strings, succeed};
+use crate::harness::{Cluster, Group, eventually, exchange, strings, succeed};
 use crate::jobs::{Job, best};
 
 const LOST: &str = "the cluster has lost part of job";
@@ -324,4 +324,57 @@ fn a_group_that_goes_back_to_before_a_fresh_best_is_noticed() {
 #[should_panic(expected = "it is called fresh")]
 fn known_issue_a_group_that_goes_back_is_not_noticed_if_its_client_was_killed() {
     expect_loss_after(|_, _| ());
+}
+
+#[test]
+fn running_nodes_forget_a_deletion_that_the_catalogue_has_lost() {
+    let cluster = Cluster::searching(8);
+    let (catalogue, others) = cluster.catalogue_and_others();
+    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
+    let circuit = job.improves_on(i64::MAX);
+    job.interrupt();
+    while_down(&cluster, &catalogue, copy);
+    expect_ready_once_deleted(&cluster, &circuit);
+    let group = format!("data/groups/{}", circuit["group"].as_str().unwrap());
+    eventually("the other nodes have set it aside", || {
+        (others.iter()).all(|node| !cluster.path(node).join(&group).exists())
+    });
+    cluster.kill_all(&catalogue);
+    for folder in catalogue.iter().map(|node| cluster.path(node)) {
+        std::fs::remove_dir_all(folder.join("data")).unwrap();
+        copy(&folder.join("backup"), &folder.join("data"));
+    }
+    let _running = Vec::from_iter(catalogue.iter().map(|node| cluster.run(node)));
+    let is_ready = wait(&cluster, "15s").status.success();
+    assert!(is_ready, "the nodes still take the job for deleted");
+    expect_whole(&cluster, &job, &circuit);
+    expect_ready_once_deleted(&cluster, &circuit);
+}
+
+#[test]
+fn a_wiped_catalogue_gets_back_only_the_deleted_job_that_a_node_still_holds_and_all_of_it() {
+    let cluster = Cluster::new(8);
+    let (catalogue, others) = cluster.catalogue_and_others();
+    let mut groups = std::iter::repeat_with(|| cluster.create_pairs(2)).filter(|it| {
+        others[..2]
+            .iter()
+            .all(|node| it.replicas().contains(&node.as_str()))
+    });
+    let [gone, missed] = [(); 2].map(|()| groups.next().unwrap());
+    let delete = |group: &Group, nodes: &[String]| {
+        succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+        eventually("it is set aside", || {
+            nodes.iter().all(|it| !group.folder(it).exists())
+        });
+    };
+    expect_success(wait(&cluster, "1m"));
+    delete(&gone, &others);
+    cluster.kill(&others[0]);
+    let saved = missed.save(&missed.cancellations(0..2));
+    missed.expect_contents(&[&others[1]], &saved);
+    delete(&missed, &others[1..]);
+    wipe(&cluster, &catalogue);
+    missed.expect_contents(&missed.replicas(), &saved);
+    assert!(!cluster.status().to_string().contains(gone.field("job")));
+    assert!(others.iter().all(|node| !gone.folder(node).exists()));
 }

@@ -7,10 +7,11 @@ use std::time::{Duration, SystemTime};
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 
-use super::{expect_success, items, wait};
-use crate::harness::{Cluster, eventually, succeed};
+use super::{copy, expect_success, items, wait};
+use crate::harness::{Cluster, Group, eventually, succeed};
 
 const NODES: [&str; 3] = ["node0", "node1", "node2"];
+const FIVE: [&str; 5] = ["node0", "node1", "node2", "node3", "node4"];
 
 /// What every node has in one folder of its data.
 fn entries(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
@@ -142,6 +143,9 @@ fn another_deletion_stands_that_only_two_disks_still_have() {
     let [wanted, other] = [2, 3].map(|pairs| cluster.create_pairs(pairs));
     let [data, kept] = ["node0/data", "kept"].map(|path| cluster.path(path));
     succeed(&mut cluster.command(&["cluster", "delete", wanted.field("job")]));
+    eventually("it is set aside", || {
+        FIVE.iter().all(|it| !wanted.folder(it).exists())
+    });
     expect_success(cluster.down());
     succeed(Command::new("cp").arg("-a").args([&data, &kept]));
     cluster.up(5);
@@ -180,7 +184,7 @@ fn a_job_is_stale_if_three_disks_were_replaced_while_it_was_deleted() {
             let _running = [0, 1, 2, 3, 4].map(|at| cluster.run(&format!("node{at}")));
             let outcome = wait(&cluster, if is_stale { "5s" } else { "2m" });
             assert_eq!(outcome.status.success(), !is_stale);
-            assert_eq!(group.best()["stale"], is_stale);
+            assert_eq!(reads_as_stale(&group), is_stale);
         }
     }
 }
@@ -188,11 +192,7 @@ fn a_job_is_stale_if_three_disks_were_replaced_while_it_was_deleted() {
 #[test]
 fn a_node_of_the_catalogue_that_has_hung_meanwhile_does_not_delete_the_job_again() {
     let cluster = Cluster::new(5);
-    let (group, nodes) = (
-        cluster.create_pairs(2),
-        ["node0", "node1", "node2", "node3", "node4"],
-    );
-    let [others @ .., hung] = nodes;
+    let (group, [others @ .., hung]) = (cluster.create_pairs(2), FIVE);
     succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
     eventually("it has the deletion", || !group.folder(hung).exists());
     cluster.signal(hung, SIGSTOP);
@@ -209,10 +209,222 @@ fn a_node_of_the_catalogue_that_has_hung_meanwhile_does_not_delete_the_job_again
     cluster.signal(hung, SIGCONT);
     eventually("it has stopped", || {
         assert!(group.folder(others[0]).exists(), "the job is deleted");
-        let said = fs::read_to_string(cluster.path(hung).join("log")).unwrap();
-        said.contains("missed a restore")
+        has_said(&cluster, hung, "missed a restore")
     });
     eventually("it runs again", || cluster.try_up(5).status.success());
     expect_success(wait(&cluster, "2m"));
-    group.expect_contents(&nodes, &saved);
+    group.expect_contents(&FIVE, &saved);
+}
+
+fn has_said(cluster: &Cluster, node: &str, words: &str) -> bool {
+    let said = fs::read_to_string(cluster.path(node).join("log")).unwrap();
+    said.contains(words)
+}
+
+/// Copies every data folder.
+fn back_up(cluster: &Cluster) {
+    expect_success(cluster.down());
+    for folder in FIVE.map(|node| cluster.path(node)) {
+        copy(&folder.join("data"), &folder.join("backup"));
+    }
+    cluster.up(5);
+}
+
+/// Stops `node`, and puts its copy back.
+fn restore(cluster: &Cluster, node: &str) {
+    cluster.kill(node);
+    put_back(cluster, node);
+}
+
+fn put_back(cluster: &Cluster, node: &str) {
+    let folder = cluster.path(node);
+    fs::remove_dir_all(folder.join("data")).unwrap();
+    copy(&folder.join("backup"), &folder.join("data"));
+}
+
+#[test]
+fn nor_does_one_that_wakes_before_most_of_its_peers_run() {
+    let cluster = Cluster::new(5);
+    let (group, [others @ .., hung]) = (cluster.create_pairs(2), FIVE);
+    let saved = group.save(&group.cancellations(0..2));
+    back_up(&cluster);
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    eventually("it has the deletion", || !group.folder(hung).exists());
+    cluster.signal(hung, SIGSTOP);
+    others.iter().for_each(|node| restore(&cluster, node));
+    cluster.signal(hung, SIGCONT);
+
+    let [first, rest @ ..] = others;
+    let _first = cluster.run(first);
+    eventually("the first has believed it, and asked for its log", || {
+        !group.folder(first).exists() && has_said(&cluster, hung, "a peer lacks deletions")
+    });
+    let _rest = rest.map(|node| cluster.run(node));
+    eventually("it has stopped", || {
+        has_said(&cluster, hung, "missed a restore")
+    });
+    eventually("it runs again", || cluster.try_up(5).status.success());
+    expect_success(wait(&cluster, "2m"));
+    group.expect_contents(&FIVE, &saved);
+}
+
+#[test]
+fn a_job_is_stale_if_three_disks_were_restored_while_it_was_deleted() {
+    for copies_have_it in [true, false] {
+        let cluster = Cluster::new(5);
+        let early = copies_have_it.then(|| cluster.create_pairs(2));
+        back_up(&cluster);
+        let group = early.unwrap_or_else(|| cluster.create_pairs(2));
+        expect_success(wait(&cluster, "2m"));
+        cluster.kill_all(&FIVE[3..]);
+        group.save(&group.cancellations(0..2));
+        succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+        cluster.up(5);
+        for node in NODES {
+            expect_success(wait(&cluster, "2m"));
+            restore(&cluster, node);
+            cluster.up(5);
+        }
+        expect_success(wait(&cluster, "2m"));
+        expect_back_as_stale(&cluster, &group);
+    }
+}
+
+fn expect_back_as_stale(cluster: &Cluster, group: &Group) {
+    ask_back(5, cluster, group.field("job"));
+    let _running = FIVE.map(|node| cluster.run(node));
+    assert!(!wait(cluster, "5s").status.success());
+    assert!(reads_as_stale(group));
+}
+
+/// What the first answer says.
+fn reads_as_stale(group: &Group) -> bool {
+    let mut is_stale = None;
+    eventually("it answers", || {
+        is_stale = group.best()["stale"].as_bool();
+        is_stale.is_some()
+    });
+    is_stale.unwrap()
+}
+
+fn delete_and_purge(cluster: &Cluster, group: &Group, nodes: &[&str]) {
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    for node in nodes {
+        eventually("it is purged", || {
+            !group.folder(node).exists()
+                && fs::remove_dir_all(cluster.path(node).join("data/deleted")).is_ok()
+        });
+    }
+}
+
+#[test]
+fn a_job_is_stale_if_three_disks_have_purged_it() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(2);
+    expect_success(wait(&cluster, "2m"));
+    FIVE[3..].iter().for_each(|it| cluster.signal(it, SIGSTOP));
+    group.save(&group.cancellations(0..2));
+    delete_and_purge(&cluster, &group, &NODES);
+    FIVE[3..].iter().for_each(|it| cluster.signal(it, SIGCONT));
+    eventually("it is set aside", || {
+        FIVE.iter().all(|it| !group.folder(it).exists())
+    });
+    expect_back_as_stale(&cluster, &group);
+}
+
+#[test]
+fn a_job_is_called_lost_if_all_disks_have_purged_it() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(2);
+    expect_success(wait(&cluster, "2m"));
+    delete_and_purge(&cluster, &group, &FIVE);
+    ask_back(5, &cluster, group.field("job"));
+    let _running = FIVE.map(|node| cluster.run(node));
+    eventually("the loss is named", || {
+        let outcome = wait(&cluster, "1s");
+        assert!(!outcome.status.success());
+        String::from_utf8_lossy(&outcome.stderr).contains("no replica has")
+    });
+}
+
+#[test]
+fn a_job_stays_back_when_an_absent_node_returns_beside_copies_that_have_it_deleted() {
+    let cluster = Cluster::new(5);
+    let (group, [others @ .., absent]) = (cluster.create_pairs(2), FIVE);
+    expect_success(wait(&cluster, "2m"));
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    eventually("it is set aside", || {
+        FIVE.iter().all(|it| !group.folder(it).exists())
+    });
+    back_up(&cluster);
+    ask_back(others.len(), &cluster, group.field("job"));
+    let [first, second, _third, _fourth] = others.map(|node| cluster.run(node));
+    let saved = group.save(&group.cancellations(0..2));
+    drop((first, second));
+    others[..2].iter().for_each(|node| put_back(&cluster, node));
+    let _running = [others[0], others[1], absent].map(|node| cluster.run(node));
+    expect_success(wait(&cluster, "2m"));
+    assert_eq!(cluster.status()["circuits"][0]["job"], group.field("job"));
+    group.expect_contents(&FIVE, &saved);
+}
+
+#[test]
+fn the_third_of_three_nodes_does_not_delete_a_job_that_was_had_back_while_it_hung() {
+    let cluster = Cluster::new(NODES.len());
+    let (group, [others @ .., hung]) = (cluster.create_pairs(2), NODES);
+    let saved = group.save(&group.cancellations(0..2));
+    delete(&cluster, group.field("job"));
+    expect_success(wait(&cluster, "2m"));
+    cluster.signal(hung, SIGSTOP);
+    for node in others {
+        cluster.kill(node);
+        fs::write(cluster.path(node).join("data/undelete"), group.field("job")).unwrap();
+    }
+    let _running = others.map(|node| cluster.run(node));
+    cluster.signal(hung, SIGCONT);
+    eventually("it has stopped", || {
+        has_said(&cluster, hung, "missed a restore")
+    });
+    eventually("it runs again", || cluster.try_up(3).status.success());
+    expect_success(wait(&cluster, "2m"));
+    group.expect_contents(&NODES, &saved);
+}
+
+#[test]
+fn a_second_deletion_stands_beside_disks_that_only_know_the_job_to_be_back() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(2);
+    let delete = |nodes: &[&str]| {
+        succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+        eventually("it is set aside", || {
+            nodes.iter().all(|it| !group.folder(it).exists())
+        });
+    };
+    expect_success(wait(&cluster, "2m"));
+    delete(&FIVE);
+    undelete_on(5, &cluster, group.field("job"));
+    cluster.kill_all(&FIVE[3..]);
+    delete(&NODES);
+    expect_success(cluster.down());
+    cluster.up(5);
+    assert!(items(&cluster.status()["circuits"]).is_empty());
+}
+
+#[test]
+#[should_panic(expected = "no disk has the job")]
+fn known_issue_a_deleted_job_is_not_copied_to_replaced_disks() {
+    let cluster = Cluster::new(NODES.len());
+    let group = cluster.create_pairs(2);
+    delete(&cluster, group.field("job"));
+    for node in NODES {
+        cluster.destroy(node);
+        cluster.up(NODES.len());
+        expect_success(wait(&cluster, "2m"));
+    }
+    ask_back(NODES.len(), &cluster, group.field("job"));
+    let _running = NODES.map(|node| cluster.run(node));
+    assert!(
+        wait(&cluster, "10s").status.success(),
+        "no disk has the job"
+    );
 }

@@ -256,8 +256,7 @@ fn a_spare_gets_new_diffs_though_it_has_more_than_its_group() {
 }
 
 #[test]
-#[should_panic(expected = "its spare is passed over")]
-fn known_issue_a_stored_group_that_has_gone_back_hides_its_spare() {
+fn a_stored_group_that_has_gone_back_is_read_from_its_spare() {
     let cluster = Cluster::new(8);
     let group = cluster.create_pairs(1);
     go_back(&cluster, &cluster.status()["circuits"][0], || {
@@ -265,6 +264,81 @@ fn known_issue_a_stored_group_that_has_gone_back_hides_its_spare() {
     });
     let best = read(&cluster, "best", &group.created, &[]).remove(0);
     assert_eq!(best["cost"]["two_qubit"], 0, "its spare is passed over");
+    // That read has left its mark, which only the spare lives up to.
+    assert_eq!(best["stale"], false);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let spare = spares(&cluster).remove(0);
+    for node in strings(&spare["replicas"]) {
+        let groups = cluster.path(node).join("data/groups");
+        let log = groups.join(spare["group"].as_str().unwrap()).join("log");
+        std::fs::remove_file(&log).unwrap();
+        // The node may be quick to make it anew.
+        while std::fs::create_dir(&log).is_err() {
+            std::fs::remove_file(&log).unwrap();
+        }
+    }
+    eventually("the spare has stopped", || {
+        spares(&cluster)[0]["ready_replicas"] == 0
+    });
+    let mut fetch = cluster.command(&["fetch", group.field("job"), "--timeout=5s", "--json"]);
+    let output = succeed(fetch.arg("--out").arg(cluster.path("fetched")));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["circuits"][0]["stale"], true);
+}
+
+#[test]
+fn a_job_ends_with_the_best_of_a_spare_that_is_ahead_of_its_group() {
+    let cluster = Cluster::new(8);
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    cluster.kill_all(&replicas(&cluster, &circuit)[..2]);
+    let mut spare = None;
+    eventually("it has a spare", || {
+        spare = spares(&cluster)
+            .into_iter()
+            .find(|it| it["spare_of"].is_string());
+        spare.is_some()
+    });
+    // As a restarted replica does with a diff that was never confirmed.
+    let spare = spare.unwrap();
+    let mut save = cluster.command(&["store", "save", spare["group"].as_str().unwrap()]);
+    exchange(&mut save, &[diff]);
+    for group in [&spare, &circuit] {
+        eventually("a read has that gain", || {
+            read(&cluster, "best", group, &[])[0]["cost"]["gates"] == 0
+        });
+    }
+    await_spare(&cluster, &spare);
+    job.interrupt();
+    for result in [job.verified(), job.fetch(&circuit, "30s")] {
+        assert!(
+            result["after"]["gates"] == 0 && result["stale"] == false,
+            "{result}"
+        );
+    }
+}
+
+#[test]
+fn every_reader_calls_a_final_result_fresh_that_only_a_spare_has() {
+    let cluster = Cluster::new(8);
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
+    let mut save = cluster.command(&["store", "save", circuit["group"].as_str().unwrap()]);
+    exchange(&mut save, &[diff]);
+    job.interrupt();
+    assert_eq!(job.verified()["stale"], false);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let replicas = replicas(&cluster, &circuit);
+    replicas[..2].iter().for_each(|node| cluster.destroy(node));
+    await_spare(&cluster, &circuit);
+    cluster.kill_all(&replicas[2..]);
+    (replicas[2..].iter()).for_each(|node| remove_replica(&cluster, node, &circuit));
+    cluster.up(8);
+    let best = read(&cluster, "best", &circuit, &[]).remove(0);
+    assert!(
+        best["cost"]["gates"] == 0 && best["stale"] == false,
+        "{best}"
+    );
+    assert_eq!(job.fetch(&circuit, "30s")["stale"], false);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use super::desk;
 use super::waits::stall;
@@ -13,29 +14,50 @@ fn has_parts(desk: &Desk) -> bool {
     files.any(|it| it.unwrap().path().extension() == Some("part".as_ref()))
 }
 
+/// Checks the end of a run of this `time` in so many `megabytes`, and returns how long it took.
+#[cfg(target_os = "linux")]
+fn run_out_of_memory(megabytes: u32, time: &str) -> Duration {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 300k --out a.qasm");
+    let mut command = Command::new("prlimit");
+    let limit = format!("--data={megabytes}000000");
+    command.args([&limit, "--core=0", env!("CARGO_BIN_EXE_regraft")]);
+    command
+        .args("optimize a.qasm --out out --threads 1 --time".split(' '))
+        .arg(time);
+    command.env("RUST_BACKTRACE", "0");
+    let began = Instant::now();
+    let output = command.current_dir(desk.path("")).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{}", stderr(&output));
+    let report = desk.report("out").to_string();
+    assert!(
+        report.contains("a.qasm") && report.contains("memory"),
+        "{report}"
+    );
+    assert!(!has_parts(&desk));
+    began.elapsed()
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn a_client_that_runs_out_of_memory_all_the_same_leaves_a_report() {
-    let run = |limit| {
-        let desk = Desk::new();
-        desk.succeed("generate --gates 300k --out a.qasm");
-        let mut command = Command::new("prlimit");
-        command.args([limit, "--core=0", env!("CARGO_BIN_EXE_regraft")]);
-        command.args("optimize a.qasm --out out --threads 1 --time 1m".split(' '));
-        command.env("RUST_BACKTRACE", "0");
-        let output = command.current_dir(desk.path("")).output().unwrap();
-        assert_eq!(output.status.code(), Some(1), "{}", stderr(&output));
-        let report = desk.report("out").to_string();
-        assert!(
-            report.contains("a.qasm") && report.contains("memory"),
-            "{report}"
-        );
-        assert!(!has_parts(&desk));
-    };
     // At any one limit, threads race for the last of the memory.
     std::thread::scope(|scope| {
-        for limit in ["--data=70000000", "--data=60000000", "--data=45000000"] {
-            scope.spawn(move || run(limit));
+        for megabytes in [70, 60, 45] {
+            scope.spawn(move || run_out_of_memory(megabytes, "1m"));
+        }
+    });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_client_does_not_wait_for_memory_long_after_its_time() {
+    std::thread::scope(|scope| {
+        for megabytes in [56, 48, 45, 43] {
+            scope.spawn(move || {
+                let took = run_out_of_memory(megabytes, "2s");
+                assert!(took < Duration::from_secs(18), "{took:?}");
+            });
         }
     });
 }

@@ -102,14 +102,30 @@ fn gates_that_cancel_beside_syndrome_extraction_are_no_swap() {
 }
 
 #[test]
-#[should_panic(expected = "--syndromes free")]
-fn known_issue_a_free_layout_refuses_teleportation_that_needs_swaps() {
+fn a_free_layout_routes_teleportation_that_needs_swaps() {
     let desk = desk_with(
         "h a[1]; cx a[1],a[2]; cx a[0],a[1]; h a[0]; measure a[0] -> c[0]; measure a[1] -> c[1];\
          reset a[0]; reset a[1]; h a[1]; cx a[1],b[0]; cx a[2],a[1]; h a[2];\
          measure a[2] -> c[2]; measure a[1] -> c[3]; if(c==1) z b[0];",
     );
-    optimize(&desk, "--tries 5k", FREE);
+    assert_eq!(optimize(&desk, "--tries 5k", FREE)["syndrome_gates"], 0);
+}
+
+/// Release a729cc34 added an include, and put the qubits elsewhere.
+#[test]
+fn a_cheaper_placed_result_of_a_release_is_kept_and_written_anew() {
+    let desk = desk_with("");
+    desk.write("map", "0 1\n1 0\n1 2\n2 1\n");
+    desk.write("a.qasm", include_str!("released/input.qasm"));
+    desk.write("out/a.qasm", include_str!("released/output.qasm"));
+    std::fs::write(
+        desk.path("out/a.proof"),
+        include_bytes!("released/output.proof"),
+    )
+    .unwrap();
+    let report = optimize(&desk, "--tries 1", FREE);
+    assert_eq!(report["after"]["two_qubit"], 2);
+    assert!(!desk.read("out/a.qasm").contains("include"));
 }
 
 #[test]

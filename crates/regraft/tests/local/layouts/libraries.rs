@@ -44,6 +44,16 @@ fn a_route_needs_no_rule_that_takes_a_gate_past_a_swap() {
 }
 
 #[test]
+fn a_library_that_cannot_turn_a_gate_gets_a_layout_that_needs_no_turn() {
+    for map in ["0 1\n1 2\n2 3\n3 4\n", "1 0\n2 1\n3 2\n4 3\n"] {
+        let desk = desk_with("cz a[0],a[2]; sx a; cz a[2],b[1]; sx a; cz b[1],a[1];");
+        desk.write("map", map);
+        desk.write("my.rules", DEFINING_CX);
+        assert_equal_through_the_layout(&desk, &optimize(&desk, "--tries 5k", TERMS));
+    }
+}
+
+#[test]
 #[should_panic(expected = "no rule that turns")]
 fn known_issue_a_library_that_cannot_turn_a_gate_has_no_swap_on_a_one_way_pair() {
     let desk = desk_with(TRIANGLE);
