@@ -57,6 +57,4 @@ These were judged by a model that had not written them, too.
 | The test of rot beneath the page cache pins its pages, and no longer restarts the node | Stricter. It builds its premise, and its assertions are the same. |
 | The test of a node that has hung through a restore demands `unknown` while its peers are down, and then never `deleted` until `saved` | Stricter. The node must now heal. |
 | Two tests of `undelete` wait until the job is set aside, and for the first answer | As strict. |
-
-No second reader has judged this one. `with_starved_node` gave a search thread to a node whose cluster file said that it has none. A client goes by the file where a node is slow to answer,
-which, by reading, is why two such tests said "no node that answers has a search thread" under load. The file now agrees with the node.
+| `with_starved_node` made the cluster file say that its node searches | It hid [a bug in the client](bugs/slow-node-had-no-search-thread.md), which is fixed. The first set-up is back. |

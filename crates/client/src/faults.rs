@@ -1,6 +1,6 @@
 //! Finds the fault that kept a circuit from being searched, if it was not mere lack of time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -99,6 +99,8 @@ pub(crate) struct Inquest {
     late: OnceCell<Survey>,
     /// From the middle of the search on, up to the first that found nothing wrong.
     second_half: Mutex<Vec<Survey>>,
+    /// Whether each node had a search thread when it last answered.
+    searches: Mutex<BTreeMap<NodeName, bool>>,
     /// The first refusal of a thread. There may be room again by the end of the job.
     refusal: OnceLock<String>,
 }
@@ -124,14 +126,14 @@ impl Inquest {
 
     /// Asks while there is time. Call it while some circuit has had no search.
     pub async fn prepare(&self, client: &Client) {
-        let survey = Survey::take(client).await;
+        let survey = self.survey(client).await;
         self.early.lock().push(survey);
     }
 
     /// Asks again and again with this `gap`, until all is well. Call it in the middle of the search.
     pub async fn watch(&self, client: &Client, gap: Duration) {
         loop {
-            let survey = Survey::take(&client.with_patience(WATCH_PATIENCE)).await;
+            let survey = self.survey(&client.with_patience(WATCH_PATIENCE)).await;
             let is_well = (survey.nodes.iter()).all(|it| {
                 it.absence.is_none() && it.disk_fault.is_none() && it.unreached.is_empty()
             }) && survey.nodes.iter().any(|it| it.may_search);
@@ -192,7 +194,7 @@ impl Inquest {
             return symptom;
         };
         let hasty = client.with_patience(patience);
-        let late = self.late.get_or_init(|| Survey::take(&hasty)).await;
+        let late = self.late.get_or_init(|| self.survey(&hasty)).await;
         let groups = Vec::from_iter(groups.iter().map(|group| &group.replicas[..]));
         let early = self.early.lock();
         let surveys = || [late].into_iter().chain(early.iter().rev());
@@ -202,6 +204,45 @@ impl Inquest {
         let all = || groups.iter().copied().chain([cluster.catalogue_replicas()]);
         let unsaving = || surveys().find_map(|survey| all().find_map(|it| survey.lost_saving(it)));
         (fault.or_else(unsaving).or(symptom)).or_else(|| is_lost.then(|| LOST_FIRST_PASS.into()))
+    }
+
+    async fn survey(&self, client: &Client) -> Survey {
+        let cluster = client.cluster();
+        let members = cluster.iter().flat_map(|cluster| cluster.members());
+        Survey {
+            nodes: join_all(members.map(|member| self.hear(client, member))).await,
+            allows_few_hosts: cluster.is_none_or(|it| it.allows_few_hosts()),
+        }
+    }
+
+    /// A node that is only slow or busy searches if it did when it last answered. The cluster file speaks
+    /// only for one that never has, since `node --threads` overrides it.
+    async fn hear(&self, client: &Client, member: &Member) -> Witness {
+        let name = &member.name;
+        let (status, unreached, disk_fault) = tokio::join!(
+            client.status(name),
+            ask_node(client, name, GroupId::CATALOGUE, &Ask::Unreached),
+            timeout(DISK_PATIENCE, client.disk_fault(name))
+        );
+        let mut searches = self.searches.lock();
+        let searches = searches.entry(name.clone()).or_insert(member.search);
+        if let Ok(status) = &status {
+            *searches = (status.readings.iter())
+                .any(|reading| reading.name == WORKERS_READING && reading.value > 0.0);
+        }
+        let absence = (status.err()).filter(|error| matches!(error, Error::Unreachable { .. }));
+        Witness {
+            name: name.clone(),
+            machine: member.machine(),
+            stores: member.store,
+            disk_fault: disk_fault.ok().flatten(),
+            may_search: *searches && absence.is_none(),
+            absence,
+            unreached: match unreached {
+                Ok(Answer::Unreached(nodes)) => nodes,
+                _ => Vec::new(),
+            },
+        }
     }
 }
 
@@ -217,33 +258,6 @@ pub(crate) fn excuse_lost_first_passes(mut reports: Vec<&mut CircuitReport>) {
     }
 }
 
-impl Witness {
-    async fn hear(client: &Client, member: &Member) -> Self {
-        let name = &member.name;
-        let (status, unreached, disk_fault) = tokio::join!(
-            client.status(name),
-            ask_node(client, name, GroupId::CATALOGUE, &Ask::Unreached),
-            timeout(DISK_PATIENCE, client.disk_fault(name))
-        );
-        Self {
-            name: name.clone(),
-            machine: member.machine(),
-            stores: member.store,
-            disk_fault: disk_fault.ok().flatten(),
-            may_search: match &status {
-                Ok(status) => (status.readings.iter())
-                    .any(|reading| reading.name == WORKERS_READING && reading.value > 0.0),
-                Err(error) => *error == Error::TimedOut && member.search,
-            },
-            absence: (status.err()).filter(|error| matches!(error, Error::Unreachable { .. })),
-            unreached: match unreached {
-                Ok(Answer::Unreached(nodes)) => nodes,
-                _ => Vec::new(),
-            },
-        }
-    }
-}
-
 fn machines<'a>(nodes: impl Iterator<Item = &'a Witness>) -> usize {
     BTreeSet::from_iter(nodes.map(|it| &it.machine)).len()
 }
@@ -253,15 +267,6 @@ fn is_majority_lost(replicas: &[NodeName], lost: usize) -> bool {
 }
 
 impl Survey {
-    async fn take(client: &Client) -> Self {
-        let cluster = client.cluster();
-        let members = cluster.iter().flat_map(|cluster| cluster.members());
-        Self {
-            nodes: join_all(members.map(|member| Witness::hear(client, member))).await,
-            allows_few_hosts: cluster.is_none_or(|it| it.allows_few_hosts()),
-        }
-    }
-
     /// What keeps workers from a circuit whose groups have these replicas.
     fn fault(&self, groups: &[&[NodeName]], catalogue: &[NodeName]) -> Option<String> {
         let mut all = groups.iter().copied().chain([catalogue]);

@@ -1,6 +1,7 @@
 //! A fault that keeps a circuit from being searched never looks like success.
 
 mod lasting;
+mod slow_answers;
 mod stewards;
 
 use std::io::{BufRead, BufReader};
@@ -168,20 +169,22 @@ impl Service for Starved {
 
 /// Does `work` while a node of the catalogue has such a thread.
 fn with_starved_node<T>(cluster: &Cluster, work: impl FnOnce(&regraft_node::Cluster) -> T) -> T {
+    with_service(cluster, Arc::new(Starved), work)
+}
+
+/// Does `work` while a node of the catalogue runs in this process, with this `service`.
+fn with_service<T>(
+    cluster: &Cluster,
+    service: Arc<dyn Service>,
+    work: impl FnOnce(&regraft_node::Cluster) -> T,
+) -> T {
     let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
     let name = file.catalogue_replicas().last().unwrap();
     cluster.kill(name.as_str());
-    // A client goes by the file where a node is slow to answer.
-    let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-    let (before, own) = text.split_at(text.find(&format!("name = \"{name}\"")).unwrap());
-    assert!(own.contains("search = false"), "{text}");
-    let own = own.replacen("search = false", "search = true", 1);
-    std::fs::write(cluster.path("edited.toml"), [before, &own].concat()).unwrap();
-    std::fs::rename(cluster.path("edited.toml"), cluster.path("cluster.toml")).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _within = runtime.enter();
     let host = Host::start(&file, name, &cluster.path(&format!("{name}/data"))).unwrap();
-    host.set_service(Arc::new(Starved));
+    host.set_service(service);
     succeed(&mut cluster.command(&["status", "--wait=60s"]));
     let outcome = work(&file);
     host.shut_down();
