@@ -16,3 +16,7 @@ traced, that weighed 13,000 diffs in about 0.2 s. `REGRAFT_LOG=regraft_steward=d
 
 **Runs of the two scripts for [endless reviews](review-never-ended.md).** On `08640908`, side by side on five busy cores, each held in 9 of 10 runs. Both stale results came within 15 s of each other, while some
 hundred other nodes ran on one of those cores and the machine's load was 560. Their logs were not kept. The runs with Ctrl-C saved far fewer diffs than a quiet machine would, mostly under 4,000.
+
+**Twenty batches** of three routed circuits, of 200,000, 100,000 and 50,000 gates, ran for 60 s each on five storing nodes and four search threads. Each lost a replica's node, a worker, and two replicas with a worker, for 5 to 9 s each.
+Every other one got Ctrl-C. None ended stale, and each `fetch` gave the same costs. Two were run again, after a first try gave no report from `fetch` while the machine's disk was full.
+In one, some node used 85% of a core from 3 to 5 s after the `fetch`. Its logs show no review then, and the cause is unknown. In the others none used over 5%.

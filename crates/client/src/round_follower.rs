@@ -334,7 +334,9 @@ impl<'a> RoundFollower<'a> {
         let is_in_reach = move || {
             let home = subject.whole().spec().clone();
             let rounds = feed.course(home.id).rounds;
-            client.reaches_catalogue() && rounds.groups(&home).iter().all(|it| client.reaches(it))
+            !feed.is_deleted()
+                && client.reaches_catalogue()
+                && rounds.groups(&home).iter().all(|it| client.reaches(it))
         };
         async move { (timetable.interruption_and_grace(&standing, gates, is_in_reach)).await }
     }

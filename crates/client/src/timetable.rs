@@ -195,6 +195,8 @@ pub(crate) struct Timetable {
     cores: usize,
     cluster_s: f64,
     round_trip: OnceLock<Duration>,
+    /// When a step first saw an interruption.
+    interrupted: OnceLock<tokio::time::Instant>,
     /// The longest that a circuit has waited for what it carries.
     carrying: Mutex<Duration>,
     /// The output folder's disk, and what a sync took there at the start.
@@ -231,6 +233,7 @@ impl Timetable {
             started,
             time,
             cores,
+            interrupted: OnceLock::new(),
             cluster_s: if clustered { CLUSTER_S } else { 0.0 },
             round_trip: OnceLock::new(),
             carrying: Mutex::default(),
@@ -328,7 +331,7 @@ impl Timetable {
     }
 
     /// Waits for an interruption, and then for as long as a step towards a final result may take. Busy nodes and
-    /// takeovers outlast any estimate, so it has the most that any step gets for as long as it `can_succeed`.
+    /// takeovers outlast any estimate, so all steps share one longer wait, while they `can_succeed`.
     pub async fn interruption_and_grace(
         &self,
         standing: &Standing,
@@ -337,7 +340,8 @@ impl Timetable {
     ) {
         standing.interruption().await;
         if self.cluster_s > 0.0 {
-            let latest = tokio::time::Instant::now() + INTERRUPTED_CLOSING + MOST_INTERRUPTED;
+            let seen = *self.interrupted.get_or_init(tokio::time::Instant::now);
+            let latest = seen + INTERRUPTED_CLOSING + MOST_INTERRUPTED;
             tokio::time::sleep(INTERRUPTED_CLOSING + self.interrupted_closing(gates)).await;
             while tokio::time::Instant::now() + RECHECK <= latest && can_succeed() {
                 tokio::time::sleep(RECHECK).await;

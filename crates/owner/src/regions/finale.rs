@@ -152,15 +152,17 @@ impl Finale {
         let mut raising = Vec::new();
         for (&id, best) in &mut finals {
             raising.extend(best.as_mut().map(async move |best| {
-                *best = sources.beyond(client, id, *best).await.or(*best);
+                let raised = sources.raise(client, id, *best).await;
+                *best = raised.rank;
+                raised.stale
             }));
         }
-        join_all(raising).await;
+        let is_in_doubt = join_all(raising).await.contains(&true);
         // Gain in a round that is unknown here cannot be weighed.
         let is_weighed = |(id, best): (&GroupId, &Option<Option<Rank>>)| {
             best.is_some_and(|best| best.is_none() || listed.iter().any(|it| it.id == *id))
         };
-        let freshness = Freshness::of(finals.iter().all(is_weighed));
+        let freshness = Freshness::of(!is_in_doubt && finals.iter().all(is_weighed));
         let ranks = finals.iter().filter_map(|(&id, &best)| Some((id, best??)));
         CircuitBest::new((home.id, &end.rounds), ranks.collect(), freshness)
     }

@@ -208,21 +208,20 @@ impl Sources {
         rooted.map(|it| it.best.rank).reduce(better)
     }
 
-    /// The best selection that a spare of `group` has, if that is better than `best`. It wakes none.
-    pub(super) async fn beyond(
-        &self,
-        client: &Client,
-        group: GroupId,
-        best: Option<Rank>,
-    ) -> Option<Rank> {
-        let client = client.with_patience(PROBE);
-        let calls = Vec::from_iter(
-            self.spares_of(group)
-                .map(|it| ask_for_root(&client, &it.spec)),
-        );
-        let statuses = join_all(calls).await.into_iter().flatten();
-        let shown = statuses.filter(|it| it.is_serving()).map(|it| it.best);
-        shown.fold(best, better).filter(|&it| Some(it) != best)
+    /// The best of `best` and of what the spares of `group` have. It is stale if one does not say, and wakes none.
+    pub(super) async fn raise(&self, client: &Client, group: GroupId, best: Option<Rank>) -> Best {
+        let (client, mut calls) = (&client.with_patience(PROBE), Vec::new());
+        for Spare { spec, .. } in self.spares_of(group) {
+            calls.push(async move { (spec, ask_for_root(client, spec).await) });
+        }
+        let (mut rank, mut stale) = (best, false);
+        for (spec, statuses) in join_all(calls).await {
+            match statuses.iter().find(|it| it.is_serving()) {
+                Some(status) => rank = better(rank, status.best),
+                None => stale |= Root::by(spec, &statuses) == Root::Presumed,
+            }
+        }
+        Best { rank, stale }
     }
 
     /// Whether a spare of any of these `groups` does not say what it holds.
@@ -243,17 +242,20 @@ impl Sources {
     ) -> (Result<Shown, Error>, Option<Option<Rank>>) {
         // What was seen may be a spare's, and a group that has lost everything would agree with it.
         let seen = seen.filter(|_| self.spares_of(group.id).next().is_none());
-        let read = read_weighed_best(client, group, (seen, patience)).await;
+        let mut read = read_weighed_best(client, group, (seen, patience)).await;
         // A spare is ahead if its group has gone back, but also if it has diffs that were never confirmed, or has
         // made more of the same ones.
         if let Ok(Shown {
             best,
             root: Root::Presumed,
-        }) = read
+        }) = &mut read
             && !best.stale
-            && self.beyond(client, group.id, best.rank).await.is_none()
         {
-            return (read, None);
+            let raised = self.raise(client, group.id, best.rank).await;
+            if raised == *best {
+                return (read, None);
+            }
+            best.stale = raised.stale;
         }
         (read, self.best_of_spares(client, group.id, patience).await)
     }

@@ -255,6 +255,35 @@ fn a_spare_gets_new_diffs_though_it_has_more_than_its_group() {
     });
 }
 
+/// Stops every replica of the only spare, and no node.
+fn stop_spare(cluster: &Cluster) {
+    let spare = spares(cluster).remove(0);
+    for node in strings(&spare["replicas"]) {
+        let groups = cluster.path(node).join("data/groups");
+        let log = groups.join(spare["group"].as_str().unwrap()).join("log");
+        std::fs::remove_file(&log).unwrap();
+        // The node may be quick to make it anew.
+        while std::fs::create_dir(&log).is_err() {
+            std::fs::remove_file(&log).unwrap();
+        }
+    }
+    eventually("the spare has stopped", || {
+        spares(cluster)[0]["ready_replicas"] == 0
+    });
+}
+
+#[test]
+fn a_read_is_stale_while_a_spare_that_may_be_ahead_is_silent() {
+    let cluster = Cluster::new(8);
+    let group = cluster.create_pairs(1);
+    go_back(&cluster, &cluster.status()["circuits"][0], || {
+        drop(group.save(&group.cancellations(0..1)))
+    });
+    stop_spare(&cluster);
+    let best = read(&cluster, "best", &group.created, &[]).remove(0);
+    assert_eq!(best["stale"], true, "{best}");
+}
+
 #[test]
 fn a_stored_group_that_has_gone_back_is_read_from_its_spare() {
     let cluster = Cluster::new(8);
@@ -267,19 +296,7 @@ fn a_stored_group_that_has_gone_back_is_read_from_its_spare() {
     // That read has left its mark, which only the spare lives up to.
     assert_eq!(best["stale"], false);
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
-    let spare = spares(&cluster).remove(0);
-    for node in strings(&spare["replicas"]) {
-        let groups = cluster.path(node).join("data/groups");
-        let log = groups.join(spare["group"].as_str().unwrap()).join("log");
-        std::fs::remove_file(&log).unwrap();
-        // The node may be quick to make it anew.
-        while std::fs::create_dir(&log).is_err() {
-            std::fs::remove_file(&log).unwrap();
-        }
-    }
-    eventually("the spare has stopped", || {
-        spares(&cluster)[0]["ready_replicas"] == 0
-    });
+    stop_spare(&cluster);
     let mut fetch = cluster.command(&["fetch", group.field("job"), "--timeout=5s", "--json"]);
     let output = succeed(fetch.arg("--out").arg(cluster.path("fetched")));
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
