@@ -7,7 +7,7 @@ up to 6.6 s, and 3 of 16 ended stale. The first failure left no log that could p
 
 **Cause.** After a signal, closing a small circuit had 1.5 s, and so had its record. That is less than a busy machine may need, and less than a takeover from a silent steward.
 
-**Fix.** Each step goes on for as long as the client reaches a majority of the catalogue and of the circuit's groups, up to the 9.5 s that the largest circuit already had.
+**Fix.** Each step goes on for as long as the client reaches a majority of the catalogue and of the circuit's groups, up to the 9.5 s that the largest circuit already had. That was [too long](interrupted-client-waited-too-long.md).
 
 **Cost.** A cluster that answers and cannot close, as with full disks, holds an interrupted client for up to 8 s more.
 

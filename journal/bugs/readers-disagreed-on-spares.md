@@ -19,7 +19,6 @@
 
 **Cost.** A group that has lost three disks is fresh with its spare's best, unless a better one was read. What it saved in its last second or two may be gone unnoticed.
 
-**A silent spare** at first counted as not ahead. A tester of this fix, a model, then got 14 as fresh after 12. It now makes reads and results stale, unless a final one is recorded, for as long as none of its replicas serves.
-See `a_read_is_stale_while_a_spare_that_may_be_ahead_is_silent`.
+**A silent spare** at first [counted as not ahead](fresh-reads-passed-over-spares.md).
 
 **Tests.** `a_job_ends_with_the_best_of_a_spare_that_is_ahead_of_its_group`, `every_reader_calls_a_final_result_fresh_that_only_a_spare_has`, and the second half of `a_stored_group_that_has_gone_back_is_read_from_its_spare`.

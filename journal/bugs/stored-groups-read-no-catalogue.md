@@ -9,7 +9,7 @@ hid the spare likewise, in a stale read. And with no spare, a group that went ba
 
 **Fix.** Every read looks at the catalogue, and notes a new best there. The same holds for the spares of a region that is read by itself.
 
-**Left.** Such a read is still fresh without a majority of the catalogue, as it always was. I took that to be right within two lost disks, wrongly: a tester cut a reader off from the catalogue and from a spare that was ahead, and got 14 as fresh after 12. The fix left to try is to need the catalogue, as for a job.
+**A wrong guess** was that such a read could stay fresh without a majority of the catalogue. [It cannot](fresh-reads-passed-over-spares.md).
 
 **Cost.** A read of the catalogue, and a save for each new best. Each can wait 3 s, or 1 s in a watch, while the catalogue has no majority.
 

@@ -209,8 +209,8 @@ pub async fn fetch_circuit(
         pairs: Pairs::Stored,
     });
     // A group from `store create` is written in the gates that it is stored in.
-    let listing = listing.filter(|it| !it.job.starts_with(UNSEARCHED_JOB));
-    let job = listing.map(|it| (Reported::of(client, &it.job), it.name.clone()));
+    let searched = listing.filter(|it| !it.job.starts_with(UNSEARCHED_JOB));
+    let job = searched.map(|it| (Reported::of(client, &it.job), it.name.clone()));
     let fetched = fetch_one(
         client,
         &libraries,
@@ -226,8 +226,8 @@ pub async fn fetch_circuit(
     let (finished, library, mut best) = fetched?;
     if finished.report.stale {
         best.mark_stale();
-    } else if let Some((reported, _)) = &job {
-        best.record(client, &reported.job, lineage.home.id).await;
+    } else if let Some(listing) = listing {
+        best.record(client, &listing.job, lineage.home.id).await;
     }
     // A result may be spelt in other gates than those that were searched.
     let after = finished.report.after;

@@ -93,6 +93,8 @@ const MOST_OF_DRAIN: f64 = 0.7;
 const INTERRUPTED_CLOSING: Duration = Duration::from_millis(1_500);
 /// and the most that it waits longer for reviews and for many groups.
 const MOST_INTERRUPTED: Duration = Duration::from_secs(8);
+/// How long it waits for a cluster that answers. That leaves some of the sum of those two for its record and its report.
+const INTERRUPTED_PATIENCE: Duration = Duration::from_secs(7);
 /// The round trips of a job's start, first turn and end.
 const JOB_TRIPS: u32 = 40;
 /// What a node takes to load the lemmas of a library whose results are spelt.
@@ -340,10 +342,12 @@ impl Timetable {
     ) {
         standing.interruption().await;
         if self.cluster_s > 0.0 {
-            let seen = *self.interrupted.get_or_init(tokio::time::Instant::now);
+            let now = tokio::time::Instant::now;
+            let seen = *self.interrupted.get_or_init(now);
             let latest = seen + INTERRUPTED_CLOSING + MOST_INTERRUPTED;
-            tokio::time::sleep(INTERRUPTED_CLOSING + self.interrupted_closing(gates)).await;
-            while tokio::time::Instant::now() + RECHECK <= latest && can_succeed() {
+            let estimate = INTERRUPTED_CLOSING + self.interrupted_closing(gates);
+            tokio::time::sleep_until(latest.min(now() + estimate)).await;
+            while now() + RECHECK <= seen + INTERRUPTED_PATIENCE && can_succeed() {
                 tokio::time::sleep(RECHECK).await;
             }
         }
@@ -569,6 +573,22 @@ pub(crate) mod tests {
                 (least_s..=most_s).contains(&waited_s),
                 "{gates} gates: {waited_s} s"
             );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_steps_after_ctrl_c_share_one_limit() {
+        for (gates, limits_s) in [(1_000, 7.0..=8.6), (50_000_000, 9.0..=9.5)] {
+            let (started, time) = (Instant::now(), Duration::from_secs(1_200));
+            let table = Timetable::new(started, time, &[input(gates)], 16, true, false);
+            let standing = Standing::new(started);
+            standing.interrupt();
+            let pressed = tokio::time::Instant::now();
+            for gates in [gates as usize, 0] {
+                (table.interruption_and_grace(&standing, gates, || true)).await;
+            }
+            let waited_s = pressed.elapsed().as_secs_f64();
+            assert!(limits_s.contains(&waited_s), "{gates} gates: {waited_s} s");
         }
     }
 

@@ -1,7 +1,7 @@
 //! Reads a circuit's best, and holds the one rule for when that is fresh.
 //!
 //! A read is fresh on positive evidence alone: a majority of the catalogue, read for this answer,
-//! and a majority of every group that the circuit has had, whose diffs are [weighed](super::weighing).
+//! a majority of every group that the circuit has had, whose diffs are [weighed](super::weighing), and of every spare.
 //! A job's own result also needs evidence that [nothing more can count](super::finale). A timeout or an
 //! error is no evidence. Nor is a read fresh if anything shows that the job has [lost](Audit) a part,
 //! or if it goes against the circuit's [record](super::record).
@@ -102,12 +102,11 @@ impl CircuitBest {
             .filter(|_| self.is_new && !self.freshness.is_stale())
     }
 
-    /// Notes that for the circuit of `job` whose own group is `home`. If that fails, this is stale,
-    /// unless its reads do not need the catalogue.
+    /// Notes that for the circuit of `job` whose own group is `home`. If that fails, this is stale.
     pub async fn record(&mut self, client: &Client, job: &str, home: GroupId) {
         let costs = Vec::from_iter(self.unrecorded().map(|cost| (home, cost)));
         let noted = note_costs(client, job, Announcement::Read, &costs).await;
-        if noted.is_err() && !job.starts_with(UNSEARCHED_JOB) {
+        if noted.is_err() {
             self.mark_stale();
         }
     }
@@ -150,9 +149,8 @@ impl Atlas {
     pub async fn read(client: &Client, job: Option<&str>, census: &[HeldGroup]) -> Self {
         let (gap, catalogue) = (client.read_job(job).await.err(), client.catalogue());
         let catalogue = catalogue.borrow();
-        // One process has no disks to lose. The audit of a job with no search makes nothing of a missing note.
-        let is_enough = gap.is_none() || job.is_some_and(|it| it.starts_with(UNSEARCHED_JOB));
-        let is_auditable = is_enough && client.cluster().is_some();
+        // One process has no disks to lose.
+        let is_auditable = gap.is_none() && client.cluster().is_some();
         let is_audited = |(id, _): &(&String, _)| is_auditable && job.is_none_or(|job| job == *id);
         Self {
             audit: Audit::of(catalogue.jobs().iter().filter(is_audited), census),
@@ -276,7 +274,7 @@ impl Lineage {
         is_whole.await.is_none()
     }
 
-    /// Reads every group, and the spares of those that give no fresh answer. The result is never worse than the selections that have been `seen`.
+    /// Reads every group, and their spares. The result is never worse than the selections that have been `seen`.
     /// Extraction is waited for with so much `patience`.
     pub async fn best(
         &self,
@@ -457,7 +455,7 @@ impl BestReader {
         // The rounds of a deleted job are forgotten.
         let kept = (self.listing.as_ref()).filter(|it| !catalogue.is_deleted(&it.job));
         let is_sent = listed.is_some_and(|it| !awaits_opening(&catalogue.jobs()[&it.job], it));
-        let is_complete = kept.is_some_and(stands_alone) || now.is_complete && is_sent;
+        let is_complete = now.is_complete && (is_sent || kept.is_some_and(stands_alone));
         self.lineage.record = now.record.filter(|_| !kept.is_some_and(is_region));
         if let Some(listing) = &self.listing {
             self.lineage.home = listing.spec.clone();

@@ -208,20 +208,26 @@ impl Sources {
         rooted.map(|it| it.best.rank).reduce(better)
     }
 
-    /// The best of `best` and of what the spares of `group` have. It is stale if one does not say, and wakes none.
+    /// The best of `best` and of what the spares of `group` have. It is stale without a majority of each, since
+    /// any fewer may be behind what an earlier read has shown. It wakes none.
     pub(super) async fn raise(&self, client: &Client, group: GroupId, best: Option<Rank>) -> Best {
-        let (client, mut calls) = (&client.with_patience(PROBE), Vec::new());
+        let mut reads = Vec::new();
         for Spare { spec, .. } in self.spares_of(group) {
-            calls.push(async move { (spec, ask_for_root(client, spec).await) });
+            reads.push(async move {
+                let statuses = ask_for_root(client, spec).await;
+                let stale = Root::by(spec, &statuses) == Root::Presumed;
+                let nothing = Best { rank: None, stale };
+                match statuses.iter().any(|it| it.is_serving()) {
+                    true => client.read_best(spec, None).await.unwrap_or(nothing),
+                    false => nothing,
+                }
+            });
         }
-        let (mut rank, mut stale) = (best, false);
-        for (spec, statuses) in join_all(calls).await {
-            match statuses.iter().find(|it| it.is_serving()) {
-                Some(status) => rank = better(rank, status.best),
-                None => stale |= Root::by(spec, &statuses) == Root::Presumed,
-            }
+        let reads = join_all(reads).await;
+        Best {
+            rank: reads.iter().map(|it| it.rank).fold(best, better),
+            stale: reads.iter().any(|it| it.stale),
         }
-        Best { rank, stale }
     }
 
     /// Whether a spare of any of these `groups` does not say what it holds.
@@ -233,7 +239,7 @@ impl Sources {
         join_all(calls).await.contains(&Holding::Unknown)
     }
 
-    /// What `group` shows, and [its spares](Self::best_of_spares) unless that is all that there is.
+    /// What `group` shows, and the best that its spares add, if any group answers.
     pub(super) async fn read(
         &self,
         client: &Client,
@@ -245,19 +251,22 @@ impl Sources {
         let mut read = read_weighed_best(client, group, (seen, patience)).await;
         // A spare is ahead if its group has gone back, but also if it has diffs that were never confirmed, or has
         // made more of the same ones.
+        let mut spared = None;
         if let Ok(Shown {
             best,
             root: Root::Presumed,
         }) = &mut read
             && !best.stale
         {
-            let raised = self.raise(client, group.id, best.rank).await;
-            if raised == *best {
-                return (read, None);
+            let client = client.with_patience(patience);
+            let raised = self.raise(&client, group.id, best.rank).await;
+            (spared, best.stale) = (Some(raised.rank), raised.stale);
+            if raised.stale || raised.rank == best.rank {
+                return (read, spared);
             }
-            best.stale = raised.stale;
         }
-        (read, self.best_of_spares(client, group.id, patience).await)
+        let weighed = self.best_of_spares(client, group.id, patience).await;
+        (read, spared.into_iter().chain(weighed).reduce(better))
     }
 
     /// Whether the way `from` one selection of `group` `to` a better one may not be had, because whoever

@@ -222,8 +222,10 @@ fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()>
     let (id, batches) = input.pack(rand::random());
     let job = format!("{UNSEARCHED_JOB}{}", &id.to_string()[..24]);
     let name = path.file_stem().unwrap_or_default().to_string_lossy();
-    let spec = target
-        .run(async |client| Ok(client.create(&job, &name, &circuit, (id, batches)).await?))?;
+    let spec = target.run(async |client| {
+        client.begin_job(&job).await?;
+        Ok(client.create(&job, &name, &circuit, (id, batches)).await?)
+    })?;
     let names: Vec<_> = spec.replicas.iter().map(NodeName::as_str).collect();
     print(&json!({
         "group": format!("{id}@{}", names.join(",")),

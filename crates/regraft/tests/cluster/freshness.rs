@@ -2,12 +2,13 @@
 
 mod catalogue;
 mod closing;
-mod distance;
+pub mod distance;
 mod records;
 mod spelling;
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal::SIGINT;
 use nix::sys::signal::kill;
@@ -160,6 +161,23 @@ fn nothing_is_fresh_without_the_catalogue_and_all_is_once_that_is_back() {
     assert_eq!(marks(1, "--timeout=30s"), [false; 4]);
 }
 
+/// Only the catalogue knows whether it has a spare, and what has been read before.
+#[test]
+fn a_stored_group_is_stale_without_the_catalogue() {
+    let cluster = Cluster::new(8);
+    let group = cluster.placed_apart(1, || cluster.create_pairs(1));
+    group.save(&group.cancellations(0..1));
+    assert_eq!(group.best()["stale"], false);
+    let mut doomed = catalogue_nodes(&cluster);
+    doomed.retain(|node| !group.replicas().contains(&node.as_str()));
+    cluster.kill_all(&doomed[..3]);
+    let best = group.best();
+    assert!(
+        best["stale"] == true && best["cost"]["gates"] == 0,
+        "{best}"
+    );
+}
+
 #[test]
 fn a_list_that_leaves_nodes_out_makes_no_majority_of_the_rest() {
     let cluster = Cluster::new(5);
@@ -189,6 +207,17 @@ fn a_job_that_is_deleted_ends_its_client_with_a_checked_result() {
     });
     assert_eq!(job.client.wait().unwrap().code(), Some(1));
     assert_eq!(job.verified()["fault"], "the job has been deleted");
+}
+
+#[test]
+fn a_client_does_not_wait_to_close_a_job_that_is_deleted() {
+    let cluster = Cluster::new(3);
+    let (mut job, circuit, _) = Job::on_one_pair(&cluster);
+    succeed(&mut cluster.command(&["cluster", "delete", circuit["job"].as_str().unwrap()]));
+    let deleted = Instant::now();
+    assert_eq!(job.client.wait().unwrap().code(), Some(1));
+    let took = deleted.elapsed();
+    assert!(took < Duration::from_secs(6), "{took:?}");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use regraft_store::{Input, Wire};
 use tokio::runtime::Runtime;
 
 use super::PAIRS;
-use crate::harness::{Cluster, eventually, exchange, succeed};
+use crate::harness::{Cluster, Group, eventually, exchange, succeed};
 use crate::jobs::Job;
 
 pub fn connect(cluster: &Cluster) -> Client {
@@ -122,6 +122,19 @@ fn a_circuit_whose_saving_was_tried_again_has_one_group() {
 
 #[test]
 fn a_stored_group_that_goes_back_to_before_a_fresh_read_is_stale_until_it_has_that_gain_again() {
+    go_back_to_before(|_, group| group.best());
+}
+
+#[test]
+fn so_is_one_that_goes_back_to_before_a_fresh_export() {
+    go_back_to_before(|cluster, group| {
+        let files = ["circuit.qasm", "b.qasm", "b.proof"].map(|name| cluster.path(name));
+        let mut export = cluster.command(&["store", "export", group.field("group")]);
+        exchange(export.args(files), &[]).remove(0)
+    });
+}
+
+fn go_back_to_before(read: fn(&Cluster, &Group) -> serde_json::Value) {
     let cluster = Cluster::new(3);
     let group = cluster.create_pairs(1);
     let while_down = |work: fn(&std::path::Path, &std::path::Path)| {
@@ -141,7 +154,7 @@ fn a_stored_group_that_goes_back_to_before_a_fresh_read_is_stale_until_it_has_th
         succeed(Command::new("cp").arg("-a").args([data, backup]));
     });
     group.save(&group.cancellations(0..1));
-    assert_eq!(group.best()["stale"], false);
+    assert_eq!(read(&cluster, &group)["stale"], false);
     drop(nodes);
     let _nodes = while_down(|data, backup| {
         std::fs::remove_dir_all(data).unwrap();

@@ -7,7 +7,7 @@ use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use serde_json::Value;
 
 use super::{copy, expect_success, file_of, items, wait};
-use crate::harness::{Cluster, Group, eventually, succeed};
+use crate::harness::{Cluster, Group, Node, eventually, succeed};
 
 /// How the restored nodes meet the others.
 #[derive(Clone, Copy, PartialEq)]
@@ -88,6 +88,14 @@ fn restore(cluster: &Cluster, restored: &[String], start: Start, fill: impl Fn(&
         expect_success(wait(cluster, "1m"));
     }
     up(cluster);
+}
+
+/// Starts a stopped `node` on its copy from Monday.
+fn run_on_copy(cluster: &Cluster, node: &str) -> Node {
+    let data = folder(cluster, node, "data");
+    std::fs::remove_dir_all(&data).unwrap();
+    copy(&folder(cluster, node, "monday"), &data);
+    cluster.run(node)
 }
 
 fn copy_of<'a>(source: &'a Cluster, name: &'a str) -> impl Fn(&str, &Path) + 'a {
@@ -277,12 +285,11 @@ fn miss_a_whole_restore(back_up: fn(&Cluster, &str)) {
     back_up(&cluster, "monday");
     delete(&cluster, &kept);
     expect_success(cluster.down());
-    let running = Vec::from_iter(nodes(&cluster)[..4].iter().map(|node| {
-        let data = folder(&cluster, node, "data");
-        std::fs::remove_dir_all(&data).unwrap();
-        copy(&folder(&cluster, node, "monday"), &data);
-        cluster.run(node)
-    }));
+    let running = Vec::from_iter(
+        nodes(&cluster)[..4]
+            .iter()
+            .map(|node| run_on_copy(&cluster, node)),
+    );
     await_a_listener(&cluster);
     eventually("four nodes go on without the fifth", || {
         let is_stale = |node: &&Value| node["state"] == "stale";
@@ -419,12 +426,7 @@ fn a_node_that_has_hung_through_a_whole_restore_calls_no_live_job_deleted() {
     );
 
     cluster.signal(hung, SIGSTOP);
-    let _running = Vec::from_iter(others.iter().map(|node| {
-        let data = folder(&cluster, node, "data");
-        std::fs::remove_dir_all(&data).unwrap();
-        copy(&folder(&cluster, node, "monday"), &data);
-        cluster.run(node)
-    }));
+    let _running = Vec::from_iter(others.iter().map(|node| run_on_copy(&cluster, node)));
     cluster.signal(hung, SIGCONT);
     group.save(&group.cancellations(0..1));
     eventually("it saves again", || {
@@ -432,4 +434,23 @@ fn a_node_that_has_hung_through_a_whole_restore_calls_no_live_job_deleted() {
         assert_ne!(outcome["status"], "deleted");
         outcome["status"] == "saved"
     });
+}
+
+/// The same disks are left by a restore of two nodes, after which deleted jobs must stay deleted.
+#[test]
+#[should_panic(expected = "the job stays deleted")]
+fn known_issue_a_whole_restore_of_three_nodes_that_misses_one_keeps_its_deletions() {
+    let cluster = Cluster::new(3);
+    let (group, nodes) = (cluster.create_pairs(1), nodes(&cluster));
+    let (hung, others) = nodes.split_last().unwrap();
+    back_up(&cluster, "monday");
+    delete(&cluster, &group);
+    eventually("it has the deletion", || !group.folder(hung).exists());
+    cluster.signal(hung, SIGSTOP);
+    cluster.kill_all(others);
+    let _running = Vec::from_iter(others.iter().map(|node| run_on_copy(&cluster, node)));
+    cluster.signal(hung, SIGCONT);
+    expect_success(wait(&cluster, "1m"));
+    let job = cluster.status()["circuits"][0]["job"].clone();
+    assert_eq!(job, group.field("job"), "the job stays deleted");
 }

@@ -1,11 +1,13 @@
 //! Nodes give a dying group a spare, with no client and no operator.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use serde_json::Value;
 
-use crate::harness::{Cluster, eventually, exchange, strings, succeed};
+use crate::freshness::distance::far_from;
+use crate::harness::{Cluster, Group, eventually, exchange, regraft, strings, succeed};
 use crate::jobs::Job;
 
 /// The status of each spare of the only circuit.
@@ -255,10 +257,10 @@ fn a_spare_gets_new_diffs_though_it_has_more_than_its_group() {
     });
 }
 
-/// Stops every replica of the only spare, and no node.
-fn stop_spare(cluster: &Cluster) {
+/// Stops the replicas of the only spare that have these `seats`, and no node. No earlier one may be running.
+fn stop_spare(cluster: &Cluster, seats: Range<usize>) {
     let spare = spares(cluster).remove(0);
-    for node in strings(&spare["replicas"]) {
+    for node in &strings(&spare["replicas"])[seats.clone()] {
         let groups = cluster.path(node).join("data/groups");
         let log = groups.join(spare["group"].as_str().unwrap()).join("log");
         std::fs::remove_file(&log).unwrap();
@@ -268,35 +270,56 @@ fn stop_spare(cluster: &Cluster) {
         }
     }
     eventually("the spare has stopped", || {
-        spares(cluster)[0]["ready_replicas"] == 0
+        spares(cluster)[0]["ready_replicas"] == 5 - seats.end
     });
 }
 
-#[test]
-fn a_read_is_stale_while_a_spare_that_may_be_ahead_is_silent() {
-    let cluster = Cluster::new(8);
+/// A group of one pair, which only its spare has cancelled. Nobody has read that.
+fn behind_its_spare(cluster: &Cluster) -> Group<'_> {
     let group = cluster.create_pairs(1);
-    go_back(&cluster, &cluster.status()["circuits"][0], || {
+    go_back(cluster, &cluster.status()["circuits"][0], || {
         drop(group.save(&group.cancellations(0..1)))
     });
-    stop_spare(&cluster);
-    let best = read(&cluster, "best", &group.created, &[]).remove(0);
-    assert_eq!(best["stale"], true, "{best}");
+    group
+}
+
+#[test]
+fn a_read_is_stale_without_most_of_a_spare_that_may_be_ahead() {
+    let cluster = Cluster::new(8);
+    let group = behind_its_spare(&cluster);
+    for seats in [0..3, 3..5] {
+        stop_spare(&cluster, seats);
+        let best = read(&cluster, "best", &group.created, &[]).remove(0);
+        assert_eq!(best["stale"], true, "{best}");
+    }
+}
+
+#[test]
+fn a_spare_that_is_ahead_is_waited_for_on_a_slow_link() {
+    let cluster = Cluster::new(8);
+    let group = behind_its_spare(&cluster);
+    let far = far_from(&cluster, Duration::from_millis(550));
+    let mut fetch = regraft();
+    fetch.current_dir(&far).args(["fetch", group.field("job")]);
+    fetch.args(["--cluster=cluster.toml", "--out=out", "--json"]);
+    let report: Value = serde_json::from_slice(&succeed(&mut fetch).stdout).unwrap();
+    let result = &report["circuits"][0];
+    assert!(
+        result["after"]["gates"] == 0 && result["stale"] == false,
+        "{result}"
+    );
 }
 
 #[test]
 fn a_stored_group_that_has_gone_back_is_read_from_its_spare() {
     let cluster = Cluster::new(8);
-    let group = cluster.create_pairs(1);
-    go_back(&cluster, &cluster.status()["circuits"][0], || {
-        drop(group.save(&group.cancellations(0..1)))
-    });
+    let group = behind_its_spare(&cluster);
     let best = read(&cluster, "best", &group.created, &[]).remove(0);
     assert_eq!(best["cost"]["two_qubit"], 0, "its spare is passed over");
     // That read has left its mark, which only the spare lives up to.
     assert_eq!(best["stale"], false);
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
-    stop_spare(&cluster);
+    stop_spare(&cluster, 0..5);
     let mut fetch = cluster.command(&["fetch", group.field("job"), "--timeout=5s", "--json"]);
     let output = succeed(fetch.arg("--out").arg(cluster.path("fetched")));
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
