@@ -11,3 +11,4 @@
 **Cost.** A cluster that needs from 7 to 9.5 s to close a small circuit leaves it stale.
 
 **Tests.** `a_client_does_not_wait_to_close_a_job_that_is_deleted` and `the_steps_after_ctrl_c_share_one_limit`.
+Both have a simulated clock. A first test timed a real client, and failed once in 17 runs, on an overloaded machine.

@@ -334,9 +334,7 @@ impl<'a> RoundFollower<'a> {
         let is_in_reach = move || {
             let home = subject.whole().spec().clone();
             let rounds = feed.course(home.id).rounds;
-            !feed.is_deleted()
-                && client.reaches_catalogue()
-                && rounds.groups(&home).iter().all(|it| client.reaches(it))
+            client.reaches_catalogue() && rounds.groups(&home).iter().all(|it| client.reaches(it))
         };
         async move { (timetable.interruption_and_grace(&standing, gates, is_in_reach)).await }
     }

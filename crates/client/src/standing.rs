@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::Mutex;
+use regraft_node::Error;
 use regraft_store::GroupId;
 use tokio::sync::Notify;
 
@@ -121,6 +122,11 @@ impl Standing {
     pub(crate) fn halt(&self, cause: String) {
         self.fault.get_or_init(|| cause);
         self.interrupt();
+    }
+
+    /// Whether the job's deletion has halted it.
+    pub(crate) fn is_deleted(&self) -> bool {
+        self.fault.get() == Some(&Error::Deleted.to_string())
     }
 
     /// Notes that a circuit has been read, sent or searched for the first time.

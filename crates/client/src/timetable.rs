@@ -347,7 +347,10 @@ impl Timetable {
             let latest = seen + INTERRUPTED_CLOSING + MOST_INTERRUPTED;
             let estimate = INTERRUPTED_CLOSING + self.interrupted_closing(gates);
             tokio::time::sleep_until(latest.min(now() + estimate)).await;
-            while now() + RECHECK <= seen + INTERRUPTED_PATIENCE && can_succeed() {
+            while now() + RECHECK <= seen + INTERRUPTED_PATIENCE
+                && !standing.is_deleted()
+                && can_succeed()
+            {
                 tokio::time::sleep(RECHECK).await;
             }
         }
@@ -590,6 +593,17 @@ pub(crate) mod tests {
             let waited_s = pressed.elapsed().as_secs_f64();
             assert!(limits_s.contains(&waited_s), "{gates} gates: {waited_s} s");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_does_not_wait_to_close_a_job_that_is_deleted() {
+        let (started, time) = (Instant::now(), Duration::from_secs(1_200));
+        let table = Timetable::new(started, time, &[input(1_000)], 16, true, false);
+        let standing = Standing::new(started);
+        standing.halt(regraft_node::Error::Deleted.to_string());
+        let deleted = tokio::time::Instant::now();
+        (table.interruption_and_grace(&standing, 1_000, || true)).await;
+        assert!(deleted.elapsed() < Duration::from_secs(2));
     }
 
     #[test]

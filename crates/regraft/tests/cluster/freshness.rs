@@ -8,7 +8,6 @@ mod spelling;
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
-use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal::SIGINT;
 use nix::sys::signal::kill;
@@ -207,17 +206,6 @@ fn a_job_that_is_deleted_ends_its_client_with_a_checked_result() {
     });
     assert_eq!(job.client.wait().unwrap().code(), Some(1));
     assert_eq!(job.verified()["fault"], "the job has been deleted");
-}
-
-#[test]
-fn a_client_does_not_wait_to_close_a_job_that_is_deleted() {
-    let cluster = Cluster::new(3);
-    let (mut job, circuit, _) = Job::on_one_pair(&cluster);
-    succeed(&mut cluster.command(&["cluster", "delete", circuit["job"].as_str().unwrap()]));
-    let deleted = Instant::now();
-    assert_eq!(job.client.wait().unwrap().code(), Some(1));
-    let took = deleted.elapsed();
-    assert!(took < Duration::from_secs(6), "{took:?}");
 }
 
 #[test]
