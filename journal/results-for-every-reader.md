@@ -53,7 +53,7 @@ one unused definition that calls `id`. Letting `verify` accept the other dialect
 | `c = measure q;` after a layout | `q[{2,0,1}]`; an alias of that set; an alias joined with `++` | Refuses each |
 | | An alias and a measurement for each qubit | Reads it, but by its source each one overwrites all of `c` |
 
-Both are known issues.
+Both are known issues. The first is now [refused, and not misread](bugs/pennylane-misplaced-an-ecr.md).
 
 ## Idle qubits
 

@@ -1,9 +1,10 @@
 """Optimises and verifies OpenQASM files."""
 
 import os
+import re
 import warnings
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import Literal, TypedDict, Unpack
@@ -84,16 +85,23 @@ def optimize(
 
 
 def optimize_listed(
-    inputs: StrPath | Iterable[StrPath], out: StrPath, options: Options, job_list: Path | None
+    inputs: StrPath | Iterable[StrPath],
+    out: StrPath,
+    options: Options,
+    job_list: Path | None,
+    *,
+    is_turned_later: bool = False,
 ) -> Report:
-    """As `optimize`. A cluster job's ID is added to `job_list` before the job begins."""
+    """As `optimize`. A cluster job's ID is added to `job_list` before the job begins. A result that
+    `is_turned_later` to the map's directions may go against them with no warning."""
     check_names(options)
+    warned = ["nothing is carried", *([] if is_turned_later else ["the map is taken"])]
     paths = [inputs] if isinstance(inputs, str | os.PathLike) else list(inputs)
     seconds = options.get("time")
     time = None if seconds is None else f"{round(seconds * 1000)}ms"
     with _as_flag(options.get("coupling")) as coupling:
         flags = {**options, "out": out, "time": time, "coupling": coupling, "job-list": job_list}
-        report = Report.from_json(run("optimize", paths, flags), Path(out))
+        report = Report.from_json(run("optimize", paths, flags, warned), Path(out))
     if report.failures or any(circuit.fault for circuit in report.circuits):
         raise CircuitsFailedError(report)
     for count, what in (
@@ -128,6 +136,19 @@ def verify(
     if not verdict["valid"]:
         raise InvalidProofError(verdict["error"])
     return Verification.from_json(verdict)
+
+
+def listed_pairs(coupling: Coupling) -> set[tuple[int, int]]:
+    """Each control that a map lists, with its target. A bad file is for the program to refuse."""
+    if coupling is None or coupling in ("auto", "input", "all"):
+        return set()
+    if not isinstance(coupling, str | os.PathLike):
+        return {(a, b) for a, b in coupling}
+    with suppress(OSError, ValueError):
+        text = re.sub("#.*", "", Path(coupling).read_text(encoding="utf-8"))
+        numbers = [*map(int, re.findall(r"\d+", text))]
+        return set(zip(numbers[::2], numbers[1::2], strict=True))
+    return set()
 
 
 @contextmanager

@@ -91,11 +91,14 @@ def names_a_library(options: Options) -> bool:
     return options.get("rules") not in (None, "auto")
 
 
-def _optimize_once(source: Path, out: Path, options: Options) -> CircuitReport:
+def _optimize_once(
+    source: Path, out: Path, options: Options, *, is_turned_later: bool
+) -> CircuitReport:
     """Optimises a pass's circuit. Its job on a cluster is of no use afterwards, and is deleted."""
     cluster, listed = options.get("cluster"), source.with_name("job")
     try:
-        report = optimize_listed(source, out, options, None if cluster is None else listed)
+        job_list = None if cluster is None else listed
+        report = optimize_listed(source, out, options, job_list, is_turned_later=is_turned_later)
     finally:
         if cluster is not None and listed.exists():
             for job in listed.read_text(encoding="utf-8").split():
@@ -230,19 +233,28 @@ class Exchange(Generic[Operation]):
         return f"reset {self._wires[qubit]};\n"
 
     def run(
-        self, lines: Iterable[str], builder: Builder[Gate, Operation, Result]
+        self,
+        lines: Iterable[str],
+        builder: Builder[Gate, Operation, Result],
+        *,
+        is_turned_later: bool = False,
     ) -> tuple[Result | None, Linear, CircuitReport]:
         """Optimises the circuit of `lines`, and builds the result while its proof is checked.
 
         Returns the result, what to add to its global phase, and the report. There is no
-        result if the circuit is best left as it is.
+        result if the circuit is best left as it is. See `optimize_listed` for `is_turned_later`.
         """
         options = self._options
         with _work_folder(options.get("proofs")) as folder, ThreadPoolExecutor(1) as checker:
             source = Path(folder, "circuit.qasm")
             with _collector_paused():
                 source.write_text(self._text(lines), encoding="utf-8")
-            report = _optimize_once(source, Path(folder, "out"), _for_the_program(options))
+            report = _optimize_once(
+                source,
+                Path(folder, "out"),
+                _for_the_program(options),
+                is_turned_later=is_turned_later,
+            )
             if report.unchanged and not names_a_library(options):
                 return self._as_it_is(report.layout, builder), (0.0, []), report
             verdict = checker.submit(

@@ -32,9 +32,16 @@ def program() -> Path:
     raise RegraftError("the regraft program is missing: install the wheel, or set REGRAFT_PROGRAM")
 
 
-def run(command: str, paths: Sequence[StrPath], flags: Mapping[str, object]) -> Json:
-    """Runs a command with `--json` and returns what it prints. Flags that are None are left out."""
-    answer: Json = json.loads(_call([command, "--json"], paths, flags, _ANSWERED))
+def run(
+    command: str, paths: Sequence[StrPath], flags: Mapping[str, object], warned: Sequence[str] = ()
+) -> Json:
+    """Runs a command with `--json` and returns what it prints. Flags that are None are left out.
+    Its messages that begin with one of `warned` become warnings."""
+    printed, log = _call([command, "--json"], paths, flags, _ANSWERED)
+    for beginning in warned:
+        for message in re.findall(f"{beginning} .*", log):
+            warnings.warn(message, RuntimeWarning, stacklevel=4)
+    answer: Json = json.loads(printed)
     return answer
 
 
@@ -45,8 +52,8 @@ def delete_job(job: str, cluster: StrPath) -> None:
 
 def _call(
     command: list[str], paths: Sequence[StrPath], flags: Mapping[str, object], codes: Sequence[int]
-) -> str:
-    """What a command prints, if it ends with one of `codes`."""
+) -> tuple[str, str]:
+    """What a command prints and what it logs, if it ends with one of `codes`."""
     options = [
         f"--{name.rstrip('_')}={os.fspath(value) if isinstance(value, os.PathLike) else value}"
         for name, value in flags.items()
@@ -73,6 +80,4 @@ def _call(
     if process.returncode not in codes or (process.returncode and not printed):
         cause = complaint.strip().removeprefix("error: ")
         raise RegraftError(cause or f"the program ended with status {process.returncode}")
-    for message in re.findall("nothing is carried .*", complaint):
-        warnings.warn(message, RuntimeWarning, stacklevel=5)
-    return printed
+    return printed, complaint

@@ -81,21 +81,24 @@ def _new_variable(circuit: QuantumCircuit, name: str, like: expr.Expr) -> expr.V
 
 
 def _store(circuit: QuantumCircuit, store: Store, moves: _Moves) -> None:
-    """A register's bits may now be in no register. So it is written in a copy, and then bit by bit.
-    Without the copy, a value that reads the register would change on the way."""
+    """A register's bits may now be in no register, so it is written bit by bit. A value that reads
+    the register would change on the way, and is copied first."""
     place, value = store.lvalue, _moved(store.rvalue, moves)
     if expr.is_lvalue(moved := _moved(place, moves)):
         circuit.store(moved, value)
         return
-    whole = place.target if isinstance(place, expr.Index) else place
-    circuit.add_uninitialized_var(copy := _new_variable(circuit, "stored", whole))
-    if isinstance(place, expr.Index):
-        circuit.store(copy, _moved(whole, moves))
-        circuit.store(expr.index(copy, _moved(place.index, moves)), value)
-    else:
-        circuit.store(copy, value)
-    for n, bit in enumerate(whole.var):
-        circuit.store(moves[bit], expr.index(copy, n))
+    is_part = isinstance(place, expr.Index)
+    whole = place.target if is_part else place
+    bits = [moves[it] for it in whole.var]
+    if is_part or any(it.var in bits for it in expr.iter_vars(value)):
+        circuit.add_uninitialized_var(copy := _new_variable(circuit, "stored", whole))
+        circuit.store(copy, _moved(whole, moves) if is_part else value)
+        if is_part:
+            circuit.store(expr.index(copy, _moved(place.index, moves)), value)
+        value = copy
+    for n, bit in enumerate(bits):
+        # Aer has masks, and no indices.
+        circuit.store(bit, expr.not_equal(expr.bit_and(value, 1 << n), 0))
 
 
 def _moved_flow(step: CircuitInstruction, moves: _Moves) -> Operation:
@@ -112,12 +115,16 @@ def _moved_flow(step: CircuitInstruction, moves: _Moves) -> Operation:
         case (Clbit() as bit, value):
             operation.condition = (moves[bit], value)
         case (register, value):
-            tests = [expr.equal(moves[it], bool(value >> n & 1)) for n, it in enumerate(register)]
-            fits = value < 2 ** len(register)
-            operation.condition = reduce(expr.logic_and, tests) if fits else expr.lift(False)
+            operation.condition = _holds(register, value, moves)
         case expr.Expr() as condition:
             operation.condition = _moved(condition, moves)
     return operation
+
+
+def _holds(register: ClassicalRegister, value: int, moves: _Moves) -> expr.Expr:
+    """Whether `register` has that value, without the shifts that Aer lacks."""
+    tests = [expr.equal(moves[it], bool(value >> n & 1)) for n, it in enumerate(register)]
+    return reduce(expr.logic_and, tests) if value < 2 ** len(register) else expr.lift(False)
 
 
 def _with_new_counter(loop: ForLoopOp, block: QuantumCircuit) -> ForLoopOp:
@@ -154,6 +161,12 @@ def _moved(node: expr.Expr, moves: _Moves) -> expr.Expr:
             return expr.Index(_moved(node.target, moves), _moved(node.index, moves), node.type)
         case expr.Unary():
             return expr.Unary(node.op, _moved(node.operand, moves), node.type)
+        case expr.Binary(
+            op=expr.Binary.Op.EQUAL,
+            left=expr.Var(var=ClassicalRegister() as register),
+            right=expr.Value(value=value),
+        ):
+            return _holds(register, value, moves)
         case expr.Binary():
             left, right = _moved(node.left, moves), _moved(node.right, moves)
             return expr.Binary(node.op, left, right, node.type)

@@ -30,11 +30,11 @@ from qiskit.transpiler.preset_passmanagers.plugin import (
     PassManagerStagePlugin,
 )
 
-from regraft._api import CircuitsFailedError
+from regraft._api import CircuitsFailedError, listed_pairs
 from regraft._exchange import Angle, Builder, Exchange, PassOptions, names_a_library, pass_options
 from regraft._program import RegraftError
 from regraft._qiskit_angles import angles
-from regraft._qiskit_fit import Fitter, OffTargetError, Sites
+from regraft._qiskit_fit import Fitter, OffTargetError
 from regraft._qiskit_layout import blank_like, moved, record
 from regraft._qiskit_lines import lines_of
 from regraft._qiskit_open import opened
@@ -177,9 +177,9 @@ def _optimized(
         lambda instructions, layout: _rebuild(blank_like(dag, layout), instructions),
         lambda: _steps(nodes),
     )
-    directions = _listed_pairs(options) if has_target else None
+    directions = listed_pairs(options.get("coupling")) if has_target else None
     lines = lines_of(dag, nodes, exchange, parameters, directions, aside)
-    result, phase, report = exchange.run(lines, builder)
+    result, phase, report = exchange.run(lines, builder, is_turned_later=has_target)
     if result is not None:
         may_use_p = not has_target and not names_a_library(options)
         add_phase(
@@ -193,7 +193,7 @@ def _for_target(
 ) -> tuple[QuantumCircuit, CircuitReport]:
     """The better of what the program makes of `circuit` and the circuit itself, as `target` runs
     them. The report's layout is the result's."""
-    circuit, fitter = opened(circuit, target), Fitter(target, _listed_pairs(given))
+    circuit, fitter = opened(circuit, target), Fitter(target, listed_pairs(given.get("coupling")))
     check_fit(target, circuit, is_free=given.get("layout") == "free")
     dag = circuit_to_dag(circuit, copy_operations=False)
     best, report, errors = None, None, list[RegraftError]()
@@ -237,11 +237,6 @@ def _unrouted(
         placed, its_report = _moved_to(places, circuit, plain)
         if is_placed(target, placed):
             yield placed, its_report
-
-
-def _listed_pairs(options: PassOptions) -> set[Sites]:
-    pairs = options.get("coupling")
-    return set(map(tuple, pairs)) if isinstance(pairs, list) else set()
 
 
 def _cost(circuit: QuantumCircuit) -> tuple[int, int]:

@@ -11,7 +11,14 @@ from qiskit.quantum_info import Statevector
 Scope = dict[Any, list[int]]
 """A cell for each bit and variable. A block shares those of its bits and captures."""
 
-_BINARY = {"BIT_OR": "or_", "LOGIC_AND": "and_", "EQUAL": "eq", "SHIFT_LEFT": "lshift"}
+_BINARY = {
+    "BIT_OR": "or_",
+    "LOGIC_AND": "and_",
+    "EQUAL": "eq",
+    "SHIFT_LEFT": "lshift",
+    "BIT_AND": "and_",
+    "NOT_EQUAL": "ne",
+}
 
 
 def outcome(circuit: QuantumCircuit) -> str:

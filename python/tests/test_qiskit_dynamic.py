@@ -5,12 +5,14 @@ from typing import Literal
 
 import pytest
 import qiskit
+from command_line import known_issue, promise
 from devices import reloaded
 from interpreter import outcome
 from qiskit import QuantumCircuit, qasm3
 from qiskit.circuit import Annotation, BreakLoopOp, ContinueLoopOp, Instruction, Parameter
 from qiskit.circuit.classical import expr, types
 from qiskit.providers.fake_provider import GenericBackendV2
+from qiskit_aer import AerError, AerSimulator
 
 from regraft.qiskit import RegraftPass
 
@@ -125,6 +127,36 @@ def test_a_definition_computes_the_same_at_each_use(fill: Fill) -> None:
     result = optimized(used_twice(fill))
     assert outcome(reloaded(result)) == "10110"
     assert "sub" not in qasm3.dumps(result)
+
+
+def store_after_a_comparison(body: QuantumCircuit) -> None:
+    body.store(body.cregs[0], 1)
+    for seen, stored in (1, 2), (0, 3), (3, 0):
+        with body.if_test(expr.equal(body.cregs[0], seen)):
+            body.store(body.cregs[0], stored)
+
+
+def in_aer(fill: Fill) -> str:
+    """The outcome of one use of a definition on reversed bits, or Aer's complaint."""
+    circuit = QuantumCircuit(2, 3)
+    circuit.append(defined(fill), [0, 1], [1, 0])
+    circuit.measure(0, 2)
+    try:
+        (bits,) = AerSimulator().run(optimized(circuit), shots=1).result().get_counts()
+    except AerError as error:
+        return str(error)
+    return str(bits)
+
+
+@pytest.mark.parametrize("fill", [store_in_register, store_after_a_comparison])
+def test_aer_runs_a_definitions_store(fill: Fill) -> None:
+    assert in_aer(fill) == "001"
+
+
+@known_issue
+def test_known_issue_aer_refuses_a_definition_that_computes_with_its_register() -> None:
+    bits = in_aer(lambda body: body.store(body.cregs[0], expr.bit_xor(body.cregs[0], 2)))
+    promise(bits == "001", bits)
 
 
 @pytest.mark.parametrize("fill", [loop_with_break, loop_with_continue])

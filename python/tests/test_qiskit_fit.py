@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from contextlib import ExitStack
 from math import pi
+from pathlib import Path
 from typing import Literal
 
 import pytest
@@ -202,6 +203,16 @@ def test_a_given_maps_directions_hold_on_a_two_way_target(layout: Literal["keep"
     result = RegraftPass(target, coupling=[(0, 1)], layout=layout, tries=300)(circuit)
     assert_runs_alike(result, circuit, target)
     assert {it.qubits for it in gates_of(result).get_instructions("cx")} == {(*result.qubits,)}
+
+
+@pytest.mark.parametrize("text", ["0 1\n", "\ufeff# 1 0\r0,1 # 7\r", "[[0,\n1]]"])
+def test_a_map_files_directions_hold_on_a_two_way_target(tmp_path: Path, text: str) -> None:
+    (pairs := tmp_path / "pairs.txt").write_bytes(text.encode())
+    circuit, target = QuantumCircuit(2), device(2, cx=both((0, 1)))
+    circuit.swap(0, 1)
+    result = RegraftPass(target, coupling=pairs, tries=300)(circuit)
+    assert_runs_alike(result, circuit, target)
+    assert {it.qubits for it in result.get_instructions("cx")} == {(*result.qubits,)}
 
 
 def test_an_angle_out_of_bounds_is_written_in_other_gates() -> None:

@@ -1,23 +1,11 @@
 """Promises of the Qiskit pass that do not hold yet."""
 
-from pathlib import Path
-
 from command_line import known_issue, promise
-from devices import both, device
 from qiskit import QuantumCircuit
 
 from regraft.qiskit import RegraftPass
 
 LINE = [(0, 1), (1, 2)]
-
-
-@known_issue
-def test_known_issue_a_target_overrides_a_map_files_directions(tmp_path: Path) -> None:
-    (pairs := tmp_path / "pairs.txt").write_text("0 1\n")
-    (circuit := QuantumCircuit(2)).swap(0, 1)
-    result = RegraftPass(device(2, cx=both((0, 1))), coupling=pairs, tries=300)(circuit)
-    used = {step.qubits for step in result.get_instructions("cx")}
-    promise(used == {(*result.qubits,)}, used)
 
 
 @known_issue

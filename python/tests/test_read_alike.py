@@ -6,9 +6,11 @@ from pathlib import Path
 import numpy as np
 import pennylane
 import pytest
+from command_line import known_issue, promise
 from pytket.qasm.qasm import circuit_from_qasm_str
 from pyzx.circuit import Circuit as ZXCircuit
 from qiskit import qasm2, qasm3
+from readers import verdicts
 
 import regraft
 
@@ -49,11 +51,29 @@ def test_pyzx_reads_a_whole_measurement(tmp_path: Path) -> None:
     assert_read_alike(lambda text: str(ZXCircuit.from_qasm(text).gates), source, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it drops a defined gate's indices")
-def test_known_issue_pennylane_misplaces_a_defined_ecr(tmp_path: Path) -> None:
-    (file := tmp_path / "a.qasm").write_text("OPENQASM 3.0; qubit[2] q; cx q[0],q[1];")
-    (done,) = regraft.optimize(file, tmp_path / "out", tries=500, rules="rz-sx-x-ecr").circuits
-    assert "qubit_0" not in str(in_pennylane(done.output.read_text()))
+def with_ecr(body: str, folder: Path) -> dict[str, str]:
+    """What each reader makes of the result in `ecr` of a file with no include."""
+    (file := folder / "a.qasm").write_text(source := f"OPENQASM 3.0;\n{body}")
+    (done,) = regraft.optimize(file, folder / "out", tries=500, rules="rz-sx-x-ecr").circuits
+    regraft.verify(file, done.output, done.proof)
+    return verdicts(source, done.output.read_text())
+
+
+def test_no_reader_runs_an_ecr_on_other_wires(tmp_path: Path) -> None:
+    found = with_ecr("qubit[2] q; cx q[0],q[1];", tmp_path)
+    assert "Include" in found.pop("pennylane")
+    assert set(found.values()) == {"same"}
+
+
+@pytest.mark.parametrize("body", ["qubit a; qubit b; cx a,b; cx b,a;", "qubit[2] q; sx q[1];"])
+def test_pennylane_reads_a_result_with_no_ecr_on_a_register(tmp_path: Path, body: str) -> None:
+    assert with_ecr(body, tmp_path)["pennylane"] == "same"
+
+
+@known_issue
+def test_known_issue_pennylane_refuses_a_librarys_ecr(tmp_path: Path) -> None:
+    verdict = with_ecr("qubit[2] q; cx q[0],q[1];", tmp_path)["pennylane"]
+    promise(verdict == "same", verdict)
 
 
 @pytest.mark.xfail(strict=True, raises=NotImplementedError, reason="it measures no indexed qubit")

@@ -20,6 +20,7 @@ use crate::intake::{self, Intake};
 use crate::libraries::{JobLibraries, JobLibrary};
 use crate::memory::{self, Memory};
 use crate::options::{CouplingChoice, LayoutChoice, Limit, Options, Place, Syndromes};
+use crate::placing::suits;
 use crate::readers::Readers;
 use crate::resources::Resources;
 use crate::sources::{Marks, Sources};
@@ -300,6 +301,17 @@ impl Session {
         let coupling = pairs.map(|it| Arc::new(it.kept));
         let mut original = Original::new(program, job_library.checker.clone(), coupling);
         (original.held, original.source) = (held, Some(input.path.clone()));
+        if let CouplingChoice::Fixed(map) = &self.options.coupling
+            && self.options.layout == LayoutChoice::Keep
+            && !suits(&original, map)
+        {
+            tracing::warn!(
+                "the map is taken to have no directions for {}, which has a gate against the listed \
+                 order. For a one-way device give --layout free, which turns such gates; for any \
+                 other list each pair in both orders",
+                input.path.display()
+            );
+        }
         Ok((original, is_routed))
     }
 }

@@ -65,6 +65,33 @@ fn an_input_against_the_listed_order_shows_that_the_map_has_no_directions() {
 }
 
 #[test]
+fn a_maps_directions_are_not_dropped_in_silence() {
+    for (gate, map, layout, is_dropped) in [
+        ("cx", "0 1", "keep", true),
+        ("cx", "0 1", "free", false),
+        ("cx", "1 0", "keep", false),
+        ("cx", "0 1\n1 0", "keep", false),
+        ("swap", "0 1", "keep", false),
+    ] {
+        let desk = Desk::new();
+        desk.write(
+            "a.qasm",
+            &format!("OPENQASM 2.0; qreg q[2]; {gate} q[1],q[0];"),
+        );
+        desk.write("map", map);
+        let terms = format!("--coupling map --layout {layout}");
+        let done = desk.run(&format!("optimize a.qasm --out out --tries 100 {terms}"));
+        let (said, case) = (stderr(&done), format!("{gate}, {map}, {layout}"));
+        assert!(done.status.success(), "{case}: {said}");
+        assert_eq!(
+            said.contains("no directions for a.qasm"),
+            is_dropped,
+            "{case}"
+        );
+    }
+}
+
+#[test]
 fn a_swap_shows_nothing_about_a_maps_directions() {
     for swap in ["swap q[2],q[1];", "iswap q[1],q[2];"] {
         let desk = Desk::new();

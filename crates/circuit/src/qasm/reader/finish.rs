@@ -258,7 +258,7 @@ impl Reader<'_> {
     /// The preamble of any other result in `dialect`, which needs the `kept` definitions.
     fn preamble(&self, kept: &Gates, dialect: Dialect, version: Version) -> Preamble {
         if self.has_include
-            || self.scope.has_used_a_makers_gate()
+            || version == Version::Three && self.scope.has_used_a_makers_gate()
             || !self.scope.needs_outer_gates(version)
         {
             return Preamble::Usual;

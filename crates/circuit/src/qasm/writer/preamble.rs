@@ -7,6 +7,7 @@ use crate::qasm::declarations::OWN_SUFFIX;
 use crate::qasm::dialect::{Dialect, Preamble};
 use crate::qasm::formals::Formals;
 use crate::qasm::frame::Frame;
+use crate::qasm::registers::{Form, Holds};
 use crate::qasm::standard::is_included;
 use crate::qasm::{standard_signature, words};
 use crate::{Circuit, Gate, GateSet};
@@ -117,7 +118,18 @@ pub(super) fn preamble(
     };
     let is_respelt = |name: &&str| Dialect::Braket.spelling(name) != *name;
     let mut text = String::new();
-    let defined = match frame.manner.preamble {
+    // PennyLane would run a defined gate on the wrong wires if it is called with an index. It refuses an include.
+    let misleads_pennylane = || {
+        frame
+            .holding(Holds::Qubits)
+            .any(|it| it.form == Form::Array)
+            && !all_names().iter().all(|it| is_included(it, frame.version))
+    };
+    let preamble = match frame.manner.preamble {
+        Preamble::Bare if misleads_pennylane() => Preamble::Usual,
+        preamble => preamble,
+    };
+    let defined = match preamble {
         Preamble::Usual => {
             let file = dialect.include_file(frame.version);
             text.extend(file.map(|file| format!("include \"{file}\";\n")));
