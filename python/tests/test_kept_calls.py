@@ -3,9 +3,10 @@
 import json
 import re
 from pathlib import Path
+from typing import Any
 
 import pytest
-from command_line import reported, run, write, write_line_map
+from command_line import known_issue, promise, reported, run, write, write_line_map
 from qiskit import QuantumCircuit
 from qiskit.circuit.library import PermutationGate
 from qiskit.quantum_info import Operator
@@ -57,6 +58,29 @@ def test_a_kept_call_is_routed(call: str, rules: str) -> None:
     text = Path("out/a.qasm").read_text()
     assert {abs(int(a) - int(b)) for a, b in re.findall(r"q\[(\d)\],q\[(\d)\]", text)} == {1}
     assert (f"\n{call[:3]}" in text) == (CALLS[call] == 2)
+
+
+def placed(gates: list[str]) -> dict[str, Any]:
+    write("a.qasm", [*QUANTINUUM, *gates])
+    write_line_map("line.map", 4)
+    run("optimize a.qasm --out out --force --tries 500 --coupling line.map --layout free")
+    return reported("out")[0]
+
+
+@known_issue
+def test_known_issue_rzz_beside_a_lowered_rccx_are_doubled() -> None:
+    chain = [f"RZZ(0.3) q[{at}],q[{at + 1}]; rx(0.2) q;" for at in range(3)] * 10
+    relative, full = (
+        placed([*chain, f"{gate} q[0],q[1],q[2];"])["after"]["two_qubit"]
+        for gate in ("rccx", "ccx")
+    )
+    promise(relative <= full, (relative, full))
+
+
+@known_issue
+def test_known_issue_a_layouts_count_omits_kept_calls() -> None:
+    circuit = placed(["cp(0.1) q[0],q[3];"])
+    promise(circuit["layout"]["two_qubit"] == circuit["after"]["two_qubit"], circuit)
 
 
 ECR = "gate ecr a,b { U(0,0,pi/2) a; U(pi/2,-pi/2,pi/2) b; CX a,b; U(pi,0,pi) a; }"

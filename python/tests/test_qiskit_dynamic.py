@@ -36,6 +36,13 @@ def store_that_reads_its_register(body: QuantumCircuit) -> None:
     body.store(body.cregs[0], expr.bit_not(is_one))
 
 
+def store_after_a_comparison(body: QuantumCircuit) -> None:
+    body.store(body.cregs[0], 1)
+    for seen, stored in (1, 2), (0, 3), (3, 0):
+        with body.if_test(expr.equal(body.cregs[0], seen)):
+            body.store(body.cregs[0], stored)
+
+
 def store_at_index(body: QuantumCircuit) -> None:
     body.store(body.cregs[0], 3)
     body.store(expr.index(body.cregs[0], body.add_var("v", 0)), expr.lift(False))
@@ -78,6 +85,7 @@ def switch(body: QuantumCircuit) -> None:
 COMPUTING = [
     store_in_register,
     store_that_reads_its_register,
+    store_after_a_comparison,
     store_at_index,
     variable,
     loop_with_break,
@@ -129,11 +137,12 @@ def test_a_definition_computes_the_same_at_each_use(fill: Fill) -> None:
     assert "sub" not in qasm3.dumps(result)
 
 
-def store_after_a_comparison(body: QuantumCircuit) -> None:
+def gates_after_a_store(body: QuantumCircuit) -> None:
     body.store(body.cregs[0], 1)
-    for seen, stored in (1, 2), (0, 3), (3, 0):
+    for seen in range(4):
         with body.if_test(expr.equal(body.cregs[0], seen)):
-            body.store(body.cregs[0], stored)
+            body.x(int(seen == 1))
+    body.measure([0, 1], [0, 1])
 
 
 def in_aer(fill: Fill) -> str:
@@ -148,7 +157,7 @@ def in_aer(fill: Fill) -> str:
     return str(bits)
 
 
-@pytest.mark.parametrize("fill", [store_in_register, store_after_a_comparison])
+@pytest.mark.parametrize("fill", [store_in_register, gates_after_a_store])
 def test_aer_runs_a_definitions_store(fill: Fill) -> None:
     assert in_aer(fill) == "001"
 

@@ -4,6 +4,7 @@ import json
 import re
 from itertools import pairwise, permutations
 from pathlib import Path
+from random import Random
 from typing import Any
 
 import pytest
@@ -96,6 +97,20 @@ def test_a_free_layout_leaves_no_wide_gate_beside_rzz() -> None:
     write("line.map", [f"{a} {b}" for a, b in permutations([1, 2, 3], 2)])
     assert optimize(FREE)["after"]["two_qubit"] <= 16
     assert "ccx" not in Path("out/a.qasm").read_text()
+
+
+@known_issue
+def test_known_issue_a_rerun_sets_aside_a_cheaper_route_of_rzz() -> None:
+    random = Random(1)
+    pairs = [random.sample(range(12), 2) for _ in range(30)]
+    gates = [f"rzz(0.3) q[{a}],q[{b}]; rx(0.2) q[{a}]; rx(0.4) q[{b}];" * 8 for a, b in pairs]
+    write_circuit("a.qasm", 12, gates)
+    write_line_map("line.map", 12)
+    counts = []
+    for seed in range(5):
+        run(f"optimize a.qasm --out out --tries 20 --seed {seed} {FREE}")
+        counts.append(two_qubit_calls("out/a.qasm"))
+    promise(counts == sorted(counts, reverse=True), counts)
 
 
 def test_rzz_that_are_only_moved_show_no_gain() -> None:

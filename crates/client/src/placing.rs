@@ -1,7 +1,7 @@
 //! Gives a circuit whose layout is free the one that it is searched in.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use parking_lot::RwLock;
@@ -33,7 +33,7 @@ const BYTES_A_PLACED_GATE: u64 = 200;
 const NATIVES_SHARE: f64 = 0.25;
 /// So many are placed however little memory is left.
 const SURE_GATES: usize = 20_000;
-/// A route in gates such as `rzz` takes the memory of so many placed circuits.
+/// A route in gates such as `rzz` takes the memory of so many placed circuits, and the time to check them.
 const NATIVE_COPIES: usize = 8;
 
 impl Session {
@@ -112,6 +112,7 @@ impl Session {
         let plan = self.within_memory(Allowance { time, ..allowance }, |it| {
             pool.install(|| request.plan(it))
         });
+        let planned = Instant::now();
         let routed = plan.and_then(|plan| {
             if let Some(unmoved) = plan.unmoved {
                 let counts = Counts::of_input(&unmoved, checker.library(), input.directions());
@@ -140,6 +141,13 @@ impl Session {
         if has_natives && written(&placed)? >= written(input)? {
             match renamed(false).and_then(Original::in_its_own_gates) {
                 Some(renamed) => placed = renamed,
+                None if !self.has_time_for_natives(input.size, planned.elapsed()) => {
+                    let path = input.source.clone().unwrap_or_default();
+                    tracing::warn!(
+                        "{}: --time is too short to route it in its own gates",
+                        path.display()
+                    );
+                }
                 None => match self.in_its_own_gates(&placed, &request, (&pool, allowance)) {
                     Ok((own, gates)) if gates <= written(&placed)? => placed.baseline = own,
                     Ok(_) => {}
@@ -148,6 +156,13 @@ impl Session {
             }
         }
         Ok((placed, bar))
+    }
+
+    /// Whether a second route of so many `gates` can be made and written in time, if `checking` the first
+    /// took so long. It cannot be cut short, and a circuit that is placed too late gets no result.
+    fn has_time_for_natives(&self, gates: usize, checking: Duration) -> bool {
+        let end = self.standing.elapsed() + checking * NATIVE_COPIES as u32;
+        gates <= SURE_GATES || !matches!(self.options.limit, Limit::Time(time) if time < end)
     }
 
     /// A baseline for `placed` with its gates such as `rzz` left whole, and the two-qubit gates of that. It
