@@ -7,6 +7,7 @@
 **Fix.** If a node is `full`, or a replica has stopped for lack of space, the unit deletes a job of which the night has written every result, though some are stale.
 
 The first fix looked only for `full`. A second tester showed on real disks that a node with a stopped replica is `recovering`.
+The second fix kept the job if any input had failed, so one file with a typing error still stopped every night. The unit now asks `status` which circuits the job has, and needs only their results.
 
 **Cost.** What such a job had saved beyond its written results is not carried. If a result is missing, the job stays, and an operator must make room.
 

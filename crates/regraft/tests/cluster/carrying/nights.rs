@@ -131,22 +131,31 @@ fn the_gain_of_a_night_whose_client_was_killed_is_carried_before_its_job_is_dele
 /// The program is a script that fetches nothing, as from nodes whose disks have filled.
 #[test]
 fn a_job_that_cannot_be_fetched_goes_only_if_disks_are_full_and_its_results_are_here() {
-    let lost = r#"{"error": "it is lost"}"#;
+    let lost = r#"{"name": "b.qasm", "error": "it is lost"}"#;
+    let typo = r#"{"name": "b.qasm", "error": "b.qasm:4: expected `]`"}"#;
     let stopped = r#"recovering", "error": "its replica has stopped: no space is left on it"#;
-    for (state, failures, is_deleted) in [
-        ("full", "", true),
-        (stopped, "", true),
-        ("down", "", false),
-        ("full", lost, false),
+    for (state, listed, failures, is_deleted) in [
+        ("full", &[][..], "", true),
+        (stopped, &[], "", true),
+        ("down", &[], "", false),
+        ("full", &[], lost, false),
+        ("full", &[("J", "a.qasm"), ("J", "b.qasm")], lost, false),
+        ("full", &[("J", "a.qasm"), ("K", "b.qasm")], typo, true),
+        ("down", &[("J", "a.qasm")], typo, false),
     ] {
         let cluster = Cluster::unstarted();
         let mut clean_up = command_of("sh ../program", &cluster, "ExecStartPre=-");
-        let status = format!(r#"{{"nodes": [{{"state": "ready"}}, {{"state": "{state}"}}]}}"#);
+        let row = |(job, name): &(&str, &str)| serde_json::json!({"job": job, "name": name});
+        let listed = Value::from_iter(listed.iter().map(row));
+        let status = format!(
+            r#"{{"nodes": [{{"state": "ready"}}, {{"state": "{state}"}}], "circuits": {listed}}}"#
+        );
         let program = format!(
             "case $1 in status) echo '{status}';; cluster) touch deleted;; *) exit 1;; esac"
         );
-        let report =
-            format!(r#"{{"job": "J", "circuits": [{{"stale": true}}], "failures": [{failures}]}}"#);
+        let report = format!(
+            r#"{{"job": "J", "circuits": [{{"name": "a.qasm", "stale": true}}], "failures": [{failures}]}}"#
+        );
         for (name, text) in [
             ("program", &*program),
             ("state/report.json", &report),
@@ -158,7 +167,7 @@ fn a_job_that_cannot_be_fetched_goes_only_if_disks_are_full_and_its_results_are_
         assert_eq!(
             cluster.path("state/deleted").exists(),
             is_deleted,
-            "{state}, {failures}"
+            "{state}, {listed}, {failures}"
         );
     }
 }
