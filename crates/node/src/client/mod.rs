@@ -51,6 +51,8 @@ pub(crate) struct Connections {
     catalogue_cursor: Mutex<Option<Cursor>>,
     /// How far each replica of the catalogue has been read, apart from that.
     replica_cursors: Mutex<HashMap<NodeName, Cursor>>,
+    /// For each of those cursors, the listings that it has passed on its way to the last page.
+    held_listings: Mutex<HashMap<Option<NodeName>, Vec<Vec<u8>>>>,
     /// For each group lately used, the seat that answered last.
     favourites: Mutex<HashMap<GroupId, usize>>,
     nodes: Mutex<HashMap<NodeName, Acquaintance>>,
@@ -65,6 +67,7 @@ impl Connections {
             catalogue: watch::Sender::default(),
             catalogue_cursor: Mutex::default(),
             replica_cursors: Mutex::default(),
+            held_listings: Mutex::default(),
             favourites: Mutex::default(),
             nodes: Mutex::default(),
             borrowed: AtomicU64::new(0),

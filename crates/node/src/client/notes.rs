@@ -8,10 +8,13 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
-use regraft_store::{Cursor, GroupId, MAX_REPLICAS, Refusal, Request, Response, StartId, quorum};
+use regraft_store::{
+    Cursor, GroupId, MAX_REPLICAS, Refusal, Request, Response, StartId, Wire, quorum,
+};
 use tokio::time::sleep;
 
 use super::Client;
+use crate::catalogue::Entry;
 use crate::protocol::Call;
 use crate::{Error, GroupSpec, NodeName};
 
@@ -138,7 +141,8 @@ impl Client {
             let Response::Notes(page) = response else {
                 return Err(Error::wrong_answer());
             };
-            self.learn(page.items);
+            let notes = page.items.into_iter().map(|note| note.into_vec());
+            self.learn_page(None, notes.collect(), page.more);
             *self.shared.catalogue_cursor.lock() = Some(page.next);
             if !page.more {
                 return Ok(());
@@ -185,7 +189,7 @@ impl Client {
     /// unless the group has gone on without one of its replicas.
     pub async fn notes(&self, group: &GroupSpec) -> Result<Vec<Vec<u8>>, Error> {
         let all = Mutex::new(BTreeSet::new());
-        let take = |notes: Vec<Vec<u8>>, _| all.lock().extend(notes);
+        let take = |notes: Vec<Vec<u8>>, _, _| all.lock().extend(notes);
         let read = |node| self.notes_at((node, group.id), Request::Notes, None, &take);
         self.read_majority(group, read, |_| false).await?;
         Ok(all.into_inner().into_iter().collect())
@@ -227,21 +231,40 @@ impl Client {
     async fn catalogue_at(&self, node: &NodeName, ask: Ask) -> Result<StaleStart, Error> {
         let cursors = &self.shared.replica_cursors;
         let cursor = cursors.lock().get(node).copied();
-        let take = |notes, next| {
-            self.learn(notes);
+        let take = |notes, next, more| {
+            self.learn_page(Some(node), notes, more);
             cursors.lock().insert(node.clone(), next);
         };
         self.notes_at((node, GroupId::CATALOGUE), ask, cursor, &take)
             .await
     }
 
-    /// Passes each page after `cursor` to `take`.
+    /// Learns a page of the catalogue, read with the cursor of `replica` or else that of [`Client::await_catalogue`].
+    ///
+    /// A node opens each group that it learns of, so it holds the listings back while there are `more`
+    /// pages, which may have their tombstones.
+    fn learn_page(&self, replica: Option<&NodeName>, mut notes: Vec<Vec<u8>>, more: bool) {
+        // Locked until they are learnt, or another read could end without them.
+        let mut held = self.shared.held_listings.lock();
+        if more && self.host.is_some() {
+            let is_listing =
+                |note: &mut Vec<u8>| matches!(Entry::from_bytes(note), Ok(Entry::Circuit(_)));
+            let listings = held.entry(replica.cloned()).or_default();
+            listings.extend(notes.extract_if(.., is_listing));
+            self.learn(notes);
+        } else {
+            let listings = held.remove(&replica.cloned()).unwrap_or_default();
+            self.learn(listings.into_iter().chain(notes));
+        }
+    }
+
+    /// Passes each page after `cursor` to `take`, and whether more follow.
     async fn notes_at(
         &self,
         (node, group): (&NodeName, GroupId),
         ask: Ask,
         mut cursor: Option<Cursor>,
-        take: &impl Fn(Vec<Vec<u8>>, Cursor),
+        take: &impl Fn(Vec<Vec<u8>>, Cursor, bool),
     ) -> Result<StaleStart, Error> {
         loop {
             let Response::Notes(page) = self.ask(node, group, ask(cursor)).await? else {
@@ -250,6 +273,7 @@ impl Client {
             take(
                 page.items.into_iter().map(|note| note.into_vec()).collect(),
                 page.next,
+                page.more,
             );
             cursor = Some(page.next);
             if !page.more {

@@ -21,6 +21,8 @@ pub(super) const FOLDER: &str = "deleted";
 pub(super) const UNDELETE_FILE: &str = "undelete";
 /// Stands in the folder of a group that was deleted before it had caught up, until it has.
 const MISSED: &str = "missed";
+/// Takes its place once the group is back, since no later deletion settles that doubt.
+const LACKING: &str = "lacking";
 
 const RETENTION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
@@ -97,15 +99,20 @@ impl DataFolder {
 
     /// Takes back that the deleted `group` may be behind, whether or not it is set aside yet.
     pub fn trust_deleted(&self, group: GroupId) {
-        self.forget_missed(group);
-        let folder = self.path.join(FOLDER).join(group.to_string());
-        let _mostly_absent = fs::remove_file(folder.join(MISSED));
+        for folder in [
+            self.path_of(group),
+            self.path.join(FOLDER).join(group.to_string()),
+        ] {
+            let _mostly_absent = fs::remove_file(folder.join(MISSED));
+        }
     }
 
     /// Whether `group`, which has its folder, is back from a deletion with less than it may have had.
     pub fn has_missed(&self, group: GroupId) -> io::Result<bool> {
-        let file = self.path_of(group).join(MISSED);
-        if !self.has_log(group) && self.inputs.lists(mark_of_deleted(group)) {
+        let [missed, file] = [MISSED, LACKING].map(|name| self.path_of(group).join(name));
+        if missed.try_exists()? {
+            fs::rename(missed, &file)?;
+        } else if !self.has_log(group) && self.inputs.lists(mark_of_deleted(group)) {
             private_file(&file)?;
         }
         file.try_exists()
@@ -113,7 +120,9 @@ impl DataFolder {
 
     /// Notes that `group` has caught up.
     pub fn forget_missed(&self, group: GroupId) {
-        let _mostly_absent = fs::remove_file(self.path_of(group).join(MISSED));
+        for name in [MISSED, LACKING] {
+            let _mostly_absent = fs::remove_file(self.path_of(group).join(name));
+        }
     }
 
     /// Purges what has had its week, and more while the disk is short of room.

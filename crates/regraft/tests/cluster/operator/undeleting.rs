@@ -1,5 +1,7 @@
 //! A deleted job is set aside for a week, and can be had back until then.
 
+mod restarts;
+
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
