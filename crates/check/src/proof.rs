@@ -11,6 +11,7 @@ mod layout;
 mod lemmas;
 mod listing;
 mod measurements;
+mod readers;
 mod rewrites;
 mod sites;
 mod spelling;
@@ -103,6 +104,21 @@ pub enum ProofError {
     /// The two files differ in something that no rule may touch.
     #[error("the output's registers, declarations or fences are not the input's")]
     Frame,
+    /// The two files are of editions in which a kept statement means different things.
+    #[error(
+        "the output is of another edition of OpenQASM 3, which changes a control or a power of `U`"
+    )]
+    Edition,
+    /// Only one of the files defines a kept gate that is misread without a definition.
+    #[error(
+        "only one of the two files defines `{0}`, and pytket takes it for another gate in the other"
+    )]
+    Misread(String),
+    /// Only one of the files acts on a qubit, and their readers leave out an idle one.
+    #[error(
+        "only one of the two files acts on qubit {0}, and Braket and PennyLane leave it out of the other"
+    )]
+    IdleQubit(u32),
     /// The output does not end as the input does from its first final measurement on.
     #[error("the measurements that end the input do not end the output, in their order")]
     FinalMeasurements,

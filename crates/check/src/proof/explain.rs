@@ -12,7 +12,7 @@ use super::verify::{Placer, open};
 use crate::checker::{Checker, Matched, symbols, wires_of};
 
 /// Describes diff `number` of a proof: where it stands, what it consumes and makes, and each step.
-/// `wire_name` spells a wire of the input. The proof is checked as far as that diff.
+/// `wire_name` spells a wire of the input. All the rewrites and diffs of the proof are checked.
 pub fn explain(
     checker: &Checker,
     input: &Circuit,
@@ -89,10 +89,10 @@ fn locate(
     // The number of the first gate that each diff makes.
     let mut firsts = Vec::new();
     let mut site = None;
-    for block in file.diffs.iter().take_while(|block| block.first <= wanted) {
+    for block in &file.diffs {
         block.for_each(|number, diff| {
             if number > wanted {
-                return Ok(());
+                return placer.place(number, diff, |_| {});
             }
             firsts.push(placer.replay.numbered() as u32);
             placer.place(number, diff, |replay| {

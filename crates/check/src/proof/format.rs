@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 use std::io::{self, Read};
+use std::sync::{Mutex, PoisonError};
 
 use regraft_circuit::Circuit;
 use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_signed, put_varint};
@@ -25,6 +26,10 @@ const VERSION_WITHOUT_LEMMAS: u64 = 2;
 
 /// The most bytes that one column may unpack to.
 pub(super) const MAX_COLUMN_BYTES: u64 = 64 << 20;
+/// Only one block of rewrites at a time may have a longer column than this, so memory does not follow
+/// the threads. The writer ends a block at less, unless a single rewrite takes it there.
+const LARGE_COLUMN_BYTES: u64 = 4 << 20;
+static LARGE_BLOCK: Mutex<()> = Mutex::new(());
 /// The most gates that the input and the diffs may number. Ports then fit in 32 bits.
 pub(super) const MAX_NUMBERED_GATES: usize = 2_000_000_000;
 const COMPRESSION_LEVEL: i32 = 3;
@@ -243,6 +248,12 @@ pub(super) fn decode_sides(reader: &mut Reader) -> Result<[Circuit; 2], DecodeEr
     Ok([side()?, side()?])
 }
 
+/// The memory that the angles of decoded `sides` take, which can be many times their bytes.
+pub(super) fn angle_bytes(sides: &[Circuit; 2]) -> usize {
+    let gates = sides.iter().flat_map(|side| &side.gates);
+    gates.map(|gate| gate.op.angle.heap_bytes()).sum()
+}
+
 /// How many gates a step of `rule` makes. A rule that is not listed is refused later, by name.
 #[inline]
 fn gates_made(library: &Library, rule: RuleIx) -> u32 {
@@ -306,7 +317,10 @@ impl RewriteBlock<'_> {
         file: &ProofFile,
         mut take: impl FnMut(usize, Stated) -> Result<(), ProofError>,
     ) -> Result<(), ProofError> {
-        let [sides, table, rules, ages] = &self.unpack()?;
+        let small = self.unpack_within(LARGE_COLUMN_BYTES);
+        let _turn =
+            (small.is_err()).then(|| LARGE_BLOCK.lock().unwrap_or_else(PoisonError::into_inner));
+        let [sides, table, rules, ages] = &small.or_else(|_| self.unpack())?;
         let table = read_table(library, file, table)?;
         let mut readers = [sides, rules, ages].map(|column| Reader::new(column));
         let mut steps = Vec::new();

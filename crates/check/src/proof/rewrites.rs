@@ -8,7 +8,7 @@ use regraft_circuit::{Angle, AngleSum, Circuit};
 use regraft_rules::{Phase, RuleIx};
 
 use super::ProofError;
-use super::format::{MAX_NUMBERED_GATES, ProofFile, RewriteBlock, total};
+use super::format::{MAX_NUMBERED_GATES, ProofFile, RewriteBlock, angle_bytes, total};
 use super::lemmas::steps_of;
 use crate::checker::Checker;
 use crate::replay::Replay;
@@ -90,6 +90,9 @@ impl<'a> Rewrites<'a> {
     fn prove(&self, block: &RewriteBlock) -> Result<Proved, ProofError> {
         let mut proved = Proved::default();
         block.for_each(self.checker.library(), self.file, |number, stated| {
+            if angle_bytes(&stated.sides) > self.allowed_bytes {
+                return Err(ProofError::TooLarge);
+            }
             let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
             let replayed = self.checker.replay(before, after, stated.steps, |step| {
                 if step.rule.phase != Phase::default() {

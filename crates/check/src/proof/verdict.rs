@@ -12,6 +12,7 @@ use regraft_rules::Library;
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
 use super::format::ProofFile;
 use super::layout::placed_by;
+use super::readers::check_read_alike;
 use super::sites::{check_fences, check_placed, unlisted_qubits};
 use super::spelling::spelt_cost;
 use super::verify::verify_placed;
@@ -52,6 +53,9 @@ pub struct Accepted<'a> {
     pub input: Lowered,
     /// Whether kept statements have the same phases in both files. If not, no one phase is between them.
     pub has_phase: bool,
+    /// Why the tool that reads the input takes the output for another program, if it does. Such an output
+    /// is invalid as it stands, though its gates can be written anew.
+    pub read_alike: Result<(), ProofError>,
     /// Whether the output is written as a new result would be, for the tool that reads the input.
     pub is_written_alike: bool,
     /// Whether the proof is from before version 4, and so says nothing of the order of measurements.
@@ -69,13 +73,16 @@ pub struct Refused {
     pub is_of_another_library: bool,
 }
 
-/// Checks one proof. Also returns the three flags of [`Accepted`], in their order.
+/// What a proof shows, then [`Accepted::read_alike`], and the three flags of [`Accepted`] in their order.
+type Examined = (Verified, Result<(), ProofError>, [bool; 3]);
+
+/// Checks one proof.
 fn examine(
     checker: &Checker,
     input: &Lowered,
     output: &Program,
     proof: &[u8],
-) -> Result<(Verified, [bool; 3]), ProofError> {
+) -> Result<Examined, ProofError> {
     let (placed, no_frame) = (placed_by(checker, &input.program, proof)?, Frame::default());
     // The last is the frame whose kept statements may go against a direction.
     let (start, coupling, given) = match (&placed, &input.layout) {
@@ -97,9 +104,10 @@ fn examine(
     let coupling = two_way.as_ref().or(coupling);
     let mut verified = verify_placed(checker, [start, output], proof, coupling)?;
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
+    let read_alike = check_read_alike(start, output);
     let flags = [
         start.frame.has_phases_of(&output.frame),
-        start.frame.is_written_like(&output.frame),
+        read_alike.is_ok() && start.frame.is_written_like(&output.frame),
         is_early(),
     ];
     if let (LayoutTerms::Free(Some(device)), true) = (&input.layout, input.is_on_a_map) {
@@ -129,7 +137,7 @@ fn examine(
             ..verified
         };
     }
-    Ok((verified, flags))
+    Ok((verified, read_alike, flags))
 }
 
 /// Judges `file` by the listed rules of `library`. The output is read once, and the input once for
@@ -174,12 +182,17 @@ pub fn judge<'a, E: Send>(
         };
         let checker = Checker::new(edition);
         let is_misplaced = match examine(&checker, input, &output, proof) {
-            Ok((mut verified, [has_phase, is_written_alike, is_of_an_earlier_release])) => {
+            Ok((
+                mut verified,
+                read_alike,
+                [has_phase, is_written_alike, is_of_an_earlier_release],
+            )) => {
                 verified.phase = &(&input.phase + &verified.phase) - &output_phase;
                 return Ok(Ok(Accepted {
                     verified,
                     proof,
                     has_phase,
+                    read_alike,
                     is_written_alike,
                     is_of_an_earlier_release,
                     input: inputs[way(&lowering)].take().expect("it was read"),

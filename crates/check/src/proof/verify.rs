@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use hashbrown::HashSet;
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Angle, Circuit, Cost, Coupling, Effects, Era, Kind, Program};
+use regraft_circuit::{Angle, Circuit, Cost, Coupling, Effects, Era, Gate, Kind, Program};
 use regraft_diff::root_id;
 use regraft_rules::{Library, LibraryId};
 
 use super::ProofError;
-use super::format::{Placement, ProofFile, decode_sides, total};
+use super::format::{Placement, ProofFile, angle_bytes, decode_sides, total};
 use super::layout::Layout;
 use super::lemmas::checker_for;
 use super::measurements::MeasurementOrder;
@@ -21,7 +21,8 @@ use crate::error::Mismatch;
 use crate::replay::Replay;
 use crate::shape::Shape;
 
-/// How many rewrites are kept ready to place, and the most gates that they may hold.
+/// How many rewrites are kept ready to place, and the most gates that they may hold. Angles count as the
+/// gates that would take their memory.
 const READY_REWRITES: usize = 1 << 13;
 const READY_GATES: usize = 1 << 21;
 
@@ -144,6 +145,7 @@ impl<'a> Placer<'a> {
         let known = self.placements.len().max(number as usize + 1);
         self.placements.resize(known, 0);
         self.ready_gates += sides[0].gates.len() + sides[1].gates.len();
+        self.ready_gates += angle_bytes(&sides) / size_of::<Gate>();
         self.ready[position] = Some(Ready {
             number,
             sides,

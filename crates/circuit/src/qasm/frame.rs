@@ -1,5 +1,7 @@
 //! Everything in a file that is not a library gate.
 
+mod readers;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};

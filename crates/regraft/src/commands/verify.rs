@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use regraft_check::{
-    Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, edition_for, eras_of,
-    judge, library_of, lowering_for, proofs_in,
+    Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, compare, edition_for,
+    eras_of, judge, library_of, lowering_for, proofs_in,
 };
 use regraft_circuit::{
-    Angle, Cost, Directions, Era, Program, WrittenDirections, read_as_written, read_qasm,
-    read_with_vocabulary,
+    Angle, Cost, Directions, Era, GateSet, Program, WrittenDirections, read_as_written, read_qasm,
+    read_qasm_as_in, read_with_vocabulary,
 };
 use regraft_client::{CouplingChoice, LayoutChoice};
 use regraft_rules::{Library, RulesChoice};
@@ -77,11 +77,10 @@ pub fn verdict(
         let mut verdicts =
             (eras.iter()).map(|&it| verdict_by((library, it), circuits, &file, terms));
         let current = verdicts.next().expect("there is a current era");
-        // No era vouches for a result whose meaning is in doubt today.
         let may_be_earlier = matches!(
             current,
             Err(_) | Ok(Err(ProofError::OtherInput | ProofError::Frame))
-        ) && read_qasm(&result, library.result_gates()).is_ok();
+        );
         let earlier = may_be_earlier.then(|| verdicts.find(|it| matches!(it, Ok(Ok(_)))));
         earlier.flatten().unwrap_or(current)
     };
@@ -127,7 +126,15 @@ fn verdict_by(
             phase,
         })
     };
-    let read_output = |gates: &_| lower(output, result, gates, era);
+    let read_output = |gates: &_| {
+        let read = lower(output, result, gates, era)?;
+        ensure!(
+            era == Era::Current || is_beyond_doubt([text, result], gates)?,
+            "{}: earlier releases read it otherwise",
+            output.display()
+        );
+        Ok(read)
+    };
     let judged = |is_directed| judge(library, file, |it| read_input(it, is_directed), read_output);
     let is_the_input = || {
         let [ours, theirs] =
@@ -143,6 +150,10 @@ fn verdict_by(
         verdict => verdict,
     };
     let mut accepted = match verdict {
+        Ok(Accepted {
+            read_alike: Err(error),
+            ..
+        }) => return Ok(Err(error)),
         Ok(accepted) => accepted,
         Err(refused) => return Ok(Err(refused.error)),
     };
@@ -193,6 +204,16 @@ fn verdict_by(
     accepted.verified.before += kept;
     accepted.verified.after += kept;
     Ok(Ok((accepted.verified, accepted.has_phase)))
+}
+
+/// Whether an earlier era may vouch for a `result`. Today it must read as it did in the second, or else
+/// be its `input`.
+fn is_beyond_doubt([input, result]: [&[u8]; 2], gates: &GateSet) -> anyhow::Result<bool> {
+    let today = read_qasm(result, gates)?;
+    let is_it = |it: Program| {
+        it.frame.matches(&today.frame) && compare(&it.circuit, &today.circuit).is_ok()
+    };
+    Ok(is_it(read_qasm_as_in(result, gates, Era::Second)?.0) || is_it(read_qasm(input, gates)?))
 }
 
 /// A pair that a `result` runs against `directions`, if each gate that it defines counts as its body.

@@ -1,5 +1,7 @@
 //! `regraft verify` and `regraft explain` on files.
 
+mod readers;
+
 use std::fs;
 use std::sync::Arc;
 

@@ -1,0 +1,56 @@
+//! What the tools that read a file go by, besides its gates and kept statements.
+
+use std::collections::BTreeSet;
+
+use super::{Dialect, Frame, Preamble, Version, defined_gate, words};
+
+impl Frame {
+    /// Whether Braket or PennyLane may read the file. They leave out a qubit that nothing acts on.
+    pub fn drops_idle_qubits(&self) -> bool {
+        match self.manner.preamble {
+            Preamble::Usual => self.manner.dialect == Dialect::Braket,
+            Preamble::Shared => true,
+            Preamble::Bare | Preamble::BuiltIn => self.version == Version::Three,
+        }
+    }
+
+    /// The gates that kept statements call undefined, and that a reader then takes for others.
+    pub fn misread_gates(&self) -> BTreeSet<&str> {
+        let (mut misread, mut written) = (BTreeSet::new(), Vec::new());
+        for (text, position) in self.texts.declarations.iter().zip(0..) {
+            match self.manner.unwritten.contains(&position) {
+                true => misread.extend(defined_gate(text)),
+                false => written.push(text),
+            }
+        }
+        misread.retain(|name| {
+            let texts = written.iter().copied().chain(&self.texts.statements);
+            self.manner.dialect.misreads(name)
+                && texts.flat_map(|it| words(it)).any(|it| it == *name)
+        });
+        misread
+    }
+
+    /// Whether the kept statements mean the same in the edition of a `result` that has them. OpenQASM
+    /// 3.0 and 3.1 give `U` different phases, which a control or a power makes relative.
+    pub fn suits_edition_of(&self, result: &Frame) -> bool {
+        self.findings.minor_version == result.findings.minor_version || !self.shows_phase_of_u()
+    }
+
+    fn shows_phase_of_u(&self) -> bool {
+        let mut built_on_u = BTreeSet::from(["U", "u2", "u3"]);
+        for text in &self.texts.declarations {
+            if words(text).any(|it| built_on_u.contains(it)) {
+                built_on_u.extend(defined_gate(text));
+            }
+        }
+        let texts = self.texts.declarations.iter().chain(&self.texts.statements);
+        let calls = texts.flat_map(|it| it.split([';', '{', '}']));
+        calls
+            .filter_map(|it| it.rsplit_once('@'))
+            .any(|(modifiers, call)| {
+                words(modifiers).any(|it| matches!(it, "ctrl" | "negctrl" | "pow"))
+                    && words(call).next().is_some_and(|it| built_on_u.contains(it))
+            })
+    }
+}
