@@ -14,6 +14,7 @@ A stricter `Frame::matches` would make a rerun drop a cheaper result whose gates
 
 **Cost.** An earlier release's Braket result that lost or added a qubit is now invalid. A rerun writes it anew.
 
-**Open.** A result without its include is valid, though other tools cannot read it. The verdict on a proof before version 4 does not say that the order of measurements is unchecked.
+**Open.** A result without its include is valid, though other tools cannot read it. Those fail with an error, and give no wrong answer. Refusing it needs a
+list of the names that each reader knows without a definition, and any mistake in that would refuse a right result.
 
 **Tests.** `crates/regraft/tests/local/verify/readers.rs`.

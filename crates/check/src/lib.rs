@@ -28,7 +28,7 @@ use regraft_circuit::Circuit;
 
 pub use checker::{CheckedRewrite, Checker};
 pub use chosen::{Chosen, Sketch};
-pub use error::{CheckError, Difference, Invalid, Mismatch};
+pub use error::{CheckError, Difference, Invalid, Mismatch, TooMuchWork};
 pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, RewriteIx};
 pub use proof::{
     Accepted, Draft, History, Layout, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, MeasurementOrder,

@@ -2,6 +2,7 @@
 //!
 //! `docs/proofs.md` gives the format in full.
 
+mod allowance;
 mod bridge;
 mod explain;
 mod format;
@@ -40,7 +41,7 @@ pub use write::{Draft, prove_steps, write_proof};
 use regraft_circuit::codec::DecodeError;
 use regraft_circuit::{Immovable, Misplaced, OffMap};
 
-use crate::error::{Difference, Invalid, Mismatch};
+use crate::error::{Difference, Invalid, Mismatch, TooMuchWork};
 
 /// Why a proof does not show that an output equals an input.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -59,6 +60,9 @@ pub enum ProofError {
         "the proof unpacks past its limit of 512 MiB, plus 1 KiB for each of its bytes and each input gate"
     )]
     TooLarge,
+    /// The same for time. A step that passes the limit is named by its own error.
+    #[error(transparent)]
+    TooMuchWork(#[from] TooMuchWork),
     /// A bridge holds too many proofs.
     #[error("the bridge holds more than {MAX_BRIDGED_PROOFS} proofs")]
     LongBridge,

@@ -22,7 +22,7 @@ pub fn explain(
 ) -> Result<String, ProofError> {
     let (file, own) = open(checker, input, proof)?;
     let checker = own.as_ref().unwrap_or(checker);
-    let rewrites = Rewrites::new(checker, input, &file);
+    let rewrites = Rewrites::new(checker, input, &file, file.bytes);
     let site = rewrites.prove_during(|| locate(&rewrites, input, &file, number))?;
     let rewrite = site.diff.rewrite as usize;
     let mut text = String::new();
@@ -31,12 +31,17 @@ pub fn explain(
         .iter()
         .filter(|block| (block.first..block.first + block.count).contains(&rewrite))
     {
-        block.for_each(checker.library(), &file, |position, stated| {
-            if position == rewrite {
-                text = describe(checker, &site, &stated, &wire_name);
-            }
-            Ok(())
-        })?;
+        block.for_each(
+            checker.library(),
+            &file,
+            rewrites.allowed_bytes,
+            |position, stated| {
+                if position == rewrite {
+                    text = describe(checker, &site, &stated, &wire_name);
+                }
+                Ok(())
+            },
+        )?;
     }
     Ok(format!("diff {number} of {}: {text}", total(&file.diffs)))
 }
@@ -207,6 +212,7 @@ fn list_steps(
         )
         .expect("a string takes any text");
         lines.push(line);
+        Ok(())
     });
     replayed.expect("the steps were checked");
     lines

@@ -12,6 +12,7 @@ use regraft_diff::{DiffId, MAX_REWRITE_GATES, MAX_REWRITE_STEPS, Rewrite, Step};
 use regraft_rules::{Library, LibraryId, MAX_RULES, RuleIx};
 
 use super::ProofError;
+use super::allowance::decode_within;
 use super::layout::LayoutBlock;
 use super::lemmas::Lemmas;
 
@@ -234,24 +235,22 @@ pub(super) struct Stated<'a> {
     pub steps: &'a [Step],
 }
 
-pub(super) fn decode_sides(reader: &mut Reader) -> Result<[Circuit; 2], DecodeError> {
+/// Their angles may take `room` bytes.
+pub(super) fn decode_sides(
+    reader: &mut Reader,
+    mut room: usize,
+) -> Result<[Circuit; 2], ProofError> {
     let mut side = || {
         // Looked at first, so that an oversized side is refused before it is built.
         let mut sizes = reader.clone();
         if sizes.u32()? as usize > regraft_diff::MAX_REWRITE_WIRES
             || sizes.u32()? as usize > MAX_REWRITE_GATES
         {
-            return Err(OVERSIZED);
+            return Err(OVERSIZED.into());
         }
-        Circuit::decode(reader)
+        decode_within(reader, &mut room)
     };
     Ok([side()?, side()?])
-}
-
-/// The memory that the angles of decoded `sides` take, which can be many times their bytes.
-pub(super) fn angle_bytes(sides: &[Circuit; 2]) -> usize {
-    let gates = sides.iter().flat_map(|side| &side.gates);
-    gates.map(|gate| gate.op.angle.heap_bytes()).sum()
 }
 
 /// How many gates a step of `rule` makes. A rule that is not listed is refused later, by name.
@@ -310,11 +309,12 @@ fn read_table(
 }
 
 impl RewriteBlock<'_> {
-    /// Passes each rewrite, with its number, to `take`.
+    /// Passes each rewrite, with its number, to `take`. The angles of each may take `room` bytes.
     pub fn for_each(
         &self,
         library: &Library,
         file: &ProofFile,
+        room: usize,
         mut take: impl FnMut(usize, Stated) -> Result<(), ProofError>,
     ) -> Result<(), ProofError> {
         let small = self.unpack_within(LARGE_COLUMN_BYTES);
@@ -327,7 +327,7 @@ impl RewriteBlock<'_> {
         for number in self.first..self.first + self.count {
             let [reader, rules, ages] = &mut readers;
             let start = reader.rest();
-            let sides = decode_sides(reader)?;
+            let sides = decode_sides(reader, room)?;
             let side_bytes = &start[..start.len() - reader.rest().len()];
             let count = reader.u32()? as usize;
             if count > MAX_REWRITE_STEPS {
@@ -396,5 +396,33 @@ impl DiffBlock<'_> {
             take(number, Placement { rewrite, anchor })?;
         }
         Ok(rewrites.finish().and(anchors.finish())?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_rules::sample;
+
+    use super::*;
+
+    #[test]
+    fn only_a_large_block_keeps_other_large_ones_waiting() {
+        const EMPTY_REWRITE: [u8; 5] = [0; 5];
+        let library = sample::library("h 0; h 0 -> nothing\n");
+        let most = LARGE_COLUMN_BYTES as usize / EMPTY_REWRITE.len();
+        for (count, is_large) in [(most, false), (most + 1, true)] {
+            let columns = [EMPTY_REWRITE.repeat(count), vec![], vec![], vec![]];
+            let block = pack(REWRITES, count, &columns).unwrap();
+            let bytes = [MAGIC, &[2], &[0; 32], &block, &TRAILER].concat();
+            let (file, mut with_the_turn) = (ProofFile::read(&bytes).unwrap(), 0);
+            let read = file.rewrites[0].for_each(&library, &file, 0, |_, _| {
+                with_the_turn += usize::from(LARGE_BLOCK.try_lock().is_err());
+                Ok(())
+            });
+            assert_eq!(
+                (read, with_the_turn),
+                (Ok(()), count * usize::from(is_large))
+            );
+        }
     }
 }

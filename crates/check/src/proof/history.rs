@@ -9,6 +9,7 @@ use regraft_diff::{DiffId, Rewrite, Step};
 use regraft_rules::{Library, LibraryId, Rule, RuleIx};
 
 use super::ProofError;
+use super::allowance::allowed_bytes;
 use super::format::{MAGIC, ProofFile};
 use super::lemmas::checker_for;
 use super::verify::edition_for;
@@ -27,11 +28,6 @@ pub struct History {
     pub diffs: Vec<(u32, Box<[u32]>)>,
 }
 
-/// The memory that what a proof states may take.
-fn most_bytes(file: &ProofFile, input_gates: usize) -> usize {
-    (512 << 20) + ((file.bytes + input_gates) << 10)
-}
-
 /// The library ID and the input ID of a proof that begins with `head`.
 pub fn ids_of(head: &[u8]) -> Option<(LibraryId, DiffId)> {
     let mut reader = Reader::new(head.strip_prefix(MAGIC)?);
@@ -45,7 +41,7 @@ pub fn ids_of(head: &[u8]) -> Option<(LibraryId, DiffId)> {
 /// The lowered input of `proof`, if it holds a copy.
 pub fn input_of(proof: &[u8]) -> Result<Option<Circuit>, ProofError> {
     let file = ProofFile::read(proof)?;
-    file.copied_input(most_bytes(&file, 0))
+    file.copied_input(allowed_bytes(file.bytes, 0))
 }
 
 /// What a proof shows without being replayed.
@@ -89,7 +85,7 @@ impl History {
             let edition = edition_for(library.clone(), proof);
             checker_for(&edition, &file)?.map_or(edition, |it| it.library().clone())
         };
-        let mut room = most_bytes(&file, input.gates.len());
+        let mut room = allowed_bytes(file.bytes, input.gates.len());
         let rewrites = read_rewrites(&file, [&own, library], &mut room)?;
         let (mut replay, mut diffs) = (Replay::new(input, 0), Vec::new());
         for block in &file.diffs {
@@ -131,7 +127,7 @@ fn read_rewrites(
     };
     let mut rewrites = Vec::new();
     for block in &file.rewrites {
-        block.for_each(own, file, |_, stated| {
+        block.for_each(own, file, *room, |_, stated| {
             let ([before, after], steps) = (stated.sides, stated.steps.iter().map(renumber));
             let rewrite = Rewrite::new(before, after, steps.collect()).map_err(|_| MALFORMED)?;
             *room = (room.checked_sub(rewrite.memory_bytes())).ok_or(ProofError::TooLarge)?;

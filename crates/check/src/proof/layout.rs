@@ -11,10 +11,11 @@ use regraft_circuit::{Angle, Circuit, Kind, Program};
 use serde::{Deserialize, Serialize};
 
 use super::ProofError;
+use super::allowance::{allowed_bytes, angle_bytes, decode_within};
 use super::format::{Block, LAYOUT, MAX_COLUMN_BYTES, ProofFile, pack_loosely};
 use super::lemmas::checker_for;
 use super::swaps::{Move, Routing, without_swaps};
-use super::verify::{check_order, verify_circuits};
+use super::verify::{check_order, refuse_a_layout, replay};
 use crate::checker::Checker;
 
 /// Columns: a proof and the circuit that it leads to, twice; the routing. If the first four are empty, the
@@ -184,7 +185,9 @@ impl LayoutBlock<'_> {
             if sizes.u32().and_then(|_wires| sizes.u32())? as usize > most {
                 return Err(ProofError::TooLarge);
             }
-            let (circuit, frame) = (Circuit::decode(&mut reader)?, from.frame.clone());
+            let mut room = angle_bytes(&from.circuit)
+                + allowed_bytes(self.packed_bytes(), from.circuit.gates.len());
+            let (circuit, frame) = (decode_within(&mut reader, &mut room)?, from.frame.clone());
             reader.finish()?;
             if !(circuit.gates.iter()).all(|it| it.op.kind == Kind::FENCE || gate_set.admits(it)) {
                 return Err(DecodeError::Invalid("a gate that the library lacks").into());
@@ -192,7 +195,9 @@ impl LayoutBlock<'_> {
             if proof.is_empty() {
                 crate::compare(&from.circuit, &circuit).map_err(|_| ProofError::OtherInput)?;
             } else {
-                let verified = verify_circuits(checker, &from.circuit, &circuit, proof, None)?;
+                refuse_a_layout(proof)?;
+                let packed = (proof, proof.len().min(self.packed_bytes()));
+                let verified = replay(checker, [&from.circuit, &circuit], packed, None)?;
                 (phase, steps) = (&phase + &verified.phase, steps + verified.steps);
             }
             let to = Program { circuit, frame };

@@ -8,7 +8,8 @@ use regraft_circuit::{Angle, AngleSum, Circuit};
 use regraft_rules::{Phase, RuleIx};
 
 use super::ProofError;
-use super::format::{MAX_NUMBERED_GATES, ProofFile, RewriteBlock, angle_bytes, total};
+use super::allowance::{Budget, allowed_bytes, work_of};
+use super::format::{MAX_NUMBERED_GATES, ProofFile, RewriteBlock, total};
 use super::lemmas::steps_of;
 use crate::checker::Checker;
 use crate::replay::Replay;
@@ -31,22 +32,28 @@ pub(super) struct Rewrites<'a> {
     proved: Vec<OnceLock<Result<Proved, ProofError>>>,
     /// The first block that no thread has turned to.
     next: AtomicUsize,
-    /// The memory that the proof may take up. A few compressed bytes can spell any number of valid
-    /// rewrites or diffs.
-    allowed_bytes: usize,
+    pub allowed_bytes: usize,
+    pub budget: Budget,
     kept_bytes: AtomicUsize,
     graph_bytes: AtomicUsize,
 }
 
 impl<'a> Rewrites<'a> {
-    pub fn new(checker: &'a Checker, input: &Circuit, file: &'a ProofFile) -> Self {
+    /// `packed_bytes` is the size of `file`, or less if it came compressed.
+    pub fn new(
+        checker: &'a Checker,
+        input: &Circuit,
+        file: &'a ProofFile,
+        packed_bytes: usize,
+    ) -> Self {
         Self {
             checker,
             file,
             blocks: &file.rewrites,
             proved: file.rewrites.iter().map(|_| OnceLock::new()).collect(),
             next: AtomicUsize::new(0),
-            allowed_bytes: (512 << 20) + 1024 * (file.bytes + input.gates.len()),
+            allowed_bytes: allowed_bytes(packed_bytes, input.gates.len()),
+            budget: Budget::new(packed_bytes, input),
             kept_bytes: AtomicUsize::new(0),
             graph_bytes: AtomicUsize::new(0),
         }
@@ -88,16 +95,21 @@ impl<'a> Rewrites<'a> {
     }
 
     fn prove(&self, block: &RewriteBlock) -> Result<Proved, ProofError> {
-        let mut proved = Proved::default();
-        block.for_each(self.checker.library(), self.file, |number, stated| {
-            if angle_bytes(&stated.sides) > self.allowed_bytes {
-                return Err(ProofError::TooLarge);
-            }
+        let (mut proved, mut meter) = (Proved::default(), self.budget.meter());
+        let library = self.checker.library();
+        block.for_each(library, self.file, self.allowed_bytes, |number, stated| {
             let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
+            meter.spend(work_of(before) + work_of(after))?;
             let replayed = self.checker.replay(before, after, stated.steps, |step| {
+                meter.spend(step.work())?;
                 if step.rule.phase != Phase::default() {
-                    phase = &phase + &step.eval(&step.rule.phase);
+                    let term = step.eval(&step.rule.phase);
+                    if term.as_turns().is_none() {
+                        meter.spend(phase.work())?;
+                    }
+                    phase = &phase + &term;
                 }
+                Ok(())
             });
             replayed.map_err(|cause| ProofError::Rewrite { number, cause })?;
             // The placer also counts each rewrite's placements.
@@ -110,6 +122,7 @@ impl<'a> Rewrites<'a> {
             proved.steps += stated.steps.len() as u64;
             Ok(())
         })?;
+        meter.settle()?;
         proved.sides.shrink_to_fit();
         Ok(proved)
     }

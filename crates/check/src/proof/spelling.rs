@@ -104,7 +104,9 @@ pub(super) fn spell(
     let (mut graph, mut checked) = (Replay::new(&ordered, 0), Ok(()));
     let circuit = library.spell(&ordered, directions, |Step { rule, anchor }, numbered| {
         if checked.is_ok() {
-            checked = checker.step(&mut graph, steps.count, Step { rule, anchor }, &mut |_| {});
+            checked = checker.step(&mut graph, steps.count, Step { rule, anchor }, &mut |_| {
+                Ok(())
+            });
         }
         steps.push(Step { rule, anchor }, numbered);
     });
@@ -140,6 +142,7 @@ pub(super) fn replay(
         .ok_or(ProofError::Output(Difference::Cycle))?;
     *graph = Replay::new(&ordered, 0);
     let (mut phase, mut last_old) = (AngleSum::default(), 0_i64);
+    let mut meter = rewrites.budget.meter();
     for block in &file.spelling {
         let columns = block.unpack()?;
         let [mut rules, mut anchors] = columns.each_ref().map(|column| Reader::new(column));
@@ -161,10 +164,12 @@ pub(super) fn replay(
                 if step.rule.phase != Phase::default() {
                     phase.add(&step.eval(&step.rule.phase));
                 }
+                meter.spend(step.work())
             });
             applied.map_err(ProofError::Spelling)?;
         }
         rules.finish().and(anchors.finish())?;
     }
+    meter.settle()?;
     Ok(phase.total())
 }

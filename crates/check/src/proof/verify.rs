@@ -9,7 +9,8 @@ use regraft_diff::root_id;
 use regraft_rules::{Library, LibraryId};
 
 use super::ProofError;
-use super::format::{Placement, ProofFile, angle_bytes, decode_sides, total};
+use super::allowance::{angle_bytes, work_of};
+use super::format::{Placement, ProofFile, decode_sides, total};
 use super::layout::Layout;
 use super::lemmas::checker_for;
 use super::measurements::MeasurementOrder;
@@ -43,6 +44,8 @@ pub struct Verified {
     pub new_pairs: u64,
     /// `input = exp(i * phase) * output`, for the two circuits as they are once lowered.
     pub phase: Angle,
+    /// Whether the measurements have lost their order, as only a proof before version 4 allows.
+    pub reorders_measurements: bool,
     /// Where the output has the input's qubits, if they may have moved.
     pub layout: Option<Layout>,
 }
@@ -52,6 +55,8 @@ struct Ready {
     number: u32,
     sides: [Circuit; 2],
     shape: Shape,
+    /// That of decoding its angles and comparing them.
+    work: u64,
 }
 
 /// The input, with the proof's diffs applied so far.
@@ -140,14 +145,16 @@ impl<'a> Placer<'a> {
             self.ready.fill_with(|| None);
             self.ready_gates = 0;
         }
-        let sides = decode_sides(&mut Reader::new(self.rewrites.sides(number)?))?;
+        let mut reader = Reader::new(self.rewrites.sides(number)?);
+        let sides = decode_sides(&mut reader, self.rewrites.allowed_bytes)?;
         let shape = Shape::of(&sides[0], &sides[1]).expect("a proved rewrite is connected");
         let known = self.placements.len().max(number as usize + 1);
         self.placements.resize(known, 0);
         self.ready_gates += sides[0].gates.len() + sides[1].gates.len();
-        self.ready_gates += angle_bytes(&sides) / size_of::<Gate>();
+        self.ready_gates += sides.iter().map(angle_bytes).sum::<usize>() / size_of::<Gate>();
         self.ready[position] = Some(Ready {
             number,
+            work: sides.iter().map(work_of).sum(),
             sides,
             shape,
         });
@@ -167,8 +174,10 @@ impl<'a> Placer<'a> {
         let Ready {
             sides: [before, after],
             shape,
+            work,
             ..
         } = self.ready[position].as_ref().expect("it was made ready");
+        self.rewrites.budget.spend(*work)?;
         let replay = &mut self.replay;
         replay
             .find(shape, diff.anchor)
@@ -227,7 +236,7 @@ pub fn verify(
 }
 
 /// Only [`judge`](super::judge) follows a layout.
-fn refuse_a_layout(proof: &[u8]) -> Result<(), ProofError> {
+pub(super) fn refuse_a_layout(proof: &[u8]) -> Result<(), ProofError> {
     (ProofFile::read(proof)?.layout).map_or(Ok(()), |_| Err(ProofError::FreeLayout))
 }
 
@@ -241,10 +250,14 @@ pub(super) fn verify_placed(
     if !input.frame.matches(&output.frame) {
         return Err(ProofError::Frame);
     }
-    let verified = replay(checker, [&input.circuit, &output.circuit], proof, coupling)?;
+    let circuits = [&input.circuit, &output.circuit];
+    let verified = replay(checker, circuits, (proof, proof.len()), coupling)?;
     match check_order(input, output) {
         Err(error) if ProofFile::read(proof)?.orders_measurements => Err(error),
-        _ => Ok(verified),
+        order => Ok(Verified {
+            reorders_measurements: order.is_err(),
+            ..verified
+        }),
     }
 }
 
@@ -258,18 +271,19 @@ pub fn verify_circuits(
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     refuse_a_layout(proof)?;
-    replay(checker, [input, output], proof, coupling)
+    replay(checker, [input, output], (proof, proof.len()), coupling)
 }
 
-fn replay(
+/// The limits are those of a proof of `packed_bytes`.
+pub(super) fn replay(
     checker: &Checker,
     [input, output]: [&Circuit; 2],
-    proof: &[u8],
+    (proof, packed_bytes): (&[u8], usize),
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     let (file, own) = open(checker, input, proof)?;
     let checker = own.as_ref().unwrap_or(checker);
-    let rewrites = Rewrites::new(checker, input, &file);
+    let rewrites = Rewrites::new(checker, input, &file, packed_bytes);
     let (placements, spelling_phase) = rewrites.prove_during(|| {
         let mut placer = Placer::new(input, &rewrites);
         for block in &file.diffs {
@@ -290,6 +304,7 @@ fn replay(
         steps: rewrites.steps() + total(&file.spelling) as u64,
         new_pairs: pairs(output).filter(|&pair| seen.insert(pair)).count() as u64,
         phase: &rewrites.phase(&placements) + &spelling_phase,
+        reorders_measurements: false,
         layout: None,
     })
 }

@@ -1,5 +1,7 @@
 //! Proof files: forged ones, written from `docs/proofs.md` alone, and damaged real ones.
 
+mod allowance;
+
 use std::sync::Arc;
 
 use rand::rngs::StdRng;
@@ -465,51 +467,4 @@ fn a_diff_is_not_explained_if_a_later_one_overlaps_it() {
     let proof = Forgery::new(&input, &[instance(CANCEL_H)], &[(0, 0), (0, 0)]).bytes();
     let text = explain(&CHECKER, &input, &proof, 0, |wire| wire.to_string());
     assert!(matches!(text, Err(ProofError::Diff { number: 1, .. })));
-}
-
-fn rotation_by_a_sum(terms: usize) -> Gate {
-    let sum = Vec::from_iter((0..terms).map(|symbol| format!("sin(cos(s{symbol}))"))).join("+");
-    let rz = gate_set().kind("rz").unwrap();
-    Gate::one(Op::new(rz, sum.parse::<Angle>().unwrap()), 0)
-}
-
-#[test]
-fn the_angles_of_a_rewrites_sides_count_against_the_limit() {
-    let gate = rotation_by_a_sum(100);
-    let count = (320 << 20) / gate.op.angle.heap_bytes();
-    let side = Circuit {
-        wires: 1,
-        gates: vec![gate; count],
-    };
-    let mut forgery = Forgery::new(&circuit(1, ""), &[], &[]);
-    forgery.counts[0] = 1;
-    let sides = &mut forgery.columns[0];
-    side.encode(sides);
-    side.encode(sides);
-    put_varint(sides, 0);
-    assert_eq!(forgery.verify(""), Err(ProofError::TooLarge));
-}
-
-#[test]
-#[should_panic(expected = "no verdict yet")]
-fn known_issue_a_short_proof_with_long_angles_takes_hours() {
-    // Each step moves the `x` past the long angle, and so negates all its terms.
-    let library = sample::library("x 0; rz(a) 0 -> rz(-a) 0; x 0\nrz(a) 0; x 0 -> x 0; rz(-a) 0\n");
-    let mut side = circuit(1, "x 0");
-    side.gates.push(rotation_by_a_sum(1500));
-    let step = |number: u32| Step {
-        rule: RuleIx(number % 2),
-        anchor: 2 * number,
-    };
-    let check = move |steps| {
-        let rewrite = Rewrite::new(side.clone(), side.clone(), (0..steps).map(step).collect());
-        Checker::new(library.clone())
-            .check(rewrite.unwrap().into())
-            .is_ok()
-    };
-    assert!(check(4));
-    let (sender, verdict) = std::sync::mpsc::channel();
-    std::thread::spawn(move || sender.send(check(regraft_diff::MAX_REWRITE_STEPS as u32)));
-    let patience = std::time::Duration::from_secs(2);
-    verdict.recv_timeout(patience).expect("no verdict yet");
 }

@@ -325,6 +325,11 @@ and end on {:?}",
             it.initial, it.r#final
         )?;
     }
+    if matches!(&verdict, Ok((it, _)) if it.reorders_measurements) {
+        crate::display::note(format_args!(
+            "the measurements are not in the input's order, which a proof before version 4 allows"
+        ));
+    }
     Ok(if verdict.is_ok() {
         ExitCode::SUCCESS
     } else {

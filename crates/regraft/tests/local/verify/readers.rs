@@ -82,8 +82,9 @@ fn an_earlier_reading_does_not_vouch_for_a_misread_call() {
 #[test]
 fn an_earlier_reading_does_not_vouch_for_a_result_with_no_version() {
     let input = "include \"stdgates.inc\"; qreg q[1]; h q[0]; rz(0.5) q[0];";
-    assert!(refusal(input, &[["OPENQASM 3.0;", ""], ["0.5", "1/2"]]).is_some());
-    assert_eq!(refusal(input, &[["OPENQASM 3.0;", ""]]), None);
+    let (unstated, of_either) = (["OPENQASM 3.0;", ""], ["qubit[1] q;", "qreg q[1];"]);
+    assert!(refusal(input, &[unstated, of_either, ["0.5", "1/2"]]).is_some());
+    assert_eq!(refusal(input, &[unstated, of_either]), None);
 }
 
 #[test]
@@ -95,21 +96,27 @@ fn known_issue_a_result_that_lost_its_include_is_valid() {
 }
 
 #[test]
-#[should_panic(expected = "the verdict is that of an ordered result")]
-fn known_issue_the_verdict_on_an_early_proof_hides_reordered_measurements() {
+fn the_verdict_on_an_early_proof_tells_of_reordered_measurements() {
     let desk = optimised(&format!(
         "{STANDARD} qubit[2] q; bit[2] c; h q[0]; c = measure q;"
     ));
-    let (ordered, result) = (desk.run(VERIFY), desk.read("out/a.qasm"));
-    let mut lines = Vec::from_iter(result.lines());
+    let (ordered, mut proof) = (
+        desk.read("out/a.qasm"),
+        fs::read(desk.path("out/a.proof")).unwrap(),
+    );
+    let mut lines = Vec::from_iter(ordered.lines());
     lines.last_chunk_mut::<2>().unwrap().reverse();
     desk.write("out/a.qasm", &lines.join("\n"));
     assert_eq!(desk.run(VERIFY).status.code(), Some(1));
-    let mut proof = fs::read(desk.path("out/a.proof")).unwrap();
     proof[b"regraft proof\n".len()] = 3;
     fs::write(desk.path("out/a.proof"), proof).unwrap();
-    assert!(
-        desk.run(VERIFY) != ordered,
-        "the verdict is that of an ordered result"
-    );
+    for (result, is_reordered) in [(&lines.join("\n"), true), (&ordered, false)] {
+        desk.write("out/a.qasm", result);
+        let verdict = desk.run(VERIFY);
+        assert!(verdict.status.success(), "{verdict:?}");
+        assert_eq!(
+            stderr(&verdict).contains("not in the input's order"),
+            is_reordered
+        );
+    }
 }
