@@ -12,7 +12,10 @@
 **Not chosen.** Requiring `is_written_like`, or equal editions, would refuse right results of earlier releases, which have an include or always say 3.0.
 A stricter `Frame::matches` would make a rerun drop a cheaper result whose gates are right.
 
-**Cost.** An earlier release's Braket result that lost or added a qubit is now invalid. A rerun writes it anew.
+**What failed.** Counting a `cp` inside a kept definition refused right results of `e74ece1`: pytket misreads only a call outside of one. A sweep of 7,288 results of four releases and this build found that.
+The check of editions refused 48 more, since `e74ece1` always wrote 3.0. No reader told them from their inputs by their gates, so proofs before version 4 are exempt.
+
+**Cost.** Results of `e74ece1` are now invalid if they lost a Braket qubit or such a definition. A rerun writes them anew. The sweep found no other release's result newly invalid.
 
 **Open.** A result without its include is valid, though other tools cannot read it. Those fail with an error, and give no wrong answer. Refusing it needs a
 list of the names that each reader knows without a definition, and any mistake in that would refuse a right result.

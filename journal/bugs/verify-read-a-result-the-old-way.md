@@ -10,8 +10,11 @@
 
 **Not chosen.** Reading the result only as today would refuse the unchanged results of `a729cc34` that call `cp`. The proof's version cannot choose the era, since a fetched old job has today's.
 
-**Left as it is.** A result in which `a729cc34` lowered an undefined `cp` is valid. It equals its input by `hqslib1.inc`; it is the input that pytket misreads.
+**What failed.** That rule alone refused three right results of `e74ece1` in a sweep, under a library with `cp`. An early proof by such a library is therefore exempt.
+
+**Left as it is.** That exemption keeps valid the results in which `e74ece1` wrote `cp` for `cu1`, which are right by `hqslib1.inc` alone.
+A result in which `a729cc34` lowered an undefined `cp` is valid. It equals its input by `hqslib1.inc`; it is the input that pytket misreads.
 
 **Cost.** Up to two more readings for each earlier era that is tried.
 
-**Tests.** `an_earlier_reading_does_not_vouch_for_...`, in `crates/regraft/tests/local/verify/readers.rs`.
+**Tests.** `an_earlier_reading_does_not_vouch_for_...` and `an_early_result_may_call_its_librarys_cp_for_quantinuum`, in `crates/regraft/tests/local/verify/readers.rs`.

@@ -6,9 +6,14 @@ use super::ProofError;
 use super::sites::busy_qubits;
 
 /// Checks that the tools which read `input` give the same meaning to an `output` whose frame matches.
-pub(super) fn check_read_alike(input: &Program, output: &Program) -> Result<(), ProofError> {
+/// If its proof `is_early`, its edition does not count, since some releases always wrote 3.0.
+pub(super) fn check_read_alike(
+    input: &Program,
+    output: &Program,
+    is_early: bool,
+) -> Result<(), ProofError> {
     let (ours, theirs) = (&input.frame, &output.frame);
-    if !ours.suits_edition_of(theirs) {
+    if !is_early && !ours.suits_edition_of(theirs) {
         return Err(ProofError::Edition);
     }
     let misread = &ours.misread_gates() ^ &theirs.misread_gates();

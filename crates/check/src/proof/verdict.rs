@@ -99,16 +99,16 @@ fn examine(
     };
     let map = coupling.filter(|_| input.is_on_a_map || placed.is_some());
     // Without a map, a result before version 4 could use both ways a pair that has a swap.
-    let is_early = || ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
-    let two_way = (coupling.filter(|_| map.is_none() && is_early())).map(Coupling::undirected);
+    let is_early = ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
+    let two_way = (coupling.filter(|_| map.is_none() && is_early)).map(Coupling::undirected);
     let coupling = two_way.as_ref().or(coupling);
     let mut verified = verify_placed(checker, [start, output], proof, coupling)?;
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
-    let read_alike = check_read_alike(start, output);
+    let read_alike = check_read_alike(start, output, is_early);
     let flags = [
         start.frame.has_phases_of(&output.frame),
         read_alike.is_ok() && start.frame.is_written_like(&output.frame),
-        is_early(),
+        is_early,
     ];
     if let (LayoutTerms::Free(Some(device)), true) = (&input.layout, input.is_on_a_map) {
         check_placed(device, output)?;

@@ -129,7 +129,7 @@ fn verdict_by(
     let read_output = |gates: &_| {
         let read = lower(output, result, gates, era)?;
         ensure!(
-            era == Era::Current || is_beyond_doubt([text, result], gates)?,
+            era == Era::Current || is_beyond_doubt([text, result, file], gates)?,
             "{}: earlier releases read it otherwise",
             output.display()
         );
@@ -208,8 +208,12 @@ fn verdict_by(
 
 /// Whether an earlier era may vouch for a `result`. Today it must read as it did in the second, or else
 /// be its `input`.
-fn is_beyond_doubt([input, result]: [&[u8]; 2], gates: &GateSet) -> anyhow::Result<bool> {
+fn is_beyond_doubt([input, result, file]: [&[u8]; 3], gates: &GateSet) -> anyhow::Result<bool> {
     let today = read_qasm(result, gates)?;
+    // The first era wrote a library's own `cp` under that name, even for Quantinuum.
+    if gates.kind("cp").is_some() && eras_of(file).contains(&Era::First) {
+        return Ok(true);
+    }
     let is_it = |it: Program| {
         it.frame.matches(&today.frame) && compare(&it.circuit, &today.circuit).is_ok()
     };

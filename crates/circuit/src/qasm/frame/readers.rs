@@ -14,21 +14,16 @@ impl Frame {
         }
     }
 
-    /// The gates that kept statements call undefined, and that a reader then takes for others.
+    /// The gates that kept statements call undefined, and that a reader then takes for others. Inside a
+    /// definition they are read rightly.
     pub fn misread_gates(&self) -> BTreeSet<&str> {
-        let (mut misread, mut written) = (BTreeSet::new(), Vec::new());
-        for (text, position) in self.texts.declarations.iter().zip(0..) {
-            match self.manner.unwritten.contains(&position) {
-                true => misread.extend(defined_gate(text)),
-                false => written.push(text),
-            }
-        }
-        misread.retain(|name| {
-            let texts = written.iter().copied().chain(&self.texts.statements);
-            self.manner.dialect.misreads(name)
-                && texts.flat_map(|it| words(it)).any(|it| it == *name)
-        });
-        misread
+        let (manner, texts) = (&self.manner, &self.texts);
+        let is_called =
+            |name| (texts.statements.iter()).any(|text| words(text).any(|it| it == name));
+        (manner.unwritten.iter())
+            .filter_map(|&position| defined_gate(texts.declarations.get(position as usize)?))
+            .filter(|&name| manner.dialect.misreads(name) && is_called(name))
+            .collect()
     }
 
     /// Whether the kept statements mean the same in the edition of a `result` that has them. OpenQASM

@@ -16,6 +16,12 @@ fn optimised(input: &str) -> Desk {
     desk
 }
 
+fn make_the_proof_early(desk: &Desk) {
+    let mut proof = fs::read(desk.path("out/a.proof")).unwrap();
+    proof[b"regraft proof\n".len()] = 3;
+    fs::write(desk.path("out/a.proof"), proof).unwrap();
+}
+
 /// Why the result of `input` is invalid after these `edits`, if it is.
 fn refusal(input: &str, edits: &[[&str; 2]]) -> Option<String> {
     let desk = optimised(input);
@@ -53,6 +59,26 @@ fn a_quantinuum_result_defines_cp_if_its_input_does() {
         &[["qreg", &format!("{definition} qreg")]],
     );
     assert!(added.unwrap().contains("`cp`"));
+    let inner = "gate g a,b { cp(0.7) a,b; h a; } qreg q[2]; creg c[1]; if(c==0) g q[0],q[1];";
+    let input = format!("{QUANTINUUM} {definition} {inner}");
+    assert_eq!(refusal(&input, &[["gate cp", "// "]]), None);
+}
+
+#[test]
+fn an_early_result_may_call_its_librarys_cp_for_quantinuum() {
+    let (desk, start) = (
+        Desk::new(),
+        format!("{QUANTINUUM} qreg q[2]; cp(0.7) q[0],q[1];"),
+    );
+    desk.write("a.qasm", &format!("{start} cx q[0],q[1]; cx q[0],q[1];"));
+    desk.write("b.qasm", &start);
+    desk.write("cp.rules", include_str!("early-cp/cp.rules"));
+    fs::write(
+        desk.path("a.proof"),
+        include_bytes!("early-cp/e74ece1.proof"),
+    )
+    .unwrap();
+    desk.succeed("verify a.qasm b.qasm a.proof --rules cp.rules");
 }
 
 #[test]
@@ -69,6 +95,16 @@ fn the_edition_counts_where_the_phase_of_u_shows() {
         let refusal = refusal(&input, &[["OPENQASM 3.0", "OPENQASM 3.1"]]);
         assert_eq!(refusal.is_some(), shows, "{body}");
     }
+}
+
+#[test]
+fn an_early_result_may_have_lost_its_edition() {
+    let desk =
+        optimised("OPENQASM 3.1; include \"stdgates.inc\"; qubit q; pow(0.5) @ U(1.0,0,0) q;");
+    desk.write("out/a.qasm", &desk.read("out/a.qasm").replace("3.1", "3.0"));
+    assert_eq!(desk.run(VERIFY).status.code(), Some(1));
+    make_the_proof_early(&desk);
+    desk.succeed(VERIFY);
 }
 
 #[test]
@@ -100,16 +136,12 @@ fn the_verdict_on_an_early_proof_tells_of_reordered_measurements() {
     let desk = optimised(&format!(
         "{STANDARD} qubit[2] q; bit[2] c; h q[0]; c = measure q;"
     ));
-    let (ordered, mut proof) = (
-        desk.read("out/a.qasm"),
-        fs::read(desk.path("out/a.proof")).unwrap(),
-    );
+    let ordered = desk.read("out/a.qasm");
     let mut lines = Vec::from_iter(ordered.lines());
     lines.last_chunk_mut::<2>().unwrap().reverse();
     desk.write("out/a.qasm", &lines.join("\n"));
     assert_eq!(desk.run(VERIFY).status.code(), Some(1));
-    proof[b"regraft proof\n".len()] = 3;
-    fs::write(desk.path("out/a.proof"), proof).unwrap();
+    make_the_proof_early(&desk);
     for (result, is_reordered) in [(&lines.join("\n"), true), (&ordered, false)] {
         desk.write("out/a.qasm", result);
         let verdict = desk.run(VERIFY);
