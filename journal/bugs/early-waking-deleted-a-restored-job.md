@@ -10,6 +10,7 @@
 and needs three peers itself. So the node now waits for as many, with no time limit. Nodes that have read the tombstone from it meanwhile [take it back](lost-deletion-was-kept.md).
 
 **Left.** On three nodes, a whole restore that misses one node is also the manual's restore of two, after which deleted jobs stay deleted. `undelete` works there.
+The disks are the same in both, so no rule can serve both. `known_issue_a_whole_restore_of_three_nodes_that_misses_one_keeps_its_deletions` shows it.
 By reading, a tombstone that the hung node holds and does not know to be saved is passed on, like any deletion that arrives late. The job is then set aside.
 
 **Cost.** A restarted node that has missed a deletion waits until one of its holders hears three peers.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::freshness::distance::far_from;
 use crate::harness::{Cluster, Group, eventually, exchange, regraft, strings, succeed};
@@ -396,4 +396,61 @@ fn known_issue_without_a_client_a_silent_group_is_not_fetched_until_it_has_its_s
         fetched.unwrap().status.success(),
         "it cannot be fetched yet"
     );
+}
+
+#[test]
+#[should_panic(expected = "the final result is beaten")]
+fn known_issue_a_spare_that_is_made_after_a_final_result_beats_it_in_stale_reads() {
+    let cluster = Cluster::new(8);
+    let (mut job, circuit, diff) = cluster.placed_apart(1, || Job::on_one_pair(&cluster));
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let (id, replicas) = (
+        circuit["group"].as_str().unwrap(),
+        replicas(&cluster, &circuit),
+    );
+    let (three, two) = replicas.split_at(3);
+    let folders =
+        |node| [format!("data/groups/{id}"), "aside".into()].map(|it| cluster.path(node).join(it));
+    // Two logs get a diff that is never confirmed, and miss the job's end.
+    job.signal(SIGSTOP);
+    cluster.kill_all(three);
+    let mut save = cluster.command(&["store", "save", id, "--timeout=3s", "--node", two[0]]);
+    eventually("the diff is held", || {
+        let outcome = exchange(&mut save, std::slice::from_ref(&diff)).remove(0);
+        outcome["error"].to_string().contains("too few replicas")
+    });
+    cluster.kill_all(two);
+    for [own, aside] in two.iter().copied().map(folders) {
+        std::fs::rename(own, aside).unwrap();
+    }
+    cluster.up(8);
+    job.signal(SIGCONT);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    // So the final best is one that the two lack.
+    let empty = json!({"added": [], "number": 1, "cost": {"two_qubit": 2, "gates": 2}});
+    let saved = exchange(&mut cluster.command(&["store", "save", id]), &[empty]);
+    assert_eq!(saved[0]["status"], "saved", "{saved:?}");
+    job.interrupt();
+    let last = job.verified();
+    assert!(
+        last["stale"] == false && last["after"]["gates"] == 2,
+        "{last}"
+    );
+
+    cluster.kill_all(&replicas);
+    for [own, aside] in two.iter().copied().map(folders) {
+        std::fs::remove_dir_all(&own).unwrap();
+        std::fs::rename(aside, own).unwrap();
+    }
+    let _restarted = Vec::from_iter(two.iter().map(|node| cluster.run(node)));
+    eventually("a spare has the diff", || {
+        cluster.status()["circuits"][0]["diffs_saved"] == 1
+    });
+    let spare = spares(&cluster).remove(0);
+    eventually("it is weighed", || {
+        read(&cluster, "best", &spare, &[])[0]["stale"] == false
+    });
+    let best = read(&cluster, "best", &circuit, &[]).remove(0);
+    assert_eq!(best["stale"], true, "{best}");
+    assert_ne!(best["cost"]["gates"], 0, "the final result is beaten");
 }
