@@ -201,6 +201,7 @@ def round_left_behind(trial: Trial) -> None:
     rounds = Rounds(trial, cluster, job)
     _wait_for_gain(trial, rounds.whole)
     cluster.partition(island, cluster.all_but(island))
+    trial.record.add("workers cut off", job=job.name)
     for _ in range(3):
         cluster.join()
     job.finish()

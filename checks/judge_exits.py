@@ -8,6 +8,7 @@ from checks.record import Json
 
 MIDDLE = (0.4, 0.5)
 """The middle of the search lies between these shares of a job's time."""
+NO_WORKER = "no node that answers has a search thread"
 
 
 def _lacked_majority(record: Evidence, result: Json, circuit: Json, since: float) -> bool:
@@ -28,7 +29,9 @@ def only_a_lasting_loss_is_a_fault(record: Evidence) -> Iterator[Finding]:
     for result in record("result"):
         for circuit in result["report"]["circuits"]:
             name, fault = circuit["name"], circuit.get("fault")
-            if fault and not _lacked_majority(record, result, circuit, max(MIDDLE)):
+            if fault and NO_WORKER in fault and record("workers cut off", job=result["job"]):
+                yield f"{result['job']}/{name} had no worker within reach"
+            elif fault and not _lacked_majority(record, result, circuit, max(MIDDLE)):
                 yield Violation("results", f"{name} has a fault with no cause: {fault}", result)
             if not fault and _lacked_majority(record, result, circuit, min(MIDDLE)):
                 if circuit["rounds"] or circuit["stopped"] in ("exhausted", "interrupted"):

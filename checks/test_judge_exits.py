@@ -3,7 +3,7 @@
 import pytest
 
 from checks.evidence import Evidence, Violation
-from checks.judge_exits import RULES
+from checks.judge_exits import NO_WORKER, RULES
 from checks.test_judge import NODES, Doctoring, event
 
 NO_CAUSE = "x has a fault with no cause"
@@ -23,6 +23,7 @@ def violations(*doctorings: Doctoring) -> list[str]:
         event("group", 1, circuit="job/x", replicas=NODES),
         event("result", 21, "result", start=2, **job, **ending),
         event("window", 22, "window", start=6, name="three unreachable", sides=[NODES[3:]]),
+        event("workers cut off", 23, "workers", job="another"),
     ]
     for doctoring in doctorings:
         doctoring.apply(events)
@@ -65,3 +66,13 @@ def test_a_hidden_fault_is_caught(lost_at: float) -> None:
 @pytest.mark.parametrize("excuse", EXCUSES.values(), ids=list(EXCUSES))
 def test_some_losses_need_no_fault(excuse: Doctoring) -> None:
     assert violations(*HIDDEN, excuse) == []
+
+
+def test_a_lack_of_workers_is_a_cause_only_where_they_were_cut_off() -> None:
+    cut_off = Doctoring("workers", "job", "job", "")
+    says_so = Doctoring("result", "report.circuits.fault", NO_WORKER, "")
+    has_majority = DOCTORINGS["it kept its majority"]
+    assert violations(has_majority, cut_off, says_so) == []
+    for half in (cut_off, says_so):
+        (found,) = violations(has_majority, half)
+        assert NO_CAUSE in found

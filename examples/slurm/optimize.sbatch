@@ -100,10 +100,15 @@ start() {
 }
 
 # A new catalogue needs all of its machines, so the cluster begins again if it lacks one.
-if ! start && grep -q '^cannot read the catalogue' "$dir/status"; then
+only=()
+while ! start "${only[@]}" && grep -q '^cannot read the catalogue' "$dir/status"; do
+    awk 'NR == FNR { if ($3 == "down") down["name=" $1]; next } !($2 in down)' "$dir/status" "$dir/hosts" >"$dir/live"
+    # After the second start, it goes on only while that leaves out more machines.
+    if [ "${#only[@]}" -gt 0 ] && cmp -s "$dir/live" "$dir/hosts"; then
+        break
+    fi
     echo "starting again without the machines that are down" >&2
     stop
-    awk 'NR == FNR { if ($3 == "down") down["name=" $1]; next } !($2 in down)' "$dir/status" "$dir/hosts" >"$dir/live"
     mv "$dir/live" "$dir/hosts"
     count=$(grep -c . "$dir/hosts")
     if [ "$count" -eq 1 ]; then
@@ -111,8 +116,8 @@ if ! start && grep -q '^cannot read the catalogue' "$dir/status"; then
     fi
     names=$(sed -E 's/.* name=([^ ]+).*/\1/' "$dir/hosts" | paste -sd,)
     export REGRAFT_DATA=$REGRAFT_DATA-again
-    start --nodes "$count" --ntasks "$count" --nodelist "$names" || true
-fi
+    only=(--nodes "$count" --ntasks "$count" --nodelist "$names")
+done
 
 # In the background, so that traps run at once. One may do so before the next line.
 job_before_client=$!

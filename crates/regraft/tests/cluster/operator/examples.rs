@@ -63,6 +63,13 @@ fn the_slurm_script_goes_on_without_a_machine_that_never_starts_and_cleans_up() 
 }
 
 #[test]
+fn the_slurm_script_goes_on_without_a_machine_that_dies_in_its_second_start() {
+    let dir = tempfile::tempdir().unwrap();
+    succeed(slurm_script(dir.path(), 5, "10s").env("DIES_LATER", "m3"));
+    expect_only_a_result(dir.path());
+}
+
+#[test]
 fn the_slurm_scripts_first_machine_searches_if_it_is_left_alone() {
     run_slurm_script(2);
 }
@@ -112,7 +119,7 @@ fn slurms_early_signal_gives_a_result_during_squeue_and_as_the_client_starts() {
 }
 
 /// With `WARN`, the script gets Slurm's early signal once its job has begun. With `WARN_AT_START`, it
-/// gets it once three nodes have been started.
+/// gets it once three nodes have been started. The machine `DIES_LATER` is dead from the second start on.
 const REGRAFT: &str = r#"
 if [ "$1" = status ] && [ -n "$WARN_AT_START" ]; then
     until [ "$(wc -l <tasks)" = 3 ]; do sleep 0.1; done; kill -USR1 $PPID
@@ -121,6 +128,7 @@ if [ "$1 $3" = "optimize --cluster" ] && [ -n "$WARN_AT_CLIENT" ]; then
     kill -USR1 $PPID; exec sleep 600
 fi
 [ "$1 $3" != "optimize --time" ] || set -- "$@" --threads 1
+case "$1 $SLURMD_NODENAME $REGRAFT_DATA" in "node $DIES_LATER "*again) exit 1 ;; esac
 [ "$1" != node ] || set -- "$@" --threads 1
 if [ "$1" = optimize ] && [ -n "$WARN" ]; then
     { until "$PROGRAM" status --cluster "$4" | grep -q adder; do sleep 0.1; done; kill -USR1 $PPID; } &
