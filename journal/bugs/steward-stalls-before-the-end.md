@@ -20,3 +20,5 @@ hundred other nodes ran on one of those cores and the machine's load was 560. Th
 **Twenty batches** of three routed circuits, of 200,000, 100,000 and 50,000 gates, ran for 60 s each on five storing nodes and four search threads. Each lost a replica's node, a worker, and two replicas with a worker, for 5 to 9 s each.
 Every other one got Ctrl-C. None ended stale, and each `fetch` gave the same costs. Two were run again, after a first try gave no report from `fetch` while the machine's disk was full.
 In one, some node used 85% of a core from 3 to 5 s after the `fetch`. Its logs show no review then, and the cause is unknown. In the others none used over 5%.
+
+**Eight runs of `minority-early`** with the fix for endless reviews all held. They had seeds 1 to 8, one at a time on four cores that other tests shared. So that may have been the cause, but nothing proves it.
