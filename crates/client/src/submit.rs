@@ -13,7 +13,7 @@ use regraft_diff::Rewrite;
 use regraft_job::protocol::WORKERS_READING;
 use regraft_job::{Round, learned};
 use regraft_node::{Client, Error, GroupSpec};
-use regraft_owner::regions::{Base, Outcome, Recut, Site, pack_home};
+use regraft_owner::regions::{Base, Outcome, Recut, Site, Timeouts, pack_home};
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -166,6 +166,7 @@ impl Submission<'_> {
         rewrites: &[Arc<Rewrite>],
     ) -> anyhow::Result<GroupSpec> {
         let (name, mut waits) = (&self.subject.name, false);
+        let timeouts = Timeouts::default();
         loop {
             let mut site = match waits {
                 true => self.site.with_room_for(root).await,
@@ -174,7 +175,7 @@ impl Submission<'_> {
             site.client = site.client.waiting_for_room(false);
             let permit = self.uploads.acquire().await?;
             let saved = async {
-                let spec = site.found(name, root, frame).await?;
+                let spec = site.found_after(&timeouts, name, (root, frame)).await?;
                 save_rewrites(&site.client, &spec, rewrites)
                     .await
                     .map(|()| spec)

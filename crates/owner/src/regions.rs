@@ -37,7 +37,7 @@ pub use record::note_costs;
 pub use recut::{Base, Outcome, Recut, Seams};
 pub use rescue::{ROLL_CALL_GAP, is_out_of_reach, is_stuck};
 pub use service::RegionService;
-pub use site::{Shortage, Site, fetch_root, insist};
+pub use site::{Shortage, Site, Timeouts, fetch_root, insist};
 pub use sources::Sources;
 pub use spare::SPARE_SUFFIX;
 pub use spare::{NewSpare, warn_of_no_spare};

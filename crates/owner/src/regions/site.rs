@@ -1,7 +1,7 @@
 //! Saves the groups and rounds of one circuit.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -33,6 +33,11 @@ static WAITS: Semaphore = Semaphore::const_new(32);
 
 /// The latest lack of memory on the nodes that one of a circuit's groups has waited for.
 pub type Shortage = Arc<Mutex<Option<Error>>>;
+
+/// How many attempts to save one input have timed out. Each doubles the patience of the next, since
+/// the slow link may be the sender's own.
+#[derive(Default)]
+pub struct Timeouts(AtomicU32);
 
 /// Where the groups of one circuit are saved, and what they have in common.
 #[derive(Clone)]
@@ -105,6 +110,27 @@ impl Site {
         Ok(spec)
     }
 
+    /// The same, as the next attempt after these `timeouts`.
+    pub async fn found_after(
+        &self,
+        timeouts: &Timeouts,
+        name: &str,
+        (root, frame): (&Arc<Circuit>, &[u8]),
+    ) -> Result<GroupSpec, Error> {
+        let factor = 2u32.saturating_pow(timeouts.0.load(Relaxed));
+        let site = Self {
+            client: (self.client).with_patience(self.client.patience().saturating_mul(factor)),
+            ..self.clone()
+        };
+        let founded = site.found(name, root, frame).await;
+        match founded {
+            Ok(_) => timeouts.0.store(0, Relaxed),
+            Err(Error::TimedOut) => _ = timeouts.0.fetch_add(1, Relaxed),
+            Err(_) => {}
+        }
+        founded
+    }
+
     /// Keeps to `group` for as long as another could do no better. That would begin from nothing, on links
     /// that this one's replicas would go on filling.
     async fn save_input(
@@ -167,22 +193,18 @@ impl Site {
         root: Arc<Circuit>,
         holds_room: bool,
     ) -> Result<GroupSpec, Error> {
-        let (is_refused, patience) = (AtomicBool::new(false), Mutex::new(FOUNDING));
+        let (is_refused, timeouts) = (AtomicBool::new(false), Timeouts::default());
         let found = || async {
             let mut site = match is_refused.load(Relaxed) {
                 true => self.with_room_for(&root).await,
                 false => self.clone(),
             };
-            site.client =
-                (site.client.with_patience(*patience.lock())).waiting_for_room(holds_room);
+            site.client = (site.client.with_patience(FOUNDING)).waiting_for_room(holds_room);
             let _turn = TRANSFERS.acquire().await;
-            let mut founded = site.found(&name, &root, &[]).await;
+            let mut founded = site.found_after(&timeouts, &name, (&root, &[])).await;
             match &mut founded {
                 Err(Error::NoRoom { may_pass, .. }) if holds_room => *may_pass = false,
-                Err(cause) => {
-                    is_refused.store(site.note_shortage(cause), Relaxed);
-                    *patience.lock() *= 1 + u32::from(*cause == Error::TimedOut);
-                }
+                Err(cause) => is_refused.store(site.note_shortage(cause), Relaxed),
                 Ok(_) => {}
             }
             founded

@@ -15,7 +15,7 @@ use regraft_store::{Batch, Follow, GroupId, Root, Wire};
 
 use super::rescue::AT_ONCE;
 use super::sources::Holding;
-use super::{ROLL_CALL_GAP, Site, insist, is_out_of_reach};
+use super::{ROLL_CALL_GAP, Site, Timeouts, insist, is_out_of_reach};
 
 /// What follows a circuit's name in those of its spares.
 pub const SPARE_SUFFIX: &str = "/spare";
@@ -37,17 +37,19 @@ impl<'a> NewSpare<'a> {
         input: (&Arc<Circuit>, &[u8]),
     ) -> Result<Self, Error> {
         let what = format!("save {name}{SPARE_SUFFIX}");
-        insist(&what, || Self::try_found(site, name, input)).await
+        let timeouts = Timeouts::default();
+        insist(&what, || Self::try_found(site, &timeouts, name, input)).await
     }
 
-    /// The same, in one attempt.
+    /// The same, in one attempt after these `timeouts`.
     pub(crate) async fn try_found(
         site: &'a Site,
+        timeouts: &Timeouts,
         name: &str,
-        (root, frame): (&Arc<Circuit>, &[u8]),
+        input: (&Arc<Circuit>, &[u8]),
     ) -> Result<Self, Error> {
         let name = format!("{name}{SPARE_SUFFIX}");
-        let spec = site.found(&name, root, frame).await?;
+        let spec = site.found_after(timeouts, &name, input).await?;
         let what = format!("save {name}");
         Ok(Self { site, spec, what })
     }

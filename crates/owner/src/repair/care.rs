@@ -9,7 +9,7 @@ use regraft_store::{Extent, GroupId, SAVED_COPIES};
 
 use super::attendance::have_room;
 use super::copy::{Progress, extent, found_spare, input_gates, is_level};
-use crate::regions::ROLL_CALL_GAP;
+use crate::regions::{ROLL_CALL_GAP, Timeouts};
 
 /// What each running replica in an earlier seat is given to do the same.
 const SENIORS_TURN: Duration = Duration::from_secs(30);
@@ -46,6 +46,7 @@ pub(super) struct Situation {
 #[derive(Default)]
 pub(super) struct Care {
     progress: Progress,
+    timeouts: Timeouts,
     /// The last version of the replica that a spare has had all of.
     covered: Option<u64>,
     /// The last situation that was seen to, and when to look again if it stays.
@@ -124,7 +125,8 @@ impl Care {
             return Ok(wait);
         }
         if is_weak && !is_awaited {
-            behind = (found_stronger(client, group, situation, most).await?).or(behind);
+            behind =
+                (found_stronger(client, group, situation, most, &self.timeouts).await?).or(behind);
         }
         if let Some(spare) = behind {
             self.progress.copy(client, group, &spare).await?;
@@ -146,6 +148,7 @@ async fn found_stronger(
     group: &GroupHandle,
     situation: &Situation,
     most: usize,
+    timeouts: &Timeouts,
 ) -> anyhow::Result<Option<GroupSpec>> {
     let gates = input_gates(group).await?;
     let reserve = async {
@@ -164,7 +167,7 @@ async fn found_stronger(
         return Ok(None);
     }
     let client = client.with_berth(Some(berth.into()));
-    let spare = found_spare(&client, group, situation.original).await?;
+    let spare = found_spare(&client, group, situation.original, timeouts).await?;
     let (job, name) = (&group.listing().job, &group.listing().name);
     tracing::warn!(job, name, spare = %spare.id, "a group that has lost replicas gets a spare");
     Ok(Some(spare))

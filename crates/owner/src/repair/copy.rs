@@ -12,7 +12,7 @@ use regraft_store::{
     BATCH_WEIGHT, Batch, Closure, Extent, GroupId, Origin, Record, Replica, StartId, Stop, better,
 };
 
-use crate::regions::{JobFeed, NewSpare, Site};
+use crate::regions::{JobFeed, NewSpare, Site, Timeouts};
 
 /// Whether a replica of a `spare` shows all that it `needs` to.
 pub(super) fn is_level(spare: &GroupStatus, needs: &Extent) -> bool {
@@ -63,6 +63,7 @@ pub(super) async fn found_spare(
     client: &Client,
     group: &GroupHandle,
     of: GroupId,
+    timeouts: &Timeouts,
 ) -> anyhow::Result<GroupSpec> {
     let (origin, frame) = input(group).await?;
     let listing = group.listing();
@@ -76,7 +77,7 @@ pub(super) async fn found_spare(
         shortage: Arc::default(),
     };
     let circuit = listing.name.split('/').next().unwrap_or_default();
-    let spare = NewSpare::try_found(&site, circuit, (&origin.circuit, &frame)).await?;
+    let spare = NewSpare::try_found(&site, timeouts, circuit, (&origin.circuit, &frame)).await?;
     spare.announce_open(of, None).await?;
     Ok(spare.spec)
 }

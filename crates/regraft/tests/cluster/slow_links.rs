@@ -1,11 +1,15 @@
-//! A cluster whose every save needs a node behind a narrow link.
+//! A cluster whose every save passes a narrow link.
 
+use std::collections::BTreeSet;
 use std::fs::DirEntry;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
+use regraft_circuit::Circuit;
+use regraft_node::Client;
+use regraft_owner::regions::{JobFeed, NewSpare, Site};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Mutex;
@@ -109,4 +113,45 @@ fn a_slow_region_keeps_its_group_if_there_are_no_other_nodes() {
         |group: &DirEntry| (group.path().join("log").metadata()).is_ok_and(|it| it.len() > 100_000);
     let sent = groups.read_dir().unwrap().flatten().filter(has_gates);
     assert_eq!(sent.count(), 2, "a region is sent anew");
+}
+
+#[test]
+fn an_input_that_takes_longer_than_the_patience_on_every_link_is_saved() {
+    const RULES: &str = "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n\
+                         x 0; x 0 -> nothing\n";
+    let (cluster, runtime) = (Cluster::new(9), tokio::runtime::Runtime::new().unwrap());
+    let (file, own_file) = (cluster.path("cluster.toml"), cluster.path("own.toml"));
+    let mut text = std::fs::read_to_string(&file).unwrap();
+    // Connections take turns on it, so a node outside the group answers promptly.
+    let link = Link::new(Some(400_000).into());
+    for member in regraft_node::Cluster::load(&file).unwrap().members() {
+        let narrow = runtime
+            .block_on(narrow_port(member.port, link.clone()))
+            .unwrap();
+        let [old, new] = [member.port, narrow].map(|port| format!("port = {port}\n"));
+        text = text.replace(&old, &new);
+    }
+    std::fs::write(&own_file, text).unwrap();
+    runtime.block_on(async {
+        let client = Client::connect(&regraft_node::Cluster::load(&own_file).unwrap()).unwrap();
+        let site = Site {
+            client: client.with_patience(Duration::from_millis(250)),
+            job: "job".into(),
+            feed: JobFeed::new(&client, "job"),
+            library: regraft_rules::Library::parse(RULES).unwrap().into(),
+            coupling: None,
+            local: None,
+            shortage: Arc::default(),
+        };
+        let frame = Vec::from_iter((0..1_000_000).map(|_| rand::random::<u8>()));
+        let root = Arc::new(Circuit::new(2));
+        let saving = NewSpare::found(&site, "a.qasm", (&root, &frame));
+        let saved = tokio::time::timeout(Duration::from_secs(100), saving).await;
+        saved.expect("it starts anew for ever").unwrap();
+    });
+    // Sooner or later no other node seems prompt, and a group is kept by luck.
+    let folders = (0..9).map(|node| cluster.path(&format!("node{node}/data/groups")));
+    let replicas = folders.flat_map(|folder| folder.read_dir().unwrap());
+    let groups = BTreeSet::from_iter(replicas.map(|it| it.unwrap().file_name())).len();
+    assert!(groups <= 10, "it starts anew {groups} times");
 }
