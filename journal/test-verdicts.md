@@ -58,3 +58,7 @@ These were judged by a model that had not written them, too.
 | The test of a node that has hung through a restore demands `unknown` while its peers are down, and then never `deleted` until `saved` | Stricter. The node must now heal. |
 | Two tests of `undelete` wait until the job is set aside, and for the first answer | As strict. |
 | `with_starved_node` made the cluster file say that its node searches | It hid [a bug in the client](bugs/slow-node-had-no-search-thread.md), which is fixed. The first set-up is back. |
+| `Job::interrupt` accepts exit 0 if the result verifies, is `exhausted` and has no gate | As strict. Such a job has rightly ended by itself, and the demands on its result are the same. A run that loses that race tests no interruption. Jobs with gates left must still exit with 130. |
+| `placing_many_circuits_overruns_the_time` has 1 s and one thread, not 3 s and two | No demand was lost, since both are expected to fail. But the old case is not shown to be fixed: it took 13 s of user time on an overloaded machine. No test shows the share for placing, or the time kept back for layouts, that came with this change. |
+| A cat state whose data are read in the X basis has 3 held gates, not 2 | Right, and as strict. It is the case beside it, with `cz` and 3 held gates, in another basis. The GHZ state and the rotated cat state still show what is not held. |
+| The short job on one full disk of three also takes its fault from a failure's error | Weaker: it passed if no result was ever written. A circuit of 90,000 gates, whose result is never given up, must again be written with that fault. |

@@ -250,6 +250,20 @@ const ONE_FULL_OF_THREE: &str = r#"
     "$0" generate --gates 100k --out large.qasm
 "#;
 
+/// It has too few gates for a late result to be given up.
+#[test]
+fn a_circuit_that_one_full_disk_of_three_keeps_out_is_written_with_that_fault() {
+    run(&format!(
+        r#"{ONE_FULL_OF_THREE}
+        "$0" generate --gates 90k --out smaller.qasm
+        code=0
+        ask optimize smaller.qasm --time 6s --out out || code=$?
+        test $code -eq 1
+        grep '"fault": ".*no space' out/report.json
+    "#
+    ));
+}
+
 /// On a busy machine the bare result is given up, and the fault is that of a failure.
 #[test]
 fn a_short_batch_that_one_full_disk_of_three_keeps_out_names_it() {
