@@ -14,3 +14,7 @@
 A client whose machine falls silent closes nothing, and cannot be told from a paused one. Its claim has the minute.
 
 **Test.** `claims_end_with_their_clients_connection_and_not_with_anothers` (node).
+
+**Left.** A tester of the record, a model, showed that this cost is a bug. Each reset of a live client's connection lets another circuit in on top of an upload that goes on.
+Nodes with room for one took 7 of 7, and in two of four runs a replica stopped. `known_issue_a_live_client_loses_its_claim_with_a_reset_connection` shows it.
+Keeping the claims of listed groups would undo the fix, since a killed client's group is listed too. A claim would have to outlive its connection for a moment, and the client renew it on the next. That has not been tried.

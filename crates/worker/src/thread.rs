@@ -210,7 +210,15 @@ impl Worker {
             .unheld_cost_of(&tile.gates.circuit);
         if terms.is_some_and(|it| it.is_fresh) {
             let (name, ms) = (&circuit.entry.name, circuit.job.clock.now_ms());
-            tracing::debug!(name, ms, cost.gates, is_opening, "a first pass begins");
+            let is_brief = leased.is_brief;
+            tracing::debug!(
+                name,
+                ms,
+                cost.gates,
+                is_opening,
+                is_brief,
+                "a first pass begins"
+            );
         }
         let mut search = searcher.open(tile, setting.coupling, effort);
         search.pause_when_full();

@@ -3,6 +3,7 @@
 mod lasting;
 mod slow_answers;
 mod stewards;
+mod wardens;
 
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;

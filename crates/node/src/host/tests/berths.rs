@@ -128,6 +128,25 @@ async fn claims_end_with_their_clients_connection_and_not_with_anothers() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "its room is given away")]
+async fn known_issue_a_live_client_loses_its_claim_with_a_reset_connection() {
+    use crate::{client::Connections, cluster::Role, network::Network};
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let bytes = room::plain_replica_bytes(large_gates(&host));
+    let network = Network::new(&host.client().cluster().unwrap(), Role::Client).unwrap();
+    let client = Client::new(Connections::new(Some(network.clone())), None);
+    let found = |id| client.found_with("job", "a", GroupId([id; 16]), bytes, None);
+    found(1).await.unwrap();
+    let beside = client.reserve(large_gates(&host)).await;
+    assert!(beside.is_err(), "there is room for two");
+    network.link(host.name()).redial();
+    let second = found(2).await;
+    host.shut_down();
+    assert!(second.is_err(), "its room is given away");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn room_that_is_owed_is_refused_only_if_the_memory_is_not_there() {
     let dir = tempfile::tempdir().unwrap();
     let host = start(dir.path());
