@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::fs::DirEntry;
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use nix::sys::signal::{SIGCONT, SIGSTOP};
 use regraft_circuit::Circuit;
 use regraft_node::Client;
-use regraft_owner::regions::{JobFeed, NewSpare, Site};
+use regraft_owner::regions::{JobFeed, NewSpare, Site, Timeouts};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Mutex;
@@ -115,10 +117,44 @@ fn a_slow_region_keeps_its_group_if_there_are_no_other_nodes() {
     assert_eq!(sent.count(), 2, "a region is sent anew");
 }
 
-#[test]
-fn an_input_that_takes_longer_than_the_patience_on_every_link_is_saved() {
+fn site(file: &Path, patience: Duration) -> Site {
     const RULES: &str = "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n\
                          x 0; x 0 -> nothing\n";
+    let client = Client::connect(&regraft_node::Cluster::load(file).unwrap()).unwrap();
+    Site {
+        client: client.with_patience(patience),
+        job: "job".into(),
+        feed: JobFeed::new(&client, "job"),
+        library: regraft_rules::Library::parse(RULES).unwrap().into(),
+        coupling: None,
+        local: None,
+        shortage: Arc::default(),
+    }
+}
+
+#[test]
+fn each_attempt_that_times_out_doubles_the_patience_of_the_next() {
+    let (cluster, patience) = (Cluster::new(1), Duration::from_millis(15));
+    cluster.signal("node0", SIGSTOP);
+    let took = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let site = site(&cluster.path("cluster.toml"), patience);
+        let (root, timeouts) = (Arc::new(Circuit::new(2)), Timeouts::default());
+        let began = Instant::now();
+        for _ in 0..6 {
+            assert!(
+                site.found_after(&timeouts, "a", (&root, &[]))
+                    .await
+                    .is_err()
+            );
+        }
+        began.elapsed()
+    });
+    cluster.signal("node0", SIGCONT);
+    assert!(took >= 63 * patience, "{took:?}");
+}
+
+#[test]
+fn an_input_that_takes_longer_than_the_patience_on_every_link_is_saved() {
     let (cluster, runtime) = (Cluster::new(9), tokio::runtime::Runtime::new().unwrap());
     let (file, own_file) = (cluster.path("cluster.toml"), cluster.path("own.toml"));
     let mut text = std::fs::read_to_string(&file).unwrap();
@@ -133,16 +169,8 @@ fn an_input_that_takes_longer_than_the_patience_on_every_link_is_saved() {
     }
     std::fs::write(&own_file, text).unwrap();
     runtime.block_on(async {
-        let client = Client::connect(&regraft_node::Cluster::load(&own_file).unwrap()).unwrap();
-        let site = Site {
-            client: client.with_patience(Duration::from_millis(250)),
-            job: "job".into(),
-            feed: JobFeed::new(&client, "job"),
-            library: regraft_rules::Library::parse(RULES).unwrap().into(),
-            coupling: None,
-            local: None,
-            shortage: Arc::default(),
-        };
+        // With less than the greetings take, every node would count as narrow.
+        let site = site(&own_file, Duration::from_millis(1_500));
         let frame = Vec::from_iter((0..1_000_000).map(|_| rand::random::<u8>()));
         let root = Arc::new(Circuit::new(2));
         let saving = NewSpare::found(&site, "a.qasm", (&root, &frame));
