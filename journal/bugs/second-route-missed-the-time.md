@@ -7,4 +7,4 @@
 - **Cost.** Otherwise its `rzz` are lowered, with a warning.
 - **Test.** None in the suite: the window depends on the machine's load. At a load average of 180, with 1, 1.5, 2, 3 and 4 s, the tester's script got no result before the fix. With it, 1 s still ran out in reading and 2 s in writing. Each is one run.
 
-The same tester found three more faults of such routes. No fix has been tried: `known_issue_a_rerun_sets_aside_a_cheaper_route_of_rzz`, `known_issue_rzz_beside_a_lowered_rccx_are_doubled` and `known_issue_a_layouts_count_omits_kept_calls`.
+The same tester found three more faults of such routes. [One is fixed](layouts-count-omitted-kept-calls.md). No fix has been tried for `known_issue_a_rerun_sets_aside_a_cheaper_route_of_rzz` and `known_issue_rzz_beside_a_lowered_rccx_are_doubled`.

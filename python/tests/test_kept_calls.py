@@ -77,10 +77,12 @@ def test_known_issue_rzz_beside_a_lowered_rccx_are_doubled() -> None:
     promise(relative <= full, (relative, full))
 
 
-@known_issue
-def test_known_issue_a_layouts_count_omits_kept_calls() -> None:
-    circuit = placed(["cp(0.1) q[0],q[3];"])
-    promise(circuit["layout"]["two_qubit"] == circuit["after"]["two_qubit"], circuit)
+def test_a_layouts_count_has_the_kept_calls() -> None:
+    first = placed(["cp(0.1) q[0],q[3];"])
+    terms = "--coupling line.map --layout free"
+    run(f"optimize a.qasm --out out --tries 500 {terms}")
+    for counts in [first, *reported("out"), json.loads(run(f"{VERIFY} {terms}").stdout)]:
+        assert counts["layout"]["two_qubit"] == counts["after"]["two_qubit"] == 2
 
 
 ECR = "gate ecr a,b { U(0,0,pi/2) a; U(pi/2,-pi/2,pi/2) b; CX a,b; U(pi,0,pi) a; }"

@@ -125,11 +125,22 @@ impl Source {
             Pairs::Given(CouplingChoice::Fixed(map)) => Some(map.clone()),
             _ => stored.coupling.clone(),
         };
+        let was_read_so = || {
+            read_qasm_as_in(&text, input.checker.library().gate_set(), Era::Second)
+                .is_ok_and(|(it, _)| it.frame.matches(&input.frame))
+        };
+        // The result then gets today's frame, which a baseline's stored text would not have.
+        let has_an_earlier_frame =
+            !program.frame.matches(&input.frame) && stored.baseline.is_lowered() && was_read_so();
         let mut given = in_place_of(&input, program, input.coupling.clone());
         given.baseline = baseline_like(&input, &given, (&text, &vocabulary))?;
         drop((input, text));
-        let placed = Placement::leading_to(&stored, given, block);
+        let placed = match has_an_earlier_frame {
+            true => Placement::new(given.into(), block),
+            false => Placement::leading_to(&stored, given, block),
+        };
         let (placement, program) = placed.with_context(|| self.is_not_held())?;
+        ensure!(program.circuit == *stored.circuit(), self.is_not_held());
         self.pairs.hold(&program, true)?;
         let mut placed = in_place_of(&stored, program, pairs);
         (placed.placement, placed.baseline) = (Some(placement), stored.baseline);

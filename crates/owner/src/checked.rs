@@ -341,7 +341,7 @@ impl CheckedCircuit {
             new_qubit_pairs,
             proof,
             unchanged,
-            layout,
+            mut layout,
             ..
         } = earlier.unwrap_or(own);
         if self.has_forgone_a_gain() {
@@ -361,7 +361,9 @@ impl CheckedCircuit {
             true => after,
             false => given.counts().expect("its result was compared with them"),
         };
+        let without_calls = after.two_qubit;
         let [before, after] = given.with_misread_calls([before, after]);
+        (layout.iter_mut()).for_each(|it| it.two_qubit += after.two_qubit - without_calls);
         CircuitReport {
             name: self.name.clone(),
             written: self.original().frame.written(),

@@ -203,6 +203,7 @@ fn verdict_by(
     let kept = frame.cost_of_misread_calls(circuit, edition.result_gates());
     accepted.verified.before += kept;
     accepted.verified.after += kept;
+    (accepted.verified.layout.iter_mut()).for_each(|it| it.two_qubit += kept.two_qubit);
     Ok(Ok((accepted.verified, accepted.has_phase)))
 }
 

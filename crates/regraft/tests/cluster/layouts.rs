@@ -91,6 +91,39 @@ fn fetch_holds_placed_and_unchanged_circuits_to_their_files() {
     assert_eq!(results, [None, None], "{said}");
 }
 
+/// Up to `a729cc34` such a file was stored as it is today with a line that says version 2.
+#[test]
+fn fetch_takes_a_placed_file_that_was_read_as_another_version() {
+    let cluster = Cluster::searching(5);
+    let text = "include \"stdgates.inc\"; qreg q[3]; \
+                cx q[0],q[1]; t q[1]; cx q[1],q[2]; h q[2]; cx q[2],q[0];";
+    let write = |name: &str, text: &str| fs::write(cluster.path(name), text).unwrap();
+    let command = |line: &str| {
+        let mut command = cluster.command(&Vec::from_iter(line.split(' ')));
+        command.current_dir(cluster.path(""));
+        command
+    };
+    write("a.qasm", &format!("OPENQASM 2.0; {text}"));
+    write("map", "0 1\n1 0\n1 2\n2 1\n");
+    let job = "optimize a.qasm --out out --json --time 10s --layout free --coupling map";
+    let report: Value = serde_json::from_slice(&succeed(&mut command(job)).stdout).unwrap();
+    let job = report["job"].as_str().unwrap();
+    let fetch = |out: &str| command(&format!("fetch {job} --out {out} --inputs a.qasm"));
+
+    write("a.qasm", text);
+    succeed(&mut fetch("fetched"));
+    let verify = "verify a.qasm fetched/a.qasm fetched/a.proof --layout free --coupling map";
+    succeed(
+        regraft()
+            .args(verify.split(' '))
+            .current_dir(cluster.path("")),
+    );
+
+    write("a.qasm", &format!("{text} creg c[1];"));
+    let said = String::from_utf8(fetch("other").output().unwrap().stderr).unwrap();
+    assert!(said.contains("does not hold"), "{said}");
+}
+
 /// One round of a surface code of distance 3.
 fn surface_code() -> String {
     let x_checks: [&[u32]; 4] = [&[0, 1, 3, 4], &[4, 5, 7, 8], &[1, 2], &[6, 7]];
