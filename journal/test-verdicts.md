@@ -62,3 +62,5 @@ These were judged by a model that had not written them, too.
 | `placing_many_circuits_overruns_the_time` has 1 s and one thread, not 3 s and two | No demand was lost, since both are expected to fail. But the old case is not shown to be fixed: it took 13 s of user time on an overloaded machine. No test shows the share for placing, or the time kept back for layouts, that came with this change. |
 | A cat state whose data are read in the X basis has 3 held gates, not 2 | Right, and as strict. It is the case beside it, with `cz` and 3 held gates, in another basis. The GHZ state and the rotated cat state still show what is not held. |
 | The short job on one full disk of three also takes its fault from a failure's error | Weaker: it passed if no result was ever written. A circuit of 90,000 gates, whose result is never given up, must again be written with that fault. |
+
+`round-left-behind` cuts off all workers, so its job rightly has a fault, which the judge refused. It now excuses that one fault of that one job. A second reader agreed, and noted that it does not demand the fault.

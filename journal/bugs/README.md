@@ -8,6 +8,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A node that was down for `undelete` deleted the job again](absent-node-deleted-a-job-again.md)
 - [A result gained an include that its input lacked](added-include-clashed.md)
 - [`status` gave no advice when ready replicas shared a machine](advice-counts-replicas.md)
+- [Aer refused an opened definition that stores to its register](aer-refused-an-opened-store.md)
 - [A healthy job that lacked time got a `fault`](ample-time-misjudged.md)
 - [`verify` accepted two inputs in another order](annotation-taken-for-a-gate.md)
 - [What answered but could not save looked well](answers-but-cannot-save.md)
@@ -24,6 +25,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A written best was replaced by the bare input](best-fell-back-to-input.md)
 - [A fresh best was lost when disks were replaced after a closing](best-lost-after-half-closing.md)
 - [A better selection hid that a round's pick was lost](better-selection-hides-lost-pick.md)
+- [Braket refused the result of OpenQASM 2 with `ecr` or `iswap`](braket-refused-ecr-in-version-2.md)
 - [A Braket result gained a qubit](braket-result-gained-a-qubit.md)
 - [A kill during a rerun left a damaged proof](bridge-of-two-proofs.md)
 - [After a failed sync, a start acknowledged what was only in the cache](cache-after-a-failed-sync.md)
@@ -86,6 +88,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A deleted job's claim made an empty cluster refuse a circuit](deleted-job-kept-its-claim.md)
 - [A deletion during a partition stopped a sound node](deletion-in-a-partition-stopped-a-node.md)
 - [A closed group confirmed diffs that could never be chosen](diff-saved-after-closing.md)
+- [One gate against a map dropped its directions in silence](directions-dropped-in-silence.md)
 - [Directions were taken from the lowered gates](directions-from-lowered-gates.md)
 - [Circuits that started cold without a word](displaced-proofs.md)
 - [`cluster down` killed an unrelated process](down-kills-a-stranger.md)
@@ -93,6 +96,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A rerun replaced an earlier release's cheaper result, and its annotated page](earlier-folder-overwritten.md)
 - [An earlier job's right result did not read back, even with `--force`](earlier-job-did-not-read-back.md)
 - [`fetch` wrote an earlier job's gates, which Braket computes otherwise](earlier-job-in-braket.md)
+- [The verdict on an early proof hid reordered measurements](early-proof-hid-reordered-measurements.md)
 - [USR1 killed the Slurm script while its nodes started](early-signal-killed-the-slurm-script.md)
 - [A hung node that woke early in a restore deleted the restored job](early-waking-deleted-a-restored-job.md)
 - [An edit was lost once its folder had lost its attributes](edit-was-lost-with-the-seal.md)
@@ -103,6 +107,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A job that had ended kept later ones out](ended-job-held-memory.md)
 - [`verify` refused right results of `e74ece1` for files with no include](equal-braket-results-refused.md)
 - [Exit 0 hid a dead cluster](exit-0-hid-a-dead-cluster.md)
+- [`explain` passed a proof that `verify` refused](explain-passed-a-damaged-proof.md)
 - [`store export` failed after a move, though `fetch` worked](export-after-move.md)
 - [`store export` left its scratch folder on a signal](export-left-scratch.md)
 - [`store export` of a region said "the data ends too soon"](export-of-a-region.md)
@@ -117,6 +122,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`fetch` looked for syndrome extraction in the routed circuit](fetch-judged-syndromes-after-routing.md)
 - [Ctrl-C killed `fetch` outright](fetch-killed-by-signal.md)
 - [A fetch in the moment that its job ended could beat the final result](fetch-raced-the-end-of-its-job.md)
+- [`fetch --inputs` refused the file of a job that `a729cc34` had placed](fetch-refused-the-file-of-a-placed-job.md)
 - [`fetch` reported nothing as carried](fetch-reported-nothing-as-carried.md)
 - [`fetch --inputs` ignored the file of a placed or `unchanged` circuit](fetch-skipped-placed-circuits.md)
 - [A fifth new job waited for an older one's first pass](fifth-new-job-waited.md)
@@ -149,6 +155,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A free layout refused teleportation, and some circuits under a library that turns no gate](free-layout-refused-teleportation.md)
 - [Under a `ulimit`, a second job aborted nodes that were empty](freed-memory-stayed-mapped.md)
 - [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
+- [A fresh read passed over a spare that was slow or cut off](fresh-reads-passed-over-spares.md)
 - [A beaten answer was called fresh](fresh-without-evidence.md)
 - [`--from` failed inputs that a cold run optimises](from-failed-sound-inputs.md)
 - [A full disk could still end every start, or keep the catalogue stopped](full-disk-ended-every-start.md)
@@ -182,6 +189,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`cluster init` and `cluster up` could replace keys that were in use](init-replaces-keys.md)
 - [`cluster init` undid a replacement](init-undoes-a-replacement.md)
 - [Arguments lost their types on the way to Braket](integer-arguments.md)
+- [An interrupted client waited too long for a cluster that answered](interrupted-client-waited-too-long.md)
 - [An interrupted pass left its job on the cluster](interrupted-pass-left-its-job.md)
 - [One replica's invalid record stopped all its peers](invalid-record-stopped-peers.md)
 - [The names in a kept definition captured the file's own](invented-names-captured.md)
@@ -205,8 +213,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Notes of fetched results came too late, or were skipped](late-note-beat-a-final-result.md)
 - [A late round took the workers off the current one](late-round-wins.md)
 - [A selection was called invalid, and then saved](late-selection-called-invalid.md)
+- [A spare that is made after a final result beats it in stale reads](late-spare-beats-a-final-result.md)
 - [A client that had used up its time said that it could not reach the cluster](late-start-blamed-the-cluster.md)
 - [A later definition changed an earlier call](later-definition.md)
+- [`layout.two_qubit` left out Quantinuum's kept calls](layouts-count-omitted-kept-calls.md)
 - [A free layout failed under users' libraries, and beside held gates](layouts-under-own-libraries.md)
 - [`verify` accepted malformed lemmas, and `explain --lemma` any input](lemmas-unchecked.md)
 - [The library of a kept job was removed while its folder was away](library-pruned-on-a-guess.md)
@@ -216,6 +226,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [On NFS a result's lock did not lock](lock-on-nfs.md)
 - [A batch kept another run out of its folder](lock-starved-second-run.md)
 - [A log that was overwritten in place went on acknowledging](log-overwritten-in-place.md)
+- [Long angles let a short proof take gigabytes, or days](long-angles-in-a-short-proof.md)
 - [A small bridge held `verify` for minutes](long-bridge.md)
 - [Long first turns left half of a batch unsearched](long-first-turns-left-no-time.md)
 - [One long line left others without an outcome](long-line-ends-save.md)
@@ -254,6 +265,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A subroutine was taken for a gate, and a variable for a constant](names-misread.md)
 - [Two inputs whose names are not UTF-8 shared one result](names-not-utf8.md)
 - [A fresh best was lost when one disk was replaced beside a half-saved closure](new-disk-closed-too-early.md)
+- [New kinds of entry under an old format's number](new-entries-under-an-old-format.md)
 - [A new job got no worker during the first passes of an older one](new-job-waits.md)
 - [New jobs used up the reserve of a full catalogue, and then none could be deleted](new-jobs-ate-the-reserve.md)
 - [New jobs ended stale after a blackout](new-jobs-stale-after-a-blackout.md)
@@ -309,6 +321,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A pause across the deadline threw a whole run away](pause-discarded-batch.md)
 - [The test of a paused client failed now and then](paused-client-test-hung-up.md)
 - [PennyLane's OpenQASM 3 reader took an input, and not its result](pennylane-cannot-read-results.md)
+- [PennyLane ran a result's `ecr` on the wrong wires](pennylane-misplaced-an-ecr.md)
 - [Fences lost their phase](phase-of-fences.md)
 - [The Qiskit pass's result took minutes to bind](phase-slow-to-bind.md)
 - [A node's `pid` file stayed empty after a full disk](pid-file-stayed-empty.md)
@@ -361,6 +374,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A rerun lost an edited circuit, or a cheaper result](rerun-lost-edited-and-cheaper-results.md)
 - [A job was ended for address space that was only reserved](reserved-heaps-ended-a-job.md)
 - [A restart right after a deletion kept the job's library for good](restart-kept-a-deleted-library.md)
+- [Every start reopened deleted groups](restart-reopened-deleted-groups.md)
 - [Every start stayed in each acknowledgement](restarts-grew-acknowledgements.md)
 - [After a restore of the whole cluster, nodes were `recovering` for ever](restore-leaves-unlisted-groups.md)
 - [A job that outlived a restore gained nothing more](restored-job-searches-lost-round.md)
@@ -410,7 +424,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The scrub rested ten times as long as it had waited](scrub-rested-for-its-waits.md)
 - [Setting up a search aborted a client that was short of memory](search-setup-aborted.md)
 - [A job was searched again after its deadline](searched-after-deadline.md)
+- [A second deletion made a stale job fresh](second-deletion-cleared-a-doubt.md)
 - [After a second move, `fetch` needed the first spare](second-move-strands-spare.md)
+- [A large circuit in `rzz` got no result in a short `--time`](second-route-missed-the-time.md)
 - [A saved selection raised the T count of the best](selection-raised-t-count.md)
 - [Of two runs with one `--rewrites` file, the last erased what the other learned](shared-rewrites-lost.md)
 - [With `--tries`, short files of many gates were all read before their turns](short-files-read-before-their-turns.md)
@@ -422,13 +438,16 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A host's shutdown did not wait for its replicas](shutdown-did-not-wait.md)
 - [A cut circuit moved with no spare of its own group](silent-group-gets-no-spare.md)
 - [The cluster's simulation ran out of open files](simulation-ran-out-of-files.md)
+- [A job that overran said that no node has a search thread](slow-node-had-no-search-thread.md)
 - [A slow reader got half of the report](slow-reader-cut-off.md)
 - [A cut circuit was never sent over a slow link](slow-region-never-sent.md)
 - [A slow disk overran `--time`](slow-sync.md)
 - [Under a crowd, a new best came over 5 s after the extractor was lost](slow-takeover.md)
+- [A circuit behind a slow uplink started anew for ever](slow-upload-started-anew.md)
 - [A very slow worker kept a large first pass, and so cost more than a dead one](slow-worker-kept-a-first-pass.md)
 - [The Slurm example gave no result if a machine never started](slurm-first-start.md)
 - [The Slurm example searched nothing if only its first machine started](slurm-nobody-searched.md)
+- [A machine that died in the Slurm example's second start left no result](slurm-second-start.md)
 - [A small circuit that was refused once waited behind large ones](small-circuit-waited-behind-large.md)
 - [A node that lacked the memory for its replicas died, and again at each start](small-node-outgrown.md)
 - [A slow reader on a socket got half of the report](socket-reader-cut-off.md)
@@ -512,6 +531,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Braket's noise simulator skipped the gates of a verbatim box](verbatim-box-folded.md)
 - [`verify` counted a turned input otherwise than the report](verify-counted-a-turned-input-otherwise.md)
 - [`verify` and the report gave different costs for an input on a one-way map](verify-counted-swaps-unturned.md)
+- [`verify` accepted a result that its readers take for another program](verify-ignored-what-readers-go-by.md)
+- [`verify` fell back on an old reading of the result](verify-read-a-result-the-old-way.md)
 - [`verify` looked at no written direction under a symmetric library](verify-skipped-directions-under-cz.md)
 - [`verify` panicked on a valid proof](verify-without-definition-lemma.md)
 - [A change of `status --wait` had no upgrade step](wait-between-moves-had-no-upgrade-step.md)

@@ -22,9 +22,9 @@ def test_each_thread_gets_its_own_layout(
     shared = RegraftPass(tries=1000, layout="free", coupling=CouplingMap.from_line(5).get_edges())
     all_begun, run = Barrier(len(circuits), timeout=120), Exchange.run
 
-    def run_once_all_have_begun(*arguments: Any) -> object:  # noqa: ANN401
+    def run_once_all_have_begun(*arguments: Any, **options: Any) -> object:  # noqa: ANN401
         all_begun.wait()
-        return run(*arguments)
+        return run(*arguments, **options)
 
     def optimize(circuit: QuantumCircuit) -> QuantumCircuit:
         return PassManager([shared]).run(circuit) if has_manager else shared(circuit)
