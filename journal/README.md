@@ -175,4 +175,4 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 ## Bugs
 
-Each has [an entry of its own](bugs/README.md). Their [cost together](cost-of-fixes.md) was measured. Some [finds are yet to be fixed](open-finds.md).
+Each has [an entry of its own](bugs/README.md). Their [cost together](cost-of-fixes.md) was measured. Some [finds are yet to be fixed](open-finds.md). [The checks of 0.3.0](checks-of-0.3.0.md) say what held.

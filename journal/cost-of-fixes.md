@@ -13,3 +13,16 @@ The store's highest rate is 7% lower at the median, though the ranges overlap. T
 
 The first two rows are from `crates/node/examples/scale/local.sh none blow-up --rate RATE --time 15s`. The third is `optimize --time 30s` of `generate --circuits 20 --gates 1M --seed 4711`,
 on `cluster up --nodes 8 --threads 3`.
+
+## With the later fixes
+
+`457966b3` also needs the catalogue and each spare for a fresh read, and limits a proof's work. The method is the same, with `--seed 9104`.
+
+| | `a729cc34` | `457966b3` |
+|---|---|---|
+| Slowest 1% of saves, in ms | 18.2, 12.9, 13.3 | 13.2, 12.7, 13.3 |
+| Diffs a second | 290,221, 322,421, 295,710 | 292,589, 295,847, 303,880 |
+| Two-qubit gates left of 478,235 | 232,039, 232,305, 230,878 | 232,481, 231,315, 232,402 |
+| User time of `verify` for such a batch, in s | 6.4, 5.8, 6.6 | 6.6, 7.1, 6.9 |
+
+The store's medians are equal, so the 7% above did not repeat. At the median, 0.16% more gates are left, and the ranges overlap. Checking takes 7% longer, for proofs that were 6% larger.

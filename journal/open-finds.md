@@ -27,3 +27,6 @@ These have not been repeated with a sound control.
 - PennyLane refuses `U` in the result of a file that defines gates from it. With `--rules rz-sx-x-ecr` and no include, Braket, PyZX or PennyLane refuse some results.
 
 Two leads did not repeat: a dropped tombstone, in 103 deletions, and `status --wait` passing after `undelete` of a job that `a729cc34` had deleted.
+
+The [checks of 0.3.0](checks-of-0.3.0.md) left three more leads. A node twice logged that the catalogue had lost entries, though no loss showed. One recovery after damage and a blackout took 42 s.
+By reading, `store best` of a region records no cost.

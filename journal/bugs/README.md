@@ -225,6 +225,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A block's alias did not hide a register](local-alias-did-not-hide.md)
 - [On NFS a result's lock did not lock](lock-on-nfs.md)
 - [A batch kept another run out of its folder](lock-starved-second-run.md)
+- [The test of locks had a deadline in its set-up](lock-test-had-a-deadline.md)
 - [A log that was overwritten in place went on acknowledging](log-overwritten-in-place.md)
 - [Long angles let a short proof take gigabytes, or days](long-angles-in-a-short-proof.md)
 - [A small bridge held `verify` for minutes](long-bridge.md)

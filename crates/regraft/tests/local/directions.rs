@@ -353,3 +353,17 @@ fn a_small_library_that_defines_cx_in_reverse_keeps_the_directions_or_refuses() 
     let refused = desk.run("verify a.qasm free/a.qasm free/a.proof --coupling map --rules bare");
     assert!(stderr(&refused).contains("the map lists only `0 1`"));
 }
+
+#[test]
+#[should_panic(expected = "valid, with no word of the directions")]
+fn known_issue_verify_drops_a_maps_directions_in_silence() {
+    let desk = Desk::new();
+    desk.write("a.qasm", "OPENQASM 2.0; qreg q[2]; cx q[1],q[0];");
+    desk.write("map", "0 1");
+    desk.succeed("optimize a.qasm --out out --tries 100 --coupling map");
+    let done = desk.run("verify a.qasm out/a.qasm out/a.proof --coupling map");
+    assert!(
+        !done.status.success() || stderr(&done).contains("directions"),
+        "valid, with no word of the directions"
+    );
+}

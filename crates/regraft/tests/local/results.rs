@@ -29,13 +29,18 @@ fn traced(desk: &Desk, options: &str, line: &str) -> bool {
     command.current_dir(desk.path("")).args(options.split(' '));
     command.arg(env!("CARGO_BIN_EXE_regraft"));
     let output = command.args(line.split(' ')).output();
-    output.expect("these tests need strace").status.success()
+    let output = output.expect("these tests need strace");
+    println!("{options} {line}: {}\n{}", output.status, stderr(&output));
+    output.status.success()
 }
 
 #[test]
 fn no_result_is_named_without_its_lock() {
     let desk = desk();
-    assert!(traced(&desk, "-f -o trace -y -e trace=flock", SHORT));
+    // With a deadline, a stall of the machine's own disk could fail this run.
+    let unsearched = LONG.replace("200000", "0");
+    assert!(traced(&desk, "-f -o trace -y -e trace=flock", &unsearched));
+    assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 4);
     let (before, trace) = (pair(&desk), fs::read_to_string(desk.path("trace")).unwrap());
     let mut words = trace.split(['<', '>']);
     let lock = words.find(|it| it.contains(".regraft-lock-")).unwrap();
