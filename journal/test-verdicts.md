@@ -64,3 +64,5 @@ These were judged by a model that had not written them, too.
 | The short job on one full disk of three also takes its fault from a failure's error | Weaker: it passed if no result was ever written. A circuit of 90,000 gates, whose result is never given up, must again be written with that fault. |
 
 `round-left-behind` cuts off all workers, so its job rightly has a fault, which the judge refused. It now excuses that one fault of that one job. A second reader agreed, and noted that it does not demand the fault.
+
+A second reader found two more changes as strict: the [set-up of the test of locks](bugs/lock-test-had-a-deadline.md), and the stand-in of `test_each_thread_gets_its_own_layout`, which now passes keywords on.
