@@ -171,6 +171,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Merge blow-up, causal gaps and hot regions, measured](failures-of-scale.md)
 - [Replaying a whole cluster from a seed](cluster-simulation.md)
 - [One verdict from CI](arranging-ci.md)
+- [Each test has its own share of the processor](tests-own-share.md)
 - [Tests that failed now and then, or were changed](test-verdicts.md)
 
 ## Bugs
