@@ -6,11 +6,13 @@ from pathlib import Path
 from checks import (
     judge_client,
     judge_contents,
+    judge_fleet,
     judge_freshness,
     judge_jobs,
     judge_ledger,
     judge_outings,
     judge_rounds,
+    judge_service,
     judge_store,
     record,
 )
@@ -27,6 +29,8 @@ JUDGES = (
     judge_rounds,
     judge_contents,
     judge_ledger,
+    judge_service,
+    judge_fleet,
 )
 
 

@@ -11,6 +11,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One circuit on a thousand machines](thousand-machines.md)
 - [Public circuits against the release](public-circuits.md)
 - [Past runs, up to `b029919`](past-runs.md)
+- [The runs of `e74ece1`](runs-of-e74ece1.md)
 - [The whole program against 0.2.0](against-0.2.0.md)
 
 ## Circuits
@@ -25,6 +26,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One reading of a file, and old jobs checked against their files](one-reading.md)
 - [Whatever read the input reads the result](results-for-every-reader.md)
 - [Keeping syndrome extraction](syndrome-extraction.md)
+- [Listing a wide pytket circuit](pytket-listing.md)
+- [OpenQASM in its own crate](qasm-crate.md)
 
 ## Rules
 
@@ -32,6 +35,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Which circuits the generator pairs up](rule-enumeration.md)
 - [Choosing the 8,000 rules](rule-selection.md)
 - [Lemmas: the whole search for any library](lemmas.md)
+- [Native gates: an rzz costs one](native-gates.md)
 
 ## Annealing
 
@@ -79,6 +83,9 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The search with and without each part](search-ablations.md)
 - [Keeping the T count at or below the input's](rotation-counts.md)
 - [Where the scout's time should go: clusters, grades, heat and shorter blocks](scout-clusters.md)
+- [One ring for a long circuit, and the planners that lost](one-ring.md)
+- [A grid for dense Clifford circuits](grid.md)
+- [Sweeps between the rounds of a trek](interludes.md)
 
 ## Routed circuits
 
@@ -90,6 +97,9 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Chains and lattices that stay on their pairs](parity-checks.md)
 - [A free layout](free-layout.md)
 - [Annealing routes](annealing-routes.md)
+- [Depth: a bound that chooses among gains](depth.md)
+- [Ladders of parities](ladders.md)
+- [Sweeps: annealing a routed circuit by moves of any reach](sweeps.md)
 
 ## Extraction
 
@@ -106,6 +116,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The serial path of a diff](diff-pipeline.md)
 - [Cheaper checks, and why not several times cheaper](cost-of-checking.md)
 - [A client that does not hold its proofs](client-memory.md)
+- [A circuit and its proof in slices](slices.md)
 
 ## The store
 
@@ -131,6 +142,19 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Where a group's five replicas go](placement.md)
 - [The replicated log: openraft, behind our own types](raft-library.md)
 - [The start-up gate: Raft on disks that forget](start-up-gate.md)
+- [Control and owners on real machines](control-on-machines.md)
+- [Finding nodes without a list](finding-nodes.md)
+- [Founding a cluster once](founding.md)
+- [Healing](healing.md)
+- [Importing the clusters of earlier releases](import.md)
+- [What a node hears of the open regions](postings.md)
+- [Recovery, and which folders are foreign](recovery.md)
+- [The cluster's time through a blackout](blackout-time.md)
+- [Control with a thousand nodes](control-at-scale.md)
+- [A folder that ran apart while its cluster stood still](running-apart.md)
+- [Ten nights on a thousand machines](tenfold-on-machines.md)
+- [The night on 400 machines, under every kind of fault](night-under-faults.md)
+- [Deletions that may be another history's](setting-aside.md)
 
 ## Running a job
 
@@ -151,6 +175,17 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Replacing a circuit and its proof together](replacing-results.md)
 - [Short runs](short-runs.md)
 - [Carrying last night's diffs to tonight's inputs](carrying.md)
+- [A local batch that is larger than memory takes turns](local-turns.md)
+- [One owner for each circuit](owners.md)
+- [A result that stands alone](results-stand-alone.md)
+- [A client that holds no batch](thin-client.md)
+- [Carrying past an edit inside a large rewrite](carrying-edits.md)
+- [Carrying effort](carrying-effort.md)
+- [Carrying a free layout](carrying-layouts.md)
+- [The size of a proof after 30 nights](chained-proofs.md)
+- [Manifests and subfolders](manifests.md)
+- [A huge circuit in pieces](pieces.md)
+- [The service against its aims](service-aims.md)
 
 ## Testing
 
@@ -160,6 +195,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The Slurm and systemd examples, tried](slurm-and-systemd.md)
 - [Merge blow-up, causal gaps and hot regions, measured](failures-of-scale.md)
 - [Replaying a whole cluster from a seed](cluster-simulation.md)
+- [Are the replaced fault tests as strict?](replaced-fault-tests.md)
+- [Every feature, timed through every interface](interfaces-timed.md)
 
 ## Bugs
 

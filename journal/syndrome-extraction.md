@@ -49,6 +49,29 @@ without resets, in `cx`, `cz`, `ecr` and OpenQASM 3; and Steane's code with flag
 Routed by Qiskit onto a heavy hexagon, the surface code is held whole at levels 0 and 1. At levels 2 and 3 four fifths are held, and 2.5% of its gates go.
 Steane's code with a rotated data qubit has 669 of 732 held at level 0, 294 of 417 at level 1 and only 58 of 220 at levels 2 and 3, where it loses 35.
 
+## Cat states and blocks
+
+A cat state with no reset got a sign of its own. A further pass takes the gates in a row on one pair for what their matrix is: a controlled Pauli operator, a swap or both, between one-qubit gates.
+So a rotation that a router has split around a swap goes with its own qubit. The passes' findings are joined, so nothing is held less.
+
+| Steane's code, compiled by Qiskit | `cx` after lowering | Held before | After |
+|---|--:|--:|--:|
+| One round with verified cat states, in `cx`, `cz` or `ecr` | 54 | 24 | 54 |
+| The same in `iswap` | 216 | 0 | 216 |
+| One round with flags, in `iswap`, at levels 0 and 1; 2 and 3 | 144; 96 | 0; 0 | 144; 96 |
+| Three rounds on rotated data, routed at level 2, two seeds | 220; 208 | 91; 103 | 115; 166 |
+
+In the last row the pass finds all 18 measured stretches. The other gates are swaps that move no ancilla during its check.
+
+| Public circuits | Held before | After |
+|---|--:|--:|
+| Ten of QASMBench | 6 | 6 |
+| 125 with 2,289,364 two-qubit gates, and every qubit measured at the end | 11 | 11 |
+| The same with every qubit also reset at the start | 29,852 | 29,874 |
+
+With a reset as a sign in the new pass too, the last was 39,742. Skipping the pass where the first finds no Clifford stretch lost `iswap` at levels 2 and 3, so it ends instead once every qubit has had a rotation.
+Finding the gates of all 125 takes 2.1 s where it took 1.0 s, and with resets 4.8 s for 1.7 s, on one busy core.
+
 ## False positives
 
 146 public and generated circuits with no measurement and 2,036,173 two-qubit gates:

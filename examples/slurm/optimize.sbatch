@@ -4,11 +4,12 @@
 #   sbatch --nodes 40 [--time MINUTES] optimize.sbatch INPUT OUT [TIME]
 #
 # TIME is 20m unless given, as in 90s or 1h30m. The allocation must be at least 4 minutes longer.
-# To end early with the best so far, use `scancel --batch --signal USR1 JOB`. A plain `scancel` stops
-# the nodes too, and kills the client after Slurm's KillWait, which may be too soon for a large batch.
+# To end early with the best so far, use `scancel --batch --signal USR1 JOB`. A plain `scancel` leaves
+# only Slurm's KillWait to write the results, which may be too short for a large batch.
 #
 # `regraft` must be on PATH, and the current folder on a file system that all machines share.
-# Replicas go to each machine's own disk, under $TMPDIR. The nodes have $REGRAFT_START_TIME to start, or 2m.
+# Replicas go to each machine's own disk, under $TMPDIR. The nodes have $REGRAFT_START_TIME to start, or 2m,
+# and listen on $REGRAFT_PORT, or 7411.
 
 #SBATCH --job-name regraft
 #SBATCH --exclusive
@@ -41,7 +42,8 @@ fi
 
 dir=$(mktemp -d "$PWD/regraft-cluster.XXXXXX")
 stop() {
-    scancel --quiet --signal TERM "$SLURM_JOB_ID" || true
+    # Slurm takes no signal for a job that it has cancelled, but srun still passes one on.
+    scancel --signal INT "$SLURM_JOB_ID" || jobs -p | xargs -r kill -USR2 || true
     wait
 }
 trap 'stop; rm -rf "$dir"' EXIT
@@ -49,7 +51,7 @@ trap 'stop; rm -rf "$dir"' EXIT
 # A node's name is Slurm's name for its machine. The first machine also runs the client, which
 # checks every proof, so it does not search unless it is alone.
 scontrol show nodes --oneliner "$SLURM_JOB_NODELIST" |
-    sed -E 's/^NodeName=([^ ]+).* NodeAddr=([^ ]+).*/\2 name=\1/' >"$dir/hosts"
+    sed -E "s/^NodeName=([^ ]+).* NodeAddr=([^ ]+).*/\2${REGRAFT_PORT:+:$REGRAFT_PORT} name=\1/" >"$dir/hosts"
 if [ "$SLURM_JOB_NUM_NODES" -gt 1 ]; then
     sed -i "/ name=$SLURMD_NODENAME\$/s/\$/ search=no/" "$dir/hosts"
 fi
@@ -70,13 +72,13 @@ start() {
     # The loss of one machine or node must not end the others, nor the job.
     # shellcheck disable=SC2016 # Each machine expands these for itself.
     srun --overlap --ntasks-per-node 1 --cpu-bind none --no-kill --kill-on-bad-exit=0 --wait 0 --task-epilog "$dir/clean" "$@" \
-        bash -c 'exec regraft node --cluster "$0" --name "$SLURMD_NODENAME" --data "$REGRAFT_DATA-$SLURMD_NODENAME"' \
+        bash -c 'exec regraft node --ignore-sigterm --cluster "$0" --name "$SLURMD_NODENAME" --data "$REGRAFT_DATA-$SLURMD_NODENAME"' \
         "$dir/cluster.toml" &
     regraft status --cluster "$dir/cluster.toml" --wait "${REGRAFT_START_TIME:-2m}" | tee "$dir/status"
 }
 
-# A new catalogue needs all of its machines, so the cluster begins again if it lacks one.
-if ! start && grep -q '^cannot read the catalogue' "$dir/status"; then
+# A new cluster needs two thirds of its machines, and begins again with fewer if it lacks more.
+if ! start && grep -q '^control has no leader' "$dir/status"; then
     echo "starting again without the machines that are down" >&2
     stop
     awk 'NR == FNR { if ($3 == "down") down["name=" $1]; next } !($2 in down)' "$dir/status" "$dir/hosts" >"$dir/live"
@@ -90,9 +92,9 @@ if ! start && grep -q '^cannot read the catalogue' "$dir/status"; then
     start --nodes "$count" --ntasks "$count" --nodelist "$names" || true
 fi
 
-# In the background, so that traps run at once. After USR1 the nodes stay until it has written its
-# checked best so far.
+# In the background, so that traps run at once. After either signal the nodes stay until it has
+# written its checked best so far.
 regraft optimize "$input" --cluster "$dir/cluster.toml" --time "$time" --out "$out" &
 client=$!
-trap 'trap "" USR1; kill -TERM "$client" || true; wait "$client"; exit $?' USR1
+trap 'trap "" USR1 TERM; kill -TERM "$client" || true; wait "$client"; exit $?' USR1 TERM
 wait "$client"

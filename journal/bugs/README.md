@@ -44,6 +44,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A failed read of the cluster file was never repeated](cluster-file-read-once.md)
 - [A client near its memory limit now and then lost a result](compression-did-not-wait-for-memory.md)
 - [A final best was confirmed after its client had ended](confirmation-cut-off.md)
+- [A circuit whose time ran out as it was opened blamed control](control-blamed-at-once.md)
+- [A refused folder that had never voted was given control's log](copy-fetched-a-log.md)
 - [A copy that has run apart deletes a job of the original](copy-of-another-history.md)
 - [A report took its counts from a replica that was cut off](counts-from-cut-off-replica.md)
 - [A map was not applied to gates in fences](coupling-skips-fences.md)
@@ -104,6 +106,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An index with forged checksums passed a start](forged-index-passed-a-start.md)
 - [A log with forged checksums passed a start](forged-log-passed-a-start.md)
 - [A gain was never chosen once its ancestors were forgotten](forgotten-ancestors.md)
+- [A new group that lost two machines was never healed](founders-never-healed.md)
 - [A fresh best was lost when four replicas took a closure without the fifth](four-closed-too-early.md)
 - [Under a `ulimit`, a second job aborted nodes that were empty](freed-memory-stayed-mapped.md)
 - [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
@@ -118,11 +121,13 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A group on two machines went on saving](group-on-two-machines-saved.md)
 - [A group that answered and could not save was called busy, and is not moved](group-that-answers-and-cannot-save.md)
 - [`fetch` took its guess at an earlier job's directions for the map](guess-became-the-map.md)
+- [A kill during a group's removal left its folder for ever](half-removed-group.md)
 - [A circuit was halted for a round that did not fit](halted-without-room.md)
 - [Closing the terminal lost a local run's search](hangup-lost-the-search.md)
 - [Harmless names were refused](harmless-names-refused.md)
 - [A worker's harvest aborted its node](harvest-aborted-a-node.md)
 - [In a batch, a valid file with no header failed with a false syntax error](headerless-line-misread.md)
+- [Nodes under `ulimit -v` died with memory to spare](heaps-took-the-address-space.md)
 - [The test of a huge batch needs a quick machine](huge-batch-test-needed-a-quick-machine.md)
 - [A terminal that had hung up, or a non-blocking pipe, gave exit 2](hung-up-or-non-blocking-output.md)
 - [Workers idled from the end of a round that nothing followed](idle-after-round.md)
@@ -141,7 +146,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Keys never expire](keys-never-expire.md)
 - [A batch that did not fit in memory killed the client](large-batch-killed-the-client.md)
 - [A file whose text only just fitted ended the search of its batch](large-text-ended-its-batch.md)
+- [A whole restore refused the copy that was made last](last-copy-refused.md)
 - [A job ended stale after a takeover on a busy machine](last-review-had-no-slack.md)
+- [A fault in the last seconds made `optimize` late, and cost it all gain](late-fault-made-optimize-late.md)
 - [Gain that was saved after a round's cut had to be found again](late-gain-not-carried.md)
 - [A late round took the workers off the current one](late-round-wins.md)
 - [A selection was called invalid, and then saved](late-selection-called-invalid.md)
@@ -150,6 +157,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`verify` accepted malformed lemmas, and `explain --lemma` any input](lemmas-unchecked.md)
 - [The library of a kept job was removed while its folder was away](library-pruned-on-a-guess.md)
 - [A replaced node was sent the rule library for every circuit](library-sent-for-every-group.md)
+- [After a deletion, short jobs were never searched](library-taken-for-present.md)
 - [A block's alias did not hide a register](local-alias-did-not-hide.md)
 - [On NFS a result's lock did not lock](lock-on-nfs.md)
 - [A batch kept another run out of its folder](lock-starved-second-run.md)
@@ -187,6 +195,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [No node moved a lost circuit while the catalogue's reads were stale](no-move-with-four.md)
 - [No round began after a restart that one catalogue node missed](no-rounds-with-four.md)
 - [A library that cannot turn a gate round gave no result](no-rule-to-turn-a-gate.md)
+- [A worker got no standby after its job had ended](no-standby-after-a-job.md)
 - [A large circuit or batch ended stale with no fault](no-time-for-a-review.md)
 - [A new disk held every circuit in memory, and libraries stayed for good](node-growth.md)
 - [A batch within the limits aborted every node](node-memory-unbounded.md)
@@ -203,6 +212,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Takeovers of long ago delayed the next](old-takeovers-delayed-the-next.md)
 - [A circuit with no client was never moved if its three watchers were dead](orphan-never-moved.md)
 - [A rerun with an imported library replaced a cheaper result, with no copy](other-numbering-of-gates.md)
+- [A local run that ran out of memory left no report](out-of-memory-left-no-report.md)
 - [A node that sought a peer at its former address looked ready](outdated-address-looked-ready.md)
 - [A node that had missed the new cluster file looked ready](outdated-node-looked-ready.md)
 - [A file's own `ccz` or `swap` came back off its device](own-definition-left-its-device.md)
@@ -220,8 +230,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A pause across the deadline threw a whole run away](pause-discarded-batch.md)
 - [The test of a paused client failed now and then](paused-client-test-hung-up.md)
 - [PennyLane's OpenQASM 3 reader takes an input, and not its result](pennylane-cannot-read-results.md)
+- [A proof of periods stopped at a loss](periods-stopped-at-a-loss.md)
 - [Fences lost their phase](phase-of-fences.md)
 - [The Qiskit pass's result took minutes to bind](phase-slow-to-bind.md)
+- [A node's `pid` file stayed empty after a full disk](pid-file-stayed-empty.md)
 - [A long file was lowered differently on several threads](pieces-read-otherwise.md)
 - [`(-pi)**17` was refused as not real](power-of-a-negative-number.md)
 - [A fractional power of zero was refused](power-of-zero.md)
@@ -234,9 +246,11 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A read error beside two new disks gave an empty circuit as fresh](read-error-beside-new-disks.md)
 - [A passing read error erased an intact log](read-error-cut-the-log.md)
 - [An unread terminal, or a slow reader of the log, held a run past `--time`](readers-held-the-end.md)
+- [A node was `ready` while its listings were stale](ready-with-stale-listings.md)
 - [A node was `ready` without its data](ready-without-data.md)
 - [A redefined gate under a kept modifier was refused](redefined-gate-under-a-modifier.md)
 - [A diff that a cycle kept out was not tried again](refused-diff-not-tried-again.md)
+- [A refused folder was changed, now and then](refused-folder-was-tidied.md)
 - [A round that did not fit left its first regions behind](refused-round-leaked-groups.md)
 - [A refused `cluster up` replaced an earlier release's keys](refused-up-replaced-keys.md)
 - [Workers published nothing for 27 s in `regions-flood`](regions-flood-stall.md)
@@ -247,6 +261,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A file with two kinds of renamed gate gets no result (open)](renamed-fences-sort-otherwise.md)
 - [A file with two kinds of renamed gate got no result](renamed-gates-sort-otherwise.md)
 - [A repair could double a log](repair-doubled-the-log.md)
+- [Copies and a repair waited for each other](repairs-waited-for-each-other.md)
 - [A proof of 510 bytes took gigabytes](replay-memory.md)
 - [A report had the counts from the time of a move](report-counts-stopped-at-a-move.md)
 - [The report forgot a move if the old group ended best](report-forgot-a-move.md)
@@ -261,6 +276,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The writer made results that the reader took otherwise](result-does-not-read-back.md)
 - [A result did not load in its input's tool](result-names-clash.md)
 - [A result that did not verify was reported as checked](result-not-read-back.md)
+- [`status` called a cluster ready whose results had gone back](results-gone-back.md)
 - [Retiring nodes destroyed a job that had been cut](retiring-loses-rounds.md)
 - [A library that defines `cx` in reverse gave results against the map](reversed-definition-off-map.md)
 - [A review aborted a node that was short of memory](review-aborted-a-node.md)
@@ -274,6 +290,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A run gave up on a shared `--rewrites` file while others were taking their turns](rewrites-queue-given-up.md)
 - [A damaged proof could be kept as checked](rotten-proof-kept.md)
 - [A round whose parent a restore had undone was the best, and could not be fetched](round-without-a-parent.md)
+- [Large routed circuits ended stale with no replica lost](routed-circuits-ended-stale.md)
 - [A routed circuit came back off its device](routed-off-device.md)
 - [Rule files at the documented limits were refused](rule-limits.md)
 - [Many cancellations on one wire took quadratic time](runs-of-placeholders.md)
@@ -288,11 +305,15 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Of two runs with one `--rewrites` file, the last erased what the other learned](shared-rewrites-lost.md)
 - [With `--tries`, short files of many gates were all read before their turns](short-files-read-before-their-turns.md)
 - [A moment's lack of memory took a group's majority](short-wait-stopped-a-group.md)
+- [`store best` could beat a final result, or call an old best fresh](shown-best-beat-the-final-result.md)
+- [`store best` went back at a new round, and could beat the final result](shown-best-went-back.md)
+- [A shuffle gave two entanglers one time](shuffle-gave-two-gates-one-time.md)
 - [A cut circuit moved with no spare of its own group](silent-group-gets-no-spare.md)
 - [A slow reader got half of the report](slow-reader-cut-off.md)
 - [A slow disk overran `--time`](slow-sync.md)
 - [Under a crowd, a new best came over 5 s after the extractor was lost](slow-takeover.md)
 - [A very slow worker kept a large first pass, and so cost more than a dead one](slow-worker-kept-a-first-pass.md)
+- [A cancelled Slurm job lost all its gain](slurm-cancel-lost-the-gain.md)
 - [The Slurm example gave no result if a machine never started](slurm-first-start.md)
 - [The Slurm example searched nothing if only its first machine started](slurm-nobody-searched.md)
 - [A node that lacked the memory for its replicas died, and again at each start](small-node-outgrown.md)
@@ -302,11 +323,14 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Spelling many parameters took quadratic time](spelling-overruns-time.md)
 - [A later fresh result is dearer once it is spelt](spelt-best-is-dearer.md)
 - [The report and `verify` counted a spelt input differently](spelt-input-counted-twice.md)
+- [Plans of `stacks` that went unproved](stacks-unproved.md)
 - [A disk that stalled outside a sync was not noticed](stall-outside-a-sync.md)
 - [A circuit stayed on three stalled disks](stalled-disks-looked-ready.md)
 - [Stalled inputs kept later ones unread](stalled-inputs-held-others.md)
 - [With `--tries`, stalled inputs kept later ones unread](stalled-inputs-with-tries.md)
 - [Clients and nodes kept to a replica that answered but had no news](stalled-replica-followed.md)
+- [A voter whose disk had stalled was never replaced](stalled-voter-stayed.md)
+- [A client that was behind wrote bare inputs](stand-in-had-no-chance.md)
 - [The wait for the catalogue ignored Ctrl-C and `--time`](start-ignores-ctrl-c.md)
 - [A circuit went unsearched while others got second turns](starved-holder-kept-a-circuit.md)
 - [A first pass that was starved in a job's last second passed for lack of time](starved-in-the-last-second.md)
@@ -317,7 +341,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A replica that had been stopped could depose a steward that was well](stopped-replica-deposed-a-steward.md)
 - [After a whole restore, a replica that was stopped at the start was never listed again](stopped-replica-never-relisted.md)
 - [A steward that had been stopped handed a first pass out again](stopped-steward-blamed-workers.md)
+- [The log of an abandoned group kept its node from being ready](stray-log-kept-node-unready.md)
 - [A steward that answered no request held a worker for 20 s](stuck-steward-held-workers.md)
+- [A job ended as much later as `submit` had waited for control](submit-wait-not-counted.md)
+- [A successor forgot that its layout was carried](successor-forgot-a-carried-layout.md)
 - [A first `init` that swapped the storing nodes advised `--allow-few-hosts`](swap-advised-few-hosts.md)
 - [One `swap` voided all directions of a one-way map](swap-voided-a-map.md)
 - [Symmetric gates came back against the input's direction](symmetric-gates-turned.md)
@@ -326,6 +353,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Some tests of nodes showed less than they seemed to](tests-that-showed-nothing.md)
 - [Some tests were weaker than they looked](tests-weaker-than-they-looked.md)
 - [Large inputs that were read side by side ended their job](texts-read-side-by-side.md)
+- [A trickle of work kept all of a node's threads](threads-kept-by-a-trickle.md)
 - [A client that ended for lack of memory filled the rest with threads](threads-took-the-last-memory.md)
 - [On five to seven machines, losing three can stop a group and the catalogue together](three-of-seven-machines.md)
 - [A library that could not be written whole stayed in place](truncated-library-stayed.md)
@@ -333,6 +361,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [With costs on one-qubit gates, a better best was dearer once written](turning-had-a-cost.md)
 - [Turns for reading failed three kinds of batch that had fitted](turns-for-reading-refused-what-fitted.md)
 - [Two empty disks waited for each other, circuit by circuit](two-empty-disks-waited.md)
+- [A node that started without control waited for it twice](two-waits-for-control.md)
 - [The passes refused operations that span qubits without coupling them](uncoupled-operations-refused.md)
 - [A cheaper result that could not be judged was replaced](unjudged-result-replaced.md)
 - [`verify` refused equal results of files with both `x` and `x_custom`](unkept-gate-took-a-name.md)
@@ -341,6 +370,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A circuit with an unreadable frame had a fresh best](unreadable-frame-read-fresh.md)
 - [An input that was too large to be read aborted its batch](unreadable-input-lost-its-batch.md)
 - [Added nodes that had not started blocked new circuits](unstarted-nodes-block-placement.md)
+- [`status` called a group lost that had never held anything](unused-group-called-lost.md)
 - [A log line that could not be written was a panic](unwritable-log.md)
 - [`cluster up` on a copy used the original's nodes](up-on-a-copy.md)
 - [`cluster up` could not start the nodes of a full disk](up-on-a-full-disk.md)
@@ -357,6 +387,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Circuits that waited for the nodes' memory held up the rest, and had no fault](waited-for-memory-in-silence.md)
 - [Circuits that waited for the nodes' memory crowded each other out](waiting-circuits-crowded-each-other.md)
 - [A steward whose review had no memory kept its office](waiting-review-kept-its-office.md)
+- [A circuit that waited to be placed missed its deadline, or got no result](waiting-to-be-placed.md)
 - [Later diffs stood in for one that was unweighed](weighed-by-count.md)
 - [Ten gates on a wide register ran nodes out of memory](wide-registers.md)
 - [The pytket pass turned `YYPhase` round in a wide circuit](wide-yy-turned.md)

@@ -106,7 +106,7 @@ def _delete_or_warn(job: str, cluster: StrPath) -> None:
 
 
 @contextmanager
-def _collector_paused() -> Iterator[None]:
+def collector_paused() -> Iterator[None]:
     """Pauses the cycle collector, which would walk a circuit's objects again and again in vain."""
     was_enabled = gc.isenabled()
     gc.disable()
@@ -225,7 +225,7 @@ class Exchange(Generic[Operation]):
         options = self._options
         with _work_folder(options.get("proofs")) as folder, ThreadPoolExecutor(1) as checker:
             source = Path(folder, "circuit.qasm")
-            with _collector_paused():
+            with collector_paused():
                 source.write_text(self._text(lines), encoding="utf-8")
             report = _optimize_once(source, Path(folder, "out"), _for_the_program(options))
             if report.unchanged and not names_a_library(options):
@@ -240,7 +240,7 @@ class Exchange(Generic[Operation]):
                 layout=options.get("layout"),
                 threads=options.get("threads"),
             )
-            with _collector_paused():
+            with collector_paused():
                 result = builder.circuit(self._read(report, builder), report.layout)
             if (phase := verdict.result().global_phase) is None:
                 raise RegraftError("the global phase of the result is not known")

@@ -32,10 +32,21 @@ def program() -> Path:
     raise RegraftError("the regraft program is missing: install the wheel, or set REGRAFT_PROGRAM")
 
 
-def run(command: str, paths: Sequence[StrPath], flags: Mapping[str, object]) -> Json:
+def run(
+    command: str,
+    paths: Sequence[StrPath],
+    flags: Mapping[str, object],
+    timeout: float | None = None,
+    codes: Sequence[int] = _ANSWERED,
+) -> Json:
     """Runs a command with `--json` and returns what it prints. Flags that are None are left out."""
-    answer: Json = json.loads(_call([command, "--json"], paths, flags, _ANSWERED))
+    answer: Json = json.loads(_call([command, "--json"], paths, flags, codes, timeout))
     return answer
+
+
+def submit_job(paths: Sequence[StrPath], flags: Mapping[str, object]) -> str:
+    """Submits a job, and returns its ID."""
+    return _call(["submit"], paths, flags, _ANSWERED).strip()
 
 
 def delete_job(job: str, cluster: StrPath) -> None:
@@ -43,15 +54,21 @@ def delete_job(job: str, cluster: StrPath) -> None:
     _call(["cluster", "delete"], [job], {"cluster": cluster}, (0,))
 
 
+def _option(name: str, value: object) -> str:
+    text = os.fspath(value) if isinstance(value, os.PathLike) else value
+    return f"--{name.rstrip('_').replace('_', '-')}" + ("" if value is True else f"={text}")
+
+
 def _call(
-    command: list[str], paths: Sequence[StrPath], flags: Mapping[str, object], codes: Sequence[int]
+    command: list[str],
+    paths: Sequence[StrPath],
+    flags: Mapping[str, object],
+    codes: Sequence[int],
+    timeout: float | None = None,
 ) -> str:
     """What a command prints, if it ends with one of `codes`."""
-    options = [
-        f"--{name.rstrip('_')}={os.fspath(value) if isinstance(value, os.PathLike) else value}"
-        for name, value in flags.items()
-        if value is not None
-    ]
+    given = {name: value for name, value in flags.items() if value is not None}
+    options = [_option(name, value) for name, value in given.items() if value is not False]
     try:
         process = subprocess.Popen(
             [program(), *command, *options, "--", *paths],
@@ -64,11 +81,13 @@ def _call(
         raise RegraftError(f"cannot start the regraft program: {error}") from error
     with process:
         try:
-            printed, complaint = process.communicate()
-        except BaseException:
+            printed, complaint = process.communicate(timeout=timeout)
+        except BaseException as error:
             # Asked to terminate, the program writes its checked best so far.
             process.terminate()
             process.communicate()
+            if isinstance(error, subprocess.TimeoutExpired):
+                raise TimeoutError(f"{command[0]} did not end in {timeout} s") from None
             raise
     if process.returncode not in codes or (process.returncode and not printed):
         cause = complaint.strip().removeprefix("error: ")

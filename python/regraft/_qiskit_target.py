@@ -16,30 +16,65 @@ from qiskit.circuit import (
     QuantumCircuit,
     Qubit,
 )
+from qiskit.converters import circuit_to_dag
 from qiskit.transpiler import CouplingMap, Target, TranspilerError
-from qiskit.transpiler.passes import GateDirection
+from qiskit.transpiler.passes import GateDirection, VF2PostLayout
 
 from regraft._exchange import PassOptions
 from regraft._program import RegraftError
 
-_ONE_QUBIT = ("rz", "sx", "x")
-_ENTANGLERS = ("cz", "ecr", "cx")
+# The built-in libraries for devices, the best first. Each is named by its gates.
+_LIBRARIES = (
+    "rz-sx-x-rx-cz-rzz",
+    "rz-sx-x-cz-rzz",
+    "rz-sx-x-cz",
+    "rz-sx-x-ecr",
+    "rz-sx-x-cx",
+    "rz-rx-rzz",
+    "rz-rx-rxx",
+    "rz-rx-cz",
+)
+_ROTATIONS = ("rzz", "rxx")
+_ENTANGLERS = ("cz", "ecr", "cx", *_ROTATIONS)
+# The steps that the search for qubits of lower error may take, which is a fraction of a second.
+_MATCHING_STEPS = 1_000_000
+
+
+def has_rx_as_r(target: Target) -> bool:
+    """Whether the target runs `rx` only as a case of `r`."""
+    return "r" in target and "rx" not in target
+
+
+def _library(target: Target) -> str | None:
+    """The best one whose gates the target has, with all its two-qubit gates on the same pairs."""
+    for library in _LIBRARIES:
+        gates = library.split("-")
+        if all(it in target or (it == "rx" and has_rx_as_r(target)) for it in gates):
+            first, *others = (_coupling(target, [it]) for it in _ENTANGLERS if it in gates)
+            if all(it == "all" or (first != "all" and set(first) <= set(it)) for it in others):
+                return library
+    return None
 
 
 def entangler(target: Target) -> str | None:
-    """The two-qubit gate of the rule library that is in the target's gates, if one is."""
-    if not all(name in target for name in _ONE_QUBIT):
-        return None
-    return next((name for name in _ENTANGLERS if name in target), None)
+    """The first two-qubit gate of the rule library that is in the target's gates, if one is."""
+    gates = (_library(target) or "").split("-")
+    return next((name for name in _ENTANGLERS if name in gates), None)
 
 
 def options_for(target: Target, given: PassOptions) -> PassOptions:
     """The `given` options, with the target's library and map as defaults."""
+    given = given.copy()
+    if given.get("rules") is None:
+        given.pop("rules", None)
+    if given.get("coupling") in (None, "auto"):
+        given.pop("coupling", None)
     if gate := entangler(target):
-        return PassOptions(rules=f"rz-sx-x-{gate}", coupling=_coupling(target, [gate])) | given
+        return PassOptions(rules=_library(target), coupling=_coupling(target, [gate])) | given
     if given.get("rules") is None:
         raise RegraftError(
-            "the target needs rz, sx, x and one of cz, ecr and cx; for any other, give `rules`"
+            "the target needs rz, sx, x and one of cz, ecr and cx, or else rz, rx or r, and one of "
+            "cz, rzz and rxx; for any other, give `rules`"
         )
     gates = [name for name in target if target.operation_from_name(name).num_qubits == 2]
     return PassOptions(coupling=_coupling(target, gates)) | given
@@ -83,6 +118,38 @@ def off_dead_qubits(target: Target, circuit: QuantumCircuit) -> list[int] | None
     return places
 
 
+def onto_better_qubits(target: Target, circuit: QuantumCircuit) -> list[int] | None:
+    """A new place for each qubit, if the same operations have a lower error on other live ones."""
+    if target.build_coupling_map() is None:
+        return None
+    live = _without_dead(target)
+    pairs = {on for on in live.qargs or () if on and len(on) == 2}
+    # Gates that have yet to be translated are judged by the mean errors of their qubits.
+    is_strict = entangler(target) is not None or any(on[::-1] not in pairs for on in pairs)
+    search = VF2PostLayout(live, seed=-1, call_limit=_MATCHING_STEPS, strict_direction=is_strict)
+    search.run(circuit_to_dag(circuit, copy_operations=False))
+    if (layout := search.property_set["post_layout"]) is None:
+        return None
+    found = {circuit.find_bit(it).index: site for it, site in layout.get_virtual_bits().items()}
+    idle = iter(sorted(set(range(target.num_qubits)) - set(found.values())))
+    return [found[it] if it in found else next(idle) for it in range(target.num_qubits)]
+
+
+def _without_dead(target: Target) -> Target:
+    live, qubits = Target(num_qubits=target.num_qubits), _dead_qubits(target)
+    gate = entangler(target)
+    for name in target:
+        operation = target.operation_from_name(name)
+        if isinstance(operation, type):
+            live.add_instruction(operation, name=name)
+            continue
+        dead = _dead(target, name) | _dead(target, gate or name)
+        sites = (on for on in target[name] if on not in dead and qubits.isdisjoint(on or ()))
+        if properties := {on: target[name][on] for on in sites}:
+            live.add_instruction(operation, properties, name=name)
+    return live
+
+
 def _used(qubits: Sequence[Qubit], steps: Iterable[CircuitInstruction]) -> set[int]:
     """The indices of the `qubits` on which `steps` do more than wait."""
     used = set(_acted_on(steps))
@@ -112,38 +179,42 @@ def _native(
     block: QuantumCircuit, target: Target, gate: str, sites: Sequence[int]
 ) -> QuantumCircuit:
     result = block.copy_empty_like()
+    basis = (*(name for name in ("rz", "sx", "x", "rx", "r") if name in target), gate)
     for step in block.data:
         operation = step.operation
         on = tuple(sites[block.find_bit(qubit).index] for qubit in step.qubits) if sites else ()
         is_gate = isinstance(operation, Gate) or not isinstance(operation, Instruction)
-        if step.name == gate and on not in target[gate] and on[::-1] in target[gate]:
-            result.compose(_turned(gate), step.qubits, inplace=True)
+        pairs = target.get(step.name, ())
+        is_against = on not in pairs and on[::-1] in pairs
+        if is_against and step.name in _ROTATIONS:
+            result._append(step.replace(qubits=step.qubits[::-1]))
+        elif is_against and step.name == gate:
+            result.compose(_turned(gate, basis), step.qubits, inplace=True)
         elif step.name not in target and (is_gate or operation.definition):
-            result.compose(_translated(step, gate), step.qubits, step.clbits, inplace=True)
+            result.compose(_translated(step, basis), step.qubits, step.clbits, inplace=True)
         else:
             result._append(step.replace(operation=with_native_blocks(operation, target, on)))
     return result
 
 
-def _translated(step: CircuitInstruction, gate: str) -> QuantumCircuit:
+def _translated(step: CircuitInstruction, basis: Sequence[str]) -> QuantumCircuit:
     alone = QuantumCircuit([*step.qubits], [*step.clbits])
     alone._append(step)
-    basis = [*_ONE_QUBIT, gate]
     try:
         return transpile(
-            alone, basis_gates=basis, optimization_level=0, qubits_initially_zero=False
+            alone, basis_gates=[*basis], optimization_level=0, qubits_initially_zero=False
         )
     except TranspilerError as error:
         raise RegraftError(f"`{step.name}` cannot be written in the target's gates") from error
 
 
 @cache
-def _turned(gate: str) -> QuantumCircuit:
+def _turned(gate: str, basis: tuple[str, ...]) -> QuantumCircuit:
     """`gate` on qubits 0 and 1, made from the same on 1 and 0."""
     pair = QuantumCircuit(2)
     getattr(pair, gate)(0, 1)
     turned = GateDirection(CouplingMap([(1, 0)]))(pair)
-    return _translated(CircuitInstruction(turned.to_gate(), pair.qubits), gate)
+    return _translated(CircuitInstruction(turned.to_gate(), pair.qubits), basis)
 
 
 def _acted_on(steps: Iterable[CircuitInstruction]) -> Iterator[Qubit]:

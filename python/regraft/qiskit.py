@@ -45,7 +45,9 @@ from regraft._qiskit_phase import add_phase, as_linear, total
 from regraft._qiskit_target import (
     check_fit,
     entangler,
+    has_rx_as_r,
     off_dead_qubits,
+    onto_better_qubits,
     options_for,
     turn_blocks,
     with_native_blocks,
@@ -77,7 +79,8 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
     circuit that has a layout counts as routed, so by default it stays on the pairs that it uses.
     With `layout="free"` it may come back on other physical qubits, and its `layout` says which.
     A `target` gives the `rules` and the `coupling`, without its dead pairs and qubits. A circuit
-    that cannot stay off those is refused.
+    that cannot stay off those is refused. A free layout ends on the qubits of lowest error that are
+    found to run the same gates.
     The pass leaves its `regraft.CircuitReport` in the property set, under `"regraft"`.
     """
 
@@ -120,14 +123,14 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         options = self._options.copy()
         if self.property_set["layout"] is not None and options.get("coupling") in (None, "auto"):
             options["coupling"] = "input"
+        is_free = options.get("layout") == "free"
         if self._target is not None:
-            is_free = options.get("layout") == "free"
             check_fit(self._target, dag.qubits, _instructions(nodes), is_free=is_free)
         exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
         parameters: set[ParameterExpression] = set()
         builder = Builder(
             total,
-            _make_gate,
+            _make_with_r if self._target and has_rx_as_r(self._target) else _make_gate,
             CircuitInstruction,
             lambda kept, sites: kept.replace(qubits=[sites[qubit] for qubit in kept.qubits]),
             lambda layout: blank_like(dag, layout).qubits,
@@ -143,7 +146,10 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         if self._target is not None:
             if result is None:
                 result = _rebuild(blank_like(dag, None), _instructions(nodes))
-            if places := off_dead_qubits(self._target, result):
+            for find_places in (off_dead_qubits, onto_better_qubits) if is_free else ():
+                turn_blocks(result, self._target)
+                if not (places := find_places(self._target, result)):
+                    continue
                 layout = moved(layout, places)
                 blank = blank_like(dag, layout)
                 blank.global_phase = result.global_phase
@@ -318,6 +324,10 @@ def _parts(operation: Operation) -> Sequence[QuantumCircuit]:
 def _make_gate(name: str, angles: list[Angle]) -> Gate:
     gate = _STANDARD[name]
     return gate.base_class(*angles) if angles else gate
+
+
+def _make_with_r(name: str, angles: list[Angle]) -> Gate:
+    return _make_gate("r", [*angles, 0.0]) if name == "rx" else _make_gate(name, angles)
 
 
 def _rebuild(

@@ -17,6 +17,7 @@ from test_exporters import braket_source
 from test_files import HEADER, LIBRARIES, optimized
 
 BARE = "OPENQASM 3.0;\nqubit[4] q;\n"
+BARE_2 = "OPENQASM 2.0;\nqreg q[4];\n"
 DEVICE = "OPENQASM 3.0;\n"
 INCLUDED = 'OPENQASM 3.0;\ninclude "stdgates.inc";\nqubit[4] q;\n'
 BRAKET = "braket-circuit braket-simulator"
@@ -48,6 +49,21 @@ CASES = {
     "a controlled phase": (BRAKET, BARE + "gate g a,b { v a; ctrl @ gphase(1) a; } g q[0],q[2];"),
     "a phase": (BRAKET, BARE + "gate g a,b { gphase(1); v a; } g q[0],q[2];"),
     "a control on nothing": (BRAKET, BARE + "gate g a { } v q[0]; ctrl @ g q[1],q[2];"),
+    "a barrier in a gate": (BRAKET, BARE + "gate g a,b { x a; barrier a,b; } g q[0],q[2];"),
+    "version 2": (f"pytket pyzx {BRAKET}", BARE_2 + "h q[0]; cy q[0],q[1]; z q[3]; z q[3];"),
+    "only U in version 2": (
+        f"qiskit-2-strict pytket pyzx cirq {BRAKET}",
+        BARE_2 + "U(0.1,0.2,0.3) q[0]; U(0,0,0) q[2];",
+    ),
+    "cx from U": (
+        f"qiskit-3 pennylane {BRAKET}",
+        BARE + "gate cx a,b { ctrl @ U(pi,0,pi) a,b; } gate h a { U(pi/2,0,pi) a; }"
+        "gate cz a,b { h b; cx a,b; h b; } h q[0]; cx q[0],q[1]; cz q[1],q[2];",
+    ),
+    "a kept standard gate from U": (
+        f"qiskit-3 pennylane {BRAKET}",
+        BARE + "gate s a { U(0,0,pi/2) a; } s q[1]; for int i in [0:2] { s q[0]; }",
+    ),
     "hardware qubits": (BRAKET, DEVICE + "gate g a,b,c { x b; } g $0,$1,$5;"),
 }
 

@@ -10,7 +10,8 @@ use anyhow::ensure;
 use clap::Parser;
 use regraft_anneal::{Annealer, MAX_WINDOW_GATES, Matcher};
 use regraft_check::Checker;
-use regraft_circuit::{Cost, read_qasm};
+use regraft_circuit::Cost;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 
 /// Walks each circuit whole, on one core, and prints what that gains and costs.

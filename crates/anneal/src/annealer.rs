@@ -57,6 +57,8 @@ pub struct Tuning {
     pub moves: usize,
     /// The most moves that are proved for a gain of nothing but gates without a cost.
     pub idle_moves: usize,
+    /// A kind of gate that no move may make.
+    pub barred: Option<Kind>,
 }
 
 impl Default for Tuning {
@@ -67,6 +69,7 @@ impl Default for Tuning {
             // Several walks gain as much as a longer one.
             moves: 1 << 18,
             idle_moves: usize::MAX,
+            barred: None,
         }
     }
 }
@@ -313,6 +316,10 @@ impl Annealer {
             let drawn = if gates(a) < gates(b) { b } else { a };
             found.swap(drawn, left - 1);
             let (sighting, drawn) = (&found[left - 1], move_of(&found[left - 1]));
+            let makes = |kind| drawn.right.iter().any(|gate| gate.kind == kind);
+            if self.tuning.barred.is_some_and(makes) {
+                continue;
+            }
             let ports = self.finder.ports(sighting, drawn.left.len());
             let (rng, log) = (&mut self.rng, &mut self.log);
             if window.apply(matcher, (drawn, ports), numbered, task.pairs, rng, log) {

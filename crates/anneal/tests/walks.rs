@@ -7,8 +7,9 @@ use fastrand::Rng;
 use regraft_anneal::{Annealer, MAX_WINDOW_GATES, Matcher, Tuning};
 use regraft_check::Checker;
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Angle, Circuit, Cost, Coupling, Gate, Kind, Op, read_qasm};
+use regraft_circuit::{Angle, Circuit, Cost, Coupling, Gate, Kind, Op};
 use regraft_diff::Win;
+use regraft_qasm::{read_angle, read_qasm};
 use regraft_rules::Library;
 
 fn annealer(library: &Arc<Library>, seed: u64) -> Annealer {
@@ -45,7 +46,7 @@ fn window_of(pool: &[Kind], library: &Library, rng: &mut Rng) -> Circuit {
             .by_ref()
             .max_by_key(|&kind| gates.arity(kind))
             .unwrap();
-        let angle: Angle = rng.choice(angles).unwrap().parse().unwrap();
+        let angle = read_angle(rng.choice(angles).unwrap()).unwrap();
         let op = Op::new(
             kind,
             if gates.has_angle(kind) {

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::{Circuit, Coupling, Frame, Gate, GateSet};
+use crate::{Gate, GateSet, Gates};
 
 /// The directions that a device may lack: of each pair that a routed circuit uses or a map lists
 /// one way only, the other way.
@@ -11,28 +11,35 @@ pub struct Directions {
     lacking: FxHashSet<[u32; 2]>,
 }
 
-fn used_pairs(circuit: &Circuit) -> FxHashSet<[u32; 2]> {
-    let gates = (circuit.gates.iter()).filter(|it| it.op.kind.is_gate() && it.arity() == 2);
-    gates.map(|gate| gate.wires).collect()
+fn used_pairs(circuit: &impl Gates) -> FxHashSet<[u32; 2]> {
+    let mut pairs = FxHashSet::default();
+    circuit.each_gate(|gate| {
+        if gate.op.kind.is_gate() && gate.arity() == 2 {
+            pairs.insert(gate.wires);
+        }
+    });
+    pairs
 }
 
 impl Directions {
     /// What the gates of `circuit` show.
-    pub fn of_circuit(circuit: &Circuit) -> Directions {
+    pub fn of_circuit(circuit: &impl Gates) -> Directions {
         Directions::of_pairs(&used_pairs(circuit))
     }
 
-    /// What a result for an input must keep to on `map`. A pair's direction is that of the map,
-    /// or else of the input's gates, or else of the gates in the input's fences.
-    pub fn on_map(circuit: &Circuit, frame: &Frame, map: &Coupling) -> Directions {
+    /// The same, and on other pairs what the gates `in_fences` show.
+    pub fn with_fences(
+        circuit: &impl Gates,
+        in_fences: impl Iterator<Item = [u32; 2]>,
+    ) -> Directions {
         let mut used = used_pairs(circuit);
-        let shown = map.directions().clone().and(&Directions::of_pairs(&used));
-        used.extend(frame.pairs_in_fences().known.iter().map(|&(a, b)| [a, b]));
+        let shown = Directions::of_pairs(&used);
+        used.extend(in_fences);
         shown.and(&Directions::of_pairs(&used))
     }
 
     /// What some controls with their targets show.
-    pub(crate) fn of_pairs(used: &FxHashSet<[u32; 2]>) -> Directions {
+    pub fn of_pairs(used: &FxHashSet<[u32; 2]>) -> Directions {
         let reversed = used.iter().map(|&[a, b]| [b, a]);
         Directions {
             lacking: reversed.filter(|pair| !used.contains(pair)).collect(),
@@ -67,19 +74,17 @@ impl Directions {
     }
 
     /// The qubits of the first such gate.
-    pub fn first_against(&self, circuit: &Circuit) -> Option<[u32; 2]> {
-        (circuit.gates.iter().find(|gate| self.is_against(gate))).map(|gate| gate.wires)
-    }
-
-    /// The same among the gates that the kept statements of a `result` run, and those of its `input` do not.
-    pub fn first_new_in_fences(&self, [input, result]: [&Frame; 2]) -> Option<[u32; 2]> {
-        let new = (result.pairs_in_fences().known).difference(&input.pairs_in_fences().known);
-        new.map(|&(a, b)| [a, b]).find(|&pair| self.lacks(pair))
+    pub fn first_against(&self, circuit: &impl Gates) -> Option<[u32; 2]> {
+        circuit.find_gate(|gate| self.is_against(gate).then_some(gate.wires))
     }
 
     /// The same among the [asymmetric](GateSet::is_asymmetric) gates.
-    pub fn first_asymmetric_against(&self, circuit: &Circuit, gates: &GateSet) -> Option<[u32; 2]> {
-        let is_one_way = |gate: &&Gate| self.is_against(gate) && gates.is_asymmetric(gate.op.kind);
-        (circuit.gates.iter().find(is_one_way)).map(|gate| gate.wires)
+    pub fn first_asymmetric_against(
+        &self,
+        circuit: &impl Gates,
+        gates: &GateSet,
+    ) -> Option<[u32; 2]> {
+        let is_one_way = |gate: &Gate| self.is_against(gate) && gates.is_asymmetric(gate.op.kind);
+        circuit.find_gate(|gate| is_one_way(gate).then_some(gate.wires))
     }
 }

@@ -26,8 +26,13 @@ const L: Complex64 = Complex64::ONE;
 const I: Complex64 = Complex64::I;
 
 impl Shape {
-    /// The shape of the standard gate `name`, if a library may use it.
-    pub fn of(name: &str) -> Option<Shape> {
+    /// The shape of the standard gate `name` and its number of qubits, if a library may use it.
+    pub fn of(name: &str) -> Option<(Shape, usize)> {
+        let on_one = Self::on_one_qubit(name).zip(Some(1));
+        on_one.or(Self::on_two_qubits(name).zip(Some(2)))
+    }
+
+    fn on_one_qubit(name: &str) -> Option<Shape> {
         Some(match name {
             "h" => Shape::Fixed(h),
             "x" => Shape::Fixed(x),
@@ -43,6 +48,12 @@ impl Shape {
             "rx" => Shape::Rotation(x),
             "ry" => Shape::Rotation(y),
             "rz" => Shape::Rotation(z),
+            _ => return None,
+        })
+    }
+
+    fn on_two_qubits(name: &str) -> Option<Shape> {
+        Some(match name {
             "cx" => Shape::Fixed(|| controlled(x())),
             "cy" => Shape::Fixed(|| controlled(y())),
             "cz" => Shape::Fixed(|| controlled(z())),
@@ -66,15 +77,15 @@ impl Shape {
     }
 }
 
-fn build(entry: impl Fn(usize, usize) -> Complex64) -> Matrix {
+pub(crate) fn build(entry: impl Fn(usize, usize) -> Complex64) -> Matrix {
     std::array::from_fn(|row| std::array::from_fn(|column| entry(row, column)))
 }
 
-fn unit(row: usize, column: usize) -> Complex64 {
+pub(crate) fn unit(row: usize, column: usize) -> Complex64 {
     if row == column { L } else { O }
 }
 
-fn one_qubit(entries: [[Complex64; 2]; 2]) -> Matrix {
+pub(crate) fn one_qubit(entries: [[Complex64; 2]; 2]) -> Matrix {
     build(|row, column| {
         if row | column < 2 {
             entries[row][column]
@@ -89,15 +100,15 @@ fn h() -> Matrix {
     one_qubit([[entry, entry], [entry, -entry]])
 }
 
-fn x() -> Matrix {
+pub(crate) fn x() -> Matrix {
     one_qubit([[O, L], [L, O]])
 }
 
-fn y() -> Matrix {
+pub(crate) fn y() -> Matrix {
     one_qubit([[O, -I], [I, O]])
 }
 
-fn z() -> Matrix {
+pub(crate) fn z() -> Matrix {
     one_qubit([[L, O], [O, -L]])
 }
 
@@ -110,7 +121,7 @@ fn controlled(target: Matrix) -> Matrix {
     build(|row, column| target[row ^ 2][column ^ 2])
 }
 
-fn tensor(first: Matrix, second: Matrix) -> Matrix {
+pub(crate) fn tensor(first: Matrix, second: Matrix) -> Matrix {
     build(|row, column| first[row >> 1][column >> 1] * second[row & 1][column & 1])
 }
 

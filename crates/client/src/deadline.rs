@@ -8,11 +8,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::bail;
-use parking_lot::Mutex;
 use regraft_node::memory_limit::Refusal;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 
 use crate::standing::Standing;
 
@@ -106,10 +107,10 @@ impl Deadline {
             progressed: standing.elapsed(),
         }));
         let (watched, clock) = (Arc::downgrade(&pulse), standing.clone());
-        let _costs_at_most_a_grace = std::thread::Builder::new().spawn(move || {
+        let _costs_at_most_a_grace = regraft_runtime::thread::spawn("pulse", move || {
             while let Some(pulse) = watched.upgrade() {
                 pulse.lock().beat(&clock);
-                std::thread::sleep(BEAT);
+                regraft_runtime::thread::sleep(BEAT);
             }
         });
         Self {
@@ -205,7 +206,7 @@ impl Deadline {
         what: &str,
         work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
-        let work = async { tokio::task::spawn_blocking(work).await? };
+        let work = async { regraft_runtime::task::spawn_blocking(work).await? };
         self.within(task, what, work).await
     }
 }

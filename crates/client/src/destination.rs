@@ -7,19 +7,18 @@
 
 use std::fs::{self};
 use std::os::unix::fs::MetadataExt;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
-use parking_lot::Mutex;
 use regraft_check::{MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, proof_count};
 use regraft_circuit::{Cost, NonClifford};
 use regraft_files::{self as files, Lock, Staged, Synced};
 use regraft_owner::{Figures, Original, Pair, Target};
 use regraft_report::Counts;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 
 use crate::deadline::{Deadline, GLANCE, GRACE, Task};
 use crate::earlier::{self, Earlier};
@@ -55,6 +54,10 @@ struct Examination {
     is_own: bool,
 }
 
+/// What has been found of the earlier pair. It outlives its destination, and so the input's gates.
+#[derive(Clone)]
+pub(crate) struct Verdict(Arc<Examination>);
+
 /// A bridge in the making.
 struct Bridge {
     file: Staged,
@@ -70,7 +73,7 @@ pub(crate) struct Destination {
     examiner: Arc<Examiner>,
     pub circuit: PathBuf,
     pub proof: PathBuf,
-    pub original: Original,
+    pub original: Arc<Original>,
     /// Whether to replace whatever is there.
     force: bool,
     examination: Mutex<Option<Arc<Examination>>>,
@@ -83,20 +86,26 @@ pub(crate) struct Destination {
 
 impl Destination {
     /// Fails if a file of either name is plainly no result.
-    pub fn new(resources: &Resources, name: &str, original: Original) -> anyhow::Result<Self> {
+    pub fn new(
+        resources: &Resources,
+        name: &str,
+        original: impl Into<Arc<Original>>,
+    ) -> anyhow::Result<Self> {
         let stem = name.strip_suffix(".qasm").unwrap_or(name);
         let destination = Self {
             deadline: resources.deadline.clone(),
             examiner: resources.examiner.clone(),
             circuit: resources.out.path().join(name),
             proof: resources.out.path().join(format!("{stem}.proof")),
-            original,
+            original: original.into(),
             force: resources.force,
             examination: Mutex::default(),
             bridge: Mutex::default(),
             replaced: Mutex::default(),
             is_due: AtomicBool::new(false),
         };
+        files::create_folder(destination.circuit.parent().unwrap_or(resources.out.path()))
+            .with_context(|| files::cannot_write(&destination.circuit))?;
         destination.holds_pair()?;
         Ok(destination)
     }
@@ -140,7 +149,7 @@ impl Destination {
             true => earlier::examine(&self.original, self.paths(), &examination.claimed),
             false => Ok(Earlier::Replaceable),
         };
-        let verdict = catch_unwind(AssertUnwindSafe(look));
+        let verdict = regraft_runtime::thread::catch_panic(look);
         let verdict =
             verdict.unwrap_or_else(|_| Ok(Earlier::Unproved("cannot be verified".into())));
         let _only_once = (examination.verdict).set(verdict.map_err(|error| format!("{error:#}")));
@@ -163,6 +172,19 @@ impl Destination {
                 .begin_bridge(examination.stamps, earlier)
                 .unwrap_or(None);
         }
+    }
+
+    /// Verifies the earlier pair, for a later destination of the same input to [recall](Destination::recall).
+    pub fn verdict(&self) -> Verdict {
+        let examination = self.examination();
+        examination.is_begun.store(true, Relaxed);
+        self.carry_out(&examination);
+        Verdict(examination)
+    }
+
+    /// Goes by `verdict` for as long as the files stay as they were.
+    pub fn recall(&self, verdict: Option<Verdict>) {
+        *self.examination.lock() = verdict.map(|it| it.0);
     }
 
     /// What the files hold, as far as there is time to find out, if a result of cost `own` is to
@@ -190,7 +212,7 @@ impl Destination {
                     let (this, examination) = (self.clone(), examination.clone());
                     self.examiner.spawn(move || this.carry_out(&examination));
                 }
-                std::thread::sleep(pause);
+                regraft_runtime::thread::sleep(pause);
                 pause = (2 * pause).min(GLANCE);
             }
             Ok::<_, &str>(())
@@ -248,7 +270,7 @@ impl Destination {
                     tracing::warn!("waiting for another process, which holds {path}");
                 }
             }
-            std::thread::sleep(GLANCE);
+            regraft_runtime::thread::sleep(GLANCE);
         }
     }
 
@@ -282,7 +304,7 @@ impl Destination {
         };
         exceeds(earlier, new.non_clifford) && {
             let gates = self.original.checker.library().gate_set();
-            let input = NonClifford::of(&self.original.circuit(), gates);
+            let input = NonClifford::of(&self.original.sliced(), gates);
             exceeds(earlier, input) && !exceeds(new, input)
         }
     }

@@ -4,10 +4,13 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{LayoutTerms, Lowered, ProofError, Summary, judge, unlisted_qubits};
-use regraft_circuit::{Angle, GateSet, Program, read_qasm, read_qasm_with_phase};
+use regraft_check::{LayoutTerms, Lowered, ProofError, Summary, Verified, judge, unlisted_qubits};
+use regraft_circuit::{Angle, FileBytes, Gates, SlicedCircuit};
+use regraft_diff::root_id;
 use regraft_files::{self as files, Staged};
+use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{Figures, Original, stage_checked};
+use regraft_qasm::{Basis, Program, QasmError, read_qasm_with_phase, read_sliced};
 use regraft_report::Counts;
 use regraft_rules::Library;
 
@@ -34,11 +37,25 @@ pub(crate) enum Earlier {
     OfUseIfCheaper(String),
 }
 
+/// The bytes of the file at `path`, of which few are in memory if they are many.
+pub(crate) fn bytes_of(path: &Path) -> anyhow::Result<FileBytes> {
+    let bytes = std::fs::File::open(path).and_then(FileBytes::of);
+    bytes.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A `text` of any size in these `gates`, and its phase.
+pub(crate) fn read_program(
+    text: &[u8],
+    gates: &Basis,
+) -> Result<(Program<SlicedCircuit>, Angle), QasmError> {
+    read_sliced(text, gates, MAX_WHOLE_GATES).map(|it| (it.program, it.phase))
+}
+
 /// The counts of an earlier `circuit`, if it can be read.
 pub(crate) fn count(original: &Original, circuit: &Path) -> Option<Counts> {
     let library = original.checker.library();
     let gates = library.result_gates();
-    let program = read_qasm(&files::read(circuit).ok()?, gates).ok()?;
+    let (program, _) = read_program(&bytes_of(circuit).ok()?, gates).ok()?;
     Some(Counts::of(&program.circuit, gates))
 }
 
@@ -48,13 +65,11 @@ pub(crate) fn examine(
     [circuit, proof]: [&Path; 2],
     claimed: &OnceLock<Counts>,
 ) -> anyhow::Result<Earlier> {
-    let read =
-        |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
-    let (text, file) = (read(circuit)?, read(proof)?);
+    let (text, file) = (bytes_of(circuit)?, bytes_of(proof)?);
     let (mut is_against_the_input, mut is_off_the_device) = (false, false);
     let (mut keeps_syndromes, mut is_no_result) = (true, false);
-    let read_output = |gates: &GateSet| {
-        let output = read_qasm_with_phase(&text, gates)?;
+    let read_output = |gates: &Basis| {
+        let output = read_program(&text, gates)?;
         claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
         let against = original.directions().first_against(&output.0.circuit);
         is_against_the_input = against.is_some();
@@ -65,7 +80,7 @@ pub(crate) fn examine(
         is_no_result = is_unlowered || original.objection_to(&output.0.circuit)?.is_some();
         let held = &original.held;
         keeps_syndromes =
-            held.is_empty() || held.are_kept_in(&output.0.circuit, &original.circuit());
+            held.is_empty() || held.are_kept_in(&output.0.circuit, &original.sliced());
         Ok(output)
     };
     let read_input = |lowering: &Library| {
@@ -83,7 +98,12 @@ pub(crate) fn examine(
     };
     let verdict = judge(&library_of(original), &file, read_input, read_output);
     Ok(match verdict {
-        Ok(Ok(_)) if is_no_result => {
+        Ok(Ok(_))
+            if !original.allows_depth(|| claimed.get().map_or(0, |it| it.two_qubit_depth)) =>
+        {
+            Earlier::OfUseIfCheaper("is deeper than --max-depth allows".into())
+        }
+        Ok(Ok(it)) if is_no_result && !is_baseline_in_pieces(original, &it.verified) => {
             Earlier::OfUseIfCheaper("is worse than its input as that is written".into())
         }
         Ok(Ok(_)) if is_against_the_input => {
@@ -155,18 +175,26 @@ pub(crate) fn examine(
     })
 }
 
+/// Whether a `verified` result is just a huge `original` in the library's gates. That is spelt piece by piece, which
+/// leaves a few more one-qubit gates at the seams than one pass would.
+fn is_baseline_in_pieces(original: &Original, verified: &Verified) -> bool {
+    let is_only_spelt = verified.diffs == 0 && verified.steps > 0;
+    original.is_huge() && is_only_spelt && verified.after.two_qubit <= verified.before.two_qubit
+}
+
 /// Whether a `result` has qubits that neither `original` nor its pairs have, as one for another map may.
-fn uses_other_qubits(result: &Program, original: &Original) -> bool {
+fn uses_other_qubits(result: &Program<impl Gates>, original: &Original) -> bool {
     let Some(map) = &original.coupling else {
         return result.frame.qubits() > original.frame.qubits();
     };
     let ends = map.pairs().into_iter().map(|(_, it)| it.saturating_add(1));
     result.frame.qubits() > ends.fold(original.frame.qubits(), u32::max)
-        || !unlisted_qubits(result, map).is_subset(&unlisted_qubits(&original.program(), map))
+        || !unlisted_qubits(result, map).is_subset(&unlisted_qubits(&sliced(original), map))
 }
 
 /// The gates of the result at `path`, written as a new result would be. Its proof serves both files.
 pub(crate) fn reworded(original: &Original, path: &Path) -> anyhow::Result<Staged> {
+    ensure!(!original.is_huge(), "it is too large");
     let library = original.checker.library();
     let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let (result, _) = read_qasm_with_phase(&text, library.result_gates())?;
@@ -177,7 +205,7 @@ pub(crate) fn reworded(original: &Original, path: &Path) -> anyhow::Result<Stage
 
 /// The library that `verify` would be given. A fetched job may have had an earlier edition of a
 /// built-in one.
-fn library_of(original: &Original) -> Arc<Library> {
+pub(crate) fn library_of(original: &Original) -> Arc<Library> {
     let own = original.checker.library();
     let names = Library::builtin_names().filter(|_| original.source.is_none());
     let mut builtins = names.filter_map(Library::named);
@@ -185,21 +213,28 @@ fn library_of(original: &Original) -> Arc<Library> {
     later.unwrap_or_else(|| own.clone())
 }
 
+fn sliced(original: &Original) -> Program<SlicedCircuit> {
+    let (circuit, frame) = (original.sliced(), original.frame.clone());
+    Program { circuit, frame }
+}
+
 /// The input in the gates of `lowering`. Unless those are the job's, its file is read again.
-fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
+fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program<SlicedCircuit>> {
     let own = original.checker.library();
-    let program = original.program();
+    let program = sliced(original);
     if own.is_lowered_for_search() == lowering.is_lowered_for_search() {
         return Ok(program);
     }
     if let Some(text) = original.text() {
-        return Ok(read_qasm(&text?, lowering.gate_set())?);
+        return Ok(read_program(&text?, lowering.gate_set())?.0);
     }
     let path = original.source.as_deref().filter(|path| path.is_file());
     let path = path.context("its proof starts from other gates, and the input is not at hand")?;
-    let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let read = |gates| read_qasm(&text, gates);
-    let is_same = read(own.gate_set()).is_ok_and(|again| again == program);
+    let text = bytes_of(path)?;
+    let read = |gates| read_program(&text, gates).map(|it| it.0);
+    let is_same = read(own.gate_set()).is_ok_and(|it| {
+        it.frame == program.frame && root_id(&it.circuit, own.id()) == original.root_id()
+    });
     ensure!(is_same, "{} has changed", path.display());
     read(lowering.gate_set()).map_err(|error| anyhow!("{}: {error}", path.display()))
 }

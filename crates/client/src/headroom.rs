@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::bail;
-use parking_lot::Mutex;
 use regraft_node::memory_limit::{Gauge, Usage};
 use regraft_owner::blocking::SPARES_THREADS;
+use regraft_runtime::sync::Mutex;
 
 use crate::standing::Standing;
 

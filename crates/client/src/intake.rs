@@ -3,8 +3,8 @@
 use std::fmt;
 
 use anyhow::{Context, ensure};
-use parking_lot::Mutex;
-use regraft_circuit::{GateSet, Program, Vocabulary, read_input_within};
+use regraft_qasm::{Basis, Program, Vocabulary, read_input_within};
+use regraft_runtime::sync::Mutex;
 
 use crate::headroom::Headroom;
 use crate::inputs::InputFile;
@@ -92,7 +92,7 @@ impl Intake {
     pub fn read(
         &self,
         text: &[u8],
-        gates: &GateSet,
+        gates: &Basis,
         turn_gates: usize,
     ) -> anyhow::Result<(Program, Vocabulary)> {
         let room = self.most_gates.min(turn_gates);
@@ -140,5 +140,20 @@ mod tests {
         let _stalled = intake.admit_file(&large, &headroom).await.unwrap();
         let turn = intake.admit_file(&other, &headroom).now_or_never();
         assert!(turn.is_some(), "the other file waits");
+    }
+
+    #[tokio::test]
+    #[cfg(target_os = "linux")]
+    #[should_panic(expected = "it takes what the others will grow into")]
+    async fn known_issue_a_large_file_takes_the_memory_of_circuits_that_are_yet_to_grow() {
+        let headroom = Headroom::new(2);
+        let spare_bytes = headroom.spare_bytes().unwrap();
+        let intake = Intake::new(spare_bytes / 4 * 3, 100, 2);
+        let large = input(spare_bytes / 2 / input(1).bytes());
+        let turn = intake.admit_file(&large, &headroom).now_or_never();
+        assert!(
+            !matches!(turn, Some(Ok(_))),
+            "it takes what the others will grow into"
+        );
     }
 }

@@ -17,12 +17,14 @@ use rustix::fs::{XattrFlags, getxattr, setxattr};
 
 /// Its value is the BLAKE3 hash of the circuit's file.
 const ATTRIBUTE: &str = "user.regraft.result.1";
-/// Its value is the hash that [`case`] gives, and then [`Numbers`] as JSON.
+/// Its value is the hash that [`case`] gives, and then [`Numbers`] as JSON. A pair whose voucher has
+/// other numbers, as that of an earlier release has, is verified again.
 const VOUCHER: &str = "user.regraft.checked.1";
 
-type Numbers = ([i64; 2], NonClifford, [u64; 2], [u64; 4]);
+type Numbers = ([i64; 2], NonClifford, [u64; 3], [u64; 4]);
 
-fn hash(file: &Path) -> io::Result<blake3::Hash> {
+/// The BLAKE3 hash of a file.
+pub(crate) fn hash(file: &Path) -> io::Result<blake3::Hash> {
     let mut hasher = blake3::Hasher::new();
     Ok(hasher.update_reader(File::open(file)?)?.finalize())
 }
@@ -54,6 +56,7 @@ fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io
     case.extend(figures);
     case.extend((original.held.len() as u64).to_le_bytes());
     case.extend(original.baseline.terms());
+    case.extend(original.depth.iter().flat_map(|it| it.limit.to_le_bytes()));
     if let Some(layout) = original.layout() {
         case.extend(original.given().root_id().0);
         case.extend(serde_json::to_vec(&layout)?);
@@ -69,7 +72,7 @@ pub(crate) fn vouch(original: &Original, pair: [&Path; 2], figures: &Figures) ->
     let numbers: Numbers = (
         [after.two_qubit, after.gates],
         after.non_clifford,
-        [after.depth, figures.new_qubit_pairs],
+        [after.depth, after.two_qubit_depth, figures.new_qubit_pairs],
         [proof.bytes, proof.diffs, proof.rewrites, proof.steps],
     );
     let numbers = serde_json::to_vec(&numbers)?;
@@ -88,7 +91,7 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
     let length = getxattr(pair[1], VOUCHER, &mut value[..]).ok()?;
     let (hash, numbers) = value[..length].split_first_chunk()?;
     (case(original, pair, numbers).ok()? == *hash).then_some(())?;
-    let ([two_qubit, gates], non_clifford, [depth, new_qubit_pairs], proof): Numbers =
+    let ([two_qubit, gates], non_clifford, [depth, two_qubit_depth, new_qubit_pairs], proof): Numbers =
         serde_json::from_slice(numbers).ok()?;
     let [bytes, diffs, rewrites, steps] = proof;
     Some(Figures {
@@ -96,6 +99,7 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
             two_qubit,
             gates,
             depth,
+            two_qubit_depth,
             non_clifford,
         },
         new_qubit_pairs,

@@ -4,19 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use regraft_circuit::limits::MAX_GATES;
-use regraft_circuit::{Coupling, GateSet, Held, Program, Vocabulary, read_input_within};
+use anyhow::Context;
 use regraft_job::learned::Learned;
-use regraft_owner::{Baseline, Original};
+use regraft_owner::{JobLibraries, LayoutChoice, Limit, Placing, lower, read_whole};
+use regraft_qasm::Basis;
 use regraft_rules::RulesChoice;
 
 use crate::deadline::{Deadline, Task};
-use crate::inputs::{self, InputFile, fits_once_spelt};
+use crate::inputs::{self, InputFile};
 use crate::intake::{self, Intake};
-use crate::libraries::{JobLibraries, JobLibrary};
 use crate::memory::{self, Memory};
-use crate::options::{CouplingChoice, LayoutChoice, Options, Place, Syndromes};
+use crate::options::Options;
 use crate::readers::Readers;
 use crate::resources::Resources;
 use crate::sources::Sources;
@@ -26,27 +24,17 @@ use crate::subject::Subject;
 /// Rewrites to start from are checked until this part of the time has passed. The rest are not used.
 const REWRITE_CHECKS_PER_TIME: u32 = 3;
 
-/// So much of a long file is read to guess its library, with room for so many gates.
-const HEAD_BYTES: usize = 32 << 10;
-const HEAD_GATES: usize = 32 << 10;
-
-/// The gates that a long `text` begins with. If the rest has no others, it need be lowered only once.
-fn first_gates(text: &[u8]) -> Option<Vocabulary> {
-    (text.len() > 2 * HEAD_BYTES).then_some(())?;
-    let last = text[..HEAD_BYTES].iter().rposition(|&byte| byte == b';')?;
-    let head = read_input_within(&text[..=last], &GateSet::nam(), HEAD_GATES);
-    Some(head.ok()??.1)
-}
-
 /// What the work on every circuit of one job shares.
 pub(crate) struct Session {
     pub options: Options,
     pub libraries: JobLibraries,
     pub sources: Sources,
-    /// What bounds a batch that is held all at once.
+    /// What bounds the circuits that a timed batch holds at once.
     pub memory: Option<Memory>,
     /// A lone input has none.
     pub intake: Option<Intake>,
+    /// When its present turn began, how long that lasts, and how many circuits it has.
+    pub turn: parking_lot::Mutex<Option<(Duration, Duration, usize)>>,
     pub standing: Arc<Standing>,
     pub resources: Arc<Resources>,
 }
@@ -61,11 +49,12 @@ impl Session {
     ) -> anyhow::Result<(Arc<Self>, Vec<InputFile>, Option<Learned>)> {
         let inputs = inputs::list(&options.inputs, &options.out)?;
         let libraries = JobLibraries::default();
-        if let RulesChoice::Named(library) = &options.rules {
+        if let RulesChoice::Named(library) = &options.recipe.rules {
             libraries.get(library);
         }
         let learned = options.rewrites.as_deref();
-        let mut learned = (learned.map(|path| Learned::load(path, &options.rules))).transpose()?;
+        let mut learned =
+            (learned.map(|path| Learned::load(path, &options.recipe.rules))).transpose()?;
         let goes_on = || {
             let has_time =
                 time.is_none_or(|time| standing.elapsed() < time / REWRITE_CHECKS_PER_TIME);
@@ -95,6 +84,7 @@ impl Session {
         let session = Self {
             memory,
             intake,
+            turn: Default::default(),
             resources: Arc::new(resources),
             sources: Sources::open(&options),
             options,
@@ -146,7 +136,6 @@ impl Session {
         };
         let (subject, took) = deadline.run(task, "it was read", lower).await?;
         if self.standing.circuits().1 == 1
-            && matches!(self.options.place, Place::Here)
             && let Some(fault) = self.resources.headroom.lack_for_search(subject.size())?
         {
             self.standing.halt(fault);
@@ -154,50 +143,6 @@ impl Session {
         let start = self.carry_to(subject.destination.clone()).await;
         *subject.start.lock() = start;
         Ok((subject, took))
-    }
-
-    /// Lowers `text` for the library that its gates call for. Also returns when that would have begun, had
-    /// the library been known and loaded.
-    fn lower_into_its_library(
-        &self,
-        text: &[u8],
-        most_gates: usize,
-    ) -> anyhow::Result<(Program, Vocabulary, Arc<JobLibrary>, Instant)> {
-        let read = |gates: &GateSet| {
-            let began = Instant::now();
-            let (program, vocabulary) = match &self.intake {
-                Some(intake) => intake.read(text, gates, most_gates)?,
-                None => read_input_within(text, gates, MAX_GATES)?.expect("it has all the room"),
-            };
-            anyhow::Ok((program, vocabulary, began.elapsed()))
-        };
-        let rules = &self.options.rules;
-        let for_a_device = || {
-            let gates = first_gates(text)?;
-            let device = gates.device_entangler()?;
-            Some((
-                Some(device),
-                read(rules.for_circuit(&gates).gate_set()).ok()?,
-            ))
-        };
-        let (device, (mut program, vocabulary, mut took)) = match rules {
-            RulesChoice::Named(library) => (None, read(library.gate_set())?),
-            RulesChoice::Auto => match for_a_device() {
-                Some(reading) => reading,
-                None => (None, read(&GateSet::nam())?),
-            },
-        };
-        let library = rules.for_circuit(&vocabulary);
-        if matches!(rules, RulesChoice::Auto) && vocabulary.device_entangler() != device {
-            drop(program);
-            (program, _, took) = read(library.gate_set())?;
-        }
-        Ok((
-            program,
-            vocabulary,
-            self.libraries.get(&library),
-            Instant::now() - took,
-        ))
     }
 
     /// Lowers the `text` of `input` into the library's gates. Also returns how long that took.
@@ -208,38 +153,39 @@ impl Session {
         most_gates: usize,
     ) -> anyhow::Result<(Subject, Duration)> {
         let path = input.path.display();
-        let lowered = self.lower_into_its_library(&text, most_gates);
-        let (program, vocabulary, job_library, began) =
-            lowered.with_context(|| path.to_string())?;
-        let library = job_library.checker.library();
-        let pairs = (self.options.coupling).for_input(&program, library, &text);
-        let coupling = (pairs.with_context(|| path.to_string())?).map(|it| Arc::new(it.kept));
-        ensure!(
-            fits_once_spelt(&program.circuit, library, job_library.growth, MAX_GATES),
-            "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
-        );
-        let is_free = self.options.layout == LayoutChoice::Free;
-        let is_routed = match &self.options.coupling {
-            CouplingChoice::Fixed(map) => match check_routed(&program, map) {
-                Err(error) if !is_free => bail!("{path}: {error}"),
-                checked => checked.is_ok(),
-            },
-            _ => true,
+        let read = |text: &[u8], gates: &Basis| match &self.intake {
+            Some(intake) => intake.read(text, gates, most_gates),
+            None => read_whole(text, gates),
         };
-        let held = match self.options.syndromes {
-            Syndromes::Keep => Held::syndrome_extraction(&program, library.gate_set()),
-            Syndromes::Free => Held::default(),
-        };
-        let mut original = Original::new(program, job_library.checker.clone(), coupling);
-        let is_named = matches!(self.options.rules, RulesChoice::Named(_));
-        original.baseline = Baseline::new(&original, (&text, &vocabulary), is_named)?;
-        drop(text);
-        (original.held, original.source) = (held, Some(input.path.clone()));
-        let took = began.elapsed();
-        if is_free {
-            let placed = self.place(original, is_routed, &job_library);
-            original = placed.with_context(|| path.to_string())?;
+        let Options {
+            recipe,
+            limit,
+            threads,
+            ..
+        } = &self.options;
+        let recipe = &input.recipe(recipe);
+        let mut lowered =
+            lower(text, recipe, &self.libraries, read).with_context(|| path.to_string())?;
+        lowered.input.source = Some(input.path.clone());
+        if recipe.layout == LayoutChoice::Free {
+            lowered.earlier =
+                (self.sources).proof_for_layout(&self.options, &input.name, &lowered.input);
         }
+        let (job_library, took) = (lowered.library.clone(), lowered.took);
+        let (began, limit, circuits) = match *self.turn.lock() {
+            Some((began, time, circuits)) => (began, Limit::Time(time), circuits),
+            None => (Duration::ZERO, *limit, self.standing.circuits().1),
+        };
+        let placing = Placing {
+            name: &path.to_string(),
+            limit,
+            elapsed: self.standing.elapsed().saturating_sub(began),
+            cores: *threads as f64 / circuits.max(1) as f64,
+            stop: &self.standing.interrupted,
+        };
+        let original = lowered
+            .place(recipe, &placing)
+            .with_context(|| path.to_string())?;
         let share = (self.memory.as_ref()).map(|it| it.take(original.size));
         let share = share.transpose().with_context(|| path.to_string())?;
         let began = Instant::now() - took;
@@ -251,16 +197,4 @@ impl Session {
             .fetch_add(subject.input_cost.two_qubit, Relaxed);
         Ok((subject, began.elapsed()))
     }
-}
-
-/// Checks that all the two-qubit gates of `program` lie on the pairs of `map`.
-fn check_routed(program: &Program, map: &Coupling) -> anyhow::Result<()> {
-    let pairs = Coupling::of_circuit(&program.circuit).pairs();
-    if let Some((a, b)) = pairs.into_iter().find(|&(a, b)| !map.allows(a, b)) {
-        bail!(
-            "it is not routed: qubits {a} and {b} share a gate, but are not coupled; give \
-             --layout free to place and route it"
-        );
-    }
-    Ok(map.check_fences(&program.frame)?)
 }

@@ -1,7 +1,6 @@
 //! The earlier results that a job may go on from, and the choice among them for each input.
 
-use std::collections::{HashMap, HashSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{Read, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,29 +8,29 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use parking_lot::Mutex;
-use regraft_carry::{Carried, Input, Sketch, carry};
-use regraft_check::{ids_of, input_of, proof_count, proofs_in};
+use regraft_carry::{Carried, Sketch};
+use regraft_check::{given_input_of, ids_of, proof_count, proofs_in};
 use regraft_diff::{DiffId, root_id};
 use regraft_files as files;
-use regraft_owner::Original;
+use regraft_owner::carrying::{place_proof, worthwhile};
+use regraft_owner::earlier::{Candidate, likest, none_is_like};
+use regraft_owner::{Limit, Original};
 use regraft_rules::LibraryId;
-use regraft_store::{Batch, Record};
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::spawn_blocking;
 use rustix::process::{Resource, getrlimit, setrlimit};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::destination::Destination;
-use crate::options::{LayoutChoice, Limit, Options};
+use crate::inputs::files_under;
+use crate::options::Options;
 use crate::session::Session;
 
 /// Enough for the IDs at the start of a proof.
 const HEAD_BYTES: u64 = 64;
-/// An input that shares less with each earlier one is new.
-const LEAST_LIKENESS: f64 = 0.3;
 /// Of so many files that the process may open, one can be spared for a proof.
 const FILE_LIMIT_PER_PROOF: u64 = 8;
-const OUT_OF_TIME: &str = "the time for carrying ran out";
+pub(crate) const OUT_OF_TIME: &str = "the time for carrying ran out";
 
 /// See the module.
 pub(crate) struct Sources {
@@ -39,13 +38,13 @@ pub(crate) struct Sources {
     proofs: Vec<Source>,
     /// Whether a proof of the same input in the output folder is a source.
     resumes: bool,
-    /// Whether inputs are placed before they are compared.
-    is_layout_free: bool,
 }
 
 /// One proof file. Unless it is kept open it may be replaced at any time, so what is known of it is a hint.
 struct Source {
     path: PathBuf,
+    /// Where the proof of a result of the same name goes.
+    namesake: Option<PathBuf>,
     /// Keeps the proof readable after a result has taken its name.
     file: Option<Mutex<File>>,
     /// Its library and its input, unless it is no proof.
@@ -65,7 +64,7 @@ fn allow_more_files(count: usize) -> usize {
     (granted + before / FILE_LIMIT_PER_PROOF) as usize
 }
 
-fn warn(path: &Path, cause: impl std::fmt::Display) {
+pub(crate) fn warn(path: &Path, cause: impl std::fmt::Display) {
     tracing::warn!("nothing is carried from {}: {cause}", path.display());
 }
 
@@ -74,6 +73,7 @@ impl Source {
     fn at(path: PathBuf) -> Option<Self> {
         let mut source = path.is_file().then(|| Self {
             path,
+            namesake: None,
             file: None,
             ids: None,
             sketch: OnceLock::new(),
@@ -113,10 +113,16 @@ impl Source {
             },
         )
     }
+}
+
+impl Candidate for Source {
+    fn ids(&self) -> Option<(LibraryId, DiffId)> {
+        self.ids
+    }
 
     fn sketch(&self) -> Option<&Sketch> {
         let read = |proof: &[u8]| {
-            let input = input_of(proof)?;
+            let input = given_input_of(proof)?;
             Ok(Sketch::of(&input.context(
                 "it holds no copy of its input, so it serves only that very input",
             )?))
@@ -130,14 +136,21 @@ impl Source {
     }
 }
 
+/// The proof files in `folder`, in order of name.
+pub(crate) fn proof_paths(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let mut paths = files_under(folder, None)?;
+    paths.retain(|path| path.extension().is_some_and(|it| it == "proof") && path.is_file());
+    ensure!(!paths.is_empty(), "it holds no proofs");
+    Ok(paths)
+}
+
 /// The proofs in `folder`. They are kept open if that is `out`, where results will replace them.
 fn list(folder: &Path, out: &Path) -> anyhow::Result<Vec<Source>> {
-    let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
-    let mut paths = paths.collect::<anyhow::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|it| it == "proof"));
-    paths.sort();
-    ensure!(!paths.is_empty(), "it holds no proofs");
+    let paths = proof_paths(folder)?;
     let mut sources = Vec::from_iter(paths.into_iter().filter_map(Source::at));
+    for source in &mut sources {
+        source.namesake = Some(out.join(source.path.strip_prefix(folder)?));
+    }
     if folder.canonicalize().ok() == out.canonicalize().ok() {
         let most = allow_more_files(sources.len());
         for source in sources.iter_mut().take(most) {
@@ -145,25 +158,6 @@ fn list(folder: &Path, out: &Path) -> anyhow::Result<Vec<Source>> {
         }
     }
     Ok(sources)
-}
-
-/// Whether `carried` is a better start than the input. A few scattered diffs are not: they break up the
-/// gates that a first pass would know.
-fn is_worthwhile(carried: &Carried) -> bool {
-    2 * carried.gain.two_qubit >= carried.earlier_gain.two_qubit
-}
-
-/// The records that save `carried`, in their order.
-pub(crate) fn batches_of(carried: &Carried) -> Vec<Batch> {
-    let (mut batches, mut sent, mut rest) = (Vec::new(), HashSet::new(), &carried.diffs[..]);
-    for selection in &carried.selections {
-        let diffs;
-        (diffs, rest) = rest.split_at(selection.added.len());
-        batches.extend(Batch::of_diffs(diffs, |id| sent.contains(&id)));
-        batches.push(Record::from(selection.clone()).into());
-        sent.extend(diffs.iter().map(|it| it.diff.rewrite));
-    }
-    batches
 }
 
 impl Sources {
@@ -177,35 +171,28 @@ impl Sources {
         Self {
             proofs: options.from.as_deref().and_then(listed).unwrap_or_default(),
             resumes: !options.force && matches!(options.limit, Limit::Time(_)),
-            is_layout_free: options.layout == LayoutChoice::Free,
+        }
+    }
+
+    /// The earlier proof whose layout `input` may take, if that is free. Its result has this `name`.
+    pub fn proof_for_layout(
+        &self,
+        options: &Options,
+        name: &str,
+        input: &Original,
+    ) -> Option<Vec<u8>> {
+        let own = options.out.join(name).with_extension("proof");
+        let is_namesake = |it: &Source| it.namesake.as_ref() == Some(&own);
+        let read = |source: &Source| source.with_proof(|it| Ok(it.to_vec())).ok();
+        match likest(input, &self.proofs, is_namesake, || true) {
+            Some(source) => read(source),
+            None => read(&self.resumes.then(|| Source::at(own))??),
         }
     }
 
     /// Whether there is any proof to look into for `target`.
     fn may_serve(&self, target: &Destination) -> bool {
         !self.proofs.is_empty() || self.resumes && target.proof.exists()
-    }
-
-    /// The proof of `--from` whose input is most like that of `target`. Of equals, the one of its name.
-    fn likest(&self, target: &Destination, is_wanted: impl Fn() -> bool) -> Option<&Source> {
-        let (original, name) = (&target.original, target.proof.file_name());
-        let is_namesake = |source: &Source| source.path.file_name() == name;
-        // Most folders have one library, so the input is hashed once.
-        let mut hashes = HashMap::new();
-        let same = self.proofs.iter().filter(|source| {
-            source.ids.is_some_and(|(library, input)| {
-                let hash = || root_id(&original.circuit(), library);
-                input == *hashes.entry(library).or_insert_with(hash)
-            })
-        });
-        same.max_by_key(|it| is_namesake(it)).or_else(|| {
-            let sketch = Sketch::of(&original.circuit());
-            let proofs = self.proofs.iter().take_while(|_| is_wanted());
-            let rated = proofs.filter_map(|it| Some((it.sketch()?.likeness(&sketch), it)));
-            let rated = rated.filter(|&(likeness, _)| likeness >= LEAST_LIKENESS);
-            let best = rated.max_by_key(|&(likeness, it)| (likeness.to_bits(), is_namesake(it)));
-            Some(best?.1)
-        })
     }
 
     /// The best start for `target`, or why that is its input. Work ends soon after it `is_wanted` no more.
@@ -217,45 +204,23 @@ impl Sources {
             let real = |it: &Source| it.path.canonicalize().ok();
             own.as_ref().is_some_and(|own| real(own) == real(other))
         };
-        let likest = self.likest(target, &is_wanted);
+        let is_namesake = |it: &Source| it.namesake.as_ref() == Some(&target.proof);
+        let likest = likest(original, &self.proofs, is_namesake, &is_wanted);
         let from = |source: &Source| {
-            let input = Input {
-                checker: &original.checker,
-                circuit: &original.circuit(),
-                held: &original.held,
-                coupling: original.coupling.as_deref(),
-            };
-            let carried = source.with_proof(|proof| Ok(carry(proof, input, &is_wanted)?));
+            let placed = source.with_proof(|proof| place_proof(original, proof, &is_wanted));
             // With `--from`, the circuit's own warning gives the cause.
-            if let (Err(cause), []) = (&carried, &self.proofs[..]) {
+            if let (Err(cause), []) = (&placed, &self.proofs[..]) {
                 warn(&source.path, cause);
             }
-            let path = source.path.display();
-            let carried = (carried.with_context(|| path.to_string())?).with_context(|| {
-                format!("no gain of {path} holds, or what holds adds T gates or rotations")
-            })?;
-            let (gain, of) = (carried.gain.two_qubit, carried.earlier_gain.two_qubit);
-            tracing::debug!(to = ?target.proof, from = ?source.path, gain, of, carried.is_complete, "carried");
-            ensure!(
-                is_worthwhile(&carried),
-                "only {gain} of the gain of {of} in {path} holds"
-            );
-            Ok(carried)
+            let path = source.path.display().to_string();
+            worthwhile(placed.with_context(|| path.clone())?, &path)
         };
         let best = (own.iter().chain(likest.filter(|it| !is_own(it))))
             .map(from)
             .max_by_key(|it| it.as_ref().ok().map(|it| it.gain));
         ensure!(matches!(best, Some(Ok(_))) || is_wanted(), OUT_OF_TIME);
-        best.with_context(|| {
-            let name = target.circuit.file_name().unwrap_or_default().display();
-            match self.is_layout_free {
-                true => format!(
-                    "no proof there starts from a circuit like {name} as --layout free has now placed it, \
-                     in the same library's gates; an earlier layout is not reused"
-                ),
-                false => format!("no input like {name} was found there, in the same library's gates"),
-            }
-        })?
+        let name = target.circuit.file_name().unwrap_or_default();
+        best.with_context(|| none_is_like(original, &name.to_string_lossy()))?
     }
 }
 
@@ -265,7 +230,12 @@ impl Session {
         if !self.sources.may_serve(&target) {
             return None;
         }
-        let name = target.circuit.file_name()?.to_owned();
+        let name = target
+            .circuit
+            .strip_prefix(&self.options.out)
+            .ok()?
+            .to_owned();
+        let has_layout = target.original.has_carried_layout();
         let (session, began) = (self.clone(), self.standing.elapsed());
         let left =
             (self.resources.deadline.time()).map_or(Duration::MAX, |it| it.saturating_sub(began));
@@ -281,8 +251,9 @@ impl Session {
             () = self.standing.interruption() => return None,
         };
         // A folder without proofs has had its warning.
-        let folder = self.sources.proofs.first().and_then(|it| it.path.parent());
+        let folder = self.sources.proofs.first().and(self.options.from.as_ref());
         if let (Err(cause), Some(folder)) = (&carried, folder)
+            && !has_layout
             && !self.standing.interrupted.load(Relaxed)
         {
             warn(folder, format!("{} starts cold: {cause:#}", name.display()));

@@ -48,8 +48,10 @@ impl Isolations {
             && now > searched.max(isolated) + LONGEST_IDLE
         {
             // Nothing shows which job the tile is of.
-            let may_have_ended = (shared.history.borrow().jobs.values())
-                .any(|job| job.deadline <= now || job.stopping.is_some_and(|at| at <= isolated));
+            let may_have_ended = (shared.history.borrow().jobs.values()).any(|job| {
+                job.deadline.is_some_and(|it| it <= now)
+                    || job.stopping.is_some_and(|at| at <= isolated)
+            });
             ensure!(
                 may_have_ended,
                 "promise 5: {node} is cut off, and has stopped searching"

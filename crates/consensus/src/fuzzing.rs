@@ -117,6 +117,7 @@ pub fn sample_messages() -> Vec<Vec<u8>> {
             committed: log.committed(),
         }),
         raft(Call::Snapshot(chunk.clone())),
+        Request::Enlist(log.vote.epoch, 4),
         Request::Probe {
             from,
             has_log: true,

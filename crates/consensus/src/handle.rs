@@ -30,6 +30,17 @@ pub struct Config {
     pub me: Peer,
     /// A snapshot replaces the log's entries once they outweigh both this and the last snapshot.
     pub compact_after_bytes: usize,
+    /// Whether the folder is known not to be the very one on which the node last ran. A snapshot of a
+    /// volume leaves no such sign.
+    pub is_copy: bool,
+    /// Whom a copy asks besides the members of its log, from whom it may have run apart.
+    pub acquaintances: Vec<Peer>,
+}
+
+impl From<Peer> for Config {
+    fn from(me: Peer) -> Self {
+        Self::new(me)
+    }
 }
 
 impl Config {
@@ -38,6 +49,8 @@ impl Config {
         Self {
             me,
             compact_after_bytes: 4 << 20,
+            is_copy: false,
+            acquaintances: Vec::new(),
         }
     }
 }
@@ -85,13 +98,29 @@ impl<M: StateMachine> Consensus<M> {
             .await
     }
 
+    /// Takes this node out of any founding that has yet to give it a log. One that has lost most of its
+    /// voters so can never get a leader.
+    pub async fn withdraw(&self) -> Result<(), Error> {
+        self.node.enlist(None).await
+    }
+
+    /// Whether this node's own log has the entry of `stamp`.
+    pub fn holds(&self, stamp: Stamp) -> bool {
+        self.node.storage.read(|log| log.history.contains(stamp.0))
+    }
+
     /// Goes on without a majority, from the latest log in reach. Returns the new voters: this node and
-    /// the old ones that answer.
+    /// the old ones that answer. `first` is applied before any of them can lead.
     ///
     /// Commands that only the others held are lost, and their folders are then foreign. If they are a
     /// majority and still run, there are two clusters. So only an operator should call this.
-    pub async fn recover(&self) -> Result<Vec<Peer>, Error> {
-        self.node.recover().await
+    pub async fn recover(&self, first: Option<&M::Command>) -> Result<Vec<Peer>, Error> {
+        self.node.recover(first.map(encode)).await
+    }
+
+    /// How far this node's log is known to be committed, unless it has none.
+    pub fn committed(&self) -> Option<Stamp> {
+        self.node.storage.read(|log| log.committed()).map(Stamp)
     }
 
     /// Has a majority sync `command`, and returns its outcome. Only the leader can.

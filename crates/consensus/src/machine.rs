@@ -28,7 +28,9 @@ pub trait StateMachine: Serialize + DeserializeOwned + Send + Sync + 'static {
 ///
 /// Store it beside whatever is done on a state's word. [`Consensus::recognises`](crate::Consensus::recognises)
 /// then tells whether a restore or a recovery has since undone that word.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Stamp(pub(crate) LogId);
 
 impl Stamp {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Peer;
-use crate::protocol::{History, LogId, NodeId, Report, Start, Starts, Vote};
+use crate::protocol::{Epoch, History, LogId, NodeId, Report, Start, Starts, Vote};
 use crate::storage::{Chunk, Entry};
 
 /// A request, and whom it is for. Another node may have taken over the address.
@@ -27,6 +27,9 @@ pub enum Request {
         offset: usize,
     },
     Raft(Box<RaftRequest>),
+    /// Has this process sync that it is a founder under this epoch, if its disk is empty. Answered by a
+    /// [`Reply::Report`].
+    Enlist(Epoch, u64),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,8 @@ use std::cell::Cell;
 pub enum Bug {
     /// Acknowledge entries that are not yet synced.
     AcknowledgeBeforeSync,
+    /// Pass the gate on one's own word, if the disk looks whole.
+    SkipGate,
     /// Pass the gate with one voter too few.
     LeaveOutOneMore,
     /// Pass the gate on the answers to the announcement, without asking again.

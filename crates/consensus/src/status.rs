@@ -54,4 +54,6 @@ pub struct Follower {
     pub silent_for: Option<Duration>,
     /// How many entries of the log it has not acknowledged.
     pub lag: u64,
+    /// How many it has.
+    pub acknowledged: u64,
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use regraft_control::{
     ClusterEpoch, Command, FolderId, Heartbeat, NewGroup, NodeId, Placer, Planner, Profile,
-    Proposal, Settings, State, Submission,
+    Proposal, Purpose, Settings, State, Submission,
 };
 use regraft_store::{BlobId, GroupId, Wire};
 
@@ -34,15 +34,19 @@ fn night(nodes: u64, circuits: u32, zones: u64) -> State {
     };
     let mut state = State::new(settings, ClusterEpoch(0));
     let join = |number: u64| {
-        Command::Join(Profile {
-            name: format!("node-{number}"),
-            address: format!("machine-{number}:7411"),
-            machine: format!("machine-{number}"),
-            zone: number.checked_rem(zones).map(|it| it.to_string()),
-            folder: FolderId(number),
-            memory_bytes: 2_800 << 20,
-            stores: true,
-        })
+        Command::Join(
+            Profile {
+                name: format!("node-{number}"),
+                address: format!("machine-{number}:7411"),
+                machine: format!("machine-{number}"),
+                zone: number.checked_rem(zones).map(|it| it.to_string()),
+                folder: FolderId(number),
+                memory_bytes: 2_800 << 20,
+                stores: true,
+                threads: 1,
+            },
+            0,
+        )
     };
     apply(&mut state, 0, (0..nodes).map(join).collect());
     let submission = Submission {
@@ -51,7 +55,7 @@ fn night(nodes: u64, circuits: u32, zones: u64) -> State {
         priority: 0,
         time_ms: 1_200_000,
         keep_ms: None,
-        options: Vec::new(),
+        gates: 0,
     };
     let names = (0..circuits)
         .map(|it| format!("circuit-{it}.qasm"))
@@ -70,7 +74,8 @@ fn night(nodes: u64, circuits: u32, zones: u64) -> State {
                 .place(NewGroup {
                     id,
                     job,
-                    circuit: Some(place),
+                    name: format!("circuit-{place}.qasm"),
+                    purpose: Purpose::Bare,
                     bytes,
                 })
                 .expect("the night must fit the nodes")
@@ -143,10 +148,7 @@ fn second(state: &mut State, planner: &mut Planner, now_ms: u64, has_lost_a_thir
         let answer = planner
             .hear(state, beat, now_ms)
             .and_then(|()| state.assignment(node, Some(state.version())));
-        std::hint::black_box((
-            answer.expect("it is a member").to_bytes(),
-            planner.groups_to_succeed(state, node, now_ms),
-        ));
+        std::hint::black_box(answer.expect("it is a member").to_bytes());
     }
     apply(state, now_ms, planner.plan(state, now_ms));
 }

@@ -4,6 +4,8 @@ mod circuits;
 mod groups;
 mod jobs;
 mod nodes;
+mod pieces;
+mod recovery;
 
 use crate::command::{Applied, Command, Outcome, Proposal, Refusal};
 use crate::state::State;
@@ -56,15 +58,19 @@ impl State {
 
     fn execute(&mut self, command: Command) -> Outcome {
         match command {
-            Command::Join(profile) => return self.join(profile).map(Applied::Node),
+            Command::Join(profile, starts) => return self.join(profile, starts),
             Command::Submit(submission, names) => {
                 return self.submit(submission, names).map(Applied::Job);
             }
             Command::BeginEpoch(epoch) => self.begin_epoch(epoch),
-            Command::Mark(node, condition) => {
-                self.node_mut(node).map(|it| it.condition = condition)
+            Command::Mark(node, condition) => self.edit_node(node, |it| it.condition = condition),
+            Command::Drain(node) => self.edit_node(node, |it| it.is_draining = true),
+            Command::Configure(settings) => {
+                self.tables.settings = settings;
+                Ok(())
             }
-            Command::Drain(node) => self.node_mut(node).map(|it| it.is_draining = true),
+            Command::Purge(job) => self.purge(job),
+            Command::Recover(count) => self.recover(count),
             Command::Remove(node) => self.remove_node(node),
             Command::Place(group, nodes) => self.place(group, &nodes),
             Command::Reseat {
@@ -79,14 +85,29 @@ impl State {
                 seat,
                 generation,
                 is_caught_up,
-            } => self.report(group, seat, generation, is_caught_up),
-            Command::Release(group, node) => self.release(group, node),
-            Command::Succeed { lost, successor } => self.succeed(lost, successor),
+                order,
+            } => self.report(group, (seat, generation), is_caught_up, order),
+            Command::Release(group, node, left) => self.release(group, node, left),
+            Command::Succeed {
+                group,
+                generation,
+                nodes,
+            } => self.succeed(group, generation, &nodes),
             Command::Upload(circuit, input) => self.upload(circuit, input),
+            Command::SkipTo(at_ms) => {
+                self.skip_to(at_ms);
+                Ok(())
+            }
             Command::Stop(job) => self.stop(job),
+            Command::Due(circuit, at_ms) => self.bring_forward(circuit, at_ms),
             Command::Delete(job) => self.delete(job),
             Command::Assign(fence, node) => self.assign(fence, node),
             Command::CommitRound(fence, round) => self.commit_round(fence, round),
+            Command::Retime(fence, timing) => self.retime(fence, timing),
+            Command::Abandon(fence, group) => self.abandon(fence, group),
+            Command::Split(fence, cost, count) => self.split(fence, cost, count),
+            Command::AddPiece(fence, piece) => self.add_piece(fence, piece),
+            Command::Resign(fence) => self.resign(fence),
             Command::Improve(fence, best) => self.improve(fence, best),
             Command::Finish(fence, ending) => self.finish(fence, ending),
         }

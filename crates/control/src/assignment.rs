@@ -2,28 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use regraft_store::{GroupId, Seat, Wire, quorum};
+use regraft_store::{GroupId, Seat, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Fence, Refusal};
-use crate::group::{Group, Holder, Stage};
+use crate::group::{Group, Holder, Kind, Stage};
 use crate::ids::{JobKey, NodeId, Version};
-use crate::job::JobRegister;
+use crate::job::{Circuit, JobRegister};
 use crate::node::{Node, Profile};
 use crate::state::State;
-
-/// A searched group gets a successor once it has lacked a majority for this long. Workers find nothing
-/// that lasts meanwhile, so it does not wait for repair.
-const SEARCH_SUCCEEDS_AFTER_MS: u64 = 15_000;
 
 /// What a node must do with its log of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Duty {
     /// Run a replica.
     Serve(Seat),
-    /// Save its records in this group, then [release](crate::Command::Release) it, and then delete it.
-    MergeInto(GroupId),
-    /// Release and delete it: it holds nothing but a root.
+    /// Merge it into the group, then delete it, and then [release](crate::Command::Release) it.
+    Merge,
+    /// Delete and release it: it holds nothing but a root.
     Discard,
 }
 
@@ -32,12 +28,26 @@ pub enum Duty {
 pub struct Holding {
     /// The job with which it is deleted.
     pub job: JobKey,
+    /// What its client calls that job.
+    pub job_id: String,
+    /// As in [`Group`].
+    pub name: String,
+    /// As in [`Group`].
+    pub kind: Kind,
+    /// As in [`Group`].
+    pub bytes: u64,
     /// What to do with it.
     pub duty: Duty,
-    /// The stage of the group that the duty is to.
+    /// For its [release](crate::Command::Release), once the node has lost its seat.
+    pub left: u64,
+    /// As in [`Group`].
     pub stage: Stage,
-    /// The replicas of that group.
+    /// As in [`Group`].
     pub seats: Vec<Holder>,
+    /// As in [`Group`].
+    pub survivors: Vec<Seat>,
+    /// As in [`Seating`](crate::Seating).
+    pub may_lack_saved: bool,
 }
 
 /// One circuit that a node owns.
@@ -47,6 +57,8 @@ pub struct Ownership {
     pub fence: Fence,
     /// When its result is due, in the cluster's time.
     pub deadline_ms: u64,
+    /// Whether that is because its job was stopped.
+    pub is_interrupted: bool,
 }
 
 /// See the module.
@@ -73,21 +85,12 @@ impl State {
     pub fn assignment(&self, node: NodeId, since: Option<Version>) -> Result<Assignment, Refusal> {
         let member = self.node(node)?.clone();
         let (version, load) = (self.version(), self.index.load(node));
-        let known = since
-            .filter(|it| it.epoch == version.epoch)
-            .map_or(0, |it| it.proposals);
+        let known = version.known(since);
         if known > version.proposals {
             // A deposed leader must not take a node back to an earlier state.
             return Err(Refusal::Superseded);
         }
-        let changed = load.groups.iter().filter_map(|&id| {
-            let target = self.resolve(id);
-            let has_changed = self.groups()[&id]
-                .changed
-                .max(self.groups()[&target].changed)
-                > known;
-            has_changed.then(|| (id, self.holding(node, id, target)))
-        });
+        let changed = (load.groups_since(known)).map(|id| (id, self.holding(node, id)));
         let groups = BTreeMap::from_iter(changed);
         let peers = groups
             .values()
@@ -99,10 +102,12 @@ impl State {
             .collect();
         let circuits = load.circuits.iter().map(|&circuit| {
             let job = &self.jobs()[&circuit.job];
-            let epoch = job.circuits[circuit.place as usize].epoch;
+            let entry @ &Circuit { epoch, .. } = &job.circuits[circuit.place as usize];
+            let deadline_ms = job.deadline_of(entry);
             Ownership {
                 fence: Fence { circuit, epoch },
-                deadline_ms: job.deadline_ms(),
+                deadline_ms,
+                is_interrupted: job.stopped_ms == Some(deadline_ms),
             }
         });
         Ok(Assignment {
@@ -115,48 +120,38 @@ impl State {
         })
     }
 
-    fn holding(&self, node: NodeId, id: GroupId, target: GroupId) -> Holding {
-        let seat = self.groups()[&id].nodes().position(|it| it == node);
-        let Group {
-            job, stage, seats, ..
-        } = self.groups()[&target].clone();
-        let duty = match seat {
-            Some(seat) => Duty::Serve(Seat(seat as u8)),
-            None if stage == Stage::Abandoned => Duty::Discard,
-            None => Duty::MergeInto(target),
-        };
-        Holding {
-            job,
-            duty,
-            stage,
-            seats,
-        }
+    /// Whether `node` itself has got something new to do `since`.
+    pub fn has_news_for(&self, node: NodeId, since: Version) -> bool {
+        since.epoch != self.version().epoch
+            || !self
+                .node(node)
+                .is_ok_and(|it| it.changed <= since.proposals)
     }
 
-    /// The groups that have lacked a majority for so long at `now_ms` that `node`, as their first
-    /// survivor, should seed a [successor](crate::Command::Succeed).
-    pub(crate) fn groups_to_succeed(&self, node: NodeId, now_ms: u64) -> Vec<GroupId> {
-        let is_due = |id: &GroupId| {
-            let (group, mut wait_ms) = (&self.groups()[id], self.settings().repair_after_ms);
-            if group.is_searched() {
-                wait_ms = wait_ms.min(SEARCH_SUCCEEDS_AFTER_MS);
-            }
-            // Without a majority, a holder that is behind has too few peers to catch up from.
-            let is_long =
-                |since_ms| now_ms.saturating_sub(since_ms) >= self.settings().repair_after_ms;
-            let left = group.seats.iter().filter(|it| {
-                !self.nodes()[&it.node].has_been_down(wait_ms, now_ms)
-                    && !it.behind_since_ms.is_some_and(is_long)
-            });
-            let first = || group.seats.iter().find(|it| self.is_serving(it));
-            left.count() < quorum(group.seats.len()) && first().is_some_and(|it| it.node == node)
+    /// Whether something has happened `since` that may concern any node.
+    pub fn has_news_for_all(&self, since: Version) -> bool {
+        self.tables.jobs_changed.max(self.tables.search_changed) > since.proposals
+    }
+
+    fn holding(&self, node: NodeId, id: GroupId) -> Holding {
+        let group: &Group = &self.groups()[&id];
+        let duty = match group.nodes().position(|it| it == node) {
+            Some(seat) => Duty::Serve(Seat(seat as u8)),
+            None if group.stage == Stage::Abandoned => Duty::Discard,
+            None => Duty::Merge,
         };
-        self.index
-            .load(node)
-            .groups
-            .iter()
-            .copied()
-            .filter(is_due)
-            .collect()
+        Holding {
+            job: group.job,
+            job_id: self.jobs()[&group.job].submission.id.clone(),
+            name: group.name.clone(),
+            kind: group.kind,
+            bytes: group.bytes,
+            duty,
+            left: group.former.get(&node).copied().unwrap_or(0),
+            stage: group.stage,
+            seats: group.seats.clone(),
+            survivors: group.survivors.clone(),
+            may_lack_saved: !group.unheard.is_empty(),
+        }
     }
 }

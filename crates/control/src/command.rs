@@ -1,12 +1,13 @@
 //! What the log holds. It is stored, so variants and fields keep their order, and a new format gets a
 //! new variant.
 
+use regraft_circuit::Cost;
 use regraft_store::{GroupId, Seat, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::group::NewGroup;
 use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId};
-use crate::job::{Best, Ending, Input, Round, Submission};
+use crate::job::{Best, Ending, Input, NewPiece, Round, Submission, Timing};
 use crate::node::{Condition, Profile};
 
 /// One entry of the log.
@@ -40,8 +41,9 @@ pub enum Command {
     BeginEpoch(ClusterEpoch),
 
     /// Adds a node, or takes the new profile of one that has started again. Another data folder may take
-    /// over the name of a node that is down, with its seats.
-    Join(Profile),
+    /// over the name of a node that is down, with its seats. A member must give its count of
+    /// [starts](crate::Node::starts), so that an earlier start cannot undo a later one.
+    Join(Profile, u64),
     /// Records what the leader hears of a node.
     Mark(NodeId, Condition),
     /// Has a node hand over its seats, its circuits and its vote.
@@ -74,34 +76,66 @@ pub enum Command {
         generation: u32,
         /// Whether it does.
         is_caught_up: bool,
+        /// The node's start, and a number that rises with each of its reports.
+        order: (u64, u64),
     },
-    /// Says that a former holder's log is merged into the group, or into its successor.
-    Release(GroupId, NodeId),
-    /// Has a new group stand for one that has lost its majority, whose holders all become former ones.
+    /// Says that a former holder's log is merged into the group. The number is
+    /// its [`Holding::left`](crate::Holding::left), since a node may lose a seat in one group twice.
+    Release(GroupId, NodeId, u64),
+    /// Has a group that has lost its majority go on from what its survivors hold. It keeps its ID, and
+    /// every generation rises. The holders that are away merge their logs if they return.
     Succeed {
-        /// The old group.
-        lost: GroupId,
-        /// One that has been placed, and seeded from a survivor.
-        successor: GroupId,
+        /// The group.
+        group: GroupId,
+        /// The generation that its first seat must still have.
+        generation: u32,
+        /// The node for each seat: its holder, a new one, or a former one that is back with its log.
+        nodes: Vec<NodeId>,
     },
 
-    /// Begins a job with circuits of these names. Its time runs from now.
+    /// Begins a job with circuits of these names. Its time runs from now. With none, it only holds
+    /// [bare](crate::Purpose::Bare) groups.
     Submit(Submission, Vec<String>),
     /// Says that a circuit's input is saved, so that it can have an owner.
     Upload(CircuitId, Input),
     /// Brings a job's deadline forward to now.
     Stop(JobKey),
+    /// Brings one circuit's deadline forward to this time.
+    Due(CircuitId, u64),
     /// Deletes a job with all of its groups.
     Delete(JobKey),
 
     /// Deposes the owner of this epoch, if there is one, for this node.
     Assign(Fence, NodeId),
-    /// Cuts a circuit anew.
+    /// Cuts a circuit anew, and opens the new regions to workers.
     CommitRound(Fence, Round),
+    /// Moves the ends of the search of all current regions, either way.
+    Retime(Fence, Timing),
+    /// Gives up a group that was placed for a round which will not be committed.
+    Abandon(Fence, GroupId),
+    /// Gives a circuit up, for another owner.
+    Resign(Fence),
     /// Reports a best. One that is no cheaper than the last changes nothing.
     Improve(Fence, Best),
     /// Ends a circuit, for good.
     Finish(Fence, Ending),
+
+    /// Changes the settings.
+    Configure(crate::Settings),
+    /// Says that decisions may have been lost, for the time with this number. Every seat and owner is put
+    /// above any that those could have made. So all nodes that have followed control before may stay.
+    Recover(u32),
+    /// Deletes a job of an earlier epoch, even if only nodes know of it.
+    Purge(JobKey),
+
+    /// Says that a huge circuit of this cost is cut into so many pieces. The first word stands.
+    Split(Fence, Cost, u32),
+    /// Adds a piece of such a circuit to its job, so that it gets an owner.
+    AddPiece(Fence, NewPiece),
+
+    /// Moves the time on to this, after a blackout in which it stood still. Clocks may be wrong, so it goes
+    /// no further than the last running job's deadline, and finished jobs are kept for that much longer.
+    SkipTo(u64),
 }
 
 /// What a command that is accepted returns.
@@ -109,8 +143,8 @@ pub enum Command {
 pub enum Applied {
     /// Nothing.
     Done,
-    /// The node that has joined.
-    Node(NodeId),
+    /// The node that has joined, and its count of starts.
+    Node(NodeId, u64),
     /// The job that has been submitted.
     Job(JobKey),
 }
@@ -127,11 +161,17 @@ pub enum Refusal {
     NoSuchJob,
     #[error("a running node at {0} has that name")]
     NameInUse(String),
+    #[error("the node has had {0} starts")]
+    Restarted(u64),
     #[error("the node still holds {0} replicas; drain it, or add a machine that can take them")]
     StillHolds(usize),
     #[error("the node is down, full or leaving, or holds the group already")]
     Unfit,
-    #[error("too few nodes have room for {0} bytes")]
+    #[error(
+        "the cluster lacks the memory: this needs about {} MiB on each of its nodes. Use more or larger \
+         machines, or run fewer circuits at once",
+        .0.div_ceil(1 << 20)
+    )]
     NoRoom(u64),
     #[error("only {0} storing machines are up, and saving needs three")]
     TooFewMachines(usize),
@@ -145,6 +185,10 @@ pub enum Refusal {
     WorseThanBest,
     #[error("{0}")]
     Invalid(String),
+    #[error("the job was deleted")]
+    Deleted,
+    #[error("no space is left on {}, or their disks fail; see `status`, and delete a job or make room", .0.join(", "))]
+    NoSpace(Vec<String>),
 }
 
 /// What came of a command.

@@ -1,8 +1,11 @@
 //! Where a group lives.
 
-use regraft_store::{GroupId, quorum};
+use std::collections::BTreeMap;
+
+use regraft_store::{GroupId, Seat, quorum};
 use serde::{Deserialize, Serialize};
 
+use crate::command::Fence;
 use crate::ids::{JobKey, NodeId};
 
 /// A group that is to be placed.
@@ -12,10 +15,34 @@ pub struct NewGroup {
     pub id: GroupId,
     /// It is deleted with this job.
     pub job: JobKey,
-    /// The place of the circuit that is searched in it, or `None` if it holds only files.
-    pub circuit: Option<u32>,
+    /// For people.
+    pub name: String,
+    /// What it will hold.
+    pub purpose: Purpose,
     /// What one replica takes: in memory while it is searched, and else on disk.
     pub bytes: u64,
+}
+
+/// Why a group is placed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// For inputs and results.
+    Files,
+    /// For a region, by its circuit's owner.
+    Region(Fence),
+    /// For a circuit with no owner, whose diffs a user saves.
+    Bare,
+}
+
+/// What a group holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    /// Blobs and notes, with no root.
+    Files,
+    /// A region of the circuit that has this place in the job.
+    Region(u32),
+    /// A circuit with no owner.
+    Bare,
 }
 
 /// The node in one seat.
@@ -27,6 +54,10 @@ pub struct Holder {
     pub generation: u32,
     /// Since when it is known to lack saved records, if it does.
     pub behind_since_ms: Option<u64>,
+    /// The order of its latest [report](crate::Command::Report).
+    pub reported: (u64, u64),
+    /// Whether a [succession](crate::Command::Succeed) gave it this generation.
+    pub succeeds: bool,
 }
 
 /// What a group is good for.
@@ -41,30 +72,36 @@ pub enum Stage {
     Placed,
     /// It is a current region, or holds an input or a result.
     InUse,
-    /// Its search is over. It is kept whole, but needs no memory.
+    /// Its search is over, or for files its job. It is kept whole, but needs no memory.
     Retired,
     /// Its owner went before a round listed it, so nothing was ever searched in it.
     Abandoned,
 }
 
 /// A group. No node is in `seats` and `former` more than once, and `seats` is empty just when it is
-/// abandoned or has a `successor`.
+/// abandoned.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
     /// As in [`NewGroup`].
     pub job: JobKey,
     /// As in [`NewGroup`].
-    pub circuit: Option<u32>,
+    pub name: String,
+    /// What it holds.
+    pub kind: Kind,
     /// As in [`NewGroup`].
     pub bytes: u64,
     /// What it is good for.
     pub stage: Stage,
     /// Its replicas.
     pub seats: Vec<Holder>,
-    /// Nodes that have lost their seat, and have yet to merge their log. Each may hold a last copy.
-    pub former: Vec<NodeId>,
-    /// The group that stands for it, since it lost its majority.
-    pub successor: Option<GroupId>,
+    /// Nodes that have yet to merge their log, with the count of proposals when each lost its seat. Each
+    /// may hold a last copy.
+    pub former: BTreeMap<NodeId, u64>,
+    /// The seats that its latest [successor](crate::Command::Succeed) began from.
+    pub survivors: Vec<Seat>,
+    /// The holders that a successor went on without, until each one's log is merged or gone for good. Any
+    /// of them may alone have a saved record, since the others' disks may have gone back.
+    pub unheard: Vec<NodeId>,
     /// The count of proposals at its last change.
     pub(crate) changed: u64,
 }
@@ -72,18 +109,23 @@ pub struct Group {
 impl Group {
     /// Whether it has memory set aside on its nodes.
     pub fn is_searched(&self) -> bool {
-        self.circuit.is_some() && matches!(self.stage, Stage::Placed | Stage::InUse)
+        self.kind != Kind::Files && matches!(self.stage, Stage::Placed | Stage::InUse)
     }
 
     /// Whether it is kept on five machines.
     pub(crate) fn is_kept_whole(&self) -> bool {
-        self.stage != Stage::Abandoned && self.successor.is_none()
+        self.stage != Stage::Abandoned
     }
 
-    /// Makes all of its holders former ones.
-    pub(crate) fn vacate(&mut self) {
+    /// Makes all of its holders former ones, at this count of `proposals`.
+    pub(crate) fn vacate(&mut self, proposals: u64) {
         self.former
-            .extend(self.seats.drain(..).map(|seat| seat.node));
+            .extend(self.seats.drain(..).map(|seat| (seat.node, proposals)));
+    }
+
+    /// Notes that the log of `node` has been merged, or else is gone for good.
+    pub(crate) fn account_for(&mut self, node: NodeId) {
+        self.unheard.retain(|&it| it != node);
     }
 
     /// The nodes in its seats, in order.
@@ -93,7 +135,7 @@ impl Group {
 
     /// All that have its log: in a seat, or from one.
     pub(crate) fn log_holders(&self) -> impl Iterator<Item = NodeId> {
-        self.nodes().chain(self.former.iter().copied())
+        self.nodes().chain(self.former.keys().copied())
     }
 
     /// How many caught-up peers an empty disk copies from.

@@ -31,6 +31,16 @@ pub struct JobKey {
     pub number: u64,
 }
 
+impl JobKey {
+    /// A key for the same job that no control has given, and so none has deleted. It is the same on all nodes.
+    pub fn unregistered(self) -> Self {
+        Self {
+            epoch: ClusterEpoch(self.epoch.0.wrapping_add(1)),
+            ..self
+        }
+    }
+}
+
 /// One circuit of one job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CircuitId {
@@ -47,4 +57,15 @@ pub struct Version {
     pub epoch: ClusterEpoch,
     /// How many proposals have been applied.
     pub proposals: u64,
+    /// How often control has been [recovered](crate::Command::Recover).
+    pub recoveries: u32,
+}
+
+impl Version {
+    /// How many of its proposals are surely known to one who has read up to `since`.
+    pub(crate) fn known(self, since: Option<Self>) -> u64 {
+        since
+            .filter(|it| it.epoch == self.epoch)
+            .map_or(0, |it| it.proposals)
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_store::GroupId;
 
-use crate::group::Group;
+use crate::group::{Group, Kind};
 use crate::ids::{CircuitId, JobKey, NodeId};
 use crate::job::Circuit;
 use crate::tables::Tables;
@@ -16,6 +16,9 @@ const FIRST_GROUP: GroupId = GroupId([0; 16]);
 pub(crate) struct Load {
     /// Those whose logs it has.
     pub groups: BTreeSet<GroupId>,
+    /// The same, each after the count of proposals at its last change. One in which it has lost its seat
+    /// comes last, since what it must do depends on other groups too.
+    pub by_change: BTreeSet<(u64, GroupId)>,
     pub circuits: BTreeSet<CircuitId>,
     /// The sizes of the groups in which it has a seat, and of those of them that are searched.
     pub held_bytes: u64,
@@ -25,6 +28,7 @@ pub(crate) struct Load {
 
 static NO_LOAD: Load = Load {
     groups: BTreeSet::new(),
+    by_change: BTreeSet::new(),
     circuits: BTreeSet::new(),
     held_bytes: 0,
     searched_bytes: 0,
@@ -32,6 +36,14 @@ static NO_LOAD: Load = Load {
 };
 
 impl Load {
+    /// Its groups that may have changed after so many `proposals`.
+    pub fn groups_since(&self, proposals: u64) -> impl Iterator<Item = GroupId> {
+        let later = self
+            .by_change
+            .range((proposals.saturating_add(1), FIRST_GROUP)..);
+        later.map(|it| it.1)
+    }
+
     /// The memory that is set aside.
     pub fn reserved_bytes(&self) -> u64 {
         self.searched_bytes + self.owner_bytes
@@ -66,10 +78,12 @@ impl Change {
 pub(crate) struct Index {
     loads: BTreeMap<NodeId, Load>,
     /// Each group, after its job and circuit.
-    by_job: BTreeSet<(JobKey, Option<u32>, GroupId)>,
+    by_job: BTreeSet<(JobKey, Kind, GroupId)>,
     /// How many groups are on each sorted set of nodes.
     pub copysets: BTreeMap<Vec<NodeId>, u64>,
     pub running: BTreeSet<CircuitId>,
+    /// Those of them that are uploaded, and have no owner.
+    pub unowned: BTreeSet<CircuitId>,
 }
 
 fn edit<K: Ord + Clone, V: Default + PartialEq>(
@@ -97,15 +111,12 @@ impl Index {
     }
 
     pub fn count_group(&mut self, change: Change, id: GroupId, group: &Group) {
-        change.to_set(&mut self.by_job, (group.job, group.circuit, id));
+        change.to_set(&mut self.by_job, (group.job, group.kind, id));
         for (place, node) in group.log_holders().enumerate() {
-            let bytes = if place < group.seats.len() {
-                group.bytes
-            } else {
-                0
-            };
+            let bytes = group.bytes * u64::from(place < group.seats.len());
             edit(&mut self.loads, node, |load| {
                 change.to_set(&mut load.groups, id);
+                change.to_set(&mut load.by_change, (group.changed, id));
                 change.to_sum(&mut load.held_bytes, bytes);
                 if group.is_searched() {
                     change.to_sum(&mut load.searched_bytes, bytes);
@@ -122,6 +133,9 @@ impl Index {
     pub fn count_circuit(&mut self, change: Change, id: CircuitId, circuit: &Circuit) {
         if circuit.ending.is_none() {
             change.to_set(&mut self.running, id);
+            if circuit.input.is_some() && circuit.owner.is_none() {
+                change.to_set(&mut self.unowned, id);
+            }
         }
         if let Some((node, input)) = circuit.owner.zip(circuit.input) {
             edit(&mut self.loads, node, |load| {
@@ -136,7 +150,7 @@ impl Index {
     }
 
     pub fn groups_of_job(&self, job: JobKey) -> Vec<GroupId> {
-        let onwards = self.by_job.range((job, None, FIRST_GROUP)..);
+        let onwards = self.by_job.range((job, Kind::Files, FIRST_GROUP)..);
         onwards
             .take_while(|it| it.0 == job)
             .map(|it| it.2)
@@ -144,9 +158,9 @@ impl Index {
     }
 
     pub fn groups_of_circuit(&self, CircuitId { job, place }: CircuitId) -> Vec<GroupId> {
-        let onwards = self.by_job.range((job, Some(place), FIRST_GROUP)..);
+        let onwards = self.by_job.range((job, Kind::Region(place), FIRST_GROUP)..);
         onwards
-            .take_while(|it| (it.0, it.1) == (job, Some(place)))
+            .take_while(|it| (it.0, it.1) == (job, Kind::Region(place)))
             .map(|it| it.2)
             .collect()
     }

@@ -22,11 +22,11 @@ pub struct Submission {
     pub time_ms: u64,
     /// How long it is kept once it has finished, or `None` until it is deleted.
     pub keep_ms: Option<u64>,
-    /// For its owners. Control does not read them.
-    pub options: Vec<u8>,
+    /// Roughly how many gates all of its circuits have.
+    pub gates: u64,
 }
 
-/// A job. It has at least one circuit.
+/// A job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
     /// What was asked for.
@@ -37,15 +37,31 @@ pub struct Job {
     pub stopped_ms: Option<u64>,
     /// When its last circuit finished.
     pub finished_ms: Option<u64>,
-    /// In the order in which the client listed them.
+    /// In the order in which the client listed them, and then the pieces of those that are [split](Split).
     pub circuits: Vec<Circuit>,
 }
 
 impl Job {
+    /// The circuits that its client listed.
+    pub fn listed(&self) -> &[Circuit] {
+        &self.circuits[..self.circuits.partition_point(|it| it.parent.is_none())]
+    }
+
+    /// What clients see of it.
+    pub fn without_pieces(mut self) -> Self {
+        self.circuits.truncate(self.listed().len());
+        self
+    }
+
     /// When every result is due, in the cluster's time.
     pub fn deadline_ms(&self) -> u64 {
         let planned_ms = self.submitted_ms.saturating_add(self.submission.time_ms);
         self.stopped_ms.map_or(planned_ms, |it| it.min(planned_ms))
+    }
+
+    /// When the result of one of its circuits is due.
+    pub fn deadline_of(&self, circuit: &Circuit) -> u64 {
+        self.deadline_ms().min(circuit.due_ms.unwrap_or(u64::MAX))
     }
 }
 
@@ -54,6 +70,8 @@ impl Job {
 pub struct JobRegister {
     pub(crate) submitted: BTreeMap<ClusterEpoch, u64>,
     pub(crate) kept: BTreeSet<JobKey>,
+    /// The exception: jobs that were deleted after control had forgotten them.
+    pub(crate) purged: BTreeSet<JobKey>,
 }
 
 impl JobRegister {
@@ -61,7 +79,8 @@ impl JobRegister {
     /// a job that a restore or a recovery has made control forget is not deleted.
     pub fn is_deleted(&self, job: JobKey) -> bool {
         let submitted = self.submitted.get(&job.epoch);
-        submitted.is_some_and(|&count| job.number < count) && !self.kept.contains(&job)
+        self.purged.contains(&job)
+            || (submitted.is_some_and(|&count| job.number < count) && !self.kept.contains(&job))
     }
 }
 
@@ -86,6 +105,46 @@ pub struct Input {
 /// A selection of a region, or `None` for its bare root.
 pub type Pick = Option<Rank>;
 
+/// A region as a round begins it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Region {
+    /// Its group, which holds its root.
+    pub group: GroupId,
+    /// The cost of that root.
+    pub cost: Cost,
+    /// Whether the group's notes hold the rewrites that the job starts from. Every worker hears of a few
+    /// such regions.
+    pub has_rewrites: bool,
+}
+
+/// How a round's regions are searched.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// When their search pauses for the next round.
+    pub until_ms: u64,
+    /// How long that should take. If it is long overdue, they are searched again.
+    pub pause_ms: u64,
+    /// When their search ends for good.
+    pub end_ms: u64,
+    /// Seeds the search.
+    pub seed: u64,
+    /// What earlier stewards have learnt about the circuit. Control does not read it.
+    pub experience: Vec<u8>,
+}
+
+/// New times for the search of a circuit's regions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timing {
+    /// How many rounds the circuit must have.
+    pub rounds: u32,
+    /// Rises with each that one owner sends.
+    pub number: u64,
+    /// As in [`Terms`].
+    pub until_ms: u64,
+    /// Likewise.
+    pub end_ms: u64,
+}
+
 /// One cut: some consecutive regions end, and others take their place.
 ///
 /// ```text
@@ -95,12 +154,16 @@ pub type Pick = Option<Rank>;
 /// ```
 ///
 /// The first round has no old region, and its new ones are the lowered input.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Round {
     /// The regions that end.
     pub old: Vec<(GroupId, Pick)>,
     /// Those that were cut from them.
-    pub new: Vec<GroupId>,
+    pub new: Vec<Region>,
+    /// How those are searched.
+    pub terms: Terms,
+    /// For the owner's successor. Control does not read it.
+    pub note: Vec<u8>,
 }
 
 /// A checked result that can be written.
@@ -112,6 +175,35 @@ pub struct Best {
     pub rounds: u32,
     /// One for each region that there was after those.
     pub picks: Vec<Pick>,
+    /// The steps of its proof, from which a client foresees how long that takes to check.
+    pub steps: u64,
+}
+
+/// How a huge circuit is searched: in pieces, each with an owner of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    /// That of its lowered input.
+    pub cost: Cost,
+    /// How many pieces that is cut into. Later ones are cut from their results.
+    pub count: u32,
+    /// The place in the job of each piece so far.
+    pub places: Vec<u32>,
+}
+
+impl Split {
+    /// The greatest `count`.
+    pub const MAX_COUNT: usize = 1 << 10;
+}
+
+/// A piece whose input is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewPiece {
+    /// How many pieces of its circuit came before it.
+    pub number: u32,
+    /// Its gates.
+    pub input: Input,
+    /// When its result is due.
+    pub due_ms: u64,
 }
 
 /// How a circuit has finished.
@@ -123,6 +215,8 @@ pub enum Ending {
     Stale(Cost, Stored),
     /// With none, for this reason.
     Failed(String),
+    /// Before there was control. The bytes say how its job's groups lead to a result, which may be stale.
+    Imported(Vec<u8>),
 }
 
 /// A circuit. Its `best` only falls and its `rounds` only grow, and nothing changes once it has an `ending`.
@@ -144,4 +238,44 @@ pub struct Circuit {
     pub best: Option<Best>,
     /// `None` while it runs.
     pub ending: Option<Ending>,
+    /// Its own deadline, if it has been given one.
+    pub due_ms: Option<u64>,
+    /// What has replaced the times of its regions' [`Terms`] since its last round, after the epoch that said so.
+    pub timing: Option<(u32, Timing)>,
+    /// Its pieces, if it has those in place of rounds.
+    pub split: Option<Split>,
+    /// The place of the circuit that it is a piece of.
+    pub parent: Option<u32>,
+    /// The count of proposals at its last change.
+    pub(crate) changed: u64,
+}
+
+impl Circuit {
+    /// The places of its pieces.
+    pub fn pieces(&self) -> &[u32] {
+        self.split.as_ref().map_or(&[], |it| &it.places)
+    }
+
+    /// The cost of its lowered input, once it has a round or is split.
+    pub fn first_cost(&self) -> Option<Cost> {
+        if let Some(split) = &self.split {
+            return Some(split.cost);
+        }
+        let add = |sum: Cost, it: &Region| {
+            Cost::new(
+                sum.two_qubit.saturating_add(it.cost.two_qubit),
+                sum.gates.saturating_add(it.cost.gates),
+            )
+        };
+        Some(self.rounds.first()?.new.iter().fold(Cost::ZERO, add))
+    }
+
+    /// The cost of its result, or else the least that is known.
+    pub fn cost(&self) -> Option<Cost> {
+        match &self.ending {
+            Some(Ending::Final(cost, _) | Ending::Stale(cost, _)) => Some(*cost),
+            Some(Ending::Failed(_) | Ending::Imported(_)) => None,
+            None => self.best.as_ref().map(|it| it.cost).or(self.first_cost()),
+        }
+    }
 }

@@ -15,10 +15,12 @@
 
 mod apply;
 mod assignment;
+mod board;
 mod command;
 mod group;
 mod health;
 mod ids;
+mod import;
 mod index;
 mod job;
 mod node;
@@ -26,15 +28,22 @@ mod placement;
 mod planner;
 mod state;
 mod tables;
+mod views;
 
 pub use assignment::{Assignment, Duty, Holding, Ownership};
+pub use board::{Board, Opening, Posting, Postings};
 pub use command::{Applied, Command, Fence, Outcome, Proposal, Refusal};
-pub use group::{Group, Holder, NewGroup, Stage};
+pub use group::{Group, Holder, Kind, NewGroup, Purpose, Stage};
 pub use health::Health;
 pub use ids::{CircuitId, ClusterEpoch, FolderId, JobKey, NodeId, Version};
-pub use job::{Best, Circuit, Ending, Input, Job, JobRegister, Pick, Round, Stored, Submission};
+pub use import::ImportedGroup;
+pub use job::{
+    Best, Circuit, Ending, Input, Job, JobRegister, NewPiece, Pick, Region, Round, Split, Stored,
+    Submission, Terms, Timing,
+};
 pub use node::{Condition, Node, Profile};
 pub use placement::Placer;
-pub use planner::{Heartbeat, Planner, wanted_voters};
+pub use planner::{Heartbeat, Planner, wanted_voters, wanted_voters_avoiding};
 pub use state::State;
 pub use tables::Settings;
+pub use views::{Brief, JobNews, JobSummary, Seated, Seating};

@@ -21,6 +21,8 @@ pub struct Profile {
     pub memory_bytes: u64,
     /// Whether it takes seats.
     pub stores: bool,
+    /// Its search threads.
+    pub threads: u32,
 }
 
 /// What the leader last made of a node's heartbeats. No safety rests on it.
@@ -46,6 +48,10 @@ pub struct Node {
     pub condition: Condition,
     /// Whether it is handing all that it has to others.
     pub is_draining: bool,
+    /// How often it has joined.
+    pub starts: u64,
+    /// The count of proposals when it last got something new to do.
+    pub(crate) changed: u64,
 }
 
 impl Node {
@@ -67,6 +73,11 @@ impl Node {
     /// Whether it may be given one more.
     pub(crate) fn takes_seats(&self) -> bool {
         self.keeps_seats() && self.condition == Condition::Up
+    }
+
+    /// Whether workers run on it.
+    pub(crate) fn searches(&self) -> bool {
+        self.profile.threads > 0 && self.is_up() && !self.is_draining
     }
 
     /// Whether it may be given a circuit to own.

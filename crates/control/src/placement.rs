@@ -2,17 +2,18 @@
 //!
 //! 1. Each is on a machine of its own, and has the memory.
 //! 2. No zone has more than two of the five, or else as few more as can be.
-//! 3. The five already share a group, so that few sets of three machines hold any majority.
-//! 4. They are the least loaded.
+//! 3. The leader has just heard from each.
+//! 4. The five already share a group, so that few sets of three machines hold any majority.
+//! 5. They are the least loaded.
 //!
-//! `journal/placement.md` has what the third gains and costs.
+//! `journal/placement.md` has what the fourth gains and costs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 
 use crate::command::{Command, Refusal};
-use crate::group::{Group, NewGroup};
+use crate::group::{Group, NewGroup, Purpose};
 use crate::ids::NodeId;
 use crate::state::State;
 
@@ -44,6 +45,7 @@ struct Candidate {
     machine: usize,
     zone: usize,
     takes_seats: bool,
+    is_doubted: bool,
     memory_bytes: u64,
     reserved_bytes: u64,
     held_bytes: u64,
@@ -93,6 +95,8 @@ pub struct Placer {
     shares_machines: bool,
     /// How many seats a group can have now.
     pub(crate) group_size: usize,
+    /// The names of a few nodes that would take seats but for their disks.
+    full: Vec<String>,
 }
 
 /// Numbers values in the order in which they are first seen.
@@ -112,6 +116,7 @@ impl Placer {
             machine: number(&mut machines, &node.profile.machine),
             zone: number(&mut zone_names, &node.profile.zone),
             takes_seats: node.takes_seats(),
+            is_doubted: false,
             memory_bytes: node.profile.memory_bytes,
             reserved_bytes: state.index.load(id).reserved_bytes(),
             held_bytes: state.index.load(id).held_bytes,
@@ -129,7 +134,11 @@ impl Placer {
                 .zip(&nodes)
                 .filter(|it| it.0.keeps_seats())
         };
-        let live = || storing().filter(|it| it.0.is_up()).map(|it| it.1.machine);
+        let live = || {
+            storing()
+                .filter(|it| it.0.takes_seats())
+                .map(|it| it.1.machine)
+        };
         let shares_machines = state.settings().allows_few_hosts
             && BTreeSet::from_iter(storing().map(|it| it.1.machine)).len() < SAVED_COPIES;
         let most_seats = if shares_machines {
@@ -137,6 +146,11 @@ impl Placer {
         } else {
             BTreeSet::from_iter(live()).len()
         };
+        let full = storing().filter(|it| it.0.is_up() && !it.0.takes_seats());
+        let full = full
+            .map(|it| it.0.profile.name.clone())
+            .take(MAX_REPLICAS)
+            .collect();
         let mut placer = Self {
             places: nodes.iter().map(|it| it.id).zip(0..).collect(),
             nodes,
@@ -144,11 +158,28 @@ impl Placer {
             copysets: Vec::new(),
             shares_machines,
             group_size: most_seats.min(MAX_REPLICAS),
+            full,
         };
         for (ids, &groups) in &state.index.copysets {
             placer.add_copyset(placer.places_of(ids), groups);
         }
         placer
+    }
+
+    /// The same, which gives new groups other nodes than those that it `doubts`, where it can.
+    pub fn doubting(mut self, doubts: impl Fn(NodeId) -> bool) -> Self {
+        self.nodes
+            .iter_mut()
+            .for_each(|it| it.is_doubted = doubts(it.id));
+        self
+    }
+
+    /// The same, which gives no seat to the `spared`.
+    pub(crate) fn sparing(mut self, spared: &BTreeSet<NodeId>) -> Self {
+        for &place in spared.iter().filter_map(|it| self.places.get(it)) {
+            self.nodes[place].takes_seats = false;
+        }
+        self
     }
 
     /// The command that places `group`.
@@ -160,15 +191,19 @@ impl Placer {
                 SAVED_COPIES
             }
         {
-            return Err(Refusal::TooFewMachines(self.group_size));
+            return Err(match self.full.is_empty() {
+                true => Refusal::TooFewMachines(self.group_size),
+                false => Refusal::NoSpace(self.full.clone()),
+            });
         }
         let need = Need {
             bytes: group.bytes,
-            is_searched: group.circuit.is_some(),
+            is_searched: group.purpose != Purpose::Files,
         };
         let mut fresh = Vec::new();
         for _ in 0..self.group_size {
-            let next = self.next_seat(&fresh, need, None, |_| Some(false));
+            let is_doubted = |node| Some(self.nodes[self.places[&node]].is_doubted);
+            let next = self.next_seat(&fresh, need, None, is_doubted);
             fresh.push(next.ok_or(Refusal::NoRoom(group.bytes))?);
         }
         let copyset = self
@@ -312,9 +347,11 @@ impl Placer {
             load + COPYSET_SLACK * load.min(left)
         });
         let (most_crowding, _) = self.worst_of(fresh);
+        let doubted = |set: &[usize]| set.iter().filter(|&&it| self.nodes[it].is_doubted).count();
         let is_as_good = |&copyset: &usize| {
             let set = &self.copysets[copyset].nodes;
             set.len() == fresh.len()
+                && doubted(set) <= doubted(fresh)
                 && set.iter().all(|&it| self.nodes[it].has_room(need))
                 && loads(set)
                     .into_iter()

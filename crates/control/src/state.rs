@@ -7,7 +7,7 @@ use regraft_store::{GroupId, Wire, quorum};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::command::Refusal;
-use crate::group::{Group, Holder};
+use crate::group::{Group, Holder, Kind, Stage};
 use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId, Version};
 use crate::index::{Change, Index};
 use crate::job::{Circuit, Job, JobRegister};
@@ -53,12 +53,16 @@ impl State {
             version: Version {
                 epoch,
                 proposals: 0,
+                recoveries: 0,
             },
             now_ms: 0,
             joined: 0,
             jobs_changed: 0,
+            search_changed: 0,
             submitted: BTreeMap::from([(epoch, 0)]),
             nodes: BTreeMap::new(),
+            departed: Vec::new(),
+            purged: Default::default(),
             groups: BTreeMap::new(),
             jobs: BTreeMap::new(),
         })
@@ -119,14 +123,6 @@ impl State {
         self.groups().get(&id).ok_or(Refusal::NoSuchGroup)
     }
 
-    /// The group that has the records of `id` now: itself, or its last successor.
-    pub fn resolve(&self, mut id: GroupId) -> GroupId {
-        while let Some(next) = self.groups().get(&id).and_then(|it| it.successor) {
-            id = next;
-        }
-        id
-    }
-
     /// The job that its client calls `id`.
     pub fn job_with_id(&self, id: &str) -> Option<JobKey> {
         self.jobs()
@@ -152,6 +148,7 @@ impl State {
         JobRegister {
             submitted: self.tables.submitted.clone(),
             kept: self.jobs().keys().copied().collect(),
+            purged: self.tables.purged.clone(),
         }
     }
 
@@ -161,6 +158,33 @@ impl State {
         load.groups.is_empty() && load.circuits.is_empty()
     }
 
+    /// The names of the latest nodes that were removed. Cluster files may still list them.
+    pub fn departed(&self) -> &[String] {
+        &self.tables.departed
+    }
+
+    /// How many seats `node` has.
+    pub fn seats_of(&self, node: NodeId) -> usize {
+        let groups = self.index.load(node).groups.iter();
+        groups
+            .filter(|it| self.groups()[*it].nodes().any(|it| it == node))
+            .count()
+    }
+
+    /// Whether the cluster no longer waits for the member `id`: it is drained, or has long been dead and
+    /// others have its seats.
+    pub fn is_dispensable(&self, id: NodeId, now_ms: u64) -> bool {
+        let node = &self.nodes()[&id];
+        let is_leaving =
+            node.is_draining || node.has_been_down(self.settings().repair_after_ms, now_ms);
+        is_leaving
+            && if node.is_up() {
+                self.is_drained(id)
+            } else {
+                self.seats_of(id) == 0
+            }
+    }
+
     /// Whether a replica can be copied from.
     pub(crate) fn is_serving(&self, holder: &Holder) -> bool {
         holder.behind_since_ms.is_none() && self.nodes()[&holder.node].is_up()
@@ -168,6 +192,20 @@ impl State {
 
     pub(crate) fn serving(&self, group: &Group) -> usize {
         group.seats.iter().filter(|it| self.is_serving(it)).count()
+    }
+
+    /// Whether a successor of `group` would begin from what `holder` has.
+    ///
+    /// A founder that finds its seat in a start's first orders must catch up, and so needs its peers. If some
+    /// of those are gone and no holder has caught up, such founders are all that is left.
+    pub(crate) fn survives(&self, group: &Group, holder: &Holder) -> bool {
+        let is_up = |node: NodeId| self.nodes()[&node].is_up();
+        self.is_serving(holder)
+            || holder.generation == 0
+                && self.nodes()[&holder.node].takes_seats()
+                && self.serving(group) == 0
+                && !group.nodes().all(is_up)
+                && !group.former.keys().copied().any(is_up)
     }
 
     pub(crate) fn has_majority(&self, group: &Group) -> bool {
@@ -180,8 +218,23 @@ impl State {
         memory_bytes.saturating_sub(self.index.load(node).reserved_bytes())
     }
 
+    /// Notes that `node` has something new to do.
+    pub(crate) fn touch(&mut self, node: NodeId) {
+        let proposals = self.tables.version.proposals;
+        (self.tables.nodes.entry(node)).and_modify(|it| it.changed = proposals);
+    }
+
+    /// Notes that any worker may have.
+    pub(crate) fn touch_search(&mut self) {
+        self.tables.search_changed = self.tables.version.proposals;
+    }
+
     pub(crate) fn insert_group(&mut self, id: GroupId, mut group: Group) {
         group.changed = self.tables.version.proposals;
+        group.log_holders().for_each(|node| self.touch(node));
+        if group.kind != Kind::Files && group.stage != Stage::Placed {
+            self.touch_search();
+        }
         self.index.count_group(Change::Add, id, &group);
         self.tables.groups.insert(id, group);
     }
@@ -203,6 +256,7 @@ impl State {
         let circuit = &mut job.circuits[id.place as usize];
         self.index.count_circuit(Change::Remove, id, circuit);
         work(circuit);
+        circuit.changed = self.tables.version.proposals;
         self.index.count_circuit(Change::Add, id, circuit);
     }
 }

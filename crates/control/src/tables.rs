@@ -33,7 +33,13 @@ pub(crate) struct Tables {
     pub submitted: BTreeMap<ClusterEpoch, u64>,
     /// The count of proposals when a job was last submitted or deleted.
     pub jobs_changed: u64,
+    /// Likewise when an open region, or the nodes that search, last changed.
+    pub search_changed: u64,
     pub nodes: BTreeMap<NodeId, Node>,
+    /// The names of the latest nodes that were removed, and have not joined since.
+    pub departed: Vec<String>,
+    /// The deleted jobs whose submission a restore or a recovery had undone.
+    pub purged: BTreeSet<JobKey>,
     pub groups: BTreeMap<GroupId, Group>,
     pub jobs: BTreeMap<JobKey, Job>,
 }
@@ -57,14 +63,11 @@ impl Tables {
 
     fn is_consistent_group(&self, group: &Group) -> bool {
         let holders = BTreeSet::from_iter(group.log_holders());
-        let next = |it: &&Group| self.groups.get(&it.successor?);
-        let line = std::iter::successors(Some(group), next).take(self.groups.len());
-        let last = line.take_while(|it| it.job == group.job).last();
         holders.len() == group.seats.len() + group.former.len()
             && holders.iter().all(|node| self.nodes.contains_key(node))
             && group.seats.len() <= MAX_REPLICAS
             && group.seats.is_empty() != group.is_kept_whole()
-            && last.is_some_and(|it| it.successor.is_none())
+            && group.survivors.iter().all(|it| it.index() < MAX_REPLICAS)
             && group.bytes <= MAX_BYTES
             && self.jobs.contains_key(&group.job)
     }

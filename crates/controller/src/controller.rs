@@ -1,59 +1,167 @@
 //! One node's part in control.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use futures_util::future::BoxFuture;
 use regraft_consensus::{self as consensus, Config, Consensus, Peer, Stamp, Status, Transport};
-use regraft_control::{ClusterEpoch, Heartbeat, Refusal, Settings, State};
+use regraft_control::{ClusterEpoch, Command, Proposal, Refusal, Settings, State};
 use regraft_runtime::random::random;
-use regraft_runtime::task::{AbortHandle, spawn};
+use regraft_runtime::task::{AbortHandle, spawn, spawn_blocking};
 use regraft_store::{Disk, Wire};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
-use crate::leader::{self, MAX_REQUEST_BYTES, Term, Waiting, Work};
+use crate::answers::Leader;
+use crate::blackout::Origin;
+use crate::leader::{self, MAX_REQUEST_BYTES};
 use crate::link::Link;
+use crate::log::Log;
 use crate::machine::Machine;
-use crate::message::{Answer, Error, Orders, Overview, Position, Recency, Reply, Request};
+use crate::message::{Answer, Error, Position, Reply, Request};
+use crate::term::Term;
+
+/// Leads to a controller of this process.
+struct Direct(Weak<Controller>);
+
+impl Transport for Direct {
+    fn call<'a>(&'a self, _: &'a Peer, request: Vec<u8>) -> BoxFuture<'a, io::Result<Vec<u8>>> {
+        Box::pin(async move {
+            let controller = self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?;
+            let _stopped = controller
+                .term
+                .clone()
+                .wait_for(Option::is_some)
+                .await
+                .is_err();
+            Ok(controller.answer(&request).await)
+        })
+    }
+}
 
 /// See the module. It stops when this is dropped.
 pub struct Controller {
     address: String,
-    log: Arc<Consensus<Machine>>,
+    log: Arc<Log>,
     /// The node's own way to the leader. One that has never voted knows of no other.
     link: Arc<Link>,
     term: watch::Receiver<Option<Arc<Term>>>,
     leading: AbortHandle,
+    /// With the task that keeps it. `None` in a run with no cluster.
+    origin: Option<(Arc<Origin>, AbortHandle)>,
 }
 
 impl Controller {
-    /// Reads `disk`, and takes part in the log as `me`. It waits for no peer.
+    /// Reads `disk`, and takes part in the log by `config`. It waits for no peer.
     pub async fn start(
-        me: Peer,
-        disk: impl Disk + 'static,
+        config: impl Into<Config>,
+        mut disk: impl Disk + 'static,
         transport: impl Transport,
         link: Arc<Link>,
     ) -> io::Result<Self> {
-        let address = me.address.clone();
-        let log = Arc::new(Consensus::start(Config::new(me), disk, transport).await?);
-        let (current, term) = watch::channel(None);
-        let leading = spawn(leader::run(log.clone(), current)).abort_handle();
-        Ok(Self {
+        let config = config.into();
+        let address = config.me.address.clone();
+        let read = move || Origin::read(&mut disk).map(|it| (it, disk));
+        let ((origin, file), disk) = spawn_blocking(read).await??;
+        let log = Consensus::start(config, disk, transport).await?;
+        let mut controller = Self::on(Log::Replicated(log), address, link.clone());
+        let (kept, log) = (origin.clone(), controller.log.clone());
+        let keeping = spawn(async move { kept.keep(file, &log, &link).await });
+        controller.origin = Some((origin, keeping.abort_handle()));
+        Ok(controller)
+    }
+
+    /// Control for a run in one process, in memory. Its one member is never taken to be down.
+    pub fn alone(settings: Settings) -> Arc<Self> {
+        let log = Log::in_memory(State::new(settings, ClusterEpoch(random())));
+        Arc::new_cyclic(|me| {
+            let link = Link::new(Direct(me.clone()), vec![String::new()]);
+            Self::on(log, String::new(), link.into())
+        })
+    }
+
+    fn on(log: Log, address: String, link: Arc<Link>) -> Self {
+        let (log, (current, term)) = (Arc::new(log), watch::channel(None));
+        let leading = spawn(leader::run(log.clone(), link.clone(), current)).abort_handle();
+        Self {
             address,
             log,
             link,
             term,
             leading,
-        })
+            origin: None,
+        }
+    }
+
+    /// The node's way to the leader.
+    pub fn link(&self) -> &Arc<Link> {
+        &self.link
     }
 
     /// See [`Consensus::found`].
-    pub async fn found(&self, voters: &[Peer], settings: Settings) -> Result<(), consensus::Error> {
-        self.log
-            .found(
-                voters,
-                &Machine(State::new(settings, ClusterEpoch(random()))),
-            )
-            .await
+    pub async fn found(&self, voters: &[Peer], first: State) -> Result<(), consensus::Error> {
+        match self.log.consensus() {
+            Some(log) => log.found(voters, &Machine(first)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// See [`Consensus::withdraw`].
+    pub async fn withdraw(&self) -> Result<(), consensus::Error> {
+        match self.log.consensus() {
+            Some(log) => log.withdraw().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Whether this node's log has had a leader. Until then its founding may come to nothing, so nobody is
+    /// told of its voters.
+    pub fn is_founded(&self) -> bool {
+        self.committed().is_some_and(|it| it.index() > 0)
+    }
+
+    /// See [`Consensus::holds`]. `None` if it has no such log.
+    pub fn holds(&self, stamp: Stamp) -> Option<bool> {
+        let log = self.log.consensus().filter(|_| self.is_founded())?;
+        Some(log.holds(stamp))
+    }
+
+    /// See [`Consensus::recover`] and [`Command::Recover`]. This node should have the latest log in reach.
+    pub async fn recover(&self) -> Result<(), consensus::Error> {
+        let count = self.glance(|state| state.version().recoveries.saturating_add(1));
+        let (log, count) = self
+            .log
+            .consensus()
+            .zip(count)
+            .ok_or(consensus::Error::NothingToRecover)?;
+        let first = Proposal::V1 {
+            now_ms: 0,
+            commands: vec![Command::Recover(count)],
+        };
+        log.recover(Some(&first)).await.map(drop)
+    }
+
+    /// See [`Consensus::committed`].
+    pub fn committed(&self) -> Option<Stamp> {
+        self.log.consensus()?.committed()
+    }
+
+    /// Looks at this node's own state, if it has one. That may be of any age.
+    pub fn glance<T>(&self, look: impl FnOnce(&State) -> T) -> Option<T> {
+        self.log.glance(|state, _| look(state)).ok()
+    }
+
+    /// Fails if this node's log or `position` is of another history. It waits for a leader if it has either.
+    pub async fn recognise(&self, position: Option<Position>) -> Result<(), Error> {
+        let requests = [
+            self.committed()
+                .filter(|_| self.is_founded())
+                .map(Request::Recognise),
+            position.map(Request::Admit),
+        ];
+        for request in requests.into_iter().flatten() {
+            self.link.ask(&request).await?;
+        }
+        Ok(())
     }
 
     /// See [`Consensus::status`].
@@ -63,26 +171,33 @@ impl Controller {
 
     /// Answers a call that another controller has made through its transport.
     pub async fn answer_voter(&self, request: &[u8]) -> Vec<u8> {
-        self.log.answer(request).await
+        match self.log.consensus() {
+            Some(log) => log.answer(request).await,
+            None => Vec::new(),
+        }
     }
 
     /// Answers a call of a [`Link`].
     pub async fn answer(&self, request: &[u8]) -> Vec<u8> {
         let answer = self.serve(request).await;
-        let Status { leader, voters, .. } = self.status().borrow().clone();
-        let addresses = match leader {
-            Some(leader) => [leader]
-                .into_iter()
-                .chain(voters)
-                .map(|it| it.address)
-                .collect(),
-            None => voters
-                .into_iter()
-                .map(|it| it.address)
-                .chain(self.link.addresses())
-                .collect(),
+        let Status { leader, voters, .. } = match self.is_founded() {
+            true => self.status().borrow().clone(),
+            false => Status::default(),
         };
-        Reply { answer, addresses }.to_bytes()
+        // A voter that knows of no leader will be among the first to hear of one.
+        let first = leader.or_else(|| voters.iter().find(|it| it.address == self.address).cloned());
+        let first = first.map_or_else(|| self.link.learnt(), |it| vec![it.address]);
+        let addresses = first
+            .into_iter()
+            .chain(voters.into_iter().map(|it| it.address))
+            .collect();
+        let now_ms = self.term.borrow().as_ref().map(|it| it.now_ms());
+        Reply {
+            answer,
+            addresses,
+            now_ms,
+        }
+        .to_bytes()
     }
 
     async fn serve(&self, request: &[u8]) -> Result<Answer, Error> {
@@ -95,101 +210,28 @@ impl Controller {
         }
         let request =
             Request::from_bytes(request).map_err(|it| Refusal::Invalid(it.to_string()))?;
-        let term = self.term.borrow().clone().ok_or(Error::NoLeader)?;
-        let work = match request {
-            Request::Propose(commands) => Work::Propose(commands),
-            Request::Place(groups) => Work::Place(groups),
-            Request::Beat(beat, read, recency) => {
-                return self.hear(&term, beat, read, recency).await;
+        match request {
+            Request::Ballast(_) => return Ok(Answer::Noted),
+            Request::Time => {
+                return Ok(Answer::Time(
+                    self.origin.as_ref().and_then(|it| it.0.now_ms()),
+                ));
             }
-            Request::Recognise(stamp) => {
-                return self.recognise(stamp).await.map(|()| Answer::Recognised);
-            }
-            Request::Overview => return self.overview().await,
-            Request::Job(id) => return self.job(&id).await,
-        };
-        let (outcomes, applied) = oneshot::channel();
-        term.queue
-            .send(Waiting {
-                work,
-                bytes,
-                outcomes,
-            })
-            .await
-            .map_err(|_| Error::NoLeader)?;
-        applied
-            .await
-            .map(Answer::Outcomes)
-            .map_err(|_| Error::NoLeader)
-    }
-
-    /// Looks at a state that has all that was confirmed before.
-    async fn read<T>(&self, look: impl FnOnce(&State) -> T) -> Result<T, Error> {
-        self.log
-            .read(|view| look(&view.state.0))
-            .await
-            .map_err(|_| Error::NoLeader)
-    }
-
-    async fn recognise(&self, stamp: Stamp) -> Result<(), Error> {
-        let is_ours = self
-            .log
-            .recognises(stamp)
-            .await
-            .map_err(|_| Error::NoLeader)?;
-        is_ours.then_some(()).ok_or(Error::Foreign)
-    }
-
-    /// Of the usual ones, only a node's first heartbeat to a leader needs the other voters.
-    async fn hear(
-        &self,
-        term: &Term,
-        beat: Heartbeat,
-        read: Option<Position>,
-        recency: Recency,
-    ) -> Result<Answer, Error> {
-        match read {
-            Some((version, _)) if version.epoch == term.epoch && recency == Recency::Usual => {}
-            Some((_, stamp)) => self.recognise(stamp).await?,
-            None => self.read(|_| ()).await?,
+            _ => {}
         }
-        let (view, now_ms) = (self.log.local(), term.clock.now_ms());
-        let view = view.borrow();
-        let view = view.as_ref().ok_or(Error::NoLeader)?;
-        let (state, mut planner) = (&view.state.0, term.planner.lock());
-        planner.hear(state, beat, now_ms)?;
-        Ok(Answer::Orders(Box::new(Orders {
-            assignment: state.assignment(beat.node, read.map(|(version, _)| version))?,
-            to_succeed: planner.groups_to_succeed(state, beat.node, now_ms),
-            now_ms,
-            stamp: view.stamp,
-        })))
-    }
-
-    async fn overview(&self) -> Result<Answer, Error> {
-        let (health, nodes) = self
-            .read(|state| (state.health(), state.nodes().clone()))
-            .await?;
-        Ok(Answer::Overview(Overview {
-            health,
-            nodes: nodes.into_iter().collect(),
-            leader: self.address.clone(),
-            followers: self.log.followers(),
-        }))
-    }
-
-    async fn job(&self, id: &str) -> Result<Answer, Error> {
-        let find = |state: &State| {
-            state
-                .job_with_id(id)
-                .map(|key| Answer::Job(key, state.jobs()[&key].clone().into()))
+        let term = self.term.borrow().clone().ok_or(Error::NoLeader)?;
+        let leader = Leader {
+            address: &self.address,
+            log: &self.log,
+            term: &term,
         };
-        self.read(find).await?.ok_or(Refusal::NoSuchJob.into())
+        leader.answer(request, bytes).await
     }
 }
 
 impl Drop for Controller {
     fn drop(&mut self) {
         self.leading.abort();
+        self.origin.iter().for_each(|it| it.1.abort());
     }
 }

@@ -9,15 +9,26 @@
 //!
 //! Every node starts a [`Controller`], and any may be made a voter. Only the leader's answers requests.
 
+mod answers;
+mod blackout;
+mod clock;
 mod controller;
 mod leader;
 mod link;
+mod link_tests;
+mod log;
 mod machine;
 mod member;
 mod message;
+mod pace;
+mod search;
+mod stalls;
+mod term;
 
 pub use controller::Controller;
 pub use link::Link;
-pub use machine::peer_of;
-pub use member::Member;
-pub use message::{Answer, Error, Orders, Overview, Position, Recency, Reply, Request};
+pub use machine::{peer_of, split_contact};
+pub use member::{Member, Reporter};
+pub use message::{
+    Activity, Answer, Beat, Error, Orders, Overview, Position, Recency, Reply, Request,
+};

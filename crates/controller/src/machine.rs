@@ -18,10 +18,17 @@ impl StateMachine for Machine {
 }
 
 /// The node `name` as a voter. That comes of its name, since the first voters need it before any has joined.
+///
+/// Its address is a *contact*, `NAME@HOST:PORT`, so that a caller may know better where the node is.
 pub fn peer_of(name: &str, address: &str) -> Peer {
     let hash = u128::from_le_bytes(BlobId::of(name.as_bytes()).0);
     Peer {
         id: NodeId(hash as u64),
-        address: address.into(),
+        address: format!("{name}@{address}"),
     }
+}
+
+/// The name and the address in a [contact](peer_of).
+pub fn split_contact(contact: &str) -> (&str, &str) {
+    contact.split_once('@').unwrap_or(("", contact))
 }

@@ -1,22 +1,65 @@
 //! A node's membership: it joins, and then learns from each heartbeat what it is to do.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use regraft_control::{Applied, Command, Heartbeat, NodeId, Profile};
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use regraft_control::{Applied, Command, Heartbeat, NodeId, Profile, Refusal};
+use regraft_runtime::task::spawn;
+use regraft_store::{GroupId, Seat};
+use tokio::time::sleep;
 
 use crate::link::{Link, unexpected};
-use crate::message::{Answer, Error, Orders, Position, Recency, Request};
+use crate::link_tests;
+use crate::message::{Activity, Answer, Beat, Error, Orders, Position, Recency, Request};
+use crate::pace::Pace;
 
-const BEAT_GAP: Duration = Duration::from_secs(1);
+/// Orders list all that a node owns or may search, so each is followed by this pause for each item.
+const PAUSE_PER_ITEM: Duration = Duration::from_micros(15);
+
+/// Numbers the reports of one start of a node, so that a late one undoes no newer one.
+#[derive(Clone)]
+pub struct Reporter {
+    node: NodeId,
+    start: u64,
+    count: Arc<AtomicU64>,
+}
+
+impl Reporter {
+    /// The node.
+    pub fn node(&self) -> NodeId {
+        self.node
+    }
+
+    /// The command that says how a replica stands now.
+    pub fn report(
+        &self,
+        group: GroupId,
+        seat: Seat,
+        generation: u32,
+        is_caught_up: bool,
+    ) -> Command {
+        let order = (self.start, self.count.fetch_add(1, Relaxed));
+        Command::Report {
+            group,
+            seat,
+            generation,
+            is_caught_up,
+            order,
+        }
+    }
+}
 
 /// See the module.
 pub struct Member {
     link: Arc<Link>,
-    beat: Heartbeat,
+    heartbeat: Heartbeat,
+    reporter: Reporter,
+    earlier_joins: u64,
     position: Option<Position>,
-    beats: Interval,
+    is_first: bool,
+    pause: Duration,
 }
 
 impl Member {
@@ -27,52 +70,105 @@ impl Member {
         profile: Profile,
         position: Option<Position>,
     ) -> Result<Self, Error> {
-        if let Some((_, stamp)) = position {
-            link.ask(&Request::Recognise(stamp)).await?;
+        if let Some(position) = position {
+            link.ask(&Request::Admit(position)).await?;
         }
-        let folder = profile.folder;
-        let Applied::Node(node) = link
-            .propose(vec![Command::Join(profile)])
-            .await?
-            .remove(0)?
-        else {
-            return Err(unexpected());
+        let (mut starts, mut earlier_joins) = (0, None);
+        let (node, start) = loop {
+            let join = Command::Join(profile.clone(), starts);
+            match link.propose(vec![join]).await?.remove(0) {
+                Ok(Applied::Node(node, start)) => break (node, start),
+                Ok(_) => return Err(unexpected()),
+                Err(Refusal::Restarted(count)) => {
+                    (starts, earlier_joins) = (count, earlier_joins.or(Some(count)))
+                }
+                Err(refusal) => return Err(refusal.into()),
+            }
         };
-        let mut beats = interval(BEAT_GAP);
-        beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
             link,
-            beat: Heartbeat {
+            heartbeat: Heartbeat {
                 node,
-                folder,
+                folder: profile.folder,
                 is_full: false,
             },
+            reporter: Reporter {
+                node,
+                start,
+                count: Arc::default(),
+            },
+            earlier_joins: earlier_joins.unwrap_or(0),
             position,
-            beats,
+            is_first: true,
+            pause: Duration::ZERO,
         })
     }
 
     /// The number that it has been given.
     pub fn id(&self) -> NodeId {
-        self.beat.node
+        self.heartbeat.node
     }
 
-    /// Sends the next heartbeat when it is due, and waits for a leader's answer. After an error the node
-    /// is no longer a member: it has been removed or replaced, or its history undone.
-    pub async fn next_orders(&mut self, is_full: bool, recency: Recency) -> Result<Orders, Error> {
-        self.beats.tick().await;
-        let request = Request::Beat(
-            Heartbeat {
+    /// How often a node of its name had joined before this one did, and how often since. A retry may count twice.
+    pub fn joins(&self) -> Range<u64> {
+        self.earlier_joins..self.reporter.start
+    }
+
+    /// For its replicas' reports.
+    pub fn reporter(&self) -> Reporter {
+        self.reporter.clone()
+    }
+
+    /// Has the next orders be whole and confirmed, as the first are.
+    pub fn want_whole_orders(&mut self) {
+        self.is_first = true;
+    }
+
+    /// Sends a heartbeat, and waits for a leader's answer, which comes with the next news or after a
+    /// while. The first orders of a start are whole. After an error the node is no longer a member: it
+    /// has been removed or replaced, or its history undone.
+    ///
+    /// It may be dropped at any point, as to ask for [`Recency::Confirmed`] at once.
+    pub async fn next_orders(
+        &mut self,
+        is_full: bool,
+        activity: Activity,
+        recency: Recency,
+    ) -> Result<Orders, Error> {
+        let pause = std::mem::take(&mut self.pause);
+        if pause >= Duration::from_millis(1) {
+            sleep(pause).await;
+        }
+        let request = Request::Beat(Beat {
+            heartbeat: Heartbeat {
                 is_full,
-                ..self.beat
+                ..self.heartbeat
             },
-            self.position,
-            recency,
-        );
+            activity,
+            position: self.position,
+            is_first: self.is_first,
+            recency: if self.is_first {
+                Recency::Confirmed
+            } else {
+                recency
+            },
+            now_ms: None,
+        });
         let Answer::Orders(orders) = self.link.ask(&request).await? else {
             return Err(unexpected());
         };
-        self.position = Some((orders.assignment.version, orders.stamp));
+        if !orders.link_test.is_empty() {
+            spawn(link_tests::test(
+                self.link.clone(),
+                self.id(),
+                orders.link_test.clone(),
+            ));
+        }
+        let postings = orders.postings.as_ref().map_or(0, |it| it.regions.len());
+        self.pause = Pace(1)
+            .hold()
+            .min(PAUSE_PER_ITEM * (orders.assignment.circuits.len() + postings) as u32);
+        (self.position, self.is_first) = (Some((orders.assignment.version, orders.stamp)), false);
         Ok(*orders)
     }
 }

@@ -7,6 +7,7 @@
 //! | `best` | the graph of the chosen diffs, changed one exchange at a time |
 //! | `exchange` | one diff with its unchosen ancestors, against what it would evict |
 //! | `component`, `solve` | the best choice among diffs that conflict with each other |
+//! | `depth` | the bound on depth, for selections and for tiles |
 //! | `changes` | the record of exchanges, written out as selections |
 //! | `sweep` | tiles and their leases |
 //! | `partition` | the regions of a circuit that is too large for one extractor |
@@ -15,6 +16,7 @@ mod allowance;
 mod best;
 mod changes;
 mod component;
+mod depth;
 mod exchange;
 mod extractor;
 mod partition;
@@ -25,7 +27,7 @@ mod stats;
 mod sweep;
 
 pub use extractor::Extractor;
-pub use partition::{cut_edges, partition, split};
+pub use partition::{cut_edges, partition, plan_chain, plan_cut, split};
 pub use pool::Archive;
 pub use stats::Stats;
 pub use sweep::LeaseId;

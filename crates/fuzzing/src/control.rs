@@ -2,6 +2,10 @@
 
 use regraft_control::{Command, NewGroup, Placer, Planner, Proposal, State};
 use regraft_controller::{Answer, Reply, Request};
+pub use regraft_node::testing::sample_seats_files;
+pub use regraft_node::{
+    check_member_file as member_file, check_seats_file as seats_file, sample_member_files,
+};
 use regraft_store::{GroupId, Wire};
 
 const SNAPSHOT: &[u8] = include_bytes!("../../control/testdata/snapshot-1");
@@ -44,7 +48,8 @@ pub fn proposal_seeds() -> Vec<Vec<u8>> {
     let group = NewGroup {
         id: GroupId([1; 16]),
         job,
-        circuit: Some(0),
+        name: String::new(),
+        purpose: regraft_control::Purpose::Bare,
         bytes: 1,
     };
     let commands: Vec<Command> = Vec::from_iter(Placer::new(&state).place(group));
@@ -71,6 +76,7 @@ pub fn call_seeds() -> Vec<Vec<u8>> {
     let (&key, job) = state.jobs().first_key_value().expect("it has jobs");
     let submit = Command::Submit(job.submission.clone(), vec!["a.qasm".into()]);
     let reply = Reply {
+        now_ms: Some(1),
         answer: Ok(Answer::Job(key, job.clone().into())),
         addresses: vec!["a:1".into()],
     };

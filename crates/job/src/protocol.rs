@@ -5,7 +5,7 @@ mod term;
 
 use regraft_circuit::Cost;
 use regraft_diff::{DiffId, GateId, Tile};
-use regraft_node::{Bytes, Holdings, NodeName};
+use regraft_node::{Bytes, Holdings};
 use regraft_search::Effort;
 use regraft_store::protocol::Vector;
 use regraft_store::{Batch, Wire};
@@ -55,8 +55,6 @@ pub enum Ask {
     Echo,
     /// Answered by [`Answer::Vitals`], by any node.
     Vitals,
-    /// Answered by [`Answer::Unreached`], by any node.
-    Unreached,
     /// Answered by [`Answer::Weighing`], by any replica that has caught up.
     Weighing,
     /// Answered like a [`Call::Probe`] for the diffs of these saved entries.
@@ -78,8 +76,8 @@ pub struct Weighing {
     pub leads: bool,
     /// Whether that has workers, so that a review must wait.
     pub is_searching: bool,
-    /// Whether the group is being closed.
-    pub is_closing: bool,
+    /// Whether an earlier release has closed the group.
+    pub is_closed: bool,
 }
 
 /// A request that a [`Steward`](crate::Steward) answers. One that names a lease of an earlier
@@ -96,8 +94,6 @@ pub enum Call {
     Claim(Claim),
     /// Answered by [`Answer::Feed`].
     Feed(FeedCursor),
-    /// Answered by [`Answer::Holders`].
-    Holders,
     /// Answered by [`Answer::Ballast`] in its turn among requests for tiles, once so many saved
     /// `diffs` have been weighed and what came of them is saved.
     Probe {
@@ -222,8 +218,6 @@ pub enum Answer {
     Tally(Box<Tally>),
     /// Saved rewrites.
     Feed(FeedPage),
-    /// The workers that hold a lease.
-    Holders(Vec<u64>),
     /// The request is carried out.
     Done,
     /// Another worker has been given the tile. Nothing more is to be published from it.
@@ -236,8 +230,6 @@ pub enum Answer {
     Unreviewed(Bytes),
     /// The share of a core that the node has just spent on all but search.
     Vitals(f32),
-    /// The nodes that this one has tried to reach, and cannot.
-    Unreached(Vec<NodeName>),
     /// The latest term that the replica knows of.
     Elsewhere(Term),
     /// How far extraction has come.

@@ -43,10 +43,15 @@ fn largest_part(pairs: &[(u32, u32)]) -> Vec<u32> {
     parts.max_by_key(Vec::len).unwrap_or_default()
 }
 
+/// How many qubits a circuit of so many `qubits` has once it is placed on `map`.
+pub fn site_count(map: &Coupling, qubits: u32) -> u32 {
+    (map.pairs().iter().map(|it| it.1.saturating_add(1))).fold(qubits, u32::max)
+}
+
 impl Chip {
     pub fn new(map: &Coupling, request: &Request) -> anyhow::Result<Self> {
         let (pairs, qubits) = (map.pairs(), request.input.frame.qubits());
-        let sites = (pairs.iter().map(|it| it.1.saturating_add(1))).fold(qubits, u32::max);
+        let sites = site_count(map, qubits);
         ensure!(
             sites <= MAX_QUBITS,
             "a layout is over the limit of {MAX_QUBITS} qubits"

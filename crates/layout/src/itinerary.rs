@@ -1,10 +1,12 @@
 //! A circuit as a router sees it, and the way back from a route to its gates.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
 use regraft_check::{Move, Proved, prove_steps};
-use regraft_circuit::{Circuit, Gate, Program, Relocation};
+use regraft_circuit::{Circuit, Gate};
+use regraft_qasm::{Program, Relocation};
 use regraft_route::{self as route, Legs, Qubit, Task, Trip};
 use regraft_rules::Step;
 use regraft_search::Memory;
@@ -24,6 +26,10 @@ struct Stretch {
 /// See the module.
 pub(crate) struct Itinerary<'a> {
     program: &'a Program,
+    /// Its circuit with each `rzz` as two CNOTs, which may change places and merge with swaps.
+    expanded: Cow<'a, Circuit>,
+    /// The steps that lead there, and the number that they give each gate, unless that is its place.
+    expansion: (Vec<Step>, Vec<u32>),
     stretches: Vec<Stretch>,
     /// Those that interact, rising. The legs know each by its place here.
     pub qubits: Vec<u32>,
@@ -32,8 +38,8 @@ pub(crate) struct Itinerary<'a> {
     pub legs: Legs,
 }
 
-fn cut_out(program: &Program, gates: Range<usize>) -> Circuit {
-    program.circuit.gates[gates].iter().cloned().collect()
+fn cut_out(circuit: &Circuit, gates: Range<usize>) -> Circuit {
+    circuit.gates[gates].iter().cloned().collect()
 }
 
 impl<'a> Itinerary<'a> {
@@ -45,9 +51,13 @@ impl<'a> Itinerary<'a> {
         let may_commute = |gate: &Gate| {
             kinds.is_some_and(|it| [it.cnot, it.hadamard, it.rz, it.flip].contains(&gate.op.kind))
         };
+        let (expanded, expansion) = match memory.expanded(&program.circuit) {
+            Some((circuit, steps, numbers)) => (Cow::Owned(circuit), (steps, numbers)),
+            None => (Cow::Borrowed(&program.circuit), Default::default()),
+        };
         let qubits_of = |gate: &Gate| regraft_check::qubits_of(gate, Some(&file));
         let mut is_busy = vec![false; program.frame.qubits() as usize];
-        let (mut interacts, gates) = (is_busy.clone(), &program.circuit.gates);
+        let (mut interacts, gates) = (is_busy.clone(), &expanded.gates);
         (gates.iter().flat_map(qubits_of)).for_each(|qubit| is_busy[qubit as usize] = true);
         let (mut stretches, mut end) = (Vec::new(), 0);
         let runs = gates.chunk_by(|a, b| may_commute(a) && may_commute(b));
@@ -55,7 +65,9 @@ impl<'a> Itinerary<'a> {
             let gates = end..end + run.len();
             end = gates.end;
             let task = match (kinds.filter(|_| may_commute(&run[0])), &*qubits_of(&run[0])) {
-                (Some(kinds), _) => Task::new(&cut_out(program, gates.clone()), kinds, Vec::new()),
+                (Some(kinds), _) => {
+                    Task::new(&cut_out(&expanded, gates.clone()), kinds, Vec::new())
+                }
                 (None, &[a, b]) => Task::lone(file.in_direction([a, b]).map(|it| it as Qubit)),
                 _ => continue,
             };
@@ -80,6 +92,8 @@ impl<'a> Itinerary<'a> {
         stretches.iter().for_each(|it| legs.push(&it.task, number));
         Ok(Self {
             program,
+            expanded,
+            expansion,
             stretches,
             qubits,
             is_busy,
@@ -139,14 +153,17 @@ impl<'a> Itinerary<'a> {
         order: &[usize],
         request: &Request,
     ) -> anyhow::Result<(Proved, Vec<Range<u32>>)> {
-        let (old, rules) = (&self.program.circuit, request.checker.library().rules());
-        let (mut circuit, mut steps, mut spans) = (Circuit::new(old.wires), Vec::new(), Vec::new());
-        let (mut numbered, mut copied) = (old.gates.len() as u32, 0);
+        let (old, rules) = (&*self.expanded, request.checker.library().rules());
+        let (mut steps, numbers) = (self.expansion.0.clone(), &self.expansion.1);
+        let number = |place: usize| numbers.get(place).copied().unwrap_or(place as u32);
+        let (mut circuit, mut spans) = (Circuit::new(old.wires), Vec::new());
+        // Each step so far has consumed one gate.
+        let (mut numbered, mut copied) = ((old.gates.len() + steps.len()) as u32, 0);
         for Stretch { gates, task } in &self.stretches {
             (circuit.gates).extend_from_slice(&old.gates[copied..gates.start]);
             copied = gates.end;
             let (offset, first) = (circuit.gates.len() as u32, spans.len());
-            let stretch = cut_out(self.program, gates.clone());
+            let stretch = cut_out(old, gates.clone());
             if let [only] = &task.interactions[..] {
                 let last = only.gadget.map_or(only.gate, |[_, second]| second);
                 spans.push(offset + only.gate..offset + last + 1);
@@ -159,7 +176,8 @@ impl<'a> Itinerary<'a> {
             let made = numbered;
             for Step { rule, anchor } in own_steps {
                 let late = anchor.checked_sub(gates.len() as u32);
-                let anchor = late.map_or(gates.start as u32 + anchor, |it| made + it);
+                let anchor =
+                    late.map_or_else(|| number(gates.start + anchor as usize), |it| made + it);
                 numbered += rules[rule.0 as usize].right.len() as u32;
                 steps.push(Step { rule, anchor });
             }
@@ -174,7 +192,7 @@ impl<'a> Itinerary<'a> {
         circuit.gates.extend_from_slice(&old.gates[copied..]);
         let proof = match steps.is_empty() {
             true => Vec::new(),
-            false => prove_steps(request.checker, old, &steps)?,
+            false => prove_steps(request.checker, &self.program.circuit, &steps)?,
         };
         Ok((Proved { proof, circuit }, spans))
     }

@@ -20,11 +20,13 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
 use regraft_check::{Checker, Proved, Routing, pack_layout, without_swaps};
-use regraft_circuit::{Coupling, Program, Relocation};
+use regraft_circuit::Coupling;
+use regraft_qasm::{Program, Relocation};
 use regraft_route::embed;
 use regraft_search::Memory;
 
 use crate::chip::Chip;
+pub use crate::chip::site_count;
 use crate::itinerary::Itinerary;
 pub use crate::pace::Allowance;
 use crate::pace::Pace;

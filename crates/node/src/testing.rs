@@ -1,8 +1,16 @@
-//! Ports for the tests of this crate and of those that use it.
+//! Ports and groups for the tests of this crate and of those that use it.
+
+mod bare_controller;
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use regraft_control::{Command, Purpose};
+use regraft_store::GroupId;
 use socket2::{Domain, Socket, Type};
+
+pub use self::bare_controller::BareController;
+pub use crate::host::sample_seats_files;
+use crate::{Client, GroupSpec};
 
 /// An address on this machine that a node can listen on, again and again, and that the system
 /// gives to nobody else until this process ends.
@@ -25,6 +33,22 @@ pub fn hold_port(port: u16) -> std::io::Result<std::net::TcpListener> {
 pub fn write_quick_keys(dir: &std::path::Path) -> Result<(), crate::ClusterError> {
     let new_key = || rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519);
     crate::cluster::keys::generate_with(&dir.join("keys"), new_key)
+}
+
+/// Founds the group `id` in the job named `job`, which no worker searches.
+pub async fn found(client: &Client, id: GroupId, purpose: Purpose) -> GroupSpec {
+    let founded = client.found_unowned(("job", "test"), id, purpose, 0).await;
+    founded.expect("the group is placed")
+}
+
+/// Deletes `job`.
+pub async fn delete_job(client: &Client, job: &str) {
+    let (job, _) = client.control().job(job).await.expect("it exists");
+    let outcomes = client.control().propose(vec![Command::Delete(job)]).await;
+    outcomes
+        .expect("control answers")
+        .remove(0)
+        .expect("it is deleted");
 }
 
 #[cfg(test)]

@@ -6,24 +6,27 @@
 //!
 //! ```text
 //! the file     lowered      the search's best    written
-//! 28 rzz       56 cx        55 cx                28 rzz
-//! 28 rzz       56 cx        20 cx                20 cx
+//! 28 iswap     56 cx        55 cx                28 iswap
+//! 28 iswap     56 cx        20 cx                20 cx
 //! 1 u3, 1 cx   6 gates      5 gates              1 u3, 1 cx
 //! 2 ccx        12 cx        7 cx                 7 cx
 //! ```
+//!
+//! A device cannot run an input whose angles are out of its range. The baseline then has them folded.
 
+use std::io::Write;
 use std::sync::OnceLock;
 
 use regraft_check::{Draft, Spliced};
-use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_varint};
-use regraft_circuit::{
-    Circuit, Cost, Extent, GateSet, NonClifford, Program, Vocabulary, read_as_written, read_qasm,
-    write_qasm, written_extent,
-};
+use regraft_circuit::{Circuit, Extent, FileBytes, Gates, NonClifford, SlicedCircuit};
 use regraft_diff::root_id;
 use regraft_files::Staged;
+use regraft_qasm::{
+    Basis, Program, Vocabulary, read_as_written, read_qasm, read_sliced, write_qasm, written_extent,
+};
 use regraft_report::{Counts, Unchanged};
 
+use crate::huge::MAX_WHOLE_GATES;
 use crate::original::Original;
 use crate::pair::{Figures, Pair};
 use crate::readback::{stage_checked, stage_unlowered};
@@ -46,7 +49,7 @@ pub struct Baseline {
 
 /// An input's text, and what it is kept for. At least one of the flags is set.
 struct Source {
-    compressed: Box<[u8]>,
+    text: Compressed,
     /// Whether it stands in its own gates, and not in the library's.
     is_as_written: bool,
     /// Whether it is counted as it lowers into the declared gates, and not by way of the search's.
@@ -57,15 +60,41 @@ struct Source {
     surplus: u64,
 }
 
+/// A text, and its length.
+struct Compressed(Box<[u8]>, u64);
+
+impl Compressed {
+    fn of(text: &[u8]) -> std::io::Result<Self> {
+        let (mut out, length) = (
+            zstd::Encoder::new(Vec::new(), COMPRESSION_LEVEL)?,
+            text.len() as u64,
+        );
+        out.set_pledged_src_size(Some(length))?;
+        FileBytes::windows(text).try_for_each(|it| out.write_all(it))?;
+        Ok(Self(out.finish()?.into(), length))
+    }
+}
+
+/// The `gates` that `text` lowers to.
+fn read_gates(text: &[u8], gates: &Basis) -> anyhow::Result<SlicedCircuit> {
+    Ok(read_sliced(text, gates, SlicedCircuit::MAX_LISTED_GATES)?
+        .program
+        .circuit)
+}
+
 impl Source {
-    fn text(&self) -> anyhow::Result<Vec<u8>> {
-        Ok(zstd::decode_all(&*self.compressed)?)
+    fn text(&self) -> anyhow::Result<FileBytes> {
+        let Compressed(bytes, length) = &self.text;
+        Ok(FileBytes::spooled(
+            zstd::Decoder::with_buffer(&**bytes)?,
+            *length,
+        )?)
     }
 
     /// The input in the gates that the library of `original` declares.
-    fn declared(&self, original: &Original) -> anyhow::Result<Program> {
+    fn declared(&self, original: &Original) -> anyhow::Result<SlicedCircuit> {
         let gates = original.checker.library().result_gates();
-        Ok(read_qasm(&self.text()?, gates)?)
+        read_gates(&self.text()?, gates)
     }
 }
 
@@ -80,22 +109,24 @@ impl Baseline {
         let library = original.checker.library();
         // It may pass a limit in the declared gates, and is then no cheaper.
         let is_cheaper_unspelt = || {
-            read_qasm(text, library.result_gates()).is_ok_and(|Program { circuit, .. }| {
-                let spelt = library
-                    .gate_set()
-                    .cost_of(&library.spelt(&original.circuit()));
+            read_gates(text, library.result_gates()).is_ok_and(|circuit| {
+                let spelt = library.written_in_slices(original.sliced(), &Default::default());
+                let spelt = library.gate_set().cost_of(&spelt);
                 library.result_gates().cost_of(&circuit) < spelt
                     && original.directions().first_against(&circuit).is_none()
             })
         };
         let is_counted_unspelt =
             library.respells(gates) || library.may_lower_at_a_loss() && is_cheaper_unspelt();
-        let is_as_written = !is_library_named && !gates.is_within(library.result_gates());
+        let must_fold =
+            || gates.has_only_device_rotations() && gates.surplus == 0 && !original.is_in_range();
+        let is_as_written =
+            !is_library_named && !gates.is_within(library.result_gates()) && !must_fold();
         if !is_as_written && !is_counted_unspelt {
             return Ok(Self::default());
         }
         Ok(Self::of(Source {
-            compressed: zstd::bulk::compress(text, COMPRESSION_LEVEL)?.into(),
+            text: Compressed::of(text)?,
             is_as_written,
             is_counted_unspelt,
             has_no_t: is_as_written && gates.has_only_incidental_t(),
@@ -104,11 +135,11 @@ impl Baseline {
     }
 
     /// For an `input` in the declared `gates`, as earlier releases stored it.
-    pub fn of_declared(input: &Program, gates: &GateSet) -> anyhow::Result<Self> {
+    pub fn of_declared(input: &Program, gates: &Basis) -> anyhow::Result<Self> {
         let mut text = Vec::new();
         write_qasm(&input.frame, &input.circuit, gates, &mut text)?;
         Ok(Self::of(Source {
-            compressed: zstd::bulk::compress(&text, COMPRESSION_LEVEL)?.into(),
+            text: Compressed::of(&text)?,
             is_as_written: false,
             is_counted_unspelt: true,
             has_no_t: false,
@@ -128,6 +159,11 @@ impl Baseline {
         self.source.is_none()
     }
 
+    /// Whether it stands in its own gates, and not in the library's.
+    pub(crate) fn is_as_written(&self) -> bool {
+        self.source.as_ref().is_some_and(|it| it.is_as_written)
+    }
+
     /// Lets a result through that is no dearer, however deep: for whoever asks for a selection itself.
     pub fn ignore_depth(&mut self) {
         self.ignores_depth = true;
@@ -141,30 +177,6 @@ impl Baseline {
             has(|it| it.is_counted_unspelt),
             self.ignores_depth.into(),
         ]
-    }
-
-    /// Its encoding, unless it is the default.
-    pub(crate) fn encoded(&self) -> Option<Vec<u8>> {
-        let source = self.source.as_ref()?;
-        let mut out = vec![
-            source.is_as_written.into(),
-            source.is_counted_unspelt.into(),
-            source.has_no_t.into(),
-        ];
-        put_varint(&mut out, source.surplus);
-        put_bytes(&mut out, &source.compressed);
-        Some(out)
-    }
-
-    /// Reads what [`Baseline::encoded`] gave.
-    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self::of(Source {
-            is_as_written: reader.byte()? != 0,
-            is_counted_unspelt: reader.byte()? != 0,
-            has_no_t: reader.byte()? != 0,
-            surplus: reader.u32()?.into(),
-            compressed: reader.bytes()?.into(),
-        }))
     }
 }
 
@@ -184,24 +196,17 @@ impl Original {
         cached(&baseline.counts, || {
             Ok(match &baseline.source {
                 Some(source) if source.is_counted_unspelt => {
-                    Counts::of(&source.declared(self)?.circuit, library.result_gates())
+                    Counts::of(&source.declared(self)?, library.result_gates())
                 }
-                _ => Counts::of_input(&self.circuit(), library, self.directions()),
+                _ if self.is_piece => Counts::of(&self.circuit(), library.gate_set()),
+                _ => Counts::of_input(&self.sliced(), library, self.directions()),
             })
         })
     }
 
     /// The text of its file, if that has been kept.
-    pub fn text(&self) -> Option<anyhow::Result<Vec<u8>>> {
+    pub fn text(&self) -> Option<anyhow::Result<FileBytes>> {
         self.baseline.source.as_ref().map(Source::text)
-    }
-
-    /// Whether a better selection than one that is written at this `cost` may be written at a higher.
-    pub fn may_be_written_dearer_than(&self, cost: Cost) -> anyhow::Result<bool> {
-        let before = self.counts()?.cost();
-        let is_spelt =
-            self.checker.library().is_lowered_for_search() || !self.directions().is_empty();
-        Ok(cost < before && (is_spelt || cost.two_qubit == before.two_qubit))
     }
 
     /// How many of its two-qubit gates must go before a result has as few as it was written with.
@@ -212,37 +217,62 @@ impl Original {
             .map_or(0, |it| it.surplus as i64)
     }
 
+    fn is_in_range(&self) -> bool {
+        let gates = self.checker.library().gate_set();
+        !gates.has_ranges() || gates.is_in_range(&self.sliced())
+    }
+
+    /// Whether the baseline differs from the input by angles that are folded into their range.
+    pub(crate) fn is_folded(&self) -> bool {
+        !self.baseline.is_as_written() && !self.is_in_range()
+    }
+
+    /// That of a `circuit` in its frame.
+    fn extent_of(&self, circuit: &impl Gates) -> Extent {
+        Extent::with_effects(circuit, &self.frame.effects())
+    }
+
     fn extent(&self) -> anyhow::Result<Extent> {
         let (baseline, library) = (&self.baseline, self.checker.library());
         cached(&baseline.extent, || {
             Ok(match &baseline.source {
+                // That reading is not done in slices, so only fewer two-qubit or T gates beat it.
+                Some(source) if source.is_as_written && self.size > MAX_WHOLE_GATES => {
+                    Extent::default()
+                }
                 Some(source) if source.is_as_written => {
                     written_extent(&source.text()?, library.result_gates())?
                 }
-                Some(source) => Extent::of(&source.declared(self)?.circuit),
-                None => Extent::of(&library.written(&self.circuit(), self.directions())),
+                Some(source) if !self.is_folded() => self.extent_of(&source.declared(self)?),
+                _ => self.extent_of(&library.written_in_slices(self.sliced(), self.directions())),
             })
         })
     }
 
     /// Why `result`, which is in the library's declared gates, must not be written, if it must not.
-    pub fn objection_to(&self, result: &Circuit) -> anyhow::Result<Option<Unchanged>> {
+    pub fn objection_to(&self, result: &impl Gates) -> anyhow::Result<Option<Unchanged>> {
+        if self.is_piece {
+            return Ok(None);
+        }
         let (before, gates) = (self.counts()?, self.checker.library().result_gates());
         let (cost, written) = (gates.cost_of(result), before.two_qubit - self.surplus());
+        if !self.allows_depth(|| result.depths()[1]) {
+            return Ok(Some(Unchanged::TooDeep));
+        }
         // A device's own gates are given up only for fewer.
         if cost.two_qubit != written || self.surplus() > 0 {
             return Ok((cost.two_qubit >= written).then_some(Unchanged::MoreTwoQubitGates));
         }
         let has_t = !(self.baseline.source.as_ref()).is_some_and(|it| it.has_no_t);
-        let is_as_written = (self.baseline.source.as_ref()).is_some_and(|it| it.is_as_written);
-        let is_worse = if cost > before.cost() {
+        let is_as_written = self.baseline.is_as_written();
+        let is_worse = if cost > before.cost() && !self.is_folded() {
             true
         } else if has_t && NonClifford::of(result, gates).t < before.non_clifford.t {
             false
         } else {
             // The count alone mostly decides, and saves reading the file again.
             is_as_written && cost.gates as u64 > self.frame.written().gates
-                || !self.baseline.ignores_depth && Extent::of(result).exceeds(&self.extent()?)
+                || !self.baseline.ignores_depth && self.extent_of(result).exceeds(&self.extent()?)
         };
         Ok(is_worse.then_some(Unchanged::LargerOrDeeper))
     }
@@ -251,12 +281,14 @@ impl Original {
 /// Stages the baseline of the input of `target` as its result, for this `reason`, with a proof of no diffs.
 pub(crate) fn stage_baseline(target: &dyn Target, reason: Unchanged) -> anyhow::Result<Pair> {
     let original = target.original();
-    let unlowered = (original.baseline.source.as_ref()).map(|it| stage_source(target, it));
+    let is_folded = original.is_folded();
+    let source = original.baseline.source.as_ref().filter(|_| !is_folded);
+    let unlowered = source.map(|it| stage_source(target, it));
     let mut pair = match unlowered.transpose()?.flatten() {
         Some(pair) => pair,
         None => stage_lowered(target)?,
     };
-    pair.figures.unchanged = Some(reason).filter(|_| original.placement.is_none());
+    pair.figures.unchanged = Some(reason).filter(|_| original.placement.is_none() && !is_folded);
     pair.figures.layout = original.layout();
     Ok(pair)
 }
@@ -309,13 +341,7 @@ fn stage_lowered(target: &dyn Target) -> anyhow::Result<Pair> {
     let copy = || Circuit::clone(&input);
     let spelt = proof.append(|out| Ok(draft.spell(checker, copy, directions, out)?))?;
     let circuit = spelt.as_ref().unwrap_or(&input);
-    if let Some([a, b]) = directions.first_against(circuit) {
-        anyhow::bail!(
-            "the result has a gate from qubit {a} to {b}, a direction that the device may lack, \
-             and the library has no rule that turns it round with Clifford gates; add one, or give \
-             --coupling all"
-        );
-    }
+    refuse_direction(original, circuit)?;
     let mut file = Staged::new(target.circuit_path());
     stage_checked(&mut file, original, circuit)?;
     let summary = proof.append(|out| Ok(draft.end(Spliced::new(&input, gates), out)?))?;
@@ -324,4 +350,16 @@ fn stage_lowered(target: &dyn Target) -> anyhow::Result<Pair> {
         proof,
         figures: Figures::new(Counts::of(circuit, gates), 0, summary),
     })
+}
+
+/// Fails if a `result` for `original` has a gate that could not be turned to its directions.
+pub(crate) fn refuse_direction(original: &Original, result: &impl Gates) -> anyhow::Result<()> {
+    if let Some([a, b]) = original.directions().first_against(result) {
+        anyhow::bail!(
+            "the result has a gate from qubit {a} to {b}, a direction that the device may lack, \
+             and the library has no rule that turns it round with Clifford gates; add one, or give \
+             --coupling all"
+        );
+    }
+    Ok(())
 }

@@ -1,15 +1,19 @@
 //! One circuit with its checked best, and the writing of that as a result.
 
+mod appraisal;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
 use rayon::prelude::*;
 use regraft_check::{Draft, ProofError};
-use regraft_circuit::{Circuit, Cost, Coupling, Held};
+use regraft_circuit::{Circuit, Cost, Coupling};
+use regraft_control::Best;
 use regraft_files::Staged;
 use regraft_job::{CheckedPage, Follower};
 use regraft_report::{CircuitReport, Counts, DiffCounts, GainCounts, Pairs, StopReason, Unchanged};
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::thread::Pool;
 use regraft_store::{Batch, Follow, GroupId, Input};
 
 use crate::baseline::stage_baseline;
@@ -18,8 +22,6 @@ use crate::original::Original;
 use crate::pair::{Figures, Pair};
 use crate::proof_writer::ProofWriter;
 use crate::readback::stage_checked;
-use crate::regions::Freshness;
-use crate::stored_frame::StoredFrame;
 use crate::target::Target;
 
 /// For fewer gates, waking another thread takes longer than the work.
@@ -47,6 +49,8 @@ pub struct CheckedCircuit {
     input_pairs: OnceLock<Coupling>,
     /// Its proof so far.
     pub proof_writer: ProofWriter,
+    /// Where its checked records wait.
+    pub buffers: Buffers,
     lines: Mutex<Lines>,
     /// Whether the input has been staged in place of a cheaper graph.
     has_forgone_a_gain: AtomicBool,
@@ -58,8 +62,8 @@ struct Lines {
     cheaper: Option<Arc<Line>>,
     /// The two-qubit cost that has been shown.
     shown: i64,
-    /// The number of the latest round that has been followed.
-    rounds: u32,
+    /// The graph that is known to be [written cheapest](appraisal), and its line.
+    cheapest: Option<(Arc<Line>, Best)>,
 }
 
 impl Lines {
@@ -79,12 +83,13 @@ impl CheckedCircuit {
             followed,
             cheaper: None,
             shown: input_cost.two_qubit,
-            rounds: 0,
+            cheapest: None,
         };
         Self {
             name,
             proof_writer: ProofWriter::new(target.clone(), buffers.waiting_bytes),
             target,
+            buffers: buffers.clone(),
             input_cost,
             input_pairs: OnceLock::new(),
             lines: Mutex::new(lines),
@@ -133,8 +138,6 @@ impl CheckedCircuit {
     pub fn adopt(&self, line: Arc<Line>) {
         let mut lines = self.lines.lock();
         lines.cheaper = Some(lines.best()).filter(|best| best.cost() < line.cost());
-        let number = line.round.as_ref().map_or(0, |(_, round)| round.number());
-        lines.rounds = lines.rounds.max(number);
         lines.followed = line;
     }
 
@@ -163,21 +166,16 @@ impl CheckedCircuit {
         region.update(|follower| follower.take_checked(page))
     }
 
-    /// What its group holds as the frame.
-    pub fn encoded_frame(&self) -> Vec<u8> {
-        StoredFrame::encode(self.original())
-    }
-
     /// The circuit's group, and the records that begin it.
     pub fn pack(&self, salt: [u8; 16]) -> (GroupId, Vec<Batch>) {
         let original = self.original();
         Input {
             library: original.checker.library(),
             circuit: &original.searched(),
-            frame: &self.encoded_frame(),
+            frame: &[],
             coupling: original.coupling.as_deref(),
         }
-        .pack(salt)
+        .pack_within(original.depth.as_ref(), salt)
     }
 
     /// The graphs of `followers`, one after another.
@@ -188,7 +186,7 @@ impl CheckedCircuit {
         }
         let mut gates = Circuit::room_for(followers.iter().map(|it| it.size()).sum());
         // A few at a time, or every gate would be in memory once more.
-        for followers in followers.chunks(rayon::current_num_threads()) {
+        for followers in followers.chunks(Pool::shared().threads()) {
             for mut part in followers.par_iter().map(graph).collect::<Vec<_>>() {
                 gates.append(&mut part.gates);
             }
@@ -244,18 +242,13 @@ impl CheckedCircuit {
         let guards: Vec<_> = line.regions.iter().map(|it| it.follower.read()).collect();
         let followers: Vec<&Follower> = guards.iter().map(|guard| &**guard).collect();
         let (mut draft, mut file) = proof()?;
+        draft.shallow_enough = self.original().shallow_enough();
         // Built here, since a thread that waits in `join` may take up the other half.
         followers
             .par_iter()
             .for_each(|follower| _ = follower.chosen());
-        let checker = &self.original().checker;
-        let joined = || {
-            let mut circuit = Self::joined(&followers);
-            Held::release(&mut circuit, checker.library().gate_set());
-            circuit
-        };
-        let directions = self.original().directions();
-        let spelt = file.append(|out| Ok(draft.spell(checker, joined, directions, out)?))?;
+        let joined = || self.original().released(Self::joined(&followers));
+        let spelt = file.append(|out| Ok(self.original().spell(&mut draft, joined, out)?))?;
         let write = || {
             let circuit = spelt.unwrap_or_else(joined);
             match self.objection_to(&circuit)? {
@@ -268,6 +261,9 @@ impl CheckedCircuit {
             for (region, follower) in line.regions.iter().zip(&followers) {
                 let region = (&region.root, follower.ledger(), follower.chosen());
                 draft.place(region, &mut spliced, &mut out)?;
+            }
+            if self.original().is_piece {
+                spliced.forget_cuts();
             }
             Ok(draft.end(spliced, out)?)
         };
@@ -297,6 +293,17 @@ impl CheckedCircuit {
         self.has_forgone_a_gain.load(Ordering::Relaxed)
     }
 
+    /// What the user must be told of the result that has been staged.
+    pub fn warning(&self) -> Option<String> {
+        self.has_forgone_a_gain().then(|| {
+            format!(
+                "{}: its best result is not written, since the library cannot turn one of its gates to \
+                 the input's direction; add a rule that does, or optimise it with --coupling all",
+                self.name
+            )
+})
+    }
+
     /// Stages the best checked graph so far, with a copy of the proof.
     pub fn stage_copy(&self) -> anyhow::Result<Pair> {
         self.stage_with(|| self.proof_writer.fork())
@@ -313,7 +320,7 @@ impl CheckedCircuit {
         own: Figures,
         earlier: Option<Figures>,
         stopped: StopReason,
-        freshness: Freshness,
+        is_stale: bool,
     ) -> CircuitReport {
         tracing::debug!(name = self.name, "written");
         let (kept, chosen) = (
@@ -328,13 +335,7 @@ impl CheckedCircuit {
             layout,
             ..
         } = earlier.unwrap_or(own);
-        if self.has_forgone_a_gain() {
-            tracing::warn!(
-                "{}: its best result is not written, since the library cannot turn one of its gates to \
-                 the input's direction; add a rule that does, or optimise it with --coupling all",
-                self.name
-            );
-        }
+        self.warning().inspect(|it| tracing::warn!("{it}"));
         let line = self.line();
         CircuitReport {
             name: self.name.clone(),
@@ -352,6 +353,7 @@ impl CheckedCircuit {
             after,
             coupling: Pairs::of(self.original().coupling.as_ref(), self.input_pairs()),
             new_qubit_pairs,
+            max_two_qubit_depth: self.original().depth.as_ref().map(|it| it.limit.into()),
             layout,
             syndrome_gates: self.original().held.len() as u64,
             diffs: DiffCounts {
@@ -363,10 +365,10 @@ impl CheckedCircuit {
             proof,
             search_seconds: None,
             stages: Default::default(),
-            rounds: self.lines.lock().rounds,
+            rounds: if line.is_uncut() { 0 } else { line.rounds },
             regions: line.regions.len() as u32,
             stopped,
-            stale: freshness.is_stale() || self.has_forgone_a_gain(),
+            stale: is_stale || self.has_forgone_a_gain(),
             kept,
             fault: None,
         }

@@ -3,13 +3,10 @@
 
 use std::sync::Arc;
 
-use anyhow::ensure;
 use regraft_check::{Draft, Layout, place};
-use regraft_circuit::codec::{Reader, put_bytes};
-use regraft_circuit::{Circuit, Coupling, Program};
+use regraft_qasm::Program;
 
 use crate::original::Original;
-use crate::stored_frame::StoredFrame;
 
 /// How a placed circuit comes from its input.
 pub struct Placement {
@@ -17,6 +14,8 @@ pub struct Placement {
     pub input: Arc<Original>,
     /// Where the placed circuit has the qubits of that.
     pub layout: Layout,
+    /// Whether it is an earlier job's.
+    pub(crate) is_carried: bool,
     /// The part of a proof that leads from the one to the other. It has been checked.
     block: Arc<[u8]>,
 }
@@ -28,38 +27,14 @@ impl Placement {
         let placement = Self {
             input,
             layout: placed.layout,
+            is_carried: false,
             block: block.into(),
         };
         Ok((placement, placed.program))
     }
 
-    pub(crate) fn encoded(&self) -> Vec<u8> {
-        let mut out = Vec::new();
-        put_bytes(&mut out, &self.block);
-        put_bytes(&mut out, &StoredFrame::encode(&self.input));
-        self.input.circuit().encode(&mut out);
-        (self.input.coupling.iter()).for_each(|it| it.encode(&mut out));
-        out
-    }
-
-    /// Reads [`StoredFrame::placement`], and checks that it leads to the `stored` circuit.
-    pub fn decode(bytes: &[u8], stored: &Original) -> anyhow::Result<Self> {
-        let (mut reader, checker) = (Reader::new(bytes), stored.checker.clone());
-        let block = reader.bytes()?.to_vec();
-        let StoredFrame {
-            baseline, frame, ..
-        } = StoredFrame::decode(reader.bytes()?)?;
-        let circuit = Circuit::decode(&mut reader)?;
-        let coupling = (!reader.is_empty()).then(|| Coupling::decode(&mut reader).map(Arc::new));
-        let mut input = Original::new(Program { circuit, frame }, checker, coupling.transpose()?);
-        input.baseline = baseline;
-        reader.finish()?;
-        let (placement, placed) = Self::new(input.into(), block)?;
-        ensure!(
-            placed.circuit == *stored.circuit() && placed.frame.matches(&stored.frame),
-            "its stored layout does not lead to its stored circuit"
-        );
-        Ok(placement)
+    pub(crate) fn block(&self) -> &[u8] {
+        &self.block
     }
 }
 
@@ -72,6 +47,11 @@ impl Original {
     /// Where its results have the qubits of that, if they may have moved.
     pub fn layout(&self) -> Option<Layout> {
         self.placement.as_ref().map(|it| it.layout.clone())
+    }
+
+    /// Whether it has been placed as an earlier job placed it.
+    pub fn has_carried_layout(&self) -> bool {
+        self.placement.as_ref().is_some_and(|it| it.is_carried)
     }
 
     /// A copy of its gates and its frame.

@@ -1,11 +1,12 @@
 //! A circuit's proof file while it grows. The followers of all its regions write into it.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use anyhow::anyhow;
-use parking_lot::Mutex;
 use regraft_check::{CheckedRewrite, Chosen, Draft, Ledger, Numbered, Numbering, Spliced};
 use regraft_files::Staged;
+use regraft_runtime::sync::Mutex;
 
 use crate::target::Target;
 
@@ -18,6 +19,7 @@ pub struct ProofWriter {
     proof: LazyLock<Proof, Box<dyn FnOnce() -> Proof + Send>>,
     /// How much of its rewrites may wait to be written.
     waiting_bytes: usize,
+    steps: AtomicU64,
 }
 
 impl ProofWriter {
@@ -26,7 +28,10 @@ impl ProofWriter {
         let place = target.clone();
         let begin = move || {
             let mut draft = place.original().draft();
-            let copied = draft.copy_input(&place.original().circuit());
+            let copied = match place.original().is_piece {
+                true => Ok(()),
+                false => draft.copy_input(&place.original().circuit()),
+            };
             let file = Staged::new(place.proof_path());
             Mutex::new(copied.map(|()| (draft, file)).map_err(Into::into))
         };
@@ -34,6 +39,7 @@ impl ProofWriter {
             proof: LazyLock::new(Box::new(begin)),
             target,
             waiting_bytes,
+            steps: AtomicU64::new(0),
         }
     }
 
@@ -51,12 +57,20 @@ impl ProofWriter {
         let (draft, file) = proof.as_mut().map_err(|error| anyhow!("{error:#}"))?;
         write(draft, file).inspect_err(|error| {
             tracing::warn!("{error:#}");
+            self.target.spoil();
             *proof = Err(anyhow!("{error:#}"));
         })
     }
 
+    /// Those of all the rewrites that it has been given.
+    pub fn steps(&self) -> u64 {
+        self.steps.load(Relaxed)
+    }
+
     /// Moves `rewrites` on towards the file.
     pub fn add(&self, rewrites: &[CheckedRewrite]) -> anyhow::Result<()> {
+        let steps = rewrites.iter().map(|it| it.rewrite().steps().len() as u64);
+        self.steps.fetch_add(steps.sum(), Relaxed);
         self.with(|draft, file| {
             rewrites.iter().for_each(|rewrite| draft.add(rewrite));
             if draft.waiting_bytes() >= self.waiting_bytes {

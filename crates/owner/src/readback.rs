@@ -4,10 +4,9 @@
 
 use anyhow::{Context, anyhow, ensure};
 use regraft_check::{MeasurementOrder, ProofError, compare};
-use regraft_circuit::{
-    Circuit, Effects, Frame, GateSet, Program, in_written_order, read_qasm_with_phase, write_qasm,
-};
+use regraft_circuit::{Circuit, in_written_order};
 use regraft_files::{self as files, Staged};
+use regraft_qasm::{Basis, Frame, Program, read_qasm_with_phase, write_qasm};
 
 use crate::original::Original;
 
@@ -18,11 +17,16 @@ pub fn stage_checked(
     original: &Original,
     circuit: &Circuit,
 ) -> anyhow::Result<()> {
+    if original.is_piece {
+        let mut bytes = Vec::new();
+        circuit.encode(&mut bytes);
+        return file.append(|out| Ok(out.write_all(&bytes)?));
+    }
     let (frame, library) = (&original.frame, original.checker.library());
     let mut write = |it: &Circuit| {
         file.append(|mut out| Ok(write_qasm(frame, it, library.gate_set(), &mut out)?))
     };
-    let (effects, mut order) = (Effects::of(frame), None);
+    let (effects, mut order) = (frame.effects(), None);
     if effects.has_measurements() {
         let input = original.circuit();
         order = Some(MeasurementOrder::of(&input, &effects));
@@ -41,12 +45,12 @@ pub(crate) fn stage_unlowered(
     file: &mut Staged,
     written: Option<Program>,
     input: &Program,
-    gates: &GateSet,
+    gates: &Basis,
 ) -> anyhow::Result<anyhow::Result<()>> {
     let Program { frame, circuit } = written.as_ref().unwrap_or(input);
     file.append(|mut out| Ok(write_qasm(frame, circuit, gates, &mut out)?))?;
     drop(written);
-    let effects = Effects::of(&input.frame);
+    let effects = input.frame.effects();
     let order =
         (effects.has_measurements()).then(|| MeasurementOrder::of(&input.circuit, &effects));
     Ok(check(
@@ -62,7 +66,7 @@ fn read_back(file: &Staged) -> anyhow::Result<Vec<u8>> {
 
 fn check(
     text: Vec<u8>,
-    (frame, circuit, gates): (&Frame, &Circuit, &GateSet),
+    (frame, circuit, gates): (&Frame, &Circuit, &Basis),
     order: Option<MeasurementOrder>,
 ) -> anyhow::Result<()> {
     let read = read_qasm_with_phase(&text, gates);
@@ -80,7 +84,7 @@ mod tests {
     use std::sync::Arc;
 
     use regraft_check::Checker;
-    use regraft_circuit::{Frame, Program, read_qasm};
+    use regraft_qasm::{Frame, Program, read_qasm};
     use regraft_rules::Library;
 
     use super::*;

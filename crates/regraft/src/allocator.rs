@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use mimalloc::MiMalloc;
+#[cfg(target_os = "linux")]
+use nix::sys::prctl;
 use regraft_node::memory_limit;
 
 /// The sizes that the system's allocator serves.
@@ -54,18 +56,24 @@ fn is_systems(size: usize) -> bool {
     (*MIDDLING.start()..=*LARGEST).contains(&size)
 }
 
-/// Under a limit on address space, keeps the system's allocator from reserving 64 MiB of it for
-/// each thread. Call it before any thread starts.
+/// How many heaps the system's allocator may have, if the address space is limited. Each but the first
+/// reserves 64 MiB of it, which nothing else can then use.
+#[cfg(target_env = "gnu")]
+fn heaps_in_address_space() -> Option<i32> {
+    use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
+
+    const SPACE_PER_HEAP: u64 = 1 << 30;
+    let (limit, _) = getrlimit(Resource::RLIMIT_AS).ok()?;
+    (limit != RLIM_INFINITY).then(|| (limit / SPACE_PER_HEAP).clamp(1, TIGHT_HEAPS as u64) as i32)
+}
+
+/// Under a limit on address space, keeps the system's allocator from making a heap for each thread.
+/// Call it before any thread starts.
 pub fn heed_address_limit() {
     #[cfg(target_env = "gnu")]
-    {
-        use nix::libc::{M_ARENA_MAX, mallopt};
-        use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
-
-        if getrlimit(Resource::RLIMIT_AS).is_ok_and(|(limit, _)| limit != RLIM_INFINITY) {
-            // SAFETY: it only sets a parameter, and no other thread is allocating.
-            unsafe { mallopt(M_ARENA_MAX, TIGHT_HEAPS) };
-        }
+    if let Some(heaps) = heaps_in_address_space() {
+        // SAFETY: it only sets a parameter, and no other thread is allocating.
+        unsafe { nix::libc::mallopt(nix::libc::M_ARENA_MAX, heaps) };
     }
 }
 
@@ -79,26 +87,8 @@ pub fn unmap_when_freed() {
 
         // SAFETY: they only set parameters, and no other thread is allocating.
         unsafe {
-            mallopt(M_ARENA_MAX, TIGHT_HEAPS);
+            mallopt(M_ARENA_MAX, heaps_in_address_space().unwrap_or(TIGHT_HEAPS));
             mallopt(M_MMAP_THRESHOLD, TIGHT_MAPPED_BYTES);
-        }
-    }
-}
-
-/// Under a low limit on address space, allows fewer heaps. Each further one reserves 64 MiB, which a
-/// client would take for used. Call it after [`unmap_when_freed`], and before any thread starts.
-pub fn spare_address_space() {
-    #[cfg(target_env = "gnu")]
-    {
-        use nix::libc::{M_ARENA_MAX, mallopt};
-        use nix::sys::resource::{Resource, getrlimit};
-
-        const SPACE_PER_HEAP: u64 = 256 << 20;
-        if let Ok((limit, _)) = getrlimit(Resource::RLIMIT_AS)
-            && let Ok(heaps @ ..TIGHT_HEAPS) = i32::try_from(limit / SPACE_PER_HEAP)
-        {
-            // SAFETY: it only sets a parameter, and no other thread is allocating.
-            unsafe { mallopt(M_ARENA_MAX, heaps.max(1)) };
         }
     }
 }
@@ -151,6 +141,28 @@ pub fn give_back() {
     unsafe {
         nix::libc::malloc_trim(0)
     };
+}
+
+/// While it lives, the process gets no new huge page. In the background Linux otherwise makes one
+/// around any page that is in use, and so takes again most of what was [given back](give_back).
+pub struct NoHugePages(());
+
+impl NoHugePages {
+    /// `None` if it gets none anyway.
+    pub fn begin() -> Option<Self> {
+        #[cfg(target_os = "linux")]
+        if prctl::get_thp_disable() == Ok(false) && prctl::set_thp_disable(true).is_ok() {
+            return Some(Self(()));
+        }
+        None
+    }
+}
+
+impl Drop for NoHugePages {
+    fn drop(&mut self) {
+        #[cfg(target_os = "linux")]
+        let _only_slower = prctl::set_thp_disable(false);
+    }
 }
 
 /// Calls a method of the allocator that serves blocks of some size.

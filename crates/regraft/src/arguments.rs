@@ -4,8 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use regraft_circuit::{Angle, Coupling, GateSet, Program, read_qasm_with_phase};
+use regraft_circuit::Angle;
 use regraft_client::{CouplingChoice, LayoutChoice};
+use regraft_qasm::{Basis, Program, read_qasm_with_phase};
 use regraft_rules::Library;
 
 /// A count such as `5000`, `200k` or `2M`.
@@ -33,7 +34,7 @@ pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, 
 }
 
 /// As [`read_program`], for the `text` of `path` and one gate set.
-pub fn lower(path: &Path, text: &[u8], gates: &GateSet) -> anyhow::Result<(Program, Angle)> {
+pub fn lower(path: &Path, text: &[u8], gates: &Basis) -> anyhow::Result<(Program, Angle)> {
     read_qasm_with_phase(text, gates).map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 
@@ -47,19 +48,5 @@ pub fn layout_parser() -> impl TypedValueParser<Value = LayoutChoice> {
 
 /// What a `--coupling` argument stands for.
 pub fn read_coupling(path: &Path) -> anyhow::Result<CouplingChoice> {
-    match path.to_str() {
-        Some("auto") => return Ok(CouplingChoice::Auto),
-        Some("all") => return Ok(CouplingChoice::All),
-        Some("input") => return Ok(CouplingChoice::Input),
-        _ => {}
-    }
-    let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let coupling = Coupling::parse(&text).with_context(|| path.display().to_string())?;
-    anyhow::ensure!(
-        !coupling.pairs().is_empty(),
-        "the coupling map {} lists no pair of qubits",
-        path.display()
-    );
-    Ok(CouplingChoice::Fixed(coupling.into()))
+    CouplingChoice::read(path, "".as_ref())
 }

@@ -1,23 +1,26 @@
 //! `report.json`: what a job did to each circuit.
 
 mod html;
+mod part;
 mod words;
 
 use std::sync::Arc;
 
 pub use html::render_html;
+pub use part::Part;
 use regraft_check::Summary;
-use regraft_circuit::{Circuit, Cost, Coupling, Directions, GateSet, NonClifford, WrittenCounts};
+use regraft_circuit::{Cost, Coupling, Directions, GateSet, Gates, NonClifford, SlicedCircuit};
 pub use regraft_job::protocol::GainCounts;
+use regraft_qasm::WrittenCounts;
 use regraft_rules::{Library, StageOff};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 pub use words::grouped;
 
 /// The version of the report's layout.
 pub const REPORT_VERSION: u32 = 1;
 
 /// The outcome of one batch.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     /// [`REPORT_VERSION`].
     pub version: u32,
@@ -42,6 +45,9 @@ pub struct Report {
     /// Whether the library's costs are no count of two-qubit gates.
     #[serde(skip)]
     pub is_weighted: bool,
+    /// Whether it was fetched from a job that is not known to have finished.
+    #[serde(skip)]
+    pub is_unfinished: bool,
 }
 
 impl Report {
@@ -56,7 +62,7 @@ impl Report {
 }
 
 /// The sums over a batch.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
     /// Two-qubit gates in the inputs as written.
     pub two_qubit_written: u64,
@@ -75,7 +81,7 @@ pub struct Totals {
 }
 
 /// The checked two-qubit count at one moment.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sample {
     /// Time since the command started.
     pub seconds: f64,
@@ -84,7 +90,7 @@ pub struct Sample {
 }
 
 /// The size of a circuit.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
     /// Two-qubit gates.
     pub two_qubit: i64,
@@ -92,13 +98,15 @@ pub struct Counts {
     pub gates: i64,
     /// The longest chain of gates.
     pub depth: u64,
+    /// The most two-qubit gates in any chain.
+    pub two_qubit_depth: u64,
     /// The T count, and the other rotations that are not Clifford gates.
     #[serde(flatten)]
     pub non_clifford: NonClifford,
 }
 
 /// How the best result is worse than its input, which is written instead.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Unchanged {
     /// It has more two-qubit gates, or as many `cx` as the input has gates such as `rzz`.
@@ -107,10 +115,12 @@ pub enum Unchanged {
     LargerOrDeeper,
     /// It has a gate in a direction that the device may lack, which the library cannot turn round.
     AgainstADirection,
+    /// It is deeper than its bound allows.
+    TooDeep,
 }
 
 /// The pairs of qubits that a result was allowed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Pairs {
     /// Any.
@@ -122,7 +132,7 @@ pub enum Pairs {
 }
 
 /// What became of a circuit's diffs.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct DiffCounts {
     /// Sent to the store.
     pub proposed: u64,
@@ -141,7 +151,7 @@ pub struct DiffCounts {
 }
 
 /// Why work on a circuit ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StopReason {
     /// The time ran out.
@@ -159,7 +169,7 @@ pub enum StopReason {
 }
 
 /// The outcome for one circuit.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CircuitReport {
     /// The input's file name.
     pub name: String,
@@ -177,6 +187,8 @@ pub struct CircuitReport {
     pub coupling: Pairs,
     /// Pairs of qubits that share a gate in the result, and none in the input.
     pub new_qubit_pairs: u64,
+    /// The two-qubit depth that the result was allowed, if there was a bound.
+    pub max_two_qubit_depth: Option<u64>,
     /// Where the result has the input's qubits. Without one, each starts and ends on its own.
     pub layout: Option<regraft_check::Layout>,
     /// The two-qubit gates that were left in their order because they extract syndromes.
@@ -210,7 +222,7 @@ pub struct CircuitReport {
 }
 
 /// An input that gave no result.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Failure {
     /// The input's file name.
     pub name: String,
@@ -219,7 +231,7 @@ pub struct Failure {
 }
 
 /// One search thread's part in the job.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerReport {
     /// The node's name and the thread's number.
     pub name: String,
@@ -235,12 +247,13 @@ pub struct WorkerReport {
 
 impl Counts {
     /// Counts the gates of `circuit`.
-    pub fn of(circuit: &Circuit, gates: &GateSet) -> Self {
-        let cost = gates.cost_of(circuit);
+    pub fn of(circuit: &impl Gates, gates: &GateSet) -> Self {
+        let (cost, [depth, two_qubit_depth]) = (gates.cost_of(circuit), circuit.depths());
         Self {
             two_qubit: cost.two_qubit,
             gates: cost.gates,
-            depth: circuit.depth(),
+            depth,
+            two_qubit_depth,
             non_clifford: NonClifford::of(circuit, gates),
         }
     }
@@ -251,8 +264,8 @@ impl Counts {
     }
 
     /// Counts a lowered input as a result would be spelt, but with every rotation that it came with.
-    pub fn of_input(circuit: &Circuit, library: &Library, directions: &Directions) -> Self {
-        let written = library.written(circuit, directions);
+    pub fn of_input(circuit: &SlicedCircuit, library: &Library, directions: &Directions) -> Self {
+        let written = library.written_in_slices(circuit.clone(), directions);
         Self {
             non_clifford: NonClifford::of(circuit, library.gate_set()),
             ..Self::of(&written, library.gate_set())

@@ -7,9 +7,8 @@
 //! 3. the order in which its symmetric gates are written, such as `cz`;
 //! 4. that of the gates in its fences.
 
-use regraft_circuit::{
-    Circuit, Coupling, Directions, Frame, Program, QasmError, WrittenDirections,
-};
+use regraft_circuit::{Coupling, Directions, Gates};
+use regraft_qasm::{Frame, Program, QasmError, WrittenDirections};
 
 use crate::Library;
 
@@ -27,7 +26,7 @@ impl Library {
         &self,
         pairs: &Coupling,
         source: &[u8],
-        lowered: &Program,
+        lowered: &Program<impl Gates>,
     ) -> Result<DirectedPairs, QasmError> {
         let gates = self.gate_set();
         let asymmetric = || gates.kinds().filter(|&kind| gates.is_asymmetric(kind));
@@ -59,10 +58,15 @@ impl Library {
 
     /// The directions that a result must not have, given the pairs that are [`DirectedPairs::kept`] for a
     /// lowered input. The pairs of a stored job may leave out those that its lowered gates show.
-    pub fn directions_on(&self, kept: &Coupling, circuit: &Circuit, frame: &Frame) -> Directions {
+    pub fn directions_on(
+        &self,
+        kept: &Coupling,
+        circuit: &impl Gates,
+        frame: &Frame,
+    ) -> Directions {
         match self.hides_directions() {
             true => kept.directions().clone(),
-            false => Directions::on_map(circuit, frame, kept),
+            false => frame.directions_on(kept, circuit),
         }
     }
 

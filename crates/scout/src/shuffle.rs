@@ -21,7 +21,8 @@ impl Web {
             })
         };
         let ([a, b], [c, d]) = (bounds(false), bounds(true));
-        let (time, coins) = (rng.random_range(a.max(b) + 1..c.min(d)), rng.next_u32());
+        let gap = Some(a.max(b) + 1..c.min(d)).filter(|it| !it.is_empty())?;
+        let (time, coins) = (rng.random_range(gap), rng.next_u32());
         let place = |side: usize| self.place(ports[side], stops[side], time, coins >> (16 * side));
         for (port, (last, axis)) in ports.into_iter().zip([place(0)?, place(1)?]) {
             self.take_out(port);
@@ -64,10 +65,40 @@ impl Web {
         while at != end && (at == port || self[at].time <= time) {
             coins = coins.rotate_right(1);
             if at != port && (self[at].time != TIMELESS || coins & 1 == 1) {
+                (self[at].time != time).then_some(())?;
                 place = (at, self[at].axis);
             }
             at = self[at].beside[1];
         }
-        (self[place.0].time != time).then_some(place)
+        Some(place)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn two_entanglers_on_a_wire_never_get_one_time_even_with_a_rotation_between_them() {
+        // Wire 0 is held to times 11 to 13, and all three ports on it commute.
+        let mut web = Web::new(3, 1);
+        (web[0].time, web[1].time) = (10, 14);
+        web.insert(web.rotations, 0, 1);
+        let entanglers = [(2, 12), (4, 11)].map(|(far_start, time)| {
+            let port = web.add_entangler();
+            web.insert(port, 0, 1);
+            web.insert(port ^ 1, far_start, 1);
+            web.set_time(port, time);
+            port
+        });
+        let (mut rng, mut moves) = (SmallRng::seed_from_u64(1), 0);
+        for &seed in entanglers.iter().cycle().take(200) {
+            moves += usize::from(web.shuffle(seed, &mut rng).is_some());
+            let first = web.timed(0, true);
+            assert!(web[first].time < web[web.timed(first, true)].time);
+        }
+        assert!(moves > 100);
     }
 }

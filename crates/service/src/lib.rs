@@ -2,19 +2,20 @@
 
 use std::sync::Arc;
 
+use regraft_controller::{Activity, Orders};
 use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service};
-use regraft_owner::regions::RegionService;
+use regraft_owner::Owners;
 use regraft_steward::Stewards;
 use regraft_store::GroupId;
 use regraft_worker::{self as worker, WorkerPool};
 
-/// Starts a steward for each of the host's replicas, and `threads` workers. They run until the host
-/// stops. Must be called within a runtime.
+/// Starts a steward for each of the host's replicas, an owner for each of its circuits, and `threads`
+/// workers. They run until the host stops. Must be called within a runtime.
 pub fn serve(host: &Host, threads: usize) -> anyhow::Result<Serving> {
     let stewards = Arc::new(Stewards::new(host.client(), threads)?);
     let workers = worker::start(host, stewards.clone(), threads)?;
     host.set_service(Arc::new(JobService {
-        regions: RegionService::start(host),
+        owners: Owners::start(host),
         stewards: stewards.clone(),
         workers: workers.clone(),
     }));
@@ -33,29 +34,38 @@ impl Serving {
 }
 
 struct JobService {
-    regions: RegionService,
+    owners: Option<Owners>,
     stewards: Arc<Stewards>,
     workers: Arc<WorkerPool>,
 }
 
 impl Service for JobService {
     fn group_ready(&self, group: GroupHandle) {
-        self.regions.add(&group);
         self.stewards.start(group);
     }
 
     fn group_deleted(&self, group: GroupId) {
-        self.regions.remove(group);
         self.stewards.stop(group);
     }
 
     fn call(self: Arc<Self>, group: GroupId, request: Bytes) -> BoxFuture<'static, Bytes> {
         Box::pin(async move {
-            match self.regions.answer(group, &request).await {
-                Some(reply) => reply.into(),
-                None => self.stewards.answer(group, &request).await.into(),
+            if let Some(owners) = &self.owners
+                && let Some(reply) = owners.answer(&request).await
+            {
+                return reply;
             }
+            self.stewards.answer(group, &request).await.into()
         })
+    }
+
+    fn orders(&self, orders: &Orders) {
+        self.workers.hear(orders);
+        self.owners.iter().for_each(|it| it.follow_orders(orders));
+    }
+
+    fn activity(&self) -> Activity {
+        self.workers.activity()
     }
 
     fn readings(&self) -> Vec<Reading> {

@@ -5,15 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
+use tempfile::TempPath;
 
 /// All that a file or a folder holds. By default, an empty folder.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,9 +68,35 @@ enum Contents {
     Folder(BTreeMap<OsString, Inode>),
 }
 
+/// Keeps a file or a folder readable after its removal, and its inode from being used again.
+enum Handle {
+    /// A second name, outside the disk. Unlike an open file, it counts against no limit.
+    Link(TempPath),
+    /// For what cannot be linked: a folder, or a file with no name.
+    Open(File),
+}
+
+impl Handle {
+    /// For what was `found` at `path`. A link is made in the folder `links`.
+    fn new(path: &Path, found: &Metadata, links: &Path) -> io::Result<Self> {
+        if found.is_dir() || found.nlink() == 0 {
+            return File::open(path).map(Self::Open);
+        }
+        let name = path.canonicalize()?;
+        let link = tempfile::Builder::new().make_in(links, |link| fs::hard_link(&name, link))?;
+        Ok(Self::Link(link.into_temp_path()))
+    }
+
+    fn path(&self) -> PathBuf {
+        match self {
+            Self::Link(path) => path.to_path_buf(),
+            Self::Open(file) => path_of(file),
+        }
+    }
+}
+
 struct Tracked {
-    /// Keeps it readable after its removal, and its inode from being used again.
-    handle: File,
+    handle: Handle,
     synced: Contents,
     /// The number of the sync that saved that.
     sync: u64,
@@ -139,7 +166,7 @@ impl Disk {
     }
 
     pub fn begin_sync(&mut self, file: &File) -> io::Result<BegunSync> {
-        let inode = self.track(&path_of(file))?;
+        let inode = self.track_as(file.metadata()?, || path_of(file))?;
         self.syncs += 1;
         Ok(BegunSync(inode, self.read(inode)?, self.syncs))
     }
@@ -151,13 +178,16 @@ impl Disk {
     }
 
     fn track(&mut self, path: &Path) -> io::Result<Inode> {
-        let found = path.metadata()?;
+        self.track_as(path.metadata()?, || path.into())
+    }
+
+    fn track_as(&mut self, found: Metadata, path: impl Fn() -> PathBuf) -> io::Result<Inode> {
         if let std::collections::btree_map::Entry::Vacant(place) = self.tracked.entry(found.ino()) {
             let synced = match found.is_dir() {
                 true => Contents::Folder(BTreeMap::new()),
                 false => Contents::File(Vec::new()),
             };
-            let (handle, sync) = (File::open(path)?, 0);
+            let (handle, sync) = (Handle::new(&path(), &found, &self.parent)?, 0);
             place.insert(Tracked {
                 handle,
                 synced,
@@ -171,15 +201,35 @@ impl Disk {
     fn read(&mut self, inode: Inode) -> io::Result<Contents> {
         let Tracked { handle, synced, .. } = &self.tracked[&inode];
         if let Contents::File(_) = synced {
-            let mut bytes = vec![0; handle.metadata()?.len() as usize];
-            return (handle.read_exact_at(&mut bytes, 0)).map(|()| Contents::File(bytes));
+            return fs::read(handle.path()).map(Contents::File);
         }
         let mut names = BTreeMap::new();
-        for entry in fs::read_dir(path_of(handle))? {
+        for entry in fs::read_dir(handle.path())? {
             let entry = entry?;
-            names.insert(entry.file_name(), self.track(&entry.path())?);
+            names.insert(
+                entry.file_name(),
+                self.track_as(entry.metadata()?, || entry.path())?,
+            );
         }
         Ok(Contents::Folder(names))
+    }
+
+    /// Whether the file at `path` is there, with its name synced, and with `bytes` in its synced part.
+    pub fn has_synced(&self, path: &Path, bytes: &[u8]) -> bool {
+        let synced = |inode: &Inode| Some(&self.tracked.get(inode)?.synced);
+        let root = self
+            .folder()
+            .metadata()
+            .ok()
+            .and_then(|it| synced(&it.ino()));
+        let file = root.and_then(|root| {
+            path.iter().try_fold(root, |folder, name| match folder {
+                Contents::Folder(names) => synced(names.get(name)?),
+                Contents::File(_) => None,
+            })
+        });
+        matches!(file, Some(Contents::File(all)) if memchr::memmem::find(all, bytes).is_some())
+            && self.folder().join(path).exists()
     }
 
     /// What a loss of power might leave. With no `luck`, that is only what has been synced.

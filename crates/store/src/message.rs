@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use regraft_diff::Rank;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -21,6 +20,11 @@ impl Message {
     /// The seat of its sender.
     pub fn sender(&self) -> Seat {
         self.from.seat
+    }
+
+    /// The start of its sender.
+    pub fn start(&self) -> crate::StartId {
+        self.from.start
     }
 
     /// Whether it only tells what its sender holds, which is quickly taken in.
@@ -49,12 +53,8 @@ pub(crate) enum Body {
         checksum: u32,
         abridgement: Abridgement,
         answer_wanted: bool,
-        /// Whether the sender holds a closure.
-        is_closed: bool,
-        /// Whether it holds that or a halt.
+        /// Whether the sender holds a halt.
         is_halted: bool,
-        /// The sender's [ceiling](crate::Closure), unless one of its closures names that.
-        unnamed: Option<Rank>,
         /// The seats that the sender takes to be on its machine.
         neighbours: Neighbours,
     },

@@ -24,6 +24,8 @@ pub struct Roster {
     generations: Generations,
     /// See [`Config::are_seats_confirmed`](crate::Config).
     are_seats_confirmed: bool,
+    /// The seats that it need only copy from, a bit for each, if it [succeeds](Roster::succeed).
+    survivors: Option<u8>,
     own: Status,
     /// Whether it has waited long enough for its last peer.
     is_impatient: bool,
@@ -69,6 +71,7 @@ impl Roster {
             generation: 0,
             generations: Generations::default(),
             are_seats_confirmed: true,
+            survivors: None,
             own,
             is_impatient: false,
             peers: vec![None; machines.size()],
@@ -207,6 +210,13 @@ impl Roster {
             .iter_mut()
             .flatten()
             .for_each(|heard| heard.target = None);
+    }
+
+    /// Declares that this start is older than its generation, in which the group goes on from what the
+    /// `survivors` hold. No earlier start can have acknowledged anything that counts now.
+    pub fn succeed(&mut self, survivors: &[Seat]) {
+        let others = survivors.iter().filter(|&&seat| seat != self.me.seat);
+        self.survivors = Some(others.fold(0, |all, seat| all | 1 << seat.0));
     }
 
     /// Lets the replica acknowledge once it has copied from all peers but one. What it then
@@ -352,9 +362,13 @@ impl Roster {
             return;
         }
         let (mut copied, mut trusted, mut recent) = (0, 0, 0);
+        let mut awaited = self.survivors;
         let may_lack = |status: &Status| usize::from(status.unreadable || status.is_new);
         let (mut unreadable, mut lacking) = (self.own.unreadable, may_lack(&self.own));
-        for target in self.current().filter_map(|heard| heard.target.as_ref()) {
+        for heard in self.current() {
+            let Some(target) = &heard.target else {
+                continue;
+            };
             // What this replica holds may free a peer's stranded entries, so that peer must have it.
             let is_all = !target.stranded || target.synced.holds_all(&self.own.synced);
             let is_copied = self.own.synced.covers(&target.synced)
@@ -362,6 +376,7 @@ impl Roster {
             if is_all && !target.is_short && is_copied {
                 let knows_all = self.knows_all(target);
                 copied += 1;
+                awaited = awaited.map(|seats| seats & !(1 << heard.from.seat.0));
                 unreadable |= target.unreadable;
                 lacking += may_lack(target);
                 recent += usize::from(knows_all || Bug::MixCopiesOfAnyAge.is_planted());
@@ -372,7 +387,7 @@ impl Roster {
         let has_moved = self.generations != Generations::default();
         let may_be_elsewhere = (unreadable || has_moved) && lacking >= SAVED_COPIES.min(size);
         let has_seen_all = recent == size - 1 && self.trusts_seats() && !may_be_elsewhere;
-        if trusted > size - quorum(size) || has_seen_all {
+        if trusted > size - quorum(size) || has_seen_all || awaited == Some(0) {
             self.found();
         } else if self.may_go_on_with(copied) {
             self.own.acknowledges = true;

@@ -1,13 +1,14 @@
-//! One more search thread, for a new job that no worker can be called away to.
+//! One more search thread, for a new or urgent job that no worker can be called away to.
 //!
 //! A first pass may take minutes, and one that is cut short is mostly lost. So a node whose workers
 //! are all busy in that way lets an *extra worker* share their cores, until one of them is done with its tile.
+//! An urgent job gets one *beside* each such worker that it has a right to, with most of that worker's core.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::circuit::OpenJob;
-use crate::pool::WorkerPool;
+use crate::job::OpenJob;
+use crate::pool::{Post, WorkerPool};
 
 /// The most that a node has at once if it is short of memory. Each holds a tile.
 const SURE_EXTRA_WORKERS: usize = 4;
@@ -15,19 +16,45 @@ const SURE_EXTRA_WORKERS: usize = 4;
 /// run are counted again. One with a tile of 50,000 gates maps a third of this.
 const EXTRA_WORKER_BYTES: u64 = 128 << 20;
 
-/// What an extra worker is for. Dropping it makes room for another.
+/// What an extra worker is for.
+#[derive(Clone)]
+pub(crate) struct Purpose {
+    pub job: Arc<OpenJob>,
+    /// The worker whose core that job has a right to, if it is urgent.
+    pub beside: Option<Arc<Post>>,
+}
+
+impl Purpose {
+    /// Whether an extra worker for this makes one for `other` needless.
+    fn covers(&self, other: &Self) -> bool {
+        match (&self.beside, &other.beside) {
+            (_, None) => Arc::ptr_eq(&self.job, &other.job),
+            (Some(own), Some(post)) => {
+                Arc::ptr_eq(own, post) && self.job.priority >= other.job.priority
+            }
+            (None, Some(_)) => false,
+        }
+    }
+}
+
+/// The seat of an extra worker. Dropping it makes room for another.
 pub(crate) struct ExtraWorker {
     pool: Arc<WorkerPool>,
-    pub job: Arc<OpenJob>,
+    pub purpose: Purpose,
     pub seat: usize,
     /// How often the node's own workers had chosen a circuit at its start.
     choices: u64,
 }
 
 impl ExtraWorker {
-    /// Whether the node's own workers are choosing circuits again, and no ward of its job waits.
+    /// Whether the worker beside it owes its job no core any more. With none, whether the node's own
+    /// workers are choosing circuits again, and no ward of its job waits.
     pub fn is_needless(&self) -> bool {
-        self.pool.choices.load(Relaxed) > self.choices && !self.pool.has_waiting_ward(&self.job)
+        let (pool, Purpose { job, beside }) = (&self.pool, &self.purpose);
+        match beside {
+            Some(post) => pool.priority_owed(post) != Some(job.priority),
+            None => pool.choices.load(Relaxed) > self.choices && !pool.has_waiting_ward(job),
+        }
     }
 }
 
@@ -38,17 +65,14 @@ impl Drop for ExtraWorker {
 }
 
 impl WorkerPool {
-    /// A seat for an extra worker of `job`, unless it has one or there is no room.
+    /// A seat for an extra worker, unless there is one for that `purpose`, or no room.
     pub(crate) fn seat_extra_worker(
         self: &Arc<Self>,
-        job: &Arc<OpenJob>,
+        purpose: Purpose,
         spare_bytes: u64,
     ) -> Option<ExtraWorker> {
         let mut extra_workers = self.extra_workers.lock();
-        let has_one = extra_workers
-            .iter()
-            .flatten()
-            .any(|it| Arc::ptr_eq(it, job));
+        let has_one = extra_workers.iter().flatten().any(|it| it.covers(&purpose));
         let has_room = |&seat: &usize| {
             seat < SURE_EXTRA_WORKERS.max((spare_bytes / EXTRA_WORKER_BYTES) as usize)
         };
@@ -60,10 +84,10 @@ impl WorkerPool {
         if seat == extra_workers.len() {
             extra_workers.push(None);
         }
-        extra_workers[seat] = Some(job.clone());
+        extra_workers[seat] = Some(purpose.clone());
         Some(ExtraWorker {
             pool: self.clone(),
-            job: job.clone(),
+            purpose,
             seat,
             choices: self.choices.load(Relaxed),
         })
@@ -72,23 +96,24 @@ impl WorkerPool {
 
 #[cfg(test)]
 mod tests {
-    use regraft_job::announcement::Part;
-    use regraft_job::clock::JobClock;
     use regraft_node::Host;
 
     use super::*;
-    use crate::fixture::Fixture;
+    use crate::fixture::{Fixture, opening};
 
     /// How many of so many new `jobs` get an extra worker, on a node with so many MiB spare.
     fn relieved(jobs: usize, mib: u64) -> usize {
         let pool = Fixture::new(&Host::in_process(), 1).pool;
-        let job = |_| OpenJob::new("new".into(), &Part::default(), JobClock::start().into());
-        let jobs = Vec::from_iter((0..jobs).map(job).map(Arc::new));
+        let job = |_| Purpose {
+            job: OpenJob::new(&pool.client, &opening("a", 1)).into(),
+            beside: None,
+        };
+        let jobs = Vec::from_iter((0..jobs).map(job));
         let extra_workers = Vec::from_iter(
             jobs.iter()
-                .filter_map(|job| pool.seat_extra_worker(job, mib << 20)),
+                .filter_map(|job| pool.seat_extra_worker(job.clone(), mib << 20)),
         );
-        assert!(pool.seat_extra_worker(&jobs[0], mib << 20).is_none());
+        assert!(pool.seat_extra_worker(jobs[0].clone(), mib << 20).is_none());
         extra_workers.len()
     }
 

@@ -86,7 +86,7 @@ impl TileRun {
         self.search
             .allow_stay((stay_ms as u64).saturating_mul(TRIES_PER_MS));
         let grace = MAX_GRACE.min(GRACE_LEASES * self.lease);
-        let age = Duration::from_millis(self.circuit.job.clock.now_ms());
+        let age = Duration::from_millis(self.circuit.job.now_ms());
         let stretch = stretch(left, age).min(time);
         let tries = cpu::tries_in(stretch);
         let budget = Budget {

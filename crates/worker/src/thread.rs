@@ -12,10 +12,10 @@ use regraft_runtime::thread;
 use regraft_runtime::time::Instant;
 use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats};
 
-use crate::circuit::OpenJob;
 use crate::cycle::{Cycle, Step};
-use crate::extra_worker::ExtraWorker;
+use crate::extra_worker::{ExtraWorker, Purpose};
 use crate::holding::Holding;
+use crate::job::OpenJob;
 use crate::outbox::{Delivery, Outbox};
 use crate::pool::{Post, WorkerPool};
 use crate::run::TileRun;
@@ -45,14 +45,19 @@ struct Worker {
 }
 
 impl WorkerPool {
-    /// Starts an extra worker for `job`, if it gets a seat.
-    pub(crate) fn start_extra_worker(self: &Arc<Self>, job: &Arc<OpenJob>) {
-        let Some(extra_worker) = self.seat_extra_worker(job, self.host.spare_bytes()) else {
+    /// Starts an extra worker for `job`, perhaps `beside` a worker, if it gets a seat.
+    pub(crate) fn start_extra_worker(
+        self: &Arc<Self>,
+        job: Arc<OpenJob>,
+        beside: Option<Arc<Post>>,
+    ) {
+        let purpose = Purpose { job, beside };
+        let Some(extra_worker) = self.seat_extra_worker(purpose, self.host.spare_bytes()) else {
             return;
         };
         let name = format!("{}/{}", self.node, self.threads + extra_worker.seat);
         if let Err(cause) = spawn(self, name, Some(extra_worker)) {
-            tracing::debug!(%cause, "cannot start a search thread for a new job");
+            tracing::debug!(%cause, "cannot start an extra search thread");
         }
     }
 }
@@ -70,11 +75,12 @@ pub(crate) fn spawn(
 
 fn work(pool: &Arc<WorkerPool>, name: &str, extra_worker: Option<ExtraWorker>) {
     let id = u128::from_le_bytes(regraft_diff::content_hash(b'W', name.as_bytes())) as u64;
+    let beside = (extra_worker.as_ref()).and_then(|it| it.purpose.beside.as_ref());
     let mut worker = Worker {
         pool: pool.clone(),
         name: name.into(),
         id,
-        post: pool.enlist(),
+        post: pool.enlist(beside.map(|it| it.number)),
         epoch: Instant::now(),
         searcher: None,
         outbox: Outbox::new(pool.clone(), id),
@@ -117,9 +123,10 @@ impl Worker {
             only: self
                 .extra_worker
                 .as_ref()
-                .map(|extra_worker| extra_worker.job.clone()),
+                .map(|extra_worker| extra_worker.purpose.job.clone()),
+            priority: self.pool.priority_of(&self.post),
             core_share: self.core_share.measured(),
-            has_peers: self.pool.client.cluster().is_some(),
+            has_peers: self.pool.client.has_cluster(),
             is_downloading: regraft_node::Client::is_downloading,
             asks: self.asks.clone(),
         }
@@ -209,7 +216,7 @@ impl Worker {
             .gate_set()
             .unheld_cost_of(&tile.gates.circuit);
         if terms.is_some_and(|it| it.is_fresh) {
-            let (name, ms) = (&circuit.entry.name, circuit.job.clock.now_ms());
+            let (name, ms) = (&circuit.name, circuit.job.now_ms());
             tracing::debug!(name, ms, cost.gates, is_opening, "a first pass begins");
         }
         let mut search = searcher.open(tile, setting.coupling, effort);
@@ -229,7 +236,7 @@ impl Worker {
             cycle.begin_opening(cost.two_qubit);
         }
         let run = TileRun {
-            began_ms: circuit.job.clock.now_ms(),
+            began_ms: circuit.job.now_ms(),
             circuit,
             search,
             holding,
@@ -295,12 +302,9 @@ impl Worker {
             let facts = run.facts(self.id);
             let is_in_first_pass = cycle.is_leased() && !facts.has_had_first_pass;
             self.post.is_in_first_pass.store(is_in_first_pass, Relaxed);
+            (self.post.is_in_opening).store(cycle.is_opening(), Relaxed);
             let step = cycle.next(facts, self.now_ms());
-            tracing::trace!(
-                circuit = run.circuit.entry.name,
-                ?step,
-                gates = run.cost.gates
-            );
+            tracing::trace!(circuit = run.circuit.name, ?step, gates = run.cost.gates);
             match step {
                 Step::Search(ms) => self.search(&mut run, Duration::from_millis(ms), &interrupt),
                 Step::Wait(ms) => pause = Duration::from_millis(ms),

@@ -1,7 +1,7 @@
 //! Sees to it that no circuit waits for its first pass while others are searched for seconds.
 //!
 //! A worker knows only the few circuits that it samples. So each circuit is the *ward* of one node
-//! that searches, which asks after it until its first search is reported, since a lease's holder may
+//! that control names, which asks after it until its first search is reported, since a lease's holder may
 //! starve or die. More do so later, in case that node is
 //! away or busy. A ward of another job than the node's workers have calls one of them away, or else
 //! gets an [extra worker](super::extra_worker).
@@ -10,19 +10,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use regraft_node::{GroupSpec, Member, NodeName};
 use regraft_runtime::task::spawn;
 use regraft_runtime::time::Instant;
 use tokio::time::{sleep, timeout};
 
-use crate::circuit::{CircuitHandle, OpenJob};
+use crate::circuit::CircuitHandle;
+use crate::job::OpenJob;
 use crate::pool::WorkerPool;
 
 /// The bounds on the time between two rounds of questions.
 const ROUND: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(250));
 /// The wards that are asked after in one round, for each search thread.
 const WARDS_A_THREAD: usize = 8;
-const WARDENS: usize = 12;
 /// A ward's notice is one part in this many of its time, up to a limit. Each warden comes one notice
 /// after the last. A worker that is called away has one, and an extra worker starts after two.
 const NOTICE_PART: u32 = 40;
@@ -31,18 +30,6 @@ const LONGEST_NOTICE: Duration = Duration::from_secs(10);
 const NOTICES_WHILE_AT_WORK: u32 = 8;
 /// A round goes over all open circuits, so it is followed by this pause for each.
 const ROUND_PER_CIRCUIT: Duration = Duration::from_micros(500);
-
-/// The `searchers`, which are sorted, in the order in which they look after `group`. The first is the
-/// node of the first steward, if that searches.
-pub(crate) fn wardens<'a>(
-    group: &GroupSpec,
-    searchers: &'a [NodeName],
-) -> impl Iterator<Item = &'a NodeName> + use<'a> {
-    let drawn = u128::from_le_bytes(group.id.0).checked_rem(searchers.len() as u128);
-    let steward = (group.replicas.first()).and_then(|node| searchers.binary_search(node).ok());
-    let (before, after) = searchers.split_at(steward.unwrap_or(drawn.unwrap_or(0) as usize));
-    after.iter().chain(before).take(WARDENS)
-}
 
 fn notice(ward: &CircuitHandle) -> Duration {
     LONGEST_NOTICE.min((ward.opened.elapsed() + ward.time_left()) / NOTICE_PART)
@@ -88,26 +75,10 @@ impl WorkerPool {
         }
     }
 
-    /// The nodes that search, sorted. This one may do so against the cluster file.
-    pub(crate) fn searchers(&self) -> Vec<NodeName> {
-        let cluster = self.client.cluster();
-        let members = cluster.iter().flat_map(|cluster| cluster.members());
-        let searches = |it: &&Member| it.search || (self.threads > 0 && it.name == self.node);
-        let mut searchers = Vec::from_iter(members.filter(searches).map(|it| it.name.clone()));
-        searchers.sort_unstable();
-        searchers
-    }
-
     /// The open wards that may have had no search, and whether this node's turn with each has come.
     fn waiting_wards(&self) -> Vec<(Arc<CircuitHandle>, bool)> {
-        let (circuits, searchers) = (
-            self.circuits(),
-            std::cell::LazyCell::new(|| self.searchers()),
-        );
-        let rank = |circuit: &Arc<CircuitHandle>| {
-            let rank = wardens(&circuit.entry.spec, &searchers).position(|it| *it == self.node)?;
-            Some((circuit.clone(), rank as u32))
-        };
+        let circuits = self.circuits();
+        let rank = |it: &Arc<CircuitHandle>| Some((it.clone(), u32::from((*it.warden.lock())?)));
         let waiting = circuits
             .iter()
             .filter(|it| !it.is_searched() && it.is_open());
@@ -130,7 +101,7 @@ impl WorkerPool {
                     self.summon(ward.opened + notice);
                 }
                 if waited >= 2 * notice {
-                    self.start_extra_worker(&ward.job);
+                    self.start_extra_worker(ward.job.clone(), None);
                 }
             }
         }
@@ -140,24 +111,21 @@ impl WorkerPool {
 
 #[cfg(test)]
 mod tests {
-    use regraft_job::announcement::{Entry, Part};
-    use regraft_job::clock::JobClock;
     use regraft_job::protocol::{Quote, Rate};
-    use regraft_node::{Host, parse_hosts};
-    use regraft_store::GroupId;
+    use regraft_node::Host;
 
     use super::*;
+    use crate::fixture::opening;
 
     #[tokio::test]
     async fn a_warden_whose_nearer_wards_have_leases_turns_to_the_next_and_back_if_a_lease_is_lost()
     {
-        let (client, part) = (Host::in_process().client(), Part::default());
-        let job = Arc::new(OpenJob::new("a".into(), &part, JobClock::start().into()));
+        let client = Host::in_process().client();
+        let job = Arc::new(OpenJob::new(&client, &opening("a", 1)));
         // A notice is a second, and five have passed.
         let wards = [0, 2].map(|rank| {
-            let entry = Entry::unsaved("a".into(), Default::default());
-            let mut ward = CircuitHandle::new(&client, job.clone(), (&part, entry), None);
-            ward.search_period.lock().extend(35_000);
+            let mut ward = CircuitHandle::new(&client, job.clone(), &opening("a", 1));
+            ward.retime(35_000, 35_000);
             ward.opened -= Duration::from_secs(5);
             (Arc::new(ward), rank)
         });
@@ -169,20 +137,6 @@ mod tests {
             let turns = with_turns(wards.to_vec(), std::slice::from_ref(&job));
             assert_eq!((turns[0].1, turns[1].1), (true, is_due));
             assert!(!wards[0].0.is_searched());
-        }
-    }
-
-    #[test]
-    fn every_circuit_has_one_warden_of_each_rank_and_a_steward_that_searches_is_the_first() {
-        let members = parse_hosts("a:1\nb:1\nc:1\nd:1\ne:1\nstore:1").unwrap();
-        let names = Vec::from_iter(members.into_iter().map(|it| it.name));
-        for (count, id, steward) in [(0, 0, 5), (1, 0, 5), (2, 7, 5), (5, 3, 5), (5, 9, 4)] {
-            let (searchers, replicas) = (&names[..count], vec![names[steward].clone()]);
-            let id = GroupId([id; 16]);
-            let mut wardens = Vec::from_iter(wardens(&GroupSpec { id, replicas }, searchers));
-            assert_eq!(wardens.first() == Some(&&names[steward]), steward < count);
-            wardens.sort_unstable();
-            assert!(wardens.into_iter().eq(searchers));
         }
     }
 }

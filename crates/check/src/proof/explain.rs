@@ -7,7 +7,8 @@ use regraft_rules::{RuleIx, Step};
 
 use super::ProofError;
 use super::format::{Placement, ProofFile, Stated, total};
-use super::rewrites::Rewrites;
+use super::history::History;
+use super::rewrites::{Allowance, Rewrites};
 use super::verify::{Placer, open};
 use crate::checker::{Checker, Matched, symbols, wires_of};
 
@@ -20,10 +21,14 @@ pub fn explain(
     number: usize,
     wire_name: impl Fn(u32) -> String,
 ) -> Result<String, ProofError> {
-    let (file, own) = open(checker, input, proof)?;
+    let (mut file, own) = open(checker, input, proof)?;
+    let (diffs, count) = first_diffs(checker, input, (proof, &file), number)?;
     let checker = own.as_ref().unwrap_or(checker);
-    let rewrites = Rewrites::new(checker, input, &file);
-    let site = rewrites.prove_during(|| locate(&rewrites, input, &file, number))?;
+    file.pool_rewrites()?;
+    let allowance = Allowance::new(&file, input.gates.len());
+    let rewrites = Rewrites::new(checker, &file, &allowance);
+    let site = rewrites.prove_during(|| locate(&rewrites, input, &diffs, number))?;
+    let site = site.ok_or(ProofError::NoSuchDiff(count))?;
     let rewrite = site.diff.rewrite as usize;
     let mut text = String::new();
     for block in file
@@ -38,7 +43,7 @@ pub fn explain(
             Ok(())
         })?;
     }
-    Ok(format!("diff {number} of {}: {text}", total(&file.diffs)))
+    Ok(format!("diff {number} of {count}: {text}"))
 }
 
 /// Describes lemma `number` of a proof: the steps that lead from its two sides to one circuit.
@@ -79,37 +84,57 @@ struct Site {
     consumed: Vec<(String, [u32; 2])>,
 }
 
+/// At least the diffs up to number `last`, as diffs of the whole input, and how many there are in all.
+fn first_diffs(
+    checker: &Checker,
+    input: &Circuit,
+    (proof, file): (&[u8], &ProofFile),
+    last: usize,
+) -> Result<(Vec<Placement>, usize), ProofError> {
+    if !file.changes.is_empty() {
+        let all = History::read(checker.library(), input, proof)?.diffs;
+        let diffs = all.iter().map(|(rewrite, consumed)| Placement {
+            rewrite: *rewrite,
+            anchor: consumed[0],
+        });
+        return Ok((diffs.collect(), all.len()));
+    }
+    let mut diffs = Vec::new();
+    for block in file.diffs.iter().take_while(|block| block.first <= last) {
+        block.for_each(|_, diff| {
+            diffs.push(diff);
+            Ok(())
+        })?;
+    }
+    Ok((diffs, total(&file.diffs)))
+}
+
 fn locate(
     rewrites: &Rewrites,
     input: &Circuit,
-    file: &ProofFile,
+    diffs: &[Placement],
     wanted: usize,
-) -> Result<Site, ProofError> {
+) -> Result<Option<Site>, ProofError> {
     let mut placer = Placer::new(input, rewrites);
     // The number of the first gate that each diff makes.
     let mut firsts = Vec::new();
     let mut site = None;
-    for block in file.diffs.iter().take_while(|block| block.first <= wanted) {
-        block.for_each(|number, diff| {
-            if number > wanted {
-                return Ok(());
+    for (number, &diff) in (0..=wanted).zip(diffs) {
+        firsts.push(placer.replay.numbered() as u32);
+        placer.place(number, diff, |replay| {
+            let origin = |gate: u32| match firsts.partition_point(|&first| first <= gate) {
+                0 => format!("input gate {gate}"),
+                after => format!("made by diff {}", after - 1),
+            };
+            if number == wanted {
+                site = Some(Site {
+                    diff,
+                    consumed: replay.numbers().map(origin).zip(replay.wires()).collect(),
+                });
             }
-            firsts.push(placer.replay.numbered() as u32);
-            placer.place(number, diff, |replay| {
-                let origin = |gate: u32| match firsts.partition_point(|&first| first <= gate) {
-                    0 => format!("input gate {gate}"),
-                    after => format!("made by diff {}", after - 1),
-                };
-                if number == wanted {
-                    site = Some(Site {
-                        diff,
-                        consumed: replay.numbers().map(origin).zip(replay.wires()).collect(),
-                    });
-                }
-            })
         })?;
     }
-    site.ok_or(ProofError::NoSuchDiff(total(&file.diffs)))
+    Ok(site)
 }
 
 fn spell(gate_set: &GateSet, op: &Op, wires: impl Iterator<Item = String>) -> String {

@@ -7,14 +7,15 @@
 use std::io;
 
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
-use regraft_circuit::{Angle, Circuit, Kind, Program};
-use serde::Serialize;
+use regraft_circuit::{Angle, Circuit, Gates, Kind};
+use regraft_qasm::Program;
+use serde::{Deserialize, Serialize};
 
 use super::ProofError;
 use super::format::{Block, LAYOUT, ProofFile, pack};
 use super::lemmas::checker_for;
 use super::swaps::{Move, Routing, without_swaps};
-use super::verify::{check_order, verify_circuits};
+use super::verify::{check_order, listed, verify_circuits};
 use crate::checker::Checker;
 
 /// Columns: a proof and the circuit that it leads to, twice; the routing.
@@ -26,7 +27,7 @@ const FREE_ITEMS: usize = 1 << 20;
 
 /// Where a result has the qubits of its input. Both lists have each of the result's qubits once: first
 /// for the input's qubits in their order, and then for idle ones.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// Where each starts.
     pub initial: Vec<u32>,
@@ -86,8 +87,19 @@ pub fn pack_layout(
     pack(LAYOUT, routing.moves.len(), &columns)
 }
 
+/// A circuit of at `most` so many gates.
+pub(super) fn read_circuit(column: &[u8], most: usize) -> Result<Circuit, ProofError> {
+    let (mut reader, mut sizes) = (Reader::new(column), Reader::new(column));
+    if sizes.u32().and_then(|_wires| sizes.u32())? as usize > most {
+        return Err(ProofError::TooLarge);
+    }
+    let circuit = Circuit::decode(&mut reader)?;
+    reader.finish()?;
+    Ok(circuit)
+}
+
 /// Also returns the sites on which the qubits are said to end.
-fn read_routing(
+pub(super) fn read_routing(
     column: &[u8],
     moves: usize,
     most: usize,
@@ -126,10 +138,19 @@ pub fn place(checker: &Checker, input: &Program, block: &[u8]) -> Result<Placed,
     block.place(checker, input)
 }
 
+/// The block of layout of a `proof`, as [`place`] takes it, if it has one.
+pub fn layout_block(proof: &[u8]) -> Result<Option<Vec<u8>>, ProofError> {
+    Ok(ProofFile::read(proof)?.layout.map(|block| {
+        let mut bytes = Vec::new();
+        block.copy(LAYOUT, &mut bytes);
+        bytes
+    }))
+}
+
 /// The circuit that the diffs of a `proof` start from, unless that is its `input`.
 pub fn placed_by(
     checker: &Checker,
-    input: &Program,
+    input: &Program<impl Gates>,
     proof: &[u8],
 ) -> Result<Option<Placed>, ProofError> {
     let file = ProofFile::read(proof)?;
@@ -137,24 +158,28 @@ pub fn placed_by(
         return Ok(None);
     };
     let own = checker_for(checker.library(), &file)?;
+    let input = &Program {
+        circuit: listed(&input.circuit)?.into_owned(),
+        frame: input.frame.clone(),
+    };
     block
         .place(own.as_ref().unwrap_or(checker), input)
         .map(Some)
 }
 
 impl LayoutBlock<'_> {
+    /// How many gates, sites or moves it may state, for an input of this `size`.
+    pub(super) fn most_items(&self, size: usize) -> usize {
+        FREE_ITEMS + 2 * (self.packed_bytes() + size)
+    }
+
     pub(super) fn place(&self, checker: &Checker, input: &Program) -> Result<Placed, ProofError> {
-        let size = self.packed_bytes() + input.circuit.gates.len() + input.circuit.wires as usize;
-        let (most, gate_set) = (FREE_ITEMS + 2 * size, checker.library().gate_set());
+        let size = input.circuit.gates.len() + input.circuit.wires as usize;
+        let (most, gate_set) = (self.most_items(size), checker.library().gate_set());
         let [first_proof, first, second_proof, second, routing] = &self.unpack()?;
         let (mut phase, mut steps) = (Angle::ZERO, 0);
         let mut follow = |from: &Program, proof: &[u8], column: &[u8]| {
-            let (mut reader, mut sizes) = (Reader::new(column), Reader::new(column));
-            if sizes.u32().and_then(|_wires| sizes.u32())? as usize > most {
-                return Err(ProofError::TooLarge);
-            }
-            let (circuit, frame) = (Circuit::decode(&mut reader)?, from.frame.clone());
-            reader.finish()?;
+            let (circuit, frame) = (read_circuit(column, most)?, from.frame.clone());
             if !(circuit.gates.iter()).all(|it| it.op.kind == Kind::FENCE || gate_set.admits(it)) {
                 return Err(DecodeError::Invalid("a gate that the library lacks").into());
             }

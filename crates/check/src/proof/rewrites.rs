@@ -3,13 +3,13 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use regraft_circuit::Angle;
 use regraft_circuit::codec::DecodeError;
-use regraft_circuit::{Angle, AngleSum, Circuit};
-use regraft_rules::{Phase, RuleIx};
+use regraft_rules::Phase;
 
 use super::ProofError;
 use super::format::{MAX_NUMBERED_GATES, ProofFile, RewriteBlock, total};
-use super::lemmas::steps_of;
+use super::verify::Tally;
 use crate::checker::Checker;
 use crate::replay::Replay;
 
@@ -23,32 +23,67 @@ struct Proved {
     steps: u64,
 }
 
+/// What is left of [the memory that a proof may take](ProofFile::allowed_bytes). Nothing is given back,
+/// so it bounds the work too.
+pub(super) struct Allowance(AtomicUsize);
+
+impl Allowance {
+    pub fn new(file: &ProofFile, input_gates: usize) -> Self {
+        Self(file.allowed_bytes(input_gates).into())
+    }
+
+    pub fn spend(&self, bytes: usize) -> Result<(), ProofError> {
+        let spent = (self.0).try_update(Relaxed, Relaxed, |left| left.checked_sub(bytes));
+        spent.map(drop).map_err(|_| ProofError::TooLarge)
+    }
+
+    /// Pays for what `graph` has grown beyond `paid_bytes`.
+    #[inline]
+    pub fn spend_on(&self, graph: &Replay, paid_bytes: &mut usize) -> Result<(), ProofError> {
+        /// Paid ahead, so that threads seldom meet here.
+        const ADVANCE_BYTES: usize = 4096;
+        let bytes = graph.memory_bytes();
+        if graph.numbered() > MAX_NUMBERED_GATES {
+            return Err(ProofError::TooLarge);
+        } else if bytes > *paid_bytes {
+            self.spend(bytes + ADVANCE_BYTES - *paid_bytes)?;
+            *paid_bytes = bytes + ADVANCE_BYTES;
+        }
+        Ok(())
+    }
+}
+
 /// Hands out the sides of a rewrite only once its steps have been replayed.
 pub(super) struct Rewrites<'a> {
-    checker: &'a Checker,
-    file: &'a ProofFile<'a>,
+    pub checker: &'a Checker,
+    pub file: &'a ProofFile<'a>,
+    pub allowance: &'a Allowance,
     blocks: &'a [RewriteBlock<'a>],
     proved: Vec<OnceLock<Result<Proved, ProofError>>>,
     /// The first block that no thread has turned to.
     next: AtomicUsize,
-    /// The memory that the proof may take up. A few compressed bytes can spell any number of valid
-    /// rewrites or diffs.
-    allowed_bytes: usize,
-    kept_bytes: AtomicUsize,
-    graph_bytes: AtomicUsize,
 }
 
 impl<'a> Rewrites<'a> {
-    pub fn new(checker: &'a Checker, input: &Circuit, file: &'a ProofFile) -> Self {
+    /// Those of `file` that are in no part.
+    pub fn new(checker: &'a Checker, file: &'a ProofFile, allowance: &'a Allowance) -> Self {
         Self {
             checker,
             file,
+            allowance,
             blocks: &file.rewrites,
             proved: file.rewrites.iter().map(|_| OnceLock::new()).collect(),
             next: AtomicUsize::new(0),
-            allowed_bytes: (512 << 20) + 1024 * (file.bytes + input.gates.len()),
-            kept_bytes: AtomicUsize::new(0),
-            graph_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    /// Those in the `blocks` of one of its parts.
+    pub fn of_part<'b>(&'b self, blocks: &'b [RewriteBlock]) -> Rewrites<'b> {
+        Rewrites {
+            blocks,
+            proved: blocks.iter().map(|_| OnceLock::new()).collect(),
+            next: AtomicUsize::new(0),
+            ..*self
         }
     }
 
@@ -97,11 +132,8 @@ impl<'a> Rewrites<'a> {
                 }
             });
             replayed.map_err(|cause| ProofError::Rewrite { number, cause })?;
-            // The placer also counts each rewrite's placements.
-            let bytes =
-                size_of::<(usize, Angle, u64)>() + stated.side_bytes.len() + phase.heap_bytes();
-            self.kept_bytes.fetch_add(bytes, Relaxed);
-            self.allow()?;
+            let bytes = size_of::<(usize, Angle)>() + stated.side_bytes.len() + phase.heap_bytes();
+            self.allowance.spend(bytes)?;
             proved.rewrites.push((proved.sides.len(), phase));
             proved.sides.extend_from_slice(stated.side_bytes);
             proved.steps += stated.steps.len() as u64;
@@ -111,23 +143,8 @@ impl<'a> Rewrites<'a> {
         Ok(proved)
     }
 
-    fn allow(&self) -> Result<(), ProofError> {
-        (self.kept_bytes.load(Relaxed) + self.graph_bytes.load(Relaxed) <= self.allowed_bytes)
-            .then_some(())
-            .ok_or(ProofError::TooLarge)
-    }
-
-    /// Fails if the graph that the diffs have made is too large to go on with.
-    pub fn allow_graph(&self, replay: &Replay) -> Result<(), ProofError> {
-        if replay.numbered() > MAX_NUMBERED_GATES {
-            return Err(ProofError::TooLarge);
-        }
-        self.graph_bytes.store(replay.memory_bytes(), Relaxed);
-        self.allow()
-    }
-
-    /// Bytes that start with the two sides of a proved rewrite.
-    pub fn sides(&self, number: u32) -> Result<&[u8], ProofError> {
+    /// Bytes that start with the two sides of a proved rewrite, and its phase.
+    pub fn get(&self, number: u32) -> Result<(&[u8], &Angle), ProofError> {
         let number = number as usize;
         let block = (self.blocks).partition_point(|block| block.first + block.count <= number);
         let lacking = DecodeError::Invalid("a diff names a rewrite that the proof lacks");
@@ -135,27 +152,17 @@ impl<'a> Rewrites<'a> {
         // Rather than wait for the thread that has this block, check another.
         while self.proved[block].get().is_none() && self.prove_next() {}
         let proved = self.block(block)?;
-        Ok(&proved.sides[proved.rewrites[number - first].0..])
+        let (start, phase) = &proved.rewrites[number - first];
+        Ok((&proved.sides[*start..], phase))
     }
 
-    /// The blocks, which must all have been proved.
-    fn all(&self) -> impl Iterator<Item = &Proved> {
-        (0..self.blocks.len()).map(|block| self.block(block).expect("it was proved"))
-    }
-
-    pub fn steps(&self) -> u64 {
-        let library = self.checker.library();
-        let lemmas =
-            (library.listed_rules().len()..library.rules().len()).map(|at| RuleIx(at as u32));
-        steps_of(library, lemmas) + self.all().map(|block| block.steps).sum::<u64>()
-    }
-
-    /// The sum of the rewrites' phases, each as often as it was placed.
-    pub fn phase(&self, placements: &[u64]) -> Angle {
-        let mut sum = AngleSum::default();
-        for ((_, phase), &times) in self.all().flat_map(|block| &block.rewrites).zip(placements) {
-            sum.add(&phase.times(times as i64));
+    /// Their number and their steps. They must all have been proved.
+    pub fn tally(&self) -> Tally {
+        let blocks = (0..self.blocks.len()).map(|block| self.block(block).expect("it was proved"));
+        Tally {
+            rewrites: self.count() as u64,
+            steps: blocks.map(|block| block.steps).sum(),
+            ..Tally::default()
         }
-        sum.total()
     }
 }

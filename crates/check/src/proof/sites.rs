@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use regraft_circuit::{Coupling, Gate, Program, Relocation};
+use regraft_circuit::{Coupling, Gate, Gates};
+use regraft_qasm::{Program, Relocation};
 
 /// The qubits that `gate` acts on, unless it is a pause. Those of a kept statement need its `file`.
 pub fn qubits_of(gate: &Gate, file: Option<&Relocation>) -> Vec<u32> {
@@ -14,10 +15,11 @@ pub fn qubits_of(gate: &Gate, file: Option<&Relocation>) -> Vec<u32> {
 }
 
 /// The qubits that `program` acts on, and that are in no pair of `map`.
-pub fn unlisted_qubits(program: &Program, map: &Coupling) -> BTreeSet<u32> {
+pub fn unlisted_qubits(program: &Program<impl Gates>, map: &Coupling) -> BTreeSet<u32> {
     let listed = BTreeSet::from_iter(map.pairs().into_iter().flat_map(|(a, b)| [a, b]));
     // A file that cannot be moved has no layout, so only its gates can call for one.
     let file = Relocation::new(&program.frame, None).ok();
-    let used = (program.circuit.gates.iter()).flat_map(|it| qubits_of(it, file.as_ref()));
-    used.filter(|it| !listed.contains(it)).collect()
+    let mut used = BTreeSet::new();
+    (program.circuit).each_gate(|gate| used.extend(qubits_of(gate, file.as_ref())));
+    &used - &listed
 }

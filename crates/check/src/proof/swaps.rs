@@ -7,7 +7,8 @@
 //! ```
 
 use regraft_circuit::codec::DecodeError;
-use regraft_circuit::{Gate, GateSet, Op, Program, Relocation};
+use regraft_circuit::{Gate, GateSet, Op};
+use regraft_qasm::{Basis, Program, Relocation};
 
 use super::ProofError;
 
@@ -94,7 +95,7 @@ impl Track {
 /// The same file with no two opposed `cx` in a row, and the wire on which each qubit now ends.
 pub fn without_swaps(
     program: &Program,
-    gate_set: &GateSet,
+    gate_set: &Basis,
 ) -> Result<(Program, Vec<u32>), ProofError> {
     let mut file = Relocation::new(&program.frame, None)?;
     let mut track = Track::new(program.frame.qubits(), gate_set);
@@ -149,11 +150,7 @@ impl Routing {
     }
 
     /// The routed file.
-    pub(super) fn apply(
-        &self,
-        program: &Program,
-        gate_set: &GateSet,
-    ) -> Result<Program, ProofError> {
+    pub(super) fn apply(&self, program: &Program, gate_set: &Basis) -> Result<Program, ProofError> {
         let (qubits, sites) = (program.frame.qubits(), self.initial.len() as u32);
         let (mut site_of, mut qubit_at) = (self.initial.clone(), self.starters());
         let fits = sites == qubits || self.is_on_a_map && sites > qubits;

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Angle, Coupling, Frame, GateSet, Program};
+use regraft_circuit::{Angle, Circuit, Coupling, Gates};
 use regraft_diff::root_id;
+use regraft_qasm::{Basis, Frame, Program};
 use regraft_rules::Library;
 
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
@@ -19,9 +20,9 @@ use super::{ProofError, Verified, edition_for, lowering_for};
 use crate::checker::Checker;
 
 /// An input, lowered in one way.
-pub struct Lowered {
+pub struct Lowered<G = Circuit> {
     /// Its gates and its frame.
-    pub program: Program,
+    pub program: Program<G>,
     /// `file = exp(i * phase) * circuit`.
     pub phase: Angle,
     /// The pairs of qubits that its result must keep to.
@@ -42,13 +43,13 @@ pub enum LayoutTerms {
 }
 
 /// What a file shows if one of its proofs holds.
-pub struct Accepted<'a> {
+pub struct Accepted<'a, G = Circuit> {
     /// With the phase between the two files, in place of that between their lowered circuits.
     pub verified: Verified,
     /// The proof that holds: the file, or a part of a bridge.
     pub proof: &'a [u8],
     /// The input as that proof takes it.
-    pub input: Lowered,
+    pub input: Lowered<G>,
     /// Whether kept statements have the same phases in both files. If not, no one phase is between them.
     pub has_phase: bool,
     /// Whether the output is written as a new result would be, for the tool that reads the input.
@@ -69,28 +70,30 @@ pub struct Refused {
 }
 
 /// Holds the kept statements of an output to a `map`. They may have a standard gate for the input's own.
-fn check_fences(map: &Coupling, frames @ [_, output]: [&Frame; 2]) -> Result<(), ProofError> {
-    map.check_fences(output)?;
-    let against = map.directions().first_new_in_fences(frames);
+fn check_fences(map: &Coupling, [input, output]: [&Frame; 2]) -> Result<(), ProofError> {
+    output.check_fences(map)?;
+    let against = output.first_new_against(map.directions(), input);
     against.map_or(Ok(()), |[a, b]| Err(ProofError::Direction(a, b)))
 }
 
 /// Checks one proof. Also returns the three flags of [`Accepted`], in their order.
-fn examine(
+fn examine<G: Gates>(
     checker: &Checker,
-    input: &Lowered,
-    output: &Program,
+    input: &Lowered<G>,
+    output: &Program<G>,
     proof: &[u8],
 ) -> Result<(Verified, [bool; 3]), ProofError> {
     let (placed, no_frame) = (placed_by(checker, &input.program, proof)?, Frame::default());
     // The last is the frame whose kept statements may go against a direction.
     let (start, coupling, given) = match (&placed, &input.layout) {
         (None, _) => (
-            &input.program,
+            &input.program.frame,
             input.coupling.as_deref(),
             &input.program.frame,
         ),
-        (Some(placed), LayoutTerms::Free(pairs)) => (&placed.program, pairs.as_deref(), &no_frame),
+        (Some(placed), LayoutTerms::Free(pairs)) => {
+            (&placed.program.frame, pairs.as_deref(), &no_frame)
+        }
         (Some(_), LayoutTerms::Kept) => return Err(ProofError::FreeLayout),
     };
     let map = coupling.filter(|_| input.is_on_a_map || placed.is_some());
@@ -98,11 +101,14 @@ fn examine(
     let is_early = || ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
     let two_way = (coupling.filter(|_| map.is_none() && is_early())).map(Coupling::undirected);
     let coupling = two_way.as_ref().or(coupling);
-    let mut verified = verify_placed(checker, [start, output], proof, coupling)?;
+    let mut verified = match &placed {
+        None => verify_placed(checker, (&input.program, output), proof, coupling)?,
+        Some(placed) => verify_placed(checker, (&placed.program, output), proof, coupling)?,
+    };
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
     let flags = [
-        start.frame.has_phases_of(&output.frame),
-        start.frame.is_written_like(&output.frame),
+        start.has_phases_of(&output.frame),
+        start.is_written_like(&output.frame),
         is_early(),
     ];
     if let Some(placed) = placed {
@@ -117,11 +123,7 @@ fn examine(
                 &lowering_for(checker.library(), proof),
                 &input.program.circuit,
             ),
-            new_pairs: new
-                .pairs()
-                .iter()
-                .filter(|it| !old.allows(it.0, it.1))
-                .count() as u64,
+            new_pairs: new.pairs_beyond(&old) as u64,
             steps: placed.steps + verified.steps,
             phase: &placed.phase + &verified.phase,
             layout: Some(placed.layout),
@@ -135,12 +137,12 @@ fn examine(
 /// each library whose gates it is lowered into, of which there are at most two.
 ///
 /// The outer error is one of reading, and means that there is no verdict.
-pub fn judge<'a, E: Send>(
+pub fn judge<'a, G: Gates + Send, E: Send>(
     library: &Arc<Library>,
     file: &'a [u8],
-    read_input: impl Fn(&Library) -> Result<Lowered, E> + Sync,
-    read_output: impl FnOnce(&GateSet) -> Result<(Program, Angle), E> + Send,
-) -> Result<Result<Accepted<'a>, Refused>, E> {
+    read_input: impl Fn(&Library) -> Result<Lowered<G>, E> + Sync,
+    read_output: impl FnOnce(&Basis) -> Result<(Program<G>, Angle), E> + Send,
+) -> Result<Result<Accepted<'a, G>, Refused>, E> {
     let library = library.listed();
     let libraries = |proof| {
         let edition = edition_for(library.clone(), proof);

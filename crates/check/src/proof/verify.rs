@@ -1,28 +1,32 @@
 //! Checks a proof file against an input and an output.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use hashbrown::HashSet;
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Angle, Circuit, Cost, Coupling, Effects, Kind, Program};
+use regraft_circuit::{
+    Angle, AngleSum, Circuit, Cost, Coupling, Gate, Gates, Kind, SlicedCircuit, limits,
+};
 use regraft_diff::root_id;
-use regraft_rules::{Library, LibraryId};
+use regraft_qasm::Program;
+use regraft_rules::{Library, LibraryId, RuleIx};
 
 use super::ProofError;
+use super::changes::Part;
 use super::format::{Placement, ProofFile, decode_sides, total};
 use super::layout::Layout;
-use super::lemmas::checker_for;
+use super::lemmas::{checker_for, steps_of};
 use super::measurements::MeasurementOrder;
-use super::rewrites::Rewrites;
-use super::spelling;
+use super::rewrites::{Allowance, Rewrites};
+use super::{regions, spelling};
 use crate::checker::Checker;
 use crate::error::Mismatch;
 use crate::replay::Replay;
 use crate::shape::Shape;
 
-/// How many rewrites are kept ready to place, and the most gates that they may hold.
+/// How many rewrites are kept ready to place. They may hold as many gates as their region, within these bounds.
 const READY_REWRITES: usize = 1 << 13;
-const READY_GATES: usize = 1 << 21;
+const READY_GATES: [usize; 2] = [1 << 18, 1 << 21];
 
 /// What a valid proof shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,21 +49,46 @@ pub struct Verified {
     pub layout: Option<Layout>,
 }
 
+/// What some of a proof adds to [`Verified`].
+#[derive(Default)]
+pub(super) struct Tally {
+    pub diffs: u64,
+    pub rewrites: u64,
+    pub steps: u64,
+    pub phase: AngleSum,
+}
+
+impl Tally {
+    pub fn add(&mut self, more: &Self) {
+        self.diffs += more.diffs;
+        self.rewrites += more.rewrites;
+        self.steps += more.steps;
+        self.phase.add(&more.phase.total());
+    }
+}
+
 /// A proved rewrite in the form that placing it needs.
 struct Ready {
     number: u32,
     sides: [Circuit; 2],
     shape: Shape,
+    phase: Angle,
 }
 
-/// The input, with the proof's diffs applied so far.
+/// The input or a region, with the proof's diffs applied so far.
 pub(super) struct Placer<'a> {
     pub replay: Replay,
     rewrites: &'a Rewrites<'a>,
-    /// How often each rewrite has been placed, as far as the highest so far.
-    placements: Vec<u64>,
+    /// The sum of the phases of those diffs.
+    phase: AngleSum,
+    paid_bytes: usize,
+    /// By a rewrite's number, modulo their count. The last is for one that is placed for the first time,
+    /// since most never are again.
     ready: Vec<Option<Ready>>,
+    /// Likewise, the latest that was placed.
+    seen: Vec<Option<u32>>,
     ready_gates: usize,
+    most_ready_gates: usize,
 }
 
 /// The listed library that a proof names, if it can be read.
@@ -88,56 +117,68 @@ pub fn lowering_for(library: &Arc<Library>, proof: &[u8]) -> Arc<Library> {
 /// proof's lemmas, also returns one that has.
 pub(super) fn open<'a>(
     checker: &Checker,
-    input: &Circuit,
+    input: &impl Gates,
     proof: &'a [u8],
 ) -> Result<(ProofFile<'a>, Option<Checker>), ProofError> {
     let file = ProofFile::read(proof)?;
     let own = checker_for(checker.library(), &file)?;
     let library = own.as_ref().unwrap_or(checker).library();
-    let well_formed = input
-        .gates
-        .iter()
-        .all(|gate| gate.op.kind == Kind::FENCE || library.gate_set().admits(gate));
-    if !well_formed || file.root != root_id(input, file.library) {
+    let is_known = |gate: &Gate| gate.op.kind == Kind::FENCE || library.gate_set().admits(gate);
+    let (is_named, (well_formed, copy)) = rayon::join(
+        || file.root == root_id(input, file.library),
+        || {
+            (
+                input.slices().all(|slice| slice.iter().all(is_known)),
+                file.check_input(|_| Ok(())),
+            )
+        },
+    );
+    if !(well_formed && is_named) {
         return Err(ProofError::OtherInput);
     }
-    file.check_input(|_| Ok(()))?;
+    copy?;
     Ok((file, own))
 }
 
 impl<'a> Placer<'a> {
     pub fn new(input: &Circuit, rewrites: &'a Rewrites<'a>) -> Self {
         let slots = READY_REWRITES.min(rewrites.count()).max(1);
+        let replay = Replay::new(input, 0);
         Self {
-            replay: Replay::new(input, 0),
+            paid_bytes: replay.memory_bytes(),
+            replay,
             rewrites,
-            placements: Vec::new(),
-            ready: (0..slots).map(|_| None).collect(),
+            phase: AngleSum::default(),
+            ready: (0..=slots).map(|_| None).collect(),
+            seen: vec![None; slots],
             ready_gates: 0,
+            most_ready_gates: input.gates.len().clamp(READY_GATES[0], READY_GATES[1]),
         }
     }
 
     fn make_ready(&mut self, number: u32) -> Result<usize, ProofError> {
-        let position = number as usize % self.ready.len();
-        if self.ready[position]
-            .as_ref()
-            .is_some_and(|ready| ready.number == number)
-        {
+        let (own, spare) = (number as usize % self.seen.len(), self.seen.len());
+        let holds_it = |&position: &usize| {
+            (self.ready[position].as_ref()).is_some_and(|it| it.number == number)
+        };
+        if let Some(position) = [own, spare].into_iter().find(holds_it) {
             return Ok(position);
         }
-        if self.ready_gates > READY_GATES {
+        let is_kept = self.seen[own].replace(number) == Some(number);
+        let position = if is_kept { own } else { spare };
+        if self.ready_gates > self.most_ready_gates {
             self.ready.fill_with(|| None);
             self.ready_gates = 0;
         }
-        let sides = decode_sides(&mut Reader::new(self.rewrites.sides(number)?))?;
+        let (sides, phase) = self.rewrites.get(number)?;
+        let sides = decode_sides(&mut Reader::new(sides))?;
         let shape = Shape::of(&sides[0], &sides[1]).expect("a proved rewrite is connected");
-        let known = self.placements.len().max(number as usize + 1);
-        self.placements.resize(known, 0);
-        self.ready_gates += sides[0].gates.len() + sides[1].gates.len();
+        self.ready_gates += usize::from(is_kept) * (sides[0].gates.len() + sides[1].gates.len());
         self.ready[position] = Some(Ready {
             number,
             sides,
             shape,
+            phase: phase.clone(),
         });
         Ok(position)
     }
@@ -149,12 +190,12 @@ impl<'a> Placer<'a> {
         diff: Placement,
         watch: impl FnOnce(&Replay),
     ) -> Result<(), ProofError> {
-        self.rewrites.allow_graph(&self.replay)?;
+        (self.rewrites.allowance).spend_on(&self.replay, &mut self.paid_bytes)?;
         let position = self.make_ready(diff.rewrite)?;
-        self.placements[diff.rewrite as usize] += 1;
         let Ready {
             sides: [before, after],
             shape,
+            phase,
             ..
         } = self.ready[position].as_ref().expect("it was made ready");
         let replay = &mut self.replay;
@@ -165,7 +206,7 @@ impl<'a> Placer<'a> {
             .gates
             .iter()
             .enumerate()
-            .all(|(position, gate)| *replay.op(position) == gate.op)
+            .all(|(position, gate)| replay.has_op(position, &gate.op))
         {
             return Err(ProofError::Diff {
                 number,
@@ -173,28 +214,59 @@ impl<'a> Placer<'a> {
             });
         }
         watch(replay);
+        self.phase.add(phase);
         replay.replace(shape, |position, _| after.gates[position].op.clone());
         Ok(())
     }
 }
 
-/// The pairs of qubits that share a gate, the lower first.
-fn pairs(circuit: &Circuit) -> impl Iterator<Item = (u32, u32)> {
-    let gates = circuit
-        .gates
-        .iter()
-        .filter(|gate| gate.op.kind.is_gate() && gate.arity() == 2);
-    gates.map(|gate| {
-        (
-            gate.wires[0].min(gate.wires[1]),
-            gate.wires[0].max(gate.wires[1]),
-        )
-    })
+/// The gates of `region` in one list, unless they are too many for that.
+pub(super) fn listed(region: &impl Gates) -> Result<Cow<'_, Circuit>, ProofError> {
+    let fits = region.size() <= limits::MAX_GATES;
+    fits.then(|| region.whole()).ok_or(ProofError::LargeRegion)
+}
+
+/// The graph that the diffs and the spelling of `part` make of `region`. The diffs name `rewrites`.
+pub(super) fn follow_part(
+    part: &Part,
+    region: &impl Gates,
+    rewrites: &Rewrites,
+) -> Result<(Replay, Tally), ProofError> {
+    let region = listed(region)?;
+    let (mut placer, anchors) = (Placer::new(&region, rewrites), part.anchors(&region));
+    drop(region);
+    for block in &part.diffs {
+        block.for_each(|number, diff| {
+            let anchor = anchors(diff.anchor);
+            placer.place(number, Placement { anchor, ..diff }, |_| {})
+        })?;
+    }
+    let Placer {
+        mut replay,
+        mut phase,
+        ..
+    } = placer;
+    phase.add(&spelling::replay(
+        &part.spelling,
+        rewrites,
+        &mut replay,
+        |_| {},
+    )?);
+    let tally = Tally {
+        diffs: total(&part.diffs) as u64,
+        rewrites: 0,
+        steps: total(&part.spelling) as u64,
+        phase,
+    };
+    Ok((replay, tally))
 }
 
 /// Checks the order of the measurements of an `output` that has the fences of `input`.
-pub(super) fn check_order(input: &Program, output: &Program) -> Result<(), ProofError> {
-    let effects = Effects::of(&input.frame);
+pub(super) fn check_order(
+    input: &Program<impl Gates>,
+    output: &Program<impl Gates>,
+) -> Result<(), ProofError> {
+    let effects = input.frame.effects();
     match effects.has_measurements() {
         true => MeasurementOrder::of(&input.circuit, &effects).check(&output.circuit),
         false => Ok(()),
@@ -205,13 +277,13 @@ pub(super) fn check_order(input: &Program, output: &Program) -> Result<(), Proof
 /// their measurements are in one order if the proof's version promises that.
 pub fn verify(
     checker: &Checker,
-    input: &Program,
-    output: &Program,
+    input: &Program<impl Gates>,
+    output: &Program<impl Gates>,
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     refuse_a_layout(proof)?;
-    verify_placed(checker, [input, output], proof, coupling)
+    verify_placed(checker, (input, output), proof, coupling)
 }
 
 /// Only [`judge`](super::judge) follows a layout.
@@ -222,14 +294,14 @@ fn refuse_a_layout(proof: &[u8]) -> Result<(), ProofError> {
 /// As [`verify`], for the `input` that the proof's layout has made, if it has one.
 pub(super) fn verify_placed(
     checker: &Checker,
-    [input, output]: [&Program; 2],
+    (input, output): (&Program<impl Gates>, &Program<impl Gates>),
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     if !input.frame.matches(&output.frame) {
         return Err(ProofError::Frame);
     }
-    let verified = replay(checker, [&input.circuit, &output.circuit], proof, coupling)?;
+    let verified = replay(checker, (&input.circuit, &output.circuit), proof, coupling)?;
     match check_order(input, output) {
         Err(error) if ProofFile::read(proof)?.orders_measurements => Err(error),
         _ => Ok(verified),
@@ -240,37 +312,63 @@ pub(super) fn verify_placed(
 /// `output` keeps to `coupling`. Every gate's wires must be in range.
 pub fn verify_circuits(
     checker: &Checker,
-    input: &Circuit,
-    output: &Circuit,
+    input: &impl Gates,
+    output: &impl Gates,
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     refuse_a_layout(proof)?;
-    replay(checker, [input, output], proof, coupling)
+    replay(checker, (input, output), proof, coupling)
 }
 
 fn replay(
     checker: &Checker,
-    [input, output]: [&Circuit; 2],
+    (input, output): (&impl Gates, &impl Gates),
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     let (file, own) = open(checker, input, proof)?;
     let checker = own.as_ref().unwrap_or(checker);
-    let rewrites = Rewrites::new(checker, input, &file);
-    let (placements, spelling_phase) = rewrites.prove_during(|| {
-        let mut placer = Placer::new(input, &rewrites);
-        for block in &file.diffs {
-            block.for_each(|number, diff| placer.place(number, diff, |_| {}))?;
+    let (library, allowance) = (checker.library(), Allowance::new(&file, input.size()));
+    let (rewrites, uncut) = (Rewrites::new(checker, &file, &allowance), file.uncut());
+    // A huge circuit that comes back unchanged needs no graph.
+    let is_huge_and_unchanged = input.size() > SlicedCircuit::MAX_LISTED_GATES
+        && uncut.diffs.len() + uncut.spelling.len() == 0;
+    let follow = || {
+        if !file.changes.is_empty() || is_huge_and_unchanged {
+            return regions::follow(&file, &rewrites, [input.to_sliced(), output.to_sliced()]);
         }
-        let phase = spelling::replay(checker, (&file, &rewrites), &mut placer.replay)?;
-        placer.replay.compare(output).map_err(ProofError::Output)?;
-        Ok((placer.placements, phase))
-    })?;
-    if let Some((a, b)) =
-        coupling.and_then(|coupling| pairs(output).find(|&(a, b)| !coupling.allows(a, b)))
-    {
-        return Err(ProofError::Coupling(a, b));
+        let (graph, tally) = follow_part(&uncut, input, &rewrites)?;
+        graph.compare(output).map_err(ProofError::Output)?;
+        Ok(tally)
+    };
+    let measure = || {
+        rayon::join(
+            || {
+                (
+                    spelling::spelt_cost(library, input),
+                    Coupling::of_circuit(input),
+                )
+            },
+            || {
+                (
+                    library.gate_set().cost_of(output),
+                    Coupling::of_circuit(output),
+                )
+            },
+        )
+    };
+    let (tally, ((before, old_pairs), (after, pairs))) =
+        rayon::join(|| rewrites.prove_during(follow), measure);
+    let mut tally = tally?;
+    tally.add(&rewrites.tally());
+    let is_off = |gate: &Gate, pairs: &Coupling| {
+        let [a, b] = gate.wires;
+        let is_off = gate.op.kind.is_gate() && gate.arity() == 2 && !pairs.allows(a, b);
+        is_off.then(|| ProofError::Coupling(a.min(b), a.max(b)))
+    };
+    if let Some(error) = coupling.and_then(|pairs| output.find_gate(|gate| is_off(gate, pairs))) {
+        return Err(error);
     }
     let gate_set = checker.library().gate_set();
     if let Some([a, b]) =
@@ -278,15 +376,15 @@ fn replay(
     {
         return Err(ProofError::Direction(a, b));
     }
-    let mut seen: HashSet<_> = pairs(input).collect();
+    let lemmas = (library.listed_rules().len()..library.rules().len()).map(|at| RuleIx(at as u32));
     Ok(Verified {
-        before: spelling::spelt_cost(checker.library(), input),
-        after: gate_set.cost_of(output),
-        diffs: total(&file.diffs) as u64,
-        rewrites: rewrites.count() as u64,
-        steps: rewrites.steps() + total(&file.spelling) as u64,
-        new_pairs: pairs(output).filter(|&pair| seen.insert(pair)).count() as u64,
-        phase: &rewrites.phase(&placements) + &spelling_phase,
+        before,
+        after,
+        diffs: tally.diffs,
+        rewrites: tally.rewrites,
+        steps: tally.steps + steps_of(library, lemmas),
+        new_pairs: pairs.pairs_beyond(&old_pairs) as u64,
+        phase: tally.phase.total(),
         layout: None,
     })
 }

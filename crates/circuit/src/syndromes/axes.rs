@@ -6,10 +6,10 @@ use num_complex::Complex64;
 
 use crate::matrix::Matrix;
 use crate::simulate::matrix;
-use crate::{Circuit, Gate, GateSet};
+use crate::{Gate, GateSet};
 
 /// By how many radians two axes may miss being parallel or perpendicular. It lets `1.571` pass for π/2.
-const TOLERANCE: f64 = 1e-3;
+pub(super) const TOLERANCE: f64 = 1e-3;
 
 /// An axis of the Bloch sphere, as the state at either of its ends.
 #[derive(Clone, Copy)]
@@ -50,7 +50,7 @@ impl Axis {
 }
 
 /// The axes by which the two-qubit gate `name` couples its qubits, if each has just one.
-fn coupled_axes(name: &str) -> Option<[Axis; 2]> {
+pub(super) fn coupled_axes(name: &str) -> Option<[Axis; 2]> {
     match name {
         "cx" | "ecr" => Some([Z, X]),
         "cy" => Some([Z, Y]),
@@ -72,9 +72,9 @@ pub(super) struct Interaction {
 }
 
 impl Interaction {
-    /// The one that begins with the gate at `position`.
-    pub fn at(position: u32, circuit: &Circuit, gates: &GateSet) -> Self {
-        let from = |at: u32| &circuit.gates[at as usize..];
+    /// The one that begins with the first of the `rest`, which is at `position`.
+    pub fn at(position: u32, rest: &[Gate], gates: &GateSet) -> Self {
+        let from = |at: u32| &rest[(at - position) as usize..];
         let (mut last, mut axes) = (
             position,
             coupled_axes(gates.name(from(position)[0].op.kind)),

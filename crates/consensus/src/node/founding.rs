@@ -1,10 +1,17 @@
 //! The two ways to begin a history without a majority's consent. Neither happens by itself.
+//!
+//! A founding first has each voter sync that it is *enlisted*, and then writes entry 0 on one of them. So
+//! the gate can tell a founder's empty disk from a wiped one, and needs no rule of its own for a new cluster.
+//! Until a leader commits an entry, nothing is promised: another founding may take the voters, and the log
+//! is then [dropped](Obstacle::Stillborn).
 
+use futures_util::future::try_join_all;
 use openraft::vote::RaftTerm;
 use tokio::time::{sleep, timeout};
 
-use super::Node;
 use super::startup::Contacts;
+use super::{CALL_TIMEOUT, Node};
+use crate::message::{Reply, Request};
 use crate::protocol::{Epoch, LogId, Members, Obstacle, Pass, Standing, Survey, Term, Vote};
 use crate::raft::{HEARTBEAT, LEASE};
 use crate::storage::{Condition, Entry, Payload, Record, Snapshot};
@@ -15,10 +22,20 @@ impl Node {
         if founders.peers().next().map(|first| first.id) != Some(self.id()) {
             return Err(Error::NotFirstFounder);
         }
-        self.check_blank(&founders).await?;
-        let turn = self.take_turn().await;
-        self.check_blank(&founders).await?;
-        let vote = self.usurp(Term::default());
+        let (survey, vote) = (
+            self.check_blank(&founders).await?,
+            self.usurp(Term::default()),
+        );
+        let processes = |peer: Peer| (survey.reports[&peer.id].process, peer);
+        let calls = founders.peers().map(processes);
+        let calls = Vec::from_iter(
+            calls.map(|(process, peer)| self.enlist_peer(peer, process, vote.epoch)),
+        );
+        try_join_all(calls).await?;
+        let turn = self.blank_turn().await?;
+        if self.storage.read(|log| log.founding) != Some((vote.epoch, self.process)) {
+            return Err(Error::Unheard(self.config.me.clone()));
+        }
         self.storage.write([Record::Vote(vote)])?;
         self.storage
             .install(Snapshot::first(vote.epoch, founders.clone(), state))?;
@@ -27,6 +44,39 @@ impl Node {
         drop(turn);
         _ = timeout(LEASE, self.stand_once_all_run(&founders)).await;
         Ok(())
+    }
+
+    async fn enlist_peer(&self, peer: Peer, process: u64, epoch: Epoch) -> Result<(), Error> {
+        if peer.id == self.id() {
+            return self.enlist(Some(epoch)).await;
+        }
+        match self.call(&peer, Request::Enlist(epoch, process)).await {
+            Some(Reply::Report(_)) => Ok(()),
+            _ => Err(Error::Unheard(peer)),
+        }
+    }
+
+    /// Has an empty disk be a founder's under `epoch`, and under no other.
+    pub async fn enlist(&self, epoch: Option<Epoch>) -> Result<(), Error> {
+        let _turn = self.blank_turn().await?;
+        if epoch.is_some() || self.storage.read(|log| log.founding.is_some()) {
+            self.storage
+                .begin_anew(epoch.map(|it| (it, self.process)))?;
+        }
+        Ok(self.storage.sync().await?)
+    }
+
+    /// Waits for the gate to pause, and fails unless the disk is empty then.
+    async fn blank_turn(&self) -> Result<tokio::sync::MutexGuard<'_, ()>, Error> {
+        let (turn, me) = (
+            timeout(CALL_TIMEOUT, self.turn.lock()).await,
+            self.config.me.clone(),
+        );
+        match (self.storage).read(|log| log.condition == Condition::Blank && log.snapshot.is_none())
+        {
+            true => turn.map_err(|_| Error::Unheard(me)),
+            false => Err(Error::Founded(me)),
+        }
     }
 
     /// Spares a new cluster the wait for its first election timeout.
@@ -45,8 +95,9 @@ impl Node {
         }
     }
 
-    async fn check_blank(&self, founders: &Members) -> Result<(), Error> {
-        let reports = self.survey(founders.peers().collect(), None).await?.reports;
+    async fn check_blank(&self, founders: &Members) -> Result<Survey, Error> {
+        let survey = self.survey(founders.peers().collect(), None).await?;
+        let reports = &survey.reports;
         let is_used = |peer: &Peer| {
             (reports.get(&peer.id))
                 .is_some_and(|it| it.standing != Standing::Blank || it.membership.is_some())
@@ -55,10 +106,10 @@ impl Node {
             .peers()
             .find(|peer| !reports.contains_key(&peer.id));
         let error = founders.peers().find(is_used).map(Error::Founded);
-        error.or(silent.map(Error::Unheard)).map_or(Ok(()), Err)
+        error.or(silent.map(Error::Unheard)).map_or(Ok(survey), Err)
     }
 
-    pub async fn recover(&self) -> Result<Vec<Peer>, Error> {
+    pub async fn recover(&self, first: Option<Vec<u8>>) -> Result<Vec<Peer>, Error> {
         let mut contacts = Contacts::new();
         self.find_survivors(&mut contacts).await?;
         let _turn = self.take_turn().await;
@@ -71,19 +122,20 @@ impl Node {
             .storage
             .read(|log| (log.vote.epoch.term, log.history.length()));
         let (vote, voters) = (self.usurp(term), members.peers().collect());
-        let id = LogId {
-            epoch: vote.epoch,
-            index,
-        };
-        self.storage.write([
-            Record::Vote(vote),
-            Record::Entry(Entry {
-                id,
-                payload: Payload::Members(members.into()),
-            }),
-            Record::Commit(id),
-            Record::Condition(Condition::Whole),
-        ])?;
+        let command = first.map(|it| Payload::Command(it.into()));
+        let payloads = [Payload::Members(members.into())]
+            .into_iter()
+            .chain(command);
+        let entries = (index..).zip(payloads).flat_map(|(index, payload)| {
+            let id = LogId {
+                epoch: vote.epoch,
+                index,
+            };
+            [Record::Entry(Entry { id, payload }), Record::Commit(id)]
+        });
+        let records = [Record::Vote(vote)].into_iter().chain(entries);
+        self.storage
+            .write(records.chain([Record::Condition(Condition::Whole)]))?;
         self.has_caller.notify_one();
         self.storage.sync().await?;
         Ok(voters)
@@ -97,7 +149,7 @@ impl Node {
             Err(Obstacle::Missing(missing)) => missing,
             Err(_) => return Err(Error::NothingToRecover),
         };
-        let survey = survey.agreeing_with(self.id());
+        let survey = survey.without_those_apart().agreeing_with(self.id());
         let survey = survey.agreeing_with(survey.latest().0);
         let old = &survey.membership().ok_or(Error::NothingToRecover)?.members;
         let survives = |it: &Peer| {

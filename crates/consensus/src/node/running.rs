@@ -83,13 +83,15 @@ impl Running {
         let length = metrics.last_log_index.map_or(0, |index| index + 1);
         let follower = |peer: Peer| {
             let matched = *metrics.replication.as_ref()?.get(&peer.id)?;
+            let acknowledged = LogId::length(matched.map(Into::into));
             Some(Follower {
+                acknowledged,
                 silent_for: metrics
                     .heartbeat
                     .as_ref()?
                     .get(&peer.id)?
                     .map(|it| it.elapsed()),
-                lag: length.saturating_sub(LogId::length(matched.map(Into::into))),
+                lag: length.saturating_sub(acknowledged),
                 peer,
             })
         };

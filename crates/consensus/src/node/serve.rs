@@ -39,6 +39,11 @@ impl Node {
                 offset,
             } => self.storage.read(|log| fetch(log, target, index, offset)),
             Request::Raft(request) => self.serve_raft(*request).await,
+            Request::Enlist(epoch, process) if process == self.process => {
+                self.enlist(Some(epoch)).await.ok()?;
+                self.report(to, None).await.ok().map(Reply::Report)
+            }
+            Request::Enlist(..) => None,
         }
     }
 
@@ -56,6 +61,7 @@ impl Node {
         // In this order, so that no log from before the gate is said to be caught up.
         let has_caught_up = self.state.lock().has_caught_up;
         let mut report = self.storage.read(|log| log.report(self.process));
+        report.is_copy = self.config.is_copy && !has_caught_up;
         if has_caught_up {
             report.standing = Standing::CaughtUp;
         }

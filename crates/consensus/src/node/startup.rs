@@ -5,8 +5,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::join_all;
 use regraft_runtime::task::spawn_blocking;
+use regraft_runtime::time::Instant;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::sleep;
 
@@ -19,6 +20,8 @@ use crate::{Peer, Role};
 /// The wait between looks doubles from the first of these to the second.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
 const MOST_PAUSE: Duration = Duration::from_secs(1);
+/// How long restored voters that could go on wait for [the rest](Survey::unheard_after_restore).
+const RESTORE_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Whom to ask, and where.
 pub type Contacts = BTreeMap<NodeId, Peer>;
@@ -27,16 +30,32 @@ impl Node {
     /// Returns once the disk holds all that the node has ever promised, with the turn to run Raft.
     pub(super) async fn pass_gate(self: &Arc<Self>) -> io::Result<(Start, OwnedMutexGuard<()>)> {
         let (mut gate, mut contacts, mut pause) = (Gate::default(), Contacts::new(), LEAST_PAUSE);
+        let mut held_since = None;
+        let mut next_step = |gate: &mut Gate, survey: Survey| {
+            let (step, unheard) = (gate.step(&survey), survey.unheard_after_restore());
+            let is_held = !matches!(step, Step::Wait(_))
+                && !unheard.is_empty()
+                && held_since.get_or_insert_with(Instant::now).elapsed() < RESTORE_PATIENCE;
+            match is_held {
+                true => Step::Wait(Obstacle::Missing(unheard)),
+                false => step,
+            }
+        };
         loop {
             let turn = self.turn.clone().lock_owned().await;
-            let mut step = gate.step(&self.look(&mut contacts).await?);
+            // What it has announced may have gone with a stillborn log.
+            if self.storage.read(|log| log.starts.of(self.id()).is_none()) {
+                gate = Gate::default();
+            }
+            let mut step = next_step(&mut gate, self.look(&mut contacts).await?);
             while let Step::Announce(start, processes) = step {
                 let peers = contacts
                     .values()
                     .filter(|it| processes.contains_key(&it.id))
                     .cloned()
                     .collect();
-                step = gate.step(&self.survey(peers, Some((start, &processes))).await?);
+                let survey = self.survey(peers, Some((start, &processes))).await?;
+                step = next_step(&mut gate, survey);
             }
             match &step {
                 Step::Pass(start, pass) if self.catch_up(pass, &contacts).await? => {
@@ -62,6 +81,12 @@ impl Node {
     /// Says why the node waits, and shows the state on its disk unless that has been found foreign.
     async fn show(self: &Arc<Self>, obstacle: &Obstacle) -> io::Result<()> {
         match obstacle {
+            Obstacle::Stillborn => {
+                self.storage.begin_anew(None)?;
+                self.state.lock().has_caught_up = false;
+                self.machine.clear();
+                self.publish(Role::Empty, None, Vec::new());
+            }
             _ if self.status.borrow().role == Role::Foreign => {}
             Obstacle::NoCluster => self.publish(Role::Empty, None, Vec::new()),
             Obstacle::Missing(missing) => {
@@ -78,6 +103,13 @@ impl Node {
 
     /// Surveys `contacts`, after adding the callers and the members of every log that is met.
     pub(super) async fn look(&self, contacts: &mut Contacts) -> io::Result<Survey> {
+        // With no log it has not run apart, and would be handed one before its folder is recognised.
+        let has_log = self.storage.read(|log| log.snapshot.is_some());
+        if has_log && self.config.is_copy && !self.state.lock().has_caught_up {
+            for peer in &self.config.acquaintances {
+                contacts.entry(peer.id).or_insert_with(|| peer.clone());
+            }
+        }
         let callers = std::mem::take(&mut self.state.lock().callers);
         let (mut survey, mut asked) = (self.survey(Vec::new(), None).await?, Vec::new());
         loop {
@@ -116,9 +148,10 @@ impl Node {
                 _ => None,
             }
         };
-        let others = join_all(peers.into_iter().filter(|peer| peer.id != me).map(ask));
-        let (own, others) = join(self.report(me, announcement.map(|it| it.0)), others).await;
-        let reports = others.into_iter().flatten().chain([(me, own?)]).collect();
+        // Its own disk comes first, so that only a rollback lets others know of a start that it lacks.
+        let own = self.report(me, announcement.map(|it| it.0)).await?;
+        let others = join_all(peers.into_iter().filter(|peer| peer.id != me).map(ask)).await;
+        let reports = others.into_iter().flatten().chain([(me, own)]).collect();
         Ok(Survey { me, reports })
     }
 

@@ -77,6 +77,14 @@ impl From<&Survey> for Pass {
 impl Gate {
     /// Takes a survey that was begun after the last one had ended.
     pub fn step(&mut self, survey: &Survey) -> Step {
+        if Bug::SkipGate.is_planted() && !survey.own().is_lost() {
+            let (start, mut alone) = (self.choose_start(survey), survey.clone());
+            alone.reports.retain(|&id, _| id == survey.me);
+            if survey.own().starts.of(survey.me) == Some(start) {
+                return Step::Pass(start, Pass::from(&alone));
+            }
+            return Step::Announce(start, [(survey.me, survey.own().process)].into());
+        }
         let told_before = std::mem::take(&mut self.told);
         let survey = match survey.sufficient_part() {
             Ok(part) => part,

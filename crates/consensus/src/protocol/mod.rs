@@ -1,5 +1,6 @@
 //! What is added to Raft, as pure functions. The model check runs them as they stand.
 
+mod apart;
 mod gate;
 mod history;
 mod ids;

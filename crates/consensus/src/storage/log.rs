@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Assembly, CHUNK_BYTES, Chunk, Snapshot, ensure};
 use crate::protocol::{
-    History, LogId, Members, Membership, NodeId, Report, Standing, Start, Starts, Vote,
+    Epoch, History, LogId, Members, Membership, NodeId, Report, Standing, Start, Starts, Vote,
 };
 
 /// One place in the log.
@@ -61,6 +61,8 @@ pub enum Record {
     /// See [`History::commit`].
     Commit(LogId),
     Snapshot(Chunk),
+    /// See [`Report::founding`].
+    Founding(Option<(Epoch, u64)>),
 }
 
 /// A node's vote, log and snapshot.
@@ -70,6 +72,7 @@ pub enum Record {
 #[derive(Debug, Default)]
 pub struct Log {
     pub condition: Condition,
+    pub founding: Option<(Epoch, u64)>,
     pub vote: Vote,
     pub starts: Starts,
     pub history: History,
@@ -87,6 +90,7 @@ impl Log {
     pub fn apply(&mut self, record: Record) -> io::Result<()> {
         match record {
             Record::Condition(condition) => self.condition = condition,
+            Record::Founding(founding) => self.founding = founding,
             Record::Vote(vote) => self.vote = self.vote.max(vote),
             Record::Start(node, start) => self.starts.extend([(node, start)]),
             Record::Entry(entry) => self.push(entry)?,
@@ -164,6 +168,7 @@ impl Log {
         let entries = self.entries(self.snapshot_length()..u64::MAX);
         [Record::Condition(self.condition), Record::Vote(self.vote)]
             .into_iter()
+            .chain(self.founding.map(|it| Record::Founding(Some(it))))
             .chain(
                 self.starts
                     .iter()
@@ -189,6 +194,8 @@ impl Log {
                 Condition::Damaged => Standing::Damaged,
                 Condition::Blank => Standing::Blank,
             },
+            is_copy: false,
+            founding: self.founding,
             vote: self.vote,
             history: self.history.clone(),
             membership: self.membership().cloned(),

@@ -20,6 +20,8 @@ pub use files::Files;
 pub use log::{Condition, Entry, Log, Payload, Record};
 pub use snapshot::{Assembly, CHUNK_BYTES, Chunk, Head, Snapshot};
 
+use crate::protocol::Epoch;
+
 /// How long a record that nobody waits for may wait for another to share its sync.
 const LINGER: Duration = Duration::from_millis(200);
 
@@ -81,6 +83,15 @@ impl Storage {
         self.change(|state| {
             state.has_new_snapshot |= state.log.install(snapshot)?;
             Ok(())
+        })
+    }
+
+    /// Empties the log, which is then enlisted for `founding`, or for none.
+    pub fn begin_anew(&self, founding: Option<(Epoch, u64)>) -> io::Result<()> {
+        self.change(|state| {
+            (state.log, state.must_rewrite) = (Log::default(), true);
+            state.unwritten = vec![Record::Founding(founding)];
+            state.log.apply(Record::Founding(founding))
         })
     }
 

@@ -50,6 +50,8 @@ pub struct Board {
     pub errand: Option<(usize, Errand)>,
     /// The machines with foreign folders. One that is cut off cannot know, and shows that state.
     pub foreign: BTreeSet<usize>,
+    /// The machines that know their folders to be copies.
+    pub copies: BTreeSet<usize>,
     pub record: Record,
 }
 
@@ -121,8 +123,10 @@ pub fn peers(machines: impl IntoIterator<Item = usize>) -> Vec<Peer> {
 
 pub async fn run(me: usize, folder: PathBuf, board: Rc<RefCell<Board>>) -> Result<()> {
     let config = Config {
-        me: peer_at(me, 1),
         compact_after_bytes: board.borrow().compact_after_bytes,
+        is_copy: board.borrow().copies.contains(&me),
+        acquaintances: board.borrow().founders.clone(),
+        ..Config::new(peer_at(me, 1))
     };
     let transport = Calls {
         me,

@@ -123,7 +123,7 @@ fn a_blackout_ends_by_itself_though_machines_never_return() {
 fn without_a_majority_the_last_state_is_read_and_recovery_begins_a_new_history() {
     for_seeds(3, |seed| {
         let mut cluster = Cluster::running(seed, 5, 5)?;
-        let recover = |it: &mut Cluster| it.ask(4, async |node| node.recover().await);
+        let recover = |it: &mut Cluster| it.ask(4, async |node| node.recover(None).await);
         assert_eq!(recover(&mut cluster)?, Err(Error::HasMajority));
         let (shared, backup, early) = (cluster.stamp()?, cluster.image(1), cluster.confirmed());
         cluster.world.run_for(ms(1000))?;
@@ -165,7 +165,7 @@ fn the_last_voter_that_still_runs_recovers_alone() {
         cluster.run_until("it knows", |it| it.status(last).missing.len() == 2)?;
         cluster.board.borrow_mut().record = Record::default();
         cluster.board.borrow_mut().wanted = peers([last]);
-        cluster.ask(last, async |node| node.recover().await)??;
+        cluster.ask(last, async |node| node.recover(None).await)??;
         assert!(cluster.length(last) >= kept);
         cluster.settle()
     });
@@ -193,6 +193,74 @@ fn after_a_whole_restore_a_folder_of_the_abandoned_history_is_refused() {
         cluster.expect_refusal(2, &folder)?;
         cluster.restart_on(2, &backups[2])?;
         cluster.settle()
+    });
+}
+
+#[test]
+fn so_is_one_that_has_run_apart_while_the_others_stood_still() {
+    for_seeds(6, |seed| {
+        let mut cluster = Cluster::running(seed, 7, 7)?;
+        cluster.cut_power(0..7)?;
+        let record = cluster.board.borrow().record.clone();
+        let own = Vec::from_iter((0..7).map(|it| cluster.image(it)));
+        cluster.start(0..7);
+        cluster.settle()?;
+        cluster.cut_power(0..7)?;
+        let folder = cluster.image(6);
+
+        cluster.board.borrow_mut().record = record;
+        cluster.board.borrow_mut().foreign.insert(6);
+        cluster.start([6]);
+        (0..6).try_for_each(|it| cluster.restart_on(it, &own[it]))?;
+        cluster.progress()?;
+        cluster.run_until("a refusal", |it| it.status(6).role == Role::Foreign)?;
+        assert!(cluster.image(6) == folder);
+        Ok(())
+    });
+}
+
+#[test]
+fn restored_voters_wait_for_the_copy_that_was_made_last_but_not_for_ever() {
+    for_seeds(4, |seed| {
+        let mut cluster = Cluster::running(seed, 7, 7)?;
+        let early = Vec::from_iter((0..6).map(|it| cluster.image(it)));
+        cluster.settle()?;
+        cluster.cut_power(0..7)?;
+
+        cluster.board.borrow_mut().record = Record::default();
+        cluster.board.borrow_mut().copies.extend(0..7);
+        (0..6).try_for_each(|it| cluster.restart_on(it, &early[it]))?;
+        if seed == 0 {
+            return cluster.progress();
+        }
+        cluster.world.run_for(ms(10_000))?;
+        cluster.start([6]);
+        cluster.settle()
+    });
+}
+
+#[test]
+fn a_copy_without_a_log_fetches_none_unasked() {
+    for_seeds(2, |seed| {
+        let mut cluster = Cluster::running(seed, 4, 3)?;
+        cluster.cut_power([3])?;
+        cluster.board.borrow_mut().copies.insert(3);
+        cluster.start([3]);
+        cluster.world.run_for(ms(5_000))?;
+        assert_eq!(cluster.node(3).unwrap().committed(), None);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_founding_outlives_two_of_five_voters_once_one_has_its_first_entry() {
+    for_seeds(4, |seed| {
+        let mut cluster = Cluster::new(seed, 5, 5)?;
+        while cluster.node(0).is_none_or(|it| it.committed().is_none()) {
+            cluster.world.run_for(ms(1))?;
+        }
+        cluster.cut_power(3..5)?;
+        cluster.progress()
     });
 }
 

@@ -56,6 +56,8 @@ struct Storm {
 }
 
 pub fn run(seed: u64) -> Result<Summary> {
+    // It takes a world of its own, and the storms that wait for it must not hold all that are admitted.
+    LazyLock::force(&FOREIGN);
     let (machines, sizes, most_lost) = SHAPES[seed as usize % SHAPES.len()];
     let mut storm = Storm {
         cluster: Cluster::new(seed, machines, sizes[0])?,

@@ -97,6 +97,7 @@ impl Node {
             history: self.disk.history.clone(),
             membership: self.disk.membership.clone(),
             starts: self.disk.starts.clone(),
+            ..Report::default()
         }
     }
 

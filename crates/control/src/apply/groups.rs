@@ -1,13 +1,14 @@
 //! Placing groups, and moving their seats.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use regraft_store::planted::Bug;
 use regraft_store::{GroupId, MAX_REPLICAS, Seat};
 
-use super::{Checked, require, require_valid};
+use super::{Checked, require, require_short, require_valid};
 use crate::command::Refusal;
-use crate::group::{Group, Holder, NewGroup, Stage};
-use crate::ids::{CircuitId, NodeId};
+use crate::group::{Group, Holder, Kind, NewGroup, Purpose, Stage};
+use crate::ids::NodeId;
 use crate::state::State;
 use crate::tables::MAX_BYTES;
 
@@ -26,6 +27,8 @@ impl State {
             node,
             generation,
             behind_since_ms: Some(self.now_ms()),
+            reported: (0, 0),
+            succeeds: false,
         })
     }
 
@@ -40,20 +43,27 @@ impl State {
         let NewGroup {
             id,
             job,
-            circuit,
+            name,
+            purpose,
             bytes,
         } = new;
+        require(self.jobs().contains_key(&job), Refusal::NoSuchJob)?;
+        require_short([&name])?;
+        let (its_job, kind) = match purpose {
+            Purpose::Files => (job, Kind::Files),
+            Purpose::Bare => (job, Kind::Bare),
+            Purpose::Region(fence) => {
+                self.fenced(fence)?;
+                (fence.circuit.job, Kind::Region(fence.circuit.place))
+            }
+        };
+        require_valid(its_job == job, "a group is of its circuit's job")?;
         if let Ok(placed) = self.group(id) {
             return require(
-                (placed.job, placed.circuit) == (job, circuit) && placed.stage != Stage::Abandoned,
+                (placed.job, placed.kind) == (job, kind) && placed.stage != Stage::Abandoned,
                 Refusal::Superseded,
             );
         }
-        // Every job has a first circuit.
-        self.circuit(CircuitId {
-            job,
-            place: circuit.unwrap_or(0),
-        })?;
         let distinct = BTreeSet::from_iter(nodes).len();
         let is_valid = distinct == nodes.len() && (1..=MAX_REPLICAS).contains(&distinct);
         require_valid(is_valid, "a group has one to five nodes, each once")?;
@@ -63,15 +73,19 @@ impl State {
             node,
             generation: 0,
             behind_since_ms: None,
+            reported: (0, 0),
+            succeeds: false,
         };
         let group = Group {
             job,
-            circuit,
+            name,
+            kind,
             bytes,
             stage: Stage::Placed,
             seats: nodes.iter().map(founder).collect(),
-            former: Vec::new(),
-            successor: None,
+            former: BTreeMap::new(),
+            survivors: Vec::new(),
+            unheard: Vec::new(),
             changed: 0,
         };
         nodes
@@ -92,10 +106,14 @@ impl State {
         let (old, group) = (self.holder(id, seat, generation)?, self.group(id)?);
         let peers = self.serving(group) - usize::from(self.is_serving(&old));
         require(peers >= group.peers_needed(), Refusal::TooFewPeers)?;
-        let new = self.newcomer(to, group, generation.saturating_add(1))?;
+        let mut new = self.newcomer(to, group, generation.saturating_add(1))?;
+        if Bug::InheritCatchUp.is_planted() {
+            new.behind_since_ms = old.behind_since_ms;
+        }
+        let proposals = self.version().proposals;
         self.edit_group(id, |group| {
             group.seats[seat.index()] = new;
-            group.former.push(old.node);
+            group.former.insert(old.node, proposals);
         });
         Ok(())
     }
@@ -110,7 +128,8 @@ impl State {
             self.serving(group) == group.seats.len(),
             Refusal::TooFewPeers,
         )?;
-        let new = self.newcomer(node, group, 0)?;
+        // Its generation shows readers who know of fewer seats that a majority is larger.
+        let new = self.newcomer(node, group, 1)?;
         self.edit_group(id, |group| group.seats.push(new));
         Ok(())
     }
@@ -118,44 +137,79 @@ impl State {
     pub(super) fn report(
         &mut self,
         id: GroupId,
-        seat: Seat,
-        generation: u32,
+        (seat, generation): (Seat, u32),
         is_caught_up: bool,
+        order: (u64, u64),
     ) -> Checked {
-        if self.holder(id, seat, generation)?.behind_since_ms.is_none() != is_caught_up {
-            let since_ms = (!is_caught_up).then_some(self.now_ms());
+        let holder = self.holder(id, seat, generation)?;
+        let is_latest = order.0 == self.node(holder.node)?.starts && order >= holder.reported;
+        require(is_latest, Refusal::Superseded)?;
+        if order > holder.reported {
+            let since_ms = holder.behind_since_ms.unwrap_or(self.now_ms());
             self.edit_group(id, |group| {
-                group.seats[seat.index()].behind_since_ms = since_ms
+                let holder = &mut group.seats[seat.index()];
+                (holder.behind_since_ms, holder.reported) =
+                    ((!is_caught_up).then_some(since_ms), order);
+                if is_caught_up {
+                    let node = holder.node;
+                    group.account_for(node);
+                }
             });
         }
         Ok(())
     }
 
-    pub(super) fn release(&mut self, id: GroupId, node: NodeId) -> Checked {
-        if self.group(id)?.former.contains(&node) {
-            self.edit_group(id, |group| group.former.retain(|&it| it != node));
+    pub(super) fn release(&mut self, id: GroupId, node: NodeId, left: u64) -> Checked {
+        if let Some(&since) = self.group(id)?.former.get(&node) {
+            require(since == left, Refusal::Superseded)?;
+            self.edit_group(id, |group| {
+                group.former.remove(&node);
+                group.account_for(node);
+            });
         }
         Ok(())
     }
 
-    pub(super) fn succeed(&mut self, lost: GroupId, successor: GroupId) -> Checked {
-        let (old, new) = (self.group(lost)?, self.group(successor)?);
-        if let Some(first) = old.successor {
-            return require(first == successor, Refusal::Superseded);
+    pub(super) fn succeed(&mut self, id: GroupId, generation: u32, nodes: &[NodeId]) -> Checked {
+        let (_, old) = (self.holder(id, Seat(0), generation)?, self.group(id)?);
+        require(!self.has_majority(old), Refusal::Superseded)?;
+        let is_valid = [nodes.len(), BTreeSet::from_iter(nodes).len()] == [old.seats.len(); 2];
+        require_valid(is_valid, "a successor has one node for each seat")?;
+        let mut new = Group {
+            survivors: Vec::new(),
+            ..old.clone()
+        };
+        for ((seat, holder), &node) in (0..).map(Seat).zip(&mut new.seats).zip(nodes) {
+            let (generation, is_serving) = (
+                holder.generation.saturating_add(1),
+                self.survives(old, holder),
+            );
+            require(!is_serving || node == holder.node, Refusal::Superseded)?;
+            if !is_serving && !new.unheard.contains(&holder.node) {
+                new.unheard.push(holder.node);
+            }
+            let is_back = self.node(node)?.is_up() && old.former.contains_key(&node);
+            if node != holder.node {
+                if !is_back {
+                    self.newcomer(node, old, generation)?;
+                }
+                self.require_room(node, old)?;
+                new.former.remove(&node);
+                new.unheard.retain(|&it| it != node);
+                new.former.insert(holder.node, self.version().proposals);
+            }
+            let survives = is_serving || is_back;
+            new.survivors.extend(survives.then_some(seat));
+            *holder = Holder {
+                node,
+                generation,
+                behind_since_ms: (!survives).then_some(self.now_ms()),
+                reported: (0, 0),
+                succeeds: true,
+            };
         }
-        let is_twin = lost != successor && (old.job, old.circuit) == (new.job, new.circuit);
-        require_valid(is_twin, "a successor is another group of the same circuit")?;
-        let is_new = new.stage == Stage::Placed && new.successor.is_none();
-        require(
-            is_new && old.is_kept_whole() && !self.has_majority(old),
-            Refusal::Superseded,
-        )?;
-        let stage = old.stage;
-        self.edit_group(successor, |group| group.stage = stage);
-        self.edit_group(lost, |group| {
-            group.vacate();
-            group.successor = Some(successor);
-        });
+        require(!new.survivors.is_empty(), Refusal::TooFewPeers)?;
+        self.edit_group(id, |group| *group = new);
         Ok(())
     }
 }

@@ -1,5 +1,7 @@
 //! Submitting, stopping and deleting jobs.
 
+use regraft_store::planted::Bug;
+
 use super::{Checked, require, require_at_most, require_short, require_valid};
 use crate::command::Refusal;
 use crate::ids::{CircuitId, ClusterEpoch, JobKey};
@@ -9,7 +11,6 @@ use crate::state::State;
 
 const MAX_JOBS: usize = 100_000;
 const MAX_CIRCUITS: usize = 100_000;
-const MAX_OPTIONS_BYTES: usize = 64 << 10;
 
 impl State {
     pub(super) fn begin_epoch(&mut self, epoch: ClusterEpoch) -> Checked {
@@ -22,7 +23,7 @@ impl State {
         Ok(())
     }
 
-    fn count_job(&mut self, change: Change, job: JobKey, circuits: &[Circuit]) {
+    pub(crate) fn count_job(&mut self, change: Change, job: JobKey, circuits: &[Circuit]) {
         self.tables.jobs_changed = self.tables.version.proposals;
         for (place, circuit) in (0..).zip(circuits) {
             self.index
@@ -34,17 +35,11 @@ impl State {
         if let Some(key) = self.job_with_id(&submission.id) {
             let job = &self.jobs()[&key];
             let is_retry =
-                job.submission == submission && job.circuits.iter().map(|it| &it.name).eq(&names);
+                job.submission == submission && job.listed().iter().map(|it| &it.name).eq(&names);
             return require_valid(is_retry, "another job has that ID").map(|()| key);
         }
-        require_valid(!names.is_empty(), "a job needs a circuit")?;
         require_at_most(self.jobs().len() + 1, MAX_JOBS, "jobs")?;
         require_at_most(names.len(), MAX_CIRCUITS, "circuits")?;
-        require_at_most(
-            submission.options.len(),
-            MAX_OPTIONS_BYTES,
-            "bytes of options",
-        )?;
         require_short(names.iter().chain([&submission.id]).chain(&submission.name))?;
 
         let epoch = self.version().epoch;
@@ -58,7 +53,7 @@ impl State {
             submission,
             submitted_ms: self.now_ms(),
             stopped_ms: None,
-            finished_ms: None,
+            finished_ms: names.is_empty().then_some(self.now_ms()),
             circuits: names
                 .into_iter()
                 .map(|name| Circuit {
@@ -75,10 +70,29 @@ impl State {
     pub(super) fn stop(&mut self, key: JobKey) -> Checked {
         let now_ms = self.now_ms();
         let job = self.tables.jobs.get_mut(&key).ok_or(Refusal::NoSuchJob)?;
-        if job.finished_ms.is_none() {
-            job.stopped_ms.get_or_insert(now_ms);
+        if job.finished_ms.is_none() && job.stopped_ms.is_none() {
+            job.stopped_ms = Some(now_ms);
+            for place in 0..job.circuits.len() as u32 {
+                self.touch_owner(CircuitId { job: key, place });
+            }
+            self.touch_search();
         }
         Ok(())
+    }
+
+    pub(super) fn skip_to(&mut self, at_ms: u64) {
+        let running = self.jobs().values().filter(|it| it.finished_ms.is_none());
+        let last_ms = running.map(Job::deadline_ms).max().unwrap_or(0);
+        let skipped_ms = at_ms.min(last_ms).saturating_sub(self.now_ms());
+        self.tables.now_ms += skipped_ms;
+        let finished = self
+            .tables
+            .jobs
+            .values_mut()
+            .filter(|it| it.finished_ms.is_some());
+        for keep_ms in finished.flat_map(|it| &mut it.submission.keep_ms) {
+            *keep_ms = keep_ms.saturating_add(skipped_ms);
+        }
     }
 
     pub(super) fn delete(&mut self, key: JobKey) -> Checked {
@@ -86,8 +100,12 @@ impl State {
             return require(self.job_register().is_deleted(key), Refusal::NoSuchJob);
         };
         self.count_job(Change::Remove, key, &job.circuits);
+        self.touch_search();
         for group in self.index.groups_of_job(key) {
             self.remove_group(group);
+        }
+        if Bug::ReviveDeletedJob.is_planted() {
+            self.submit(job.submission, Vec::new())?;
         }
         Ok(())
     }

@@ -1,53 +1,74 @@
 //! Joining and leaving.
 
 use super::{Checked, require, require_at_most, require_short};
-use crate::command::Refusal;
+use crate::command::{Applied, Refusal};
 use crate::ids::NodeId;
 use crate::node::{Condition, Node, Profile};
 use crate::state::State;
 
 /// Twice the largest cluster, since dead nodes stay members for a while.
 const MAX_MEMBERS: usize = 20_000;
+/// As many as a large cluster file lists.
+const MAX_DEPARTED: usize = 2_000;
 
 impl State {
-    pub(super) fn node_mut(&mut self, id: NodeId) -> Checked<&mut Node> {
-        self.tables.nodes.get_mut(&id).ok_or(Refusal::NoSuchNode)
+    pub(super) fn edit_node(&mut self, id: NodeId, work: impl FnOnce(&mut Node)) -> Checked {
+        let node = self.tables.nodes.get_mut(&id).ok_or(Refusal::NoSuchNode)?;
+        let before = node.clone();
+        work(node);
+        if *node != before {
+            self.touch(id);
+            self.touch_search();
+        }
+        Ok(())
     }
 
-    pub(super) fn join(&mut self, profile: Profile) -> Checked<NodeId> {
+    pub(super) fn join(&mut self, profile: Profile, starts: u64) -> Checked<Applied> {
         require_short([&profile.name, &profile.address, &profile.machine])?;
         require_short(&profile.zone)?;
+        let next = starts.saturating_add(1);
         if let Some(id) = self.node_named(&profile.name) {
-            return self.rejoin(id, profile).map(|()| id);
+            return self
+                .rejoin(id, profile, starts)
+                .map(|()| Applied::Node(id, next));
         }
         require_at_most(self.nodes().len() + 1, MAX_MEMBERS, "nodes")?;
+        self.tables.departed.retain(|it| *it != profile.name);
         let id = NodeId(self.tables.joined);
         self.tables.joined = id.0.saturating_add(1);
         let node = Node {
             profile,
             condition: Condition::Up,
             is_draining: false,
+            starts: next,
+            changed: 0,
         };
         self.tables.nodes.insert(id, node);
-        Ok(id)
+        self.touch_search();
+        Ok(Applied::Node(id, next))
     }
 
-    fn rejoin(&mut self, id: NodeId, profile: Profile) -> Checked {
-        let now_ms = self.now_ms();
-        let node = self.node_mut(id)?;
+    fn rejoin(&mut self, id: NodeId, profile: Profile, starts: u64) -> Checked {
+        let (now_ms, node) = (self.now_ms(), self.node(id)?);
         let is_second = node.is_up() && node.profile.address != profile.address;
         require(!is_second, Refusal::NameInUse(node.profile.address.clone()))?;
-        if !node.is_up() {
-            node.condition = Condition::Up;
-        }
-        if node.profile == profile {
+        require(node.starts == starts, Refusal::Restarted(node.starts))?;
+        let (is_same, is_replaced) = (
+            node.profile == profile,
+            node.profile.folder != profile.folder,
+        );
+        self.edit_node(id, |node| {
+            if !node.is_up() {
+                node.condition = Condition::Up;
+            }
+            node.starts = starts.saturating_add(1);
+            node.is_draining &= !is_replaced;
+            node.profile = profile;
+        })?;
+        // So one epoch of a circuit is one process.
+        self.depose(id);
+        if is_same {
             return Ok(());
-        }
-        let is_replaced = node.profile.folder != profile.folder;
-        node.is_draining &= !is_replaced;
-        node.profile = profile;
-        if is_replaced {
-            self.depose(id);
         }
         // Even an edit that changes nothing tells the group's other holders of the new profile.
         for group in self.index.load(id).groups.clone() {
@@ -58,7 +79,10 @@ impl State {
                     .filter(|it| is_replaced && it.node == id)
                 {
                     seat.generation = seat.generation.saturating_add(1);
-                    seat.behind_since_ms = Some(now_ms);
+                    (seat.behind_since_ms, seat.succeeds) = (Some(now_ms), false);
+                }
+                if is_replaced {
+                    group.account_for(id);
                 }
             });
         }
@@ -82,10 +106,16 @@ impl State {
         let needed = load.groups.iter().filter(is_needed).count();
         require(needed == 0, Refusal::StillHolds(needed))?;
         for group in load.groups {
-            self.edit_group(group, |group| group.former.retain(|&it| it != id));
+            self.edit_group(group, |group| {
+                group.former.remove(&id);
+                group.account_for(id);
+            });
         }
         self.depose(id);
-        self.tables.nodes.remove(&id);
+        let departed = &mut self.tables.departed;
+        departed.extend(self.tables.nodes.remove(&id).map(|it| it.profile.name));
+        departed.drain(..departed.len().saturating_sub(MAX_DEPARTED));
+        self.touch_search();
         Ok(())
     }
 }

@@ -17,6 +17,17 @@ pub fn wanted_voters(
     count: impl FnOnce(usize) -> usize,
     now_ms: u64,
 ) -> BTreeSet<NodeId> {
+    wanted_voters_avoiding(state, current, count, now_ms, |_| false)
+}
+
+/// The same, but a node whose log `has_stalled` is replaced like one that is down.
+pub fn wanted_voters_avoiding(
+    state: &State,
+    current: &BTreeSet<NodeId>,
+    count: impl FnOnce(usize) -> usize,
+    now_ms: u64,
+    has_stalled: impl Fn(&Node) -> bool,
+) -> BTreeSet<NodeId> {
     let is_candidate = |&(id, node): &(&NodeId, &Node)| {
         let is_dead = node.has_been_down(state.settings().repair_after_ms, now_ms);
         node.keeps_seats() && !is_dead && (node.is_up() || current.contains(id))
@@ -39,9 +50,10 @@ pub fn wanted_voters(
             let over_share = (in_zone + 1).saturating_sub(count.div_ceil(zones));
             (
                 !node.is_up(),
+                has_stalled(node),
                 over_share,
-                !current.contains(id),
                 node.condition == Condition::Full,
+                !current.contains(id),
                 id.shuffled(),
             )
         };

@@ -1,6 +1,5 @@
 use regraft_circuit::Cost;
 use regraft_control::*;
-use regraft_store::GroupId;
 
 use crate::fleet::*;
 
@@ -8,14 +7,8 @@ fn best(two_qubit: i64) -> Best {
     Best {
         cost: Cost::new(two_qubit, 0),
         rounds: 0,
+        steps: 0,
         picks: vec![],
-    }
-}
-
-fn round(old: &[GroupId], new: &[GroupId]) -> Round {
-    Round {
-        old: old.iter().map(|&it| (it, None)).collect(),
-        new: new.into(),
     }
 }
 
@@ -43,6 +36,8 @@ fn a_dead_owner_is_replaced_within_seconds_and_changes_nothing_afterwards() {
     let (mut fleet, old) = running();
     let (job, id) = (old.circuit.job, old.circuit);
     let (unlisted, files) = (fleet.place(job, Some(0), MIB).unwrap(), fleet.files(job));
+    let group = fleet.new_group(job, Some(0), MIB);
+    let late_place = Placer::new(&fleet.state).place(group).unwrap();
     let dead = fleet.state.circuit(id).unwrap().owner.unwrap();
     fleet.silent.insert(dead);
     fleet.wait(5_000);
@@ -54,6 +49,9 @@ fn a_dead_owner_is_replaced_within_seconds_and_changes_nothing_afterwards() {
     );
     for command in [
         Command::Improve(old, best(1)),
+        Command::Resign(old),
+        Command::Abandon(old, unlisted),
+        late_place,
         Command::CommitRound(old, round(&[], &[unlisted])),
         Command::CommitRound(fleet.fence(id), round(&[], &[unlisted])),
         Command::Finish(old, Ending::Final(Cost::ZERO, files)),
@@ -186,7 +184,11 @@ fn a_circuit_that_fits_no_node_or_is_never_uploaded_fails_alone() {
     fleet.step();
     assert_eq!(
         endings(&fleet),
-        [None, failed("it needs a node with 5000 MiB to spare"), None]
+        [
+            None,
+            failed("it would not fit in memory: it needs a node with 5000 MiB to spare"),
+            None
+        ]
     );
     fleet.run(Command::Stop(job)).unwrap();
     fleet.step();
@@ -258,10 +260,13 @@ fn an_owner_whose_folder_is_replaced_is_fenced_out_with_its_unlisted_groups() {
     fleet.run(place.clone()).unwrap();
     let NodeId(owner) = fleet.state.circuit(old.circuit).unwrap().owner.unwrap();
     fleet
-        .run(Command::Join(Profile {
-            folder: FolderId(99),
-            ..profile(owner, 0)
-        }))
+        .run(Command::Join(
+            Profile {
+                folder: FolderId(99),
+                ..profile(owner, 0)
+            },
+            1,
+        ))
         .unwrap();
     assert_eq!(
         fleet.run(Command::Improve(old, best(1))),

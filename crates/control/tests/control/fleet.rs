@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
+use regraft_circuit::Cost;
 use regraft_control::*;
 use regraft_store::{BlobId, GroupId};
 
@@ -48,6 +49,7 @@ pub fn profile(number: u64, zones: u64) -> Profile {
         folder: FolderId(number),
         memory_bytes: 2_800 * MIB,
         stores: true,
+        threads: 1,
     }
 }
 
@@ -58,7 +60,25 @@ pub fn submission(id: &str) -> Submission {
         priority: 0,
         time_ms: 1_200_000,
         keep_ms: None,
-        options: vec![],
+        gates: 0,
+    }
+}
+
+pub fn round(old: &[GroupId], new: &[GroupId]) -> Round {
+    let region = |&group| Region {
+        group,
+        cost: Cost::new(500, 1_000),
+        has_rewrites: false,
+    };
+    Round {
+        old: old.iter().map(|&it| (it, None)).collect(),
+        new: new.iter().map(region).collect(),
+        terms: Terms {
+            until_ms: 900_000,
+            end_ms: 900_000,
+            ..Terms::default()
+        },
+        note: Vec::new(),
     }
 }
 
@@ -82,7 +102,12 @@ impl Fleet {
             log: Vec::new(),
             names: 0,
         };
-        fleet.propose(profiles.into_iter().map(Command::Join).collect());
+        fleet.propose(
+            profiles
+                .into_iter()
+                .map(|it| Command::Join(it, 0))
+                .collect(),
+        );
         fleet
     }
 
@@ -117,7 +142,10 @@ impl Fleet {
         NewGroup {
             id: GroupId(BlobId::of(&self.names.to_le_bytes()).0),
             job,
-            circuit,
+            name: String::new(),
+            purpose: circuit.map_or(Purpose::Files, |place| {
+                Purpose::Region(self.fence(CircuitId { job, place }))
+            }),
             bytes,
         }
     }
@@ -142,9 +170,10 @@ impl Fleet {
         };
         let job = self.submit_as(endless, sizes.len() as u32);
         let mut placer = Placer::new(&self.state);
-        let commands = (0..)
-            .zip(sizes)
-            .map(|(it, &bytes)| placer.place(self.new_group(job, Some(it), bytes)).unwrap());
+        let commands = (0..).zip(sizes).map(|(it, &bytes)| {
+            let group = self.new_group(job, Some(it), bytes);
+            placer.place(group).unwrap()
+        });
         let commands = commands.collect();
         assert!(self.propose(commands).iter().all(Result::is_ok));
         job
@@ -198,13 +227,14 @@ impl Fleet {
     /// What `node` has to say once it has done all that it was told.
     fn reports(&mut self, node: NodeId) -> Vec<Command> {
         let mut reports = Vec::new();
+        let order = (self.state.nodes()[&node].starts, self.now_ms);
         self.mirrors
             .entry(node)
             .or_default()
             .groups
             .retain(|&group, holding| {
                 let Duty::Serve(seat) = holding.duty else {
-                    reports.push(Command::Release(group, node));
+                    reports.push(Command::Release(group, node, holding.left));
                     return false;
                 };
                 let Holder {
@@ -217,24 +247,10 @@ impl Fleet {
                     seat,
                     generation,
                     is_caught_up: true,
+                    order,
                 }));
                 true
             });
-        for lost in self
-            .planner
-            .groups_to_succeed(&self.state, node, self.now_ms)
-        {
-            let &Group {
-                job,
-                circuit,
-                bytes,
-                ..
-            } = self.state.group(lost).unwrap();
-            reports.extend(
-                self.place(job, circuit, bytes)
-                    .map(|successor| Command::Succeed { lost, successor }),
-            );
-        }
         reports
     }
 
@@ -291,7 +307,9 @@ impl Fleet {
 
 pub fn moves(plan: &[Command]) -> Vec<GroupId> {
     let moved = plan.iter().filter_map(|command| match command {
-        Command::Reseat { group, .. } | Command::Widen(group, _) => Some(*group),
+        Command::Reseat { group, .. }
+        | Command::Succeed { group, .. }
+        | Command::Widen(group, _) => Some(*group),
         _ => None,
     });
     moved.collect()

@@ -18,17 +18,20 @@ fn voters(fleet: &Fleet, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
 fn a_replacement_takes_a_dead_nodes_name_and_shuts_its_old_folder_out() {
     let mut fleet = Fleet::new(5, 0);
     fleet.night(&[MIB]);
-    let replacement = Command::Join(Profile {
-        name: "n0".into(),
-        ..profile(9, 0)
-    });
+    let replacement = Command::Join(
+        Profile {
+            name: "n0".into(),
+            ..profile(9, 0)
+        },
+        1,
+    );
     assert_eq!(
         fleet.run(replacement.clone()),
         Err(Refusal::NameInUse("m0:7411".into()))
     );
     fleet.silent.insert(NodeId(0));
     fleet.wait(5_000);
-    assert_eq!(fleet.run(replacement), Ok(Applied::Node(NodeId(0))));
+    assert_eq!(fleet.run(replacement), Ok(Applied::Node(NodeId(0), 2)));
 
     let told = fleet
         .state
@@ -52,7 +55,7 @@ fn a_replacement_takes_a_dead_nodes_name_and_shuts_its_old_folder_out() {
         Err(Refusal::Superseded)
     );
     assert!(matches!(
-        fleet.run(Command::Join(profile(0, 0))),
+        fleet.run(Command::Join(profile(0, 0), 0)),
         Err(Refusal::NameInUse(_))
     ));
 }
@@ -61,7 +64,7 @@ fn a_replacement_takes_a_dead_nodes_name_and_shuts_its_old_folder_out() {
 fn a_node_that_has_just_joined_has_time_for_its_first_heartbeat() {
     let mut fleet = Fleet::new(5, 0);
     fleet.wait(2 * REPAIR_AFTER_MS);
-    fleet.run(Command::Join(profile(5, 0))).unwrap();
+    fleet.run(Command::Join(profile(5, 0), 0)).unwrap();
     fleet.silent.insert(NodeId(5));
     assert_eq!(fleet.wait(3_000), []);
 }
@@ -136,7 +139,11 @@ fn voters_are_spread_over_the_zones_and_replaced_as_soon_as_they_are_down() {
     };
     let first = voters(&fleet, &BTreeSet::new());
     assert_eq!(by_zone(&first), [3, 3, 3]);
-    fleet.propose((24..30).map(|it| Command::Join(profile(it, 3))).collect());
+    fleet.propose(
+        (24..30)
+            .map(|it| Command::Join(profile(it, 3), 0))
+            .collect(),
+    );
     assert_eq!(voters(&fleet, &first), first);
 
     let (&dead, &leaving) = (first.first().unwrap(), first.last().unwrap());
@@ -168,4 +175,93 @@ fn voters_become_fewer_only_when_a_machine_has_been_down_for_long() {
     fleet.wait(REPAIR_AFTER_MS);
     let fewer = voters(&fleet, &all);
     assert!(fewer.len() == 5 && !fewer.contains(&NodeId(3)));
+}
+
+#[test]
+fn a_late_join_or_report_undoes_no_newer_one() {
+    let mut fleet = Fleet::new(5, 0);
+    fleet.night(&[MIB]);
+    let group = *fleet.state.groups().keys().next().unwrap();
+    let node @ NodeId(number) = fleet.nodes_of(group)[0];
+    let report = |is_caught_up, order| Command::Report {
+        group,
+        seat: regraft_store::Seat(0),
+        generation: 0,
+        is_caught_up,
+        order,
+    };
+    let moved = Profile {
+        machine: "other".into(),
+        ..profile(number, 0)
+    };
+    let outcomes = fleet.propose(vec![
+        report(false, (1, 8)),
+        report(true, (1, 7)),
+        Command::Join(moved.clone(), 1),
+        report(true, (1, 9)),
+        Command::Join(profile(number, 0), 0),
+    ]);
+    assert_eq!(
+        Vec::from_iter(outcomes.iter().map(Result::is_ok)),
+        [true, false, true, false, false]
+    );
+    assert_eq!(fleet.state.health().short_groups, 1);
+    assert_eq!(fleet.state.nodes()[&node].profile, moved);
+}
+
+#[test]
+fn a_new_leader_of_a_large_cluster_gives_its_nodes_time_to_find_it() {
+    let mut fleet = Fleet::new(1_000, 3);
+    fleet.silent.extend((0..500).map(NodeId));
+    assert_eq!(fleet.wait(15_000), []);
+    fleet.silent.retain(|it| it.0 == 7);
+    let plan = fleet.wait(10_000);
+    assert!(
+        matches!(plan[..], [Command::Mark(NodeId(7), Condition::Down { .. })]),
+        "{plan:?}"
+    );
+}
+
+#[test]
+fn voters_get_no_seat_or_circuit_if_the_cluster_can_do_without_them() {
+    for (nodes, is_spared) in [(30, false), (210, true)] {
+        let mut fleet = Fleet::new(nodes, 3);
+        let (voters, job) = (voters(&fleet, &BTreeSet::new()), fleet.submit(300));
+        let input = Input {
+            files: fleet.files(job),
+            owner_bytes: MIB,
+        };
+        let seats = |fleet: &Fleet| {
+            voters
+                .iter()
+                .map(|&it| fleet.state.seats_of(it))
+                .sum::<usize>()
+        };
+        let first_seats = seats(&fleet);
+        fleet.planner.spare(&fleet.state, voters.clone());
+        let mut placer = fleet.planner.placer(&fleet.state);
+        for place in 0..300 {
+            let group = fleet.new_group(job, None, MIB);
+            fleet.run(placer.place(group).unwrap()).unwrap();
+            fleet
+                .run(Command::Upload(CircuitId { job, place }, input))
+                .unwrap();
+        }
+        fleet.silent.extend(
+            (0..nodes)
+                .step_by(3)
+                .map(NodeId)
+                .filter(|it| !voters.contains(it)),
+        );
+        fleet.wait(REPAIR_AFTER_MS / 2);
+        fleet.planner.spare(&fleet.state, voters.clone());
+        fleet.wait(2 * REPAIR_AFTER_MS);
+        assert_eq!(fleet.state.health().short_groups, 0);
+        let mut owners = fleet.state.jobs()[&job]
+            .circuits
+            .iter()
+            .map(|it| it.owner.unwrap());
+        assert_eq!(owners.all(|it| !voters.contains(&it)), is_spared);
+        assert_eq!(seats(&fleet) == first_seats, is_spared);
+    }
 }

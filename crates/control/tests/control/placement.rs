@@ -64,7 +64,7 @@ fn fewer_than_three_machines_take_groups_only_if_the_cluster_was_made_so() {
     let job = fleet.submit(1);
     let group = fleet.place(job, None, 1).unwrap();
     assert_eq!(fleet.nodes_of(group).len(), 4);
-    fleet.propose((4..7).map(|it| Command::Join(profile(it, 0))).collect());
+    fleet.propose((4..7).map(|it| Command::Join(profile(it, 0), 0)).collect());
     fleet.wait(20_000);
     let machines = fleet
         .nodes_of(group)

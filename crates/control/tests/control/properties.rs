@@ -24,10 +24,13 @@ fn any_command(fleet: &mut Fleet, rng: &mut Rng) -> Option<Command> {
             ));
         }
         4..7 => {
-            return Some(Command::Join(Profile {
-                folder: FolderId(rng.u64(..)),
-                ..profile(rng.u64(..20), 3)
-            }));
+            return Some(Command::Join(
+                Profile {
+                    folder: FolderId(rng.u64(..)),
+                    ..profile(rng.u64(..20), 3)
+                },
+                rng.u64(..3),
+            ));
         }
         7 => return Some(Command::Drain(node)),
         8..12 => return Some(Command::Remove(node)),
@@ -40,14 +43,14 @@ fn any_command(fleet: &mut Fleet, rng: &mut Rng) -> Option<Command> {
     );
     let id = CircuitId { job, place };
     let (fence, circuit) = (fleet.fence(id), fleet.state.circuit(id).unwrap());
-    let groups = |circuit| {
+    let groups = |kind| {
         fleet
             .state
             .groups()
             .iter()
-            .filter(move |(_, it)| (it.job, it.circuit) == (job, circuit))
+            .filter(move |(_, it)| (it.job, it.kind) == (job, kind))
     };
-    let files = one_of(rng, groups(None)).map(|(&group, _)| Stored {
+    let files = one_of(rng, groups(Kind::Files)).map(|(&group, _)| Stored {
         group,
         manifest: BlobId([0; 16]),
     });
@@ -68,27 +71,29 @@ fn any_command(fleet: &mut Fleet, rng: &mut Rng) -> Option<Command> {
             Best {
                 cost,
                 rounds: circuit.rounds.len() as u32,
+                steps: 0,
                 picks: vec![None; circuit.regions.len()],
             },
         ),
         22..32 => {
-            let old = circuit
-                .regions
-                .iter()
-                .skip(rng.usize(..2))
-                .take(2)
-                .map(|&it| (it, None));
-            let new = groups(Some(place))
+            let old = circuit.regions.iter().skip(rng.usize(..2)).take(2).copied();
+            let new = groups(Kind::Region(place))
                 .filter(|(_, it)| it.stage == Stage::Placed)
                 .map(|(&it, _)| it);
-            Command::CommitRound(
-                fence,
-                Round {
-                    old: old.collect(),
-                    new: new.collect(),
-                },
-            )
+            Command::CommitRound(fence, round(&Vec::from_iter(old), &Vec::from_iter(new)))
         }
+        32 => Command::Due(id, rng.u64(..1_200_000)),
+        33 => Command::Retime(
+            fence,
+            Timing {
+                rounds: rng.u32(..3),
+                number: rng.u64(..9),
+                until_ms: 0,
+                end_ms: rng.u64(..),
+            },
+        ),
+        34 => Command::Resign(fence),
+        35 => Command::Abandon(fence, *one_of(rng, groups(Kind::Region(place)))?.0),
         _ => {
             let group = fleet.new_group(job, rng.bool().then_some(place), rng.u64(1..900) * MIB);
             Placer::new(&fleet.state).place(group).ok()?
@@ -194,7 +199,11 @@ fn nothing_goes_back_and_all_is_whole_once_the_faults_stop() {
     for seed in 0..seeds {
         let mut fleet = suffer(seed, 400);
         fleet.silent.clear();
-        fleet.propose((20..50).map(|it| Command::Join(profile(it, 3))).collect());
+        fleet.propose(
+            (20..50)
+                .map(|it| Command::Join(profile(it, 3), 0))
+                .collect(),
+        );
         fleet.wait(3 * REPAIR_AFTER_MS);
         assert_eq!(moves(&fleet.wait(10_000)), [], "seed {seed}");
         assert_eq!(fleet.state.health(), Health::default(), "seed {seed}");
@@ -234,5 +243,24 @@ fn nothing_goes_back_and_all_is_whole_once_the_faults_stop() {
         }
         assert_eq!(replayed, fleet.state, "seed {seed}");
     }
-    assert_eq!(accepted.len(), 19, "the seeds must try every command");
+    assert_eq!(accepted.len(), 23, "the seeds must try every command");
+}
+
+/// Only while the format is not released.
+#[test]
+#[ignore = "it writes the files in testdata"]
+fn store_a_log_and_its_snapshot() {
+    let has_rounds = |it: &Fleet| {
+        it.state
+            .jobs()
+            .values()
+            .flat_map(|it| &it.circuits)
+            .any(|it| it.rounds.len() > 1)
+    };
+    let fleet = (0..)
+        .map(|seed| suffer(seed, 150))
+        .find(has_rounds)
+        .unwrap();
+    std::fs::write("testdata/snapshot-1", fleet.state.to_bytes()).unwrap();
+    std::fs::write("testdata/log-1", postcard::to_allocvec(&fleet.log).unwrap()).unwrap();
 }

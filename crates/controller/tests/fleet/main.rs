@@ -38,6 +38,7 @@ fn ms(count: u64) -> Duration {
 }
 
 fn machine_at(address: &str) -> usize {
+    let address = regraft_controller::split_contact(address).1;
     address[1..address.len() - 2].parse().unwrap()
 }
 
@@ -49,12 +50,24 @@ fn voters(overview: &Overview) -> BTreeSet<usize> {
         .collect()
 }
 
+fn submission(id: &str) -> Submission {
+    Submission {
+        id: id.into(),
+        name: None,
+        priority: 0,
+        time_ms: 3_600_000,
+        keep_ms: None,
+        gates: 0,
+    }
+}
+
 impl Fleet {
     fn new(seed: u64, nodes: usize) -> Result<Self> {
         let (mut world, question) = (
             World::new(seed, ms([2, 20][seed as usize % 2]))?,
             Rc::<Cell<Option<Question>>>::default(),
         );
+        program::SLOW.take();
         let (exits, mut machines) = (Exits::default(), Vec::new());
         for me in 0..nodes {
             let exits = exits.clone();
@@ -137,14 +150,7 @@ impl Fleet {
 
     /// A job with ten groups.
     fn submit(&mut self, id: &str) -> Result<JobKey> {
-        let submission = Submission {
-            id: id.into(),
-            name: None,
-            priority: 0,
-            time_ms: 3_600_000,
-            keep_ms: None,
-            options: vec![],
-        };
+        let submission = submission(id);
         self.ask(async |link| {
             let Applied::Job(job) = link
                 .propose(vec![Command::Submit(submission, vec!["a".into()])])
@@ -156,7 +162,8 @@ impl Fleet {
             let groups = (0..10).map(|_| NewGroup {
                 id: regraft_store::GroupId(random()),
                 job,
-                circuit: Some(0),
+                name: "a".into(),
+                purpose: Purpose::Bare,
                 bytes: 1 << 20,
             });
             link.place(groups.collect())
@@ -308,5 +315,96 @@ fn a_node_from_an_undone_history_is_refused_and_an_old_or_empty_one_is_not() {
         fleet.restart_on(voter, &Image::default())?;
         fleet.restart_on(other, &backup[other])?;
         fleet.heal(&BTreeSet::new()).map(drop)
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_stalls_does_not_stop_control() {
+    for_seeds(5, |mut fleet| {
+        let leader = machine_at(&fleet.overview()?.leader);
+        fleet
+            .world
+            .change_hardware(fleet.machines[leader], |it| it.is_disk_stalled = true);
+        for job in ["first", "second", "third"] {
+            let began = fleet.world.elapsed();
+            fleet.submit(job)?;
+            ensure!(fleet.world.elapsed() - began <= ms(8_000));
+            fleet.world.run_for(ms(10_000))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_voter_whose_disk_stalls_is_replaced_though_its_heartbeats_go_on() {
+    for_seeds(8, |mut fleet| {
+        let stalled = machine_at(&fleet.overview()?.followers[0].peer.address);
+        (fleet.world).change_hardware(fleet.machines[stalled], |it| it.is_disk_stalled = true);
+        fleet.submit("night")?;
+        let is_replaced = |it: &Overview| !voters(it).contains(&stalled) && it.are_voters_settled;
+        let overview = fleet.wait_for("it is replaced", is_replaced)?;
+        ensure!(overview.voters.len() == 7 && overview.nodes.iter().all(|it| it.1.is_up()));
+        Ok(())
+    });
+}
+
+#[test]
+fn nodes_behind_slow_links_get_no_seat_until_those_are_mended() {
+    for_seeds(8, |mut fleet| {
+        let leader = machine_at(&fleet.overview()?.leader);
+        let slow = Vec::from([leader, (leader + 1) % 8].map(|it| format!("n{it}")));
+        let has_seat = |it: &Overview| {
+            (it.nodes.iter())
+                .any(|(id, node)| slow.contains(&node.profile.name) && it.seats.contains_key(id))
+        };
+        program::SLOW.set(slow.clone());
+        fleet.submit("first")?;
+        ensure!(!has_seat(&fleet.overview()?));
+        program::SLOW.take();
+        for job in ["second", "third"] {
+            fleet.world.run_for(ms(20_000))?;
+            fleet.submit(job)?;
+        }
+        ensure!(has_seat(&fleet.overview()?));
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "a slow node has a seat")]
+fn known_issue_a_large_cluster_places_its_first_groups_behind_slow_links() {
+    let mut fleet = Fleet::new(0, 129).unwrap();
+    let slow = Vec::from_iter((10..129).step_by(8).map(|it| format!("n{it}")));
+    program::SLOW.set(slow.clone());
+    fleet.submit("first").unwrap();
+    let Overview { nodes, seats, .. } = fleet.overview().unwrap();
+    for (_, node) in nodes.iter().filter(|(id, _)| seats.contains_key(id)) {
+        assert!(!slow.contains(&node.profile.name), "a slow node has a seat");
+    }
+}
+
+#[test]
+fn a_blackout_counts_towards_deadlines_by_most_clocks_and_deletes_no_job() {
+    for_seeds(5, |mut fleet| {
+        let kept = Submission {
+            keep_ms: Some(1_800_000),
+            ..submission("kept")
+        };
+        fleet.ask(async |link| link.propose(vec![Command::Submit(kept, vec![])]).await)??;
+        fleet.submit("night")?;
+        // With three wrong clocks, the time stops at the running job's deadline.
+        for (wrong_clocks, expected_s) in [(0, 60..80), (2, 120..160), (3, 3_600..3_620)] {
+            (fleet.machines.iter()).try_for_each(|&it| fleet.world.cut_power(it))?;
+            fleet.world.run_for(ms(60_000))?;
+            for &machine in &fleet.machines[..wrong_clocks] {
+                (fleet.world).change_hardware(machine, |it| it.clock_lead += ms(86_400_000));
+            }
+            fleet.machines.iter().for_each(|&it| fleet.world.start(it));
+            let now_ms = fleet.ask(async |link| link.jobs().await.map(|_| link.now_ms()))??;
+            ensure!(expected_s.contains(&(now_ms / 1_000)), "it is {now_ms} ms");
+            fleet.world.run_for(ms(3_000))?;
+            fleet.job("kept")??;
+        }
+        Ok(())
     });
 }

@@ -11,7 +11,9 @@ use anyhow::Result;
 use futures_util::future::BoxFuture;
 use regraft_consensus::{Peer, Transport};
 use regraft_control::*;
-use regraft_controller::{Controller, Error, Link, Member, Position, Recency, peer_of};
+use regraft_controller::{
+    Controller, Error, Link, Member, Position, Recency, peer_of, split_contact,
+};
 use regraft_runtime::random::random;
 use regraft_store::{Folder, Wire};
 use serde::{Deserialize, Serialize};
@@ -27,13 +29,32 @@ pub type Exits = Rc<RefCell<BTreeMap<usize, Error>>>;
 /// Puts its byte before each call, to tell those of voters from those of links.
 struct Channel(u8, Tcp);
 
+thread_local! {
+    /// The machines whose links carry 50 kB of calls a second.
+    pub static SLOW: RefCell<Vec<String>> = RefCell::default();
+}
+
 impl Transport for Channel {
     fn call<'a>(
         &'a self,
         to: &'a Peer,
         request: Vec<u8>,
     ) -> BoxFuture<'a, std::io::Result<Vec<u8>>> {
-        self.1.call(to, [&[self.0], &request[..]].concat())
+        let to = Peer {
+            address: split_contact(&to.address).1.into(),
+            ..*to
+        };
+        let ends = [
+            regraft_simulator::machine_name().unwrap().to_string(),
+            to.address.replace(":1", ""),
+        ];
+        let is_slow = SLOW.with_borrow(|slow| ends.iter().any(|it| slow.contains(it)));
+        Box::pin(async move {
+            if is_slow {
+                tokio::time::sleep(Duration::from_micros(20 * request.len() as u64)).await;
+            }
+            self.1.call(&to, [&[self.0], &request[..]].concat()).await
+        })
     }
 }
 
@@ -96,7 +117,9 @@ pub async fn run(me: usize, folder: PathBuf, exits: Exits) -> Result<()> {
             allows_few_hosts: false,
         };
         let founders = Vec::from_iter((0..FOUNDERS).map(peer));
-        while let Err(regraft_consensus::Error::Unheard(_)) = node.found(&founders, settings).await
+        while let Err(regraft_consensus::Error::Unheard(_)) = node
+            .found(&founders, State::new(settings, ClusterEpoch(random())))
+            .await
         {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
@@ -108,12 +131,17 @@ pub async fn run(me: usize, folder: PathBuf, exits: Exits) -> Result<()> {
             folder: kept.folder,
             memory_bytes: 1 << 30,
             stores: true,
+            threads: 1,
         };
         let mut member = Member::join(link.clone(), profile, kept.position).await?;
         let mut recency = Recency::Confirmed;
         loop {
             let orders = member
-                .next_orders(false, std::mem::replace(&mut recency, Recency::Usual))
+                .next_orders(
+                    false,
+                    Default::default(),
+                    std::mem::replace(&mut recency, Recency::Usual),
+                )
                 .await?;
             let reports = orders
                 .assignment
@@ -121,19 +149,14 @@ pub async fn run(me: usize, folder: PathBuf, exits: Exits) -> Result<()> {
                 .iter()
                 .filter_map(|(&group, holding)| {
                     let Duty::Serve(seat) = holding.duty else {
-                        return Some(Command::Release(group, member.id()));
+                        return Some(Command::Release(group, member.id(), holding.left));
                     };
                     let Holder {
                         generation,
                         behind_since_ms,
                         ..
                     } = holding.seats[seat.index()];
-                    behind_since_ms.map(|_| Command::Report {
-                        group,
-                        seat,
-                        generation,
-                        is_caught_up: true,
-                    })
+                    behind_since_ms.map(|_| member.reporter().report(group, seat, generation, true))
                 });
             let reports = Vec::from_iter(reports);
             if !reports.is_empty() {
@@ -141,7 +164,7 @@ pub async fn run(me: usize, folder: PathBuf, exits: Exits) -> Result<()> {
             }
             (kept.position, kept.addresses) = (
                 Some((orders.assignment.version, orders.stamp)),
-                link.addresses(),
+                link.learnt(),
             );
             std::fs::write(&file, kept.to_bytes()).unwrap();
         }

@@ -4,6 +4,7 @@
 //! is asked as well, and the first answer wins.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,9 +12,11 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use regraft_runtime::collections::HashSet;
 use regraft_runtime::random::{random_range, rng};
+use regraft_runtime::sync::Mutex;
 use regraft_store::{Record, Refusal, Request, Response, Wire, quorum};
 use tokio::time::{sleep, timeout};
 
+use super::retries::Backoff;
 use super::{Client, store_response};
 use crate::protocol::Call;
 use crate::transport::Health;
@@ -25,36 +28,19 @@ const HEDGE_SHARE: u32 = 3;
 /// A request that is small both ways costs little twice, and its node may be waiting for a disk.
 const SMALL_HEDGE: Duration = Duration::from_millis(500);
 const SMALL_NOTE_BYTES: usize = 64 << 10;
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LAST_PAUSE: Duration = Duration::from_millis(500);
 const MAX_FAVOURITES: usize = 4096;
 
-/// Growing, jittered pauses between attempts.
-pub(super) struct Backoff(Duration);
-
-impl Backoff {
-    pub fn new() -> Self {
-        Self(FIRST_PAUSE)
-    }
-
-    pub async fn pause(&mut self) {
-        sleep(self.0.mul_f64(random_range(0.5..1.0))).await;
-        self.0 = LAST_PAUSE.min(self.0 * 2);
-    }
-}
-
 /// A request on its way round a group.
-struct Errand<'a> {
-    group: &'a GroupSpec,
+struct Pending {
     call: Call,
     encoded: OnceLock<Bytes>,
 }
 
-impl Errand<'_> {
+impl Pending {
     fn is_small(&self) -> bool {
         match &self.call {
             Call::Store(_, Request::Root) => true,
-            Call::Store(_, Request::Save(batch)) | Call::Catalogue(_, Request::Save(batch)) => {
+            Call::Store(_, Request::Save(batch)) => {
                 matches!(&batch.records[..], [Record::Note(note)] if note.len() <= SMALL_NOTE_BYTES)
             }
             _ => false,
@@ -62,11 +48,27 @@ impl Errand<'_> {
     }
 }
 
-/// How an errand has failed so far.
+/// How a request has failed so far.
 struct Failures {
     last: Error,
     /// The seats whose latest attempt failed for another cause than a missing record.
     not_lacking: HashSet<usize>,
+}
+
+impl Failures {
+    fn note(&mut self, seat: usize, error: Error) {
+        match error {
+            Error::Refused(Refusal::Missing(_)) => self.not_lacking.remove(&seat),
+            _ => self.not_lacking.insert(seat),
+        };
+        // What a replica says tells more than that another is down.
+        if !matches!(
+            (&error, &self.last),
+            (Error::Unreachable { .. }, Error::Refused(_))
+        ) {
+            self.last = error;
+        }
+    }
 }
 
 impl Client {
@@ -75,41 +77,41 @@ impl Client {
         group: &GroupSpec,
         request: Request,
     ) -> Result<Response, Error> {
-        self.call_any(group, self.store_call(group.id, request))
-            .await
-    }
-
-    /// `call` must be one that the store answers.
-    pub(super) async fn call_any(&self, group: &GroupSpec, call: Call) -> Result<Response, Error> {
-        let errand = Errand {
-            group,
-            call,
+        let pending = &Pending {
+            call: Call::Store(group.id, request),
             encoded: OnceLock::new(),
         };
-        let mut backoff = Backoff::new();
-        let mut failures = Failures {
+        let failures = &Mutex::new(Failures {
             last: Error::TimedOut,
             not_lacking: HashSet::default(),
-        };
-        let rounds = async {
+        });
+        let has_failed = &AtomicBool::new(false);
+        let rounds = |group: GroupSpec| async move {
+            let mut backoff = Backoff::new();
             loop {
-                if let Some(outcome) = self.go_round(&errand, &mut backoff, &mut failures).await {
+                if let Some(outcome) = self.go_round(&group, pending, &mut backoff, failures).await
+                {
                     return outcome;
                 }
+                has_failed.store(failures.lock().last != Refusal::Busy.into(), Relaxed);
                 backoff.pause().await;
             }
         };
-        let outcome = timeout(self.patience, rounds).await;
-        outcome.unwrap_or_else(|_| Err(self.verdict(group, failures)))
+        let outcome = timeout(
+            self.patience,
+            self.following_moves(group, has_failed, rounds),
+        )
+        .await;
+        outcome.unwrap_or_else(|_| Err(self.verdict(&self.current(group), &failures.lock())))
     }
 
-    /// The error of an errand whose time has run out.
-    fn verdict(&self, group: &GroupSpec, failures: Failures) -> Error {
+    /// The error of a request whose time has run out.
+    fn verdict(&self, group: &GroupSpec, failures: &Failures) -> Error {
         let may_lack = |(seat, node): &(usize, &NodeName)| {
             self.health(node) == Health::Up && !failures.not_lacking.contains(seat)
         };
         let lacking = group.replicas.iter().enumerate().filter(may_lack).count();
-        let error = match failures.last {
+        let error = match failures.last.clone() {
             // What only a minority lacks may be saved on the nodes that are silent, stopped or catching up.
             Error::Refused(Refusal::Missing(_)) if lacking < quorum(group.replicas.len()) => {
                 Refusal::NoQuorum.into()
@@ -128,21 +130,22 @@ impl Client {
     /// Asks each replica at most once. `None` if all failed in a way that may pass.
     async fn go_round(
         &self,
-        errand: &Errand<'_>,
+        group: &GroupSpec,
+        pending: &Pending,
         backoff: &mut Backoff,
-        Failures { last, not_lacking }: &mut Failures,
+        failures: &Mutex<Failures>,
     ) -> Option<Result<Response, Error>> {
-        let group = errand.group;
         let mut seats = self.seats_in_order(group).into_iter();
         let mut attempts = FuturesUnordered::new();
         let mut missing = 0;
         loop {
             let next = seats.next();
-            attempts
-                .extend(next.map(|seat| async move { (seat, self.attempt(errand, seat).await) }));
+            attempts.extend(next.map(|seat| async move {
+                (seat, self.attempt(pending, &group.replicas[seat]).await)
+            }));
             let stalled = async {
                 match next {
-                    Some(seat) => self.stalls(&group.replicas[seat], errand).await,
+                    Some(seat) => self.stalls(&group.replicas[seat], pending).await,
                     None => std::future::pending().await,
                 }
             };
@@ -151,41 +154,33 @@ impl Client {
                 finished = attempts.next() => finished?,
                 () = stalled => continue,
             };
-            match &outcome {
-                Err(Error::Refused(Refusal::Missing(_))) => _ = not_lacking.remove(&seat),
-                _ => _ = not_lacking.insert(seat),
-            }
-            match outcome {
+            let error = match outcome {
                 Ok(response) => {
                     self.set_favourite(group, seat);
                     return Some(Ok(response));
                 }
-                Err(error) if error.is_permanent() => return Some(Err(error)),
-                // One replica may only be behind, but what a majority lacks was not saved.
-                Err(error @ Error::Refused(Refusal::Missing(_))) => {
-                    missing += 1;
-                    if missing == quorum(group.replicas.len()) {
-                        return Some(Err(error));
-                    }
-                    *last = error;
-                }
-                // What a replica says tells more than that another is down.
-                Err(Error::Unreachable { .. }) if matches!(last, Error::Refused(_)) => {}
-                Err(error @ Error::Refused(Refusal::Busy)) => {
-                    *last = error;
-                    backoff.pause().await;
-                }
-                Err(error) => *last = error,
+                Err(error) => error,
+            };
+            // One replica may only be behind, but what a majority lacks was not saved.
+            missing += usize::from(matches!(error, Error::Refused(Refusal::Missing(_))));
+            if error.is_permanent() || missing == quorum(group.replicas.len()) {
+                return Some(Err(error));
+            }
+            let is_busy = error == Refusal::Busy.into();
+            failures.lock().note(seat, error);
+            if is_busy {
+                backoff.pause().await;
             }
         }
     }
 
-    async fn attempt(&self, errand: &Errand<'_>, seat: usize) -> Result<Response, Error> {
-        let node = &errand.group.replicas[seat];
+    async fn attempt(&self, pending: &Pending, node: &NodeName) -> Result<Response, Error> {
         let answer = match self.local(node) {
-            Some(host) => host.carry_out(errand.call.clone()).await,
+            Some(host) => host.carry_out(pending.call.clone()).await,
             None => {
-                let body = errand.encoded.get_or_init(|| errand.call.to_bytes().into());
+                let body = pending
+                    .encoded
+                    .get_or_init(|| pending.call.to_bytes().into());
                 self.call_remote(node, body.clone()).await
             }
         };
@@ -193,8 +188,8 @@ impl Client {
     }
 
     /// Waits until it is worth asking another node than `node`.
-    async fn stalls(&self, node: &NodeName, errand: &Errand<'_>) {
-        let longest = if errand.is_small() {
+    async fn stalls(&self, node: &NodeName, pending: &Pending) {
+        let longest = if pending.is_small() {
             SMALL_HEDGE
         } else {
             Duration::MAX
@@ -229,10 +224,7 @@ impl Client {
         let mut seats: Vec<_> = (0..size).map(|step| (first + step) % size).collect();
         // Writers that leave a dead replica spread over the others.
         rand::seq::SliceRandom::shuffle(seats.get_mut(1..).unwrap_or_default(), &mut rng());
-        seats.sort_by_cached_key(|&seat| {
-            let node = &group.replicas[seat];
-            (self.health(node), self.is_narrow(node) == Some(true))
-        });
+        seats.sort_by_cached_key(|&seat| self.health(&group.replicas[seat]));
         if favourite.is_none() {
             self.set_favourite(group, first % size.max(1));
         }
@@ -240,7 +232,7 @@ impl Client {
     }
 
     /// Turns to one of `seats`, unless the favourite is among them.
-    pub(super) fn favour_one_of(&self, group: &GroupSpec, seats: &[usize]) {
+    pub fn favour_one_of(&self, group: &GroupSpec, seats: &[usize]) {
         let favourite = self.shared.favourites.lock().get(&group.id).copied();
         // The first seat also extracts, so it has the least time to spare.
         if let Some(&seat) = seats.iter().find(|&&seat| seat > 0).or(seats.first())

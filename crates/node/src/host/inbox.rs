@@ -199,6 +199,10 @@ impl Inbox {
         is_idle(&self.lanes.lock())
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.lanes.lock().is_none()
+    }
+
     /// Does `act`, which must be brief, once there is an input or the inbox is closed.
     pub fn when_stirred(&self, act: impl FnOnce() + Send + 'static) {
         let mut lanes = self.lanes.lock();

@@ -16,7 +16,7 @@ use regraft_runtime::{cpu, thread};
 const SURE_THREADS: usize = 32;
 /// How many threads may be busy with work that can wait.
 const MAX_BACKGROUND: usize = 4;
-/// How long a thread with nothing to do stays, unless it is the last.
+/// Once no work has needed all threads for so long, one with nothing to do ends, unless it is the last.
 const IDLE: Duration = Duration::from_secs(5);
 
 type Work = Box<dyn FnOnce() + Send>;
@@ -42,6 +42,8 @@ struct Queue {
     threads: usize,
     busy: usize,
     busy_in_background: usize,
+    /// When all threads were last busy. They take turns, so none is idle for long under a trickle of work.
+    all_needed: Option<Instant>,
     is_closed: bool,
 }
 
@@ -140,6 +142,7 @@ impl Pool {
         let shared = self.shared.clone();
         thread::spawn("replica", move || shared.serve())?;
         queue.threads += 1;
+        queue.all_needed = Some(Instant::now());
         Ok(())
     }
 }
@@ -161,7 +164,6 @@ impl Queue {
 impl Shared {
     fn serve(&self) {
         let mut queue = self.queue.lock();
-        let mut has_waited = false;
         while !queue.is_closed {
             let in_background =
                 usize::from(queue.background_ready() > 0 && queue.urgent.is_empty());
@@ -173,16 +175,18 @@ impl Shared {
                 queue.busy += 1;
                 queue.busy_in_background += in_background;
                 MutexGuard::unlocked(&mut queue, work);
+                if queue.busy == queue.threads {
+                    queue.all_needed = Some(Instant::now());
+                }
                 queue.busy -= 1;
                 queue.busy_in_background -= in_background;
-                has_waited = false;
             } else if queue.threads == 1 {
                 self.queued.wait(&mut queue);
-            } else if has_waited {
+            } else if queue.all_needed.is_none_or(|at| at.elapsed() >= IDLE) {
                 queue.threads -= 1;
                 return;
             } else {
-                has_waited = !self.queued.wait_for(&mut queue, IDLE);
+                self.queued.wait_for(&mut queue, IDLE);
             }
         }
     }
@@ -201,6 +205,37 @@ impl Shared {
                     self.alarm_set.wait_until(&mut alarms, due);
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+
+    use super::*;
+
+    #[test]
+    fn a_trickle_of_work_does_not_keep_the_threads_of_a_burst() {
+        let (pool, burst) = (Pool::new(), Arc::new(Barrier::new(SURE_THREADS + 1)));
+        pool.start().unwrap();
+        let (sender, begun) = mpsc::channel();
+        for _ in 0..SURE_THREADS {
+            let (burst, sender) = (burst.clone(), sender.clone());
+            pool.run(move || {
+                sender.send(()).unwrap();
+                burst.wait();
+            });
+            begun.recv().unwrap();
+        }
+        burst.wait();
+        let began = Instant::now();
+        while pool.live_threads() > SURE_THREADS / 2 {
+            assert!(began.elapsed() < 6 * IDLE);
+            let sender = sender.clone();
+            pool.run(move || sender.send(()).unwrap());
+            begun.recv().unwrap();
+            thread::sleep(Duration::from_millis(2));
         }
     }
 }

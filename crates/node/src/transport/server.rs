@@ -23,10 +23,24 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a caller keeps an unused connection, so that only lost callers are timed out.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(150);
 
+/// Whoever is at the other end of a connection.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    /// Whose key it holds.
+    pub role: Role,
+    connection: tokio::sync::watch::Receiver<()>,
+}
+
+impl Caller {
+    pub async fn hangs_up(mut self) {
+        let _closed = self.connection.changed().await;
+    }
+}
+
 /// What a server does with the bytes that reach it.
 pub(crate) trait Handler: Clone + Send + Sync + 'static {
     /// Answers a call.
-    fn answer(&self, body: Bytes) -> impl Future<Output = Bytes> + Send;
+    fn answer(&self, body: Bytes, caller: Caller) -> impl Future<Output = Bytes> + Send;
     /// Takes a one-way message, which only a holder of the nodes' key can send. Must not block.
     fn hear(&self, body: Bytes);
     /// Serves a caller that holds a key but speaks HTTP.
@@ -123,7 +137,8 @@ impl<H: Handler> Server<H> {
         let mut reader = FrameReader::new(source, &self.traffic);
         let calls = Arc::new(Semaphore::new(MAX_CALLS_PER_CONNECTION));
         let own_name = self.name.as_bytes();
-        let mut greeted = false;
+        let (_open, connection) = tokio::sync::watch::channel(());
+        let (caller, mut greeted) = (Caller { role, connection }, false);
         loop {
             let Some(frame) = timeout(SILENCE_TIMEOUT, reader.read_chunk()).await?? else {
                 // On a narrow link the caller's ping is far behind its bulk, which is a sign of life too.
@@ -144,7 +159,7 @@ impl<H: Handler> Server<H> {
                 _ if !greeted => {}
                 Kind::Tell if role == Role::Node => self.handler.hear(frame.body),
                 Kind::Call => match calls.clone().try_acquire_owned() {
-                    Ok(permit) => self.start_call(frame, outbox.clone(), permit),
+                    Ok(permit) => self.start_call(frame, caller.clone(), outbox.clone(), permit),
                     Err(_) => outbox.offer(Frame::signal(Kind::Busy, frame.lane)),
                 },
                 kind => return Err(io::Error::other(format!("unexpected {kind:?} message"))),
@@ -152,10 +167,16 @@ impl<H: Handler> Server<H> {
         }
     }
 
-    fn start_call(&self, call: Frame, outbox: Arc<Outbox>, permit: OwnedSemaphorePermit) {
+    fn start_call(
+        &self,
+        call: Frame,
+        caller: Caller,
+        outbox: Arc<Outbox>,
+        permit: OwnedSemaphorePermit,
+    ) {
         let handler = self.handler.clone();
         spawn(async move {
-            let body = handler.answer(call.body).await;
+            let body = handler.answer(call.body, caller).await;
             outbox
                 .push(Frame {
                     kind: Kind::Reply,

@@ -18,7 +18,7 @@ use crate::cluster::{Cluster, Keys, Role, parse_hosts};
 struct Echo(mpsc::Sender<Bytes>);
 
 impl Handler for Echo {
-    async fn answer(&self, body: Bytes) -> Bytes {
+    async fn answer(&self, body: Bytes, _: Caller) -> Bytes {
         body
     }
 
@@ -74,7 +74,7 @@ impl Fixture {
 
     fn link(&self, name: &str, keys: Keys) -> Arc<Link> {
         let port = self.listener.local_addr().unwrap().port();
-        let locate = Box::new(move || Some(("127.0.0.1".to_owned(), port)));
+        let locate = Box::new(move || vec![format!("127.0.0.1:{port}").parse().unwrap()]);
         Link::new(
             name.parse().unwrap(),
             1,

@@ -1,22 +1,25 @@
 //! `regraft verify`.
 
+mod batch;
+
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use regraft_check::{
     Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, edition_for, judge,
     library_of, lowering_for, proofs_in,
 };
-use regraft_circuit::{Angle, Cost, Directions, Program, read_as_written, read_with_vocabulary};
+use regraft_circuit::{Angle, Cost, Directions, FileBytes, SlicedCircuit};
 use regraft_client::{CouplingChoice, LayoutChoice};
+use regraft_qasm::{Basis, Program, SlicedFile, read_as_written, read_sliced};
 use regraft_rules::{Library, RulesChoice};
 use serde_json::json;
 
-use crate::arguments::{layout_parser, lower, read_coupling, read_file};
+use crate::arguments::{layout_parser, read_coupling};
 use crate::outlet::Stdout;
 
 /// The exit code for a proof that does not hold.
@@ -24,12 +27,12 @@ pub const EXIT_INVALID: u8 = 1;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The circuit that was optimised
+    /// The circuit that was optimised, or a folder or a manifest of them
     input: PathBuf,
-    /// The result
+    /// The result, or the folder of results
     output: PathBuf,
-    /// The proof that they are equal
-    proof: PathBuf,
+    /// The proof that they are equal. Leave it out for a folder of results
+    proof: Option<PathBuf>,
     /// The rule library that the job used: a file, or the name of a built-in one. With `auto`, the
     /// built-in one that the proof names
     #[arg(long, value_name = "FILE|NAME|auto", default_value = "auto")]
@@ -50,10 +53,26 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let threads = args.threads.map_or(0, NonZeroUsize::get);
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(threads)
-        .build()?
-        .install(|| check(&args))
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+    match &args.proof {
+        Some(proof) => pool.build()?.install(|| check(&args, proof)),
+        None => {
+            pool.build_global()?;
+            batch::check(&args)
+        }
+    }
+}
+
+/// A file's bytes, of which few are in memory if they are many. The error names it.
+fn read_file(path: &Path) -> anyhow::Result<FileBytes> {
+    let bytes = std::fs::File::open(path).and_then(FileBytes::of);
+    bytes.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The `text` of `path`, in these `gates`.
+fn lower((path, text): (&Path, &[u8]), gates: &Basis) -> anyhow::Result<SlicedFile> {
+    let file = read_sliced(text, gates, SlicedCircuit::MAX_LISTED_GATES);
+    file.map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 
 /// The verdict on three files, and whether its phase is the one between them.
@@ -87,12 +106,12 @@ fn verdict_by(
     file: &[u8],
     (coupling, layout): (&CouplingChoice, LayoutChoice),
 ) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
-    let pairs_for = |program: &Program, lowering: &Library| {
+    let pairs_for = |program: &Program<SlicedCircuit>, lowering: &Library| {
         let pairs = coupling.for_input(program, lowering, text);
         pairs.map_err(|error| anyhow!("{}: {error}", input.display()))
     };
     let read_input = |lowering: &Library, is_directed| {
-        let (program, phase) = lower(input, text, lowering.gate_set())?;
+        let SlicedFile { program, phase, .. } = lower((input, text), lowering.gate_set())?;
         Ok(Lowered {
             coupling: pairs_for(&program, lowering)?.map(|it| match is_directed {
                 true => it.required.into(),
@@ -108,7 +127,7 @@ fn verdict_by(
             phase,
         })
     };
-    let read_output = |gates: &_| lower(output, result, gates);
+    let read_output = |gates: &_| lower((output, result), gates).map(|it| (it.program, it.phase));
     let judged = |is_directed| judge(library, file, |it| read_input(it, is_directed), read_output);
     let is_the_input = || {
         let [ours, theirs] =
@@ -133,25 +152,31 @@ fn verdict_by(
     let directions = pairs_for(program, &lowering)?
         .map(|pairs| lowering.directions_on(&pairs.kept, &program.circuit, &program.frame))
         .unwrap_or_default();
-    accepted.verified.before = reported_cost([&edition, &lowering], &accepted, &directions, text);
+    accepted.verified.before =
+        reported_cost([&edition, &lowering], &accepted, &directions, (input, text));
     Ok(Ok((accepted.verified, accepted.has_phase)))
 }
 
-/// What the input, whose file has this `text`, costs as a report counts it: in the declared gates if
+/// What the input, with the path and text of this `source`, costs as a report counts it: in the declared gates if
 /// it is written for those or is cheaper in them, and else turned to `directions`.
 fn reported_cost(
     [edition, lowering]: [&Library; 2],
-    accepted: &Accepted,
+    accepted: &Accepted<SlicedCircuit>,
     directions: &Directions,
-    text: &[u8],
+    source: (&Path, &[u8]),
 ) -> Cost {
     let (input, unturned) = (&accepted.input.program, accepted.verified.before);
     if accepted.verified.steps == 0 {
         return unturned;
     }
-    let keeps_to_them = |it: &Program| directions.first_against(&it.circuit).is_none();
+    let keeps_to_them =
+        |it: &Program<SlicedCircuit>| directions.first_against(&it.circuit).is_none();
     if lowering.is_lowered_for_search()
-        && let Ok((declared, gates)) = read_with_vocabulary(text, lowering.result_gates())
+        && let Ok(SlicedFile {
+            program: declared,
+            vocabulary: gates,
+            ..
+        }) = lower(source, lowering.result_gates())
         && let cost = lowering.result_gates().cost_of(&declared.circuit)
         && (lowering.respells(&gates)
             || lowering.may_lower_at_a_loss() && cost < unturned && keeps_to_them(&declared))
@@ -165,13 +190,12 @@ fn reported_cost(
     let whole = edition.with_lemmas();
     let is_alike = whole.is_lowered_for_search() == lowering.is_lowered_for_search();
     let turner = if is_alike { &whole } else { lowering };
-    let turned = turner.spell(&input.circuit, directions, |_, _| {});
-    turner.gate_set().cost_of(&turned)
+    turner.cost_once_spelt(&input.circuit, directions)
 }
 
-fn check(args: &Args) -> anyhow::Result<ExitCode> {
+fn check(args: &Args, proof: &Path) -> anyhow::Result<ExitCode> {
     let rules = RulesChoice::resolve(&args.rules)?;
-    let files = [&args.input, &args.output, &args.proof].map(PathBuf::as_path);
+    let files = [&*args.input, &args.output, proof];
     let verdict = verdict(
         &rules,
         files,
@@ -233,12 +257,17 @@ and end on {:?}",
 
 /// Says on standard error why a proof does not hold.
 pub fn complain(error: &ProofError) {
+    crate::display::note(format_args!("invalid: {}", advised(error)));
+}
+
+/// Why a proof does not hold, and what may help.
+fn advised(error: &ProofError) -> String {
     let advice = match error {
         ProofError::OtherLibrary => "; give the --rules that `optimize` was given",
         ProofError::FreeLayout => "; give --layout free to accept that",
         _ => "",
     };
-    crate::display::note(format_args!("invalid: {error}{advice}"));
+    format!("{error}{advice}")
 }
 
 fn as_json(verified: &Verified, has_phase: bool) -> serde_json::Value {

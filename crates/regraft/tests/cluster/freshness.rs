@@ -1,8 +1,7 @@
 //! What is called fresh, and what ends a job.
 
-mod catalogue;
-mod closing;
 mod distance;
+mod ending;
 mod spelling;
 
 use std::io::{BufRead, BufReader};
@@ -18,11 +17,6 @@ use crate::jobs::Job;
 
 const PAIRS: &str = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[2];\n\
     cx q[0],q[1];\ncx q[0],q[1];\nh q[0];\ncx q[0],q[1];\n";
-
-fn catalogue_nodes(cluster: &Cluster) -> Vec<String> {
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    Vec::from_iter(file.catalogue_replicas().iter().map(ToString::to_string))
-}
 
 fn report(cluster: &Cluster, args: &[&str], out: &str) -> Value {
     let mut command = cluster.command(args);
@@ -106,9 +100,10 @@ fn best(cluster: &Cluster, group: &str) -> Value {
 }
 
 #[test]
-fn a_job_with_no_fault_ends_fresh_and_its_group_takes_no_further_selection() {
+fn a_job_with_no_fault_ends_fresh_and_no_later_selection_changes_its_result() {
     let cluster = Cluster::searching(5);
-    let result = &exhaust(&cluster)["circuits"][0];
+    let run = exhaust(&cluster);
+    let result = &run["circuits"][0];
     assert_eq!(
         (&result["after"]["two_qubit"], &result["stale"]),
         (&json!(1), &json!(false))
@@ -117,46 +112,14 @@ fn a_job_with_no_fault_ends_fresh_and_its_group_takes_no_further_selection() {
     let group = status["circuits"][0]["group"].as_str().unwrap();
     let last = best(&cluster, group);
     let late = json!({"added": [], "parent": last["selection"], "number": last["number"].as_u64().unwrap() + 1, "cost": last["cost"]});
-    let answer = exchange(&mut cluster.command(&["store", "save", group]), &[late]).remove(0);
-    assert_eq!(answer["status"], "ended", "{answer}");
+    exchange(&mut cluster.command(&["store", "save", group]), &[late]);
     assert_eq!(best(&cluster, group), last);
-}
-
-#[test]
-fn nothing_is_fresh_without_the_catalogue_and_all_is_once_that_is_back() {
-    let cluster = Cluster::searching(8);
-    let job = exhaust(&cluster)["job"].take();
-    let circuit = cluster.status()["circuits"][0].take();
-    let (id, replicas) = (
-        circuit["group"].as_str().unwrap(),
-        strings(&circuit["replicas"]),
-    );
-    let named = format!("{id}@{}", replicas.join(","));
-    let marks = |turn: usize, timeout: &str| {
-        let fetch = ["fetch", job.as_str().unwrap(), timeout];
-        let fetched = report(&cluster, &fetch, "fetched")["circuits"][0].take();
-        let files = [
-            "a.qasm".into(),
-            format!("{turn}.qasm"),
-            format!("{turn}.proof"),
-        ];
-        let mut export = cluster.command(&["store", "export", id, timeout]);
-        let exported = exchange(export.args(files.map(|it| cluster.path(&it))), &[]).remove(0);
-        [
-            fetched,
-            exported,
-            best(&cluster, id),
-            best(&cluster, &named),
-        ]
-        .map(|it| it["stale"] == true)
-    };
-    let mut doomed = catalogue_nodes(&cluster);
-    doomed.retain(|node| !replicas.contains(&node.as_str()));
-    assert!(doomed.len() >= 3);
-    doomed[..3].iter().for_each(|node| cluster.kill(node));
-    assert_eq!(marks(0, "--timeout=4s"), [true; 4]);
-    cluster.up(8);
-    assert_eq!(marks(1, "--timeout=30s"), [false; 4]);
+    report(&cluster, &["fetch", run["job"].as_str().unwrap()], "late");
+    for name in ["a.qasm", "a.proof"] {
+        let [first, later] =
+            ["out", "late"].map(|it| std::fs::read(cluster.path(it).join(name)).unwrap());
+        assert_eq!(first, later);
+    }
 }
 
 #[test]
@@ -194,12 +157,12 @@ fn a_job_that_is_deleted_ends_its_client_with_a_checked_result() {
 fn ctrl_c_ends_the_wait_for_a_cluster_that_is_down() {
     let cluster = Cluster::new(5);
     assert!(cluster.down().status.success());
-    // The client opens this pipe only once it hears signals.
     let input = cluster.path("a.qasm");
-    succeed(std::process::Command::new("mkfifo").arg(&input));
+    std::fs::write(&input, PAIRS).unwrap();
     let mut command = cluster.command(&["optimize", "--time=10m"]);
     let mut client = Node::spawn(command.arg(&input).arg("--out").arg(cluster.path("out")));
-    std::fs::write(&input, PAIRS).unwrap();
+    // The client makes this folder only once it hears signals.
+    eventually("it has begun", || cluster.path("out").exists());
     kill(Pid::from_raw(client.0.id() as i32), SIGINT).unwrap();
     assert_eq!(client.0.wait().unwrap().code(), Some(130));
 }

@@ -87,6 +87,13 @@ impl Cluster {
         Self::start(nodes, "1")
     }
 
+    /// Nodes that only store, with further `options` for their first `cluster up`.
+    pub fn with_options(nodes: usize, options: &[&str]) -> Self {
+        let cluster = Self::unstarted();
+        succeed(cluster.up_command(nodes).args(options));
+        cluster
+    }
+
     /// An empty folder, for nodes that only store.
     pub fn unstarted() -> Self {
         Self {
@@ -109,10 +116,15 @@ impl Cluster {
     }
 
     pub fn try_up(&self, nodes: usize) -> Output {
+        self.up_command(nodes).output().unwrap()
+    }
+
+    fn up_command(&self, nodes: usize) -> Command {
         let mut command = regraft();
         command.args(["cluster", "up", "--threads", self.threads]);
         command.args(["--nodes", &nodes.to_string(), "--dir"]);
-        command.arg(self.dir.path()).output().unwrap()
+        command.arg(self.dir.path());
+        command
     }
 
     /// Starts one node that is down, and no other.
@@ -168,6 +180,10 @@ impl Cluster {
     /// Kills a node and waits until it is gone.
     pub fn kill(&self, node: &str) {
         self.signal(node, Signal::SIGKILL);
+        self.await_exit(node);
+    }
+
+    pub fn await_exit(&self, node: &str) {
         std::fs::File::open(self.path(node).join("pid"))
             .unwrap()
             .lock()

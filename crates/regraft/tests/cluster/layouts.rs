@@ -1,10 +1,12 @@
 //! A free layout, on its way through the store.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use serde_json::Value;
 
 use crate::harness::{Cluster, regraft, succeed};
+use crate::jobs::submitted::{Submitted, generate};
 
 #[test]
 fn a_job_and_its_fetch_prove_the_same_layout() {
@@ -48,4 +50,38 @@ fn a_job_and_its_fetch_prove_the_same_layout() {
             assert_eq!(report["circuits"][0][field], fetched["circuits"][0][field]);
         }
     }
+}
+
+#[test]
+fn a_short_job_passes_circuits_that_wait_to_be_placed_and_a_stop_routes_those() {
+    let cluster = Cluster::searching(3);
+    let [inputs, map, out] = ["in", "map", "out"].map(|it| cluster.path(it));
+    let line = (0..30).map(|it| format!("{it} {}\n", it + 1));
+    fs::write(&map, String::from_iter(line)).unwrap();
+    let terms = ["--layout=free", "--coupling", map.to_str().unwrap()];
+    let submit = |time| Submitted::new(&cluster, &[&terms[..], &[time]].concat());
+    // Each takes its node several times as long as the short job has.
+    (0..9).for_each(|it| generate(&cluster, &format!("{it}.qasm"), "3k"));
+    let long = submit("--time=1h");
+    fs::rename(&inputs, cluster.path("long")).unwrap();
+    generate(&cluster, "a.qasm", "200");
+    assert!(submit("--time=3s").run("wait").status.success());
+    let details = long.status()["details"].take();
+    let circuits = details.as_array().unwrap().iter();
+    let owner = |circuit: &Value| circuit["owner"].to_string();
+    let waiting = circuits.clone().filter(|it| it["state"] == "waiting");
+    assert_eq!(
+        BTreeSet::from_iter(waiting.map(owner)),
+        circuits.map(owner).collect(),
+        "the short job came last on its node"
+    );
+
+    long.run("stop");
+    succeed(cluster.command(&["fetch", &long.id]).arg("--out").arg(&out));
+    succeed(
+        regraft()
+            .arg("verify")
+            .args([cluster.path("long"), out])
+            .args(terms),
+    );
 }

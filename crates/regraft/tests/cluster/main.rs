@@ -3,6 +3,7 @@
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod carrying;
 mod clocks;
+mod devices;
 mod durability;
 mod earlier_jobs;
 mod extraction;
@@ -14,10 +15,11 @@ mod layouts;
 mod operations;
 mod operator;
 mod order;
+mod pieces;
 mod power;
 mod region_faults;
 mod regions;
-mod reports;
 mod scheduling;
 mod store;
 mod unsearched;
+mod upgrade;

@@ -4,7 +4,8 @@ use std::fs;
 
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Circuit, Gate, GateSet, Op, read_qasm};
+use regraft_circuit::{Circuit, Gate, Op};
+use regraft_qasm::{Basis, read_qasm};
 use serde_json::Value;
 
 use crate::harness::{Desk, stderr};
@@ -47,7 +48,7 @@ fn sites(report: &Value, end: &str) -> Vec<u32> {
 /// Simulates the gates of both files, with each qubit of the result swapped back to where it began.
 #[track_caller]
 fn assert_equal_through_the_layout(desk: &Desk, report: &Value) {
-    let (set, initial) = (GateSet::nam(), sites(report, "initial"));
+    let (set, initial) = (Basis::nam(), sites(report, "initial"));
     let read = |name, site: &dyn Fn(u32) -> u32| {
         let all = read_qasm(desk.read(name).as_bytes(), &set)
             .unwrap()
@@ -282,13 +283,14 @@ fn no_result_measures_a_qubit_that_the_map_has_lost() {
 }
 
 #[test]
-#[should_panic(expected = "cannot follow its qubits")]
-fn known_issue_a_free_layout_refuses_to_measure_a_whole_register_into_an_output() {
+fn a_whole_register_that_is_measured_into_an_output_follows_its_qubits() {
     let desk = desk_with("");
     desk.write(
         "a.qasm",
         "OPENQASM 3.0;\ninclude \"stdgates.inc\";\nqubit[3] q;\noutput bit[3] c;\n\
          h q[0];\ncx q[0],q[2];\nt q[2];\nc = measure q;\n",
     );
-    optimize(&desk, "--tries 1k", FREE);
+    let ends = sites(&optimize(&desk, "--tries 1k", FREE), "final");
+    let lines = (0..3).map(|bit| format!("c[{bit}] = measure q[{}];\n", ends[bit]));
+    assert!(desk.read("out/a.qasm").ends_with(&String::from_iter(lines)));
 }

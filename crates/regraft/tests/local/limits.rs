@@ -1,5 +1,7 @@
 //! A process that runs into a limit of the system either does its work or says that it did not.
 
+mod exhaustion;
+
 use std::process::Command;
 
 use crate::harness::{Desk, HEADER, stderr};
@@ -142,6 +144,39 @@ fn a_batch_that_fits_in_memory_is_taken_whole_on_as_many_threads_as_fit() {
 
 #[test]
 #[cfg(target_os = "linux")]
+fn a_batch_that_is_larger_than_memory_takes_turns() {
+    // These files do not show their size.
+    let desk = Desk::new();
+    let output = run_short_of_memory(&desk, 10, 700, 2, 2);
+    assert!(output.status.success(), "{}", stderr(&output));
+    let report = desk.report("out");
+    assert!((0..10).all(|it| report["circuits"][it]["after"]["gates"] == 0));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn each_turn_of_a_batch_gets_a_share_of_the_time() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 1500k --circuits 150 --out in");
+    let mut command = Command::new("prlimit");
+    command.args([
+        "--data=1000000000",
+        "--core=0",
+        env!("CARGO_BIN_EXE_regraft"),
+    ]);
+    command.args("optimize in --out out --threads 1 --time 40s".split(' '));
+    let output = command.current_dir(desk.path("")).output().unwrap();
+    assert!(output.status.success(), "{}", stderr(&output));
+    let report = desk.report("out");
+    // Circuits are named by size, and there are three turns.
+    for mut turn in [0..15, 30..70, 100..150] {
+        assert!(turn.any(|it| report["circuits"][it]["diffs"]["chosen"].as_u64() > Some(0)));
+    }
+    assert!((36.0..=40.0).contains(&report["seconds"].as_f64().unwrap()));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn a_search_that_outgrows_its_memory_ends_early_with_a_result_and_a_report() {
     let desk = Desk::new();
     desk.succeed("generate --gates 300k --out a.qasm");
@@ -247,25 +282,6 @@ fn a_batch_on_tries_outlives_an_input_that_can_be_read_and_not_searched() {
     let small = report["circuits"].as_array().unwrap().last().unwrap();
     assert_eq!(small["after"]["two_qubit"], 0, "{report}");
     desk.succeed("verify in/small.qasm out/small.qasm out/small.proof");
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-#[should_panic(expected = "it leaves no report")]
-fn known_issue_a_client_that_runs_out_of_memory_all_the_same_leaves_no_report() {
-    let desk = Desk::new();
-    desk.succeed("generate --gates 300k --out a.qasm");
-    // At any one limit, threads race for the last of the memory.
-    for limit in ["--data=70000000", "--data=60000000", "--data=45000000"] {
-        let _first_run = std::fs::remove_dir_all(desk.path("out"));
-        let mut command = Command::new("prlimit");
-        command.args([limit, "--core=0", env!("CARGO_BIN_EXE_regraft")]);
-        command.args("optimize a.qasm --out out --threads 1 --time 1m".split(' '));
-        command.env("RUST_BACKTRACE", "0");
-        let output = command.current_dir(desk.path("")).output().unwrap();
-        assert!(output.status.code().is_some(), "{}", stderr(&output));
-        assert!(desk.path("out/report.json").exists(), "it leaves no report");
-    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 
-use regraft_circuit::{GateSet, read_qasm};
+use regraft_qasm::{Basis, read_qasm};
 use serde_json::Value;
 
 use crate::harness::{Desk, assert_success, stderr};
@@ -111,7 +111,7 @@ fn gates_in_fences_count_against_the_map() {
 
 /// The control and the target of each two-qubit gate.
 fn directions(text: &str) -> BTreeSet<[u32; 2]> {
-    let gates = read_qasm(text.as_bytes(), &GateSet::nam())
+    let gates = read_qasm(text.as_bytes(), &Basis::nam())
         .unwrap()
         .circuit
         .gates;

@@ -359,18 +359,3 @@ fn a_long_file_gets_the_library_of_all_its_gates_whatever_it_begins_with() {
         assert_eq!(desk.report("out")["circuits"][0]["library"], library);
     }
 }
-
-#[test]
-#[should_panic(expected = "the result has gates that the device lacks")]
-fn known_issue_a_device_with_rx_and_cz_gets_sx_and_x() {
-    let desk = Desk::new();
-    let body = "rx(pi/2) q[0]; rz(0.3) q[0]; rx(pi) q[1];".to_owned() + &"cz q[0],q[1];".repeat(3);
-    desk.write("a.qasm", &format!("{HEADER}{body}"));
-    desk.succeed("optimize a.qasm --out out --tries 10k --rules auto");
-    let result = desk.read("out/a.qasm");
-    let is_foreign = |line: &str| line.starts_with("sx ") || line.starts_with("x ");
-    assert!(
-        !result.lines().any(is_foreign),
-        "the result has gates that the device lacks: {result}"
-    );
-}

@@ -141,6 +141,7 @@ impl Run<'_, '_> {
         let breaks_ties = self.breaks_ties();
         let annealer = &mut self.searcher.annealer;
         let (usual, before) = (annealer.tuning, annealer.tries());
+        annealer.tuning.barred = self.tile.draft.expanded;
         annealer.tuning.hot *= plan.heat();
         annealer.tuning.cold *= plan.heat();
         let gates = self.tile.draft.cost.gates;

@@ -4,6 +4,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::Coupling;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use regraft_search::Searcher;
 
@@ -41,6 +42,17 @@ fn products_with_shuffled_targets_are_stacked() {
         after += judge.cost().two_qubit;
     }
     assert!(after < before * 4 / 5, "{after} of {before}");
+}
+
+/// A link may then change a wire that other links read. A failed proof ends the test.
+#[test]
+fn products_whose_wires_change_roles_are_stacked() {
+    let text = include_bytes!("changing_roles.qasm");
+    let input = read_qasm(text, Library::builtin().gate_set()).unwrap();
+    let mut judge = Judge::new(input.circuit);
+    let harvest = judge.lease(&mut Searcher::new(memory(), 1), tries(100_000));
+    let work = &harvest.stages.0["stacks"];
+    assert!(work.gain > 0 && work.unproved == 0);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod blackout;
 mod closing;
 mod damage;
 mod failed_sync;
+mod files;
 mod group;
 mod lack;
 mod libraries;

@@ -12,6 +12,9 @@ use super::review::{Review, doubts};
 use super::sizing::Wants;
 
 const MIN_SELECTION_GAP_MS: u64 = 20;
+/// But that is at most one part in so many of the steward's age. A short job would else end before its
+/// last diffs are chosen.
+const AGE_PER_SELECTION_GAP: u64 = 25;
 /// A replica may have to search the whole graph for cycles before it accepts a selection, so large
 /// graphs get fewer.
 const GATES_PER_SELECTION_GAP_MS: usize = 8_000;
@@ -41,6 +44,8 @@ pub(super) struct Extraction {
     /// The extractor's [`doubts`] at the last review. `None` while some diffs were
     /// never offered to it.
     reviewed: Option<u64>,
+    /// How many diffs it had been offered at that review, if there has been one.
+    reviewed_offers: Option<u64>,
 }
 
 impl Extraction {
@@ -51,6 +56,7 @@ impl Extraction {
                 circuit,
                 id,
                 coupling,
+                depth,
                 ..
             },
             (best, snapshot),
@@ -59,11 +65,12 @@ impl Extraction {
         let mut extractor = match snapshot {
             Some(snapshot) => {
                 let count = |circuit| NonClifford::of(circuit, library.gate_set());
-                let spare = count(&circuit) - count(&snapshot.circuit);
+                let spare = count(&*circuit) - count(&snapshot.circuit);
                 Extractor::new(library, snapshot, base, seed).with_spare_rotations(spare)
             }
             None => Extractor::of_root(library, &circuit, id, seed),
-        };
+        }
+        .within(depth);
         if start.omits_unchosen {
             extractor.note_refused_elsewhere();
         }
@@ -81,12 +88,15 @@ impl Extraction {
             is_solved: true,
             next_selection_ms: 0,
             reviewed: start.is_complete.then_some(0),
+            reviewed_offers: None,
         }
     }
 
     /// Whether diffs out of reach may have cost some gain since the last [review](super::review).
+    /// Doubts go on rising while old conflicts are solved, but with no new diff a review would only be repeated.
     pub fn needs_review(&self) -> bool {
         self.reviewed < Some(doubts(&self.extractor))
+            && self.reviewed_offers < Some(self.extractor.stats().offered)
     }
 
     /// Goes on with the extractor of a review if that is cheaper, and tells whether it is.
@@ -107,6 +117,7 @@ impl Extraction {
             self.extractor.note_refused_elsewhere();
         }
         self.reviewed = Some(doubts(&self.extractor));
+        self.reviewed_offers = Some(self.extractor.stats().offered);
         Ok(is_cheaper)
     }
 
@@ -142,7 +153,7 @@ impl Extraction {
             + if is_full {
                 0
             } else {
-                gap_ms.max(MIN_SELECTION_GAP_MS)
+                gap_ms.max(MIN_SELECTION_GAP_MS.min(now_ms / AGE_PER_SELECTION_GAP))
             };
         Some(selection)
     }

@@ -79,7 +79,6 @@ impl Steward {
             (_, Call::Feed(cursor)) => {
                 Answer::Feed(self.feed_page(cursor, turn_ms(self.leases.crowd)))
             }
-            (_, Call::Holders) => Answer::Holders(self.leases.holders().collect()),
         };
         self.requests.ready.push_back((ticket, Some(answer)));
     }

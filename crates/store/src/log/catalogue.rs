@@ -1,13 +1,10 @@
-//! Reading a catalogue's log without a replica, and writing it anew with fewer notes.
+//! Reading the log of an earlier release's catalogue, without a replica.
 
 use std::io;
-use std::sync::Arc;
 
-use super::{Event, Log};
-use crate::batch::BatchWriter;
-use crate::frame::invalid;
+use super::Log;
 use crate::message::Entry;
-use crate::vector::{EntryId, Stream};
+use crate::vector::Stream;
 use crate::{Batch, ClusterTag, File, GroupId, Record};
 
 /// All that a replica would find in a catalogue's log, saved or not.
@@ -16,12 +13,12 @@ pub struct CatalogueLog {
     pub starts: Vec<Stream>,
     /// Its notes, with those of stranded entries.
     pub notes: Vec<Vec<u8>>,
-    cluster: ClusterTag,
-    is_partly_unreadable: bool,
+    /// Whether damage has taken a part from before its end.
+    pub is_damaged: bool,
 }
 
 impl CatalogueLog {
-    /// Reads `file`, and leaves any damage for its replica to find.
+    /// Reads `file`, and changes nothing in it.
     pub fn read(file: &dyn File, cluster: ClusterTag) -> io::Result<Self> {
         let mut copy = vec![0; file.size() as usize];
         file.read(0, &mut copy)?;
@@ -43,31 +40,7 @@ impl CatalogueLog {
         Ok(Self {
             starts: log.held().heads().map(|head| head.stream).collect(),
             notes,
-            cluster,
-            is_partly_unreadable: file.has_lost_sectors(),
+            is_damaged: file.has_lost_sectors() || log.harm.damaged_bytes > 0,
         })
-    }
-
-    /// The bytes of a log with these starts and notes. Peers may hold the old entries, so the notes
-    /// enter anew, in a `stream` that has never been used.
-    pub fn rewritten(self, stream: Stream) -> io::Result<Vec<u8>> {
-        if self.is_partly_unreadable {
-            return Err(invalid("a part of the catalogue's log cannot be read"));
-        }
-        let mut log = Log::open(Box::new(Vec::new()), GroupId::CATALOGUE, self.cluster)?;
-        for start in [stream].into_iter().chain(self.starts) {
-            log.append(&Event::Start(start));
-        }
-        for (note, number) in self.notes.into_iter().zip(1..) {
-            let mut writer = BatchWriter::default();
-            writer.push(&Record::Note(note));
-            log.append(&Event::Entry(Arc::new(Entry {
-                id: EntryId { stream, number },
-                after: Vec::new(),
-                proposed: 0,
-                batch: writer.bytes.into(),
-            })));
-        }
-        Ok(log.pending)
     }
 }

@@ -45,7 +45,7 @@ pub(crate) enum Event {
     Entry(Arc<Entry>),
     /// The entry `id` belongs here. Its frame is at `offset`, where it was stranded.
     Again { id: EntryId, offset: u64 },
-    /// News of this disk's ceiling. Since format 4.
+    /// Only read. Since format 4.
     Ceiling(CeilingRepair),
     /// Seats have moved. Since format 4; before the first, all are in generation 0.
     Generations(Generations),
@@ -121,8 +121,6 @@ pub(crate) struct Log {
     unusable: Vec<u64>,
     /// Where the scrub goes on.
     scrubbed: Position,
-    /// What the last [`Event::Ceiling`] says.
-    ceiling: CeilingRepair,
     generations: Generations,
     /// Whether there is an event that the format in the title may not have.
     may_outgrow_title: bool,
@@ -196,7 +194,6 @@ impl Log {
             guesses: BTreeMap::new(),
             unusable: Vec::new(),
             scrubbed: Position::default(),
-            ceiling: CeilingRepair::default(),
             generations: Generations::default(),
             may_outgrow_title: false,
             harm: Harm::default(),
@@ -421,10 +418,6 @@ impl Log {
         self.generations
     }
 
-    pub fn ceiling(&self) -> CeilingRepair {
-        self.ceiling
-    }
-
     pub fn inspect(&self) -> io::Result<()> {
         self.file.inspect()
     }
@@ -546,7 +539,7 @@ impl Log {
             .into_iter()
             .for_each(|head| self.held.raise(head));
         match event {
-            Event::Ceiling(repair) => self.ceiling = *repair,
+            Event::Ceiling(_) => {}
             Event::Generations(generations) => self.generations.join(generations),
             _ => return,
         }

@@ -2,14 +2,16 @@
 
 use regraft_check::{CheckError, DiffIx, Sketch};
 use regraft_circuit::Cost;
-use regraft_diff::{DiffId, Placed, Rank, Snapshot};
+use regraft_diff::{DiffId, Placed, Rank};
 use serde_bytes::ByteBuf;
 
 use super::saving::Promise;
 use super::{Replica, Stop};
 use crate::history::{Ledger, MergeScan, Origin, Rooted};
 use crate::planted::Bug;
-use crate::{BlobId, Cursor, Listed, Page, Record, Refusal, Request, Response, StartId, Token};
+use crate::{
+    BestAnswer, BlobId, Cursor, Listed, Page, Record, Refusal, Request, Response, StartId, Token,
+};
 
 /// The most requests that wait for one scan.
 const MAX_MERGE_READERS: usize = 64;
@@ -100,36 +102,6 @@ impl Replica {
         Ok(picked)
     }
 
-    /// The graph of `pick`, if that is held, and the first diffs, at most `limit`, that
-    /// [`Replica::best`] has and it lacks, parents first.
-    pub fn beyond(
-        &mut self,
-        pick: Option<Rank>,
-        limit: usize,
-    ) -> Result<Option<(Snapshot, Vec<Placed>)>, Stop> {
-        let best = self.best();
-        let Some(Rooted {
-            ledger, selections, ..
-        }) = self.rooted_mut()
-        else {
-            return Ok(None);
-        };
-        if selections.find(pick.map(|rank| rank.id))?.is_none() {
-            return Ok(None);
-        }
-        let mut diffs = Vec::from_iter(selections.chosen(ledger, best)?.diffs());
-        let picked = selections.chosen(ledger, pick)?;
-        diffs.retain(|&diff| !picked.contains(diff));
-        let diffs = diffs
-            .into_iter()
-            .take(limit)
-            .map(|diff| ledger.placed(diff));
-        Ok(Some((
-            picked.snapshot(ledger)?,
-            diffs.collect::<Result<_, _>>()?,
-        )))
-    }
-
     fn rooted(&self) -> Option<&Rooted> {
         self.history
             .rooted
@@ -150,8 +122,13 @@ impl Replica {
 
     pub(super) fn read(&mut self, token: Token, request: Request) -> Result<(), Stop> {
         let (held, saved) = (self.history.mark, self.saved);
-        let is_best_saved = (held.best, held.closure) == (self.closing.ceiling, saved.closure);
+        let is_best_saved = held.best == saved.best;
+        let holds_files = self.history.holds_files();
         let response = match request {
+            Request::Blob(id) if holds_files => self.file_blob(id)?.map(Response::Blob),
+            Request::SavedNotes(cursor) if holds_files => {
+                Some(self.page_of_notes(cursor, held.notes)?)
+            }
             _ if !self.ready => None,
             Request::Best if !self.fresh => Some(self.best_answer(false)),
             Request::Notes(cursor) if !self.fresh => Some(self.notes_page(cursor)?),
@@ -185,6 +162,14 @@ impl Replica {
         Ok(())
     }
 
+    pub(super) fn best_answer(&self, settled: bool) -> Response {
+        Response::Best(BestAnswer {
+            best: self.saved.best,
+            settled,
+            generations: self.roster.generations(),
+        })
+    }
+
     fn read_when_saved(&mut self, token: Token, promise: Promise) -> Result<(), Stop> {
         if self.saving.waiting() < 2 * self.limits.waiting_requests {
             self.promise(token, promise);
@@ -212,12 +197,16 @@ impl Replica {
     }
 
     pub(super) fn notes_page(&self, cursor: Option<Cursor>) -> Result<Response, Stop> {
+        self.page_of_notes(cursor, self.saved.notes)
+    }
+
+    /// One page of the first `count` notes.
+    fn page_of_notes(&self, cursor: Option<Cursor>, count: u32) -> Result<Response, Stop> {
         let note = |number| {
             self.note(number)
                 .map(|note| (note.len(), ByteBuf::from(note)))
         };
-        self.page(cursor, self.saved.notes, note)
-            .map(Response::Notes)
+        self.page(cursor, count, note).map(Response::Notes)
     }
 
     fn contents(&self, cursor: Option<Cursor>) -> Result<Page<Listed>, Stop> {

@@ -3,10 +3,10 @@
 use std::sync::atomic::AtomicBool;
 
 use regraft_check::Checker;
-use regraft_circuit::read_qasm;
 use regraft_diff::{DiffId, Snapshot, Tile};
 use regraft_job::protocol::{Ask, Call};
 use regraft_node::Host;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use regraft_search::Budget;
 
@@ -40,9 +40,7 @@ fn begin(fixture: &Fixture, gates: &str, crowd: u32) -> (Worker, TileRun) {
         },
         grant: Grant::New {
             lease: Default::default(),
-            tile: Tile {
-                gates: Snapshot::of_root(input.circuit, DiffId::default()),
-            },
+            tile: Tile::from(Snapshot::of_root(input.circuit, DiffId::default())),
             terms: LeaseTerms {
                 is_fresh: true,
                 is_whole: true,

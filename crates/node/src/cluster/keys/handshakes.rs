@@ -52,3 +52,21 @@ async fn an_earlier_release_is_refused_as_a_caller_and_as_a_node() {
         assert_eq!(shake(&keys, &earlier).await, [false; 2]);
     }
 }
+
+#[tokio::test]
+async fn a_handshake_uses_the_quick_curves() {
+    let (keys, (near, far)) = (node_keys(SystemTime::now), tokio::io::duplex(1 << 16));
+    let (called, _accepted) = tokio::join!(keys.connect(near), keys.accept(far));
+    let group = called.unwrap().get_ref().1.negotiated_key_exchange_group();
+    assert_eq!(group.unwrap().name(), NamedGroup::X25519);
+    let scheme = [rustls::SignatureScheme::ECDSA_NISTP256_SHA256];
+    let resolver = &keys.connector.config().client_auth_cert_resolver;
+    assert!(
+        resolver
+            .resolve(&[], &scheme)
+            .unwrap()
+            .key
+            .choose_scheme(&scheme)
+            .is_some()
+    );
+}

@@ -13,7 +13,7 @@ use regraft_store::GroupId;
 
 use super::{DataFolder, LIBRARIES_FOLDER, private_file};
 
-const NOTE_SUFFIX: &str = ".released";
+pub(super) const NOTE_SUFFIX: &str = ".released";
 
 impl DataFolder {
     /// Notes that the deleted `group` needs its library no more. A note that is lost only costs room.
@@ -30,7 +30,7 @@ impl DataFolder {
     /// replicas that are `caught_up`. Any other might need a library that it has not asked for yet.
     pub fn prune_libraries(
         &self,
-        deleted: &HashSet<GroupId>,
+        is_gone: impl Fn(GroupId) -> bool,
         caught_up: &[GroupId],
     ) -> io::Result<()> {
         let known: HashSet<_> = caught_up.iter().map(|&group| self.path_of(group)).collect();
@@ -51,7 +51,6 @@ impl DataFolder {
             let notes = names.iter().filter(|name| name.ends_with(NOTE_SUFFIX));
             (unused.chain(notes)).try_for_each(|name| fs::remove_file(folder.join(name)))
         };
-        self.libraries
-            .prune(|group| deleted.contains(&group), remove)
+        self.libraries.prune(is_gone, remove)
     }
 }

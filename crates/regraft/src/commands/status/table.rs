@@ -1,12 +1,13 @@
 //! What `regraft status` prints for people.
 
-use comfy_table::{Table, presets};
 use indicatif::{HumanBytes, HumanCount};
 
-use super::{CircuitRow, GroupRow, NodeRow, Overview};
+use super::circuits::GroupRow;
+use super::{CircuitRow, ControlRow, NodeRow, Report};
+use crate::display::table;
 
-pub fn render(overview: &Overview) -> String {
-    let header = [
+pub fn render(report: &Report) -> String {
+    let mut header = vec![
         "NODE",
         "ADDRESS",
         "STATE",
@@ -17,13 +18,19 @@ pub fn render(overview: &Overview) -> String {
         "IN/S",
         "OUT/S",
     ];
-    let mut parts = vec![table(&header, overview.nodes.iter().map(node_cells))];
-    if let Some(error) = &overview.catalogue_error {
-        parts.push(format!("cannot read the catalogue in full: {error}"));
-    } else if overview.circuits.is_empty() {
+    header.extend(
+        report
+            .nodes
+            .iter()
+            .any(|it| it.zone.is_some())
+            .then_some("ZONE"),
+    );
+    let mut parts = vec![table(&header, report.nodes.iter().map(node_cells))];
+    parts.push(control(&report.control));
+    if report.circuits.is_empty() && report.control.error.is_none() {
         parts.push("no jobs".into());
     }
-    if !overview.circuits.is_empty() {
+    if !report.circuits.is_empty() {
         let header = [
             "JOB",
             "CIRCUIT",
@@ -35,11 +42,22 @@ pub fn render(overview: &Overview) -> String {
             "DIFFS",
             "DIFFS/S",
         ];
-        parts.push(table(&header, overview.circuits.iter().map(circuit_cells)));
+        parts.push(table(&header, report.circuits.iter().map(circuit_cells)));
     }
-    parts.extend(overview.advice.iter().map(|it| it.text.clone()));
-    parts.extend(overview.nodes.iter().filter_map(stopped_replicas));
+    parts.extend(report.advice.iter().map(|it| it.text.clone()));
+    parts.extend(report.nodes.iter().filter_map(stopped_replicas));
     parts.join("\n\n")
+}
+
+fn control(row: &ControlRow) -> String {
+    let (voters, missing) = (row.voters.len(), row.missing_voters.len());
+    match (&row.leader, &row.error) {
+        (Some(leader), None) => format!(
+            "control: {leader} leads, and {} of {voters} voters take part",
+            voters - missing
+        ),
+        (_, error) => error.clone().unwrap_or_default(),
+    }
 }
 
 fn stopped_replicas(node: &NodeRow) -> Option<String> {
@@ -68,6 +86,10 @@ fn node_cells(node: &NodeRow) -> Vec<String> {
                 .map(|&bytes| HumanBytes(bytes).to_string()),
         );
     }
+    if let Some(zone) = &node.zone {
+        cells.resize(9, String::new());
+        cells.push(zone.escape_debug().to_string());
+    }
     cells
 }
 
@@ -92,16 +114,4 @@ fn circuit_cells(circuit: &CircuitRow) -> Vec<String> {
         ]);
     }
     cells
-}
-
-fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
-    let mut table = Table::new();
-    table
-        .load_style(presets::NOTHING)
-        .set_header(header)
-        .add_rows(rows);
-    table
-        .column_iter_mut()
-        .for_each(|column| _ = column.set_padding((0, 2)));
-    table.trim_fmt()
 }

@@ -1,14 +1,14 @@
-//! Fresh results that are searched in other gates than they are written in.
+//! Results that are searched in other gates than they are written in.
 
-use regraft_circuit::read_qasm;
 use regraft_diff::root_id;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use serde_json::{Value, json};
 
 use super::report;
-use crate::harness::{Cluster, Node, eventually, exchange};
+use crate::harness::{Cluster, Node, eventually, exchange, succeed};
 
-/// Fetches into `early`, saves a gain that is spelt in more gates, and fetches into `folder`.
+/// Fetches into `early`, saves a gain that is spelt in more gates, and fetches the final result into `folder`.
 /// Returns the cost of each result.
 fn fetched_around_a_gain(folder: &str) -> [[i64; 2]; 2] {
     let (cluster, rules) = (Cluster::new(3), "--rules=rz-sx-x-ecr");
@@ -42,21 +42,26 @@ fn fetched_around_a_gain(folder: &str) -> [[i64; 2]; 2] {
         assert_eq!(saved["status"], "saved", "{saved}");
         saved
     };
-    let fetch_at = |gates: i64, folder| {
-        eventually("the best holds every diff", || {
+    let fetch_at = |folder, is_last: bool| {
+        eventually("the owner has checked every diff", || {
             let best = exchange(&mut cluster.command(&["store", "best", group]), &[]);
-            best[0]["cost"]["gates"] == gates
+            best[0]["stale"] == false && best[0]["cost"]["gates"] == 8
         });
+        if is_last {
+            succeed(&mut cluster.command(&["stop", job]));
+            succeed(&mut cluster.command(&["wait", job]));
+        }
         let fetched = &report(&cluster, &["fetch", job, "--timeout=1m"], folder)["circuits"][0];
-        assert_eq!(fetched["stale"], false);
+        assert_eq!(fetched["stale"], !is_last);
         ["two_qubit", "gates"].map(|it| fetched["after"][it].as_i64().unwrap())
     };
     let merge = "cx 0 1; h 1; cx 0 1 -> rz(-pi/2) 1; cx 0 1; rz(pi/2) 0; rz(pi/2) 1; h 1";
     save(merge, &[0, 1, 2].map(gate));
-    let earlier = fetch_at(8, "early");
+    let earlier = fetch_at("early", false);
     let moved = save("x 0; cx 0 1 -> cx 0 1; x 0; x 1", &[3, 4].map(gate));
     save("x 0; x 0 -> nothing", &[moved["made"][1].clone(), gate(5)]);
-    [earlier, fetch_at(7, folder)]
+    // That leaves seven gates, which no result will have and no read shows.
+    [earlier, fetch_at(folder, true)]
 }
 
 #[test]

@@ -26,8 +26,7 @@ fn memory_after(circuits: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "the client's memory grows with the batch")]
-fn known_issue_the_client_holds_every_circuit_in_memory() {
+fn the_clients_memory_does_not_grow_with_the_batch() {
     let (few, many) = (memory_after(4), memory_after(100));
     assert!(
         2 * many < 3 * few,
@@ -54,8 +53,8 @@ fn mapped_bytes(process: &Node) -> Option<u64> {
     Some(kib.parse::<u64>().ok()? << 10)
 }
 
-/// A client of 100 circuits that is left with so many MiB, and what it has mapped by then.
-fn client_near_its_limit(cluster: &Cluster, left_mib: u64) -> (Node, u64) {
+/// A client of 100 circuits that is left with so many MiB.
+fn client_near_its_limit(cluster: &Cluster, left_mib: u64) -> Node {
     let (inputs, out) = (cluster.path("in"), cluster.path("out"));
     let generate = ["generate", "--gates=400k", "--circuits=100", "--out"];
     succeed(regraft().args(generate).arg(&inputs));
@@ -73,34 +72,23 @@ fn client_near_its_limit(cluster: &Cluster, left_mib: u64) -> (Node, u64) {
     let (pid, mapped) = (client.0.id().to_string(), mapped_bytes(&client).unwrap());
     let limit = format!("--data={}", mapped + (left_mib << 20));
     succeed(Command::new("prlimit").args(["--pid", &pid, &limit]));
-    (client, mapped)
+    client
 }
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_client_that_ends_for_lack_of_memory_does_not_fill_the_rest_with_threads() {
+fn a_client_near_its_limit_lets_the_job_go_on_and_writes_every_result() {
     let cluster = Cluster::searching(1);
-    let (mut client, before) = client_near_its_limit(&cluster, 31);
-    let mut most = before;
-    while let Some(mapped) = mapped_bytes(&client) {
-        most = most.max(mapped);
-        std::thread::sleep(std::time::Duration::from_millis(5));
-    }
-    assert_eq!(client.0.wait().unwrap().code(), Some(1));
-    assert!(most - before < 29 << 20, "{before} bytes, then {most}");
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn a_client_that_nears_its_limit_ends_the_job_and_writes_every_result() {
-    let cluster = Cluster::searching(1);
-    let ((mut client, _), out) = (client_near_its_limit(&cluster, 40), cluster.path("out"));
-    assert_eq!(client.0.wait().unwrap().code(), Some(1));
+    let (mut client, out) = (client_near_its_limit(&cluster, 40), cluster.path("out"));
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(client.0.try_wait().unwrap().is_none());
+    let job = cluster.status()["circuits"][0]["job"].take();
+    succeed(&mut cluster.command(&["stop", job.as_str().unwrap()]));
+    eventually("the client ends", || client.0.try_wait().unwrap().is_some());
     let report = report_in(&out);
     let circuits = report["circuits"].as_array().unwrap();
     assert_eq!(circuits.len(), 100, "{}", report["failures"]);
-    let says_why = |it: &Value| it["fault"].to_string().contains("ran short of memory");
-    assert!(circuits.iter().any(says_why));
+    assert!(client.0.wait().unwrap().success());
 }
 
 #[test]
@@ -234,7 +222,7 @@ fn a_circuit_that_the_nodes_lack_the_memory_for_fails_alone_and_finished_jobs_gi
         assert_eq!(output.status.code(), Some(1), "{output:?}");
         let report: Value = serde_json::from_slice(&output.stdout).unwrap();
         let failures = report["failures"].as_array().unwrap();
-        let is_for_memory = |it: &Value| it.to_string().contains("lacks the memory");
+        let is_for_memory = |it: &Value| it.to_string().contains("would not fit in memory");
         assert!(
             failures.len() == 2 && failures.iter().all(is_for_memory),
             "{failures:?}"
@@ -247,6 +235,20 @@ fn a_circuit_that_the_nodes_lack_the_memory_for_fails_alone_and_finished_jobs_gi
         }
     }
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
+}
+
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn a_node_under_a_low_limit_reserves_no_address_space_for_further_heaps() {
+    let cluster = capped(1, 1, "-v 1000000");
+    cluster.create_pairs(10_000);
+    let pid = std::fs::read_to_string(cluster.path("node0/pid")).unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+    let [space_mib, data_mib] = ["VmSize:", "VmData:"].map(|field| {
+        let mut words = status.split_once(field).unwrap().1.split_whitespace();
+        words.next().unwrap().parse::<u64>().unwrap() >> 10
+    });
+    assert!(space_mib < data_mib + 128, "{space_mib} and {data_mib}");
 }
 
 #[test]
@@ -340,8 +342,8 @@ fn a_node_under_a_limit_unmaps_what_deleted_jobs_have_held() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn large_inputs_that_are_read_side_by_side_fail_alone() {
-    let cluster = Cluster::searching(1);
+fn large_inputs_that_are_sent_side_by_side_fail_alone() {
+    let cluster = capped(1, 1, "-d 2000000");
     let (inputs, out) = (cluster.path("in"), cluster.path("out"));
     std::fs::create_dir(&inputs).unwrap();
     let (head, large) = ("OPENQASM 2.0; qreg q[1000];\n", cluster.path("large"));
@@ -362,4 +364,16 @@ fn large_inputs_that_are_read_side_by_side_fail_alone() {
         small["fault"].is_null() && small["after"]["two_qubit"] == 0,
         "{small}"
     );
+}
+
+/// They would fill again, within minutes, the memory that it has given back.
+#[test]
+#[cfg(target_os = "linux")]
+fn an_idle_node_gets_no_new_huge_pages() {
+    let cluster = Cluster::new(1);
+    let pid = std::fs::read_to_string(cluster.path("node0/pid")).unwrap();
+    eventually("it has turned them off", || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+        !status.contains("THP_enabled:\t1")
+    });
 }

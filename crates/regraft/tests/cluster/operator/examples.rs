@@ -22,7 +22,9 @@ fn the_nightly_unit_deletes_the_job_of_a_killed_client_and_no_other() {
     let unit = std::fs::read_to_string(example("systemd/regraft-nightly.service")).unwrap();
     let unit = (unit.replace("/usr/local/bin/regraft", PROGRAM))
         .replace("/etc/regraft/", "../")
-        .replace("/srv/circuits", "../adder.qasm");
+        .replace("/srv/circuits", "../adder.qasm")
+        .replace("--time 20m", "--time 10s")
+        .replace("--keep 30h", "--keep 1s");
     std::fs::copy(example("adder.qasm"), cluster.path("adder.qasm")).unwrap();
     std::fs::create_dir(cluster.path("state")).unwrap();
     let command = |key| {
@@ -34,11 +36,10 @@ fn the_nightly_unit_deletes_the_job_of_a_killed_client_and_no_other() {
     };
     let circuits = || items(&cluster.status()["circuits"]).to_vec();
 
-    succeed(&mut command("ExecStartPre=-"));
     let client = Node::spawn(&mut command("ExecStart="));
     eventually("the night's job is there", || circuits().len() == 2);
     drop(client);
-    succeed(&mut command("ExecStartPre=-"));
+    eventually("it goes", || circuits().len() < 2);
     let jobs = Vec::from_iter(circuits().iter().map(|it| it["job"].clone()));
     assert_eq!(jobs, [other.field("job")]);
 }
@@ -52,7 +53,7 @@ while [ "$1" != bash ]; do
 done
 for name in ${names//,/ }; do
     export SLURMD_NODENAME=$name
-    [ "$name" = m0 ] || { "$@" & echo $! >>tasks; wait; "$epilog"; } &
+    [ "$name" = m0 ] || { env --default-signal=INT "$@" & echo $! >>tasks; wait; "$epilog"; } &
 done
 wait
 "#;
@@ -78,9 +79,18 @@ fn the_slurm_script_refuses_a_time_that_its_allocation_lacks() {
 
 #[test]
 fn slurms_early_signal_has_the_client_write_while_the_nodes_run() {
+    expect_a_final_result_after("kill -USR1 $PPID");
+}
+
+#[test]
+fn a_cancelled_slurm_job_keeps_its_nodes_until_the_client_has_written() {
+    expect_a_final_result_after("kill -TERM $(cat tasks) $PPID");
+}
+
+fn expect_a_final_result_after(signals: &str) {
     let dir = tempfile::tempdir().unwrap();
     let mut batch = slurm_script(dir.path(), 4, "20m");
-    let output = batch.env("WARN", "yes").output().unwrap();
+    let output = batch.env("SIGNALS", signals).output().unwrap();
     assert_eq!(output.status.code(), Some(130), "{output:?}");
     let report = std::fs::read(dir.path().join("out/report.json")).unwrap();
     let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
@@ -90,11 +100,11 @@ fn slurms_early_signal_has_the_client_write_while_the_nodes_run() {
     expect_only_a_result(dir.path());
 }
 
-/// With `WARN`, the script gets Slurm's early signal once its job has begun.
+/// Runs `SIGNALS` once the job has begun. There `$PPID` is the script.
 const REGRAFT: &str = r#"
 [ "$1" != node ] || set -- "$@" --threads 1
-if [ "$1" = optimize ] && [ -n "$WARN" ]; then
-    { until "$PROGRAM" status --cluster "$4" | grep -q adder; do sleep 0.1; done; kill -USR1 $PPID; } &
+if [ "$1" = optimize ] && [ -n "$SIGNALS" ]; then
+    { until "$PROGRAM" status --cluster "$4" | grep -q adder; do sleep 0.1; done; eval "$SIGNALS"; } &
 fi
 exec "$PROGRAM" "$@"
 "#;
@@ -118,7 +128,7 @@ fn slurm_script(dir: &std::path::Path, count: usize, time: &str) -> Command {
     for (name, script) in [
         ("scontrol", &*String::from_iter(machines)),
         ("srun", SRUN),
-        ("scancel", "xargs kill <tasks; rm tasks"),
+        ("scancel", "xargs kill -s $2 <tasks; rm tasks"),
         ("squeue", "echo 24:58"),
         ("regraft", REGRAFT),
     ] {

@@ -66,8 +66,11 @@ fn up_starts_the_nodes_of_a_full_disk_so_that_a_job_can_be_deleted() {
         fill small/filler
         up 3 || true
         ask cluster delete "$job" --timeout 1m
+        # As if there had been no room for it at any time of the start.
+        : > small/node1/pid
         up 3
         test -s small/node0/pid
+        test -s small/node1/pid
     "#);
 }
 
@@ -80,8 +83,8 @@ fn a_node_that_has_used_up_its_reserve_removes_deleted_jobs_and_comes_back() {
         ask status --wait 1m
         crash node0
 
-        # The job takes all the room, and the catalogue has to grow at its first write.
-        rm small/reserve small/groups/00000000000000000000000000000000/log
+        # The job takes all the room, and control's log has to be written anew at the start.
+        rm small/reserve
         fill "$(newest_group)/filler"
         ask cluster delete "$job"
 
@@ -119,6 +122,8 @@ fn a_wait_fails_while_a_disk_is_full_though_no_replica_has_stopped() {
             ask status --wait 2s 2> said || code=$?
             test $code -eq 1
             grep 'node0 is full.*no space' said
+            sleep 4
+            ask store create in.qasm
             crash node0
             up 5 || true
         done
@@ -133,13 +138,13 @@ fn a_full_disk_of_an_earlier_release_is_upgraded() {
         place node0 small
         up 5
         crash node0
-        sed -i 's/format 3/format 2/' small/owner
+        sed -i 's/format 4/format 3/' small/owner
         rm -f small/reserve
         fill small/filler
 
         start_alone
         await_full 1
-        grep 'format 3' small/owner
+        grep 'format 4' small/owner
     "#);
 }
 
@@ -178,7 +183,7 @@ fn a_job_is_deleted_though_one_of_three_machines_is_nearly_full() {
 }
 
 #[test]
-fn jobs_on_added_machines_leave_the_last_room_of_a_full_catalogue_to_deletions() {
+fn jobs_begin_on_added_machines_and_are_deleted_though_all_voters_are_nearly_full() {
     run(r#"
         for node in 0 1 2 3 4; do
             place node$node small/node$node
@@ -189,13 +194,15 @@ fn jobs_on_added_machines_leave_the_last_room_of_a_full_catalogue_to_deletions()
         rm small/node*/reserve
         fill_but 200K
         up 10 || true
-        if ask store create in.qasm --timeout 3s; then exit 1; fi
+        for more in $(seq 50); do
+            if ask store create in.qasm --timeout 1m | grep 'node[0-4]'; then exit 1; fi
+        done
         ask cluster delete "$job" --timeout 1m
     "#);
 }
 
 #[test]
-fn no_job_takes_that_room_through_a_node_of_the_catalogue_that_is_not_full() {
+fn jobs_begin_and_are_deleted_though_most_voters_are_nearly_full() {
     run(r#"
         for node in 0 1 2; do
             place node$node small/node$node
@@ -206,10 +213,8 @@ fn no_job_takes_that_room_through_a_node_of_the_catalogue_that_is_not_full() {
         rm small/node*/reserve
         fill_but 200K
         up 10 || true
-        # Each node that has room may take an entry before it has heard from its peers.
-        taken=0
-        while ask store create in.qasm --timeout 3s; do
-            test $((taken += 1)) -lt 50
+        for more in $(seq 50); do
+            ask store create in.qasm --timeout 1m
         done
         ask cluster delete "$job" --timeout 1m
 
@@ -226,11 +231,10 @@ fn a_batch_that_full_disks_keep_out_of_the_store_names_them() {
         done
         up 5
         "$0" cluster down --dir D
-        fill small/filler
+        rm small/node*/reserve
+        fill_but 512K
         "$0" cluster up --nodes 5 --threads 1 --dir D || true
-        # They share a disk. Two that give up their reserves at once leave room for the third.
-        spare=$(($(df -k --output=avail small | tail -n 1) - 512))
-        test $spare -le 0 || head -c ${spare}K /dev/zero > small/more
+        sleep 4
 
         "$0" generate --gates 9000 --circuits 30 --out batch
         code=0

@@ -1,9 +1,9 @@
 //! `ready` means that a node has its data, and `status` says what to do when one has not.
 
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::{expect_failure, expect_success, init, wait};
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, strings};
 
 #[test]
 fn a_node_whose_replica_cannot_run_is_not_ready() {
@@ -21,16 +21,16 @@ fn a_node_whose_replica_cannot_run_is_not_ready() {
 }
 
 #[test]
-fn a_node_that_was_cut_from_the_file_by_hand_is_missed() {
+fn a_node_that_was_cut_from_the_file_by_hand_stays_a_member_and_is_missed() {
     let cluster = Cluster::new(5);
-    cluster.up(6);
     cluster.create_pairs(1);
     let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-    let (kept, _node5) = text.rsplit_once("[[node]]").unwrap();
+    let (kept, _node4) = text.rsplit_once("[[node]]").unwrap();
     std::fs::write(cluster.path("cluster.toml"), kept).unwrap();
-    expect_failure(wait(&cluster, "1s"), 1, "node5 holds kept jobs");
-    let advice = "put node5 back in the cluster file and start it: it holds 1 circuit";
-    assert_eq!(cluster.status()["advice"], json!([advice]));
+    expect_success(wait(&cluster, "1m"));
+    cluster.kill("node4");
+    expect_failure(wait(&cluster, "1s"), 1, "node4 is down");
+    assert_eq!(cluster.status()["missing_nodes"], json!(["node4"]));
 }
 
 #[test]
@@ -41,9 +41,10 @@ fn status_names_the_machines_to_start_when_the_ready_replicas_share_one() {
     expect_success(wait(&cluster, "1m"));
     cluster.kill("node2");
     cluster.kill("node3");
-    let line = |node| {
-        format!("start or replace {node}: without it saves wait in the catalogue and 1 circuit")
-    };
-    let advice = Value::from_iter(["node2", "node3"].map(line));
-    assert_eq!(cluster.status()["advice"], advice);
+    let line = |node| format!("start or replace {node}: without it saves wait in 1 group");
+    let status = cluster.status();
+    let mut advice = strings(&status["advice"]);
+    // Those two come once control has missed the nodes.
+    advice.retain(|it| !it.contains("control") && !it.starts_with("replicas are lacking"));
+    assert_eq!(advice, ["node2", "node3"].map(line));
 }

@@ -1,17 +1,38 @@
 //! Putting commuting gates in the order of a route, with no swaps.
 
-use regraft_circuit::Circuit;
+use regraft_circuit::{Circuit, Gate, Op};
 use regraft_route::{Kinds, Task};
 use regraft_rules::Step;
 
 use super::Prover;
 use super::wiring::Slot;
 use crate::Memory;
+use crate::recorder::Recorder;
 
 impl Memory {
     /// The gates that [`Memory::sorted`] takes, unless the library lacks its rules.
     pub fn routing_kinds(&self) -> Option<Kinds> {
         self.routing_rules.as_ref().map(|rules| rules.kinds)
+    }
+
+    /// `circuit` with each `rzz` as two CNOTs, the steps that lead there, and the number that those give
+    /// each gate. `None` if routing knows no `rzz`.
+    pub fn expanded(&self, circuit: &Circuit) -> Option<(Circuit, Vec<Step>, Vec<u32>)> {
+        let (rzz, kinds) = (self.pass_rules.rzz.as_ref()?, self.routing_kinds()?);
+        let mut recorder = Recorder::new(circuit.gates.len());
+        let (mut expanded, mut numbers) = (Circuit::new(circuit.wires), Vec::new());
+        for (gate, number) in circuit.gates.iter().zip(0..) {
+            if gate.op.kind == rzz.kind {
+                let cnot = Gate::two(Op::plain(kinds.cnot), gate.wires[0], gate.wires[1]);
+                let rz = Gate::one(Op::new(kinds.rz, gate.op.angle.clone()), gate.wires[1]);
+                expanded.gates.extend([cnot.clone(), rz, cnot]);
+                numbers.extend(recorder.record(rzz.expand, number, 3));
+            } else {
+                expanded.gates.push(gate.clone());
+                numbers.push(number);
+            }
+        }
+        Some((expanded, recorder.finish(), numbers))
     }
 
     /// The `circuit` of a `task` with its interactions in the `order` of some route, and the steps that

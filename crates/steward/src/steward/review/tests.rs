@@ -10,6 +10,7 @@ use crate::steward::IDLE_MS;
 
 mod cycles;
 mod families;
+mod repeats;
 mod rotations;
 
 const RULES: &str = "\

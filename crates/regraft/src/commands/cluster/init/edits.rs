@@ -102,7 +102,8 @@ fn merge(new: &mut Member, last: &Member, edited: &Member) {
         if new == last { edited } else { new }
     }
     let versions = [&new.clone(), last, edited];
-    (new.host, new.port) = pick(versions, Member::address);
+    (new.host, new.port) = pick(versions, |it| (it.host.clone(), it.port));
+    new.zone = pick(versions, |it| it.zone.clone());
     new.machine = pick(versions, |it| it.machine.clone());
     new.store = pick(versions, |it| it.store);
     new.search = pick(versions, |it| it.search);
@@ -114,6 +115,7 @@ fn merge(new: &mut Member, last: &Member, edited: &Member) {
 fn merge_unrecorded(new: &mut Member, edited: &Member) {
     new.store &= edited.store;
     new.search &= edited.search;
+    new.zone = new.zone.take().or_else(|| edited.zone.clone());
     new.threads = edited.threads.or(new.threads);
     if new.address() == edited.address() {
         // Without it, two nodes of one machine would count as two machines.

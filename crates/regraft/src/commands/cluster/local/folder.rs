@@ -109,13 +109,18 @@ impl NodeFolder {
         text.trim().parse().ok().filter(|&process| process > 1)
     }
 
+    /// Whether the system shows that `process` is a node with the `pid` file as its input.
+    pub fn has_started(&self, process: u32) -> bool {
+        let pid_file = fs::canonicalize(self.path.join("pid"));
+        pid_file.is_ok_and(|it| input_of_node(process) == Some(it))
+    }
+
     /// The node that has the `pid` file as its input.
     fn process(&self) -> Option<u32> {
         if !SHOWS_OPEN_FILES {
             return self.named_process();
         }
-        let pid_file = fs::canonicalize(self.path.join("pid")).ok()?;
-        let is_it = |&process: &u32| input_of_node(process).is_some_and(|input| input == pid_file);
+        let is_it = |&process: &u32| self.has_started(process);
         let all = fs::read_dir("/proc").ok()?.flatten();
         let all = all.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
         self.named_process().into_iter().chain(all).find(is_it)

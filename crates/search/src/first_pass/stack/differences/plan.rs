@@ -38,7 +38,12 @@ impl Plan {
         names: &FxHashMap<Node, Name>,
         row: &[u32],
     ) -> Option<Self> {
-        let links = forest(links(rules, tile, nodes, names)?, row);
+        let mut links = forest(links(rules, tile, nodes, names)?, row);
+        // A wire may be read in some rows and carry in others. It must not change while it is in a sum.
+        let summed: FxHashSet<u32> = links.keys().flatten().copied().collect();
+        for links in links.values_mut() {
+            links.retain(|link| !summed.contains(&tile.graph.wires(nodes[link[0]])[1]));
+        }
         let phases = phases(rules, tile, nodes, &links)?;
         let mut by_phase: BTreeMap<u32, Handovers> = BTreeMap::new();
         for (wires, links) in links {

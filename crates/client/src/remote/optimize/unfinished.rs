@@ -1,0 +1,241 @@
+//! What is written, and said, of a circuit whose result does not come.
+
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
+use regraft_job::pace::first_turns;
+use regraft_report::{Part, StopReason};
+use regraft_runtime::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::arrival::Race;
+use super::{RETRY, Run};
+use crate::deadline::{GLANCE, GRACE, Task};
+use crate::remote::collector::{Search, StandIn};
+use crate::remote::follow::Urgency;
+use crate::remote::submit::Upload;
+
+/// A cluster that is not overloaded begins on every circuit of a job that has so long: at least, and for
+/// its start besides the first turns.
+const AMPLE_TIME: Duration = Duration::from_secs(2);
+const AMPLE_START: Duration = Duration::from_secs(1);
+/// A stand-in that has had so many turns of a [`GLANCE`] before its time is over gets no more time. Turns are
+/// counted since a client that gets no core has no chance.
+const LOOKING_TURNS: u32 = 20;
+
+impl Race<'_> {
+    /// What can be had without the owner, once the cluster's result can be waited for no longer.
+    pub(super) async fn stand_in(&self) -> anyhow::Result<StandIn> {
+        self.lacks_result_at(Urgency::Near).await;
+        let opened = Box::pin(self.open()).await;
+        let follow = async {
+            let Ok(stand_in) = &opened else {
+                return std::future::pending().await;
+            };
+            while !stand_in.has_gained() {
+                self.look(stand_in).await;
+                sleep(RETRY * u32::from(!stand_in.has_gained())).await;
+            }
+            tokio::select! {
+                biased;
+                () = self.lacks_result_at(Urgency::Overdue) => {}
+                () = async { loop { sleep(RETRY).await; self.look(stand_in).await } } => {}
+            }
+        };
+        tokio::select! {
+            biased;
+            () = Box::pin(self.give_up(opened.as_ref().ok())) => {}
+            () = Box::pin(follow) => {}
+        }
+        // With nothing to write, no time need be kept for that.
+        if opened.is_err() && self.progress().is_uploaded() {
+            self.run
+                .collector
+                .resources
+                .deadline
+                .passed(Task::Wait)
+                .await;
+            self.lacks_result_at(Urgency::Over).await;
+        }
+        opened
+    }
+
+    /// Returns once what is at hand must do. A client that is behind comes here with no time left. So if gain has been
+    /// reported, the bare input will do only once the `stand_in` has had its chance.
+    async fn give_up(&self, stand_in: Option<&StandIn>) {
+        let Run {
+            collector,
+            following,
+            standing,
+            ..
+        } = self.run;
+        let chance = async {
+            let Some(stand_in) = stand_in else { return };
+            collector.stall().await;
+            if stand_in.is_answered() {
+                sleep(GRACE).await;
+                collector.stall().await;
+            }
+        };
+        let was_in_time = async {
+            for _ in 0..LOOKING_TURNS {
+                sleep(GLANCE).await;
+            }
+            if self.progress().urgency == Urgency::Over {
+                std::future::pending().await
+            }
+            self.lacks_result_at(Urgency::Over).await;
+        };
+        let is_needless = async {
+            self.lacks_result_at(Urgency::Over).await;
+            while self.progress().has_gained()
+                && !stand_in.is_some_and(StandIn::has_gained)
+                && !following.is_silent()
+                && standing.fault.get().is_none()
+            {
+                sleep(GLANCE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = is_needless => {}
+            () = was_in_time => {}
+            _ = async { tokio::join!(biased; chance, self.lacks_result_at(Urgency::Over)) } => {}
+        }
+    }
+
+    async fn open(&self) -> anyhow::Result<StandIn> {
+        let Run {
+            upload, collector, ..
+        } = self.run;
+        let input = upload.inputs[self.place].clone();
+        let task = Task::writing(input.gates as usize, self.progress().is_open());
+        let open = collector.stand_in(input, upload.recipe(self.place), self.text());
+        match task {
+            Some(task) => {
+                (collector
+                    .resources
+                    .deadline
+                    .within(task, "it was written", open))
+                .await
+            }
+            None => open.await,
+        }
+    }
+
+    async fn text(&self) -> anyhow::Result<Vec<u8>> {
+        let Run {
+            upload, collector, ..
+        } = self.run;
+        let (input, deadline) = (&upload.inputs[self.place], &collector.resources.deadline);
+        let (saved, stopped) = (upload.saved[self.place].get(), self.run.stop_reason());
+        let unread = || match stopped {
+            StopReason::Interrupted => anyhow!("the job was interrupted before it was read"),
+            _ => anyhow!("--time ran out before it was read"),
+        };
+        if !input.path.is_file() {
+            let (group, sent) = saved.ok_or_else(unread)?;
+            let text = async {
+                group
+                    .read(&group.input(sent.files.manifest).await?.text)
+                    .await
+            };
+            return collector.patiently(text).await;
+        }
+        let is_unwanted = saved.is_none() && stopped == StopReason::Interrupted;
+        ensure!(
+            !is_unwanted || deadline.cause(Task::reading(input.gates)).is_none(),
+            unread()
+        );
+        let file = input.clone();
+        tokio::select! {
+            text = spawn_blocking(move || file.text()) => text?,
+            _ = async { (sleep(GRACE).await, deadline.passed(Task::Wait).await) } => Err(unread()),
+        }
+    }
+
+    async fn look(&self, stand_in: &StandIn) {
+        let search = Search {
+            rounds: &self.progress().circuit.rounds,
+            // It may be on absent nodes alone, and each region's own best is no worse.
+            best: None,
+            groups: &self.run.following.groups_of(self.place),
+        };
+        stand_in.follow(search).await;
+    }
+
+    pub(super) async fn write_stand_in(&self, stand_in: StandIn) -> anyhow::Result<Part> {
+        let Self { run, place, .. } = *self;
+        let (fault, earlier) = (run.fault(place), run.verdicts[place].get().cloned());
+        let mut part = (run.collector.write(stand_in, run.stop_reason(), earlier)).await?;
+        let files = run.upload.saved[place].get().map(|it| &it.0);
+        part.circuit.stale = files.is_some();
+        // Nodes that all answer, but not each other, save nothing. An early gain must not hide that.
+        let is_parted =
+            run.following.is_long_gone() && files.is_some_and(|it| it.absent().is_empty());
+        if fault.is_some() && (part.circuit.diffs.chosen == 0 || is_parted) {
+            (part.circuit.fault, part.circuit.stopped) = (fault, StopReason::Fault);
+        }
+        Ok(part)
+    }
+}
+
+impl Run<'_> {
+    /// Why a circuit has no result from the cluster, unless that is mere lack of time.
+    fn fault(&self, place: usize) -> Option<String> {
+        let trouble = self.troubles[place].lock().take();
+        let (Upload { id, inputs, .. }, progress) =
+            (self.upload, self.following.circuits[place].borrow());
+        let later = format!("the job goes on, and `regraft fetch {id}` gets its results");
+        let groups = self.upload.saved[place].get().into_iter();
+        let absent = Vec::from_iter(
+            groups
+                .flat_map(|(it, _)| it.absent())
+                .map(|it| it.to_string()),
+        );
+        let unreachable =
+            (!absent.is_empty()).then(|| format!("cannot reach {}", absent.join(", ")));
+        if let Some(fault) = self.standing.fault.get() {
+            return Some(fault.clone());
+        } else if self.following.is_silent() {
+            let sign = unreachable
+                .as_deref()
+                .unwrap_or("control has no leader within reach");
+            return Some(format!(
+                "this client is cut off from the cluster, or most of that is down ({sign}); {later}"
+            ));
+        } else if progress.has_gained() && progress.is_uploaded() {
+            let cause = trouble.map(|it| format!(" ({it:#})")).unwrap_or_default();
+            return Some(format!("its result did not arrive in time{cause}; {later}"));
+        } else if let Some(trouble) = trouble.filter(|_| !progress.is_uploaded()) {
+            return Some(format!("{trouble:#}"));
+        }
+        let is_late =
+            self.stop_reason() == StopReason::Deadline && self.standing.elapsed() >= AMPLE_TIME;
+        let turns = first_turns(inputs.len(), inputs.iter().map(|it| it.gates).sum());
+        let is_ample = self.standing.elapsed() >= AMPLE_START + turns;
+        let waited = progress.uploaded_at.map(|it| it.elapsed());
+        let has_waited = is_ample || waited >= Some(self.standing.elapsed() / 3);
+        // Its upload has raised the epoch once, and an owner would have again.
+        if is_late && has_waited && progress.circuit.epoch == 1 && progress.circuit.ending.is_none()
+        {
+            return Some("the cluster lacks the memory for its owner".into());
+        }
+        let (what, why) = match (progress.is_uploaded(), progress.is_open()) {
+            (false, _) => (
+                "it was never sent",
+                "this machine or the cluster is too busy or too slow",
+            ),
+            (_, false) => (
+                "no node began on it",
+                "the nodes lack the memory, or are too busy",
+            ),
+            _ => (
+                "no worker reported on it",
+                "the nodes are too busy or too slow",
+            ),
+        };
+        let why = unreachable.as_deref().unwrap_or(why);
+        (is_late && is_ample).then(|| format!("{what}, though the job had the time: {why}"))
+    }
+}

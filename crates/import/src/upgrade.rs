@@ -1,0 +1,87 @@
+//! The import as a node runs it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use regraft_control::{FolderId, JobRegister, Profile, State};
+use regraft_node::{Cluster, Import, NodeName};
+use regraft_store::{ClusterTag, Wire};
+
+use crate::catalogue::Listing;
+use crate::first_state::{Folders, first_state};
+use crate::folder::{Holdings, OldFolder};
+
+/// See the module. It does nothing in a folder that no earlier release has used.
+pub struct Upgrade {
+    cluster: Cluster,
+    folder: OldFolder,
+    /// The old groups that the folder had when the node first heard from control.
+    groups: OnceLock<Vec<(PathBuf, Listing)>>,
+}
+
+impl Upgrade {
+    /// For the node of `cluster` whose folder is `data`.
+    pub fn new(cluster: &Cluster, data: &Path) -> Self {
+        Self {
+            folder: OldFolder {
+                path: data.into(),
+                cluster: ClusterTag::of(cluster.id()),
+            },
+            cluster: cluster.clone(),
+            groups: OnceLock::new(),
+        }
+    }
+
+    /// All that is known of a node that does not answer. It says the rest if it comes back.
+    fn absent(&self, name: &str) -> Profile {
+        let member = self
+            .cluster
+            .members()
+            .iter()
+            .find(|it| it.name.as_str() == name);
+        Profile {
+            name: name.into(),
+            address: member
+                .map(|it| it.address().to_string())
+                .unwrap_or_default(),
+            machine: member.map_or_else(|| name.into(), |it| it.machine()),
+            zone: None,
+            folder: FolderId(0),
+            memory_bytes: 0,
+            stores: true,
+            threads: 0,
+        }
+    }
+}
+
+impl Import for Upgrade {
+    fn holdings(&self) -> io::Result<Vec<u8>> {
+        Ok(self.folder.holdings()?.to_bytes())
+    }
+
+    fn first_state(&self, state: State, nodes: &[(Profile, Vec<u8>)]) -> Result<State, String> {
+        let mut folders = Folders::new();
+        for (Profile { name, .. }, bytes) in nodes {
+            folders.insert(
+                name,
+                Holdings::from_bytes(bytes).map_err(|cause| format!("{name}: {cause}"))?,
+            );
+        }
+        let catalogue = Vec::from_iter(
+            self.cluster
+                .catalogue_replicas()
+                .iter()
+                .map(NodeName::as_str),
+        );
+        first_state(state, &catalogue, &folders, |name| self.absent(name))
+    }
+
+    fn tidy(&self, jobs: &JobRegister) {
+        let groups = self.groups.get_or_init(|| {
+            self.folder.retire_catalogue();
+            self.folder.groups().unwrap_or_default()
+        });
+        self.folder.remove_deleted(groups, jobs);
+    }
+}

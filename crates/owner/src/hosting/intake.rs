@@ -1,0 +1,381 @@
+//! From a circuit's stored files to what its search starts from.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use regraft_carry::Carried;
+use regraft_check::{ids_of, proofs_in};
+use regraft_control::Brief;
+use regraft_diff::{Rewrite, root_id};
+use regraft_job::learned;
+use regraft_job::stored::{Attachment, File, FileGroup, InputManifest, attachment};
+use regraft_qasm::{Basis, read_input_within};
+use regraft_rules::Library;
+use regraft_runtime::memory::resident_bytes;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::block_in_place;
+use regraft_runtime::time::Instant;
+use regraft_store::{BlobId, Wire};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::crashes::Marks;
+use super::results::blame_disk;
+use super::tenure::{FIRST_EPOCH, NodeFault, Tenure};
+use crate::carrying::{place_proof, worthwhile};
+use crate::earlier::{EarlierProofs, likest, none_is_like};
+use crate::{JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe, Start, lower};
+
+/// The least that an owner takes for each gate, by the time that it writes.
+const BYTES_PER_GATE: u64 = 180;
+/// So many others are tried for a circuit that does not fit on a crowded node.
+const OTHER_NODES: u32 = 3;
+/// So many circuits of a job hold a copy of its rewrites. Under `auto` those may all have one library, so
+/// each node adds one for each other.
+const REWRITE_HOLDERS: u32 = 8;
+
+/// What the circuits of one job share on a node.
+#[derive(Default)]
+pub(super) struct JobCache {
+    libraries: JobLibraries,
+    /// By the hash of their text.
+    attached: tokio::sync::Mutex<BTreeMap<[u8; 32], Arc<Library>>>,
+    /// What `--from` stands for. It has an entry for each circuit, so each must not read it anew.
+    earlier: tokio::sync::OnceCell<EarlierProofs>,
+    /// Searches for a layout take turns. Each lasts as long as its job's time allows, so no other job waits for them.
+    placers: OnceLock<Semaphore>,
+}
+
+/// What a first round tells the owner's successors. It is stored, so a new format gets a new variant.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Handover {
+    V1 {
+        /// The part of the proof that places the input, if it has been placed.
+        layout: Option<File>,
+        /// The two-qubit gain that was carried.
+        carried: i64,
+        /// Whether the layout was carried too.
+        has_carried_layout: bool,
+        warnings: Vec<String>,
+    },
+}
+
+impl Wire for Handover {}
+
+/// What control and the store hold of one circuit.
+pub(super) struct Dossier {
+    pub brief: Brief,
+    pub files: FileGroup,
+    pub manifest: InputManifest,
+    pub manifest_id: BlobId,
+    pub marks: Marks,
+}
+
+impl Dossier {
+    pub fn time(&self) -> Duration {
+        Duration::from_millis(self.brief.submission.time_ms)
+    }
+
+    /// What its first owner has left, if that has committed a round.
+    pub fn handover(&self) -> anyhow::Result<Option<Handover>> {
+        let first = self.brief.circuit.rounds.first();
+        Ok(first.map(|it| Handover::from_bytes(&it.note)).transpose()?)
+    }
+}
+
+impl Tenure {
+    pub(super) async fn recipe(
+        &self,
+        Dossier {
+            files, manifest, ..
+        }: &Dossier,
+    ) -> anyhow::Result<Recipe> {
+        let Some(attached) = manifest.attachments.get(attachment::LIBRARY) else {
+            return block_in_place(|| Recipe::from_bytes(&manifest.recipe, None));
+        };
+        let known = self
+            .job
+            .attached
+            .lock()
+            .await
+            .get(&attached.file.hash)
+            .cloned();
+        if known.is_some() {
+            return Recipe::from_bytes(&manifest.recipe, known);
+        }
+        let text = self.insist(|| files.attached(attached)).await?;
+        let mut all = self.job.attached.lock().await;
+        let library = match all.get(&attached.file.hash) {
+            Some(library) => library.clone(),
+            None => block_in_place(|| self.node.libraries.checker(&text))
+                .map_err(anyhow::Error::msg)?
+                .library()
+                .clone(),
+        };
+        all.insert(attached.file.hash, library.clone());
+        Recipe::from_bytes(&manifest.recipe, Some(library))
+    }
+
+    /// Lowers the text, in the memory that control has set aside for it or in half of what the node has
+    /// left. A short file may have many gates. A huge circuit needs only the room of the largest that is not.
+    pub(super) async fn lower(
+        &self,
+        dossier: &Dossier,
+        recipe: &Recipe,
+    ) -> anyhow::Result<Lowered> {
+        let text = self
+            .insist(|| {
+                dossier
+                    .files
+                    .spool(&dossier.manifest.text, &self.node.folder)
+            })
+            .await
+            .map_err(blame_disk)?;
+        let core = Mutex::new(Some(self.node.capacity.core().await));
+        let spare_bytes = self
+            .node
+            .ceiling_bytes
+            .saturating_sub(resident_bytes().unwrap_or(0));
+        let own_bytes = dossier.brief.circuit.input.map_or(0, |it| it.owner_bytes);
+        let most_gates = (own_bytes.max(spare_bytes / 2) / BYTES_PER_GATE) as usize;
+        let read = |text: &[u8], gates: &Basis| {
+            let whole = read_input_within(text, gates, most_gates.min(recipe.max_whole()))?;
+            if whole.is_none() && most_gates >= recipe.max_whole() {
+                // Other owners have deadlines.
+                core.lock().take();
+                return recipe.read(text, gates);
+            }
+            whole.map(|(it, gates)| (it.into_sliced(), gates)).ok_or_else(|| {
+                let (node, tries) = (&self.node.profile, self.fence.epoch.saturating_sub(FIRST_EPOCH) / 2);
+                let cause = anyhow!("it would not fit in memory: it lowers to more than the {most_gates} gates that {} has room for", node.name);
+                let is_crowded = spare_bytes < self.node.ceiling_bytes / 2;
+                match is_crowded && tries < OTHER_NODES && !self.time_left().is_zero() {
+                    true => cause.context(NodeFault::Memory),
+                    false => cause,
+                }
+            })
+        };
+        dossier
+            .marks
+            .around(|| block_in_place(|| lower(text, recipe, &self.job.libraries, read)))
+            .await
+    }
+
+    /// Gives the circuit the layout that its first round has, or else finds one.
+    pub(super) async fn place(
+        &self,
+        dossier: &Dossier,
+        recipe: &Recipe,
+        mut lowered: Lowered,
+    ) -> anyhow::Result<Original> {
+        let Dossier {
+            brief,
+            files,
+            manifest,
+            marks,
+            ..
+        } = dossier;
+        match dossier.handover()? {
+            Some(Handover::V1 {
+                layout: Some(file), ..
+            }) => {
+                let block = self.insist(|| files.read(&file)).await?;
+                block_in_place(|| lowered.place_as(recipe, Some(block)))
+            }
+            None if recipe.layout == LayoutChoice::Free => {
+                let earlier = self.proof_for_layout(dossier, &lowered.input);
+                let earlier = timeout(self.time_left() / 4, earlier).await.ok().flatten();
+                lowered.earlier = earlier.and_then(|it| Some(proofs_in(&it).next()?.to_vec()));
+                let placers = (self.job.placers).get_or_init(|| Semaphore::new(self.node.cores));
+                let _turn = placers.acquire().await;
+                let placing = Placing {
+                    name: &manifest.path,
+                    limit: Limit::Time(Duration::from_millis(
+                        self.due_ms().saturating_sub(brief.submitted_ms),
+                    )),
+                    elapsed: Duration::from_millis(
+                        self.now_ms().saturating_sub(brief.submitted_ms),
+                    ),
+                    cores: (brief.threads as f64 / f64::from(brief.job_circuits))
+                        .min(self.node.cores as f64),
+                    stop: &self.is_stopped,
+                };
+                marks
+                    .around(|| block_in_place(|| lowered.place(recipe, &placing)))
+                    .await
+            }
+            _ => lowered.place_as(recipe, None),
+        }
+    }
+
+    /// The start of a circuit that has had no round. Its layout is saved by then.
+    pub(super) async fn first_start(
+        &self,
+        dossier: &Dossier,
+        recipe: &Recipe,
+        original: &Original,
+    ) -> anyhow::Result<Start> {
+        let carried = self.carry(dossier, original).await;
+        let mut layout = None;
+        if let Some(placement) = &original.placement {
+            let save = || dossier.files.save(placement.block());
+            layout = Some(self.insist(save).await?);
+        }
+        let rewrites = timeout(
+            self.time_left() / 4,
+            self.rewrites(dossier, recipe, original),
+        )
+        .await;
+        let rewrites = rewrites
+            .map_err(Into::into)
+            .flatten()
+            .unwrap_or_else(|cause| {
+                self.warn(format!(
+                    "the rewrites to start from cannot be read: {cause:#}"
+                ));
+                Vec::new()
+            });
+        let (gain, warnings) = (
+            carried.as_ref().map_or(0, |it| it.gain.two_qubit),
+            self.warnings(),
+        );
+        let note = Handover::V1 {
+            layout,
+            carried: gain,
+            has_carried_layout: original.has_carried_layout(),
+            warnings,
+        }
+        .to_bytes();
+        Ok(Start::New {
+            carried: carried.map(Box::new),
+            rewrites,
+            note,
+        })
+    }
+
+    /// The job's rewrites, if this circuit is to hold them. Workers check them.
+    async fn rewrites(
+        &self,
+        dossier: &Dossier,
+        recipe: &Recipe,
+        original: &Original,
+    ) -> anyhow::Result<Vec<Arc<Rewrite>>> {
+        let library = original.checker.library();
+        let is_first = self
+            .job
+            .libraries
+            .get(library)
+            .submitted
+            .fetch_add(1, Relaxed)
+            == 0;
+        let is_unusual = recipe.rules.for_circuit(&Default::default()).id() != library.id();
+        let holds = self.fence.circuit.place < REWRITE_HOLDERS || is_first && is_unusual;
+        let Some(file) = dossier
+            .manifest
+            .attachments
+            .get(attachment::REWRITES)
+            .filter(|_| holds)
+        else {
+            return Ok(Vec::new());
+        };
+        let until = Instant::now() + self.time_left() / 8;
+        let bytes = dossier.files.attached(file).await?;
+        Ok(block_in_place(|| {
+            learned::usable_in(&bytes, &original.checker, || Instant::now() < until)
+        }))
+    }
+
+    async fn earlier_proofs(
+        &self,
+        files: &FileGroup,
+        list: &Attachment,
+    ) -> anyhow::Result<&EarlierProofs> {
+        let read = async || anyhow::Ok(EarlierProofs::decode(&files.attached(list).await?)?);
+        self.job.earlier.get_or_try_init(read).await
+    }
+
+    /// The earlier proof whose layout `input` may take.
+    async fn proof_for_layout(
+        &self,
+        Dossier {
+            files, manifest, ..
+        }: &Dossier,
+        input: &Original,
+    ) -> Option<Vec<u8>> {
+        let mut file = manifest.attachments.get(attachment::RESUME);
+        if let Some(list) = manifest.attachments.get(attachment::EARLIER)
+            && let Ok(list) = self.earlier_proofs(files, list).await
+        {
+            let find = || likest(input, &list.proofs, |it| it.name == manifest.name, || true);
+            file = block_in_place(find).map(|it| &it.proof).or(file);
+        }
+        files.attached(file?).await.ok()
+    }
+
+    /// The best start from an earlier result, as far as that is known in a third of the time that is left.
+    async fn carry(
+        &self,
+        Dossier {
+            files, manifest, ..
+        }: &Dossier,
+        original: &Original,
+    ) -> Option<Carried> {
+        let (name, left, began) = (&manifest.name, self.time_left(), Instant::now());
+        let is_wanted = || began.elapsed() < left / 3 && !self.is_stopped.load(Relaxed);
+        let from = async |proof: Vec<u8>, source: String| {
+            let place = || {
+                place_proof(
+                    original,
+                    proofs_in(&proof).next().unwrap_or_default(),
+                    is_wanted,
+                )
+            };
+            worthwhile(
+                self.node
+                    .capacity
+                    .compute(usize::MAX, place)
+                    .await
+                    .context(source.clone())?,
+                &source,
+            )
+        };
+        let own = async |file: &Attachment| {
+            let proof = files.attached(file).await.ok()?;
+            let (library, input) = ids_of(proofs_in(&proof).next()?)?;
+            (input == block_in_place(|| root_id(&original.circuit(), library))).then_some(())?;
+            from(proof, name.clone()).await.ok()
+        };
+        let mut best = None;
+        if let Some(file) = manifest.attachments.get(attachment::RESUME) {
+            best = timeout(left / 2, own(file)).await.ok().flatten();
+        }
+        let Some(list) = manifest.attachments.get(attachment::EARLIER) else {
+            return best;
+        };
+        let mut source = String::from("the earlier job");
+        let other = async {
+            let list = self.earlier_proofs(files, list).await?;
+            source.clone_from(&list.source);
+            let found =
+                block_in_place(|| likest(original, &list.proofs, |it| it.name == *name, is_wanted));
+            let found = found.with_context(|| none_is_like(original, name))?;
+            from(files.attached(&found.proof).await?, found.name.clone()).await
+        };
+        match timeout(left / 2, other)
+            .await
+            .context("the time for carrying ran out")
+            .flatten()
+        {
+            Ok(other) => return best.into_iter().chain([other]).max_by_key(|it| it.gain),
+            Err(cause) if best.is_none() && !original.has_carried_layout() => self.warn(format!(
+                "nothing is carried from {source}: {name} starts cold: {cause:#}"
+            )),
+            Err(_) => {}
+        }
+        best
+    }
+}

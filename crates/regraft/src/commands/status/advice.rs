@@ -1,0 +1,286 @@
+//! What `regraft status` tells its user that is amiss, and what to do where the cluster cannot mend it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use regraft_control::{Kind, Seated, Seating, Stage};
+use regraft_node::GroupStatus;
+use regraft_store::{MAX_REPLICAS, SAVED_COPIES, quorum};
+use serde::Serialize;
+
+use super::Report;
+use super::survey::{Sighting, Survey};
+
+/// One thing to know or do.
+#[derive(Serialize)]
+#[serde(transparent)]
+pub struct Advice {
+    pub text: String,
+    /// Whether `--wait` waits for it.
+    #[serde(skip)]
+    pub is_pressing: bool,
+}
+
+fn pressing(text: String) -> Advice {
+    Advice {
+        text,
+        is_pressing: true,
+    }
+}
+
+fn remark(text: String) -> Advice {
+    Advice {
+        text,
+        is_pressing: false,
+    }
+}
+
+fn groups(count: usize) -> String {
+    format!("{count} group{}", if count == 1 { "" } else { "s" })
+}
+
+pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
+    let mut all = Vec::from_iter(on_control(survey, report));
+    all.extend(losses(survey).map(pressing));
+    all.extend(steps(survey));
+    all.extend(on_shortness(survey, report));
+    all.extend(report.lacking_zones.iter().map(|zone| {
+        remark(format!(
+            "zone {} is lacking: none of its storing nodes is up",
+            zone.escape_debug()
+        ))
+    }));
+    all.extend(on_set_aside(survey));
+    if let Some(overview) = &survey.overview {
+        let exposed = Some(overview.health.groups_in_one_zone).filter(|&it| it > 0);
+        all.extend(exposed.map(|it| {
+            remark(format!(
+                "the loss of one zone would take most replicas of {}",
+                groups(it)
+            ))
+        }));
+        let live = Vec::from_iter(survey.nodes.iter().filter(|it| it.samples.is_ok()));
+        let listed = live
+            .iter()
+            .filter_map(|it| survey.cluster.member(&it.name))
+            .take(SAVED_COPIES)
+            .count();
+        all.extend((listed < SAVED_COPIES.min(live.len())).then(|| {
+            remark(format!("the cluster file lists {listed} running nodes; add some with `cluster init`, so that new nodes and clients find the cluster"))
+        }));
+    }
+    all
+}
+
+fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
+    let missing = report.control.missing_voters.join(", ");
+    Some(pressing(match &survey.overview {
+        Some(overview) if overview.are_voters_settled => return None,
+        Some(_) => "control is changing its voters".into(),
+        None if report.nodes.iter().all(|it| it.load.is_none()) => return None,
+        None if report.control.voters.is_empty() => {
+            "no node that answers has control's log. A new cluster begins once two thirds of its listed nodes \
+             run. If the others will never start, run `cluster recover`".into()
+        }
+        None if missing.is_empty() => "control has no leader, though its voters answer: mend the links between them".into(),
+        None => format!(
+            "control has no majority, so no job can begin or finish, and nothing is repaired. Start {missing} with \
+             their data, or if that is lost for good run `cluster recover`"
+        ),
+    }))
+}
+
+fn on_set_aside(survey: &Survey) -> Option<Advice> {
+    let has_some = |it: &&Sighting| it.samples.as_ref().is_ok_and(|it| it.after.has_set_aside);
+    let names = Vec::from_iter(
+        survey
+            .nodes
+            .iter()
+            .filter(has_some)
+            .map(|it| it.name.as_str()),
+    );
+    (!names.is_empty()).then(|| {
+        remark(format!(
+            "after a restore or a recovery, deleted jobs are kept in the data folders of {}. If no job is \
+             missing, remove `set-aside` there",
+            names.join(", ")
+        ))
+    })
+}
+
+fn on_shortness(survey: &Survey, report: &Report) -> Option<Advice> {
+    let short = groups(report.short_groups.filter(|&it| it > 0)?);
+    let machines = BTreeSet::from_iter(
+        survey
+            .storing()
+            .filter(|it| it.1)
+            .map(|it| &it.0.profile.machine),
+    );
+    let outlook = match report.repairs {
+        0 if survey.overview.is_none() => "repair waits for control".into(),
+        0 if machines.len() < MAX_REPLICAS && survey.storing().any(|it| !it.1) => {
+            format!(
+                "only {} storing machines are up, so start or add some",
+                machines.len()
+            )
+        }
+        0 => "copies begin after --repair-after, on nodes that have room".into(),
+        count => format!("{count} are being copied"),
+    };
+    Some(pressing(format!(
+        "replicas are lacking in {short}: {outlook}"
+    )))
+}
+
+/// Whether it was founded for inputs that never came, as when their sender died. It is retired with its job all the same.
+fn is_unused(survey: &Survey, group: &regraft_control::Seating) -> bool {
+    let is_for_inputs = ["files ", "piece "]
+        .iter()
+        .any(|it| group.name.starts_with(it));
+    let has_none = |jobs: &Vec<regraft_control::Job>| {
+        let mut inputs = jobs
+            .iter()
+            .flat_map(|it| &it.circuits)
+            .filter_map(|it| it.input);
+        inputs.all(|it| it.files.group != group.group)
+    };
+    group.kind == Kind::Files && is_for_inputs && survey.jobs.as_ref().is_some_and(has_none)
+}
+
+/// One line for each job that has lost a part, or may have.
+fn losses(survey: &Survey) -> impl Iterator<Item = String> {
+    let (mut losses, mut doubts) = (BTreeMap::new(), BTreeMap::new());
+    for (job, circuit) in &survey.lost_results {
+        losses.insert(
+            job,
+            format!("no replica has the result of {}", circuit.escape_debug()),
+        );
+    }
+    for group in survey.groups.values() {
+        let is_empty = |it: &GroupStatus| match group.kind {
+            Kind::Files => it.version == 0 && group.stage != Stage::Placed,
+            Kind::Region(_) => it.input_cost.is_none() && group.stage != Stage::Placed,
+            Kind::Bare => it.input_cost.is_none(),
+        };
+        // Five new disks never catch up.
+        let is_blank = |seat: &regraft_control::Seated| {
+            let replica = survey
+                .samples(&seat.name)
+                .and_then(|it| it.after.group(group.group));
+            let is_new = seat.generation > 0 && !seat.is_serving;
+            replica.is_some_and(|it| {
+                is_empty(it)
+                    && (it.ready || is_new && it.stats.disk_bytes > 0 && it.stats.held == 0)
+            })
+        };
+        if !group.seats.is_empty() && group.seats.iter().all(is_blank) && !is_unused(survey, group)
+        {
+            losses.insert(
+                &group.job_id,
+                format!("no replica has anything of group {}", group.group),
+            );
+        } else if group.may_lack_saved {
+            doubts.insert(&group.job_id, group.group);
+        }
+    }
+    losses.extend(
+        survey
+            .unknown_jobs
+            .iter()
+            .map(|job| (job, "control has no record of it".into())),
+    );
+    doubts.retain(|job, _| !losses.contains_key(job));
+    let doubts = doubts.into_iter().map(|(job, group)| {
+        format!("group {group} of job {} goes on without nodes that may hold more of it: start them, or `cluster remove` those that are gone for good", job.escape_debug())
+    });
+    losses.into_iter().map(|(job, loss)| {
+        format!("the cluster has lost part of job {}: {loss}; restore it, or fetch what is left and delete the job", job.escape_debug())
+    }).chain(doubts)
+}
+
+/// Something to do for a group, the most pressing kind first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Step<'a> {
+    /// Of a node that shares its machine in a group on too few.
+    Move(&'a str),
+    /// For a group with too few replicas to be on enough machines.
+    AllowFewHosts,
+    Start(&'a str),
+    /// Of a node whose replica answers and cannot save, though enough others answer.
+    MendLinks(&'a str),
+}
+
+fn machines<'a>(seats: impl IntoIterator<Item = &'a Seated>) -> usize {
+    BTreeSet::from_iter(seats.into_iter().map(|it| &it.machine)).len()
+}
+
+/// One line for each step without which some groups cannot save, or cannot tell that what they show is the latest.
+fn steps(survey: &Survey) -> impl Iterator<Item = Advice> {
+    // How many groups suffer until each is taken, and whether any of them cannot save.
+    let mut harms = BTreeMap::<Step, (usize, bool)>::new();
+    for group in survey.groups.values() {
+        let (seats, serving) = (&group.seats, |seat| survey.serving(group, seat));
+        let ready = Vec::from_iter(seats.iter().filter(|it| serving(it).is_some()));
+        let is_stuck = ready.len() < SAVED_COPIES.min(seats.len())
+            || machines(ready.iter().copied()) < SAVED_COPIES.min(machines(seats));
+        let is_stale = seats.iter().filter_map(serving).any(|it| it.stale);
+        let absent = seats
+            .iter()
+            .filter(|it| (is_stuck || is_stale) && survey.samples(&it.name).is_none());
+        let cut_off = seats
+            .iter()
+            .filter(|it| serving(it).is_some_and(|it| it.cannot_save));
+        let cut_off = Vec::from_iter(cut_off.map(|it| Step::MendLinks(&it.name)));
+        let mut repairs = spreading(survey, group);
+        if repairs.is_empty() && !is_stuck && ready.len() - cut_off.len() < quorum(seats.len()) {
+            repairs = cut_off;
+        }
+        let is_harmed = is_stuck || !repairs.is_empty();
+        for step in absent.map(|it| Step::Start(&it.name)).chain(repairs) {
+            let harm = harms.entry(step).or_default();
+            *harm = (harm.0 + 1, harm.1 || is_harmed);
+        }
+    }
+    harms
+        .into_iter()
+        .map(|(step, (count, is_stuck))| line(step, &groups(count), is_stuck))
+}
+
+/// The steps that let `group` save, if it is on too few machines for that.
+fn spreading<'a>(survey: &Survey, group: &'a Seating) -> Vec<Step<'a>> {
+    let lacking = SAVED_COPIES.saturating_sub(machines(&group.seats));
+    if lacking == 0 || survey.cluster.allows_few_hosts() {
+        return Vec::new();
+    }
+    if group.seats.len() < SAVED_COPIES {
+        return vec![Step::AllowFewHosts];
+    }
+    // By name, so that groups on the same nodes ask for the same moves.
+    let (mut seats, mut machines) = (Vec::from_iter(&group.seats), BTreeSet::new());
+    seats.sort_by_key(|it| &it.name);
+    seats.retain(|it| !machines.insert(&it.machine));
+    seats
+        .into_iter()
+        .take(lacking)
+        .map(|it| Step::Move(&it.name))
+        .collect()
+}
+
+fn line(step: Step, victims: &str, is_stuck: bool) -> Advice {
+    let too_few = format!("saves wait in {victims}, on fewer than {SAVED_COPIES} machines");
+    match step {
+        // Nodes are moved one at a time, with a wait between.
+        Step::Move(name) => remark(format!("move {name} to a machine of its own: {too_few}")),
+        Step::AllowFewHosts => remark(format!(
+            "add machines, or run `cluster init` with --allow-few-hosts: {too_few}"
+        )),
+        Step::MendLinks(name) => pressing(format!(
+            "mend the links between {name} and its peers: saves wait in {victims}"
+        )),
+        Step::Start(name) if is_stuck => pressing(format!(
+            "start or replace {name}: without it saves wait in {victims}"
+        )),
+        Step::Start(name) => remark(format!(
+            "start or replace {name}: without it reads are stale in {victims}"
+        )),
+    }
+}
