@@ -6,12 +6,13 @@ from pathlib import Path
 from checks import (
     judge_client,
     judge_contents,
-    judge_exits,
+    judge_fleet,
     judge_freshness,
     judge_jobs,
     judge_ledger,
     judge_outings,
     judge_rounds,
+    judge_service,
     judge_store,
     record,
 )
@@ -23,12 +24,13 @@ JUDGES = (
     judge_store,
     judge_freshness,
     judge_jobs,
-    judge_exits,
     judge_client,
     judge_outings,
     judge_rounds,
     judge_contents,
     judge_ledger,
+    judge_service,
+    judge_fleet,
 )
 
 

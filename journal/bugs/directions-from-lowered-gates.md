@@ -5,7 +5,7 @@
 **Cause.** A pair's direction was read off the lowered input. Lowering spells a swap in both directions, gives a `cz` a direction that it does not have,
 and takes an own gate for the standard one that it equals. A kept statement also lost that own definition.
 
-**Fix.** Lowering cannot change, since every proof names its lowered input. So the file is expanded once more into an outline (`circuit/src/qasm/outline.rs`), in
+**Fix.** Lowering cannot change, since every proof names its lowered input. So the file is expanded once more into an outline (`qasm/src/outline.rs`), in
 which own gates are opened and built-in ones are marked as directed, symmetric or swaps. One function, `Library::direct`, ranks the map and those marks, for `optimize`,
 `fetch` and `verify`. It replaces two other second readings. A job stores its pairs with those directions. An own gate that avoids a direction is kept as `cx_custom`,
 but is compared as the standard gate, so earlier results still verify without the map.
@@ -18,6 +18,6 @@ It also missed `if (m) inv @ cx`, whose name is made with its modifier. A table 
 A turned gate has up to four more one-qubit gates. An input with a swap on a one-way pair
 now fails without a map too, if its library has no rule that turns a gate.
 
-Pairs that have only swaps, and jobs that 0.2.0 stored, were [mended later](swaps-made-pairs-two-way.md).
+**Left.** With no map, a pair that has only swaps shows no direction, and is used both ways. A job that 0.2.0 stored gets these directions only if `fetch` is given `--inputs`.
 
 **Tests.** `regraft/tests/local/directions/written.rs`.

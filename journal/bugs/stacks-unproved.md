@@ -11,5 +11,3 @@ others. It then changed in the very phase in which it was part of a sum.
 **Cost.** No result was wrong: the stack lost its remaining sums. A link that is dropped forgoes one `cx`.
 
 **Test.** `products_whose_wires_change_roles_are_stacked`, on one of the four, shrunk.
-
-**Found by** a developer, in a large run of [the work towards 0.3.0](../work-towards-0.3.0.md). Fix and test are ported from `296f3b10`, and the test was seen to fail on `a729cc34`.

@@ -6,7 +6,7 @@ from contextlib import suppress
 from fractions import Fraction
 from functools import cache, partial
 from itertools import chain, pairwise, starmap
-from typing import Unpack
+from typing import Unpack, cast
 
 from pytket.circuit import (  # type: ignore[attr-defined]
     BarrierOp,
@@ -16,7 +16,7 @@ from pytket.circuit import (  # type: ignore[attr-defined]
     OpType,
     UnitID,
 )
-from pytket.passes import BasePass, CustomPass
+from pytket.passes import BasePass, CustomPass, CustomPassMap
 from pytket.unit_id import Node, Qubit, UnitType
 from sympy import Add, Expr
 
@@ -25,21 +25,29 @@ from regraft._exchange import (
     Angle,
     Builder,
     Exchange,
-    Linear,
     PassOptions,
+    collector_paused,
     names_a_library,
     pass_options,
 )
-from regraft._pytket_maps import can_rename, renaming_pass
-from regraft._pytket_spares import Names
 from regraft._results import Layout
 
-__all__ = ["RegraftPass"]
+__all__ = ["RegraftPass", "optimize"]
 
 _Command = tuple[Op, Sequence[UnitID], str | None]
+_Names = dict[UnitID, UnitID]
 
-# From this many wires on, walking the graph is quicker than pytket's list of commands.
-_WIDE = 200
+# For each gate, walking the graph takes as long as so many steps of pytket's own listing.
+_GRAPH_STEPS = 20
+
+# How many times as long it takes if the circuit must be rebased first.
+_REBASE_FACTOR = 3
+
+# pytket also searches all wires for those of each command, so many in the time of one step.
+_WIRES_PER_STEP = 75
+
+# The last so many commands foretell the pace of the rest.
+_SAMPLE = 500
 
 # A number with a numerator below this is meant as a binary fraction, and any other as a decimal.
 _SHORT_NUMERATOR = 4096
@@ -90,18 +98,22 @@ def RegraftPass(**options: Unpack[PassOptions]) -> BasePass:
     if settled.get("layout") != "free":
         return CustomPass(lambda circuit: _optimize(circuit, settled)[0], label="regraft")
 
-    def with_names(circuit: Circuit) -> tuple[Circuit, Names]:
-        result, layout = _optimize(circuit.copy(), settled)
+    def with_maps(circuit: Circuit) -> tuple[Circuit, tuple[_Names, _Names]]:
+        result, layout = _optimize(circuit, settled)
         names = _new_names(circuit, result, layout)
-        if can_rename(names):
-            return result, names
-        result, _ = _optimize(circuit, {**settled, "layout": "keep"})
-        return result, _new_names(circuit, result, None)
+        return result, (names, names)
 
-    return renaming_pass(with_names)
+    return CustomPassMap(with_maps, label="regraft")
 
 
-def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Names:
+def optimize(circuit: Circuit, **options: Unpack[PassOptions]) -> Circuit:
+    """What `RegraftPass` makes of `circuit`, as a new circuit. That saves the copies and the
+    comparison that pytket makes around any custom pass, but fills no `CompilationUnit`'s maps."""
+    result, _ = _optimize(circuit, pass_options(options))
+    return circuit.copy() if result is circuit else result
+
+
+def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> _Names:
     """For each qubit of `circuit`, that of its `result` on which it starts."""
     sites = result.qubits
     starts = sites if layout is None else [sites[site] for site in layout.initial]
@@ -109,20 +121,13 @@ def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Name
 
 
 def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | None]:
-    """`circuit` is pytket's copy of the user's circuit, and may be changed."""
     is_placed = any(qubit.reg_name in _DEVICE_REGISTERS for qubit in circuit.qubits)
     if is_placed and options.get("coupling") in (None, "auto"):
         options = {**options, "coupling": "input"}
     exchange: Exchange[_Command]
     exchange = Exchange(circuit.qubits, options, in_half_turns=True, definitions=_DEFINITIONS)
-    is_wide = circuit.n_qubits + circuit.n_bits >= _WIDE
-    # The graph is that of a rebased circuit, in which a YYPhase goes the other way.
-    turned = set() if options.get("coupling") == "all" else {OpType.YYPhase}
-    # Nor does it show the gates that a device may run as one.
-    hidden = turned if names_a_library(options) else _ENTANGLERS
-    from_graph = is_wide and _pytket_graph.is_listable(circuit, set(_NAMES) - hidden)
-    original = circuit.copy() if from_graph else circuit
-    lines = (_lines_of_graph if from_graph else _lines_of_commands)(circuit, exchange)
+    with collector_paused():
+        lines, own_phase = _lines(circuit, options, exchange)
 
     def sites(layout: Layout | None) -> list[Qubit]:
         if layout is None or not exchange.has_map:
@@ -132,30 +137,62 @@ def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout |
     def rebuild(commands: Iterable[_Command], layout: Layout | None) -> Circuit:
         return _rebuild(circuit, commands, sites(layout), layout)
 
-    builder = Builder(
-        lambda linear: [_total(linear)],
-        _make_gate,
-        _place,
-        _move,
-        sites,
-        rebuild,
-        lambda: ((it.op, it.args, it.opgroup) for it in circuit.get_commands()),
-    )
+    builder = Builder(_total, _make_gate, _place, _move, sites, rebuild)
     result, phase, report = exchange.run(lines, builder)
     if result is None:
-        return original, None
-    # The program saw only the rebased circuit, and so could not compare with what was written.
-    is_no_gain = report.layout is None and report.after.two_qubit >= report.before.two_qubit
-    is_unjudged = from_graph and is_no_gain and not names_a_library(options)
-    if is_unjudged and (result.n_gates > original.n_gates or result.depth() > original.depth()):
-        return original, None
-    return result.add_phase(circuit.phase + _total(phase)), report.layout
+        return circuit, None
+    return result.add_phase(_total([own_phase, *phase])), report.layout
 
 
-def _lines_of_commands(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:
+def _lines(
+    circuit: Circuit, options: PassOptions, exchange: Exchange[_Command]
+) -> tuple[Iterator[str], Angle]:
+    """The lines of `circuit` by the quickest way, and the global phase that goes with them."""
+    gates, width = set(_NAMES), circuit.n_qubits + circuit.n_bits
+    most_steps, meanings = math.inf, None
+    if width >= _GRAPH_STEPS and _pytket_graph.is_listable(circuit, gates):
+        # In a rebased circuit a YYPhase goes the other way.
+        turned = set() if options.get("coupling") == "all" else {OpType.YYPhase}
+        # Nor does it show the gates that a device may run as one.
+        hidden = turned if names_a_library(options) else _ENTANGLERS
+        if meanings := _pytket_graph.meanings_as_it_is(circuit, gates, _WITHOUT_ANGLES):
+            most_steps = _GRAPH_STEPS
+        elif not any(map(circuit.n_gates_of_type, hidden)):
+            most_steps = _GRAPH_STEPS * _REBASE_FACTOR
+    if (commands := _commands(circuit, most_steps)) is not None:
+        return _lines_of_commands(commands, exchange), circuit.phase
+    if meanings is None:
+        circuit, meanings = _pytket_graph.describe(circuit, _WITHOUT_ANGLES)
+    return _lines_of_graph(circuit, meanings, exchange), circuit.phase
+
+
+def _commands(circuit: Circuit, most_steps: float) -> list[_Command] | None:
+    """pytket's own listing, unless it is on course for `most_steps` for each gate.
+
+    It takes a step for each wire in each layer. The depth cannot be asked for first: `depth` is as
+    slow as the listing, and `get_resources` crashes on some circuits.
+    """
+    width, count = circuit.n_qubits + circuit.n_bits, circuit.n_gates
+    commands: list[_Command] = []
+    layer: set[UnitID] = set()
+    layers = 0
+    for done, command in enumerate(circuit):
+        if done % _SAMPLE == 0:
+            steps = width * (layers / _SAMPLE + 1 / _WIRES_PER_STEP)
+            if steps * (count - done) > most_steps * count:
+                return None
+            layers = 0
+        if not layer.isdisjoint(units := command.args):
+            layer.clear()
+            layers += 1
+        layer.update(units)
+        commands.append((command.op, units, command.opgroup))
+    return commands
+
+
+def _lines_of_commands(commands: Iterable[_Command], exchange: Exchange[_Command]) -> Iterator[str]:
     head = cache(partial(_head, exchange))
-    for command in circuit.get_commands():
-        op, units, group = command.op, command.args, command.opgroup
+    for op, units, group in commands:
         if group is None and (kind := op.type) in _NAMES:
             yield head(kind, *op.params) + exchange.operands(units)
         else:
@@ -163,9 +200,7 @@ def _lines_of_commands(circuit: Circuit, exchange: Exchange[_Command]) -> Iterat
 
 
 def _keep(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID], group: str | None) -> str:
-    is_gate = op.type not in (OpType.Barrier, OpType.Measure, OpType.Reset)
-    acted_on = (unit for unit in units if is_gate and unit.type == UnitType.qubit)
-    line = exchange.keep((op, units, group), units, _coupled(op, units), acted_on)
+    line = exchange.keep((op, units, group), units, _coupled(op, units))
     return "".join(_effects(exchange, op, units)) + line
 
 
@@ -218,8 +253,9 @@ def _opened(op: Op) -> Circuit | None:
     return None
 
 
-def _lines_of_graph(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:
-    meanings = _pytket_graph.describe(circuit, _WITHOUT_ANGLES)
+def _lines_of_graph(
+    circuit: Circuit, meanings: dict[str, list[Op]], exchange: Exchange[_Command]
+) -> Iterator[str]:
     units: list[UnitID] = [*circuit.qubits, *circuit.bits]
 
     @cache
@@ -259,9 +295,8 @@ def _signed(half_turns: float) -> float:
     return math.copysign(4 - (opposite if is_dyadic else Fraction(repr(opposite))), signed)
 
 
-def _total(linear: Linear) -> Angle:
-    constant, terms = linear
-    return Add(*(atom * factor for factor, atom in terms), constant or 0) if terms else constant
+def _total(terms: list[Angle]) -> Angle:
+    return terms[0] if len(terms) == 1 else Add(*terms)
 
 
 def _make_gate(name: str, angles: list[Angle]) -> Op:
@@ -272,7 +307,7 @@ def _place(op: Op, qubits: tuple[UnitID, ...]) -> _Command:
     return op, qubits, None
 
 
-def _move(command: _Command, sites: dict[UnitID, UnitID]) -> _Command:
+def _move(command: _Command, sites: _Names) -> _Command:
     op, units, group = command
     return op, [sites.get(unit, unit) for unit in units], group
 
@@ -308,7 +343,7 @@ def _without_commands(circuit: Circuit, qubits: list[Qubit]) -> Circuit:
 def _copy_boundary(circuit: Circuit, result: Circuit, layout: Layout | None) -> None:
     """Copies what pytket keeps outside the commands: how each wire starts, and where it ends."""
     names, sites = _new_names(circuit, result, layout), result.qubits
-    moves = {
+    moves: _Names = {
         names[start]: names[end] for start, end in circuit.implicit_qubit_permutation().items()
     }
     if layout is not None:
@@ -316,9 +351,11 @@ def _copy_boundary(circuit: Circuit, result: Circuit, layout: Layout | None) -> 
         moves = {sites[end]: moves.get(home, home) for end, home in homes}
     if any(start != end for start, end in moves.items()):
         swaps = _without_commands(circuit, sites).to_dict()
-        swaps["implicit_permutation"] = [[it.to_list() for it in move] for move in moves.items()]
+        swaps["implicit_permutation"] = [
+            [cast(Qubit, it).to_list() for it in move] for move in moves.items()
+        ]
         result.append(Circuit.from_dict(swaps))
     for qubit in circuit.created_qubits:
-        result.qubit_create(names[qubit])
+        result.qubit_create(cast(Qubit, names[qubit]))
     for qubit in circuit.discarded_qubits:
-        result.qubit_discard(names[qubit])
+        result.qubit_discard(cast(Qubit, names[qubit]))

@@ -1,13 +1,14 @@
 //! Checks a rewrite by replaying its steps.
 
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use regraft_circuit::{Angle, Circuit, Kind, NO_WIRE, Op};
 use regraft_diff::{Rewrite, Step};
+use regraft_qasm::read_angle;
 use regraft_rules::{AngleExpr, Lemma, Library, LibraryId, MAX_VARIABLES, Pattern, Rule, RuleIx};
 use smallvec::SmallVec;
 
-use crate::error::{Difference, Invalid, Mismatch, TooMuchWork};
+use crate::error::{Difference, Invalid, Mismatch};
 use crate::replay::Replay;
 use crate::shape::{Shape, is_connected};
 
@@ -16,8 +17,7 @@ const MAX_GROWTH_BYTES: usize = 256 << 20;
 /// Only one replay of a process at a time may add more than this, so memory does not follow the threads.
 const LARGE_GROWTH_BYTES: usize = 16 << 20;
 static LARGE_REPLAY: Mutex<()> = Mutex::new(());
-/// The work of a step on angles of no length.
-const STEP_WORK: u64 = 32;
+static SHARED: Mutex<Vec<Weak<Checker>>> = Mutex::new(Vec::new());
 
 /// A library, made ready for checking. Build one for each library and share it.
 pub struct Checker {
@@ -45,8 +45,6 @@ struct Matcher {
     right: Box<[(Kind, Term)]>,
     /// For each of the rule's variables, a position in the left side at which it stands bare.
     binders: SmallVec<[u8; MAX_VARIABLES]>,
-    /// Such a position for each time that a step compares its angle or computes with it.
-    operands: Box<[u8]>,
 }
 
 /// A rewrite whose proof has been replayed. Only a [`Checker`] makes one.
@@ -80,13 +78,6 @@ impl Matched<'_> {
     pub fn eval(&self, expr: &AngleExpr<impl Copy + Into<i64>>) -> Angle {
         self.matcher.sum(expr, self.replay)
     }
-
-    /// The [work](Angle::work) of the step and of its phase.
-    #[inline]
-    pub fn work(&self) -> u64 {
-        let work_at = |&position: &u8| self.replay.op(position.into()).angle.work();
-        STEP_WORK + self.matcher.operands.iter().map(work_at).sum::<u64>()
-    }
 }
 
 #[inline]
@@ -115,20 +106,6 @@ impl Matcher {
             (_, Some(variable)) => (gate.kind, Term::Bare(binders[variable].into())),
             _ => (gate.kind, Term::Sum(gate.angle)),
         };
-        let mut operands = Vec::new();
-        for (variable, &binder) in binders.iter().enumerate() {
-            let sums = rule
-                .right
-                .iter()
-                .filter(|it| it.angle.as_variable().is_none());
-            let gates = rule.left.iter().chain(sums);
-            let others = gates
-                .filter(|it| it.angle.coefficients[variable] != 0)
-                .count()
-                - 1;
-            let uses = others + usize::from(rule.phase.coefficients[variable] != 0);
-            operands.extend(std::iter::repeat_n(binder, uses));
-        }
         let sides = [&rule.left, &rule.right].map(|side| side.iter().map(wires_of));
         Self {
             shape: Shape::new(rule.wires.into(), sides)
@@ -136,7 +113,6 @@ impl Matcher {
             left: rule.left.iter().map(term).collect(),
             right: rule.right.iter().map(term).collect(),
             binders,
-            operands: operands.into(),
         }
     }
 
@@ -151,13 +127,12 @@ impl Matcher {
     #[inline(always)]
     fn fits(&self, replay: &Replay) -> bool {
         for (position, (kind, term)) in self.left.iter().enumerate() {
-            let Op { kind: found, angle } = replay.op(position);
-            let is_equal = match term {
-                Term::Turns(turns) => angle.as_turns() == Some(*turns),
-                Term::Bare(binder) => *binder == position || *angle == replay.op(*binder).angle,
-                Term::Sum(expr) => *angle == self.sum(expr, replay),
+            let angle = match term {
+                Term::Turns(turns) => Angle::from_turns(*turns),
+                Term::Bare(binder) => replay.op(*binder).angle,
+                Term::Sum(expr) => self.sum(expr, replay),
             };
-            if found != kind || !is_equal {
+            if !replay.has_op(position, &Op::new(*kind, angle)) {
                 return false;
             }
         }
@@ -170,7 +145,7 @@ impl Matcher {
         let (kind, term) = &self.right[position];
         let angle = match term {
             Term::Turns(turns) => Angle::from_turns(*turns),
-            Term::Bare(binder) => replay.op(*binder).angle.clone(),
+            Term::Bare(binder) => replay.op(*binder).angle,
             Term::Sum(expr) => self.sum(expr, replay),
         };
         Op::new(*kind, angle)
@@ -199,14 +174,34 @@ impl Checker {
         checker
     }
 
+    /// The process's one for `library`, so that its lemmas are not replayed again while anyone holds that.
+    pub fn shared(library: &Arc<Library>) -> Arc<Self> {
+        Self::find_shared(|it| Arc::ptr_eq(it, library)).unwrap_or_else(|| {
+            let checker = Arc::new(Self::new(library.clone()));
+            let mut shared = SHARED.lock().unwrap_or_else(PoisonError::into_inner);
+            shared.retain(|it| it.strong_count() > 0);
+            shared.push(Arc::downgrade(&checker));
+            checker
+        })
+    }
+
+    /// A [shared](Self::shared) one whose library `is_wanted`.
+    pub fn find_shared(is_wanted: impl Fn(&Arc<Library>) -> bool) -> Option<Arc<Self>> {
+        let shared = SHARED
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone();
+        (shared.iter().filter_map(Weak::upgrade)).find(|it| is_wanted(&it.library))
+    }
+
     /// Steps that hold for independent symbols hold for all angles.
     fn check_lemma(&self, lemma: &Lemma, [left, right]: &[Circuit; 2]) -> Result<(), Invalid> {
         if lemma.is_definition {
             return Ok(());
         }
-        let end = self.run(right, &lemma.steps[1], |_| Ok(()))?.circuit();
+        let end = self.run(right, &lemma.steps[1], |_| {})?.circuit();
         let end = end.ok_or(Invalid::Result(Difference::Cycle))?;
-        (self.run(left, &lemma.steps[0], |_| Ok(()))?.compare(&end)).map_err(Invalid::Result)
+        (self.run(left, &lemma.steps[0], |_| {})?.compare(&end)).map_err(Invalid::Result)
     }
 
     /// The first of the library's lemmas that does not follow from earlier rules, and why.
@@ -221,9 +216,7 @@ impl Checker {
 
     /// Checks that the steps are instances of listed rules or of lemmas, and lead from `before` to `after`.
     pub fn check(&self, rewrite: Arc<Rewrite>) -> Result<CheckedRewrite, Invalid> {
-        self.replay(rewrite.before(), rewrite.after(), rewrite.steps(), |_| {
-            Ok(())
-        })?;
+        self.replay(rewrite.before(), rewrite.after(), rewrite.steps(), |_| {})?;
         Ok(self.recall(rewrite))
     }
 
@@ -242,7 +235,7 @@ impl Checker {
         before: &Circuit,
         after: &Circuit,
         steps: &[Step],
-        watch: impl FnMut(Matched) -> Result<(), TooMuchWork>,
+        watch: impl FnMut(Matched),
     ) -> Result<(), Invalid> {
         let gate_set = self.library.gate_set();
         if !before
@@ -266,7 +259,7 @@ impl Checker {
         &self,
         circuit: &Circuit,
         steps: &[Step],
-        mut watch: impl FnMut(Matched) -> Result<(), TooMuchWork>,
+        mut watch: impl FnMut(Matched),
     ) -> Result<Replay, Invalid> {
         let mut replay = Replay::new(circuit, 4 * steps.len());
         let (start, mut turn) = (replay.memory_bytes(), None);
@@ -291,7 +284,7 @@ impl Checker {
         replay: &mut Replay,
         step: usize,
         Step { rule, anchor }: Step,
-        watch: &mut impl FnMut(Matched) -> Result<(), TooMuchWork>,
+        watch: &mut impl FnMut(Matched),
     ) -> Result<(), Invalid> {
         let compile = || {
             let is_true = self.library.confirms(rule);
@@ -302,20 +295,7 @@ impl Checker {
             return Err(Invalid::UnlistedRule { step, rule: rule.0 });
         };
         let rule = &self.library.rules()[rule.0 as usize];
-        let mismatch = |cause| Invalid::Step { step, cause };
-        replay.find(&matcher.shape, anchor).map_err(mismatch)?;
-        if !matcher.fits(replay) {
-            return Err(mismatch(Mismatch::Op));
-        }
-        watch(Matched {
-            rule,
-            replay,
-            matcher,
-        })?;
-        replay.replace(&matcher.shape, |position, replay| {
-            matcher.made(position, replay)
-        });
-        Ok(())
+        apply(replay, rule, matcher, anchor, watch).map_err(|cause| Invalid::Step { step, cause })
     }
 }
 
@@ -323,6 +303,29 @@ impl Checker {
 pub(crate) fn symbols() -> [Angle; MAX_VARIABLES] {
     std::array::from_fn(|variable| {
         let name = AngleExpr::variable(variable).to_string();
-        name.parse().expect("a letter is a symbol")
+        read_angle(&name).expect("a letter is a symbol")
     })
+}
+
+#[inline]
+fn apply(
+    replay: &mut Replay,
+    rule: &Rule,
+    matcher: &Matcher,
+    anchor: u32,
+    watch: &mut impl FnMut(Matched),
+) -> Result<(), Mismatch> {
+    replay.find(&matcher.shape, anchor)?;
+    if !matcher.fits(replay) {
+        return Err(Mismatch::Op);
+    }
+    watch(Matched {
+        rule,
+        replay,
+        matcher,
+    });
+    replay.replace(&matcher.shape, |position, replay| {
+        matcher.made(position, replay)
+    });
+    Ok(())
 }

@@ -1,11 +1,9 @@
 //! Which pairs of qubits a device connects.
 
-use std::sync::Arc;
-
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::codec::{DecodeError, Reader, put_varint};
-use crate::{Circuit, Directions, Frame, Gate, Program};
+use crate::{Circuit, DenseWires, Directions, Gate, Gates};
 
 /// The most neighbours of a qubit on a line, ring, grid or heavy-hexagon device.
 const MAX_GRID_NEIGHBOURS: usize = 4;
@@ -18,8 +16,7 @@ const MAX_CORNER_NEIGHBOURS: usize = 4;
 /// a result is turned round afterwards.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Coupling {
-    /// Shared, since each circuit of a batch has directions of its own on one map.
-    pairs: Arc<FxHashSet<(u32, u32)>>,
+    pairs: FxHashSet<(u32, u32)>,
     /// Of each pair that a map lists in one order only, the other order.
     unlisted: Directions,
 }
@@ -32,20 +29,6 @@ pub struct CouplingError {
     pub line: usize,
 }
 
-/// Why the kept statements of a file cannot be said to lie on a map.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum OffMap {
-    /// They have a gate on this pair.
-    #[error("qubits {0} and {1} share a gate in a kept statement, but are not coupled")]
-    Pair(u32, u32),
-    /// They have a gate whose pairs the file does not say.
-    #[error(
-        "it is not known whether a kept statement lies on the map: one has a gate on qubits that \
-         are chosen when it runs, a wide gate that cannot be opened, or pulses"
-    )]
-    Unknown,
-}
-
 impl Coupling {
     /// Whether a gate may act on `a` and `b`.
     #[inline]
@@ -54,15 +37,30 @@ impl Coupling {
     }
 
     /// The pairs that the two-qubit gates of `circuit` act on. Fences do not count.
-    pub fn of_circuit(circuit: &Circuit) -> Coupling {
-        Coupling::of_gates(&circuit.gates)
+    pub fn of_circuit(circuit: &impl Gates) -> Coupling {
+        Coupling::of_first(circuit, usize::MAX)
     }
 
-    fn of_gates(gates: &[Gate]) -> Coupling {
-        (gates.iter())
-            .filter(|gate| gate.op.kind.is_gate() && gate.arity() == 2)
-            .map(|gate| (gate.wires[0], gate.wires[1]))
-            .collect()
+    /// The same for so many of its first `gates`.
+    fn of_first(circuit: &impl Gates, mut gates: usize) -> Coupling {
+        let (mut coupling, mut slices) = (Coupling::default(), circuit.slices());
+        while gates > 0
+            && let Some(slice) = slices.next()
+        {
+            let is_pair = |gate: &&Gate| gate.op.kind.is_gate() && gate.arity() == 2;
+            for [a, b] in slice.iter().take(gates).filter(is_pair).map(|it| it.wires) {
+                if a != b {
+                    coupling.pairs.insert((a.min(b), a.max(b)));
+                }
+            }
+            gates = gates.saturating_sub(slice.len());
+        }
+        coupling
+    }
+
+    /// How many of its pairs `other` lacks.
+    pub fn pairs_beyond(&self, other: &Coupling) -> usize {
+        self.pairs.difference(&other.pairs).count()
     }
 
     /// The directions that the device lacks, going by its map.
@@ -72,7 +70,7 @@ impl Coupling {
 
     /// The same pairs, each in either direction.
     pub fn undirected(&self) -> Coupling {
-        self.in_directions(&Directions::default())
+        self.pairs.iter().copied().collect()
     }
 
     /// Whether `other` has the same pairs, in whatever directions.
@@ -82,59 +80,42 @@ impl Coupling {
 
     /// The same pairs, in these `directions` and no others.
     pub fn in_directions(&self, directions: &Directions) -> Coupling {
-        Coupling {
-            pairs: self.pairs.clone(),
-            unlisted: directions.within(self),
-        }
+        Coupling::listing(self.listed(directions).collect())
     }
 
     /// The pairs and directions among the qubits that have a new `number`.
     pub fn renumbered(&self, number: impl Fn(u32) -> Option<u32>) -> Coupling {
         let renumber = |[a, b]: [u32; 2]| Some([number(a)?, number(b)?]);
-        Coupling::listing(self.listed().filter_map(renumber).collect())
+        Coupling::listing(self.listed(&self.unlisted).filter_map(renumber).collect())
     }
 
-    /// Each control with its target.
-    fn listed(&self) -> impl Iterator<Item = [u32; 2]> {
+    /// Each control with its target, on these pairs and in `directions`.
+    fn listed(&self, directions: &Directions) -> impl Iterator<Item = [u32; 2]> {
         let both_ways = self.pairs.iter().flat_map(|&(a, b)| [[a, b], [b, a]]);
-        both_ways.filter(|&pair| !self.unlisted.lacks(pair))
+        both_ways.filter(|&pair| !directions.lacks(pair))
     }
 
     /// The map that lists each control with its target.
-    pub(crate) fn listing(listed: FxHashSet<[u32; 2]>) -> Coupling {
+    pub fn listing(listed: FxHashSet<[u32; 2]>) -> Coupling {
         Coupling {
             unlisted: Directions::of_pairs(&listed),
             ..listed.iter().map(|&[a, b]| (a, b)).collect()
         }
     }
 
-    /// Checks the two-qubit gates in the conditions, loops, boxes, subroutines and other fences of a
-    /// file against this map.
-    pub fn check_fences(&self, frame: &Frame) -> Result<(), OffMap> {
-        let pairs = frame.pairs_in_fences();
-        match pairs.known.iter().find(|&&(a, b)| !self.allows(a, b)) {
-            Some(&(a, b)) => Err(OffMap::Pair(a.min(b), a.max(b))),
-            None if pairs.has_unknown => Err(OffMap::Unknown),
-            None => Ok(()),
-        }
-    }
-
-    /// The pairs of `input`, unless it cannot have been routed for a device that lacks any pair. See
-    /// `journal/bugs/routed-off-device.md`.
-    pub fn if_routed(input: &Program) -> Option<Coupling> {
+    /// The pairs of `circuit`, unless it cannot have been routed for a device that lacks any pair. It
+    /// `had_wide_gate` if one on three qubits or more was lowered. See `journal/bugs/routed-off-device.md`.
+    pub fn if_routed(circuit: &impl Gates, had_wide_gate: bool) -> Option<Coupling> {
         // Most large circuits that are not routed show it at once.
         const FIRST_GATES: usize = 20_000;
 
-        let Program { circuit, frame } = input;
-        if frame.has_hardware_qubits() {
-            return Some(Coupling::of_circuit(circuit));
-        }
         // No router leaves a Toffoli gate, whose own pairs make a triangle.
-        let may_be_routed = |pairs: &Coupling| match frame.has_wide_gate() {
+        let may_be_routed = |pairs: &Coupling| match had_wide_gate {
             true => pairs.could_be_a_device(),
             false => pairs.could_be_a_chip(),
         };
-        let first = circuit.gates.get(..FIRST_GATES).map(Coupling::of_gates);
+        let first =
+            (circuit.size() >= FIRST_GATES).then(|| Coupling::of_first(circuit, FIRST_GATES));
         if first.is_some_and(|pairs| !pairs.pairs.is_empty() && !may_be_routed(&pairs)) {
             return None;
         }
@@ -189,11 +170,6 @@ impl Coupling {
         pairs
     }
 
-    /// Each qubit once for every pair that it is in, in no order.
-    pub fn qubits(&self) -> impl Iterator<Item = u32> {
-        self.pairs.iter().flat_map(|&(a, b)| [a, b])
-    }
-
     /// Appends the map's one encoding. A one-way pair is followed by its control, twice.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let mut entries = Vec::new();
@@ -223,6 +199,13 @@ impl Coupling {
             }
         }
         Ok(Coupling::listing(listed))
+    }
+}
+
+impl DenseWires {
+    /// The pairs of `coupling` on the dense numbers, unless those are the original ones.
+    pub fn narrow_coupling(&self, coupling: &Coupling) -> Option<Coupling> {
+        (self.count() < self.declared()).then(|| coupling.renumbered(|wire| self.dense(wire)))
     }
 }
 
@@ -284,7 +267,7 @@ impl FromIterator<(u32, u32)> for Coupling {
     fn from_iter<I: IntoIterator<Item = (u32, u32)>>(pairs: I) -> Self {
         let distinct = pairs.into_iter().filter(|(a, b)| a != b);
         Coupling {
-            pairs: Arc::new(distinct.map(|(a, b)| (a.min(b), a.max(b))).collect()),
+            pairs: distinct.map(|(a, b)| (a.min(b), a.max(b))).collect(),
             unlisted: Directions::default(),
         }
     }

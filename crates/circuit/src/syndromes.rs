@@ -9,8 +9,6 @@
 //! - It begins and ends by meeting one qubit, as `f` does, or a bridge from that qubit to others.
 //! - It is part of a cat state, whose qubits each end by meeting one other.
 //!
-//! So is one that first meets such a qubit, or that such a qubit first meets: the rest of a cat state.
-//!
 //! ```text
 //! d0 ──●──────────────────
 //! d1 ──│─────●────────────
@@ -27,19 +25,17 @@ mod axes;
 mod blocks;
 mod fused;
 mod qubit;
-mod routed;
 mod signs;
 mod steps;
 
 use axes::Interaction;
 use blocks::{Stretches, extraction_by_blocks};
 use qubit::{Qubit, couple_by};
-use routed::rest_of_routed_codes;
 use signs::ancillas;
-use steps::{Step, each_step};
+use steps::{Step, each_position, each_step};
 
 use crate::simulate::matrix;
-use crate::{Circuit, DenseWires, Effects, GateSet, Held, Program};
+use crate::{DenseWires, Effects, GateSet, Gates, Held};
 
 #[derive(Clone, Copy)]
 struct Wire {
@@ -55,13 +51,13 @@ struct Wire {
 /// a row couple both by new axes, as those of a swap do, also if a router has merged it with a gate.
 /// Also says whether any pair has two interactions in a row.
 fn follow(
-    circuit: &Circuit,
+    circuit: &impl Gates,
     gates: &GateSet,
     effects: &Effects,
     follows_swaps: bool,
 ) -> (Vec<Qubit>, bool) {
-    let mut qubits = vec![Qubit::default(); circuit.wires as usize];
-    let mut wires = Vec::from_iter((0..circuit.wires).map(|qubit| Wire {
+    let mut qubits = vec![Qubit::default(); circuit.width() as usize];
+    let mut wires = Vec::from_iter((0..circuit.width()).map(|qubit| Wire {
         qubit,
         last: None,
         is_swapped: false,
@@ -108,54 +104,49 @@ fn follow(
 }
 
 impl Held {
-    /// Whether any qubit of `program` may check a parity. None does in teleportation, whose gates are held
-    /// only because its qubits are reused.
-    pub fn may_be_a_code(program: &Program, gates: &GateSet) -> bool {
-        let effects = &Effects::with_subroutines(&program.frame);
-        let circuit = &DenseWires::of(&program.circuit).narrow(&program.circuit);
-        let (qubits, has_blocks) = follow(circuit, gates, effects, false);
-        has_blocks || qubits.iter().any(|it| it.may_check)
-    }
-
-    /// The two-qubit gates that extract syndromes in `program`, which has been read into `gates`.
-    pub fn syndrome_extraction(program: &Program, gates: &GateSet) -> Held {
-        let effects = &Effects::with_subroutines(&program.frame);
+    /// The two-qubit gates that extract syndromes in a `circuit` whose statements have these `effects`.
+    pub fn syndrome_extraction(circuit: &impl Gates, gates: &GateSet, effects: &Effects) -> Held {
         if !effects.has_measurements() {
             return Held::default();
         }
-        let circuit = &DenseWires::of(&program.circuit).narrow(&program.circuit);
-        let (mut positions, mut only_reset, mut swaps) = (Vec::new(), Vec::new(), Vec::new());
-        let mut stretches = Stretches::Many;
-        let mut has_blocks = false;
+        let wires = DenseWires::of(circuit);
+        match wires.count() < wires.declared() {
+            // It has fewer gates than wires, and so is not huge.
+            true => Self::extraction_in(&wires.narrow(&circuit.whole()), gates, effects),
+            false => Self::extraction_in(circuit, gates, effects),
+        }
+    }
+
+    fn extraction_in(circuit: &impl Gates, gates: &GateSet, effects: &Effects) -> Held {
+        let mut positions = Vec::new();
         // A router moves an ancilla with its swaps, but a code's own gates may look like them too.
         for follows_swaps in [false, true] {
-            let all;
-            (all, has_blocks) = follow(circuit, gates, effects, follows_swaps);
-            for (qubit, is_ancilla) in all.iter().zip(ancillas(&all)) {
-                let own = (qubit.measured.iter()).flat_map(|it| it.positions[0]..=it.positions[1]);
-                if is_ancilla {
-                    positions.extend(own);
-                } else if qubit.is_reset {
-                    only_reset.extend(own);
+            let (all, has_blocks) = follow(circuit, gates, effects, follows_swaps);
+            let found = all
+                .iter()
+                .zip(ancillas(&all))
+                .filter(|it| it.1 || it.0.is_reset);
+            let meetings = found.flat_map(|it| &it.0.measured);
+            positions.extend(meetings.flat_map(|it| it.positions[0]..=it.positions[1]));
+            if follows_swaps || !all.iter().any(|it| it.is_reset || it.is_reused) {
+                let coupled = all.iter().filter(|it| it.interactions > 0).count();
+                let stretches = match follows_swaps {
+                    true => Stretches::Many,
+                    false => Stretches::OneEach { left: coupled },
+                };
+                drop(all);
+                if has_blocks {
+                    positions.extend(extraction_by_blocks(circuit, gates, effects, stretches));
                 }
-            }
-            if !follows_swaps && !all.iter().any(|it| it.is_reset || it.is_reused) {
-                let left = all.iter().filter(|it| it.interactions > 0).count();
-                stretches = Stretches::OneEach { left };
                 break;
             }
         }
-        for follows_swaps in [false, true].into_iter().filter(|_| has_blocks) {
-            let found;
-            (found, swaps) =
-                extraction_by_blocks(circuit, gates, effects, stretches, follows_swaps);
-            positions.extend(found);
-        }
-        positions.extend(rest_of_routed_codes(circuit, &positions, &swaps));
-        positions.extend(only_reset);
-        positions.retain(|&at| circuit.gates[at as usize].arity() == 2);
         positions.sort_unstable();
         positions.dedup();
-        Held(positions)
+        let (mut positions, mut held) = (positions.into_iter().peekable(), Vec::new());
+        each_position(circuit, |at, rest| {
+            held.extend(positions.next_if_eq(&at).filter(|_| rest[0].arity() == 2));
+        });
+        Held(held)
     }
 }

@@ -1,31 +1,27 @@
 //! What to make of the pair of files that a result would replace.
 
-use std::collections::HashMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{
-    Checker, Layout, LayoutTerms, Lowered, ProofError, Summary, edition_for, ids_of, judge,
-    lowering_for, placed_by, proofs_in, unlisted_qubits,
-};
-use regraft_circuit::{Angle, Circuit, Cost, GateSet, Program, read_qasm, read_qasm_with_phase};
+use regraft_check::{LayoutTerms, Lowered, ProofError, Summary, Verified, judge, unlisted_qubits};
+use regraft_circuit::{Angle, FileBytes, Gates, SlicedCircuit};
+use regraft_diff::root_id;
 use regraft_files::{self as files, Staged};
+use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{Figures, Original, stage_checked};
+use regraft_qasm::{Basis, Program, QasmError, read_qasm_with_phase, read_sliced};
 use regraft_report::Counts;
 use regraft_rules::Library;
 
-use crate::in_the_way::head;
-use crate::seal::{self, Seal};
-use crate::source::Source;
+use crate::seal;
 
 /// What the two names hold.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) enum Earlier {
-    /// No pair, or one that `--force` replaces.
-    Nothing,
-    /// The untouched result of another input.
-    OfAnotherInput,
+    /// Nothing that is worth keeping.
+    #[default]
+    Replaceable,
     /// A result for this input that verifies. If its file is a bridge, also the offset and the length
     /// of the proof that holds.
     Valid(Box<Figures>, Option<(u64, u64)>),
@@ -37,82 +33,54 @@ pub(crate) enum Earlier {
     Unproved(String),
     /// A pair on which there is no verdict, for this reason. It may well be valid.
     Unjudged(String),
-    /// A pair of regraft's own that may be right for other pairs of qubits, by another library, or by an earlier reading.
+    /// A pair that may be right for other pairs of qubits, by another library, or by an earlier reading.
     OfUseIfCheaper(String),
 }
 
-/// The least that the circuit of an earlier pair may be said to cost, if it can be read.
-pub(crate) fn least_cost(original: &Original, [circuit, proof]: [&Path; 2]) -> Option<Cost> {
-    Some(least_cost_of(
-        &read_result(original, circuit)?,
-        original,
-        proof,
-    ))
+/// The bytes of the file at `path`, of which few are in memory if they are many.
+pub(crate) fn bytes_of(path: &Path) -> anyhow::Result<FileBytes> {
+    let bytes = std::fs::File::open(path).and_then(FileBytes::of);
+    bytes.with_context(|| format!("cannot read {}", path.display()))
 }
 
-fn read_result(original: &Original, circuit: &Path) -> Option<Program> {
-    let gates = original.checker.library().result_gates();
-    read_qasm(&files::read(circuit).ok()?, gates).ok()
+/// A `text` of any size in these `gates`, and its phase.
+pub(crate) fn read_program(
+    text: &[u8],
+    gates: &Basis,
+) -> Result<(Program<SlicedCircuit>, Angle), QasmError> {
+    read_sliced(text, gates, MAX_WHOLE_GATES).map(|it| (it.program, it.phase))
 }
 
-/// Whether a `result` may have in gates some calls that this run keeps as fences.
-fn may_have_lowered_more(result: &Program, original: &Original) -> bool {
-    !(original.given().frame.kept_calls()).is_subset(&result.frame.kept_calls())
-}
-
-/// Another library, or a device, may have one gate for what this run's library lowers to several.
-fn least_cost_of(result: &Program, original: &Original, proof: &Path) -> Cost {
-    // This run's costs leave those calls out, so none of them shows that it is as cheap.
-    if may_have_lowered_more(result, original) {
-        return Cost::new(i64::MIN, 0);
-    }
+/// The counts of an earlier `circuit`, if it can be read.
+pub(crate) fn count(original: &Original, circuit: &Path) -> Option<Counts> {
     let library = original.checker.library();
-    let lowered = library.result_gates().cost_of(&result.circuit);
-    let lowered = lowered.min(seal::reported_cost(proof).unwrap_or(lowered));
-    let ids = head(proof).ok().and_then(|head| ids_of(&head));
-    if ids.is_some_and(|(its, _)| [library.id(), library.listed_id()].contains(&its)) {
-        return lowered;
-    }
-    let written = result.frame.written();
-    let written = Cost::new(
-        (written.two_qubit + written.wider) as i64,
-        written.gates as i64,
-    );
-    lowered.min(written)
+    let gates = library.result_gates();
+    let (program, _) = read_program(&bytes_of(circuit).ok()?, gates).ok()?;
+    Some(Counts::of(&program.circuit, gates))
 }
 
-/// Whether a pair shows without being verified that it is [`Earlier::OfAnotherInput`].
-pub(crate) fn is_of_another_input(original: &Original, [circuit, proof]: [&Path; 2]) -> bool {
-    let is_other = |source: Source| {
-        source.ids.is_some_and(|(library, input)| {
-            library == original.checker.library().id() && input != original.given().root_id()
-        }) && source.outline().is_ok_and(|it| !it.has_layout)
-    };
-    seal::reported_cost(proof).is_some()
-        && Source::at(proof.into()).is_some_and(is_other)
-        && seal::check(proof, circuit) == Seal::Intact
-        && (original.given().frame.kept_calls().is_empty()
-            || read_result(original, circuit)
-                .is_some_and(|it| !may_have_lowered_more(&it, original)))
-}
-
-/// Gives the verdict of `verify` on a pair, and holds it to all that a new result would keep to. `claimed`
-/// gets the circuit's [least cost](least_cost) as soon as it is read.
+/// Gives the verdict of `verify` on a pair. `claimed` gets the circuit's counts as soon as it is read.
 pub(crate) fn examine(
-    (original, is_on_a_map): (&Original, Option<bool>),
-    pair @ [circuit, proof]: [&Path; 2],
-    claimed: &OnceLock<Cost>,
+    original: &Original,
+    [circuit, proof]: [&Path; 2],
+    claimed: &OnceLock<Counts>,
 ) -> anyhow::Result<Earlier> {
-    if is_of_another_input(original, pair) {
-        return Ok(Earlier::OfAnotherInput);
-    }
-    let read =
-        |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
-    let (text, file, mut result) = (read(circuit)?, read(proof)?, None);
-    let read_output = |gates: &GateSet| {
-        let output = read_qasm_with_phase(&text, gates)?;
-        claimed.get_or_init(|| least_cost_of(&output.0, original, proof));
-        result = Some(output.0.clone());
+    let (text, file) = (bytes_of(circuit)?, bytes_of(proof)?);
+    let (mut is_against_the_input, mut is_off_the_device) = (false, false);
+    let (mut keeps_syndromes, mut is_no_result) = (true, false);
+    let read_output = |gates: &Basis| {
+        let output = read_program(&text, gates)?;
+        claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
+        let against = original.directions().first_against(&output.0.circuit);
+        is_against_the_input = against.is_some();
+        is_off_the_device = original.is_layout_free && uses_other_qubits(&output.0, original);
+        // An input that was returned in its own gates is written again if that is still best.
+        let is_unlowered =
+            output.0.frame.written().gates < gates.cost_of(&output.0.circuit).gates as u64;
+        is_no_result = is_unlowered || original.objection_to(&output.0.circuit)?.is_some();
+        let held = &original.held;
+        keeps_syndromes =
+            held.is_empty() || held.are_kept_in(&output.0.circuit, &original.sliced());
         Ok(output)
     };
     let read_input = |lowering: &Library| {
@@ -120,8 +88,8 @@ pub(crate) fn examine(
             program: lowered(original.given(), lowering)?,
             phase: Angle::ZERO,
             coupling: original.coupling.clone(),
-            // Unless the input had to be placed, its kept statements have been held to the map.
-            is_on_a_map: original.placement.is_some() && is_on_a_map != Some(false),
+            // Its kept statements are the input's, which has been held to the map.
+            is_on_a_map: false,
             layout: match original.is_layout_free {
                 true => LayoutTerms::Free(original.coupling.clone()),
                 false => LayoutTerms::Kept,
@@ -129,17 +97,27 @@ pub(crate) fn examine(
         })
     };
     let verdict = judge(&library_of(original), &file, read_input, read_output);
-    if let (Ok(Ok(accepted)), Some(result)) = (&verdict, &result)
-        && let layout = accepted.verified.layout.as_ref()
-        && let Some(objection) = objection((original, is_on_a_map), result, layout)?
-    {
-        return Ok(objection);
-    }
     Ok(match verdict {
+        Ok(Ok(_))
+            if !original.allows_depth(|| claimed.get().map_or(0, |it| it.two_qubit_depth)) =>
+        {
+            Earlier::OfUseIfCheaper("is deeper than --max-depth allows".into())
+        }
+        Ok(Ok(it)) if is_no_result && !is_baseline_in_pieces(original, &it.verified) => {
+            Earlier::OfUseIfCheaper("is worse than its input as that is written".into())
+        }
+        Ok(Ok(_)) if is_against_the_input => {
+            Earlier::Unproved("has a gate in a direction that the device may lack".into())
+        }
+        Ok(Ok(_)) if is_off_the_device => Earlier::OfUseIfCheaper(
+            "is cheaper, but uses qubits that this job does not have".into(),
+        ),
+        Ok(Ok(_)) if !keeps_syndromes => Earlier::OfUseIfCheaper(
+            "is cheaper, but has changed the gates that extract syndromes".into(),
+        ),
         Ok(Ok(it))
             if (original.placement.is_some() || it.verified.layout.is_some())
-                && (!it.is_written_alike || it.is_of_an_earlier_release)
-                && (it.proof.len() < file.len() || reworded(original, pair).is_err()) =>
+                && (!it.is_written_alike || it.is_of_an_earlier_release) =>
         {
             Earlier::OfUseIfCheaper(
                 "is cheaper, but is not written as a new result would be".into(),
@@ -147,10 +125,8 @@ pub(crate) fn examine(
         }
         Ok(Ok(accepted)) => {
             let (verified, part) = (accepted.verified, accepted.proof);
-            let gates = original.checker.library().result_gates();
             let figures = Figures {
-                after: Counts::of(&result.expect("it was read").circuit, gates),
-                gain: Cost::default(),
+                after: *claimed.get().expect("the circuit was read"),
                 new_qubit_pairs: verified.new_pairs,
                 layout: verified.layout,
                 unchanged: None,
@@ -174,31 +150,20 @@ pub(crate) fn examine(
             }
         }
         Ok(Err(refused)) => match refused.error {
-            // Such a verdict may come before the circuit is compared with the proof.
-            error if seal::check(proof, circuit) != Seal::Intact => {
-                Earlier::Unproved(format!("does not verify ({error})"))
+            error @ (ProofError::Coupling(..) | ProofError::Direction(..)) => {
+                Earlier::OfUseIfCheaper(format!(
+                    "is cheaper, but does not keep to the pairs that --coupling allows ({error})"
+                ))
             }
-            error @ (ProofError::Coupling(..)
-            | ProofError::Direction(..)
-            | ProofError::UnlistedQubit(_)) => Earlier::OfUseIfCheaper(format!(
-                "is cheaper, but does not keep to the pairs that --coupling allows ({error})"
-            )),
             ProofError::FreeLayout => {
                 Earlier::OfUseIfCheaper("is cheaper, but was made with --layout free".into())
             }
-            error
-                if refused.is_for_another_input
-                    || error == ProofError::Frame && seal::reported_cost(proof).is_some() =>
-            {
+            _ if refused.is_for_another_input && seal::holds(proof, circuit) => {
                 match refused.is_of_another_library {
-                    _ if result.is_some_and(|it| may_have_lowered_more(&it, original)) => {
-                        let reason = "may be cheaper, since it lacks calls that this run keeps";
-                        Earlier::OfUseIfCheaper(reason.into())
-                    }
                     true => Earlier::OfUseIfCheaper(
                         "is cheaper, but was made with another rule library".into(),
                     ),
-                    false if seal::reported_cost(proof).is_some() => Earlier::OfAnotherInput,
+                    false if seal::has_voucher(proof) => Earlier::Replaceable,
                     false => Earlier::OfUseIfCheaper(
                         "is cheaper, and may be of this input as an earlier release read it".into(),
                     ),
@@ -210,125 +175,37 @@ pub(crate) fn examine(
     })
 }
 
-/// Why a `result` that verifies, with this `layout`, will not do for this run.
-fn objection(
-    (original, is_on_a_map): (&Original, Option<bool>),
-    result: &Program,
-    layout: Option<&Layout>,
-) -> anyhow::Result<Option<Earlier>> {
-    let (input, gates) = (original.given(), original.checker.library().result_gates());
-    let directions = match (layout, &original.coupling) {
-        (Some(_), Some(pairs)) if is_on_a_map == Some(true) => pairs.directions(),
-        _ => original.directions(),
-    };
-    // An input that was returned in its own gates is written again if that is still best.
-    let is_unlowered = result.frame.written().gates < gates.cost_of(&result.circuit).gates as u64;
-    let reason = if is_unlowered && layout.is_some() {
-        "is cheaper, but has the input's own gates on another route"
-    } else if is_unlowered || original.objection_to(&result.circuit)?.is_some() {
-        "is worse than its input as that is written"
-    } else if directions.first_against(&result.circuit).is_some() {
-        let reason = "has a gate in a direction that the device may lack";
-        return Ok(Some(Earlier::Unproved(reason.into())));
-    } else if original.is_layout_free && uses_other_qubits(result, original) {
-        "is cheaper, but uses qubits that this job does not have"
-    } else if layout.is_some_and(|it| !has_a_layout_for((original, is_on_a_map), result, it)) {
-        "is cheaper, but was placed for another --coupling"
-    } else if !input.held.is_empty()
-        && !(input.held).are_kept_in(&unplaced(&result.circuit, layout), &input.circuit())
-    {
-        "is cheaper, but has changed the gates that extract syndromes"
-    } else {
-        return Ok(None);
-    };
-    Ok(Some(Earlier::OfUseIfCheaper(reason.into())))
-}
-
-/// A `result` with each qubit numbered as the one of the input that its `layout` starts there.
-fn unplaced(result: &Circuit, layout: Option<&Layout>) -> Circuit {
-    let sites = layout
-        .iter()
-        .flat_map(|it| it.initial.iter().copied().zip(0..));
-    let (qubits, mut result) = (HashMap::<u32, u32>::from_iter(sites), result.clone());
-    for wire in result.gates.iter_mut().flat_map(|gate| &mut gate.wires) {
-        *wire = *qubits.get(wire).unwrap_or(wire);
-    }
-    result
-}
-
-/// Whether a `result` has registers, and its `layout` a start, that placing `original` could give.
-fn has_a_layout_for(
-    (original, is_on_a_map): (&Original, Option<bool>),
-    result: &Program,
-    layout: &Layout,
-) -> bool {
-    let has_qubits_of = |other: &Original| {
-        let (ours, theirs) = (&result.frame, &other.frame);
-        ours.qubits() == theirs.qubits()
-            && (0..ours.qubits()).all(|qubit| ours.wire_name(qubit) == theirs.wire_name(qubit))
-    };
-    match &original.coupling {
-        None => has_qubits_of(original.given()) && layout.initial.is_sorted(),
-        // This run has kept the input's registers, and need not have.
-        Some(map) if is_on_a_map == Some(true) && original.placement.is_none() => map
-            .pairs()
-            .iter()
-            .all(|&(_, end)| end < result.frame.qubits()),
-        Some(_) => has_qubits_of(original),
-    }
+/// Whether a `verified` result is just a huge `original` in the library's gates. That is spelt piece by piece, which
+/// leaves a few more one-qubit gates at the seams than one pass would.
+fn is_baseline_in_pieces(original: &Original, verified: &Verified) -> bool {
+    let is_only_spelt = verified.diffs == 0 && verified.steps > 0;
+    original.is_huge() && is_only_spelt && verified.after.two_qubit <= verified.before.two_qubit
 }
 
 /// Whether a `result` has qubits that neither `original` nor its pairs have, as one for another map may.
-fn uses_other_qubits(result: &Program, original: &Original) -> bool {
+fn uses_other_qubits(result: &Program<impl Gates>, original: &Original) -> bool {
     let Some(map) = &original.coupling else {
         return result.frame.qubits() > original.frame.qubits();
     };
     let ends = map.pairs().into_iter().map(|(_, it)| it.saturating_add(1));
     result.frame.qubits() > ends.fold(original.frame.qubits(), u32::max)
-        || !unlisted_qubits(result, map).is_subset(&unlisted_qubits(&original.program(), map))
+        || !unlisted_qubits(result, map).is_subset(&unlisted_qubits(&sliced(original), map))
 }
 
-/// The gates of the result at `path`, written as a new result would be. Its `proof` serves both files.
-pub(crate) fn reworded(original: &Original, [path, proof]: [&Path; 2]) -> anyhow::Result<Staged> {
+/// The gates of the result at `path`, written as a new result would be. Its proof serves both files.
+pub(crate) fn reworded(original: &Original, path: &Path) -> anyhow::Result<Staged> {
+    ensure!(!original.is_huge(), "it is too large");
     let library = original.checker.library();
     let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let (result, _) = read_qasm_with_phase(&text, library.result_gates())?;
-    let placed = (original.is_layout_free).then(|| as_placed_by(original, proof));
-    let placed = placed.transpose()?.flatten();
     let mut file = Staged::new(path);
-    stage_checked(
-        &mut file,
-        placed.as_ref().unwrap_or(original.given()),
-        &result.circuit,
-    )?;
+    stage_checked(&mut file, original, &result.circuit)?;
     Ok(file)
-}
-
-/// The input of `original` in the layout of the proof at `path`, if that has one and is no bridge.
-fn as_placed_by(original: &Original, path: &Path) -> anyhow::Result<Option<Original>> {
-    let proof = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    if proofs_in(&proof).nth(1).is_some() {
-        return Ok(None);
-    }
-    let edition = edition_for(library_of(original).listed(), &proof);
-    let input = lowered(original.given(), &lowering_for(&edition, &proof))?;
-    let Some(placed) = placed_by(&Checker::new(edition), &input, &proof)? else {
-        return Ok(None);
-    };
-    ensure!(
-        !uses_other_qubits(&placed.program, original),
-        "it would act on a qubit that is in no pair"
-    );
-    Ok(Some(Original::new(
-        placed.program,
-        original.checker.clone(),
-        None,
-    )))
 }
 
 /// The library that `verify` would be given. A fetched job may have had an earlier edition of a
 /// built-in one.
-fn library_of(original: &Original) -> Arc<Library> {
+pub(crate) fn library_of(original: &Original) -> Arc<Library> {
     let own = original.checker.library();
     let names = Library::builtin_names().filter(|_| original.source.is_none());
     let mut builtins = names.filter_map(Library::named);
@@ -336,21 +213,28 @@ fn library_of(original: &Original) -> Arc<Library> {
     later.unwrap_or_else(|| own.clone())
 }
 
+fn sliced(original: &Original) -> Program<SlicedCircuit> {
+    let (circuit, frame) = (original.sliced(), original.frame.clone());
+    Program { circuit, frame }
+}
+
 /// The input in the gates of `lowering`. Unless those are the job's, its file is read again.
-fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
+fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program<SlicedCircuit>> {
     let own = original.checker.library();
-    let program = original.program();
+    let program = sliced(original);
     if own.is_lowered_for_search() == lowering.is_lowered_for_search() {
         return Ok(program);
     }
     if let Some(text) = original.text() {
-        return Ok(read_qasm(&text?, lowering.gate_set())?);
+        return Ok(read_program(&text?, lowering.gate_set())?.0);
     }
     let path = original.source.as_deref().filter(|path| path.is_file());
     let path = path.context("its proof starts from other gates, and the input is not at hand")?;
-    let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let read = |gates| read_qasm(&text, gates);
-    let is_same = read(own.gate_set()).is_ok_and(|again| again == program);
+    let text = bytes_of(path)?;
+    let read = |gates| read_program(&text, gates).map(|it| it.0);
+    let is_same = read(own.gate_set()).is_ok_and(|it| {
+        it.frame == program.frame && root_id(&it.circuit, own.id()) == original.root_id()
+    });
     ensure!(is_same, "{} has changed", path.display());
     read(lowering.gate_set()).map_err(|error| anyhow!("{}: {error}", path.display()))
 }

@@ -1,8 +1,7 @@
 //! Tells a result from a file that has taken its place, when its input is no longer at hand.
 //!
 //! A proof does not name its result. So the proof file carries the result's hash, in an extended
-//! attribute. A seal that is missing shows nothing, and the circuit must then be taken for the user's,
-//! unless its text shows otherwise.
+//! attribute. A seal that is missing shows nothing, and the circuit must then be taken for the user's.
 //!
 //! A second attribute says that the pair was checked, for a run that has no time to verify it again.
 
@@ -11,18 +10,20 @@ use std::io;
 use std::path::Path;
 
 use regraft_check::Summary;
-use regraft_circuit::{Cost, NonClifford};
+use regraft_circuit::NonClifford;
 use regraft_owner::{Figures, Original};
 use regraft_report::Counts;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 
 /// Its value is the BLAKE3 hash of the circuit's file.
 const ATTRIBUTE: &str = "user.regraft.result.1";
-/// Its value is the hash that [`case`] gives, and then [`Numbers`] as JSON.
+/// Its value is the hash that [`case`] gives, and then [`Numbers`] as JSON. A pair whose voucher has
+/// other numbers, as that of an earlier release has, is verified again.
 const VOUCHER: &str = "user.regraft.checked.1";
 
-type Numbers = ([i64; 2], NonClifford, [u64; 2], [u64; 4]);
+type Numbers = ([i64; 2], NonClifford, [u64; 3], [u64; 4]);
 
+/// The BLAKE3 hash of a file.
 pub(crate) fn hash(file: &Path) -> io::Result<blake3::Hash> {
     let mut hasher = blake3::Hasher::new();
     Ok(hasher.update_reader(File::open(file)?)?.finalize())
@@ -39,23 +40,11 @@ pub(crate) fn put(proof: &Path, circuit: &Path) -> io::Result<()> {
     )?)
 }
 
-/// What a proof's seal says of the circuit beside it.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Seal {
-    /// It holds the very bytes that were written with the proof.
-    Intact,
-    /// It holds others.
-    Broken,
-    Missing,
-}
-
-pub(crate) fn check(proof: &Path, circuit: &Path) -> Seal {
+/// Whether `circuit` is known to hold the very bytes that were written with `proof`.
+pub(crate) fn holds(proof: &Path, circuit: &Path) -> bool {
     let mut sealed = [0; blake3::OUT_LEN];
-    match getxattr(proof, ATTRIBUTE, &mut sealed[..]) {
-        Ok(blake3::OUT_LEN) if hash(circuit).is_ok_and(|hash| hash == sealed) => Seal::Intact,
-        Ok(_) => Seal::Broken,
-        Err(_) => Seal::Missing,
-    }
+    getxattr(proof, ATTRIBUTE, &mut sealed[..]) == Ok(blake3::OUT_LEN)
+        && hash(circuit).is_ok_and(|hash| hash == sealed)
 }
 
 /// The hash of all that a pair's verdict rests on, and of `figures`.
@@ -67,6 +56,7 @@ fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io
     case.extend(figures);
     case.extend((original.held.len() as u64).to_le_bytes());
     case.extend(original.baseline.terms());
+    case.extend(original.depth.iter().flat_map(|it| it.limit.to_le_bytes()));
     if let Some(layout) = original.layout() {
         case.extend(original.given().root_id().0);
         case.extend(serde_json::to_vec(&layout)?);
@@ -82,7 +72,7 @@ pub(crate) fn vouch(original: &Original, pair: [&Path; 2], figures: &Figures) ->
     let numbers: Numbers = (
         [after.two_qubit, after.gates],
         after.non_clifford,
-        [after.depth, figures.new_qubit_pairs],
+        [after.depth, after.two_qubit_depth, figures.new_qubit_pairs],
         [proof.bytes, proof.diffs, proof.rewrites, proof.steps],
     );
     let numbers = serde_json::to_vec(&numbers)?;
@@ -90,37 +80,28 @@ pub(crate) fn vouch(original: &Original, pair: [&Path; 2], figures: &Figures) ->
     Ok(setxattr(pair[1], VOUCHER, &value, XattrFlags::empty())?)
 }
 
-/// The hash and the text of the numbers in the voucher of `proof`.
-fn voucher(proof: &Path) -> Option<([u8; 32], Vec<u8>)> {
-    let mut value = [0; 512];
-    let length = getxattr(proof, VOUCHER, &mut value[..]).ok()?;
-    let (hash, numbers) = value[..length].split_first_chunk()?;
-    Some((*hash, numbers.into()))
-}
-
-/// What the result of `proof` cost in the run that vouched for it. Releases up to `e74ece1` did not do that.
-pub(crate) fn reported_cost(proof: &Path) -> Option<Cost> {
-    let ([two_qubit, gates], ..): Numbers = serde_json::from_slice(&voucher(proof)?.1).ok()?;
-    Some(Cost::new(two_qubit, gates))
+/// Whether `proof` was vouched for, for any input. Releases up to `e74ece1` did not do that.
+pub(crate) fn has_voucher(proof: &Path) -> bool {
+    getxattr(proof, VOUCHER, &mut [0; 512][..]).is_ok()
 }
 
 /// The figures of `pair`, if it was [vouched](vouch) for and nothing has changed since.
 pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> {
-    // Its results have either of two layouts, and a voucher does not say which.
-    (!original.baseline.is_routed()).then_some(())?;
-    let (hash, numbers) = voucher(pair[1])?;
-    (case(original, pair, &numbers).ok()? == hash).then_some(())?;
-    let ([two_qubit, gates], non_clifford, [depth, new_qubit_pairs], proof): Numbers =
-        serde_json::from_slice(&numbers).ok()?;
+    let mut value = [0; 512];
+    let length = getxattr(pair[1], VOUCHER, &mut value[..]).ok()?;
+    let (hash, numbers) = value[..length].split_first_chunk()?;
+    (case(original, pair, numbers).ok()? == *hash).then_some(())?;
+    let ([two_qubit, gates], non_clifford, [depth, two_qubit_depth, new_qubit_pairs], proof): Numbers =
+        serde_json::from_slice(numbers).ok()?;
     let [bytes, diffs, rewrites, steps] = proof;
     Some(Figures {
         after: Counts {
             two_qubit,
             gates,
             depth,
+            two_qubit_depth,
             non_clifford,
         },
-        gain: Cost::default(),
         new_qubit_pairs,
         layout: original.layout(),
         unchanged: None,

@@ -4,6 +4,7 @@
 //! diffs made and makes new ones. Nothing here does I/O.
 
 mod canonical;
+mod depth;
 mod diff;
 mod fold;
 mod fuse;
@@ -12,9 +13,9 @@ mod id;
 mod replay;
 mod rewrite;
 mod selection;
-pub mod spare;
 mod tile;
 
+pub use depth::{DepthBound, Margin, Timing};
 pub use diff::{Diff, MAX_PLACEHOLDERS, Placed};
 pub use fold::{Adapted, Win, adapt, fold, fold_steps, fold_whole};
 pub use fuse::Fuser;

@@ -19,9 +19,6 @@ pub enum ReplayError {
     /// The steps end in a graph that is not a circuit.
     #[error("the steps leave a cycle")]
     Cycle,
-    /// The process cannot [spare](crate::spare) what the replay would take.
-    #[error("there is no memory to replay the steps")]
-    NoMemory,
     /// The net effect is too large for one rewrite.
     #[error(transparent)]
     Rewrite(#[from] RewriteError),
@@ -223,7 +220,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Walks the left side out from its first gate, filling `matched` and `boundary`.
-    fn find(&mut self, rule: &Rule, anchor: u32) -> Option<()> {
+    pub fn find(&mut self, rule: &Rule, anchor: u32) -> Option<()> {
         let mut neighbours = [[[NO_GATE; 2]; 2]; MAX_GATES];
         let mut last = [(NO_GATE, 0); MAX_WIRES];
         for (at, pattern) in (0..).zip(&rule.left) {

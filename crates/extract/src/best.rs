@@ -8,7 +8,6 @@ use regraft_circuit::{Circuit, DenseWires, Gate, Kind, NO_WIRE, Op};
 use regraft_diff::graph::{Graph, Node, Port, node_table};
 use regraft_diff::{GateId, Snapshot};
 
-use crate::allowance::ByKind;
 use crate::exchange::Exchange;
 use crate::pool::{DiffIx, Entry, GateIx, Holder, Pool};
 use crate::sweep::Item;
@@ -16,13 +15,14 @@ use crate::sweep::Item;
 /// Why an exchange cannot be made.
 #[derive(Debug)]
 pub(crate) enum Refusal {
-    /// It would close a cycle through these gates, which each join two wires. The cycle stays as long
-    /// as they do, whatever is put between them.
+    /// It would close a cycle through these gates.
     Cycle(Vec<GateIx>),
     /// Its diffs conflict with each other, or do not fit the gates that they name.
     Misfit,
-    /// It would leave more non-Clifford rotations than the root has, of these kinds.
-    Rotations(ByKind<bool>),
+    /// It would leave more non-Clifford rotations than the root has.
+    Rotations,
+    /// It may leave the graph deeper than its bound allows.
+    Depth,
 }
 
 /// The net effect of the open exchange on the graph.
@@ -146,7 +146,6 @@ impl Best {
                 self.graph
                     .cycle()
                     .iter()
-                    .filter(|&&node| self.graph.wires(node).len() == 2)
                     .map(|&node| self.gate(node))
                     .collect(),
             ),

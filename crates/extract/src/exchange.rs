@@ -25,8 +25,6 @@ pub(crate) struct Exchange {
 pub(crate) struct Reach {
     /// The most unchosen diffs to add.
     pub added: usize,
-    /// The most gates that the ancestors among them may consume and make.
-    pub ancestors_gates: usize,
     /// The most diffs to evict while the exchange is losing. A winning one may go further.
     pub removed_at_a_loss: usize,
 }
@@ -34,12 +32,11 @@ pub(crate) struct Reach {
 impl Exchange {
     /// The smallest change after which the unchosen `diff` is chosen. `None` if there is none within
     /// reach. Conflicts among the added diffs themselves show only when it is applied. If it gains,
-    /// all its diffs are in the pool. The ancestors that are found count in `ancestors_gates`.
+    /// all its diffs are in the pool.
     pub fn to_take(
         pool: &mut Pool,
         diff: DiffIx,
         reach: Reach,
-        ancestors_gates: &mut usize,
         reader: &mut Reader,
     ) -> Option<Exchange> {
         let mut exchange = Exchange {
@@ -47,7 +44,7 @@ impl Exchange {
             ..Exchange::default()
         };
         let mut seen = FxHashSet::default();
-        exchange.add_ancestors(pool, &mut seen, reach, ancestors_gates, reader)?;
+        exchange.add_ancestors(pool, &mut seen, reach.added, reader)?;
         exchange.remove_descendants(pool, &mut seen, reach.removed_at_a_loss)?;
         let arrival = |&diff: &DiffIx| pool.summary(diff).map(|it| it.arrival);
         exchange.added.sort_unstable_by_key(arrival);
@@ -58,25 +55,51 @@ impl Exchange {
         Some(exchange)
     }
 
+    /// Adds as many of `diffs` as fit together, each with its unchosen ancestors, and evicts nothing.
+    pub fn to_add(pool: &mut Pool, diffs: &[DiffIx], reader: &mut Reader) -> Exchange {
+        let mut all = Exchange::default();
+        let (mut seen, mut spent) = (FxHashSet::default(), FxHashSet::default());
+        let mut room = MAX_EXCHANGE;
+        for &diff in diffs {
+            if room == 0 || !pool.is_open(diff) || !seen.insert(diff) {
+                continue;
+            }
+            let mut part = Exchange {
+                added: vec![diff],
+                ..Exchange::default()
+            };
+            let is_whole = part.add_ancestors(pool, &mut seen, room, reader).is_some();
+            room = room.saturating_sub(part.added.len());
+            let mut gates = part.added.iter().flat_map(|&it| &pool.entry(it).spent);
+            if is_whole && part.removed.is_empty() && gates.all(|&gate| spent.insert(gate)) {
+                all.added.extend(part.added);
+                all.gain += part.gain;
+            } else {
+                (part.added.iter().chain(&part.removed)).for_each(|it| _ = seen.remove(it));
+            }
+        }
+        (all.added).sort_unstable_by_key(|&diff| pool.entry(diff).arrival);
+        all
+    }
+
+    /// How many gates its diffs consume and make.
+    pub fn size(&self, pool: &Pool) -> usize {
+        let diffs = self.added.iter().chain(&self.removed);
+        diffs.map(|&diff| pool.entry(diff).size()).sum()
+    }
+
     /// Closes `added` under unchosen parents, and puts their chosen rivals in `removed`.
     fn add_ancestors(
         &mut self,
         pool: &mut Pool,
         seen: &mut FxHashSet<DiffIx>,
-        reach: Reach,
-        gates: &mut usize,
+        limit: usize,
         reader: &mut Reader,
     ) -> Option<()> {
-        for next in 0..reach.added {
+        for next in 0..limit {
             let Some(&diff) = self.added.get(next) else {
                 break;
             };
-            if next > 0 {
-                *gates += pool.summary(diff)?.size as usize;
-            }
-            if *gates > reach.ancestors_gates {
-                return None;
-            }
             pool.recall(diff, reader)?;
             let entry = pool.entry(diff);
             self.gain += entry.effect.gain;
@@ -94,7 +117,7 @@ impl Exchange {
                 }
             }
         }
-        (self.added.len() <= reach.added).then_some(())
+        (self.added.len() <= limit).then_some(())
     }
 
     fn remove_descendants(

@@ -4,6 +4,7 @@
 //! longer be evicted, and only its ID stays, for as long as one of its gates lives. An unchosen one
 //! is forgotten. While the [`shelf`] is open, both go there instead.
 
+mod debt;
 mod gate_index;
 mod shelf;
 
@@ -16,16 +17,16 @@ use prefetch_index::prefetch_index;
 use regraft_circuit::{Circuit, Cost, Gate, GateSet, NonClifford};
 use regraft_diff::graph::{Node, prefetch_range};
 use regraft_diff::{DiffId, GateId, Placed, Rewrite, RewriteId};
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use self::debt::Debt;
 use self::gate_index::{GateIndex, Listed};
 pub use self::shelf::Archive;
 pub(crate) use self::shelf::Reader;
 use self::shelf::Shelf;
 
-/// The most gates that one refused diff watches, once so many are watched in all.
+/// The most gates that one refused diff watches.
 const MAX_WATCHED: usize = 256;
-const FREELY_WATCHED: usize = 1 << 16;
 
 /// A diff, or the root, as this extractor numbers them. Numbers are used again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -163,9 +164,8 @@ pub(crate) struct Pool {
     pub claims: GateIndex,
     /// For each gate, the diffs whose [`Entry::watched`] lists it.
     pub watchers: GateIndex,
-    /// The length of all those lists together.
-    watched: usize,
     shelf: Shelf,
+    debt: Debt,
     /// Whether any diff is frozen or forgotten.
     pub has_closed_choices: bool,
     /// Whether a diff that a cycle kept out may be forgotten or unknown, so that nothing tells when it would fit.
@@ -269,7 +269,7 @@ impl Pool {
     /// Whether a diff in the pool removes non-Clifford rotations of either kind.
     pub fn saves_rotations(&self, diff: DiffIx) -> bool {
         let saved = self.entry(diff).effect.rotations_saved;
-        saved.exceeds(NonClifford::default())
+        saved.t > 0 || saved.other_rotations > 0
     }
 
     pub fn holder(&self, gate: GateIx) -> Holder {
@@ -361,6 +361,7 @@ impl Pool {
         maker.holders = vec![PackedHolder::NOBODY; entry.effect.made.gates.len()].into();
         maker.references = maker.holders.len() as u32;
         self.enqueue(diff, entry);
+        self.note_instalment(diff, placed.rewrite.steps().len());
         Some(diff)
     }
 
@@ -400,7 +401,8 @@ impl Pool {
                 before: rewrite.before().clone(),
                 made: rewrite.made().clone(),
                 gain: rewrite.gain(gate_set),
-                rotations_saved: rewrite.rotations_saved(gate_set),
+                rotations_saved: NonClifford::of(rewrite.before(), gate_set)
+                    - NonClifford::of(rewrite.after(), gate_set),
             };
             self.bytes += effect.bytes();
             Arc::new(effect)
@@ -446,13 +448,11 @@ impl Pool {
             .iter()
             .zip(cycle.iter().rev())
             .flat_map(|(&early, &late)| [early, late]);
-        let room = (MAX_WATCHED.saturating_sub(known).min(MAX_WATCHED / 2))
-            .max(FREELY_WATCHED.saturating_sub(self.watched));
-        let mut watched = FxHashSet::from_iter(entry.watched.iter().copied());
-        for gate in inwards.filter(|&gate| watched.insert(gate)).take(room) {
-            entry.watched.push(gate);
-            self.watchers.insert(gate, diff);
-            self.watched += 1;
+        for gate in inwards.take(MAX_WATCHED / 2) {
+            if entry.watched.len() < MAX_WATCHED && !entry.watched.contains(&gate) {
+                entry.watched.push(gate);
+                self.watchers.insert(gate, diff);
+            }
         }
         self.bytes += watch_bytes(entry.watched.len() - known);
         entry.watched.len() > known
@@ -460,7 +460,7 @@ impl Pool {
 
     /// Shelves, freezes or forgets the oldest diffs until the rest fit in `max_bytes`.
     pub fn shrink_to(&mut self, max_bytes: usize) {
-        while self.bytes > max_bytes
+        while self.bytes > max_bytes.saturating_add(self.room_for_debt())
             && let Some(diff) = self.queue.pop_front()
         {
             self.prefetch_next_to_retire();
@@ -508,7 +508,6 @@ impl Pool {
         self.has_forgotten_watchers |= !entry.is_chosen() && !entry.watched.is_empty();
         self.set_unsettled(diff, false);
         self.watchers.remove(&entry.watched, diff);
-        self.watched -= entry.watched.len();
         if entry.claiming {
             self.claims.remove(&entry.spent, diff);
         }

@@ -1,10 +1,13 @@
 //! Reads large files quickly, and writes files so that no reader finds a part of one, even after a
 //! power loss.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod disk;
 mod lock;
 mod part;
 
+use std::collections::BTreeMap;
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, BufWriter, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
@@ -13,11 +16,12 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rayon::prelude::*;
-use rustix::fs::{Advice, PROC_SUPER_MAGIC, fadvise, statfs};
+use rustix::fs::{Advice, fadvise};
 
 pub use self::disk::Disk;
 use self::disk::GivenUp;
 pub use self::lock::Lock;
+pub use self::part::HiddenFolder;
 use self::part::Part;
 
 /// How much of a file one thread reads at a time.
@@ -77,30 +81,13 @@ fn folder_of(path: &Path) -> &Path {
     parent.unwrap_or(Path::new("."))
 }
 
-/// `path`, and where each link on its way points.
-fn hops(path: &Path) -> impl Iterator<Item = PathBuf> {
-    const MOST_LINKS: usize = 40;
-
-    let next = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
-    std::iter::successors(Some(path.to_owned()), next).take(MOST_LINKS)
-}
-
-/// Where `path` leads, even if nothing is there.
-pub fn followed(path: &Path) -> PathBuf {
-    hops(path).last().expect("there is a first")
-}
-
-/// Whether `path` stands for a file that is open, as `/dev/stdout` does. A new file of its name would be another.
-pub fn is_descriptor(path: &Path) -> bool {
-    hops(path).any(|hop| statfs(folder_of(&hop)).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC))
-}
-
 /// Makes a folder and any that it lies in, so that they survive a power loss.
 pub fn create_folder(path: &Path) -> io::Result<()> {
     let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
     let new: Vec<_> = path.ancestors().take_while(is_new).collect();
     std::fs::create_dir_all(path)?;
-    (new.iter()).try_for_each(|folder| File::open(folder_of(folder))?.sync_all())
+    (new.iter())
+        .try_for_each(|folder| regraft_runtime::fs::sync_all(&File::open(folder_of(folder))?))
 }
 
 /// A file that does not have its name yet. It is removed if it is dropped.
@@ -220,19 +207,6 @@ impl Staged {
         Synced::new(files.into())?.name()
     }
 
-    /// Gives the file its name once it is on the disk. Fails if something has that name.
-    pub fn commit_new(mut self) -> anyhow::Result<()> {
-        let path = self.path.clone();
-        let commit = || {
-            let folder = folder_of(&path);
-            disk::sync(folder, vec![self.finish()?])?;
-            let part = self.part.expect("it was finished");
-            part.path.persist_noclobber(&path)?;
-            disk::sync(folder, vec![File::open(folder)?])
-        };
-        commit().with_context(|| cannot_write(&path))
-    }
-
     /// Like [`Staged::commit_in_order`], but if the disk is given up they get their names all
     /// the same, and may not survive a power loss.
     pub fn commit_anyhow(mut files: Vec<Self>) -> anyhow::Result<()> {
@@ -286,7 +260,7 @@ impl Synced {
         Self::name_all(vec![self]).remove(0)
     }
 
-    /// Does [`Synced::name`] for `lists` of one folder side by side, so that they share its syncs.
+    /// Does [`Synced::name`] for `lists` side by side, so that those of one folder share its syncs.
     pub fn name_all(mut lists: Vec<Self>) -> Vec<anyhow::Result<()>> {
         let mut outcomes: Vec<_> = lists.iter().map(|_| Ok(())).collect();
         loop {
@@ -299,12 +273,14 @@ impl Synced {
                     }
                 }
             }
-            let Some((path, _)) = named.first() else {
+            if named.is_empty() {
                 return outcomes;
-            };
-            let folder = folder_of(path);
-            if let Err(cause) = File::open(folder).and_then(|it| disk::sync(folder, vec![it])) {
-                for (path, outcome) in named {
+            }
+            let mut synced = BTreeMap::new();
+            for (path, outcome) in named {
+                let folder = folder_of(&path);
+                let sync = || disk::sync(folder, vec![File::open(folder)?]);
+                if let Err(cause) = synced.entry(folder.to_owned()).or_insert_with(sync) {
                     *outcome = Err(anyhow::anyhow!("{cause}")).context(cannot_write(&path));
                 }
             }

@@ -6,7 +6,7 @@
 //! they are found again by their gates.
 //!
 //! A file for any other number of libraries than one is of version 3. After its magic line, it has for
-//! each library a length and a file of an earlier version.
+//! each library a length and a file of version 2.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -21,9 +21,9 @@ use indexmap::IndexMap;
 use rayon::iter::Either;
 use rayon::prelude::*;
 use regraft_check::{Checker, RewriteIx};
-use regraft_circuit::codec::{Reader, put_bytes, put_varint};
+use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_signed, put_varint};
 use regraft_diff::{Rewrite, RewriteId, Step};
-use regraft_files::{self as files, Lock, Staged, followed};
+use regraft_files::{self as files, Lock, Staged};
 use regraft_rules::{Library, LibraryId, Rule, RuleIx, RulesChoice};
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::fs::modified;
@@ -36,16 +36,19 @@ use crate::Follower;
 const MAGIC: &[u8] = b"regraft rewrites 2\n";
 const MAGIC_OF_SEVERAL: &[u8] = b"regraft rewrites 3\n";
 const MAGIC_WITHOUT_LEMMAS: &[u8] = b"regraft rewrites 1\n";
-/// The most bytes for one library, with its lemmas. A file has one library, or else built-in ones only.
-const MAX_SECTION_BYTES: usize = 16 << 20;
+/// The most bytes of one library's rewrites, which leaves room in 16 MiB for the lemmas.
+const MAX_FILE_BYTES: usize = (16 << 20) - (512 << 10);
+/// No release has written a larger file.
+const MAX_READ_BYTES: u64 = 64 << 20;
 /// A process that is running lets go of the file sooner.
 const LOCK_WAIT: Duration = Duration::from_secs(3);
 /// Even a run that is out of time waits so long, since runs that share a file often end together.
 const LEAST_LOCK_WAIT: Duration = Duration::from_millis(200);
 /// Reading and merging a full file, which another run may leave there at any moment.
 const MERGING_TIME: Duration = Duration::from_millis(300);
-/// About how fast rewrites are decoded, or ranked and written.
-const BYTES_PER_S: f64 = 50e6;
+/// No machine decodes rewrites more slowly.
+const LEAST_BYTES_PER_S: f64 = 4e6;
+const EARNINGS_FORMAT: u8 = 1;
 const DAMAGED: &str = "is damaged";
 const UNUSABLE: &str = "has rewrites that do not hold";
 /// One long proof must not crowd out hundreds of short ones.
@@ -65,6 +68,35 @@ fn checked(checker: &Checker, rewrites: impl Iterator<Item = Rewrite>) -> Vec<Ar
         .into_par_iter()
         .filter(|rewrite| checker.check(rewrite.clone()).is_ok())
         .collect()
+}
+
+/// Checks `rewrites` in their order while it `goes_on`. Returns those that hold, and those that are left.
+fn check_in_order<'a>(
+    checker: &Checker,
+    rewrites: &'a [Arc<Rewrite>],
+    goes_on: impl Fn() -> bool,
+) -> (Vec<Arc<Rewrite>>, &'a [Arc<Rewrite>]) {
+    const AT_ONCE: usize = 64;
+
+    let (mut held, mut unchecked) = (Vec::new(), rewrites);
+    while !unchecked.is_empty() && goes_on() {
+        let some;
+        (some, unchecked) = unchecked.split_at(unchecked.len().min(AT_ONCE));
+        let holds = |rewrite: &&Arc<Rewrite>| checker.check(Arc::clone(rewrite)).is_ok();
+        held.par_extend(some.par_iter().filter(holds).cloned());
+    }
+    (held, unchecked)
+}
+
+/// Those rewrites of a `file` that are for the library of `checker`, and are found to hold while it `goes_on`.
+pub fn usable_in(file: &[u8], checker: &Checker, goes_on: impl Fn() -> bool) -> Vec<Arc<Rewrite>> {
+    let (mut sections, _) = parse(file, &RulesChoice::Named(checker.library().clone()));
+    check_in_order(
+        checker,
+        rewrites_for(checker.library(), &mut sections),
+        goes_on,
+    )
+    .0
 }
 
 /// Appends the lemmas that the steps of `rewrites` rest on: their text, and then their numbers.
@@ -125,32 +157,36 @@ struct Section {
 /// By the ID of the listed library.
 type Sections = BTreeMap<LibraryId, Section>;
 
-/// The same as they stand in the file. Decoded they take fifteen times the memory, so only those in use are.
-type Packed = Vec<(LibraryId, Vec<u8>)>;
-
 /// A file of rewrites, from its loading to its saving.
 pub struct Learned {
     /// With links followed.
     path: PathBuf,
     /// What it held. Only those that [`Learned::check`] returns are known to be true.
     earlier: Sections,
-    packed: Packed,
     rules: RulesChoice,
     /// The hash of the file as it was read.
     hash: blake3::Hash,
     /// Why the file must be copied before it is replaced, if it must.
     flaw: Option<&'static str>,
-    file_bytes: usize,
+    /// How long it took to read.
+    took: Duration,
+}
+
+/// Where `path` leads, even if nothing is there.
+fn followed(path: &Path) -> PathBuf {
+    const MOST_LINKS: usize = 40;
+
+    let next = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    let places = std::iter::successors(Some(path.to_owned()), next);
+    places.take(MOST_LINKS).last().expect("there is a first")
 }
 
 /// The bytes of the file. A missing one has none, and one of another kind is refused.
 fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
     let not_ours = || format!("{} is not a file of rewrites", path.display());
-    // Twice what is written, since earlier releases did not count all lemmas.
-    let most = 2 * MAX_SECTION_BYTES * Library::builtin_names().count();
     let bytes = match path.metadata() {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        Ok(file) if !file.is_file() || file.len() > most as u64 => bail!(not_ours()),
+        Ok(file) if !file.is_file() || file.len() > MAX_READ_BYTES => bail!(not_ours()),
         _ => std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?,
     };
     let is_ours = [MAGIC, MAGIC_OF_SEVERAL, MAGIC_WITHOUT_LEMMAS]
@@ -197,47 +233,20 @@ fn write_beside(path: &Path, bytes: &[u8]) -> anyhow::Result<PathBuf> {
 }
 
 /// The sections of a file that are for editions of the libraries of `rules`, and what is wrong with it.
-fn split(bytes: &[u8], rules: &RulesChoice) -> (Packed, Option<&'static str>) {
-    let mut packed = Packed::new();
-    let mut add = |bytes: &[u8]| {
-        let (_, library, _) = read_head(bytes, rules)?;
-        packed.push((library.listed_id(), bytes.into()));
-        Ok(())
-    };
+fn parse(bytes: &[u8], rules: &RulesChoice) -> (Sections, Option<&'static str>) {
+    let mut sections = Sections::new();
     let Some(mut rest) = bytes.strip_prefix(MAGIC_OF_SEVERAL).map(Reader::new) else {
-        let flaw = add(bytes).err();
-        return (packed, flaw);
+        let flaw = parse_section(bytes, rules, &mut sections).err();
+        return (sections, flaw);
     };
     let mut flaw = None;
     while !rest.is_empty() {
         let Ok(bytes) = rest.bytes() else {
-            return (packed, Some(DAMAGED));
+            return (sections, Some(DAMAGED));
         };
-        flaw = flaw.or(add(bytes).err());
+        flaw = flaw.or(parse_section(bytes, rules, &mut sections).err());
     }
-    (packed, flaw)
-}
-
-/// Moves those of one `library` from `packed` to `sections`. Returns what is wrong with them.
-fn unpack(
-    library: LibraryId,
-    rules: &RulesChoice,
-    packed: &mut Packed,
-    sections: &mut Sections,
-) -> Option<&'static str> {
-    let own = packed.extract_if(.., |(id, _)| *id == library);
-    (own.map(|(_, bytes)| parse_section(&bytes, rules, sections).err())).fold(None, Option::or)
-}
-
-/// The edition that one library's file names, today's library for that, and the rest of the file.
-fn read_head<'a>(
-    bytes: &'a [u8],
-    rules: &RulesChoice,
-) -> Result<(LibraryId, Arc<Library>, Reader<'a>), &'static str> {
-    let mut reader = Reader::new(bytes.get(MAGIC.len()..).ok_or(DAMAGED)?);
-    let id = LibraryId(reader.array().or(Err(DAMAGED))?);
-    let library = (rules.with_edition(id)).ok_or("was made with another rule library")?;
-    Ok((id, library, reader))
+    (sections, flaw)
 }
 
 /// Adds what can be used of one library's file to `sections`. Fails with what is wrong with the rest.
@@ -246,7 +255,9 @@ fn parse_section(
     rules: &RulesChoice,
     sections: &mut Sections,
 ) -> Result<(), &'static str> {
-    let (id, library, mut reader) = read_head(bytes, rules)?;
+    let mut reader = Reader::new(bytes.get(MAGIC.len()..).ok_or(DAMAGED)?);
+    let id = LibraryId(reader.array().or(Err(DAMAGED))?);
+    let library = (rules.with_edition(id)).ok_or("was made with another rule library")?;
     let edition = library.edition(id).expect("it was found by that");
     let mut numbers = match bytes.starts_with(MAGIC) {
         true => read_lemmas(&mut reader, &edition, &library).ok_or(DAMAGED)?,
@@ -292,37 +303,40 @@ impl Learned {
                 files::replace(&path, &bytes)?;
             }
         }
-        let (packed, flaw) = split(&bytes, rules);
+        let began = Instant::now();
+        let (earlier, flaw) = parse(&bytes, rules);
+        // Loading its libraries is not repeated.
+        let most = Duration::from_secs_f64(bytes.len() as f64 / LEAST_BYTES_PER_S);
         Ok(Self {
             hash: blake3::hash(&bytes),
-            file_bytes: bytes.len(),
+            took: began.elapsed().min(most),
             rules: rules.clone(),
             path,
-            earlier: Sections::new(),
-            packed,
+            earlier,
             flaw,
         })
     }
 
-    fn unpack(&mut self, library: LibraryId) {
-        let flaw = unpack(library, &self.rules, &mut self.packed, &mut self.earlier);
-        self.flaw = self.flaw.or(flaw);
+    /// A file with all that could be read of this one.
+    pub fn encoded(&self) -> Vec<u8> {
+        let sections = self.earlier.values();
+        joined(
+            sections
+                .map(|it| file_of(&it.library, &it.rewrites))
+                .collect(),
+        )
+    }
+
+    /// The libraries that it has rewrites for.
+    pub fn libraries(&self) -> Vec<Arc<Library>> {
+        self.earlier.values().map(|it| it.library.clone()).collect()
     }
 
     /// Checks the rewrites for the library of `checker` in their order while it `goes_on`. Returns those
     /// that hold, and forgets those that do not.
     pub fn check(&mut self, checker: &Checker, goes_on: impl Fn() -> bool) -> Vec<Arc<Rewrite>> {
-        const AT_ONCE: usize = 64;
-
-        self.unpack(checker.library().listed_id());
         let earlier = rewrites_for(checker.library(), &mut self.earlier);
-        let (mut held, mut unchecked) = (Vec::new(), &earlier[..]);
-        while !unchecked.is_empty() && goes_on() {
-            let some;
-            (some, unchecked) = unchecked.split_at(unchecked.len().min(AT_ONCE));
-            let holds = |rewrite: &&Arc<Rewrite>| checker.check(Arc::clone(rewrite)).is_ok();
-            held.par_extend(some.par_iter().filter(holds).cloned());
-        }
+        let (held, unchecked) = check_in_order(checker, earlier, goes_on);
         if held.len() + unchecked.len() < earlier.len() {
             self.flaw.get_or_insert(UNUSABLE);
             *earlier = [&held, unchecked].concat();
@@ -330,46 +344,24 @@ impl Learned {
         held
     }
 
-    /// The file with the best of `earnings`, of what others have saved `since`, and of what it held. Also
-    /// returns what is wrong with theirs.
-    fn merged(
-        &mut self,
-        mut earnings: Earnings,
-        mut since: Packed,
-    ) -> (Vec<u8>, Option<&'static str>) {
-        for library in earnings
-            .0
-            .keys()
-            .filter_map(|&id| self.rules.with_edition(id))
-        {
+    /// The file with the best of `earnings`, of what `others` have saved, and of what it held.
+    fn merged(&mut self, mut earnings: Earnings, mut others: Sections) -> Vec<u8> {
+        let ids = earnings.0.keys().chain(others.keys());
+        for library in ids.filter_map(|&id| self.rules.with_edition(id)) {
             rewrites_for(&library, &mut self.earlier);
         }
-        let (mut others, mut flaw) = (Sections::new(), None);
-        for library in Vec::from_iter(self.earlier.keys().copied()) {
-            self.unpack(library);
-            flaw = flaw.or(unpack(library, &self.rules, &mut since, &mut others));
-        }
-        // Whoever saved one of those has merged into it what this run had read.
-        (self.packed).retain(|(library, _)| since.iter().all(|(other, _)| other != library));
-        since.append(&mut self.packed);
         let file = |(id, Section { library, rewrites }): (&LibraryId, &Section)| {
             let earned = earnings.0.remove(id).unwrap_or_default();
-            let others = rewrites_for(library, &mut others);
-            (
-                *id,
-                file_of(library, &best_of(library, earned, rewrites, others)),
-            )
+            let best = best_of(earned, rewrites, rewrites_for(library, &mut others));
+            file_of(library, &best)
         };
-        since.extend(self.earlier.iter().map(file));
-        since.sort_by_key(|&(library, _)| library);
-        (joined(since.into_iter().map(|it| it.1).collect()), flaw)
+        joined(self.earlier.iter().map(file).collect())
     }
 
-    /// What to keep back for [`Learned::save`], which goes over the file's rewrites, and over
-    /// those that other runs save meanwhile.
+    /// What to keep back for [`Learned::save`], which goes over the same rewrites as reading did, and
+    /// over those that other runs save meanwhile.
     pub fn saving_time(&self) -> Duration {
-        let once = Duration::from_secs_f64(self.file_bytes as f64 / BYTES_PER_S);
-        once + once.max(MERGING_TIME)
+        self.took + self.took.max(MERGING_TIME)
     }
 
     /// Writes those that earned most, then those that other runs have saved meanwhile, and then as many
@@ -377,21 +369,20 @@ impl Learned {
     /// Another run that is saving is waited for while this one `has_time`.
     pub fn save(mut self, earnings: Earnings, has_time: impl Fn() -> bool) -> anyhow::Result<()> {
         let Some(_lock) = lock(&self.path, has_time)? else {
-            let (bytes, _) = self.merged(earnings, Packed::new());
+            let bytes = self.merged(earnings, Sections::new());
             let beside = write_beside(&self.path, &bytes)?;
             let (path, beside) = (self.path.display(), beside.display());
             tracing::warn!("another process holds {path}; this run's rewrites are in {beside}");
             return Ok(());
         };
         let there = read(&self.path)?;
-        let is_as_read = blake3::hash(&there) == self.hash;
-        let (since, flaw) = match is_as_read || there.is_empty() {
-            true => (Packed::new(), None),
-            false => split(&there, &self.rules),
+        let (others, flaw) = match blake3::hash(&there) == self.hash {
+            true => (Sections::new(), self.flaw),
+            false if there.is_empty() => (Sections::new(), None),
+            false => parse(&there, &self.rules),
         };
-        drop(there);
-        let (bytes, theirs) = self.merged(earnings, since);
-        if let Some(flaw) = flaw.or(theirs).or(self.flaw.filter(|_| is_as_read)) {
+        let bytes = self.merged(earnings, others);
+        if let Some(flaw) = flaw {
             let [copy] = files::set_aside([&self.path], "replaced")?;
             let (path, copy) = (self.path.display(), copy.display());
             tracing::warn!("{path} {flaw}; it is kept as {copy}");
@@ -409,21 +400,15 @@ fn joined(mut files: Vec<Vec<u8>>) -> Vec<u8> {
         return files.remove(0);
     }
     let mut bytes = MAGIC_OF_SEVERAL.to_vec();
-    (files.into_iter()).for_each(|file| put_bytes(&mut bytes, &file));
+    files.iter().for_each(|file| put_bytes(&mut bytes, file));
     bytes
 }
 
 /// The file for these `rewrites`.
 fn file_of(library: &Library, rewrites: &[Arc<Rewrite>]) -> Vec<u8> {
-    let mut bytes = header_of(library, rewrites);
-    rewrites.iter().for_each(|it| it.encode(&mut bytes));
-    bytes
-}
-
-/// All of that file but the rewrites themselves.
-fn header_of(library: &Library, rewrites: &[Arc<Rewrite>]) -> Vec<u8> {
     let mut bytes = [MAGIC, &library.listed_id().0].concat();
     put_lemmas(&mut bytes, library, rewrites);
+    rewrites.iter().for_each(|it| it.encode(&mut bytes));
     bytes
 }
 
@@ -486,12 +471,59 @@ impl Earnings {
         Ok(Self([(ledger.library().listed_id(), earned)].into()))
     }
 
+    /// How they are stored beside a result.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = vec![EARNINGS_FORMAT];
+        for (library, earned) in &self.0 {
+            for (id, (gain, rewrite)) in earned {
+                out.extend(library.0.iter().chain(&id.0));
+                put_signed(&mut out, *gain);
+                put_bytes(&mut out, rewrite);
+            }
+        }
+        out
+    }
+
+    /// Reads what [`Earnings::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (mut reader, mut all) = (Reader::new(bytes), Self::default());
+        if reader.byte()? != EARNINGS_FORMAT {
+            return Err(DecodeError::Invalid("an unknown format of earnings"));
+        }
+        while !reader.is_empty() {
+            let earned = all.0.entry(LibraryId(reader.array()?)).or_default();
+            let id = RewriteId(reader.array()?);
+            earned.insert(id, (reader.signed()?, reader.bytes()?.into()));
+        }
+        Ok(all)
+    }
+
+    /// Does [`Earnings::add`], and forgets those that are far from a place in the file.
+    pub fn add_within_bounds(&mut self, other: Self) {
+        self.add(other);
+        for earned in self.0.values_mut() {
+            if earned.values().map(|it| it.1.len()).sum::<usize>() > 4 * MAX_FILE_BYTES {
+                let mut ranked = Vec::from_iter(earned.values_mut());
+                ranked.sort_by_key(|it| Reverse(it.0));
+                let mut bytes = 0;
+                for (_, rewrite) in ranked {
+                    bytes += rewrite.len();
+                    if bytes > 2 * MAX_FILE_BYTES {
+                        rewrite.clear();
+                    }
+                }
+                earned.retain(|_, it| !it.1.is_empty());
+            }
+        }
+    }
+
     /// Adds another result's.
     pub fn add(&mut self, other: Self) {
         for (library, earned) in other.0 {
             let own = self.0.entry(library).or_default();
             for (id, (gain, rewrite)) in earned {
-                own.entry(id).or_insert((0, rewrite)).0 += gain;
+                let (sum, _) = own.entry(id).or_insert((0, rewrite));
+                *sum = sum.saturating_add(gain);
             }
         }
     }
@@ -499,12 +531,7 @@ impl Earnings {
 
 /// Those that earned most, then those that only `others` has, and then as many of the `earlier` ones
 /// as still fit, in their order.
-fn best_of(
-    library: &Library,
-    earned: Earned,
-    earlier: &[Arc<Rewrite>],
-    others: &[Arc<Rewrite>],
-) -> Vec<Arc<Rewrite>> {
+fn best_of(earned: Earned, earlier: &[Arc<Rewrite>], others: &[Arc<Rewrite>]) -> Vec<Arc<Rewrite>> {
     // An earlier one is at hand, and a new one is decoded only if it is kept.
     let entry = |rewrite: &Arc<Rewrite>| {
         let bytes = encoded(rewrite)?.len();
@@ -521,31 +548,18 @@ fn best_of(
     }
     let mut ranked: Vec<_> = all.into_values().enumerate().collect();
     ranked.sort_by_key(|(_, (gain, ..))| Reverse(*gain));
-    let sizes = Vec::from_iter(ranked.iter().map(|(_, (_, bytes, _))| *bytes));
-    ranked.truncate(count_within(&sizes, MAX_SECTION_BYTES));
-    let decode = |bytes: Vec<u8>| decoded(&bytes).next().map(Arc::new);
-    let mut kept: Vec<_> = (ranked.into_par_iter())
-        .map(|(place, (.., rewrite))| (place, rewrite.either(Some, decode)))
+    let mut room = MAX_FILE_BYTES;
+    let mut kept: Vec<_> = (ranked.into_iter())
+        .map_while(|(place, (_, bytes, rewrite))| {
+            room = room.checked_sub(bytes)?;
+            Some((place, rewrite))
+        })
         .collect();
-    // Fewer rewrites need no more lemmas.
-    let header = header_of(
-        library,
-        &Vec::from_iter(kept.iter().filter_map(|it| it.1.clone())),
-    );
-    kept.truncate(count_within(
-        &sizes,
-        MAX_SECTION_BYTES.saturating_sub(header.len()),
-    ));
     kept.sort_unstable_by_key(|&(place, _)| place);
-    kept.into_iter()
-        .filter_map(|(_, rewrite)| rewrite)
+    let decode = |bytes: Vec<u8>| decoded(&bytes).next().map(Arc::new);
+    (kept.into_par_iter())
+        .filter_map(|(_, rewrite)| rewrite.either(Some, decode))
         .collect()
-}
-
-/// How many of the first `sizes` fit in `room`.
-fn count_within(sizes: &[usize], room: usize) -> usize {
-    let take = |room: &mut usize, &size| room.checked_sub(size).map(|left| *room = left);
-    sizes.iter().scan(room, take).count()
 }
 
 #[cfg(test)]

@@ -3,13 +3,10 @@
 
 use std::sync::Arc;
 
-use anyhow::ensure;
-use regraft_check::{Checker, Draft, Layout, place};
-use regraft_circuit::codec::{Reader, put_bytes};
-use regraft_circuit::{Circuit, Coupling, Program};
+use regraft_check::{Draft, Layout, place};
+use regraft_qasm::Program;
 
 use crate::original::Original;
-use crate::stored_frame::StoredFrame;
 
 /// How a placed circuit comes from its input.
 pub struct Placement {
@@ -17,6 +14,8 @@ pub struct Placement {
     pub input: Arc<Original>,
     /// Where the placed circuit has the qubits of that.
     pub layout: Layout,
+    /// Whether it is an earlier job's.
+    pub(crate) is_carried: bool,
     /// The part of a proof that leads from the one to the other. It has been checked.
     block: Arc<[u8]>,
 }
@@ -28,47 +27,14 @@ impl Placement {
         let placement = Self {
             input,
             layout: placed.layout,
+            is_carried: false,
             block: block.into(),
         };
         Ok((placement, placed.program))
     }
 
-    pub(crate) fn encoded(&self) -> Vec<u8> {
-        let mut out = Vec::new();
-        put_bytes(&mut out, &self.block);
-        put_bytes(&mut out, &StoredFrame::encode(&self.input));
-        self.input.circuit().encode(&mut out);
-        (self.input.coupling.iter()).for_each(|it| it.encode(&mut out));
-        out
-    }
-
-    /// Reads [`StoredFrame::placement`]: what the user gave, and the block that places it.
-    pub fn decode(bytes: &[u8], checker: Arc<Checker>) -> anyhow::Result<(Original, Vec<u8>)> {
-        let mut reader = Reader::new(bytes);
-        let block = reader.bytes()?.to_vec();
-        let StoredFrame {
-            baseline, frame, ..
-        } = StoredFrame::decode(reader.bytes()?)?;
-        let circuit = Circuit::decode(&mut reader)?;
-        let coupling = (!reader.is_empty()).then(|| Coupling::decode(&mut reader).map(Arc::new));
-        let mut input = Original::new(Program { circuit, frame }, checker, coupling.transpose()?);
-        input.baseline = baseline;
-        reader.finish()?;
-        Ok((input, block))
-    }
-
-    /// As [`Placement::new`], if the placed circuit is the `stored` one.
-    pub fn leading_to(
-        stored: &Original,
-        input: Original,
-        block: Vec<u8>,
-    ) -> anyhow::Result<(Self, Program)> {
-        let (placement, placed) = Self::new(input.into(), block)?;
-        ensure!(
-            placed.circuit == *stored.circuit() && placed.frame.matches(&stored.frame),
-            "its stored layout does not lead to its stored circuit"
-        );
-        Ok((placement, placed))
+    pub(crate) fn block(&self) -> &[u8] {
+        &self.block
     }
 }
 
@@ -83,6 +49,11 @@ impl Original {
         self.placement.as_ref().map(|it| it.layout.clone())
     }
 
+    /// Whether it has been placed as an earlier job placed it.
+    pub fn has_carried_layout(&self) -> bool {
+        self.placement.as_ref().is_some_and(|it| it.is_carried)
+    }
+
     /// A copy of its gates and its frame.
     pub fn program(&self) -> Program {
         Program {
@@ -93,11 +64,7 @@ impl Original {
 
     /// The beginning of a proof about it.
     pub(crate) fn draft(&self) -> Draft {
-        self.with_layout(Draft::new(self.checker.library().clone(), self.root_id()))
-    }
-
-    /// A new `draft` with its block of layout, if it has one.
-    pub(crate) fn with_layout(&self, mut draft: Draft) -> Draft {
+        let mut draft = Draft::new(self.checker.library().clone(), self.root_id());
         (self.placement.iter()).for_each(|it| draft.set_layout(&it.block));
         draft
     }

@@ -1,5 +1,6 @@
 //! The search of one tile, from the first pass to long walks.
 
+mod expansion;
 mod laps;
 mod pace;
 mod race;
@@ -19,12 +20,12 @@ use rand::{RngExt, SeedableRng};
 use regraft_anneal::Annealer;
 use regraft_circuit::{Circuit, Cost, Coupling, DenseWires, Gate};
 use regraft_diff::graph::Node;
-use regraft_diff::spare::SURE_BYTES;
-use regraft_diff::{Placed, Tile};
+use regraft_diff::{Placed, Tile, Timing};
 use regraft_rules::Library;
 use regraft_scout::Scout;
 use rustc_hash::FxHashSet;
 
+use self::expansion::Expansions;
 use self::laps::Laps;
 use self::pace::Pace;
 use self::race::Race;
@@ -94,12 +95,12 @@ pub struct TileSearch {
     is_whole: bool,
     race: Option<Race>,
     laps: Option<Laps>,
+    expansions: Option<Expansions>,
     pace: Pace,
     /// The tries that the tile has ahead of it, if the caller has ever said.
     time: Option<u64>,
     may_scout: bool,
     pauses_after_first_pass: bool,
-    pauses_when_full: bool,
     /// The trek under way, if any.
     scouting: Option<Scouting>,
     /// Whether a race has taken time since [`TileSearch::take_has_raced`].
@@ -119,6 +120,17 @@ pub struct TileSearch {
 impl Searcher {
     pub(crate) fn library(&self) -> &Arc<Library> {
         &self.memory.library
+    }
+
+    /// Whether the library has an `rzz` that is cheaper than two CNOTs.
+    pub fn has_rzz(&self) -> bool {
+        self.memory.pass_rules.rzz.is_some()
+    }
+
+    /// Has it ask `lend` for so many bytes before large work that it can do without. What that returns is
+    /// dropped after the work.
+    pub fn borrow_from<T: 'static>(&mut self, lend: impl Fn(u64) -> Option<T> + Send + 'static) {
+        self.fused.lender = Box::new(move |bytes| Some(Box::new(lend(bytes)?)));
     }
 
     /// Searchers that share a memory should have different seeds.
@@ -153,13 +165,16 @@ impl Searcher {
         let coupling =
             coupling.filter(|it| !(joins_all_wires(it, &tile.gates.circuit) && may_turn_gates()));
         let nodes = layout(&tile.gates.circuit);
-        let draft = Draft::new(self.memory.library.clone(), tile.gates, &nodes, coupling);
+        let mut draft = Draft::new(self.memory.library.clone(), tile.gates, &nodes, coupling);
+        draft.timing = (tile.depth)
+            .map(|it| Timing::new(&it, &draft.library, &draft.tile.graph, (&nodes, &wires)));
         effort.yields.begin(draft.cost.gates, &mut self.rng);
         let mut heard = 0;
         self.memory.news(&mut heard);
         TileSearch {
             heard,
             laps: draft.is_coupled().then(Laps::default),
+            expansions: self.has_rzz().then(Expansions::default),
             ..TileSearch::new(draft, effort)
         }
     }
@@ -186,9 +201,9 @@ impl TileSearch {
             is_whole: false,
             race: None,
             laps: None,
+            expansions: None,
             may_scout: true,
             pauses_after_first_pass: false,
-            pauses_when_full: false,
             pace: Pace::default(),
             time: None,
             scouting: None,
@@ -209,11 +224,6 @@ impl TileSearch {
     /// Makes the search pause once the first pass is through, so that its wins can be published.
     pub fn pause_after_first_pass(&mut self) {
         self.pauses_after_first_pass = true;
-    }
-
-    /// Makes the search pause whenever its new wins fill their [room](crate::room_for_wins).
-    pub fn pause_when_full(&mut self) {
-        self.pauses_when_full = true;
     }
 
     /// Says that the tile is a whole circuit that repeats, and that nobody has searched. Up to about
@@ -240,7 +250,12 @@ impl TileSearch {
     /// Whether the worker should stay: the tile is being rebuilt as a whole, or is about to be.
     pub fn is_engaged(&self) -> bool {
         let is_routing = self.laps.as_ref().is_some_and(Laps::claims_stay);
-        (self.draft.is_engaged || is_routing || self.scouting.is_some()) && self.draft.stay > 0
+        let is_expanded = self
+            .expansions
+            .as_ref()
+            .is_some_and(Expansions::is_under_way);
+        (self.draft.is_engaged || is_routing || is_expanded || self.scouting.is_some())
+            && self.draft.stay > 0
     }
 
     /// Whether any of the search since the last call has gone to a race.
@@ -260,7 +275,6 @@ impl TileSearch {
             searcher,
             meter: Meter::new(budget),
         };
-        run.meter.room_bytes = run.tile.pauses_when_full.then_some(SURE_BYTES);
         let had_given_way = run.tile.has_given_way;
         let pauses = run.tile.pauses_after_first_pass && !run.tile.has_had_first_pass;
         let is_paused =
@@ -318,16 +332,6 @@ impl TileSearch {
     /// The gain of the wins that no harvest has taken yet.
     pub fn withheld(&self) -> Cost {
         self.draft.backlog.gain
-    }
-
-    /// About the memory that those wins hold.
-    pub fn withheld_bytes(&self) -> u64 {
-        self.draft.backlog.bytes()
-    }
-
-    /// How many gates its wins have made. Each keeps a few bytes for as long as the tile is open.
-    pub fn gates_made(&self) -> usize {
-        self.draft.backlog.gates_made()
     }
 
     /// Searches and harvests until the time or the tries are spent, nothing is left to try, or the
@@ -388,6 +392,9 @@ impl<'b> Run<'_, 'b> {
         self.tile.effort.account(gain, 0, cost.gates);
         self.tile.round.0 += self.meter.tries - tries;
         self.tile.round.1 += gain;
+        if let Some(expansions) = &mut self.tile.expansions {
+            expansions.tries += self.meter.tries - tries;
+        }
     }
 
     /// Does the next piece of work: a trek that is under way, routing, a race or tidying when one is
@@ -396,8 +403,12 @@ impl<'b> Run<'_, 'b> {
     fn advance(&mut self) -> &'static str {
         if let Some(scouting) = self.tile.scouting.take() {
             self.scout(scouting)
+        } else if self.advance_expansion().is_some() {
+            "expansions"
         } else if self.route().is_some() {
             "routing"
+        } else if self.begin_expansion().is_some() {
+            "expansions"
         } else if let Some(race) = self.tile.race.take_if(|_| self.tile.has_had_first_pass) {
             self.tile.race = self.race(race);
             "races"

@@ -32,18 +32,6 @@ impl Default for Image {
 }
 
 impl Image {
-    /// The bytes of the file at `path`, if there is one.
-    pub fn file(&self, path: &Path) -> Option<&[u8]> {
-        let found = path.iter().try_fold(self, |image, name| match image {
-            Self::Folder(entries) => entries.get(name),
-            Self::File(_) => None,
-        });
-        match found? {
-            Self::File(bytes) => Some(bytes),
-            Self::Folder(_) => None,
-        }
-    }
-
     fn read(path: &Path) -> io::Result<Self> {
         if !path.is_dir() {
             return fs::read(path).map(Self::File);
@@ -224,6 +212,24 @@ impl Disk {
             );
         }
         Ok(Contents::Folder(names))
+    }
+
+    /// Whether the file at `path` is there, with its name synced, and with `bytes` in its synced part.
+    pub fn has_synced(&self, path: &Path, bytes: &[u8]) -> bool {
+        let synced = |inode: &Inode| Some(&self.tracked.get(inode)?.synced);
+        let root = self
+            .folder()
+            .metadata()
+            .ok()
+            .and_then(|it| synced(&it.ino()));
+        let file = root.and_then(|root| {
+            path.iter().try_fold(root, |folder, name| match folder {
+                Contents::Folder(names) => synced(names.get(name)?),
+                Contents::File(_) => None,
+            })
+        });
+        matches!(file, Some(Contents::File(all)) if memchr::memmem::find(all, bytes).is_some())
+            && self.folder().join(path).exists()
     }
 
     /// What a loss of power might leave. With no `luck`, that is only what has been synced.

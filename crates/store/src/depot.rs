@@ -39,6 +39,11 @@ impl Depot {
         own.map(|&(id, _)| file_name(id)).collect()
     }
 
+    pub fn blobs_of(&self, group: GroupId) -> Vec<BlobId> {
+        let own = self.users.iter().filter(|(_, user)| *user == Some(group));
+        own.map(|&(id, _)| id).collect()
+    }
+
     /// The blob `id`, if it is on disk and no more than one bit of it is damaged. It is kept
     /// for as long as `user` lives.
     pub fn get(&mut self, id: BlobId, user: Option<GroupId>) -> io::Result<Option<Arc<[u8]>>> {
@@ -82,9 +87,9 @@ impl Depot {
     pub fn scrub(&mut self) -> io::Result<()> {
         for (id, blob) in self.blobs.clone() {
             let mut file = self.file(id)?;
-            match Frame::read(&*file, &mut 0)? {
-                Some(frame) if frame.payload() == &*blob => _ = file.mend(0, frame.bytes())?,
-                _ => write(&mut *file, &blob)?,
+            file.reload()?;
+            if Frame::read(&*file, &mut 0)?.is_none_or(|frame| frame.payload() != &*blob) {
+                write(&mut *file, &blob)?;
             }
         }
         Ok(())

@@ -5,24 +5,24 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Angle, Coupling, Frame, GateSet, Program};
+use regraft_circuit::{Angle, Circuit, Coupling, Gates};
 use regraft_diff::root_id;
+use regraft_qasm::{Basis, Frame, Program};
 use regraft_rules::Library;
 
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
 use super::format::ProofFile;
 use super::layout::placed_by;
-use super::readers::check_read_alike;
-use super::sites::{check_fences, check_placed, unlisted_qubits};
+use super::sites::unlisted_qubits;
 use super::spelling::spelt_cost;
 use super::verify::verify_placed;
 use super::{ProofError, Verified, edition_for, lowering_for};
 use crate::checker::Checker;
 
 /// An input, lowered in one way.
-pub struct Lowered {
+pub struct Lowered<G = Circuit> {
     /// Its gates and its frame.
-    pub program: Program,
+    pub program: Program<G>,
     /// `file = exp(i * phase) * circuit`.
     pub phase: Angle,
     /// The pairs of qubits that its result must keep to.
@@ -39,23 +39,19 @@ pub enum LayoutTerms {
     /// It is refused.
     Kept,
     /// Its output must keep to these pairs and directions, if there are any, also in kept statements.
-    /// If they are a map, so must that of a proof which declares none.
     Free(Option<Arc<Coupling>>),
 }
 
 /// What a file shows if one of its proofs holds.
-pub struct Accepted<'a> {
+pub struct Accepted<'a, G = Circuit> {
     /// With the phase between the two files, in place of that between their lowered circuits.
     pub verified: Verified,
     /// The proof that holds: the file, or a part of a bridge.
     pub proof: &'a [u8],
     /// The input as that proof takes it.
-    pub input: Lowered,
+    pub input: Lowered<G>,
     /// Whether kept statements have the same phases in both files. If not, no one phase is between them.
     pub has_phase: bool,
-    /// Why the tool that reads the input takes the output for another program, if it does. Such an output
-    /// is invalid as it stands, though its gates can be written anew.
-    pub read_alike: Result<(), ProofError>,
     /// Whether the output is written as a new result would be, for the tool that reads the input.
     pub is_written_alike: bool,
     /// Whether the proof is from before version 4, and so says nothing of the order of measurements.
@@ -73,50 +69,51 @@ pub struct Refused {
     pub is_of_another_library: bool,
 }
 
-/// What a proof shows, then [`Accepted::read_alike`], and the three flags of [`Accepted`] in their order.
-type Examined = (Verified, Result<(), ProofError>, [bool; 3]);
+/// Holds the kept statements of an output to a `map`. They may have a standard gate for the input's own.
+fn check_fences(map: &Coupling, [input, output]: [&Frame; 2]) -> Result<(), ProofError> {
+    output.check_fences(map)?;
+    let against = output.first_new_against(map.directions(), input);
+    against.map_or(Ok(()), |[a, b]| Err(ProofError::Direction(a, b)))
+}
 
-/// Checks one proof.
-fn examine(
+/// Checks one proof. Also returns the three flags of [`Accepted`], in their order.
+fn examine<G: Gates>(
     checker: &Checker,
-    input: &Lowered,
-    output: &Program,
+    input: &Lowered<G>,
+    output: &Program<G>,
     proof: &[u8],
-) -> Result<Examined, ProofError> {
+) -> Result<(Verified, [bool; 3]), ProofError> {
     let (placed, no_frame) = (placed_by(checker, &input.program, proof)?, Frame::default());
     // The last is the frame whose kept statements may go against a direction.
     let (start, coupling, given) = match (&placed, &input.layout) {
-        (None, LayoutTerms::Free(map)) if input.is_on_a_map => {
-            (&input.program, map.as_deref(), &no_frame)
-        }
         (None, _) => (
-            &input.program,
+            &input.program.frame,
             input.coupling.as_deref(),
             &input.program.frame,
         ),
-        (Some(placed), LayoutTerms::Free(pairs)) => (&placed.program, pairs.as_deref(), &no_frame),
+        (Some(placed), LayoutTerms::Free(pairs)) => {
+            (&placed.program.frame, pairs.as_deref(), &no_frame)
+        }
         (Some(_), LayoutTerms::Kept) => return Err(ProofError::FreeLayout),
     };
     let map = coupling.filter(|_| input.is_on_a_map || placed.is_some());
     // Without a map, a result before version 4 could use both ways a pair that has a swap.
-    let is_early = ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
-    let two_way = (coupling.filter(|_| map.is_none() && is_early)).map(Coupling::undirected);
+    let is_early = || ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
+    let two_way = (coupling.filter(|_| map.is_none() && is_early())).map(Coupling::undirected);
     let coupling = two_way.as_ref().or(coupling);
-    let mut verified = verify_placed(checker, [start, output], proof, coupling)?;
+    let mut verified = match &placed {
+        None => verify_placed(checker, (&input.program, output), proof, coupling)?,
+        Some(placed) => verify_placed(checker, (&placed.program, output), proof, coupling)?,
+    };
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
-    let read_alike = check_read_alike(start, output, is_early);
     let flags = [
-        start.frame.has_phases_of(&output.frame),
-        read_alike.is_ok() && start.frame.is_written_like(&output.frame),
-        is_early,
+        start.has_phases_of(&output.frame),
+        start.is_written_like(&output.frame),
+        is_early(),
     ];
-    if let (LayoutTerms::Free(Some(device)), true) = (&input.layout, input.is_on_a_map) {
-        check_placed(device, output)?;
-    }
     if let Some(placed) = placed {
-        if let Some(pairs) = map.filter(|_| !input.is_on_a_map)
-            && let [used, given] = [output, &input.program].map(|it| unlisted_qubits(it, pairs))
-            && let Some(&qubit) = used.difference(&given).next()
+        if let Some(device) = map.filter(|_| input.is_on_a_map)
+            && let Some(qubit) = unlisted_qubits(output, device).pop_first()
         {
             return Err(ProofError::UnlistedQubit(qubit));
         }
@@ -126,30 +123,26 @@ fn examine(
                 &lowering_for(checker.library(), proof),
                 &input.program.circuit,
             ),
-            new_pairs: new
-                .pairs()
-                .iter()
-                .filter(|it| !old.allows(it.0, it.1))
-                .count() as u64,
+            new_pairs: new.pairs_beyond(&old) as u64,
             steps: placed.steps + verified.steps,
             phase: &placed.phase + &verified.phase,
             layout: Some(placed.layout),
             ..verified
         };
     }
-    Ok((verified, read_alike, flags))
+    Ok((verified, flags))
 }
 
 /// Judges `file` by the listed rules of `library`. The output is read once, and the input once for
 /// each library whose gates it is lowered into, of which there are at most two.
 ///
 /// The outer error is one of reading, and means that there is no verdict.
-pub fn judge<'a, E: Send>(
+pub fn judge<'a, G: Gates + Send, E: Send>(
     library: &Arc<Library>,
     file: &'a [u8],
-    read_input: impl Fn(&Library) -> Result<Lowered, E> + Sync,
-    read_output: impl FnOnce(&GateSet) -> Result<(Program, Angle), E> + Send,
-) -> Result<Result<Accepted<'a>, Refused>, E> {
+    read_input: impl Fn(&Library) -> Result<Lowered<G>, E> + Sync,
+    read_output: impl FnOnce(&Basis) -> Result<(Program<G>, Angle), E> + Send,
+) -> Result<Result<Accepted<'a, G>, Refused>, E> {
     let library = library.listed();
     let libraries = |proof| {
         let edition = edition_for(library.clone(), proof);
@@ -182,17 +175,12 @@ pub fn judge<'a, E: Send>(
         };
         let checker = Checker::new(edition);
         let is_misplaced = match examine(&checker, input, &output, proof) {
-            Ok((
-                mut verified,
-                read_alike,
-                [has_phase, is_written_alike, is_of_an_earlier_release],
-            )) => {
+            Ok((mut verified, [has_phase, is_written_alike, is_of_an_earlier_release])) => {
                 verified.phase = &(&input.phase + &verified.phase) - &output_phase;
                 return Ok(Ok(Accepted {
                     verified,
                     proof,
                     has_phase,
-                    read_alike,
                     is_written_alike,
                     is_of_an_earlier_release,
                     input: inputs[way(&lowering)].take().expect("it was read"),

@@ -9,7 +9,7 @@ use super::qubit::{Qubit, couple, couple_by};
 use super::signs::ancillas;
 use super::steps::{Step, each_step};
 use crate::simulate::matrix;
-use crate::{Circuit, Effect, Effects, Gate, GateSet, NonClifford};
+use crate::{Effect, Effects, Gate, GateSet, Gates, NonClifford};
 
 /// A compiler spells any block in so many two-qubit gates. A longer one with a rotation inside is not
 /// fused: the powers of phase estimation may add up to a Clifford gate.
@@ -36,9 +36,9 @@ struct Positions {
 }
 
 /// How many stretches the qubits have.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(PartialEq)]
 pub(super) enum Stretches {
-    /// Some qubit is reset or reused.
+    /// Some qubit is reset or reused. Only then are swaps followed.
     Many,
     /// So many are `left` that have two-qubit gates and no rotation yet. Most circuits soon have none.
     OneEach { left: usize },
@@ -47,25 +47,21 @@ pub(super) enum Stretches {
 struct Blocks<'a> {
     gates: &'a GateSet,
     stretches: Stretches,
-    follows_swaps: bool,
-    swaps: Vec<[u32; 2]>,
     wires: Vec<Wire>,
     qubits: Vec<Qubit>,
     /// By qubit.
     positions: Vec<Positions>,
 }
 
-/// The positions of the gates of the ancillas that the blocks of `circuit` show, in no order, and the
-/// wires of each swap if it `follows_swaps`.
+/// The positions of the gates of the ancillas that the blocks of `circuit` show, in no order.
 ///
 /// A reset is no sign here: in a routed circuit that resets every qubit first, it would hold many swaps.
 pub(super) fn extraction_by_blocks(
-    circuit: &Circuit,
+    circuit: &impl Gates,
     gates: &GateSet,
     effects: &Effects,
     stretches: Stretches,
-    follows_swaps: bool,
-) -> (Vec<u32>, Vec<[u32; 2]>) {
+) -> impl Iterator<Item = u32> {
     let wire = |qubit| Wire {
         qubit,
         ..Wire::default()
@@ -73,21 +69,18 @@ pub(super) fn extraction_by_blocks(
     let mut blocks = Blocks {
         gates,
         stretches,
-        follows_swaps,
-        swaps: Vec::new(),
-        wires: (0..circuit.wires).map(wire).collect(),
-        qubits: vec![Qubit::default(); circuit.wires as usize],
-        positions: vec![Positions::default(); circuit.wires as usize],
+        wires: (0..circuit.width()).map(wire).collect(),
+        qubits: vec![Qubit::default(); circuit.width() as usize],
+        positions: vec![Positions::default(); circuit.width() as usize],
     };
     each_step(circuit, effects, |step| match step {
         _ if blocks.stretches == (Stretches::OneEach { left: 0 }) => {}
         Step::Gate(position, rest) => blocks.add(position, &rest[0]),
         Step::Statement(wire, effect) => blocks.undergo(wire, effect),
     });
-    (0..circuit.wires).for_each(|wire| blocks.close(wire));
+    (0..circuit.width()).for_each(|wire| blocks.close(wire));
     let all = blocks.positions.into_iter().zip(ancillas(&blocks.qubits));
-    let found = all.filter(|it| it.1).flat_map(|it| it.0.measured);
-    (found.collect(), blocks.swaps)
+    all.filter(|it| it.1).flat_map(|it| it.0.measured)
 }
 
 impl Blocks<'_> {
@@ -178,7 +171,7 @@ impl Blocks<'_> {
                 .skip_while(|it| it.arity() == 1)
                 .all(is_clifford),
         };
-        let follows_swaps = self.follows_swaps;
+        let follows_swaps = self.stretches == Stretches::Many;
         let matters = follows_swaps || self.candidates(ends) > 0;
         (may_fuse && matters).then_some(())?;
         Fused::of(all(), ends[0], self.gates).filter(|it| follows_swaps || !it.swaps)
@@ -186,7 +179,6 @@ impl Blocks<'_> {
 
     fn run_fused(&mut self, position: u32, fused: &Fused, ends: [u32; 2]) {
         let (pair, positions, axes) = (self.qubits_on(ends), [position; 2], fused.axes);
-        self.swaps.extend(fused.swaps.then_some(ends));
         if axes.is_some() {
             couple(&mut self.qubits, pair, Interaction { positions, axes });
         }

@@ -1,19 +1,15 @@
 //! The answering end: accepts holders of the cluster's keys, and nobody else.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use regraft_runtime::net::{TcpListener, TcpStream};
 use regraft_runtime::task::{JoinSet, spawn};
-use regraft_runtime::time::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use super::Traffic;
@@ -22,21 +18,29 @@ use super::outbox::Outbox;
 use crate::cluster::{Keys, PROTOCOL, Role};
 
 const MAX_CONNECTIONS: usize = 16_384;
-/// The most connections of one port that have shown no key. They also get at most a quarter of the open files.
-const MAX_STRANGERS: u64 = 4096;
 const MAX_CALLS_PER_CONNECTION: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a caller keeps an unused connection, so that only lost callers are timed out.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(150);
-/// Each piece of a chunk that takes longer is answered, lest the caller take this node for down.
-const SLOW_CHUNK: Duration = Duration::from_millis(100);
+
+/// Whoever is at the other end of a connection.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    /// Whose key it holds.
+    pub role: Role,
+    connection: tokio::sync::watch::Receiver<()>,
+}
+
+impl Caller {
+    pub async fn hangs_up(mut self) {
+        let _closed = self.connection.changed().await;
+    }
+}
 
 /// What a server does with the bytes that reach it.
 pub(crate) trait Handler: Clone + Send + Sync + 'static {
-    /// What it keeps for one connection. That is dropped once the connection and its calls are done with it.
-    type Caller: Default + Send + Sync;
     /// Answers a call.
-    fn answer(&self, body: Bytes, caller: Arc<Self::Caller>) -> impl Future<Output = Bytes> + Send;
+    fn answer(&self, body: Bytes, caller: Caller) -> impl Future<Output = Bytes> + Send;
     /// Takes a one-way message, which only a holder of the nodes' key can send. Must not block.
     fn hear(&self, body: Bytes);
     /// Serves a caller that holds a key but speaks HTTP.
@@ -67,47 +71,29 @@ pub(crate) async fn serve(
         traffic,
         handler,
     });
-    let converse = |socket, stranger| server.clone().converse(socket, stranger);
-    accept_all(listener, converse).await
+    accept_all(listener, |socket| server.clone().converse(socket)).await
 }
 
-/// Held by a connection until it has shown a key.
-pub(crate) type Stranger = Arc<OwnedSemaphorePermit>;
-
-/// Runs `converse` as a task for each connection, up to a bound. The oldest [`Stranger`] makes way for a
-/// new one, so idle ones keep nobody out.
+/// Runs `converse` as a task for each connection, up to a bound.
 pub(crate) async fn accept_all<F>(
     listener: TcpListener,
-    converse: impl Fn(TcpStream, Stranger) -> F,
+    converse: impl Fn(TcpStream) -> F,
 ) -> Infallible
 where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
-    let files = getrlimit(RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
-    let room = Arc::new(Semaphore::new((files / 4).clamp(1, MAX_STRANGERS) as usize));
-    let mut strangers = VecDeque::<(Weak<_>, AbortHandle)>::new();
     let mut connections = JoinSet::new();
     loop {
         let accepted = listener.accept().await;
         while connections.try_join_next().is_some() {}
         match accepted {
             Ok((socket, caller)) if connections.len() < MAX_CONNECTIONS => {
-                strangers.retain(|(stranger, _)| stranger.strong_count() > 0);
-                if room.available_permits() == 0
-                    && let Some((_, oldest)) = strangers.pop_front()
-                {
-                    oldest.abort();
-                }
-                let permit = room.clone().acquire_owned().await;
-                let stranger = Arc::new(permit.expect("it is never closed"));
-                let watch = Arc::downgrade(&stranger);
-                let conversation = converse(socket, stranger);
-                let task = connections.spawn(async move {
+                let conversation = converse(socket);
+                connections.spawn(async move {
                     if let Err(cause) = conversation.await {
                         tracing::debug!(%caller, %cause, "connection ended");
                     }
                 });
-                strangers.push_back((watch, task));
             }
             Ok((_, caller)) => tracing::warn!(%caller, "too many connections"),
             Err(cause) => {
@@ -128,9 +114,8 @@ impl Drop for CloseOnDrop {
 }
 
 impl<H: Handler> Server<H> {
-    async fn converse(self: Arc<Self>, socket: TcpStream, stranger: Stranger) -> io::Result<()> {
+    async fn converse(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
         let (stream, role) = timeout(HANDSHAKE_TIMEOUT, self.keys.accept(socket)).await??;
-        drop(stranger);
         let _open = self.traffic.opened();
         if stream.get_ref().1.alpn_protocol() != Some(PROTOCOL) {
             return self.handler.serve_http(stream).await;
@@ -152,22 +137,14 @@ impl<H: Handler> Server<H> {
         let mut reader = FrameReader::new(source, &self.traffic);
         let calls = Arc::new(Semaphore::new(MAX_CALLS_PER_CONNECTION));
         let own_name = self.name.as_bytes();
-        let (caller, mut greeted) = (Arc::<H::Caller>::default(), false);
+        let (_open, connection) = tokio::sync::watch::channel(());
+        let (caller, mut greeted) = (Caller { role, connection }, false);
         loop {
-            // On a narrow link the caller's ping is far behind its bulk, which is a sign of life too.
-            let pong = || {
+            let Some(frame) = timeout(SILENCE_TIMEOUT, reader.read_chunk()).await?? else {
+                // On a narrow link the caller's ping is far behind its bulk, which is a sign of life too.
                 if greeted {
                     outbox.offer(Frame::signal(Kind::Pong, CONTROL_LANE));
                 }
-            };
-            let began = Instant::now();
-            let chunk = reader.read_chunk_noting(|_| {
-                if began.elapsed() >= SLOW_CHUNK {
-                    pong();
-                }
-            });
-            let Some(frame) = timeout(SILENCE_TIMEOUT, chunk).await?? else {
-                pong();
                 continue;
             };
             match frame.kind {
@@ -193,7 +170,7 @@ impl<H: Handler> Server<H> {
     fn start_call(
         &self,
         call: Frame,
-        caller: Arc<H::Caller>,
+        caller: Caller,
         outbox: Arc<Outbox>,
         permit: OwnedSemaphorePermit,
     ) {

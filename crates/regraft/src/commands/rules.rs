@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
+use anyhow::Context;
 use regraft_rules::{Library, LibraryError, StageOff};
 
 use crate::display::note;
@@ -35,7 +36,7 @@ enum Action {
         #[arg(long)]
         out: Option<PathBuf>,
     },
-    /// Write an edition of a library that adds the rules which the whole search needs
+    /// Write an edition of a library with the fewest added rules that the whole search needs
     Complete {
         /// A library file, or the name of a built-in library
         library: PathBuf,
@@ -167,7 +168,9 @@ fn describe(library: &Library) -> String {
 fn write(library: &Library, out: Option<&Path>) -> anyhow::Result<()> {
     let text = library.text().as_bytes();
     match out {
-        Some(path) => whole::create(path, text)?,
+        Some(path) => std::fs::File::create_new(path)
+            .and_then(|file| whole::fill(path, file, |file| file.write_all(text)))
+            .with_context(|| format!("cannot write {}", path.display()))?,
         None => Stdout.write_all(text)?,
     }
     note(format_args!("{}", describe(library)));

@@ -1,25 +1,25 @@
 //! `regraft verify`.
 
+mod batch;
+
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow};
 use regraft_check::{
-    Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, compare, edition_for,
-    eras_of, judge, library_of, lowering_for, proofs_in,
+    Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, edition_for, judge,
+    library_of, lowering_for, proofs_in,
 };
-use regraft_circuit::{
-    Angle, Cost, Directions, Era, GateSet, Program, WrittenDirections, read_as_written, read_qasm,
-    read_qasm_as_in, read_with_vocabulary,
-};
+use regraft_circuit::{Angle, Cost, Directions, FileBytes, SlicedCircuit};
 use regraft_client::{CouplingChoice, LayoutChoice};
+use regraft_qasm::{Basis, Program, SlicedFile, read_as_written, read_sliced};
 use regraft_rules::{Library, RulesChoice};
 use serde_json::json;
 
-use crate::arguments::{layout_parser, lower, read_coupling, read_file};
+use crate::arguments::{layout_parser, read_coupling};
 use crate::outlet::Stdout;
 
 /// The exit code for a proof that does not hold.
@@ -27,12 +27,12 @@ pub const EXIT_INVALID: u8 = 1;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The circuit that was optimised
+    /// The circuit that was optimised, or a folder or a manifest of them
     input: PathBuf,
-    /// The result
+    /// The result, or the folder of results
     output: PathBuf,
-    /// The proof that they are equal
-    proof: PathBuf,
+    /// The proof that they are equal. Leave it out for a folder of results
+    proof: Option<PathBuf>,
     /// The rule library that the job used: a file, or the name of a built-in one. With `auto`, the
     /// built-in one that the proof names
     #[arg(long, value_name = "FILE|NAME|auto", default_value = "auto")]
@@ -53,10 +53,26 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let threads = args.threads.map_or(0, NonZeroUsize::get);
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(threads)
-        .build()?
-        .install(|| check(&args))
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+    match &args.proof {
+        Some(proof) => pool.build()?.install(|| check(&args, proof)),
+        None => {
+            pool.build_global()?;
+            batch::check(&args)
+        }
+    }
+}
+
+/// A file's bytes, of which few are in memory if they are many. The error names it.
+fn read_file(path: &Path) -> anyhow::Result<FileBytes> {
+    let bytes = std::fs::File::open(path).and_then(FileBytes::of);
+    bytes.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The `text` of `path`, in these `gates`.
+fn lower((path, text): (&Path, &[u8]), gates: &Basis) -> anyhow::Result<SlicedFile> {
+    let file = read_sliced(text, gates, SlicedCircuit::MAX_LISTED_GATES);
+    file.map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 
 /// The verdict on three files, and whether its phase is the one between them.
@@ -71,19 +87,7 @@ pub fn verdict(
     let mut libraries = Vec::from_iter(proofs.map(|it| rules.for_proof(library_of(it))));
     libraries.dedup_by_key(|it| it.id());
     let result = read_file(output)?;
-    let circuits = [(input, &*text), (output, &*result)];
-    let eras = eras_of(proofs_in(&file).next().unwrap_or_default());
-    let by = |library: &Arc<Library>| {
-        let mut verdicts =
-            (eras.iter()).map(|&it| verdict_by((library, it), circuits, &file, terms));
-        let current = verdicts.next().expect("there is a current era");
-        let may_be_earlier = matches!(
-            current,
-            Err(_) | Ok(Err(ProofError::OtherInput | ProofError::Frame))
-        );
-        let earlier = may_be_earlier.then(|| verdicts.find(|it| matches!(it, Ok(Ok(_)))));
-        earlier.flatten().unwrap_or(current)
-    };
+    let by = |library| verdict_by(library, [(input, &text), (output, &result)], &file, terms);
     let latest = by(&libraries[0]);
     if let Ok(Ok(_)) = latest {
         return latest;
@@ -95,19 +99,19 @@ pub fn verdict(
     earlier.unwrap_or(latest)
 }
 
-/// The same by one `library` and `era`, for the paths and texts of the circuits and the bytes of the proof.
+/// The same by one `library`, for the paths and texts of the circuits and the bytes of the proof.
 fn verdict_by(
-    (library, era): (&Arc<Library>, Era),
+    library: &Arc<Library>,
     [(input, text), (output, result)]: [(&Path, &[u8]); 2],
     file: &[u8],
     (coupling, layout): (&CouplingChoice, LayoutChoice),
 ) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
-    let pairs_for = |program: &Program, lowering: &Library| {
+    let pairs_for = |program: &Program<SlicedCircuit>, lowering: &Library| {
         let pairs = coupling.for_input(program, lowering, text);
         pairs.map_err(|error| anyhow!("{}: {error}", input.display()))
     };
     let read_input = |lowering: &Library, is_directed| {
-        let (program, phase) = lower(input, text, lowering.gate_set(), era)?;
+        let SlicedFile { program, phase, .. } = lower((input, text), lowering.gate_set())?;
         Ok(Lowered {
             coupling: pairs_for(&program, lowering)?.map(|it| match is_directed {
                 true => it.required.into(),
@@ -115,9 +119,6 @@ fn verdict_by(
             }),
             layout: match (layout, coupling) {
                 (LayoutChoice::Keep, _) => LayoutTerms::Kept,
-                (_, CouplingChoice::Fixed(map)) if !is_directed => {
-                    LayoutTerms::Free(Some(map.undirected().into()))
-                }
                 (_, CouplingChoice::Fixed(map)) => LayoutTerms::Free(Some(map.clone())),
                 _ => LayoutTerms::Free(pairs_for(&program, lowering)?.map(|it| it.required.into())),
             },
@@ -126,15 +127,7 @@ fn verdict_by(
             phase,
         })
     };
-    let read_output = |gates: &_| {
-        let read = lower(output, result, gates, era)?;
-        ensure!(
-            era == Era::Current || is_beyond_doubt([text, result, file], gates)?,
-            "{}: earlier releases read it otherwise",
-            output.display()
-        );
-        Ok(read)
-    };
+    let read_output = |gates: &_| lower((output, result), gates).map(|it| (it.program, it.phase));
     let judged = |is_directed| judge(library, file, |it| read_input(it, is_directed), read_output);
     let is_the_input = || {
         let [ours, theirs] =
@@ -150,114 +143,40 @@ fn verdict_by(
         verdict => verdict,
     };
     let mut accepted = match verdict {
-        Ok(Accepted {
-            read_alike: Err(error),
-            ..
-        }) => return Ok(Err(error)),
         Ok(accepted) => accepted,
         Err(refused) => return Ok(Err(refused.error)),
     };
     let edition = edition_for(library.listed(), accepted.proof);
     let lowering = lowering_for(&edition, accepted.proof);
     let program = &accepted.input.program;
-    let pairs = pairs_for(program, &lowering)?;
-    let required = match (coupling, layout) {
-        (CouplingChoice::Fixed(map), LayoutChoice::Free) => Some(&**map),
-        (CouplingChoice::Auto | CouplingChoice::Input, _) if accepted.is_of_an_earlier_release => {
-            None
-        }
-        _ => pairs.as_ref().map(|it| &it.required),
-    };
-    if let Some(required) = required
-        && let Some([a, b]) = first_run_against(required.directions(), result, library)?
-    {
-        return Ok(Err(ProofError::Direction(a, b)));
-    }
-    let on = |pairs: &_| lowering.directions_on(pairs, &program.circuit, &program.frame);
-    let own = pairs.map(|it| on(&it.kept)).unwrap_or_default();
-    let (directions, text) = match (coupling, layout, &accepted.verified.layout) {
-        // It is turned to the map where it lies, and so does not stand as it is written.
-        (CouplingChoice::Fixed(map), LayoutChoice::Free, None)
-            if map.directions().clone().and(&own) != own =>
-        {
-            (on(map), None)
-        }
-        _ => (own, Some(text)),
-    };
-    let is_no_dearer = accepted.verified.before == accepted.verified.after;
-    accepted.verified.before = reported_cost([&edition, &lowering], &accepted, &directions, text);
-    if accepted.verified.steps == 0
-        || accepted.verified.diffs == 0 && accepted.verified.layout.is_some()
-    {
-        // Such an output may have its input's own gates.
-        let (output, gates) = read_with_vocabulary(result, edition.result_gates())?;
-        let verified = &mut accepted.verified;
-        let cost = output.frame.written().cost(verified.after, gates.surplus);
-        if verified.before == verified.after || is_no_dearer && cost != verified.after {
-            verified.before = cost;
-        }
-        verified.after = cost;
-        (verified.layout.iter_mut()).for_each(|it| it.two_qubit -= gates.surplus as i64);
-    }
-    let Program { circuit, frame } = &accepted.input.program;
-    let kept = frame.cost_of_misread_calls(circuit, edition.result_gates());
-    accepted.verified.before += kept;
-    accepted.verified.after += kept;
-    (accepted.verified.layout.iter_mut()).for_each(|it| it.two_qubit += kept.two_qubit);
+    let directions = pairs_for(program, &lowering)?
+        .map(|pairs| lowering.directions_on(&pairs.kept, &program.circuit, &program.frame))
+        .unwrap_or_default();
+    accepted.verified.before =
+        reported_cost([&edition, &lowering], &accepted, &directions, (input, text));
     Ok(Ok((accepted.verified, accepted.has_phase)))
 }
 
-/// Whether an earlier era may vouch for a `result`. Today it must read as it did in the second, or else
-/// be its `input`.
-fn is_beyond_doubt([input, result, file]: [&[u8]; 3], gates: &GateSet) -> anyhow::Result<bool> {
-    let today = read_qasm(result, gates)?;
-    // The first era wrote a library's own `cp` under that name, even for Quantinuum.
-    if gates.kind("cp").is_some() && eras_of(file).contains(&Era::First) {
-        return Ok(true);
-    }
-    let is_it = |it: Program| {
-        it.frame.matches(&today.frame) && compare(&it.circuit, &today.circuit).is_ok()
-    };
-    Ok(is_it(read_qasm_as_in(result, gates, Era::Second)?.0) || is_it(read_qasm(input, gates)?))
-}
-
-/// A pair that a `result` runs against `directions`, if each gate that it defines counts as its body.
-fn first_run_against(
-    directions: &Directions,
-    result: &[u8],
-    library: &Library,
-) -> anyhow::Result<Option<[u32; 2]>> {
-    let gates = library.result_gates();
-    if directions.is_empty() {
-        return Ok(None);
-    }
-    let against = WrittenDirections::read(result, gates)?.first_directed_gate_against(directions);
-    let is_symmetric = |kind| gates.arity(kind) == 2 && !gates.is_asymmetric(kind);
-    if against.is_none() || !gates.kinds().any(is_symmetric) {
-        return Ok(against);
-    }
-    // The usual definition of a symmetric gate has directions that the device's own gate has not. So only
-    // a result that calls other gates than the library's is held to its definitions.
-    let (Program { circuit, frame }, _) = read_with_vocabulary(result, gates)?;
-    Ok(against.filter(|_| frame.written().gates < gates.cost_of(&circuit).gates as u64))
-}
-
-/// What the input, whose file has this `text`, costs as a report counts it: in the declared gates if
+/// What the input, with the path and text of this `source`, costs as a report counts it: in the declared gates if
 /// it is written for those or is cheaper in them, and else turned to `directions`.
 fn reported_cost(
     [edition, lowering]: [&Library; 2],
-    accepted: &Accepted,
+    accepted: &Accepted<SlicedCircuit>,
     directions: &Directions,
-    text: Option<&[u8]>,
+    source: (&Path, &[u8]),
 ) -> Cost {
     let (input, unturned) = (&accepted.input.program, accepted.verified.before);
-    if accepted.verified.steps == 0 && accepted.verified.layout.is_none() {
+    if accepted.verified.steps == 0 {
         return unturned;
     }
-    let keeps_to_them = |it: &Program| directions.first_against(&it.circuit).is_none();
+    let keeps_to_them =
+        |it: &Program<SlicedCircuit>| directions.first_against(&it.circuit).is_none();
     if lowering.is_lowered_for_search()
-        && let Some(text) = text
-        && let Ok((declared, gates)) = read_with_vocabulary(text, lowering.result_gates())
+        && let Ok(SlicedFile {
+            program: declared,
+            vocabulary: gates,
+            ..
+        }) = lower(source, lowering.result_gates())
         && let cost = lowering.result_gates().cost_of(&declared.circuit)
         && (lowering.respells(&gates)
             || lowering.may_lower_at_a_loss() && cost < unturned && keeps_to_them(&declared))
@@ -271,13 +190,12 @@ fn reported_cost(
     let whole = edition.with_lemmas();
     let is_alike = whole.is_lowered_for_search() == lowering.is_lowered_for_search();
     let turner = if is_alike { &whole } else { lowering };
-    let turned = turner.spell(&input.circuit, directions, |_, _| {});
-    turner.gate_set().cost_of(&turned)
+    turner.cost_once_spelt(&input.circuit, directions)
 }
 
-fn check(args: &Args) -> anyhow::Result<ExitCode> {
+fn check(args: &Args, proof: &Path) -> anyhow::Result<ExitCode> {
     let rules = RulesChoice::resolve(&args.rules)?;
-    let files = [&args.input, &args.output, &args.proof].map(PathBuf::as_path);
+    let files = [&*args.input, &args.output, proof];
     let verdict = verdict(
         &rules,
         files,
@@ -330,11 +248,6 @@ and end on {:?}",
             it.initial, it.r#final
         )?;
     }
-    if matches!(&verdict, Ok((it, _)) if it.reorders_measurements) {
-        crate::display::note(format_args!(
-            "the measurements are not in the input's order, which a proof before version 4 allows"
-        ));
-    }
     Ok(if verdict.is_ok() {
         ExitCode::SUCCESS
     } else {
@@ -344,12 +257,17 @@ and end on {:?}",
 
 /// Says on standard error why a proof does not hold.
 pub fn complain(error: &ProofError) {
+    crate::display::note(format_args!("invalid: {}", advised(error)));
+}
+
+/// Why a proof does not hold, and what may help.
+fn advised(error: &ProofError) -> String {
     let advice = match error {
         ProofError::OtherLibrary => "; give the --rules that `optimize` was given",
         ProofError::FreeLayout => "; give --layout free to accept that",
         _ => "",
     };
-    crate::display::note(format_args!("invalid: {error}{advice}"));
+    format!("{error}{advice}")
 }
 
 fn as_json(verified: &Verified, has_phase: bool) -> serde_json::Value {

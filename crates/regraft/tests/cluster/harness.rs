@@ -1,9 +1,7 @@
 //! A cluster of real processes, driven only through the command line.
 
-mod placement;
-
 use std::collections::BTreeMap;
-use std::io::{Read, Seek, Write};
+use std::io::{Seek, Write};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Command, Output};
@@ -62,24 +60,6 @@ impl Node {
     pub fn spawn(command: &mut Command) -> Self {
         Self(command.spawn().unwrap())
     }
-
-    /// Waits for a process whose two outputs are piped.
-    pub fn output(mut self) -> Output {
-        let read = |pipe: &mut dyn Read| {
-            let mut bytes = Vec::new();
-            pipe.read_to_end(&mut bytes).unwrap();
-            bytes
-        };
-        let (mut stdout, mut stderr) = (self.0.stdout.take(), self.0.stderr.take());
-        std::thread::scope(|scope| {
-            let stderr = scope.spawn(|| read(stderr.as_mut().unwrap()));
-            Output {
-                stdout: read(stdout.as_mut().unwrap()),
-                stderr: stderr.join().unwrap(),
-                status: self.0.wait().unwrap(),
-            }
-        })
-    }
 }
 
 impl Drop for Node {
@@ -107,6 +87,13 @@ impl Cluster {
         Self::start(nodes, "1")
     }
 
+    /// Nodes that only store, with further `options` for their first `cluster up`.
+    pub fn with_options(nodes: usize, options: &[&str]) -> Self {
+        let cluster = Self::unstarted();
+        succeed(cluster.up_command(nodes).args(options));
+        cluster
+    }
+
     /// An empty folder, for nodes that only store.
     pub fn unstarted() -> Self {
         Self {
@@ -129,10 +116,15 @@ impl Cluster {
     }
 
     pub fn try_up(&self, nodes: usize) -> Output {
+        self.up_command(nodes).output().unwrap()
+    }
+
+    fn up_command(&self, nodes: usize) -> Command {
         let mut command = regraft();
         command.args(["cluster", "up", "--threads", self.threads]);
         command.args(["--nodes", &nodes.to_string(), "--dir"]);
-        command.arg(self.dir.path()).output().unwrap()
+        command.arg(self.dir.path());
+        command
     }
 
     /// Starts one node that is down, and no other.
@@ -187,17 +179,15 @@ impl Cluster {
 
     /// Kills a node and waits until it is gone.
     pub fn kill(&self, node: &str) {
-        self.kill_all(&[node]);
+        self.signal(node, Signal::SIGKILL);
+        self.await_exit(node);
     }
 
-    /// Kills these nodes at one moment, and waits until they are gone.
-    pub fn kill_all(&self, nodes: &[impl AsRef<str>]) {
-        let nodes = || nodes.iter().map(AsRef::as_ref);
-        nodes().for_each(|node| self.signal(node, Signal::SIGKILL));
-        for node in nodes() {
-            let pid = std::fs::File::open(self.path(node).join("pid"));
-            pid.unwrap().lock().unwrap();
-        }
+    pub fn await_exit(&self, node: &str) {
+        std::fs::File::open(self.path(node).join("pid"))
+            .unwrap()
+            .lock()
+            .unwrap();
         self.hold_ports();
     }
 

@@ -2,10 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
-use std::time::{Duration, Instant};
 
-use nix::sys::signal::Signal;
-use regraft_node::Client;
 use serde_json::Value;
 
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
@@ -45,68 +42,6 @@ fn a_new_job_is_searched_while_the_only_worker_is_in_a_first_pass() {
 }
 
 #[test]
-fn a_worker_that_is_cut_off_with_an_exhausted_tile_searches_another_circuit() {
-    let (cluster, runtime) = (Cluster::new(1), tokio::runtime::Runtime::new().unwrap());
-    let (file, port) = (
-        cluster.path("cluster.toml"),
-        regraft_node::testing::reserved_address().port(),
-    );
-    let worker =
-        format!("[[node]]\nname = 'w'\nhost = '127.0.0.1'\nport = {port}\nstore = false\n");
-    std::fs::write(&file, std::fs::read_to_string(&file).unwrap() + &worker).unwrap();
-    let mut worker = cluster.command(&["node", "--threads=1", "--name=w"]);
-    worker.arg("--data").arg(cluster.path("w"));
-    worker.env("REGRAFT_LOG", "regraft_worker=debug");
-    let _worker = Node::spawn(worker.stderr(std::fs::File::create(cluster.path("said")).unwrap()));
-    succeed(&mut cluster.command(&["status", "--wait=60s"]));
-
-    let inputs = cluster.path("in");
-    std::fs::create_dir(&inputs).unwrap();
-    let tiny = "OPENQASM 2.0; qreg q[2]; cx q[0],q[1]; cx q[0],q[1];";
-    for number in 0..500 {
-        std::fs::write(inputs.join(format!("{number}.qasm")), tiny).unwrap();
-    }
-    succeed(
-        regraft()
-            .args(["generate", "--gates=1500", "--out"])
-            .arg(inputs.join("large.qasm")),
-    );
-    let mut client = cluster.command(&["optimize", "--time=10m", "--threads=1"]);
-    client.arg(inputs).arg("--out").arg(cluster.path("out"));
-    let _client = Node::spawn(client.stderr(Stdio::null()));
-    // Each tiny circuit has its turn before the large one has another.
-    eventually("it has gone on to the tiny circuits", || {
-        let said = std::fs::read_to_string(cluster.path("said")).unwrap();
-        let since = said.rsplit_once("large.qasm").unwrap_or_default().1;
-        since.matches("a first pass begins").count() >= 20
-    });
-    cluster.signal("node0", Signal::SIGSTOP);
-
-    let _entered = runtime.enter();
-    let client = Client::connect(&regraft_node::Cluster::load(&file).unwrap()).unwrap();
-    let searched_s = || {
-        let status = runtime
-            .block_on(client.status(&"w".parse().unwrap()))
-            .unwrap();
-        let mut readings = status.readings.into_iter();
-        readings
-            .find(|it| it.name == "search_seconds")
-            .unwrap()
-            .value
-    };
-    let before = searched_s();
-    let mut last = (before, Instant::now());
-    eventually("it has searched on", || {
-        let now = searched_s();
-        if now > last.0 {
-            last = (now, Instant::now());
-        }
-        assert!(last.1.elapsed() < Duration::from_secs(10), "it idles");
-        now > before + 0.2
-    });
-}
-
-#[test]
 fn a_read_of_the_best_gets_a_steward_for_a_group_that_began_asleep() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(1);
@@ -129,24 +64,44 @@ fn a_read_of_the_best_gets_a_steward_for_a_group_that_began_asleep() {
     });
 }
 
-#[test]
-fn rounds_go_on_after_a_restart_that_one_of_five_nodes_misses() {
-    let cluster = Cluster::searching(5);
-    (0..5).for_each(|node| cluster.kill(&format!("node{node}")));
+/// All of so many `nodes` are killed, and the last does not come back. Then the `operator` has a turn.
+fn rounds_go_on_after_a_restart(nodes: usize, operator: impl FnOnce(&Cluster)) {
+    let cluster = Cluster::searching(nodes);
+    (0..nodes).for_each(|node| cluster.kill(&format!("node{node}")));
     let start = |node| {
         let name = format!("node{node}");
         let mut command = cluster.command(&["node", "--threads=1", "--name", &name]);
         Node::spawn(command.arg("--data").arg(cluster.path(&name).join("data")))
     };
-    let _nodes = [0, 1, 2, 3].map(start);
-    eventually("the four run", || {
+    let _nodes = Vec::from_iter((0..nodes - 1).map(start));
+    eventually("the others run", || {
         let mut ask = cluster.command(&["status", "--json"]);
         let status: Value =
             serde_json::from_slice(&ask.output().unwrap().stdout).unwrap_or_default();
-        (0..4).all(|node| status["nodes"][node]["readings"].is_object())
+        (0..nodes - 1).all(|node| status["nodes"][node]["readings"].is_object())
     });
+    operator(&cluster);
     let _job = Job::start_with(&cluster, &["--time", "60s", "--regions", "3"]);
     eventually("the second round", || {
         cluster.status()["circuits"][0]["round"] == 2
+    });
+}
+
+#[test]
+fn rounds_go_on_after_a_restart_that_one_of_six_nodes_misses() {
+    rounds_go_on_after_a_restart(6, |_| ());
+}
+
+/// Two of the four disks may be old, so four of five voters cannot show that they have every decision.
+#[test]
+fn rounds_go_on_after_a_restart_that_one_of_five_nodes_misses_once_control_is_recovered() {
+    rounds_go_on_after_a_restart(5, |cluster| {
+        eventually("status says what control waits for", || {
+            let status = cluster.status();
+            assert!(status["control"]["leader"].is_null());
+            let advice = status["advice"].to_string();
+            advice.contains("Start node4 with") && advice.contains("cluster recover")
+        });
+        succeed(&mut cluster.command(&["cluster", "recover"]));
     });
 }

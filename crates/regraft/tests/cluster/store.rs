@@ -135,7 +135,7 @@ fn saved_diffs_are_selected_and_the_export_verifies() {
 
 #[test]
 fn the_rules_that_the_manual_suggests_are_listed() {
-    let manual = include_str!("../../../../docs/operations.md");
+    let manual = include_str!("../../../../docs/store-commands.md");
     let table = manual
         .split_once("| Rule | Use |")
         .unwrap()
@@ -172,15 +172,4 @@ fn each_line_has_an_outcome_though_its_group_cannot_be_looked_up() {
     for name in [id, group.field("group")] {
         assert_eq!(statuses(name, "1s"), ["unknown"; 2]);
     }
-}
-
-#[test]
-fn a_line_that_is_too_long_is_malformed_and_the_others_are_saved() {
-    let cluster = Cluster::new(1);
-    let group = cluster.create_pairs(2);
-    let mut lines = group.cancellations(0..2);
-    lines.insert(1, "x".repeat(17 << 20).into());
-    let answers = group.store("save", &[], &lines);
-    let outcomes = Vec::from_iter(answers.iter().map(|it| it["status"].clone()));
-    assert_eq!(outcomes, ["saved", "malformed", "saved"]);
 }

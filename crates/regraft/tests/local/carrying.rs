@@ -328,23 +328,96 @@ fn an_input_that_is_placed_anew_is_not_said_to_be_missing() {
     );
 }
 
+/// A night with a free layout on the pairs of `coupling`. Returns the report and the warnings.
+#[track_caller]
+fn free_night(desk: &Desk, out: &str, coupling: &str, options: &str) -> (Value, String) {
+    let terms = format!("--layout free --coupling {coupling}");
+    let line = format!("optimize a.qasm --out {out} --force {terms} {options}");
+    let run = desk.run(&line);
+    assert_success(&line, &run);
+    desk.succeed(&format!("verify a.qasm {out}/a.qasm {out}/a.proof {terms}"));
+    (desk.report(out)["circuits"][0].clone(), stderr(&run))
+}
+
+/// A line of twelve sites whose numbers are so far apart.
+fn line_map(stride: usize) -> String {
+    let pair = |at| {
+        format!(
+            "{0} {1}\n{1} {0}\n",
+            at * stride % 12,
+            (at + 1) * stride % 12
+        )
+    };
+    (0..11).map(pair).collect()
+}
+
 #[test]
-#[should_panic(expected = "the earlier layout's gain is lost")]
-fn known_issue_a_free_layout_is_not_carried() {
+fn a_free_layout_is_carried_with_all_its_gain_to_new_angles_and_renumbered_qubits() {
+    for coupling in ["map", "all", "input"] {
+        let desk = Desk::new();
+        desk.succeed("generate --out a.qasm --family pauli --gates 600 --qubits 12");
+        desk.write("map", &line_map(1));
+        let (old, _) = free_night(&desk, "old", coupling, "--tries 100k --seed 1");
+        let text = desk.read("a.qasm");
+        let turned = text.replace("(0.", "(0.0").replace("(-0.", "(-0.0");
+        assert_ne!(turned, text);
+        for text in [shuffled(&turned), turned, text] {
+            desk.write("a.qasm", &text);
+            let (new, said) = free_night(&desk, "new", coupling, "--tries 1 --seed 2 --from old");
+            assert!(!said.contains("nothing is carried"), "{coupling}: {said}");
+            assert_eq!(new["layout"]["two_qubit"], old["layout"]["two_qubit"]);
+            assert_eq!(gain(&new), gain(&old), "{coupling}");
+            assert_eq!(new["carried"], gain(&old).max(0), "{coupling}");
+        }
+        assert_eq!(desk.report("new")["circuits"][0]["layout"], old["layout"]);
+    }
+}
+
+#[test]
+fn an_earlier_layout_stays_against_an_equal_search_and_goes_if_the_pairs_or_the_gates_are_others() {
     let desk = Desk::new();
     desk.succeed("generate --out a.qasm --gates 300 --qubits 12");
-    let line = (0..11).map(|it| format!("{it} {0}\n{0} {it}\n", it + 1));
-    desk.write("map", &String::from_iter(line));
-    let [old, new] = [("old", "--seed 1"), ("new", "--seed 2 --from old")].map(|(out, options)| {
-        desk.succeed(&format!(
-            "optimize a.qasm --out {out} --tries 100k --layout free --coupling map {options}"
-        ));
-        desk.report(out)["circuits"][0].clone()
-    });
-    assert!(
-        new["layout"] == old["layout"] && new["carried"] != 0,
-        "the earlier layout's gain is lost"
-    );
+    let text = desk.read("a.qasm") + "creg c[12];\nbarrier q;\nmeasure q -> c;\n";
+    desk.write("a.qasm", &text);
+    desk.write("map", &line_map(1));
+    desk.write("other", &line_map(5));
+    let (old, _) = free_night(&desk, "old", "map", "--tries 100k --seed 1");
+    let again = |coupling| free_night(&desk, "new", coupling, "--tries 100k --seed 2 --from old");
+    let (new, _) = again("map");
+    assert_eq!(new["layout"], old["layout"]);
+    assert!(gain(&new) >= gain(&old));
+    for coupling in ["other", "all"] {
+        let (new, said) = again(coupling);
+        assert_ne!(new["layout"], old["layout"]);
+        assert!(said.contains("a.qasm starts cold"), "{coupling}: {said}");
+    }
+    desk.write("a.qasm", &text.replace("creg", "cx q[0],q[7];\ncreg"));
+    again("map");
+}
+
+#[test]
+fn the_gates_that_a_lost_step_would_only_have_passed_keep_their_gain() {
+    let desk = Desk::new();
+    let (text, gain) = last_night(&desk, "fourier");
+    let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+    lines.insert(1500, "h q[3];\n");
+    let carried = carried(&desk, &lines.concat());
+    assert!(4 * carried > 3 * gain, "{carried} of {gain}");
+}
+
+#[test]
+fn a_carried_circuit_is_scouted_sooner_than_a_cold_one() {
+    let desk = Desk::new();
+    desk.succeed("generate --out a.qasm --family arithmetic --gates 12000 --qubits 30");
+    night(&desk, "a", "old", "--tries 1M");
+    let scouts = |from, seed| {
+        let options = format!("--tries 480k {from} --force --seed {seed}");
+        let (report, _) = night(&desk, "a", "new", &options);
+        let stages = report["stages"].as_object().unwrap();
+        stages.keys().any(|it| it.contains("scout"))
+    };
+    assert!((1..=4).any(|seed| scouts("--from old", seed)));
+    assert!(!(1..=4).any(|seed| scouts("", seed)));
 }
 
 #[test]
@@ -364,108 +437,4 @@ fn known_issue_an_edit_inside_a_large_rewrite_loses_most_of_the_carried_gain() {
         2 * carried > gain,
         "one more gate loses most of the gain: {carried} of {gain} is carried"
     );
-}
-
-/// The gain of the circuit `old` with these `options`, and what is then carried to `new` with those.
-fn gain_and_carried(desk: &Desk, [old, new]: [&str; 2], options: [&str; 2]) -> (i64, i64) {
-    desk.write("a.qasm", &format!("{HEADER}{old}"));
-    desk.succeed(&format!(
-        "optimize a.qasm --out old --tries 300k {}",
-        options[0]
-    ));
-    desk.write("a.qasm", &format!("{HEADER}{new}"));
-    desk.succeed(&format!(
-        "optimize a.qasm --out new --tries 1 --from old {}",
-        options[1]
-    ));
-    let gain = gain(&desk.report("old")["circuits"][0]);
-    assert!(gain > 0);
-    (
-        gain,
-        desk.report("new")["totals"]["carried"].as_i64().unwrap(),
-    )
-}
-
-#[test]
-fn the_proof_of_its_own_name_is_tried_though_new_angles_make_it_look_unlike() {
-    let old = "cx q[0],q[1];\nrz(0.3) q[0];\ncx q[0],q[1];\nh q[0];\nbarrier q;\n".repeat(9);
-    let (gain, carried) =
-        gain_and_carried(&Desk::new(), [&old, &old.replace("0.3", "pi/4")], [""; 2]);
-    assert_eq!(carried, gain);
-}
-
-#[test]
-fn renumbered_blocks_of_one_shape_keep_their_gain() {
-    let block = |(a, b), angles: [f64; 2]| {
-        let term = |it| {
-            format!("cx q[{a}],q[{b}];\nrz({it}) q[{b}];\ncx q[{a}],q[{b}];\nrz(0.1) q[{a}];\n")
-        };
-        angles.map(term).concat()
-    };
-    let text = |one, other| {
-        (block(one, [0.3, -0.3]) + &block(other, [0.3, 0.4]) + "barrier q;\n").repeat(10)
-    };
-    // It differs from the first only in its angles, and is a renumbering all the same.
-    let reordered =
-        (block((0, 1), [0.3, 0.4]) + &block((2, 3), [0.3, -0.3]) + "barrier q;\n").repeat(10);
-    for later in [text((2, 3), (0, 1)), reordered] {
-        let texts = [&*text((0, 1), (2, 3)), &later];
-        let (gain, carried) = gain_and_carried(&Desk::new(), texts, [""; 2]);
-        assert_eq!(carried, gain, "renumbering loses gain");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the edition carries nothing")]
-fn known_issue_an_edition_that_lowers_its_input_otherwise_carries_nothing() {
-    let desk = Desk::new();
-    let gates = "gate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cz cost 1\ndefine cx = h 1; cz 0 1; h 1";
-    desk.write(
-        "base",
-        &format!("regraft-rules 1\n{gates}\ncz 0 1; cz 0 1 -> nothing\n"),
-    );
-    desk.succeed("rules complete base --out later");
-    let text = "cz q[0],q[1];\ncz q[0],q[1];\nh q[1];\n".repeat(9);
-    let (gain, carried) = gain_and_carried(&desk, [&text; 2], ["--rules base", "--rules later"]);
-    assert_eq!(carried, gain, "the edition carries nothing");
-}
-
-#[test]
-fn a_proof_under_an_old_name_does_not_hide_a_later_one() {
-    // The old name sorts first or last, and its proof is of the very input or of one with one more gate.
-    for (old_name, edit, other_takes_its_name) in
-        [("z", "", false), ("0", "", true), ("z", "x q[0];\n", true)]
-    {
-        let desk = Desk::new();
-        desk.succeed("generate --gates 3000 --qubits 12 --out x.qasm");
-        let text = desk.read("x.qasm");
-        let tonight = |files: &[(&str, &str)], tries: &str| {
-            let _first_night = fs::remove_dir_all(desk.path("in"));
-            (files.iter()).for_each(|(name, text)| desk.write(&format!("in/{name}.qasm"), text));
-            desk.succeed(&format!("optimize in --out out --from out --tries {tries}"));
-            desk.report("out")["circuits"][files.len() - 1].clone()
-        };
-        let first = gain(&tonight(&[(old_name, &text)], "30k"));
-        let second = gain(&tonight(&[("a", &(text.clone() + edit))], "2M"));
-        assert!(0 < first && first < second, "{first}, {second}");
-        let files = [("a", HEADER), ("b", &text)];
-        let third = tonight(&files[usize::from(!other_takes_its_name)..], "1");
-        assert_eq!(third["carried"], second, "{old_name}, {edit:?}");
-    }
-}
-
-#[test]
-fn a_later_short_run_does_not_hide_a_better_proof() {
-    let desk = Desk::new();
-    desk.succeed("generate --gates 3000 --qubits 12 --out a.qasm");
-    for name in ["trial.qasm", "b.qasm"] {
-        desk.write(name, &desk.read("a.qasm"));
-    }
-    let [best, trial] = ["a.qasm --tries 1M", "trial.qasm --tries 30k"].map(|words| {
-        desk.succeed(&format!("optimize {words} --out out"));
-        gain(&desk.report("out")["circuits"][0])
-    });
-    assert!(0 < trial && trial < best);
-    desk.succeed("optimize b.qasm --out next --from out --tries 1");
-    assert_eq!(desk.report("next")["circuits"][0]["carried"], best);
 }

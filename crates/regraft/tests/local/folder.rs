@@ -1,13 +1,10 @@
 //! What `optimize` and `verify` make of files that are there already, and of waits that do not end.
 
-mod deaths;
 mod earlier;
 mod export;
 mod pairs;
 mod readers;
-mod replacing;
 mod rewrites;
-mod uncarried;
 mod waits;
 
 use crate::harness::{Desk, HEADER};

@@ -1,14 +1,11 @@
 //! `--layout free`. The Python tests also run such results in Qiskit's simulator.
 
-mod devices;
-mod libraries;
-mod statements;
-
 use std::fs;
 
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Circuit, Gate, GateSet, Op, read_qasm};
+use regraft_circuit::{Circuit, Gate, Op};
+use regraft_qasm::{Basis, read_qasm};
 use serde_json::Value;
 
 use crate::harness::{Desk, stderr};
@@ -25,13 +22,6 @@ fn desk_with(body: &str) -> Desk {
     let desk = Desk::new();
     desk.write("a.qasm", &format!("{HEADER}{body}"));
     desk.write("map", MAP);
-    desk
-}
-
-fn desk_in_version_3(body: &str) -> Desk {
-    let desk = desk_with("");
-    let header = "OPENQASM 3.0;\ninclude \"stdgates.inc\";\n";
-    desk.write("a.qasm", &format!("{header}{body}"));
     desk
 }
 
@@ -58,7 +48,7 @@ fn sites(report: &Value, end: &str) -> Vec<u32> {
 /// Simulates the gates of both files, with each qubit of the result swapped back to where it began.
 #[track_caller]
 fn assert_equal_through_the_layout(desk: &Desk, report: &Value) {
-    let (set, initial) = (GateSet::nam(), sites(report, "initial"));
+    let (set, initial) = (Basis::nam(), sites(report, "initial"));
     let read = |name, site: &dyn Fn(u32) -> u32| {
         let all = read_qasm(desk.read(name).as_bytes(), &set)
             .unwrap()
@@ -211,8 +201,8 @@ fn what_cannot_be_placed_is_refused_with_its_reason() {
         ("qubit[3] q; let r = q[0:1];", "cannot follow"),
         ("qubit[7] q; h q;", "the map's pairs have only 6"),
         (
-            "qubit[3] q; input int n; x q[n];",
-            "`x q[n];` cannot follow",
+            "qubit[3] q; bit c; if (c) x q;",
+            "`if (c) x q;` cannot follow",
         ),
         (
             "qubit[3] q; bit c; if (c) ccx q[0],q[1],q[2];",
@@ -293,11 +283,14 @@ fn no_result_measures_a_qubit_that_the_map_has_lost() {
 }
 
 #[test]
-fn a_placed_result_with_a_proof_of_version_4_still_verifies() {
+fn a_whole_register_that_is_measured_into_an_output_follows_its_qubits() {
     let desk = desk_with("");
-    desk.write("a.qasm", include_str!("released/placed/input.qasm"));
-    desk.write("b.qasm", include_str!("released/placed/output.qasm"));
-    let proof = include_bytes!("released/placed/output.proof");
-    fs::write(desk.path("b.proof"), proof).unwrap();
-    desk.succeed(&format!("verify a.qasm b.qasm b.proof {FREE}"));
+    desk.write(
+        "a.qasm",
+        "OPENQASM 3.0;\ninclude \"stdgates.inc\";\nqubit[3] q;\noutput bit[3] c;\n\
+         h q[0];\ncx q[0],q[2];\nt q[2];\nc = measure q;\n",
+    );
+    let ends = sites(&optimize(&desk, "--tries 1k", FREE), "final");
+    let lines = (0..3).map(|bit| format!("c[{bit}] = measure q[{}];\n", ends[bit]));
+    assert!(desk.read("out/a.qasm").ends_with(&String::from_iter(lines)));
 }

@@ -38,7 +38,7 @@ fn carry(rules: &PassRules, circuit: &Circuit) -> Option<Vec<Step>> {
     }
     let rz = (gadget.proof.moves.rz, 0);
     gadget.proof.apply::<1>(rules.merge(rz, rz)?, 0);
-    gadget.proof.recorder.finish().ok()
+    Some(gadget.proof.recorder.finish())
 }
 
 struct GadgetProof<'a> {

@@ -3,6 +3,7 @@
 //! A peer's or a log's records are not held to this: they may be saved already, by an earlier
 //! release or before the group was closed.
 
+use regraft_circuit::NonClifford;
 use regraft_diff::{Rewrite, RewriteError, Selection};
 
 use super::{Fault, History, Outcome, Rooted};
@@ -12,7 +13,7 @@ impl History {
     /// Does [`History::add`] for a client's record. `None` for a new selection in a closed group. That is
     /// not invalid, since a replica that got it earlier may still pass it on.
     pub fn admit(&mut self, record: &Record) -> Result<Option<Outcome>, Fault> {
-        let is_closed = self.mark.closure.is_some();
+        let is_closed = self.mark.is_closed;
         match (record, self.rooted.as_deref_mut()) {
             (Record::Rewrite(rewrite), Some(rooted)) => rooted.admit_rewrite(rewrite)?,
             (Record::Selection(selection), Some(rooted)) => {
@@ -44,9 +45,10 @@ impl Rooted {
     }
 
     fn admit_new_selection(&mut self, selection: &Selection) -> Result<(), Fault> {
-        let [before, after] = self.selections.rotations_saved(&self.ledger, selection)?;
+        let [before, after] = self.selections.rotations_added(&self.ledger, selection)?;
         // An earlier release may have saved a parent that is over the bound already.
-        if after.overdraft().exceeds(before.overdraft()) {
+        let rises = |count: fn(NonClifford) -> i64| count(after) > count(before).max(0);
+        if rises(|it| it.t) || rises(|it| it.other_rotations) {
             return Err(Fault::invalid(
                 "the selection has more T gates, or more other rotations, than the input",
             ));

@@ -5,12 +5,6 @@ use crate::Batch;
 use crate::log::{Event, Log};
 
 impl Replica {
-    /// Notes that the seat may have held entries which this disk has had no chance to copy. Three such
-    /// replicas keep their group stale.
-    pub fn doubt_disk(&mut self) {
-        self.roster.doubt_disk();
-    }
-
     /// Reads the log into the history and begins this start, unless the library must be fetched
     /// first. An entry that cannot be replayed for another reason counts as damage.
     pub(super) fn load(&mut self) -> Result<(), Stop> {
@@ -37,9 +31,6 @@ impl Replica {
             !log.held().lists(me),
             "a group is opened once under each start ID"
         );
-        if log.harm.is_loss() || log.held().heads().next().is_none() {
-            self.roster.begin_damaged();
-        }
         log.append(&Event::Start(me));
         log.held().heads().for_each(|head| self.roster.hold(head));
         if log.is_partly_unreadable() {
@@ -63,10 +54,9 @@ impl Replica {
         more
     }
 
-    /// Stops the replica if its log has been removed, replaced, cut or overwritten. It reads the log
-    /// through only if something else has written to it.
+    /// Stops the replica if its log has been removed, replaced or cut. It reads none of the log.
     pub fn inspect(&mut self) -> Result<(), Stop> {
-        self.attempt(|replica| Ok(replica.log.iter_mut().try_for_each(Log::inspect)?));
+        self.attempt(|replica| Ok(replica.log.iter().try_for_each(Log::inspect)?));
         self.stopped.clone().map_or(Ok(()), Err)
     }
 

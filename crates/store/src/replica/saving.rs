@@ -7,7 +7,7 @@ use crate::history::Mark;
 use crate::log::Log;
 use crate::planted::Bug;
 use crate::vector::Vector;
-use crate::{Cursor, Receipt, Refusal, Response, Seat, Token};
+use crate::{Cursor, Generations, Receipt, Refusal, Response, Seat, Token};
 
 /// The most commits that are told apart while none can be saved. Later ones join the last.
 const MAX_COMMITS: usize = 4096;
@@ -42,11 +42,11 @@ pub(super) struct Saving {
     waiters: VecDeque<Waiter>,
     /// The entries that are known to be saved, by this start or an earlier one in the same process.
     entries: Vector,
-    /// The size of the log that held them.
-    entries_log_size: u64,
     saved_log_size: u64,
     /// Who acknowledged the last saved commit.
     holders: Vec<Seat>,
+    /// Under which generations.
+    generations: Generations,
     /// Whether the replica had caught up at the last commit, if there has been one.
     last_caught_up: Option<bool>,
 }
@@ -67,11 +67,6 @@ impl Replica {
         &self.saving.entries
     }
 
-    /// The size of the log that held those.
-    pub fn entries_log_size(&self) -> u64 {
-        self.saving.entries_log_size
-    }
-
     /// The entries that it holds, saved or not.
     pub fn held_entries(&self) -> &Vector {
         self.roster.held()
@@ -79,17 +74,14 @@ impl Replica {
 
     /// Keeps this replica from acknowledging or answering until it holds `saved` again. Otherwise
     /// replicas whose files have all gone would vouch for each other. Call it before the first sync.
-    pub fn require(&mut self, saved: Vector, log_size: u64) {
-        (self.saving.entries, self.saving.entries_log_size) = (saved, log_size);
+    pub fn require(&mut self, saved: Vector) {
+        self.saving.entries = saved;
         self.roster.set_short(self.is_short());
     }
 
-    /// What is left of the old log, damaged, is worth going on with: no better file will come back.
+    /// A log with stranded entries is the old one, damaged. What is left of it is worth going on with.
     fn is_short(&self) -> bool {
-        let is_damaged =
-            |log: &Log| log.has_stranded() || log.is_damaged_within(self.saving.entries_log_size);
-        !self.roster.held().holds_all(&self.saving.entries)
-            && !self.log.as_ref().is_some_and(is_damaged)
+        !self.roster.held().holds_all(&self.saving.entries) && !self.has_stranded()
     }
 
     pub(super) fn unsaved_bytes(&self) -> u64 {
@@ -104,14 +96,10 @@ impl Replica {
         if self.salvage.is_due() {
             self.salvage()?;
         }
-        self.keep_shown()?;
         self.sync_log()?;
         if self.roster.status().caught_up && self.has_stranded() {
             self.give_up_stranded()?;
             self.salvage()?;
-            self.sync_log()?;
-        }
-        if self.end_deferral()? {
             self.sync_log()?;
         }
         Ok(())
@@ -141,11 +129,9 @@ impl Replica {
         if self.log_generations() {
             self.log.iter_mut().try_for_each(Log::sync)?;
         }
-        self.repair_ceiling()?;
         let (acknowledges, caught_up) = self.standing();
         let lacks_root = self.has_lost_root && self.history.mark.input_cost.is_none();
-        let caught_up =
-            caught_up && !self.has_stranded() && !self.salvage.is_held_back && !lacks_root;
+        let caught_up = caught_up && !self.has_stranded() && !lacks_root;
         if acknowledges
             && (self.saving.last_caught_up.replace(caught_up) != Some(caught_up) || news)
         {
@@ -175,12 +161,12 @@ impl Replica {
             let mark = commit.mark;
             self.saving.saved_log_size = commit.log_size;
             self.saving.holders = holders;
+            self.saving.generations = self.roster.generations();
             self.fresh = commit.caught_up;
             self.saving.entries.clone_from(&commit.entries);
-            self.saving.entries_log_size = commit.log_size;
             self.saving.commits.pop_front();
             self.ready = true;
-            self.show(mark);
+            self.saved = mark;
         }
         // Nothing at all is saved until there have been holders.
         let saved = (!self.saving.holders.is_empty()).then_some(self.saved.records);
@@ -198,6 +184,7 @@ impl Replica {
                 }
                 Promise::Save(receipt) => Response::Saved(Receipt {
                     holders: self.saving.holders.clone(),
+                    generations: self.saving.generations,
                     ..receipt
                 }),
                 Promise::Best => self.best_answer(true),

@@ -20,7 +20,7 @@ use super::{Group, failure, print};
 const LINES_UNDER_WAY: usize = 512;
 const MAX_LINE_BYTES: u64 = 16 << 20;
 
-/// The lines of standard input that are not blank, each with its number. A line that is too long is cut.
+/// The lines of standard input that are not blank, each with its number.
 fn input_lines() -> impl Iterator<Item = anyhow::Result<(u64, Vec<u8>)>> {
     let read = |number| {
         let mut line = Vec::new();
@@ -28,31 +28,20 @@ fn input_lines() -> impl Iterator<Item = anyhow::Result<(u64, Vec<u8>)>> {
             .lock()
             .take(MAX_LINE_BYTES)
             .read_until(b'\n', &mut line)?;
-        if is_too_long(&line) && !line.ends_with(b"\n") {
-            std::io::stdin().lock().skip_until(b'\n')?;
-        }
+        ensure!(
+            (length as u64) < MAX_LINE_BYTES,
+            "line {number} is over {} MiB",
+            MAX_LINE_BYTES >> 20
+        );
         Ok((length > 0).then_some((number, line)))
     };
     let is_blank = |line: &anyhow::Result<(u64, Vec<u8>)>| {
         line.as_ref()
-            .is_ok_and(|(_, line)| !is_too_long(line) && line.trim_ascii().is_empty())
+            .is_ok_and(|(_, line)| line.trim_ascii().is_empty())
     };
     (1..)
         .map_while(move |number| read(number).transpose())
         .filter(move |line| !is_blank(line))
-}
-
-fn is_too_long(line: &[u8]) -> bool {
-    line.len() as u64 >= MAX_LINE_BYTES
-}
-
-fn parse(reader: &LineReader, line: &[u8]) -> anyhow::Result<Parsed> {
-    ensure!(
-        !is_too_long(line),
-        "the line is over {} MiB",
-        MAX_LINE_BYTES >> 20
-    );
-    reader.read(line)
 }
 
 fn malformed(cause: anyhow::Error) -> Value {
@@ -81,7 +70,9 @@ pub fn name(library: &Library) -> anyhow::Result<ExitCode> {
         let (number, line) = line?;
         all_succeeded &= report(
             number,
-            parse(&reader, &line).map_or_else(malformed, |parsed| parsed.names),
+            reader
+                .read(&line)
+                .map_or_else(malformed, |parsed| parsed.names),
         )?;
     }
     Ok(exit_code(all_succeeded))
@@ -97,7 +88,7 @@ impl Lookup {
     /// Fails only if `group` is badly named.
     async fn of(client: &Client, group: &Group) -> anyhow::Result<Self> {
         let spec = match group.spec(client).await {
-            Ok(named) => (client.listing(&named).await).map(|it| it.map_or(named, |it| it.spec)),
+            Ok(named) => client.true_seats(&named).await,
             Err(cause) => Err(cause.downcast()?),
         };
         let ended = Instant::now();
@@ -128,7 +119,7 @@ pub(super) async fn save(
     let reader = &LineReader::new(&library);
     let save_line = |(line, came): (anyhow::Result<(u64, Vec<u8>)>, Instant)| async move {
         let (number, line) = line?;
-        let answer = match parse(reader, &line) {
+        let answer = match reader.read(&line) {
             Ok(parsed) => acknowledgement(client, spec_since(came).await?, node, parsed).await,
             Err(cause) => malformed(cause),
         };
@@ -153,15 +144,27 @@ async fn acknowledgement(
     let Parsed { records, mut names } = parsed;
     let sent = async {
         let group = group?;
-        Ok((send(client, &group, node, Batch { records }).await?, group))
+        loop {
+            let receipt = send(
+                client,
+                &group,
+                node,
+                Batch {
+                    records: records.clone(),
+                },
+            )
+            .await?;
+            let holders = client.holders(&group, &receipt).await?;
+            // Otherwise a seat has moved meanwhile, and a second receipt names its new holder.
+            if holders.len() == receipt.holders.len() {
+                break Ok((holders, receipt));
+            }
+        }
     };
     match sent.await {
-        Ok((receipt, group)) => {
-            let holders = group
-                .seats()
-                .filter(|(seat, _)| receipt.holders.contains(seat));
+        Ok((holders, receipt)) => {
             names["status"] = "saved".into();
-            names["holders"] = holders.map(|(_, name)| name.as_str()).collect();
+            names["holders"] = holders.iter().map(NodeName::as_str).collect();
             names["duplicate"] = (receipt.duplicate_diffs > 0).into();
             names
         }

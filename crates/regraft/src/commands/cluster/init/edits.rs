@@ -9,16 +9,17 @@ use std::path::Path;
 
 use anyhow::{Context, bail};
 use futures_util::future::join_all;
-use regraft_node::{Cluster, Member};
+use regraft_node::{Cluster, Member, parse_hosts};
 
-use super::{Target, machines};
+use super::Target;
 use crate::display::note;
 
 /// A copy of the hosts file, as `cluster init` last read it.
 const RECORD_FILE: &str = "last-hosts";
 
 pub fn record(dir: &Path, hosts: &str) -> anyhow::Result<()> {
-    regraft_files::replace(&dir.join(RECORD_FILE), hosts.as_bytes())
+    let path = dir.join(RECORD_FILE);
+    fs::write(&path, hosts).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Gives `members` each setting that only the file of the `old` cluster in `dir` has changed.
@@ -28,32 +29,26 @@ pub fn keep(dir: &Path, old: &Cluster, members: &mut [Member]) -> anyhow::Result
         Err(cause) if cause.kind() == NotFound => String::new(),
         text => text.with_context(|| path.display().to_string())?,
     };
-    let last = machines::parse(&last).with_context(|| path.display().to_string())?;
+    let last = parse_hosts(&last).with_context(|| path.display().to_string())?;
     let last: HashMap<_, _> = last.iter().map(|member| (&member.name, member)).collect();
     let mut in_doubt = Vec::new();
-    let listed = members.to_vec();
-    for new in &mut *members {
+    for new in members {
         let Some(edited) = old.member(&new.name) else {
             continue;
         };
-        match last.get(&edited.name) {
+        let (name, listed) = (&edited.name, new.clone());
+        match last.get(name) {
             Some(last) => merge(new, last, edited),
             None => {
                 in_doubt.extend((new.address() != edited.address()).then_some(edited));
                 merge_unrecorded(new, edited);
             }
         }
-    }
-    machines::share_names(members);
-    for (new, listed) in zip(&*members, &listed) {
-        let Some(edited @ Member { name, .. }) = old.member(&new.name) else {
-            continue;
-        };
         if settings(new) != settings(edited) {
             let (was, is) = (settings(edited), settings(new));
             note(format_args!("note: {name} changes from {was} to {is}"));
         }
-        if new != listed && new.host == edited.host {
+        if *new != listed {
             note(format_args!(
                 "note: {name} stays as {} has it, with {}, since its line is not known to have \
                  changed. To change that, edit that file",
@@ -98,8 +93,7 @@ fn settings(member: &Member) -> String {
     let word = |yes| if yes { "yes" } else { "no" };
     let threads = (member.threads).map_or_else(String::new, |count| format!(" threads={count}"));
     let (store, search) = (word(member.store), word(member.search));
-    let machine = (member.machine.as_ref()).map_or_else(String::new, |it| format!("machine={it} "));
-    format!("`{machine}store={store} search={search}{threads}`")
+    format!("`store={store} search={search}{threads}`")
 }
 
 fn merge(new: &mut Member, last: &Member, edited: &Member) {
@@ -108,11 +102,9 @@ fn merge(new: &mut Member, last: &Member, edited: &Member) {
         if new == last { edited } else { new }
     }
     let versions = [&new.clone(), last, edited];
-    (new.host, new.port) = pick(versions, Member::address);
-    // An edited name is that of the machine which the node was on.
-    if machines::of_host(new) == machines::of_host(edited) {
-        new.machine = pick(versions, |it| it.machine.clone());
-    }
+    (new.host, new.port) = pick(versions, |it| (it.host.clone(), it.port));
+    new.zone = pick(versions, |it| it.zone.clone());
+    new.machine = pick(versions, |it| it.machine.clone());
     new.store = pick(versions, |it| it.store);
     new.search = pick(versions, |it| it.search);
     new.threads = pick(versions, |it| it.threads);
@@ -123,8 +115,9 @@ fn merge(new: &mut Member, last: &Member, edited: &Member) {
 fn merge_unrecorded(new: &mut Member, edited: &Member) {
     new.store &= edited.store;
     new.search &= edited.search;
+    new.zone = new.zone.take().or_else(|| edited.zone.clone());
     new.threads = edited.threads.or(new.threads);
-    if machines::of_host(new) == machines::of_host(edited) {
+    if new.address() == edited.address() {
         // Without it, two nodes of one machine would count as two machines.
         new.machine = new.machine.take().or_else(|| edited.machine.clone());
     }

@@ -41,7 +41,7 @@ pub fn separate_from_original(dir: &Path) -> anyhow::Result<()> {
         }
     }
     if last != here {
-        regraft_files::replace(&home, here)?;
+        fs::write(&home, here).with_context(|| home.display().to_string())?;
     }
     Ok(())
 }
