@@ -13,6 +13,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Past runs, up to `b029919`](past-runs.md)
 - [The runs of `e74ece1`](runs-of-e74ece1.md)
 - [The whole program against 0.2.0](against-0.2.0.md)
+- [The work towards 0.3.0, and why it is not in the tree](work-towards-0.3.0.md)
+- [Where the documents contradicted each other, or promised less](document-verdicts.md)
 
 ## Circuits
 
@@ -97,6 +99,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Chains and lattices that stay on their pairs](parity-checks.md)
 - [A free layout](free-layout.md)
 - [Annealing routes](annealing-routes.md)
+- [Composing with pytket's maps](pytket-maps.md)
 - [Depth: a bound that chooses among gains](depth.md)
 - [Ladders of parities](ladders.md)
 - [Sweeps: annealing a routed circuit by moves of any reach](sweeps.md)
@@ -134,6 +137,9 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The transport, and how a client finds a live replica](transport.md)
 - [Nodes behind slow links](slow-links.md)
 - [Seats with generations](seats-with-generations.md)
+- [Whose deletion is it?](whose-tombstone.md)
+- [Deleted groups are set aside](setting-aside.md)
+- [Spares for groups that are dying](spares.md)
 
 ## Control
 
@@ -175,6 +181,10 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Replacing a circuit and its proof together](replacing-results.md)
 - [Short runs](short-runs.md)
 - [Carrying last night's diffs to tonight's inputs](carrying.md)
+- [Final means recorded](final-means-recorded.md)
+- [Search keeps to the memory that is spare](memory-of-proofs.md)
+- [Waits that remain](waits-that-remain.md)
+- [Three known issues of the client that no small change fixes](limits-of-the-client.md)
 - [A local batch that is larger than memory takes turns](local-turns.md)
 - [One owner for each circuit](owners.md)
 - [A result that stands alone](results-stand-alone.md)
@@ -195,9 +205,11 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The Slurm and systemd examples, tried](slurm-and-systemd.md)
 - [Merge blow-up, causal gaps and hot regions, measured](failures-of-scale.md)
 - [Replaying a whole cluster from a seed](cluster-simulation.md)
+- [One verdict from CI](arranging-ci.md)
+- [Tests that failed now and then, or were changed](test-verdicts.md)
 - [Are the replaced fault tests as strict?](replaced-fault-tests.md)
 - [Every feature, timed through every interface](interfaces-timed.md)
 
 ## Bugs
 
-Each has [an entry of its own](bugs/README.md).
+Each has [an entry of its own](bugs/README.md). Their [cost together](cost-of-fixes.md) was measured. Some [finds are yet to be fixed](open-finds.md). [The checks of 0.3.0](checks-of-0.3.0.md) say what held.

@@ -68,6 +68,12 @@ Turmoil cannot pause a machine, so every task is spawned through a gate. A machi
 At first a seed took about 8 s of a core. In a profile, 23% was each started node compiling the library's matcher, 17% its parsing the library, and over 12% P-384 in handshakes. Search was 9%.
 With one compiled library for the process, Ed25519 keys and mimalloc, a seed takes about 4 s. The three were not timed apart. So 20,000 seeds need about 45 minutes of 32 cores.
 
+## Receipts are checked on the disks
+
+A reader notices a save on too few disks only after several faults in a row, and any change to a node draws the seeds anew. After a change to the scrub, none of the 40 seeds of its test
+showed an acknowledgement before the sync. So each holder that a receipt names must now have the diff in the synced part of its log, unless it has lost its disk since the group was made. That draws no
+random number, and the seeds and their limits are the same.
+
 ### A second time
 
 With control and owners a seed had grown to 11 s. Each change is given by its share of that profile. They were not timed apart.

@@ -54,4 +54,4 @@ ambushes roll two back and keep the third away for up to 1.5 s, and it is caught
 | Go on with three | Safe by the same argument, but the three may be two lost disks and one that was behind: an answer could lack hours. With four, two disks must have failed in silence. |
 | Refuse listings while stale | Old programs could never be misled, but nobody could look into the group. They are marked instead, and an empty one is refused, since it has no line to mark. |
 
-A stale circuit's result stays stale until the machine is replaced. New circuits are founded on the living and are fresh.
+A stale circuit's result stays stale until the machine is replaced. New circuits are founded on the living and are fresh, and so are [new jobs](bugs/new-jobs-stale-after-a-blackout.md).

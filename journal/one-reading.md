@@ -56,3 +56,16 @@ Of the 29 results that `e74ece1` itself wrote for the last row, 8 verify, so tak
 
 Three guards for old files stay, because each prevents a loss and guesses nothing: the copy of an unsealed `report.html`, the copy of a cheaper result with no voucher,
 and new keys for a `cluster up` folder that does not say where it was made.
+
+## Eras
+
+Refusing those nine broke the promise that a right result stays verifiable, and two later fixes changed the lowering again. So the reader has an `Era`,
+which `verify` and `explain` set. `fetch --inputs` tries the second, but never the first. Searching and keeping a result still have one reading.
+
+| Option | Verdict |
+|---|---|
+| Choose the era by the proof's version alone | A job that `a729cc34` stored gets a proof of the latest version when it is fetched, which would be refused. |
+| Accept whatever any era accepts | The first era takes a Braket file with disputed names for a standard one, and would so accept a result that Braket reads otherwise. |
+| **Try the eras that the version allows, if today's reader takes the result** | Chosen. The nine wrong results of `e74ece1` in the tests are still refused. |
+
+`e74ece1`'s result of a file that redefines `s` and also has `bit s` is refused by that release's own `verify` too. Its proof has a fence on the bit where its result has a plain gate, so it never held.

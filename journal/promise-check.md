@@ -428,6 +428,11 @@ No result was wrong, and nothing saved was lost.
 | `551efad` | Stopped after about a third | `extractor-paused` and `minority-early` ended stale. They held once [time was kept for a review](bugs/no-time-for-a-review.md). |
 | `6b145df` | 101 of 101 | |
 
+## The false answers that it had missed
+
+Testers found ten kinds of false answer in `a729cc34`, on which the check had held. The judge had a rule for nearly each, but no scenario led there. `answer_scenarios.py` now has nine, and the judge one more rule.
+On `a729cc34` eight failed in their first run. `routed-hot-spot` failed in one run of three, like the script that it follows.
+
 ## After control and owners
 
 Most scenarios ran unchanged. Those that named the catalogue, coordinators or closures now harm voters and owners, and five rules changed.

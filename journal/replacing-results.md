@@ -50,3 +50,23 @@ A checkpoint copies the proof's finished blocks, ends the copy, and goes through
 wall time bounds its cost. All circuits share one gap: the sum of their last checkpoints' times, over 1.5% of the cores. Two million gates on four
 threads for 120 s had four checkpoints, which took 4.9 s of one core, or 1.0%. On a budget of tries the
 checkpoint is followed from the root by a second follower, because the moment of a look changes where a proof's blocks end.
+
+## Gain that the successor lacks
+
+An untouched result of another input was replaced outright, so [one bad night lost all earlier gain](bugs/bad-night-lost-all-gain.md).
+The rule is now in `client/src/destination/replacing.rs`. These options were weighed by reasoning; only the last was built.
+
+| Option | Against |
+|---|---|
+| Leave the old pair, and fail the input | `--from` would fail where a cold run works, and the folder would hold a result of another circuit |
+| Always keep the last N pairs | N + 1 bad nights lose the gain, and good nights pay for N copies |
+| Keep a pair unless its own circuit carried from it | Circuits are matched by content, so another input may need it |
+| Keep it unless the new gain is as large as the old | An edit that removes gates leaves a copy for ever |
+| **Each input claims proofs and weighs them. A proof goes once every claim is met by a result on the disk.** | A run without `--from` also has to place the old diffs, in the background |
+
+Gains are compared as costs, not as sets of diffs: the next run would start from the cheaper graph anyway. Of several weighed copies only the best stays.
+
+With a new folder each night nothing is replaced, but the next `--from` names the bad night's folder. Copying the sources into it would come after the deadline, and not at all
+after a kill. So a small mark, made at the start, names the folders behind it. It also tells the next run to look beyond an exact match, which is dear in a large folder.
+At first the mark went once this run's inputs had all their gain, which [lost that of the others](bugs/mark-went-before-all-was-carried.md). Keeping it whole would list one more folder each night
+for as long as any circuit is retired. So a run ends by listing only the proofs that it has not carried.

@@ -45,6 +45,16 @@ A rerun at first kept a cheaper result of `d82d189` as it was, unless its measur
 What Braket has exported keeps `cnot`, since its devices may take no definition; no device was tried. That is a known issue. A result that has lost every name that Braket lacks would read back as Braket's, so it has
 one unused definition that calls `id`. Letting `verify` accept the other dialect would have needed that too, wherever Braket resolves a name in its own way.
 
+## What PennyLane cannot be given
+
+| Wanted | Tried | PennyLane |
+|---|---|---|
+| A library's `ecr` on a register's qubits | A definition; the same called on aliases | Runs it on the definition's names, or on the aliases' |
+| `c = measure q;` after a layout | `q[{2,0,1}]`; an alias of that set; an alias joined with `++` | Refuses each |
+| | An alias and a measurement for each qubit | Reads it, but by its source each one overwrites all of `c` |
+
+Both are known issues. The first is now [refused, and not misread](bugs/pennylane-misplaced-an-ecr.md).
+
 ## Idle qubits
 
 Braket's two readers differ. Its circuits count a barrier's qubits, and its simulator counts all operands of a gate that has a `gphase`. So a bare barrier stays bare, such an operand gets a gate that is only

@@ -34,3 +34,8 @@ root. A region is bound by its own root, so the sum is too. The tile's rule stay
 
 **Spelling a result merged rotations.** Under `rz-sx-x-cz`, `rz(pi/8); h; h; rz(pi/8)` came out with a T gate. The report hid that,
 since it counted the input after spelling it too. The speller now leaves such a pair apart, and `before` counts the rotations as they came.
+
+## One statement of the bound
+
+The search, the extractor, the store and carrying each counted a rewrite's rotations and compared the sum in their own way, two with the opposite sign.
+All now sum `Rewrite::rotations_saved` and ask `NonClifford::overdraft`. Each still chooses what it sums: a win's ancestors, an exchange, a selection, or the diffs placed so far.

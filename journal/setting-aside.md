@@ -1,35 +1,31 @@
-# Deletions that may be another history's
+# Deleted groups are set aside
 
 ## The problem
 
-Two cases were left in which a [copy that ran apart](running-apart.md) deleted a job on every node. Each leaves the very disks of something that the manual allows, and there the job must stay deleted.
-
-| The copy | Its honest twin |
-|---|---|
-| It is recovered alone, deletes a job, and starts before the originals. | An operator restores one node, recovers, and deletes a job. The other machines then come back. |
-| Its very folder is moved among two restored backups. | Two of three nodes are restored. |
+Testers, who are models, showed three ways in which a folder of another history deleted a live job on every node. In one, 10 of its 20 diffs were in no backup.
+Some such histories leave the very disks of an honest one, so no rule is always right. A wrong decision has to be harmless.
 
 ## Options
 
-These were weighed on those four cases. Only the last was built.
+Only the chosen ones were built.
 
-| Option | Flaw |
-|---|---|
-| Refuse a deletion that the folder took no part in | Every restore of one node would need an operator, once any job has expired. |
-| Keep such jobs, as ones that control has lost | Deleted jobs would come back, and `status --wait` would fail after a restore. |
-| Delay every removal by a day | A full disk could not be cleared, and safety would rest on a clock. |
-| Keep control's log from before each start, to go back to | It is a write before the folder is recognised, and the kept jobs' seats have moved on since. |
-| **Follow the deletion, but first link the logs into `set-aside`** | The room is freed by hand. Control's record of the job is gone, so it can be fetched, but is neither listed by `jobs` nor repaired. |
+| Question | Option | Verdict |
+|---|---|---|
+| What is kept | Only deletions that look doubtful | The same guess again. |
+| | **Every deleted group, for seven days** | It covers an operator's slip too, and a weekend. |
+| Its date | A file beside it | It needs room, on a disk that may be full. |
+| | **The folder's own time** | One call and one rename. A kill during a purge leaves a dated folder, which a later pass takes. |
+| Its library | Linked into the group's folder | A group that is deleted before it has read its root does not know which. |
+| | **Set aside when it is pruned** | That is after its last group, so it is purged after it too. |
+| The way back | A command that reads the folders | A job's rounds and regions lie on many nodes, and its record is in the catalogue. It would be a second `fetch`. |
+| | A note that revokes a tombstone | Entries would no longer commute, and a foreign one would undo deletions. |
+| | **Take the tombstone out while all nodes are stopped** | The catalogue's log still has the job's other entries, and a start could already write it anew. A listed group is moved back when it is opened. |
 
-A node does so if its folder is a copy, if control has counted a start of it that the folder lacks, or if the deletion comes together with a recovery. The second also covers snapshots of volumes. A node that was only down sets nothing aside.
+## Cost
 
-The logs are linked before the file `member` moves on, so a kill in between repeats the work. Their `seats` get a job key that control never gave. So putting them back takes no new command or state: they are a job that control has lost.
+A deleted job's room comes back after a week, not in seconds. A node therefore purges early, the oldest first, while less than 1 GiB and less than a quarter of its disk is free.
+A quota does not show in that, so a write that finds no room purges all, and the node goes on. On such a disk a wrong deletion is still a loss. So it is if the clock jumps a week ahead.
 
-**Wrong guess:** that a start's number is one more than the last. A join that is retried counts twice, so the node goes by the count in control's first answer.
+## Tests
 
-It costs one more write of `member` at each start.
-
-## What is left
-
-- A node that the copy never ran, and that has missed no recovery, takes itself to have been down. The job then survives only on the other holders.
-- The simulation sets jobs aside after its rollbacks, but puts none back. `operator::forks` does.
+`crates/regraft/tests/cluster/operator/undeleting.rs` follows the manual's steps. Those in `full.rs` that delete a job to make room hold the early purge.

@@ -72,6 +72,9 @@ In the last row the pass finds all 18 measured stretches. The other gates are sw
 With a reset as a sign in the new pass too, the last was 39,742. Skipping the pass where the first finds no Clifford stretch lost `iswap` at levels 2 and 3, so it ends instead once every qubit has had a rotation.
 Finding the gates of all 125 takes 2.1 s where it took 1.0 s, and with resets 4.8 s for 1.7 s, on one busy core.
 
+Those figures, and the ones below, are from before [routed codes were held whole](bugs/syndromes-not-recognised.md).
+
+
 ## False positives
 
 146 public and generated circuits with no measurement and 2,036,173 two-qubit gates:

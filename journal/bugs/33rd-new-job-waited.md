@@ -8,6 +8,6 @@
 
 **Cost.** A first pass may share its core with one thread for each new job. A node that is short of memory still has only four, and a fifth job waits for another warden.
 
-**Still open.** If every warden is short of memory and in a first pass, that breaks the promise. More threads could end the node, and a first pass that is cut short is mostly lost.
+**Left.** [That fifth job](extra-workers-kept-to-their-jobs.md).
 
-**Tests.** `each_of_many_new_jobs_gets_one_relief`, now with 100 jobs, and `known_issue_a_fifth_new_job_waits_on_a_node_that_is_short_of_memory` (job).
+**Test.** `each_of_many_new_jobs_gets_one_extra_worker`, now with 100 jobs (worker).

@@ -13,7 +13,7 @@ would not notice a cut. A node with under 1 MiB free is `full`, and gets no new 
 
 **Cost.** Five small calls for each roll call of a group whose best has not moved: at most 500 a second for 300 circuits, by count and not measured. With `--wait`, each node calls each of its peers once a survey.
 
-**Left.** A job that has gained, and then loses most of a group's machines, still exits 0 with a stale result, as promise 5 allows. `status --wait` exits 0 for a group on too few
+**Left.** A job that gained and then lost most of a group's machines still exited 0, [until later](exit-0-hid-a-dead-cluster.md). `status --wait` exits 0 for a group on too few
 machines, with advice: nodes are moved off one machine in turn, with a wait between.
 
 **Tests.** `a_group_that_answers_and_cannot_save_is_moved`, `a_group_that_stops_saving_after_its_first_gain_and_cannot_move_is_a_fault`,

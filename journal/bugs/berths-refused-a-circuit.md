@@ -11,9 +11,9 @@
 - One that is refused gives back its claims on the other nodes before it pauses.
 - A coordinator, which holds the rest of its round's room, waits 10 s at most. It then gives all back and begins anew.
 
-**Cost.** A circuit that does not fit hears so only once the others' inputs have arrived. After a client is killed, a circuit that needs its room waits up to 60 s, and fails if its `--time` is shorter.
+**Cost.** A circuit that does not fit hears so only once the others' inputs have arrived. After a client is killed, a circuit that needed its room [waited up to 60 s](killed-clients-claim-stood.md).
 
 **What failed.** Commit e432d3b marked a berth's ID and bounded no wait, so `a_coordinator_whose_region_is_refused_begins_anew` hung. It was taken back.
 
 **Tests.** `a_berth_refuses_no_other_group_for_good` and `a_founder_waits_for_a_dead_ones_claim_and_keeps_no_room_meanwhile` (node), and that one (job).
-`known_issue_a_killed_clients_claim_stands_for_a_minute` shows the wait. On six stores of 1 GiB with one down, beside 848,000 gates in eight regions, 2 of 80 new circuits were refused before the fix and none of 80 after it.
+On six stores of 1 GiB with one down, beside 848,000 gates in eight regions, 2 of 80 new circuits were refused before the fix and none of 80 after it.

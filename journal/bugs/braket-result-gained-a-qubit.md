@@ -10,7 +10,6 @@
 
 **What failed.** Doing so for every call. Braket runs a `gphase` on idle qubits too, and a result that names the highest hardware qubit to keep its width then read back otherwise. Such calls, and kept ones, count all their operands as before.
 
-**Still open.** A bare `barrier;` is written with every declared qubit, so `Circuit.from_ir` gains the idle ones. A statement is worded before its file's dialect is known, so keeping it bare would change all OpenQASM 3 results; that was not tried.
-An own gate on hardware qubits, or with a barrier, another fence or a controlled `gphase`, still gives its idle operands an `i`.
+**Later.** A bare `barrier;` and [one inside a gate](split-statements-were-refused.md) added idle qubits too, and no longer do.
 
-**Tests.** `a_qubit_that_an_own_gate_leaves_idle_gets_no_gate_for_braket`, `known_issue_a_bare_barrier_names_idle_qubits_in_a_braket_result`.
+**Tests.** `a_qubit_that_an_own_gate_leaves_idle_gets_no_gate_for_braket`, `a_barrier_that_only_a_gate_has_stays_in_a_gate_for_braket`.

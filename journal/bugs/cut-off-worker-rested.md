@@ -8,7 +8,6 @@
 
 **Cost.** In a flood of over 600 workers on one group, each searches for up to 4 s of an extension, and has longer proofs in hand.
 
-**What still waits.** A worker whose tile has nothing left to try, which takes one of under 300 gates or with no two-qubit gate. That breaks the promise if its job has other circuits.
-More tries on that tile would only look like work. It would need a standby of another circuit, fetched before it is cut off.
+**What still waited.** A worker whose tile had [nothing left to try](cut-off-worker-had-nothing-to-try.md).
 
-**Tests.** `a_worker_that_is_cut_off_never_idles_for_10_s_whatever_it_was_last_told` and `known_issue_a_cut_off_worker_with_an_exhausted_tile_idles` (job).
+**Test.** `a_worker_that_is_cut_off_never_idles_for_10_s_whatever_it_was_last_told` (worker).

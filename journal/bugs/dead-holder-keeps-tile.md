@@ -18,10 +18,11 @@ On five stores, with 40,000 gates and the only worker killed between a report an
 
 **Cost.** If such a holder was only paused or cut off, another worker may find its unsaved wins again. That was already so for a silent holder that had not reported them.
 
-**Left open.** A worker that dies between giving a tile back and saving that last harvest still holds the tile for 20 s. A live worker stops beating for a returned tile once it has saved it, so the steward cannot tell
-that death from a lag of its own replica, and leasing such tiles early [did harm](../leases.md). Telling them apart needs a new message. A first pass keeps its own rule, which cuts the 20 s short only if no other lease is open.
+**Returned tiles and first passes** were at first left to wait 20 s. A live worker stops beating once its last harvest is saved, so the steward cannot tell a death from a lag of its own replica,
+and leasing such tiles at once [did harm](../leases.md). But a replica that lags still takes in diffs. So the one rule now holds for every lease. If the steward's replica takes in nothing
+for 3 s after a harvest was saved elsewhere, that tile may be searched twice.
 
 **The judge** crashed on this record, which has a join and no result. It now reports a violation.
 
 **Tests.** `a_holder_that_dies_with_a_reported_harvest_loses_its_tile_once_no_diffs_come`, `test_a_join_with_no_result_after_it_is_a_violation`, and
-`known_issue_a_worker_that_dies_as_it_gives_a_tile_back_holds_up_its_circuit`.
+`a_worker_that_dies_as_it_gives_a_tile_back_does_not_hold_up_its_circuit`.

@@ -5,7 +5,7 @@ and a selection with one gate fewer can be written in more. The same goes for tu
 
 **Fix.** Replicas cannot rank by a cost that takes a pass over the whole circuit, so the cause stays. While a job is open, `fetch` notes the selections and the
 written cost of such a result in the catalogue before it calls it fresh, and a later `fetch` that would do worse writes those again
-(`client/src/reported.rs`). If either step fails, the result is stale. `optimize` has no time to go back, and calls its dearer result stale if it has read the note.
+(`client/src/reported.rs`). If either step fails, the result is stale. `optimize` and `store export` [came later](a-read-spoilt-a-job.md).
 A timed run also keeps its own checkpoint if that is cheaper as written.
 
 **Cost.** One note for each cheaper fetched result of an open job, and a second check of the circuit when `fetch` goes back. Not timed.

@@ -6,8 +6,7 @@
 
 **Cause.** A group's memory was given back when its input went. One that never had its input kept its claim.
 
-**Fix.** Deleting a group drops its claim. One that a killed client had claimed and not yet listed still stands for 60 s, since nothing ties it to a job.
-A new circuit [waits for that](berths-refused-a-circuit.md).
+**Fix.** Deleting a group drops its claim. One that a killed client had claimed and not yet listed now [ends with its connection](killed-clients-claim-stood.md).
 
 **Cost.** None. **What failed.** Nothing.
 

@@ -18,6 +18,6 @@ It also missed `if (m) inv @ cx`, whose name is made with its modifier. A table 
 A turned gate has up to four more one-qubit gates. An input with a swap on a one-way pair
 now fails without a map too, if its library has no rule that turns a gate.
 
-**Left.** With no map, a pair that has only swaps shows no direction, and is used both ways. A job that 0.2.0 stored gets these directions only if `fetch` is given `--inputs`.
+Pairs that have only swaps, and jobs that 0.2.0 stored, were [mended later](swaps-made-pairs-two-way.md).
 
 **Tests.** `regraft/tests/local/directions/written.rs`.

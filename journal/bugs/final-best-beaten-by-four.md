@@ -8,7 +8,7 @@ was down. Workers searched the job again, and once all were back `fetch` gave 14
 **Cause.** Four replicas [go on without the fifth](../four-of-five.md), which alone has the job's end, its halt and its closures. They save and show better selections, and name
 them when the closure arrives.
 
-**Still open.** The four cannot tell this from an ordinary restart. If they refused selections, no circuit would gain with one node down after a restart. If a confirmed closure
+**Not fixed in the store.** The four cannot tell this from an ordinary restart. If they refused selections, no circuit would gain with one node down after a restart. If a confirmed closure
 won, a best that has been reported would get worse, which is the graver fault. Calling such a circuit stale for ever needs a record of which selection was confirmed, through
 every join of closures and every answer. None of these was built in full.
 
@@ -22,6 +22,9 @@ gain, even a stale answer either beats that result or goes back. Only a fifth th
 going on with nodes down.
 
 **What it says now.** A replica keeps the worst best that a confirmed closure names. Once it holds or has shown a better one, its answers count towards no fresh read. A reader
-does the same if its result beats a confirmed closure in any answer. So the better circuit is returned, marked stale for good. It costs one rank in each mark.
+does the same if its result beats a confirmed closure in any answer. That left the better circuit as the answer, stale for good. It costs one rank in each mark.
 
-**Test.** `a_final_best_that_is_beaten_while_its_last_closed_replica_is_away_reads_stale` (sim).
+**Fix.** The catalogue now has a [record of each final result](../final-means-recorded.md). While the holder is away, reads are stale and may be better. Once it is back, they give the final result, as fresh.
+So a confirmed diff is left out, and a fresh answer can be worse than a stale one. That was judged less grave than a final result that changes.
+
+**Tests.** `a_final_result_is_given_again_once_its_last_holder_is_back` (cluster), which replaces an expected failure in the simulator, since that has no catalogue; `a_final_best_that_is_beaten_while_its_last_closed_replica_is_away_reads_stale` (sim).

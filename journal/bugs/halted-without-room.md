@@ -17,9 +17,7 @@ A berth takes its group even if the node has grown meanwhile, or long angles mak
 
 **What lost.** Giving the claim back just before founding leaves the same race. Undoing a halt would void the promise that ends a job.
 
-**What remains.** A coordinator that dies after the halt leaves its berths for up to a minute. If the nodes have no room besides, the next coordinator waits for that, or for other circuits that take it.
-The tester also killed three of the catalogue's nodes just after the halt: no round can be saved then, and nothing is searched until they are back. A round cannot be saved
-before the halt, since it names the picks. `known_issue_a_halted_region_is_not_searched_until_a_next_round_can_be_saved` shows the case of the room.
+**What remained.** A coordinator that died after the halt [lost the room](halted-region-lost-its-room.md).
 
 **Tests.** `a_coordinator_halts_nothing_until_each_new_region_has_its_room`, `others_cannot_take_the_room_of_a_circuit_that_is_halted` and `a_coordinator_whose_region_is_refused_begins_anew` (job);
 `a_berth_takes_one_group_on_nodes_that_have_become_full_while_another_is_down` (node).

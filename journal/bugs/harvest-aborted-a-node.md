@@ -10,6 +10,6 @@
 
 **Cost.** On a node that is short of memory such a proof is longer, and so slower to send and check.
 
-**What remains.** Making a long proof also takes memory, which is not borrowed.
+**Later.** Making a long proof also takes memory, and [now both are borrowed](../memory-of-proofs.md) in every process.
 
-**Test.** `a_long_proof_is_fused_only_in_memory_that_is_lent` (search).
+**Test.** `a_long_proof_is_fused_only_in_memory_that_is_spare` (diff).

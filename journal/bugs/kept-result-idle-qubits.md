@@ -6,7 +6,7 @@
 
 **Cause.** `Frame::is_written_like` did not compare the qubits that have a gate.
 
-**Fix.** It does, so the kept gates are written again for the new input. `verify` still accepts either file, since both are the same operator on the declared qubits.
+**Fix.** It does, so the kept gates are written again for the new input. `verify` accepted either file [until later](verify-ignored-what-readers-go-by.md).
 
 **Cost.** None.
 

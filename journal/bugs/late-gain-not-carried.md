@@ -22,8 +22,11 @@ Every coordinator carries, 8 s after each live one before it, so one that is ali
 
 **What lost.** Cutting again when a pick is beaten would double the pause in every crowd. Cutting two neighbours anew makes late diffs of its own. Undoing an evicted diff needs its steps backwards.
 
-**Still open.** After a move, a late diff is not carried if it evicts one of the pick's, or if its group is back only after the next round. It stays saved, and counts towards its own round's best.
-The mover would need the majority that it lacks. Carrying through the round between does not work, since that is halted and refuses diffs. And carrying takes time: 3 to 7 s after a heal for 90,000 `cx`, in which a worker that has come to the new group found up to half of them again.
+**A group that is back only after later rounds.** Saving its diffs in the round between does not work, since that is halted. But they need not be saved there. They are placed in that round's regions in memory,
+a replica of each says where their gates are in its pick, and so on to the current round. The group is looked at until the search ends, which costs a read every second or so for each dead group and coordinator.
+
+**Still open.** After a move, a late diff is not carried if it evicts one of a pick's, or lies across a later round's seam. It stays saved, and counts towards its own round's best.
+The mover would need the majority that it lacks. Undoing the evicted diff takes its steps backwards, and a library need not have the reverse of a rule. Cutting anew from the old group's best would drop the new group's gain instead. And carrying takes time: 3 to 7 s after a heal for 90,000 `cx`, in which a worker that has come to the new group found up to half of them again.
 On a busy machine the tester's script, which looks 8 s after the heal, passed in two runs of four. Three ended fresh at the old group's cost, and one stale, 4% above it.
 
 **Cost.** The halt and the weighing add 10 to 150 ms to a round's pause on 50,000 to 400,000 gates, 0.3 s on 1.5 million, and a review if one is owed.
@@ -33,4 +36,4 @@ All were fresh, and so were three with one or two nodes paused across the round'
 
 **Tests.** `the_next_round_lacks_no_diff_that_was_confirmed`, `gain_saved_after_a_moves_pick_is_carried_on`, `late_gain_is_carried_on_though_an_earlier_coordinator_is_alive_and_does_nothing`,
 `late_gain_is_carried_on_after_a_long_absence`, `a_region_that_is_not_weighed_in_time_is_carried_and_then_moved`, `known_issue_a_late_diff_that_evicts_is_not_carried_on_after_a_move`
-and `known_issue_a_moved_group_that_is_back_only_after_the_next_round_is_not_carried_on` (job).
+and `a_moved_group_that_is_back_only_after_later_rounds_is_carried_on` (job).

@@ -20,6 +20,6 @@ makes a read stale unless those costs are known and met.
 **Cost.** `fetch`, `status` and the first read of `store best` call every node once. They wait 150 ms, or three times what the majority took, for a silent one. After a restore from copies of
 different ages, `status --wait` can exit 1 until the job that ran meanwhile is deleted.
 
-**Left.** The result itself is not recovered. A group that goes back to an earlier best is not noticed if its client was killed, since no cost was saved.
+**Left.** The result itself was [recovered later](result-lost-with-the-catalogue.md). A group that goes back to an earlier best is not noticed if its client was killed, since no cost was saved.
 
 **Tests.** `operator::losses` (regraft), five, all seen to fail. They use only the command line and data folders.

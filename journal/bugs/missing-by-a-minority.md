@@ -22,3 +22,15 @@ A tester of this fix found that its first version still counted a replica that h
 Asking a majority for that very word was not chosen: each replica waits 2 s for a parent, so a short `--timeout` would never give it.
 
 **Test.** `a_parent_is_not_called_missing_while_most_replicas_are_down_or_catching_up` and `..._down_or_stopped`.
+
+## Replicas that have not answered yet
+
+**Found by** `running_nodes_count_machines_as_the_cluster_file_has_them`, which failed CI once in the same words.
+
+**Cause.** The second fix took a replica that had not failed for one that lacks the record. With two holders dead and a timeout of 3 s, one replica that was behind spoke for the third holder, which had not been asked.
+
+**Fix.** `missing` takes that very word from a majority. The verdict at the timeout is gone.
+
+**Cost.** With five replicas `missing` takes 6 s, as it always did with the default timeout. A shorter `--timeout` now gives `unknown`.
+
+**Test.** `a_saved_input_is_not_called_missing_on_the_word_of_replicas_that_are_cut_off`.

@@ -9,7 +9,6 @@ a long job, a paused steward kept its office for over 6 s. After six it was over
 
 **Cost.** Where every steward is slow, a takeover may now come every 30 s.
 
-**Still open.** The bound does not hold within 30 s of four takeovers in a row, nor for a group of over about 2 million gates, whose steward has 1 s for each million to select and as long again to answer.
-Shorter waits would depose stewards that are building their graph. A cluster of hundreds of nodes adds its grace for the network.
+**Left.** [Huge groups, and takeovers in a row](huge-group-kept-a-slow-steward.md).
 
-**Tests.** `takeovers_of_long_ago_do_not_delay_the_next`, `takeovers_in_a_row_make_the_next_wait_longer` and `known_issue_a_slow_steward_of_a_huge_group_stays_for_over_5_s` (job).
+**Tests.** `takeovers_of_long_ago_do_not_delay_the_next` and `takeovers_in_a_row_make_the_next_wait_longer` (steward).

@@ -11,6 +11,9 @@ The same mistake dropped a file's own definition of one of the four that a fence
 
 **Cost.** Such a result defines a name that its include has. pytket accepts that; Quantinuum's own compiler was not tried.
 
-**Left as it is.** An input that calls one of the four without defining it has the include's meaning, which is not pytket's.
+**Inputs too.** A later tester showed that pytket took an input which calls one of the four undefined, and its result, for different matrices.
+Such a call is now a fence, so each reader keeps its own meaning. It is no longer optimised.
+That made `fetch --inputs` refuse earlier releases' jobs of such files, until it too tried their [era](../one-reading.md#eras).
 
-**Tests.** `a_quantinuum_result_does_not_rely_on_the_included_cp`, `a_quantinuum_file_that_defines_cp_keeps_a_definition`, `test_a_librarys_cp_means_the_same_to_pytket`.
+**Tests.** `a_quantinuum_result_does_not_rely_on_the_included_cp`, `a_quantinuum_file_that_defines_cp_keeps_a_definition`, `test_a_librarys_cp_means_the_same_to_pytket`,
+`calls_that_pytket_misreads_stay_in_a_quantinuum_result`, `test_pytket_reads_quantinuum_gates_alike`.

@@ -13,6 +13,6 @@ Proving an appendix of lemmas has a budget of 2²⁸ terms, 150 times what the s
 
 **Cost.** A comparison for each step, and a word for each angle that is no multiple of 2π/2⁶⁴.
 
-**Not bounded.** Time is linear in the unpacked proof, and a step's time in the length of its angles. A crafted file can still take minutes.
+**Later.** Time got a limit too: see [long-angles-in-a-short-proof.md](long-angles-in-a-short-proof.md).
 
 **Tests.** `crates/check/tests/check/limits.rs`.

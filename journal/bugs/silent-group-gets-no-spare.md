@@ -10,7 +10,12 @@
 before the move too, and the mover names the nodes that `fetch` will need.
 
 **Not done.** Restarted replicas could serve records by their hashes, but a node must catch up before it answers. Spares of every left group, saved ahead of need, would double what a cut circuit stores,
-and be lost like any group. So this stays open without a client: `known_issue_without_a_client_a_silent_earlier_group_gets_no_spare` (cluster).
+and be lost like any group. So this stayed open without a client, until nodes made [spares](../spares.md) of their own.
+
+**Without a client.** A replica that cannot catch up now fills such a spare too. It cannot tell which of its records were saved, so it copies all, as it would to a peer; the spare checks them, and is only ever read as stale.
+Letting it answer reads by hash would have been less code, but a replica answers no client before it has caught up. The spare comes 20 s or more after the restart, and `fetch` fails until then.
+The first try missed that a read of a `store create` group never looked for spares while any of its nodes ran, even silent or wiped.
+Tests: `without_a_client_a_silent_earlier_group_gets_a_spare` and `replicas_that_can_never_catch_up_still_hand_on_what_they_hold` (regraft).
 
 A spare of the circuit's own group alone, saved ahead of need beside the catalogue, would be small. But a region on the same five nodes is as silent, cannot move, and holds
 part of the input, so `fetch` would still fail.

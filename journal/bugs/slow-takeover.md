@@ -10,8 +10,7 @@ first pass of 250,000 gates, on a worker with a tenth of a core. Those passes we
 
 **What is not known.** No run here missed the 5 s, before or after, so the cause is read from runs that held. A replica that finds itself slow still waits 30 s, which may explain other misses.
 
-**Still open.** A probe's wait and its patience each grow by 1 s for a million gates. Capping the first would only move the size at which 5 s is missed, since the patience and the successor's
-building of the graph grow too. Capping both would depose healthy stewards. Neither was tried.
+**Left.** A probe's wait and its patience each [grew with the group](huge-group-kept-a-slow-steward.md).
 
 **Cost.** That tile may overlap a first pass: at most 2.2% of the gain was redone in four seeds of the simulated crowd. A routed circuit gets no such tile.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The probes are gone. A refused circuit waits in one of 32 turns that are apart from those for sending, and keeps the room that it wins.
 
-**Left.** A small circuit that is refused once queues behind the larger ones that wait, for 30 s a turn.
+**Left.** A small circuit that was refused once [queued behind the larger ones](small-circuit-waited-behind-large.md).
 
 **Test.** `only_a_few_of_many_waiting_circuits_ask_for_memory_at_once`.
