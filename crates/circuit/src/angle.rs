@@ -101,6 +101,12 @@ impl Angle {
         self.rest.as_ref().map_or(0, |rest| rest.heap_bytes)
     }
 
+    /// What its length adds to the time of one sum or multiple of the angle, very roughly in nanoseconds.
+    #[inline]
+    pub fn work(&self) -> u64 {
+        self.rest.as_ref().map_or(0, |rest| rest.radians.work())
+    }
+
     /// The angle added to itself `factor` times.
     #[inline]
     pub fn times(&self, factor: i64) -> Angle {

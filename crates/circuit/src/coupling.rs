@@ -1,5 +1,7 @@
 //! Which pairs of qubits a device connects.
 
+use std::sync::Arc;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::codec::{DecodeError, Reader, put_varint};
@@ -16,7 +18,8 @@ const MAX_CORNER_NEIGHBOURS: usize = 4;
 /// a result is turned round afterwards.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Coupling {
-    pairs: FxHashSet<(u32, u32)>,
+    /// Shared, since each circuit of a batch has directions of its own on one map.
+    pairs: Arc<FxHashSet<(u32, u32)>>,
     /// Of each pair that a map lists in one order only, the other order.
     unlisted: Directions,
 }
@@ -43,19 +46,19 @@ impl Coupling {
 
     /// The same for so many of its first `gates`.
     fn of_first(circuit: &impl Gates, mut gates: usize) -> Coupling {
-        let (mut coupling, mut slices) = (Coupling::default(), circuit.slices());
+        let (mut pairs, mut slices) = (FxHashSet::default(), circuit.slices());
         while gates > 0
             && let Some(slice) = slices.next()
         {
             let is_pair = |gate: &&Gate| gate.op.kind.is_gate() && gate.arity() == 2;
             for [a, b] in slice.iter().take(gates).filter(is_pair).map(|it| it.wires) {
                 if a != b {
-                    coupling.pairs.insert((a.min(b), a.max(b)));
+                    pairs.insert((a.min(b), a.max(b)));
                 }
             }
             gates = gates.saturating_sub(slice.len());
         }
-        coupling
+        Coupling::from_iter(pairs)
     }
 
     /// How many of its pairs `other` lacks.
@@ -70,7 +73,7 @@ impl Coupling {
 
     /// The same pairs, each in either direction.
     pub fn undirected(&self) -> Coupling {
-        self.pairs.iter().copied().collect()
+        self.in_directions(&Directions::default())
     }
 
     /// Whether `other` has the same pairs, in whatever directions.
@@ -80,19 +83,22 @@ impl Coupling {
 
     /// The same pairs, in these `directions` and no others.
     pub fn in_directions(&self, directions: &Directions) -> Coupling {
-        Coupling::listing(self.listed(directions).collect())
+        Coupling {
+            pairs: self.pairs.clone(),
+            unlisted: directions.within(self),
+        }
     }
 
     /// The pairs and directions among the qubits that have a new `number`.
     pub fn renumbered(&self, number: impl Fn(u32) -> Option<u32>) -> Coupling {
         let renumber = |[a, b]: [u32; 2]| Some([number(a)?, number(b)?]);
-        Coupling::listing(self.listed(&self.unlisted).filter_map(renumber).collect())
+        Coupling::listing(self.listed().filter_map(renumber).collect())
     }
 
-    /// Each control with its target, on these pairs and in `directions`.
-    fn listed(&self, directions: &Directions) -> impl Iterator<Item = [u32; 2]> {
+    /// Each control with its target.
+    fn listed(&self) -> impl Iterator<Item = [u32; 2]> {
         let both_ways = self.pairs.iter().flat_map(|&(a, b)| [[a, b], [b, a]]);
-        both_ways.filter(|&pair| !directions.lacks(pair))
+        both_ways.filter(|&pair| !self.unlisted.lacks(pair))
     }
 
     /// The map that lists each control with its target.
@@ -168,6 +174,11 @@ impl Coupling {
         let mut pairs: Vec<_> = self.pairs.iter().copied().collect();
         pairs.sort_unstable();
         pairs
+    }
+
+    /// Each qubit once for every pair that it is in, in no order.
+    pub fn qubits(&self) -> impl Iterator<Item = u32> {
+        self.pairs.iter().flat_map(|&(a, b)| [a, b])
     }
 
     /// Appends the map's one encoding. A one-way pair is followed by its control, twice.
@@ -267,7 +278,7 @@ impl FromIterator<(u32, u32)> for Coupling {
     fn from_iter<I: IntoIterator<Item = (u32, u32)>>(pairs: I) -> Self {
         let distinct = pairs.into_iter().filter(|(a, b)| a != b);
         Coupling {
-            pairs: distinct.map(|(a, b)| (a.min(b), a.max(b))).collect(),
+            pairs: Arc::new(distinct.map(|(a, b)| (a.min(b), a.max(b))).collect()),
             unlisted: Directions::default(),
         }
     }

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::{Gate, GateSet, Gates};
+use crate::{Coupling, Gate, GateSet, Gates};
 
 /// The directions that a device may lack: of each pair that a routed circuit uses or a map lists
 /// one way only, the other way.
@@ -11,14 +11,26 @@ pub struct Directions {
     lacking: FxHashSet<[u32; 2]>,
 }
 
+fn pair_of(gate: &Gate) -> Option<[u32; 2]> {
+    (gate.op.kind.is_gate() && gate.arity() == 2).then_some(gate.wires)
+}
+
 fn used_pairs(circuit: &impl Gates) -> FxHashSet<[u32; 2]> {
     let mut pairs = FxHashSet::default();
-    circuit.each_gate(|gate| {
-        if gate.op.kind.is_gate() && gate.arity() == 2 {
-            pairs.insert(gate.wires);
-        }
-    });
+    circuit.each_gate(|gate| pairs.extend(pair_of(gate)));
     pairs
+}
+
+/// The pairs of the gates that have no opposed one just before or after them.
+fn lone_pairs(circuit: &impl Gates) -> FxHashSet<[u32; 2]> {
+    let (mut lone, mut last_wires, mut last_if_lone) = (FxHashSet::default(), None, None);
+    circuit.each_gate(|gate| {
+        let is_opposed = last_wires.replace(gate.wires) == Some([gate.wires[1], gate.wires[0]]);
+        lone.extend(last_if_lone.filter(|_| !is_opposed));
+        last_if_lone = pair_of(gate).filter(|_| !is_opposed);
+    });
+    lone.extend(last_if_lone);
+    lone
 }
 
 impl Directions {
@@ -38,6 +50,29 @@ impl Directions {
         shown.and(&Directions::of_pairs(&used))
     }
 
+    /// What the gates of a lowered `circuit` show if those that look like part of a swap are left out. A pair
+    /// with no others goes the way of its first.
+    pub fn outside_swaps(circuit: &impl Gates) -> Directions {
+        let lone = lone_pairs(circuit);
+        let others = Directions::of_first_gates(circuit, |it| !lone.contains(&it));
+        Directions::of_pairs(&lone).and(&others)
+    }
+
+    /// Each pair of `circuit` that `is_open` goes the way of its first gate.
+    pub fn of_first_gates(circuit: &impl Gates, is_open: impl Fn([u32; 2]) -> bool) -> Directions {
+        let mut first = FxHashSet::default();
+        circuit.each_gate(|gate| {
+            if let Some([a, b]) = pair_of(gate)
+                && !first.contains(&[b, a])
+                && is_open([a, b])
+                && is_open([b, a])
+            {
+                first.insert([a, b]);
+            }
+        });
+        Directions::of_pairs(&first)
+    }
+
     /// What some controls with their targets show.
     pub fn of_pairs(used: &FxHashSet<[u32; 2]>) -> Directions {
         let reversed = used.iter().map(|&[a, b]| [b, a]);
@@ -54,6 +89,14 @@ impl Directions {
             }
         }
         self
+    }
+
+    /// Those of the pairs of `map`.
+    pub(crate) fn within(&self, map: &Coupling) -> Directions {
+        let lacking = self.lacking.iter().copied();
+        Directions {
+            lacking: lacking.filter(|&[a, b]| map.allows(a, b)).collect(),
+        }
     }
 
     /// Whether the device may lack the direction from the first qubit to the second.

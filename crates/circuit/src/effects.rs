@@ -1,7 +1,7 @@
 //! Which of a circuit's fences measure or reset their qubits.
 
-use crate::fence::statement_number;
-use crate::{Kind, Op};
+use crate::Op;
+use crate::fence::statement_at;
 
 /// A kept statement, and what it may do to its qubits. A condition or a loop that holds
 /// a measurement counts as one.
@@ -15,6 +15,8 @@ pub struct Effect {
     pub resets: bool,
     /// Whether it is a barrier.
     pub is_barrier: bool,
+    /// Whether it has a block or calls a subroutine, and so may treat each of its qubits in another way.
+    pub is_compound: bool,
 }
 
 /// The [`Effect`] of each statement, by its number.
@@ -35,7 +37,6 @@ impl Effects {
     /// That of the statement which is written at `op`. Of a fence's gates, only one has a statement.
     #[inline]
     pub fn at(&self, op: &Op) -> Option<Effect> {
-        let number = (op.kind == Kind::FENCE).then(|| statement_number(op))??;
-        self.0.get(number).copied()
+        self.0.get(statement_at(op)?).copied()
     }
 }

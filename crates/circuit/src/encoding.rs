@@ -16,9 +16,18 @@ impl Circuit {
     /// Reads what [`Circuit::encode`] wrote. Each gate's wires are distinct and in range; whether
     /// its kind belongs to a library is for [`GateSet::admits`](crate::GateSet::admits) to say.
     pub fn decode(reader: &mut Reader) -> Result<Circuit, DecodeError> {
+        Self::decode_admitting(reader, |_| Ok(()))
+    }
+
+    /// The same, but stops at the first gate that `admit` refuses.
+    #[inline]
+    pub fn decode_admitting<E: From<DecodeError>>(
+        reader: &mut Reader,
+        mut admit: impl FnMut(&Gate) -> Result<(), E>,
+    ) -> Result<Circuit, E> {
         let wires = reader.u32()?;
         if wires > Self::MAX_WIRES {
-            return Err(DecodeError::Invalid("too many wires"));
+            return Err(DecodeError::Invalid("too many wires").into());
         }
         let count = reader.count(Self::MAX_GATES.min(reader.rest().len() / 2))?;
         let mut gates = Vec::with_capacity(count);
@@ -26,7 +35,9 @@ impl Circuit {
         // A copy can stay in registers.
         let mut rest = reader.clone();
         for _ in 0..count {
-            gates.push(decode_gate(&mut rest, wires, &mut last)?);
+            let gate = decode_gate(&mut rest, wires, &mut last)?;
+            admit(&gate)?;
+            gates.push(gate);
         }
         *reader = rest;
         Ok(Circuit { wires, gates })

@@ -19,6 +19,12 @@ pub fn statement_number(op: &Op) -> Option<usize> {
     (op.angle.as_turns()?.reverse_bits() as usize).checked_sub(1)
 }
 
+/// The same for any gate.
+#[inline]
+pub fn statement_at(op: &Op) -> Option<usize> {
+    (op.kind == Kind::FENCE).then(|| statement_number(op))?
+}
+
 /// The apex for the statement with this `number`.
 #[inline]
 pub fn apex(number: usize) -> Op {

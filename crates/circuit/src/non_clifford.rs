@@ -49,6 +49,25 @@ impl NonClifford {
         Self { t, other_rotations }
     }
 
+    /// By how many of each kind some rewrites break the bound on rotations, if they have saved these
+    /// together. The bound is that no result has more of either kind than its input.
+    pub fn overdraft(self) -> Self {
+        Self {
+            t: (-self.t).max(0),
+            other_rotations: (-self.other_rotations).max(0),
+        }
+    }
+
+    /// Whether there is any [overdraft](Self::overdraft).
+    pub fn is_overdrawn(self) -> bool {
+        self.overdraft() != Self::default()
+    }
+
+    /// Whether there are more of either kind than in `limit`.
+    pub fn exceeds(self, limit: Self) -> bool {
+        (limit - self).is_overdrawn()
+    }
+
     /// The rotations of all the gates of `circuit`.
     pub fn of(circuit: &impl Gates, gate_set: &GateSet) -> Self {
         let mut sum = Self::default();

@@ -9,6 +9,8 @@
 //! - It begins and ends by meeting one qubit, as `f` does, or a bridge from that qubit to others.
 //! - It is part of a cat state, whose qubits each end by meeting one other.
 //!
+//! So is one that first meets such a qubit, or that such a qubit first meets: the rest of a cat state.
+//!
 //! ```text
 //! d0 ──●──────────────────
 //! d1 ──│─────●────────────
@@ -25,17 +27,19 @@ mod axes;
 mod blocks;
 mod fused;
 mod qubit;
+mod routed;
 mod signs;
 mod steps;
 
 use axes::Interaction;
 use blocks::{Stretches, extraction_by_blocks};
 use qubit::{Qubit, couple_by};
+use routed::rest_of_routed_codes;
 use signs::ancillas;
-use steps::{Step, each_position, each_step};
+use steps::{Step, each_step, pairs_at};
 
 use crate::simulate::matrix;
-use crate::{DenseWires, Effects, GateSet, Gates, Held};
+use crate::{Circuit, DenseWires, Effects, GateSet, Gates, Held};
 
 #[derive(Clone, Copy)]
 struct Wire {
@@ -103,50 +107,72 @@ fn follow(
     (qubits, has_blocks)
 }
 
+/// The `circuit` on just the wires that it uses, if it has more wires than gates. It is not huge then.
+fn narrowed(circuit: &impl Gates) -> Option<Circuit> {
+    let wires = DenseWires::of(circuit);
+    (wires.count() < wires.declared()).then(|| wires.narrow(&circuit.whole()).into_owned())
+}
+
 impl Held {
+    /// Whether any qubit of `circuit` may check a parity. None does in teleportation, whose gates are held
+    /// only because its qubits are reused.
+    pub fn may_be_a_code(circuit: &impl Gates, gates: &GateSet, effects: &Effects) -> bool {
+        let (qubits, has_blocks) = match narrowed(circuit) {
+            Some(narrow) => follow(&narrow, gates, effects, false),
+            None => follow(circuit, gates, effects, false),
+        };
+        has_blocks || qubits.iter().any(|it| it.may_check)
+    }
+
     /// The two-qubit gates that extract syndromes in a `circuit` whose statements have these `effects`.
     pub fn syndrome_extraction(circuit: &impl Gates, gates: &GateSet, effects: &Effects) -> Held {
         if !effects.has_measurements() {
             return Held::default();
         }
-        let wires = DenseWires::of(circuit);
-        match wires.count() < wires.declared() {
-            // It has fewer gates than wires, and so is not huge.
-            true => Self::extraction_in(&wires.narrow(&circuit.whole()), gates, effects),
-            false => Self::extraction_in(circuit, gates, effects),
+        match narrowed(circuit) {
+            Some(narrow) => Self::extraction_in(&narrow, gates, effects),
+            None => Self::extraction_in(circuit, gates, effects),
         }
     }
 
     fn extraction_in(circuit: &impl Gates, gates: &GateSet, effects: &Effects) -> Held {
-        let mut positions = Vec::new();
+        let (mut positions, mut only_reset, mut swaps) = (Vec::new(), Vec::new(), Vec::new());
+        let mut stretches = Stretches::Many;
+        let mut has_blocks = false;
         // A router moves an ancilla with its swaps, but a code's own gates may look like them too.
         for follows_swaps in [false, true] {
-            let (all, has_blocks) = follow(circuit, gates, effects, follows_swaps);
-            let found = all
-                .iter()
-                .zip(ancillas(&all))
-                .filter(|it| it.1 || it.0.is_reset);
-            let meetings = found.flat_map(|it| &it.0.measured);
-            positions.extend(meetings.flat_map(|it| it.positions[0]..=it.positions[1]));
-            if follows_swaps || !all.iter().any(|it| it.is_reset || it.is_reused) {
-                let coupled = all.iter().filter(|it| it.interactions > 0).count();
-                let stretches = match follows_swaps {
-                    true => Stretches::Many,
-                    false => Stretches::OneEach { left: coupled },
-                };
-                drop(all);
-                if has_blocks {
-                    positions.extend(extraction_by_blocks(circuit, gates, effects, stretches));
+            let all;
+            (all, has_blocks) = follow(circuit, gates, effects, follows_swaps);
+            for (qubit, is_ancilla) in all.iter().zip(ancillas(&all)) {
+                let own = (qubit.measured.iter()).flat_map(|it| it.positions[0]..=it.positions[1]);
+                if is_ancilla {
+                    positions.extend(own);
+                } else if qubit.is_reset {
+                    only_reset.extend(own);
                 }
+            }
+            if !follows_swaps && !all.iter().any(|it| it.is_reset || it.is_reused) {
+                let left = all.iter().filter(|it| it.interactions > 0).count();
+                stretches = Stretches::OneEach { left };
                 break;
             }
         }
-        positions.sort_unstable();
-        positions.dedup();
-        let (mut positions, mut held) = (positions.into_iter().peekable(), Vec::new());
-        each_position(circuit, |at, rest| {
-            held.extend(positions.next_if_eq(&at).filter(|_| rest[0].arity() == 2));
-        });
+        for follows_swaps in [false, true].into_iter().filter(|_| has_blocks) {
+            let found;
+            (found, swaps) =
+                extraction_by_blocks(circuit, gates, effects, stretches, follows_swaps);
+            positions.extend(found);
+        }
+        let rising = |mut positions: Vec<u32>| {
+            positions.sort_unstable();
+            positions.dedup();
+            positions
+        };
+        let mut positions = rising(positions);
+        positions.extend(rest_of_routed_codes(circuit, &positions, &swaps));
+        positions.extend(only_reset);
+        let mut held = Vec::new();
+        pairs_at(circuit, &rising(positions), |at, _| held.push(at));
         Held(held)
     }
 }

@@ -44,10 +44,7 @@ fn cut_out(circuit: &Circuit, gates: Range<usize>) -> Circuit {
 
 impl<'a> Itinerary<'a> {
     pub fn new(program: &'a Program, memory: &Memory, chip: &Chip) -> anyhow::Result<Self> {
-        let (file, kinds) = (
-            Relocation::new(&program.frame, None)?,
-            memory.routing_kinds(),
-        );
+        let (file, kinds) = (Relocation::new(&program.frame)?, memory.routing_kinds());
         let may_commute = |gate: &Gate| {
             kinds.is_some_and(|it| [it.cnot, it.hadamard, it.rz, it.flip].contains(&gate.op.kind))
         };

@@ -56,7 +56,7 @@ impl Request<'_> {
     /// The block for the cheapest placement that the `allowance` finds. It may overrun that for its first.
     pub fn plan(&self, allowance: Allowance) -> anyhow::Result<Vec<u8>> {
         let (gate_set, pace) = (self.checker.library().gate_set(), Pace::new(allowance));
-        Relocation::new(&self.input.frame, None)?;
+        Relocation::new(&self.input.frame)?;
         let chip = self.pairs.map(|it| Chip::new(it, self)).transpose()?;
         if let Some(chip) = &chip {
             // What does not fit is refused before any search.

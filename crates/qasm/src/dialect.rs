@@ -36,7 +36,7 @@ pub(crate) enum Preamble {
     /// The input has only names that Braket and PennyLane share. The result has the standard names,
     /// and defines those that Braket lacks.
     Shared,
-    /// The input builds all its gates from `U` and `gphase`, and so does the result.
+    /// The input builds all its gates from `U` and `gphase`, or `U` and `CX`, and so does the result.
     BuiltIn,
 }
 
@@ -45,7 +45,7 @@ impl Preamble {
     pub const ALL: [Preamble; 4] = [Self::Usual, Self::Bare, Self::Shared, Self::BuiltIn];
 
     /// What it defines the standard gate `name` as, with the angle `#t` on the qubits `#a` and `#b`.
-    pub fn body(self, name: &str) -> Option<&'static str> {
+    pub fn body(self, name: &str, version: Version) -> Option<&'static str> {
         Some(match (self, name) {
             (Self::Shared, "id") => "rz(0.0) #a;",
             (Self::Shared, "sdg") => "z #a; s #a;",
@@ -54,7 +54,6 @@ impl Preamble {
             (Self::Shared, "cx") => "h #b; cz #a,#b; h #b;",
             (Self::Shared, "rzz") => "h #b; cz #a,#b; rx(#t) #b; cz #a,#b; h #b;",
             (Self::Shared, "rxx") => "h #a; cz #a,#b; rx(#t) #b; cz #a,#b; h #a;",
-            (Self::Shared, "ecr") => "s #a; h #b; s #b; cz #a,#b; h #b; x #a;",
             (Self::BuiltIn, "id") => "U(0,0,0) #a;",
             (Self::BuiltIn, "h") => "U(pi/2,0,pi) #a;",
             (Self::BuiltIn, "x") => "U(pi,0,pi) #a;",
@@ -68,6 +67,19 @@ impl Preamble {
             (Self::BuiltIn, "rz" | "p" | "u1") => "U(0,0,#t) #a;",
             (Self::BuiltIn, "ry") => "U(#t,0,0) #a;",
             (Self::BuiltIn, "rx") => "U(#t,-pi/2,pi/2) #a;",
+            (Self::BuiltIn, "cx") if version == Version::Two => "CX #a,#b;",
+            (Self::BuiltIn, "cz") if version == Version::Two => {
+                "U(pi/2,0,pi) #b; CX #a,#b; U(pi/2,0,pi) #b;"
+            }
+            (Self::BuiltIn, "ecr") if version == Version::Two => {
+                "U(0,0,pi/2) #a; U(pi/2,-pi/2,pi/2) #b; CX #a,#b; U(pi,0,pi) #a;"
+            }
+            (Self::BuiltIn, "rzz") if version == Version::Two => {
+                "CX #a,#b; U(0,0,#t) #b; CX #a,#b;"
+            }
+            (Self::BuiltIn, "rxx") if version == Version::Two => {
+                "CX #a,#b; U(#t,-pi/2,pi/2) #a; CX #a,#b;"
+            }
             (Self::BuiltIn, "rzz") => {
                 "U(0,0,#t) #a; U(0,0,#t) #b; ctrl @ ctrl @ gphase(-2*#t) #a,#b;"
             }
@@ -78,10 +90,6 @@ impl Preamble {
             (Self::BuiltIn, "cz") => "ctrl @ ctrl @ gphase(pi) #a,#b;",
             (Self::BuiltIn, "cx") => {
                 "U(pi/2,0,pi) #b; ctrl @ ctrl @ gphase(pi) #a,#b; U(pi/2,0,pi) #b;"
-            }
-            (Self::BuiltIn, "ecr") => {
-                "U(pi/2,pi/2,pi) #b; ctrl @ ctrl @ gphase(pi) #a,#b; U(pi/2,0,pi) #b; \
-                 U(pi,0,-pi/2) #a;"
             }
             _ => return None,
         })

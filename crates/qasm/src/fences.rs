@@ -29,10 +29,8 @@ pub(crate) struct Fences {
     /// By number, the text in its own wording, if that differs. Of several it is the longest, so that a
     /// barrier names its qubits if any like it did.
     own_texts: Vec<Option<String>>,
-    /// By number, whether each use [is lowered](Statement::is_lowered) and names no qubit twice.
-    are_lowered: Vec<bool>,
-    /// By number.
-    are_barriers: Vec<bool>,
+    /// By the number of each barrier, whether the file has it only inside gates.
+    barriers: FxHashMap<usize, bool>,
     /// Each gate once, or twice if it is also named with a modifier.
     pub named: Vec<Arc<Definition>>,
     known: FxHashSet<(usize, bool)>,
@@ -59,7 +57,6 @@ impl Fences {
             self.named_by_phases.extend(statement.gates);
             return Ok(());
         }
-        let operands = statement.operands.len();
         let wires = distinct_wires(std::mem::take(&mut statement.operands));
         let Some(&first) = wires.first() else {
             return Ok(());
@@ -85,9 +82,9 @@ impl Fences {
             Some(earlier) if length(earlier) < length(&own_text) => *earlier = own_text,
             Some(_) => {}
         }
-        self.are_barriers.resize(self.own_texts.len(), is_barrier);
-        self.are_lowered.resize(self.own_texts.len(), true);
-        self.are_lowered[number] &= statement.is_lowered && operands == wires.len();
+        if is_barrier {
+            *self.barriers.entry(number).or_insert(true) &= !statement.gates.is_empty();
+        }
         // One text may call different gates, if the file defines one in between.
         for gate in statement.gates {
             let plain = gate.without_modifiers();
@@ -109,7 +106,14 @@ impl Fences {
 
     /// Whether a barrier is written at the fence gate `op`.
     pub fn has_barrier_at(&self, op: &Op) -> bool {
-        statement_number(op).is_some_and(|it| self.are_barriers[it])
+        statement_number(op).is_some_and(|it| self.barriers.contains_key(&it))
+    }
+
+    /// The barriers that the file has only inside gates.
+    pub fn inner_barriers(&self) -> impl Iterator<Item = &String> {
+        let all = self.numbers.iter();
+        all.filter(|(_, number)| self.barriers.get(number) == Some(&true))
+            .map(|((text, _), _)| text)
     }
 
     /// The statements so far, in no order.
@@ -120,13 +124,12 @@ impl Fences {
 
     /// Returns the statements, in their own wording and in the standard one, sorted by the latter.
     /// Renumbers the fences to match, so that numbers do not depend on the order of independent
-    /// statements. Puts the bits after the qubits, and the variables last. Also returns which of them
-    /// [are lowered](Self::are_lowered).
+    /// statements. Puts the bits after the qubits, and the variables last.
     pub fn finish(
         mut self,
         (packed, listed): (&mut [Slice], &mut [Gate]),
         [qubits, bits]: [u32; 2],
-    ) -> ([Vec<String>; 2], Vec<bool>) {
+    ) -> [Vec<String>; 2] {
         let mut statements = Vec::from_iter(self.numbers);
         statements.sort_unstable();
         let mut renumbered = vec![0; statements.len()];
@@ -153,13 +156,12 @@ impl Fences {
             renumber(&mut gates);
             *slice = Slice::pack(&gates).remove(0);
         });
-        let are_lowered = statements.iter().map(|it| self.are_lowered[it.1]).collect();
         let both = |((text, _), old): ((String, _), usize)| {
             let own = self.own_texts[old].take();
             (own.unwrap_or_else(|| text.clone()), text)
         };
         let (own, standard) = statements.into_iter().map(both).unzip();
-        ([own, standard], are_lowered)
+        [own, standard]
     }
 }
 

@@ -4,13 +4,16 @@ mod comparison;
 pub(crate) mod devices;
 mod effects;
 mod encoding;
+mod kept_calls;
+mod readers;
 
-use regraft_circuit::{Circuit, SlicedCircuit};
+use regraft_circuit::{Circuit, Cost, SlicedCircuit};
 use serde::{Deserialize, Serialize};
 
 use crate::dialect::{Dialect, Preamble};
 use crate::pairs::Pairs;
 use crate::registers::{Form, Holds, Register};
+use crate::split::Split;
 use crate::version::Version;
 
 /// A file, read and lowered.
@@ -31,6 +34,15 @@ pub struct WrittenCounts {
     pub two_qubit: u64,
     /// Those on three qubits or more.
     pub wider: u64,
+}
+
+impl WrittenCounts {
+    /// What the file costs in its own gates, given its `lowered` cost and its
+    /// [`surplus`](crate::Vocabulary::surplus).
+    pub fn cost(&self, lowered: Cost, surplus: u64) -> Cost {
+        let gates = lowered.gates.min(self.gates as i64);
+        Cost::new(lowered.two_qubit - surplus as i64, gates)
+    }
 }
 
 /// The declarations of a file, and the statements that its fences stand for.
@@ -87,27 +99,7 @@ pub(crate) struct Manner {
     pub phased: Vec<u32>,
     /// The names of annotated registers, each with the lines to write before it.
     pub annotations: Vec<(String, String)>,
-    /// The gates that get their names back in a result which has no other use for those.
-    pub renamed: Vec<Renamed>,
-    /// The rising numbers of the statements that the file has only inside gates, and that a result must
-    /// have there too: barriers, and the [fences](Renamed::fence) of renamed gates.
-    pub in_gates: Vec<u32>,
-}
-
-/// A file's own gate that has the name of an included one, and another meaning or phase.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct Renamed {
-    /// Its name in the file.
-    pub name: String,
-    /// If it lowers to just one fence, on all its qubits, the text before those. Else it is empty.
-    pub fence: String,
-}
-
-impl Renamed {
-    /// What follows its fence, if that is how `statement` begins.
-    pub fn operands_in<'a>(&self, statement: &'a str) -> Option<&'a str> {
-        statement.strip_prefix(&self.fence)?.strip_prefix(' ')
-    }
+    pub split: Split,
 }
 
 impl Frame {
@@ -143,12 +135,23 @@ impl Frame {
         (self.registers.iter()).any(|register| register.form == Form::Hardware)
     }
 
+    /// The qubits that a result gives a gate that does nothing, if it has no other for them.
+    pub fn busy_qubits(&self) -> impl Iterator<Item = u32> {
+        (self.manner.busy.iter().chain(&self.manner.phased)).copied()
+    }
+
     /// What the file calls `wire`, such as `q[3]`.
     pub fn wire_name(&self, wire: u32) -> Option<String> {
+        let (register, index) = self.wire(wire)?;
+        Some(register.wire_name(index).to_string())
+    }
+
+    /// The register that has `wire`, and its index there.
+    pub(crate) fn wire(&self, wire: u32) -> Option<(&Register, u32)> {
         let mut index = wire;
         for register in self.holding(Holds::Qubits).chain(self.holding(Holds::Bits)) {
             if index < register.size {
-                return Some(register.wire_name(index).to_string());
+                return Some((register, index));
             }
             index -= register.size;
         }

@@ -19,6 +19,11 @@ pub(crate) fn is_function(name: &str) -> bool {
     function_named(name).is_some() || is_among(FUNCTIONS, name)
 }
 
+/// Whether `word` is a type, or may stand before one.
+pub(crate) fn begins_a_declaration(word: &str) -> bool {
+    is_among(TYPES, word) || is_among(QUALIFIERS, word)
+}
+
 /// Whether `name` is a constant, a function, a unit or a type of the language.
 pub(crate) fn is_built_in(name: &str) -> bool {
     is_function(name)

@@ -3,6 +3,7 @@
 use logos::{Lexer, Logos};
 use regraft_circuit::{FileBytes, Releaser};
 
+use crate::era::Era;
 use crate::error::{QasmError, Result};
 use crate::limits::MAX_NESTING;
 use crate::version::Version;
@@ -113,6 +114,7 @@ pub(crate) struct Cursor<'a> {
     nesting: u32,
     is_not_flat: bool,
     pub version: Version,
+    pub era: Era,
     /// Whether expressions take `%`, and `/` with a remainder, on whole numbers that are not negative.
     /// A statement that has them is always copied, so this is only for finding its qubits.
     pub divides_whole_numbers: bool,
@@ -128,6 +130,7 @@ impl<'a> Cursor<'a> {
             nesting: 0,
             is_not_flat: false,
             version: Version::Two,
+            era: Era::Current,
             divides_whole_numbers: false,
         };
         cursor.take();

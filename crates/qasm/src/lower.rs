@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use crate::basis::Basis;
 use crate::definition::{Body, Call, Definition, Modifier, Origin};
 use crate::limits::MAX_CALLS_IN_GATE;
+use crate::makeup::is_native_entangler;
 use crate::outline::{is_like_a_swap, mark};
 use crate::routes::{Route, as_eighths};
 use crate::standard::STANDARD;
@@ -30,7 +31,7 @@ impl Template {
             return Err(LowerError::TooManyCalls(gate.name.clone()));
         }
         self.clear();
-        self.expand(
+        self.expand_written(
             gate_set,
             gate,
             arguments,
@@ -63,12 +64,60 @@ impl Template {
         }
         self.gates.clear();
         self.fences.clear();
+        self.keep(gate, arguments, &Vec::from_iter(0..gate.qubits as u32))
+    }
+
+    /// Makes a call a fence.
+    fn keep(
+        &mut self,
+        gate: &Arc<Definition>,
+        arguments: &[Real],
+        wires: &[u32],
+    ) -> Result<(), LowerError> {
         self.push_fence(Call {
             target: gate.clone(),
             arguments: arguments.to_vec(),
             spelling: Default::default(),
-            qubits: (0..gate.qubits as u32).collect(),
+            qubits: wires.to_vec(),
         })
+    }
+
+    /// Expands a call that the file itself has. It is kept if its readers differ on what it means.
+    fn expand_written(
+        &mut self,
+        gate_set: &Basis,
+        gate: &Arc<Definition>,
+        arguments: &[Real],
+        wires: &[u32],
+    ) -> Result<(), LowerError> {
+        if self.marks_natives && gate.qubits == 2 && is_native_entangler(&gate.name) {
+            return self.expand_between_marks(gate_set, gate, arguments, wires);
+        }
+        match self.dialect.misreads(&gate.name) && matches!(gate.origin, Origin::Standard(_)) {
+            true => self.keep(gate, arguments, wires),
+            false => self.expand(gate_set, gate, arguments, wires),
+        }
+    }
+
+    /// A call that has a fence inside gets no marks.
+    fn expand_between_marks(
+        &mut self,
+        gate_set: &Basis,
+        gate: &Arc<Definition>,
+        arguments: &[Real],
+        wires: &[u32],
+    ) -> Result<(), LowerError> {
+        let mark = self.fences.len();
+        self.keep(gate, arguments, wires)?;
+        self.marks_natives = false;
+        let expanded = self.expand(gate_set, gate, arguments, wires);
+        self.marks_natives = true;
+        expanded?;
+        if self.fences.len() > mark + 1 {
+            self.fences.remove(mark);
+            return Ok(());
+        }
+        self.keep(gate, arguments, wires)
     }
 
     pub fn expand(
@@ -109,12 +158,11 @@ impl Template {
                     return self.add_phase(|| call.arguments[0].substitute_freely(arguments));
                 }
                 let wires: Wires = call.bound_qubits(wires);
-                self.expand(
-                    gate_set,
-                    &call.target,
-                    &call.bound_arguments(arguments)?,
-                    &wires,
-                )
+                let arguments = &call.bound_arguments(arguments)?;
+                match gate.origin {
+                    Origin::File => self.expand_written(gate_set, &call.target, arguments, &wires),
+                    _ => self.expand(gate_set, &call.target, arguments, &wires),
+                }
             }),
             Body::Alias { written, .. } if gate_set.gives_outline && written.is_for_a_device => {
                 self.expand(gate_set, written, arguments, wires)
@@ -132,12 +180,7 @@ impl Template {
                 is_inverted: false,
             }
             .expand(self, gate_set),
-            Body::Opaque | Body::Copied(..) | Body::Barrier => self.push_fence(Call {
-                target: gate.clone(),
-                arguments: arguments.to_vec(),
-                spelling: Default::default(),
-                qubits: wires.to_vec(),
-            }),
+            Body::Opaque | Body::Copied(..) | Body::Barrier => self.keep(gate, arguments, wires),
         }
     }
 }

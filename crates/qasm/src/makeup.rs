@@ -4,8 +4,15 @@ use crate::words::is_among;
 
 /// Gates that lower to several `cx`, and that some device runs as one. `swap` and the controlled
 /// rotations are not among them: algorithms are written in those, to be lowered.
-const NATIVE_ENTANGLERS: &str =
-    "rzz rxx ryy rzx xx yy zz ms xy iswap pswap xx_plus_yy xx_minus_yy fsim zzmax rxxyyzz";
+const NATIVE_ENTANGLERS: &str = "rzz rxx ryy rzx xx yy zz ms xy iswap pswap xx_plus_yy xx_minus_yy \
+    fsim zzmax rxxyyzz iswapmax phasediswap eswap tk yyphase";
+
+/// Whether `name` is one of the [`NATIVE_ENTANGLERS`].
+pub(crate) fn is_native_entangler(name: &str) -> bool {
+    // Qiskit numbers the gates that it defines more than once, as in `rzx_1`.
+    let stem = name.trim_end_matches(|it: char| it == '_' || it.is_ascii_digit());
+    is_among(NATIVE_ENTANGLERS, &stem.to_ascii_lowercase())
+}
 
 /// Stands for any gate under a control.
 pub(crate) const ANY_CONTROLLED: u128 = 1 << 127;
@@ -23,9 +30,7 @@ pub(crate) struct Makeup {
 impl Makeup {
     /// That of the gate `name`, on so many `qubits`, whose body has this one.
     pub fn named(mut self, name: &str, qubits: usize) -> Self {
-        // Qiskit numbers the gates that it defines more than once, as in `rzx_1`.
-        let stem = name.trim_end_matches(|it: char| it == '_' || it.is_ascii_digit());
-        if qubits == 2 && is_among(NATIVE_ENTANGLERS, &stem.to_ascii_lowercase()) {
+        if qubits == 2 && is_native_entangler(name) {
             self.surplus = self.cx.saturating_sub(1);
         }
         self

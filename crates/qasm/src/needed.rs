@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use crate::definition::{Body, Definition, Origin, Wording};
-use crate::dialect::Dialect;
+use crate::dialect::{Dialect, Preamble};
 use crate::version::Version;
 
 type Gate = Arc<Definition>;
@@ -35,13 +35,14 @@ impl<'a> Needed<'a> {
     }
 
     /// Has the definition that `alias` was written with stand for its standard gate, if the standard
-    /// one could have another phase or the result may lack it.
-    pub fn prefer(&mut self, alias: &'a Gate, has_standard_gates: bool) {
+    /// one could have another phase or a result's readers may lack it.
+    pub fn prefer(&mut self, alias: &'a Gate, preamble: Preamble) {
         if let Body::Alias {
             target, written, ..
         } = &alias.body
             && written.name == target.name
-            && (!has_standard_gates
+            && (self.dialect == Dialect::Braket
+                || preamble == Preamble::BuiltIn
                 || !target.is_included(self.version)
                     && (alias.hides_a_phase || alias.has_disputed_phase))
         {

@@ -20,6 +20,7 @@ use crate::routes::Route;
 /// The marks of an outline.
 pub(crate) const DIRECTED: Kind = Kind(0);
 const SYMMETRIC: Kind = Kind(1);
+pub(crate) const LIKE_A_SWAP: Kind = Kind(2);
 
 /// Appends to an `outline` what a call of `gate` leaves there. False if the gate must be opened first.
 pub(crate) fn mark(
@@ -31,7 +32,11 @@ pub(crate) fn mark(
     let is_native = matches!(gate_set.routes().of(gate), Some(Route::Native(_)));
     match *wires {
         [] | [_] => {}
-        _ if is_like_a_swap(gate) && !is_native => {}
+        _ if is_like_a_swap(gate) && !is_native => {
+            if let [a, b] = *wires {
+                outline.push(Gate::two(Op::plain(LIKE_A_SWAP), a, b));
+            }
+        }
         [a, b] if gate.origin != Origin::File => {
             let kind = if is_symmetric(gate) {
                 SYMMETRIC

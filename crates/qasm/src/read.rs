@@ -6,6 +6,7 @@ use regraft_circuit::limits::MAX_GATES;
 use regraft_circuit::{Angle, Extent};
 
 use crate::basis::Basis;
+use crate::era::Era;
 use crate::error::Result;
 use crate::frame::Program;
 use crate::reader::attempts::{lacks_room, read};
@@ -43,7 +44,12 @@ pub fn read_input_within(
 /// The gates of the file have the matrices that Qiskit gives them, and those of the circuit have
 /// the matrices of [`simulate`](regraft_circuit::simulate).
 pub fn read_qasm_with_phase(source: &[u8], gate_set: &Basis) -> Result<(Program, Angle)> {
-    read(source, gate_set, Purpose::Phase, MAX_GATES)
+    read_qasm_as_in(source, gate_set, Era::Current)
+}
+
+/// As [`read_qasm_with_phase`], for a proof that may be of an earlier `era`.
+pub fn read_qasm_as_in(source: &[u8], gate_set: &Basis, era: Era) -> Result<(Program, Angle)> {
+    read(source, gate_set, Purpose::Phase(era), MAX_GATES)
         .map(|reading| (reading.program, reading.phase))
 }
 

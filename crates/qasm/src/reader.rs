@@ -30,6 +30,7 @@ use crate::limits::{MAX_CALLS_IN_FILE, MAX_CALLS_IN_SLICED_FILE};
 use crate::namespace::Namespace;
 use crate::registers::Registers;
 use crate::scope::Scope;
+use crate::split::Split;
 use crate::template::Template;
 use crate::version::Version;
 
@@ -88,6 +89,9 @@ struct Reader<'a> {
     own_gates: Vec<(usize, &'a str, Arc<Definition>)>,
     /// The names that those have in a result.
     written_names: FxHashSet<String>,
+    /// The offsets, in order, of the gates that leave their names to others. In [`Era::First`](crate::Era::First)
+    /// those that no result kept did so.
+    nameless: Vec<usize>,
     aliasing: Aliasing,
     integers: Integers<'a>,
     /// Whether a gate such as `rz_custom` has been taken for a standard one.
@@ -102,6 +106,7 @@ struct Reader<'a> {
     annotations: Vec<(String, String)>,
     namespace: Namespace<'a>,
     declarations: Vec<String>,
+    split: Split,
     /// Indexed by a hash of the head.
     recent: Vec<Recent<'a>>,
     /// Whether calls stay as they are written.
@@ -149,6 +154,7 @@ impl<'a> Reader<'a> {
             has_include: false,
             own_gates: Vec::new(),
             written_names: FxHashSet::default(),
+            nameless: Vec::new(),
             aliasing: Aliasing::WithRenamed,
             integers: Integers::new(true),
             has_undone_a_renaming: false,
@@ -159,6 +165,7 @@ impl<'a> Reader<'a> {
             annotations: Vec::new(),
             namespace: Namespace::default(),
             declarations: Vec::new(),
+            split: Split::default(),
             recent: vec![empty; slots.min(MAX_SLOTS)],
             keeps_calls: false,
             calls_expanded: 0,
@@ -177,12 +184,10 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Whether a reader that refuses every include may take the file so far.
+    /// Whether Braket or PennyLane may read the file so far. They leave out a qubit with no gate.
     #[inline]
-    fn may_need_no_include(&self) -> bool {
-        !self.has_include
-            && (self.dialect == Dialect::Braket
-                || self.scope.has_used_only_brakets_standard_gates())
+    fn may_be_for_braket(&self) -> bool {
+        self.dialect == Dialect::Braket || !self.has_include && self.scope.has_used_only_brakets()
     }
 
     fn limit_long_angles(&mut self, bytes: usize) {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::definition::{Body, Definition};
 use crate::error::Result;
-use crate::expression::Names;
+use crate::expression::{Meaning, Names};
 use crate::lexer::{Cursor, Token, same_text};
 use crate::subscript::{Subscript, subscript};
 use crate::version::Version;
@@ -133,6 +133,23 @@ pub(crate) struct Registers<'a> {
 const HARDWARE: &str = "$";
 
 impl<'a> Registers<'a> {
+    /// Those of a frame.
+    pub fn of(list: &'a [Register]) -> Self {
+        let mut all = Self::default();
+        list.iter().for_each(|it| all.add(&it.name, it.clone()));
+        all
+    }
+
+    fn add(&mut self, name: &'a str, register: Register) {
+        let (position, holds) = (self.list.len() as u32, register.holds);
+        self.by_name.insert(name, position);
+        self.holding[holds as usize].push(position);
+        self.firsts
+            .push(self.count(holds) | if holds == Holds::Bits { CLASSICAL } else { 0 });
+        self.totals[holds as usize] += register.size;
+        self.list.push(register);
+    }
+
     pub fn count(&self, holds: Holds) -> u32 {
         self.totals[holds as usize]
     }
@@ -196,21 +213,18 @@ impl<'a> Registers<'a> {
             return Err(cursor.error("hardware qubits and declared qubits cannot be mixed"));
         }
         let register = self.list.len() as u32;
-        self.by_name.insert(name, register);
-        self.holding[holds as usize].push(register);
         let form = match size {
             _ if name == HARDWARE => Form::Hardware,
             Some(_) => Form::Array,
             None => Form::Single,
         };
-        self.firsts
-            .push(self.count(holds) | if holds == Holds::Bits { CLASSICAL } else { 0 });
-        self.list.push(Register {
+        let empty = Register {
             name: name.to_owned(),
             holds,
             form,
             size: 0,
-        });
+        };
+        self.add(name, empty);
         self.grow(cursor, register, size.unwrap_or(1))
     }
 
@@ -252,6 +266,15 @@ impl<'a> Registers<'a> {
                 }
             }
         }
+    }
+
+    /// Reads an operand of qubits or bits, if one is next whose subscripts name nothing.
+    pub fn fixed_operand(&mut self, cursor: &mut Cursor) -> Option<Operand> {
+        let holds = match cursor.peek() {
+            Token::HardwareQubit => self.holds(HARDWARE)?,
+            _ => self.holds(cursor.text())?,
+        };
+        (self.without_counting(|it| it.operand(cursor, holds, &|_| Meaning::Other))).ok()
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! Which gate each name stands for, and the reading of definitions.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
 use regraft_circuit::real::{Atom, Real};
@@ -22,10 +22,23 @@ use crate::words::is_among;
 pub(crate) struct Scope<'a> {
     outer: Option<&'a Scope<'a>>,
     gates: FxHashMap<&'a str, Arc<Definition>>,
-    /// Whether a gate of the outer scope itself has been used, and whether one from beyond it has.
-    has_used: [AtomicBool; 2],
-    has_used_a_makers: AtomicBool,
-    has_used_one_that_braket_lacks: AtomicBool,
+    /// Each [`Use`] of outer gates so far, as a bit.
+    uses: AtomicU8,
+}
+
+/// What a call of a gate that a file does not define says about the file's readers.
+#[derive(Clone, Copy)]
+enum Use {
+    /// The gate is of the outer scope itself.
+    Outer,
+    /// It is from beyond that scope.
+    Beyond,
+    /// With no include, only a maker's reader knows it.
+    Makers,
+    /// It is not `CX`, which is part of OpenQASM 2 itself.
+    NotCx,
+    /// It is none of the [`BRAKET_STANDARD_NAMES`].
+    NotBrakets,
 }
 
 /// The standard gates that Braket has built in.
@@ -50,48 +63,66 @@ impl<'a> Scope<'a> {
     pub fn used(&self, name: &str) -> Option<&Arc<Definition>> {
         self.gates.get(name).or_else(|| {
             let outer = self.outer?;
-            let (gate, distance) = match outer.gates.get(name) {
-                Some(gate) => (gate, 0),
-                None => (outer.outer?.get(name)?, 1),
+            let (gate, place) = match outer.gates.get(name) {
+                Some(gate) => (gate, Use::Outer),
+                None => (outer.outer?.get(name)?, Use::Beyond),
             };
             if !matches!(name, "U" | "gphase" | "barrier") {
-                self.has_used[distance].store(true, Relaxed);
+                self.note(place, true);
+                self.note(Use::NotCx, name != "CX");
+                self.note(Use::NotBrakets, !BRAKET_STANDARD_NAMES.contains(&name));
             }
-            if gate.origin == Origin::Maker || matches!(name, "iswap" | "ecr") {
-                self.has_used_a_makers.store(true, Relaxed);
-            }
-            if self.has_used_only_brakets_standard_gates()
-                && !(name == "barrier" || BRAKET_STANDARD_NAMES.contains(&name))
-            {
-                self.note_a_gate_that_braket_lacks();
-            }
+            self.note(
+                Use::Makers,
+                gate.origin == Origin::Maker || matches!(name, "iswap" | "ecr"),
+            );
             Some(gate)
         })
     }
 
-    /// Whether the file needs the outer scope, and nothing beyond it.
-    pub fn needs_just_the_outer_scope(&self) -> bool {
-        self.has_used[0].load(Relaxed) && !self.has_used[1].load(Relaxed)
+    fn note(&self, kind: Use, applies: bool) {
+        if applies && !self.has(kind) {
+            self.uses.fetch_or(1 << kind as u8, Relaxed);
+        }
     }
 
-    /// Whether the file calls any gate that it does not define, bar those of the language itself.
+    #[inline]
+    fn has(&self, kind: Use) -> bool {
+        self.uses.load(Relaxed) >> kind as u8 & 1 == 1
+    }
+
+    /// Notes which outer gates another part of the file has called.
+    pub fn join_uses(&self, part: &Scope) {
+        self.uses.fetch_or(part.uses.load(Relaxed), Relaxed);
+    }
+
+    /// Whether the file needs the outer scope, and nothing beyond it.
+    pub fn needs_just_the_outer_scope(&self) -> bool {
+        self.has(Use::Outer) && !self.has(Use::Beyond)
+    }
+
+    /// Whether the file calls any gate that it does not define, bar `U`, `gphase` and barriers.
     pub fn has_used_any_outer_gate(&self) -> bool {
-        self.has_used.iter().any(|flag| flag.load(Relaxed))
+        self.has(Use::Outer) || self.has(Use::Beyond)
+    }
+
+    /// The same, bar all that the language has in this `version`.
+    pub fn needs_outer_gates(&self, version: Version) -> bool {
+        match version {
+            Version::Two => self.has(Use::NotCx),
+            Version::Three => self.has_used_any_outer_gate(),
+        }
     }
 
     /// Whether the file calls a gate that, with no include, only a maker's reader knows.
     pub fn has_used_a_makers_gate(&self) -> bool {
-        self.has_used_a_makers.load(Relaxed)
+        self.has(Use::Makers)
     }
 
-    /// Whether each gate that the file calls and does not define is among [`BRAKET_STANDARD_NAMES`].
+    /// Whether Braket has each gate that the file calls undefined, under its standard name.
     #[inline]
-    pub fn has_used_only_brakets_standard_gates(&self) -> bool {
-        !self.has_used_one_that_braket_lacks.load(Relaxed)
-    }
-
-    pub fn note_a_gate_that_braket_lacks(&self) {
-        self.has_used_one_that_braket_lacks.store(true, Relaxed);
+    pub fn has_used_only_brakets(&self) -> bool {
+        !self.has(Use::NotBrakets)
     }
 
     /// Whether this scope itself has a gate called `name`.

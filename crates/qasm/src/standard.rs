@@ -12,12 +12,13 @@ use crate::scope::Scope;
 pub(crate) static STANDARD: LazyLock<Scope<'static>> =
     LazyLock::new(|| read(include_str!("standard.inc")).expect("the standard gates are valid"));
 
-/// `ecr` with the same phase and no `gphase`, which Cirq cannot read. Lowering has the other
+/// `ecr` with the same phase and no `gphase`, which Cirq and OpenQASM 2 lack. Lowering has the other
 /// definition, on which proofs depend.
 pub(crate) static WRITTEN_ECR: LazyLock<Definition> = LazyLock::new(|| {
     let mut cursor = Cursor::new("gate ecr c,q { rz(pi/2) c; sx q; cx c,q; x c; }");
     let read = Scope::inside(&STANDARD).definition(&mut cursor, NO_NAMES);
-    read.expect("it is valid").1
+    let standard = STANDARD.get("ecr").expect("it is standard");
+    read.expect("it is valid").1.with_origin(standard.origin)
 });
 
 fn read(source: &'static str) -> Result<Scope<'static>> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use regraft_circuit::real::Real;
 
 use crate::definition::{Definition, Wording};
+use crate::era::Era;
 use crate::error::Result;
 use crate::expression::Names;
 use crate::lexer::{Cursor, Token};
@@ -26,8 +27,6 @@ pub(crate) struct Statement {
     pub gates: Vec<Arc<Definition>>,
     /// The parts of the text that differ in the standard [`Wording`], in order, and what it has there.
     pub reworded: Vec<(Range<usize>, String)>,
-    /// Whether lowering has left it of a call. Its operands are then single qubits.
-    pub is_lowered: bool,
 }
 
 /// An action that, on whole registers, is the same action on each wire in turn.
@@ -160,14 +159,6 @@ impl Statement {
         self.text.push_str(&other.text);
         self.operands.extend(other.operands);
         self.gates.extend(other.gates);
-    }
-}
-
-/// Undoes [`Statement::with_single_controls`].
-pub(crate) fn join_controls(text: &mut String) {
-    let rest = text.trim_start_matches("ctrl @ ");
-    if let count @ 1.. = (text.len() - rest.len()) / "ctrl @ ".len() {
-        *text = format!("ctrl({count}) @ {rest}");
     }
 }
 
@@ -384,10 +375,11 @@ impl StatementReader<'_, '_> {
 pub(crate) fn begins_with_bits(cursor: &Cursor, registers: &Registers) -> bool {
     cursor.version == Version::Three
         && registers.holds(cursor.text()) == Some(Holds::Bits)
-        && !matches!(
-            cursor.peek_second(),
-            Token::Name | Token::HardwareQubit | Token::OpenRound
-        )
+        && (cursor.era == Era::First
+            || !matches!(
+                cursor.peek_second(),
+                Token::Name | Token::HardwareQubit | Token::OpenRound
+            ))
 }
 
 /// Checks that each repetition of a call of `gate` has the qubits that it takes.

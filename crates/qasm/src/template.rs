@@ -6,6 +6,7 @@ use regraft_circuit::{Angle, Gate, Kind, NO_WIRE, Op};
 
 use crate::basis::Basis;
 use crate::definition::Call;
+use crate::dialect::Dialect;
 use crate::limits::{MAX_CALLS_IN_GATE, MAX_PHASES};
 
 #[derive(Debug, thiserror::Error)]
@@ -42,6 +43,10 @@ pub(crate) struct Template {
     pub room: usize,
     /// The φ for which the call is e^{iφ} times the template, if that is being tracked.
     pub phase: Option<Real>,
+    /// That of the file which makes the call.
+    pub dialect: Dialect,
+    /// Whether a call such as `rzz` also stands as a fence before and after its gates.
+    pub marks_natives: bool,
 }
 
 /// Checks that the text of an angle which lowering has made can be read.
@@ -65,6 +70,8 @@ impl Template {
             most_long_angle_bytes: usize::MAX,
             room: usize::MAX,
             phase: tracks_phase.then(Real::default),
+            dialect: Dialect::Standard,
+            marks_natives: false,
         }
     }
 

@@ -21,7 +21,7 @@ use self::lookahead::has_operands;
 use self::loops::Loops;
 use self::parameters::Parameters;
 use crate::error::Result;
-use crate::keywords::{QUALIFIERS, TYPES, VERBS};
+use crate::keywords::{VERBS, begins_a_declaration};
 use crate::lexer::{Cursor, Token};
 use crate::namespace::{Namespace, Role};
 use crate::pair_finder::PairFinder;
@@ -29,7 +29,7 @@ use crate::registers::{Operand, Registers, VARIABLES};
 use crate::scope::Scope;
 use crate::statement::Statement;
 use crate::version::Version;
-use crate::words::is_among;
+use crate::words::{is_among, words};
 
 /// A statement as it was written.
 pub(crate) struct Copy<'a> {
@@ -142,7 +142,7 @@ impl<'r, 'a> Copier<'r, 'a> {
                 )?;
                 self.rest(cursor)
             }
-            _ if is_among(TYPES, word) || is_among(QUALIFIERS, word) => {
+            _ if begins_a_declaration(word) => {
                 self.typed_name(cursor)?;
                 self.rest(cursor)
             }
@@ -265,7 +265,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         while cursor.peek() != Token::OpenCurly {
             let (token, word) = (cursor.peek(), cursor.text());
             depth += i64::from(token == Token::OpenSquare) - i64::from(token == Token::CloseSquare);
-            let is_parameter = depth == 0 && !is_among(TYPES, word) && !is_among(QUALIFIERS, word);
+            let is_parameter = depth == 0 && !begins_a_declaration(word);
             if token == Token::Name && (is_parameter || !self.is_known(word)) {
                 self.namespace.declare(cursor, Role::Variable)?;
             }
@@ -310,6 +310,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         if line.split_whitespace().nth(1) == Some("braket") {
             // Such a file is Braket's even if it calls nothing but `U`.
             self.scope.used("i");
+            self.note_matrix_gate(line);
         }
         self.touch_everything();
         match (
@@ -319,6 +320,37 @@ impl<'r, 'a> Copier<'r, 'a> {
             (true, "box") => self.statement(cursor),
             (true, _) => Err(cursor.unexpected("the `box` that is to be verbatim")),
             (false, _) => Ok(()),
+        }
+    }
+
+    /// Adds the pair of `#pragma braket unitary(...) q[0], q[2]`, if `line` is such a gate.
+    fn note_matrix_gate(&mut self, line: &str) {
+        let is_gate = words(line).nth(2) == Some("unitary");
+        let Some((_, operands)) = line.rsplit_once(')').filter(|_| is_gate) else {
+            return;
+        };
+        let qubits = self.registers.totals()[0];
+        let operand = |text: &str| match text.trim().strip_prefix('$') {
+            // A pragma does not widen the file.
+            Some(number) => number
+                .parse()
+                .ok()
+                .filter(|&it| it < qubits)
+                .map(Operand::Wire),
+            None => {
+                let mut cursor = Cursor::new(text);
+                cursor.version = Version::Three;
+                self.registers.fixed_operand(&mut cursor)
+            }
+        };
+        let operands: Option<Vec<_>> = operands.split(',').map(operand).collect();
+        let wires = operands.map(|it| Vec::from_iter(it.iter().flat_map(Operand::wires).take(3)));
+        match wires.as_deref() {
+            Some([_]) => {}
+            Some(&[a, b]) if a != b && a.max(b) < qubits && self.parameters.is_none() => {
+                self.pairs.pairs.known.insert((a, b));
+            }
+            _ => self.pairs.pairs.has_unknown = true,
         }
     }
 

@@ -11,6 +11,13 @@ pub(crate) fn words(text: &str) -> impl Iterator<Item = &str> {
     words.filter(|word| !word.is_empty())
 }
 
+/// As much of a `statement` as an error shows.
+pub(crate) fn beginning(statement: &str) -> String {
+    const SHOWN_CHARACTERS: usize = 60;
+    let line = statement.lines().next().unwrap_or_default();
+    line.chars().take(SHOWN_CHARACTERS).collect()
+}
+
 /// The items, with commas between them.
 pub(crate) fn comma_list<T: std::fmt::Display>(items: impl IntoIterator<Item = T>) -> String {
     items

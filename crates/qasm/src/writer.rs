@@ -1,8 +1,9 @@
 //! Writes a circuit inside the frame of the file that it came from.
 
 mod idle;
-mod own_gates;
 mod preamble;
+mod rejoin;
+mod wholes;
 
 use std::borrow::Cow;
 use std::io::{self, Write};
@@ -13,8 +14,8 @@ use regraft_circuit::{Angle, DenseWires, Gate, Gates, Kind};
 use rustc_hash::FxHashMap;
 
 use self::idle::IdleCalls;
-use self::own_gates::with_own_gates;
 use self::preamble::{needs_own_name, preamble, spelling};
+use self::rejoin::Body;
 use crate::basis::Basis;
 use crate::dialect::Preamble;
 use crate::frame::Frame;
@@ -36,7 +37,7 @@ pub fn write_qasm(
     gate_set: &Basis,
     out: &mut impl Write,
 ) -> io::Result<()> {
-    let frame = &*with_own_gates(frame, circuit, gate_set);
+    let body = Body::new(frame, circuit);
     let qubits = QubitNames::new(frame, circuit);
     let spellings = Vec::from_iter(
         gate_set
@@ -44,6 +45,7 @@ pub fn write_qasm(
             .map(|it| spelling(frame, gate_set.name(it))),
     );
     let writer = || Writer {
+        body: &body,
         spellings: &spellings,
         frame,
         gate_set,
@@ -60,7 +62,7 @@ pub fn write_qasm(
         .min(circuit.size().div_ceil(most))
         .max(1);
     let mut writers = Vec::from_iter((0..count).map(|_| writer()));
-    for slice in circuit.slices() {
+    let write = |slice: Cow<[Gate]>| {
         let piece = slice.len().div_ceil(count).clamp(least, most);
         for round in slice.chunks(count * piece) {
             let pieces = writers.par_iter_mut().zip(round.par_chunks(piece));
@@ -70,8 +72,12 @@ pub fn write_qasm(
                 writer.text.clear();
             }
         }
+        Ok(())
+    };
+    match &body.gates {
+        Some(joined) => joined.slices().try_for_each(write),
+        None => circuit.slices().try_for_each(write),
     }
-    Ok(())
 }
 
 /// The names of a frame's qubits, of which those that a circuit uses are at hand.
@@ -128,7 +134,8 @@ fn laid_out(statement: &str) -> Cow<'_, str> {
 
 struct Writer<'a> {
     /// By kind.
-    spellings: &'a [&'a str],
+    spellings: &'a [String],
+    body: &'a Body<'a>,
     frame: &'a Frame,
     gate_set: &'a Basis,
     qubits: &'a QubitNames<'a>,
@@ -145,36 +152,26 @@ impl Writer<'_> {
         let manner = &self.frame.manner;
         let idle = IdleCalls::new(self.frame, circuit);
         let preamble = preamble(self.frame, circuit, self.gate_set, idle.has_identity);
-        // Read first, a definition from `U` could be renamed to what a kept gate is called.
-        let (before, after) = match manner.preamble {
+        // Of a preamble's `rz` and a kept `rz_custom`, the first to be read gets the latter name.
+        let (first, last) = match manner.preamble {
             Preamble::BuiltIn => ("", &*preamble),
             _ => (&*preamble, ""),
         };
-        write!(self.text, "{before}{}", idle.definitions)?;
+        write!(
+            self.text,
+            "{first}{}{}",
+            idle.definitions, self.body.definitions
+        )?;
         let declarations = &self.frame.texts.declarations;
-        for (declaration, position) in declarations.iter().zip(0..) {
+        for (text, position) in declarations.iter().zip(0..) {
             if !manner.unwritten.contains(&position) {
-                writeln!(self.text, "{}", laid_out(declaration))?;
+                writeln!(self.text, "{}", laid_out(text))?;
             }
         }
-        self.text.extend_from_slice(after.as_bytes());
-        let annotations: FxHashMap<_, _> = manner.annotations.iter().cloned().collect();
+        write!(self.text, "{last}")?;
         for register in &self.frame.registers {
-            let Register { name, size, .. } = register;
-            if let Some(lines) = annotations.get(name) {
-                self.text.extend_from_slice(lines.as_bytes());
-            }
-            let is_quantum = register.holds == Holds::Qubits;
-            let (old, new) = if is_quantum {
-                ("qreg", "qubit")
-            } else {
-                ("creg", "bit")
-            };
-            match (register.form, version) {
-                (Form::Hardware, _) => {}
-                (_, Version::Two) => writeln!(self.text, "{old} {name}[{size}];")?,
-                (Form::Array, _) => writeln!(self.text, "{new}[{size}] {name};")?,
-                (Form::Single, _) => writeln!(self.text, "{new} {name};")?,
+            if register.form != Form::Hardware && !self.body.declared.contains(&*register.name) {
+                writeln!(self.text, "{};", self.body.declaration(register))?;
             }
         }
         for (gate, wire) in idle.calls {
@@ -198,11 +195,7 @@ impl Writer<'_> {
             Kind::PLACEHOLDER => {}
             Kind::FENCE if gate.op.angle.is_zero() => {}
             Kind::FENCE => {
-                let statement = self
-                    .frame
-                    .texts
-                    .statements
-                    .get(statement_number(&gate.op)?)?;
+                let statement = self.body.statements.get(statement_number(&gate.op)?)?;
                 self.text.extend_from_slice(laid_out(statement).as_bytes());
                 self.text.push(b'\n');
             }
@@ -211,7 +204,7 @@ impl Writer<'_> {
                 let name = self.gate_set.name(kind);
                 let name = match needs_own_name(self.frame, self.gate_set, gate) {
                     true => name,
-                    false => self.spellings[usize::from(kind.0)],
+                    false => &self.spellings[usize::from(kind.0)],
                 };
                 self.text.extend_from_slice(name.as_bytes());
                 if self.gate_set.has_range(kind) {

@@ -5,12 +5,13 @@
 //! 1. the map's, unless the input has a gate against the map;
 //! 2. that of the input's gates which have one, such as `cx`;
 //! 3. the order in which its symmetric gates are written, such as `cz`;
-//! 4. that of the gates in its fences.
+//! 4. that of the gates in its fences;
+//! 5. with no map, the order in which its first swap is written.
 
-use regraft_circuit::{Coupling, Directions, Gates};
+use regraft_circuit::{Angle, Circuit, Coupling, Directions, Gate, Gates, NO_WIRE, Op};
 use regraft_qasm::{Frame, Program, QasmError, WrittenDirections};
 
-use crate::Library;
+use crate::{Library, Step};
 
 /// What a result is held to, on some pairs of qubits.
 pub struct DirectedPairs {
@@ -18,6 +19,8 @@ pub struct DirectedPairs {
     pub required: Coupling,
     /// What a new result keeps to. It has the directions that are required, and those of the input.
     pub kept: Coupling,
+    /// The same for when the pairs are no map, and so nothing says that one with only swaps runs both ways.
+    pub kept_without_a_map: Coupling,
 }
 
 impl Library {
@@ -41,11 +44,8 @@ impl Library {
             true => pairs.undirected(),
             false => pairs.clone(),
         };
-        let is_lowered_to = |&kind: &_| !self.is_lowered_for_search() || gates.name(kind) == "cx";
-        // A `cz` that comes back as a `cx` gets a direction that it did not have.
-        let turns_symmetric_gates = asymmetric().any(|kind| self.header.is_declared(kind))
-            && !self.irreversible_kinds().iter().any(is_lowered_to);
-        let first = if !turns_symmetric_gates {
+        let turns = self.turns_lowered_gates();
+        let first = if !turns {
             required.directions().clone()
         } else if written.has_directed_gate_against(listed) {
             written.of_directed_gates()
@@ -53,7 +53,25 @@ impl Library {
             listed.clone().and(&written.of_directed_gates())
         };
         let kept = pairs.in_directions(&first.and(&written.of_all_gates()));
-        Ok(DirectedPairs { required, kept })
+        let swaps = match turns {
+            true => written.of_swaps(lowered),
+            false => Directions::default(),
+        };
+        let kept_without_a_map = pairs.in_directions(&kept.directions().clone().and(&swaps));
+        Ok(DirectedPairs {
+            required,
+            kept,
+            kept_without_a_map,
+        })
+    }
+
+    /// Whether results have gates with a direction, and all that lowering makes can be turned for free. A
+    /// `cz` or a swap that comes back as such gates gets a direction that it did not have.
+    fn turns_lowered_gates(&self) -> bool {
+        let gates = self.gate_set();
+        let is_lowered_to = |&kind: &_| !self.is_lowered_for_search() || gates.name(kind) == "cx";
+        (gates.kinds()).any(|kind| gates.is_asymmetric(kind) && self.header.is_declared(kind))
+            && !self.irreversible_kinds().iter().any(is_lowered_to)
     }
 
     /// The directions that a result must not have, given the pairs that are [`DirectedPairs::kept`] for a
@@ -64,14 +82,69 @@ impl Library {
         circuit: &impl Gates,
         frame: &Frame,
     ) -> Directions {
-        match self.hides_directions() {
-            true => kept.directions().clone(),
-            false => frame.directions_on(kept, circuit),
+        if self.hides_directions() {
+            return kept.directions().clone();
         }
+        let shown = frame.directions_on(kept, circuit);
+        // Only release 0.2.0 left them all out, and it did not store which gates were swaps either.
+        match kept.directions().is_empty() && !shown.is_empty() && self.turns_lowered_gates() {
+            true => shown.and(&Directions::outside_swaps(circuit)),
+            false => shown,
+        }
+    }
+
+    /// `circuit` with each gate that goes against `directions` turned round, and the steps. Unlike a
+    /// spelling, it leaves every other gate as it is. `None` if no rule turns some gate.
+    pub fn turned(
+        &self,
+        circuit: &Circuit,
+        directions: &Directions,
+    ) -> Option<(Circuit, Vec<Step>)> {
+        let rules = Vec::from_iter(
+            self.reversals()
+                .map(|it| (it, &self.rules()[it.0 as usize])),
+        );
+        let (mut turned, mut steps) = (Circuit::new(circuit.wires), Vec::new());
+        for (gate, anchor) in circuit.gates.iter().zip(0..) {
+            if !(gate.op.kind.is_gate() && gate.arity() == 2 && directions.lacks(gate.wires)) {
+                turned.gates.push(gate.clone());
+                continue;
+            }
+            let &(rule, sides) = rules.iter().find(|it| it.1.left[0].kind == gate.op.kind)?;
+            let wire = |wire| {
+                let port = sides.left[0].wires.iter().position(|&it| it == wire);
+                port.map_or(NO_WIRE, |port| gate.wires[port])
+            };
+            for made in &sides.right {
+                let op = Op::new(made.kind, Angle::from_turns(made.angle.as_constant()?));
+                let wires = made.wires.map(wire);
+                turned.gates.push(Gate { op, wires });
+            }
+            steps.push(Step { rule, anchor });
+        }
+        Some((turned, steps))
     }
 
     /// Whether a definition turns a gate round, so that no lowered input shows its own directions.
     fn hides_directions(&self) -> bool {
         !self.is_lowered_for_search() && self.header.reverses_a_gate()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_qasm::read_qasm;
+
+    use super::*;
+
+    /// Such a job has stored just what a later one for a two-way device does.
+    #[test]
+    #[should_panic(expected = "used both ways")]
+    fn known_issue_a_job_of_0_2_0_with_a_swap_on_every_pair_needs_its_inputs() {
+        let library = Library::builtin();
+        let text = b"OPENQASM 2.0; qreg q[2]; cx q[0],q[1]; swap q[0],q[1];";
+        let Program { circuit, frame } = read_qasm(text, library.gate_set()).unwrap();
+        let directions = library.directions_on(&Coupling::of_circuit(&circuit), &circuit, &frame);
+        assert!(directions.lacks([1, 0]), "the pair is used both ways");
     }
 }

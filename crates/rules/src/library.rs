@@ -306,7 +306,11 @@ impl Library {
                 .is_some_and(|it| self.header.is_declared(it))
         };
         let is_for_device = gates.device_gates().is_some_and(|names| {
-            (names.split('-')).all(|name| matches!(name, "rz" | "x") || is_declared(name))
+            let has_sx = is_declared("sx");
+            // A device with `cz` is still one without its `rzz`, and `sx` can stand for its `rx`.
+            let can_lack = |name| names.contains("cz") && (name == "rzz" || name == "rx" && has_sx);
+            (names.split('-'))
+                .all(|name| matches!(name, "rz" | "x") || is_declared(name) || can_lack(name))
         });
         self.is_lowered_for_search() && (is_for_device || gates.is_within(&self.result_gates))
     }

@@ -8,7 +8,7 @@ use regraft_qasm::{Program, Relocation};
 /// The qubits that `gate` acts on, unless it is a pause. Those of a kept statement need its `file`.
 pub fn qubits_of(gate: &Gate, file: Option<&Relocation>) -> Vec<u32> {
     match file.and_then(|it| it.statement(&gate.op)) {
-        Some(statement) if !statement.is_pause() => statement.qubits(),
+        Some(statement) => Vec::from_iter(BTreeSet::from_iter(statement.busy_qubits())),
         _ if gate.op.kind.is_gate() => gate.wires().to_vec(),
         _ => Vec::new(),
     }
@@ -18,7 +18,7 @@ pub fn qubits_of(gate: &Gate, file: Option<&Relocation>) -> Vec<u32> {
 pub fn unlisted_qubits(program: &Program<impl Gates>, map: &Coupling) -> BTreeSet<u32> {
     let listed = BTreeSet::from_iter(map.pairs().into_iter().flat_map(|(a, b)| [a, b]));
     // A file that cannot be moved has no layout, so only its gates can call for one.
-    let file = Relocation::new(&program.frame, None).ok();
+    let file = Relocation::new(&program.frame).ok();
     let mut used = BTreeSet::new();
     (program.circuit).each_gate(|gate| used.extend(qubits_of(gate, file.as_ref())));
     &used - &listed

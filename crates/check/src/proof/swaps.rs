@@ -74,11 +74,11 @@ impl Track {
         }
         let cover = |&qubit: &u32| self.last_cx[site_of[qubit as usize] as usize] = None;
         match file.statement(&gate.op) {
-            Some(statement) => statement.qubits().iter().for_each(cover),
+            Some(statement) => Vec::from_iter(statement.qubits()).iter().for_each(cover),
             None if gate.op.kind.is_gate() => gate.wires().iter().for_each(cover),
             None => {}
         }
-        if (file.statement(&gate.op)).is_some_and(|it| it.qubits().is_empty()) {
+        if (file.statement(&gate.op)).is_some_and(|it| it.holds_every_qubit()) {
             self.last_cx.fill(None);
         }
         self.gates.extend(file.moved(gate, site_of)?);
@@ -97,7 +97,7 @@ pub fn without_swaps(
     program: &Program,
     gate_set: &Basis,
 ) -> Result<(Program, Vec<u32>), ProofError> {
-    let mut file = Relocation::new(&program.frame, None)?;
+    let mut file = Relocation::new(&program.frame)?;
     let mut track = Track::new(program.frame.qubits(), gate_set);
     let mut wire_of = Vec::from_iter(0..program.frame.qubits());
     for gate in &program.circuit.gates {
@@ -157,7 +157,10 @@ impl Routing {
         if !fits || !qubit_at.iter().map(|&qubit| site_of[qubit]).eq(0..sites) {
             return Err(DecodeError::Invalid("a layout without one site for each qubit").into());
         }
-        let mut file = Relocation::new(&program.frame, self.is_on_a_map.then_some(sites))?;
+        let mut file = Relocation::new(&program.frame)?;
+        if self.is_on_a_map {
+            file = file.onto_one_register(sites);
+        }
         let (mut track, mut moves) = (Track::new(sites, gate_set), self.moves.iter().peekable());
         for (gate, position) in program.circuit.gates.iter().zip(0..) {
             let mut next = || moves.next_if(|it| it.0 == position).map(|it| it.1);

@@ -289,6 +289,14 @@ impl Real {
         self.rational.heap_bytes() + size_of_val(self.terms()) + terms.sum::<usize>()
     }
 
+    /// See [`Angle::work`](crate::Angle::work). An angle reduces even a short multiple of π as a fraction.
+    pub fn work(&self) -> u64 {
+        let factors = self.terms.iter().map(|(_, factor)| factor);
+        let long = factors.chain([&self.rational]).filter(|it| it.is_long());
+        let fractions = long.chain(self.pi_part()).map(Rational::work_as_fraction);
+        4 * self.heap_bytes() as u64 + fractions.sum::<u64>()
+    }
+
     /// The value, rounded. Each symbol stands for an arbitrary but fixed number between 0 and 1.
     pub fn approximate(&self) -> f64 {
         let terms = self.terms.iter().map(|(atom, coefficient)| {

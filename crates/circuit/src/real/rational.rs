@@ -239,6 +239,16 @@ impl Rational {
         }
     }
 
+    /// The [work](crate::Angle::work) of arithmetic on it as a fraction. Finding a common divisor takes the
+    /// square of the length.
+    pub fn work_as_fraction(&self) -> u64 {
+        let bytes = match self.as_short() {
+            Some((_, twos, fives)) => 64 + (twos.unsigned_abs() + 3 * fives.unsigned_abs()) / 8,
+            None => self.heap_bytes() as u64,
+        };
+        bytes * (16 + bytes / 256)
+    }
+
     /// Whether it is more than a short decimal, so that its arithmetic is slow.
     pub fn is_long(&self) -> bool {
         self.as_short().is_none()

@@ -36,9 +36,9 @@ struct Positions {
 }
 
 /// How many stretches the qubits have.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Stretches {
-    /// Some qubit is reset or reused. Only then are swaps followed.
+    /// Some qubit is reset or reused.
     Many,
     /// So many are `left` that have two-qubit gates and no rotation yet. Most circuits soon have none.
     OneEach { left: usize },
@@ -47,13 +47,16 @@ pub(super) enum Stretches {
 struct Blocks<'a> {
     gates: &'a GateSet,
     stretches: Stretches,
+    follows_swaps: bool,
+    swaps: Vec<[u32; 2]>,
     wires: Vec<Wire>,
     qubits: Vec<Qubit>,
     /// By qubit.
     positions: Vec<Positions>,
 }
 
-/// The positions of the gates of the ancillas that the blocks of `circuit` show, in no order.
+/// The positions of the gates of the ancillas that the blocks of `circuit` show, in no order, and the
+/// wires of each swap if it `follows_swaps`.
 ///
 /// A reset is no sign here: in a routed circuit that resets every qubit first, it would hold many swaps.
 pub(super) fn extraction_by_blocks(
@@ -61,7 +64,8 @@ pub(super) fn extraction_by_blocks(
     gates: &GateSet,
     effects: &Effects,
     stretches: Stretches,
-) -> impl Iterator<Item = u32> {
+    follows_swaps: bool,
+) -> (Vec<u32>, Vec<[u32; 2]>) {
     let wire = |qubit| Wire {
         qubit,
         ..Wire::default()
@@ -69,6 +73,8 @@ pub(super) fn extraction_by_blocks(
     let mut blocks = Blocks {
         gates,
         stretches,
+        follows_swaps,
+        swaps: Vec::new(),
         wires: (0..circuit.width()).map(wire).collect(),
         qubits: vec![Qubit::default(); circuit.width() as usize],
         positions: vec![Positions::default(); circuit.width() as usize],
@@ -80,7 +86,8 @@ pub(super) fn extraction_by_blocks(
     });
     (0..circuit.width()).for_each(|wire| blocks.close(wire));
     let all = blocks.positions.into_iter().zip(ancillas(&blocks.qubits));
-    all.filter(|it| it.1).flat_map(|it| it.0.measured)
+    let found = all.filter(|it| it.1).flat_map(|it| it.0.measured);
+    (found.collect(), blocks.swaps)
 }
 
 impl Blocks<'_> {
@@ -171,7 +178,7 @@ impl Blocks<'_> {
                 .skip_while(|it| it.arity() == 1)
                 .all(is_clifford),
         };
-        let follows_swaps = self.stretches == Stretches::Many;
+        let follows_swaps = self.follows_swaps;
         let matters = follows_swaps || self.candidates(ends) > 0;
         (may_fuse && matters).then_some(())?;
         Fused::of(all(), ends[0], self.gates).filter(|it| follows_swaps || !it.swaps)
@@ -179,6 +186,7 @@ impl Blocks<'_> {
 
     fn run_fused(&mut self, position: u32, fused: &Fused, ends: [u32; 2]) {
         let (pair, positions, axes) = (self.qubits_on(ends), [position; 2], fused.axes);
+        self.swaps.extend(fused.swaps.then_some(ends));
         if axes.is_some() {
             couple(&mut self.qubits, pair, Interaction { positions, axes });
         }

@@ -13,8 +13,8 @@ pub(super) struct Meeting {
     pub other: u32,
     /// The other qubit's [`Qubit::interactions`] by then.
     pub interactions: u32,
-    /// The other qubit's [`Qubit::rotations`] by then.
-    rotations: u32,
+    /// The other qubit's [`Qubit::rotated_after`] by then.
+    rotated_after: u32,
 }
 
 #[derive(Clone, Default)]
@@ -23,7 +23,13 @@ pub(super) struct Qubit {
     pub interactions: u32,
     /// How many rotations it has had that are no Clifford gates.
     rotations: u32,
-    /// How many of them came before this stretch.
+    /// How many of its interactions surely came before the last rotation.
+    rotated_after: u32,
+    /// How many it had had when it left [`Qubit::earlier_axis`].
+    earlier_interactions: u32,
+    /// Whether a statement since its last meeting may have had gates of its own.
+    may_have_turned: bool,
+    /// How many rotations came before this stretch.
     earlier_rotations: u32,
     /// The meetings of this stretch.
     meetings: Vec<Meeting>,
@@ -41,6 +47,8 @@ pub(super) struct Qubit {
     pub is_sensitive: bool,
     /// Whether it also had one axis, and so read out a product of Pauli operators on the qubits that it met.
     pub is_probe: bool,
+    /// Whether one of them had more meetings than teleportation needs: two by one axis, or three.
+    pub may_check: bool,
     is_measured: bool,
     pub is_reset: bool,
     /// Whether it has had a gate after a measurement.
@@ -65,7 +73,11 @@ impl Qubit {
         }
         let fits = |it: Axis| it.is_across(axis).is_some();
         let is_clifford = is_across.is_some() && self.earlier_axis.is_none_or(fits);
-        self.rotations += u32::from(!is_clifford);
+        if !is_clifford {
+            // One about the last axis commutes with the interactions by that axis, and may precede them.
+            self.rotate_after(is_across.map_or(self.interactions, |_| self.earlier_interactions));
+        }
+        self.earlier_interactions = self.interactions;
         self.earlier_axis = is_clifford.then_some(last);
         true
     }
@@ -75,9 +87,15 @@ impl Qubit {
         self.rotations == self.earlier_rotations
     }
 
+    fn rotate_after(&mut self, interactions: u32) {
+        self.rotations += 1;
+        self.rotated_after = self.rotated_after.max(interactions);
+    }
+
     fn meet(&mut self, meeting: Meeting, is_new: bool) {
+        let may_be_new = std::mem::take(&mut self.may_have_turned) || is_new;
         match self.meetings.is_empty() {
-            true => (self.began_across, self.has_one_axis) = (is_new, true),
+            true => (self.began_across, self.has_one_axis) = (may_be_new, true),
             false => self.has_one_axis &= !is_new,
         }
         if self.is_clifford() {
@@ -91,23 +109,26 @@ impl Qubit {
         (self.axis, self.earlier_axis) = (Z, None);
         let (meetings, mut seen) = (std::mem::take(&mut self.meetings), FxHashMap::default());
         let is_unturned =
-            |it: &Meeting| *seen.entry(it.other).or_insert(it.rotations) == it.rotations;
+            |it: &Meeting| *seen.entry(it.other).or_insert(it.interactions) > it.rotated_after;
         let earlier = std::mem::replace(&mut self.earlier_rotations, self.rotations);
         (earlier == self.rotations && meetings.iter().all(is_unturned)).then_some(meetings)
     }
 
     pub fn undergo(&mut self, effect: Effect) {
+        self.may_have_turned |= effect.is_compound;
         if effect.measures {
-            let is_sensitive = self.align(Z) && self.began_across;
+            let is_sensitive = (self.align(Z) || self.may_have_turned) && self.began_across;
             if let Some(meetings) = self.restart().filter(|it| !it.is_empty()) {
                 self.is_sensitive = is_sensitive;
                 self.is_probe = is_sensitive && self.has_one_axis;
+                self.may_check |= meetings.len() > 1 + usize::from(!self.has_one_axis);
                 self.measured.extend(meetings);
             }
             self.is_measured = true;
         }
         if effect.resets {
-            self.restart();
+            // A compound statement may reset only some of its qubits.
+            self.meetings = (self.restart().filter(|_| effect.is_compound)).unwrap_or_default();
             self.is_reset = true;
         }
     }
@@ -122,8 +143,10 @@ pub(super) fn couple_by(
     gates: &GateSet,
 ) -> bool {
     if NonClifford::of_op(op, gates) != NonClifford::default() {
-        pair.iter()
-            .for_each(|&it| qubits[it as usize].rotations += 1);
+        for end in pair {
+            let qubit = &mut qubits[end as usize];
+            qubit.rotate_after(qubit.interactions);
+        }
     }
     let has_new_axes = couple(qubits, pair, interaction);
     // `ecr` also flips its first qubit.
@@ -140,15 +163,16 @@ pub(super) fn couple(qubits: &mut [Qubit], pair: [u32; 2], interaction: Interact
     let ends = pair.map(|it| it as usize);
     let are_new = [0, 1].map(|port| {
         let qubit = &mut qubits[ends[port]];
+        let is_new = interaction.axes.is_none_or(|axes| qubit.align(axes[port]));
         qubit.interactions += 1;
-        interaction.axes.is_none_or(|axes| qubit.align(axes[port]))
+        is_new
     });
     for port in 0..2 {
         let meeting = Meeting {
             positions: interaction.positions,
             interactions: qubits[ends[1 - port]].interactions,
             other: pair[1 - port],
-            rotations: qubits[ends[1 - port]].rotations,
+            rotated_after: qubits[ends[1 - port]].rotated_after,
         };
         qubits[ends[port]].meet(meeting, are_new[port]);
     }

@@ -10,7 +10,27 @@ pub(super) fn ancillas(all: &[Qubit]) -> Vec<bool> {
     for (found, it) in found.iter_mut().zip(all) {
         *found |= it.is_reused || it.measures_a_parity(all) || it.is_flag_or_bridge();
     }
+    add_rest_of_cat_states(&mut found, all);
     found
+}
+
+/// A cat state is held whole if any of its qubits has been `found`, however it is used and undone. Each
+/// first meets the one that it copies, and reads out what it has met.
+fn add_rest_of_cat_states(found: &mut [bool], all: &[Qubit]) {
+    let is_member = |it: &Qubit| it.is_wholly_measured() && it.is_sensitive;
+    let mut copies = vec![Vec::new(); all.len()];
+    for (number, qubit) in all.iter().enumerate().filter(|it| is_member(it.1)) {
+        let source = qubit.measured[0].other as usize;
+        if is_member(&all[source]) {
+            copies[source].push(number);
+            copies[number].push(source);
+        }
+    }
+    let mut due = Vec::from_iter((0..all.len()).filter(|&it| found[it]));
+    while let Some(qubit) = due.pop() {
+        found[qubit] = true;
+        due.append(&mut copies[qubit]);
+    }
 }
 
 impl Qubit {

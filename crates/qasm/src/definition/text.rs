@@ -4,7 +4,7 @@ use regraft_circuit::real::{Real, RealError};
 
 use super::{Body, Definition, Origin, Wording};
 use crate::formals::{Formals, Spelt};
-use crate::standard::WRITTEN_ECR;
+use crate::standard::{STANDARD, WRITTEN_ECR};
 use crate::version::Version;
 use crate::words::comma_list;
 
@@ -62,8 +62,8 @@ impl Definition {
         }
         let mut text = format!("gate {} {{ ", signature.trim_end_matches(';'));
         let is_ecr = self.standard().is_some() && self.name == WRITTEN_ECR.name;
-        let written = match (version, wording) {
-            (Version::Three, Wording::Own) if is_ecr => &WRITTEN_ECR,
+        let written = match wording {
+            Wording::Own if is_ecr => &WRITTEN_ECR,
             _ => self,
         };
         written.write_body(&parameters, &qubits, (version, wording, formals), &mut text)?;
@@ -80,6 +80,18 @@ impl Definition {
         let Body::Calls(calls) = &self.body else {
             return Ok(());
         };
+        // OpenQASM 2 has no `gphase`, but has `p` under another name.
+        if (version, wording) == (Version::Two, Wording::Own)
+            && self.standard().is_some()
+            && self.name == "p"
+        {
+            let u1 = STANDARD.get("u1").expect("it is standard");
+            text.extend([
+                &u1.call_text(parameters, &formals.qubits(qubits), (version, wording)),
+                " ",
+            ]);
+            return Ok(());
+        }
         for call in calls {
             let target = call.target.worded(wording);
             let arguments = call.bound_arguments(parameters)?;

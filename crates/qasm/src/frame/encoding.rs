@@ -1,33 +1,35 @@
 //! The bytes of a stored frame, in each format that there has been.
 
+use std::collections::BTreeSet;
+
 use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_varint};
 use regraft_circuit::{Circuit, Coupling};
 
-use super::{Findings, Frame, Manner, Renamed, Texts, WrittenCounts};
+use super::{Findings, Frame, Manner, Texts, WrittenCounts};
 use crate::dialect::{Dialect, Preamble};
 use crate::pairs::Pairs;
 use crate::registers::{Form, Holds, Register};
+use crate::split::Split;
 use crate::version::Version;
 
 /// The format of a frame with the default manner and findings. The second format has the manner at
 /// its end, and the third the manner and the findings. The fourth is the third for one that
-/// [is spelt](Findings::is_spelt). The fifth is the third, and then whether it is spelt, and the rest of
-/// the manner.
+/// [is spelt](Findings::is_spelt). The fifth is the third, and then whether it is spelt, the preamble
+/// and the phased qubits. The sixth is the fifth, and then what has been [split](Split).
 const PLAIN_FORMAT: u8 = 1;
 const MANNERED_FORMAT: u8 = 2;
 const FULL_FORMAT: u8 = 3;
 const SPELT_FORMAT: u8 = 4;
 const PREAMBLE_FORMAT: u8 = 5;
+const SPLIT_FORMAT: u8 = 6;
 
 impl Frame {
     /// The oldest format that can hold the frame.
     fn format(&self) -> u8 {
         let manner = &self.manner;
-        if manner.preamble != Preamble::Usual
-            || !(manner.phased.is_empty()
-                && manner.renamed.is_empty()
-                && manner.in_gates.is_empty())
-        {
+        if manner.split != Split::default() {
+            SPLIT_FORMAT
+        } else if manner.preamble != Preamble::Usual || !manner.phased.is_empty() {
             PREAMBLE_FORMAT
         } else if self.findings.is_spelt {
             SPELT_FORMAT
@@ -67,19 +69,16 @@ impl Frame {
         if format >= PREAMBLE_FORMAT {
             out.extend([self.findings.is_spelt.into(), self.manner.preamble as u8]);
             put_numbers(out, &self.manner.phased);
-            put_numbers(out, &self.manner.in_gates);
-            put_varint(out, self.manner.renamed.len() as u64);
-            for Renamed { name, fence } in &self.manner.renamed {
-                put_bytes(out, name.as_bytes());
-                put_bytes(out, fence.as_bytes());
-            }
+        }
+        if format >= SPLIT_FORMAT {
+            self.manner.split.encode(out);
         }
     }
 
     /// Reads what [`Frame::encode`] wrote.
     pub fn decode(reader: &mut Reader) -> Result<Frame, DecodeError> {
         let format = reader.byte()?;
-        if !(PLAIN_FORMAT..=PREAMBLE_FORMAT).contains(&format) {
+        if !(PLAIN_FORMAT..=SPLIT_FORMAT).contains(&format) {
             return Err(DecodeError::Invalid("a frame of an unknown version"));
         }
         let version = one_of(reader, [Version::Two, Version::Three])?;
@@ -117,11 +116,9 @@ impl Frame {
             findings.is_spelt = one_of(reader, [false, true])?;
             manner.preamble = one_of(reader, Preamble::ALL)?;
             manner.phased = list(reader, |reader| reader.u32())?;
-            manner.in_gates = list(reader, |reader| reader.u32())?;
-            manner.renamed = list(reader, |reader| {
-                let (name, fence) = (reader.text()?.to_owned(), reader.text()?.to_owned());
-                Ok(Renamed { name, fence })
-            })?;
+        }
+        if format >= SPLIT_FORMAT {
+            manner.split = Split::decode(reader)?;
         }
         let frame = Frame {
             version,
@@ -212,6 +209,48 @@ impl Manner {
             })?,
             ..Manner::default()
         })
+    }
+}
+
+impl Split {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let put = |out: &mut Vec<u8>, text: &String| put_bytes(out, text.as_bytes());
+        put_varint(out, self.measurements.len() as u64);
+        (self.measurements.iter().flatten()).for_each(|it| put(out, it));
+        for texts in [
+            &self.arrows,
+            &self.resets,
+            &self.initialised,
+            &self.inner_barriers,
+        ] {
+            put_varint(out, texts.len() as u64);
+            texts.iter().for_each(|it| put(out, it));
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            measurements: ordered(reader, |it| Ok([text(it)?, text(it)?]))?,
+            arrows: ordered(reader, text)?,
+            resets: ordered(reader, text)?,
+            initialised: ordered(reader, text)?,
+            inner_barriers: ordered(reader, text)?,
+        })
+    }
+}
+
+fn text(reader: &mut Reader) -> Result<String, DecodeError> {
+    reader.text().map(str::to_owned)
+}
+
+fn ordered<T: Ord>(
+    reader: &mut Reader,
+    item: impl Fn(&mut Reader) -> Result<T, DecodeError>,
+) -> Result<BTreeSet<T>, DecodeError> {
+    let items = list(reader, item)?;
+    match items.is_sorted_by(|a, b| a < b) {
+        true => Ok(BTreeSet::from_iter(items)),
+        false => Err(DecodeError::Invalid("a set out of order")),
     }
 }
 

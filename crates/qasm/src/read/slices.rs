@@ -3,6 +3,7 @@
 use regraft_circuit::{Angle, Slice, SlicedCircuit};
 
 use crate::basis::Basis;
+use crate::era::Era;
 use crate::error::Result;
 use crate::frame::Program;
 use crate::reader::attempts::read_packing;
@@ -24,10 +25,20 @@ pub struct SlicedFile {
 /// time; [`SlicedCircuit::MAX_LISTED_GATES`] suits most callers. Of a `source` that is a
 /// [`FileBytes`](regraft_circuit::FileBytes), only a window is in memory.
 pub fn read_sliced(source: &[u8], gate_set: &Basis, most_listed: usize) -> Result<SlicedFile> {
+    read_sliced_as_in(source, gate_set, most_listed, Era::Current)
+}
+
+/// The same for [`read_qasm_as_in`](super::read_qasm_as_in).
+pub fn read_sliced_as_in(
+    source: &[u8],
+    gate_set: &Basis,
+    most_listed: usize,
+    era: Era,
+) -> Result<SlicedFile> {
     let reading = read_packing(
         source,
         gate_set,
-        Purpose::Phase,
+        Purpose::Phase(era),
         (usize::MAX, Some(most_listed)),
     )?;
     Ok(SlicedFile {

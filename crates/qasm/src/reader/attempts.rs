@@ -1,12 +1,13 @@
 //! Reads a file again, until it has been read on the right assumptions.
 
-use regraft_circuit::FileBytes;
 use regraft_circuit::limits::MAX_GATES;
+use regraft_circuit::{FileBytes, Releaser};
 
 use super::meter::CallMeter;
 use super::reading::{Purpose, Reading};
 use super::{Aliasing, Reader};
 use crate::basis::Basis;
+use crate::era::Era;
 use crate::error::{QasmError, Result};
 use crate::integers::Integers;
 use crate::lexer::{Cursor, Token, refuse_ambiguous_comments};
@@ -31,7 +32,7 @@ pub(crate) fn read_packing(
     (room, most_listed): (usize, Option<usize>),
 ) -> Result<Reading> {
     let room = if room < MAX_GATES { room } else { usize::MAX };
-    let tracks_phase = purpose == Purpose::Phase;
+    let tracks_phase = matches!(purpose, Purpose::Phase(_));
     let most_long_angle_bytes = match purpose {
         Purpose::Input => max_long_angle_bytes(source.len()),
         _ => usize::MAX,
@@ -41,11 +42,14 @@ pub(crate) fn read_packing(
     refuse_ambiguous_comments(text)?;
     let text = text.trim_start_matches('\u{feff}');
     let mut cursor = Cursor::new(text);
+    if let Purpose::Phase(era) = purpose {
+        cursor.era = era;
+    }
     let (stated, minor_version) = header(&mut cursor)?;
     let read_as = |version| {
         let mut registers = Registers::default();
         let mut aliasing = Aliasing::WithRenamed;
-        let mut may_be_brakets = true;
+        let (mut may_be_brakets, mut nameless) = (true, Vec::new());
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
@@ -53,9 +57,12 @@ pub(crate) fn read_packing(
                 Reader::new(source, version, gate_set, tracks_phase, (room, most_listed));
             (reader.registers, reader.aliasing) = (registers, aliasing);
             reader.integers = Integers::new(may_be_brakets);
+            reader.nameless.clone_from(&nameless);
             reader.limit_long_angles(most_long_angle_bytes);
             reader.keeps_calls = purpose == Purpose::AsWritten;
             reader.lowered.meter = (purpose == Purpose::Extent).then(CallMeter::default);
+            let marks = purpose == Purpose::Natives;
+            (reader.recent.iter_mut()).for_each(|it| it.template.marks_natives = marks);
             reader.read_all(text, &mut cursor)?;
             // A result declares its registers first, and must be read just as its input is.
             let has_missed_a_register =
@@ -69,6 +76,9 @@ pub(crate) fn read_packing(
                     (Err(_), Some(stricter)) => {
                         (registers, aliasing) = (Registers::default(), stricter)
                     }
+                    (Ok(it), _) if nameless.is_empty() && !it.nameless.is_empty() => {
+                        (registers, nameless) = (Registers::default(), it.nameless)
+                    }
                     (reading, _) => return reading,
                 }
             } else {
@@ -76,21 +86,44 @@ pub(crate) fn read_packing(
             }
         }
     };
-    match stated {
-        Some(version) => read_as(version),
-        None => read_as(Version::Two).or_else(|two| {
-            // A reading that lacked room has not shown whether the file is of its version.
-            if lacks_room(&two) {
-                return Err(two);
-            }
-            read_as(Version::Three).map_err(|three| {
-                match lacks_room(&three) || three.line > two.line {
-                    true => three,
-                    false => two,
-                }
-            })
-        }),
-    }
+    let [likely, other] = match stated {
+        Some(version) => return read_as(version),
+        None if cursor.era == Era::Current && includes_stdgates(text) => {
+            [Version::Three, Version::Two]
+        }
+        None => [Version::Two, Version::Three],
+    };
+    read_as(likely).or_else(|first| {
+        // A reading that lacked room has not shown whether the file is of its version.
+        if lacks_room(&first) {
+            return Err(first);
+        }
+        read_as(other).map_err(
+            |second| match lacks_room(&second) || second.line > first.line {
+                true => second,
+                false => first,
+            },
+        )
+    })
+}
+
+fn includes_stdgates(text: &str) -> bool {
+    const NAME: &str = "stdgates.inc";
+    let (mut cursor, mut releaser) = (Cursor::new(text), Releaser::new(text.as_bytes()));
+    // Most files lack the name, and a search for it is far quicker than their tokens.
+    let mut starts = (0..text.len()).step_by(FileBytes::WINDOW_BYTES);
+    let has_the_name = starts.any(|start| {
+        let end = text.ceil_char_boundary(start + FileBytes::WINDOW_BYTES + NAME.len());
+        let window = &text[text.floor_char_boundary(start)..end];
+        let is_there = window.contains(NAME);
+        FileBytes::release(window.as_bytes());
+        is_there
+    });
+    let mut tokens = std::iter::from_fn(|| {
+        releaser.reach(cursor.taken());
+        (cursor.peek() != Token::End).then(|| cursor.take())
+    });
+    has_the_name && tokens.any(|it| it.trim_matches(['"', '\'']) == NAME)
 }
 
 pub(crate) fn lacks_room(error: &QasmError) -> bool {

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::{Reader, Recent};
 use crate::dialect::Dialect;
+use crate::era::Era;
 use crate::error::Result;
 use crate::lexer::Cursor;
 use crate::registers::{Operands, rounds};
@@ -25,6 +26,9 @@ impl<'a> Reader<'a> {
             return Err(cursor.error("a gate is too large for a piece"));
         }
         let recent = &mut self.recent[slot];
+        if cursor.era == Era::Current {
+            recent.template.dialect = self.dialect;
+        }
         recent
             .template
             .fill(self.gate_set, &gate, &arguments)
@@ -96,7 +100,7 @@ impl<'a> Reader<'a> {
             };
             check_qubits(cursor, gate, wires)?;
             let is_bare = self.dialect == Dialect::Braket;
-            if self.may_need_no_include() {
+            if self.may_be_for_braket() {
                 self.used.add(gate, template, wires);
             }
             let (first, lowered) = (self.lowered.gates.len(), &mut self.lowered);

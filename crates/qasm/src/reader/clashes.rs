@@ -6,8 +6,8 @@ use regraft_circuit::real::Function;
 
 use super::Reader;
 use crate::basis::Basis;
-use crate::definition::{Body, Definition};
-use crate::dialect::Dialect;
+use crate::definition::{Body, Definition, OWN_SUFFIX};
+use crate::dialect::{Dialect, Preamble};
 use crate::keywords::is_built_in;
 use crate::lexer::{Cursor, Token};
 use crate::namespace::Role;
@@ -38,7 +38,7 @@ impl Reader<'_> {
     pub(super) fn first_clash(
         &self,
         cursor: &Cursor,
-        dialect: Dialect,
+        (dialect, preamble): (Dialect, Preamble),
         defined: &[Arc<Definition>],
     ) -> Option<Clash> {
         let version = cursor.version;
@@ -51,13 +51,21 @@ impl Reader<'_> {
         let defined = rustc_hash::FxHashMap::from_iter(defined);
         let is_in_include = |name: &str| match dialect {
             Dialect::Braket => name == "U",
+            _ if preamble == Preamble::BuiltIn => is_among("U CX id", name),
             _ => is_included(name, version),
+        };
+        let gate_can_yield = |name: &str| {
+            let other = [name, OWN_SUFFIX].concat();
+            preamble == Preamble::BuiltIn
+                && preamble.body(name, version).is_some()
+                && is_included(name, version)
+                && !has_token(cursor.clone(), usize::MAX, |word, _| word == other)
         };
         let taken = |name: &str| {
             format!("`{name}` is also a gate that the result needs: give it another name")
         };
         // A file that calls gates which it neither defines nor includes means the standard include.
-        let has_include = self.has_include || self.scope.has_used_any_outer_gate();
+        let has_include = self.has_include || self.scope.needs_outer_gates(version);
 
         let values = self.namespace.globals().filter_map(|(name, role, offset)| {
             let is_function = function_named(name).is_some_and(|it| {
@@ -65,13 +73,15 @@ impl Reader<'_> {
                     && it != Function::Abs
                     && (matches!(role, Role::Subroutine) || may_need(cursor.clone(), it))
             });
-            let is_needed = is_in_include(name) || is_spelt(name) || defined.contains_key(name);
+            let is_called = is_spelt(name) || defined.contains_key(name);
+            let is_needed = is_in_include(name) || is_called;
             // Braket and pytket keep gates apart from values, and so does any reader of a file that
             // has such a clash itself.
             let is_tolerated = || {
                 dialect != Dialect::Standard
                     || has_include && is_in_include(name)
                     || self.scope.defines(name)
+                    || gate_can_yield(name)
                     || defined.contains_key(name) && is_called_as_a_gate(cursor.clone(), name)
             };
             let cause = if version == Version::Three && is_among(KEYWORDS_3, name) {
@@ -87,7 +97,8 @@ impl Reader<'_> {
                 && is_called_before(cursor.clone(), name, offset)
             {
                 format!("`{name}` is declared after it is called as a built-in function")
-            } else if is_needed && (matches!(role, Role::Subroutine) || !is_tolerated()) {
+            } else if is_called && matches!(role, Role::Subroutine) || is_needed && !is_tolerated()
+            {
                 taken(name)
             } else {
                 return None;

@@ -8,6 +8,7 @@ use super::{Aliasing, Reader};
 use crate::definition::{Body, Definition, OWN_SUFFIX, Wording};
 use crate::dialect::Dialect;
 use crate::equivalence::phase_over;
+use crate::era::Era;
 use crate::error::Result;
 use crate::expression::{Meaning, Value, expression, is_built_in_constant, whole_number};
 use crate::lexer::{Cursor, Token};
@@ -19,6 +20,8 @@ use crate::version::{Version, is_included};
 /// As [`OWN_SUFFIX`], for a gate that no include has, and that the file defines with another phase after it has
 /// called the standard one.
 const LATER_SUFFIX: &str = "_redefined";
+/// Ends the name of a [nameless](Reader::nameless) gate. No file can have it.
+const NAMELESS_SUFFIX: &str = "'";
 
 impl<'a> Reader<'a> {
     /// The next that would take fewer of the gates so far for standard ones.
@@ -80,13 +83,15 @@ impl<'a> Reader<'a> {
         let renamed = name.strip_suffix(OWN_SUFFIX);
         let later = (name.strip_suffix(LATER_SUFFIX)).filter(|it| !is_included(it, version));
         let plain = renamed.filter(|it| is_included(it, version)).or(later);
-        let plain = plain.filter(|_| self.aliasing == Aliasing::WithRenamed);
+        let is_early = cursor.era == Era::First;
+        let plain = plain.filter(|_| self.aliasing == Aliasing::WithRenamed && !is_early);
         let standard = STANDARD.get(plain.unwrap_or(name));
         let (mut has_own_pairs, mut twin) = (false, None);
         let phase = standard.and_then(|standard| {
             let phase = phase_of_alias(&written, standard, version)?;
             // The file may have spelt the gate for a device that lacks the standard one's pairs.
-            has_own_pairs = self.gate_set.kind(&standard.name).is_none()
+            has_own_pairs = !is_early
+                && self.gate_set.kind(&standard.name).is_none()
                 && (written.pairs_in(Wording::Standard)).lack_one_of(standard.pairs());
             if self.would_spoil_in_braket(&written, standard) {
                 return None;
@@ -105,8 +110,9 @@ impl<'a> Reader<'a> {
             (!is_authors && (is_exact || self.aliasing != Aliasing::Exact)).then_some(phase)
         });
         self.has_undone_a_renaming |= plain.is_some() && phase.is_some();
-        let is_for_a_device =
-            phase.is_some() && standard.is_some_and(|it| written.pairs().lack_one_of(it.pairs()));
+        let is_for_a_device = !is_early
+            && phase.is_some()
+            && standard.is_some_and(|it| written.pairs().lack_one_of(it.pairs()));
         // The result must be able to name both this gate and the standard one, if they differ.
         let is_in_the_way = match &phase {
             Some(phase) => {
@@ -131,7 +137,9 @@ impl<'a> Reader<'a> {
         let own = Arc::get_mut(&mut written).expect("nothing has called it yet");
         (own.twin, own.is_for_a_device) = (twin, is_for_a_device);
         let own_name = &mut own.name;
-        if is_in_the_way {
+        if self.nameless.binary_search(&start).is_ok() {
+            own_name.push_str(NAMELESS_SUFFIX);
+        } else if is_in_the_way {
             own_name.push_str(OWN_SUFFIX);
         } else if would_change_earlier_calls {
             own_name.push_str(LATER_SUFFIX);
@@ -197,6 +205,7 @@ impl<'a> Reader<'a> {
         self.forget_calls_with(name);
         self.has_hidden_register |= self.namespace.has_been_local(name);
         if cursor.peek() == Token::Assign && keyword == "bit" {
+            self.split.initialised.insert(name.to_owned());
             *cursor = at_name;
         } else {
             cursor.end_statement()?;

@@ -2,6 +2,7 @@
 
 use regraft_circuit::Circuit;
 use regraft_circuit::limits::MAX_WIRES;
+use rustc_hash::FxHashSet;
 
 use super::Reader;
 use super::lowered::Lowered;
@@ -9,12 +10,13 @@ use super::preamble::{Gates, is_kept};
 use super::reading::Reading;
 use crate::definition::{Body, Definition, Wording};
 use crate::dialect::{Dialect, Preamble};
+use crate::era::Era;
 use crate::error::Result;
-use crate::fences::{Fences, is_barrier};
+use crate::fences::Fences;
 use crate::formals::{Formals, Spelt};
 use crate::frame::{Findings, Frame, Manner, Program, Texts};
 use crate::lexer::{Cursor, Token};
-use crate::statement::join_controls;
+use crate::split::Split;
 use crate::version::Version;
 
 impl Reader<'_> {
@@ -34,11 +36,14 @@ impl Reader<'_> {
         } = std::mem::take(&mut self.lowered);
         let extent = meter.map(|it| it.extent(&gates, &fences));
         let version = cursor.version;
-        let dialect = self.final_dialect(&fences);
+        let mut dialect = self.final_dialect(&fences);
         if dialect == Dialect::Braket
             && let Some((offset, cause)) = self.first_dispute(cursor)
         {
-            return Err(cursor.error_at(offset, cause));
+            if cursor.era > Era::First {
+                return Err(cursor.error_at(offset, cause));
+            }
+            dialect = Dialect::Standard;
         }
         let totals = self.registers.totals();
         let wires = totals[0] + totals[1] + u32::from(fences.has_variables);
@@ -47,14 +52,8 @@ impl Reader<'_> {
             return Err(cursor.error(cause));
         }
 
-        let used = self.used.finish();
-        let has_library_gates = !used[0].is_empty()
-            || !packed.is_empty()
-            || gates.iter().any(|it| it.op.kind.is_gate());
         let (preamble, [own, standard]) =
-            (self.preamble(&fences, (version, dialect), has_library_gates))
-                .map_err(|error| cursor.error(error))?;
-        let has_own_preamble = matches!(preamble, Preamble::Shared | Preamble::BuiltIn);
+            (self.preamble(&fences, version, dialect)).map_err(|error| cursor.error(error))?;
         let own_formals = self.formals(&fences, &own, version, dialect);
         let declarations = |gates: &Gates, wording, formals| -> Result<Vec<String>> {
             let texts = gates
@@ -73,17 +72,21 @@ impl Reader<'_> {
             text.insert_str(0, &gate.annotations);
         }
         own_declarations.append(&mut fences.phases);
-        let relies_on_its_own = |name: &str| dialect.misreads(name) && self.scope.defines(name);
-        let is_unwritten = |gate: &Definition| {
-            dialect.knows(gate) && !relies_on_its_own(&gate.name)
-                || has_own_preamble && gate.standard().is_some()
-        };
-        let unwritten = (own.iter().zip(self.declarations.len() as u32..))
-            .filter(|(gate, _)| is_unwritten(gate));
+        let relies_on_its_own = |name| dialect.misreads(name) && self.scope.defines(name);
+        let unwritten =
+            (own.iter().zip(self.declarations.len() as u32..)).filter(|(gate, _)| match preamble {
+                Preamble::BuiltIn => gate.standard().is_some(),
+                _ => dialect.knows(gate) && !relies_on_its_own(&gate.name),
+            });
         let unwritten = unwritten.map(|(_, position)| position).collect();
 
+        // Only the readers of OpenQASM 3 with no include tell a statement from its parts.
+        let split = (self.dialect == Dialect::Braket).then(|| Split {
+            inner_barriers: fences.inner_barriers().cloned().collect(),
+            ..std::mem::take(&mut self.split)
+        });
         let pairs = std::mem::take(&mut fences.pairs).pairs;
-        let ([mut statements, standard_statements], are_lowered) =
+        let [mut statements, standard_statements] =
             fences.finish((&mut packed, &mut gates), totals);
         if dialect == Dialect::Braket && !self.scope.defines("cx") {
             // Lowering leaves such a fence where the library cannot express `cx`.
@@ -91,23 +94,6 @@ impl Reader<'_> {
                 statement.replace_range(.."cx".len(), dialect.spelling("cx"));
             }
         }
-        if (dialect, preamble) == (Dialect::Standard, Preamble::Usual) {
-            // The result has an include, and so is read with no single controls.
-            let lowered = statements.iter_mut().zip(&are_lowered).filter(|it| *it.1);
-            lowered.for_each(|(text, _)| join_controls(text));
-        }
-        let may_be_for_braket = dialect == Dialect::Braket || has_own_preamble;
-        let renamed = match (preamble, version) {
-            (Preamble::BuiltIn, Version::Three) => self.renamed_gates(cursor),
-            _ => Vec::new(),
-        };
-        let is_in_a_gate = |&number: &u32| {
-            let text = &statements[number as usize];
-            may_be_for_braket
-                && are_lowered[number as usize]
-                && (is_barrier(text) || renamed.iter().any(|it| it.operands_in(text).is_some()))
-        };
-        let in_gates = (0..statements.len() as u32).filter(is_in_a_gate).collect();
         let texts = Texts {
             declarations: own_declarations,
             statements,
@@ -125,10 +111,12 @@ impl Reader<'_> {
             pairs,
         };
 
-        let clash = self.first_clash(cursor, dialect, &own);
-        let [busy, phased] = match (preamble, used) {
-            (Preamble::Bare, [busy, _]) => [busy, Vec::new()],
-            (_, both) if may_be_for_braket => both,
+        let nameless = (cursor.era == Era::First).then(|| self.unkept_rivals(&own));
+        let clash = self.first_clash(cursor, (dialect, preamble), &own);
+        let [busy, phased] = match (dialect, preamble, self.used.finish()) {
+            _ if !self.may_be_for_braket() => Default::default(),
+            (_, Preamble::Bare, [busy, _]) => [busy, Vec::new()],
+            (Dialect::Braket, _, both) | (_, Preamble::BuiltIn | Preamble::Shared, both) => both,
             _ => Default::default(),
         };
         gates.shrink_to_fit();
@@ -143,9 +131,8 @@ impl Reader<'_> {
                 unwritten,
                 busy,
                 phased,
-                renamed,
-                in_gates,
                 annotations: self.annotations,
+                split: split.unwrap_or_default(),
             },
             findings,
         };
@@ -157,7 +144,17 @@ impl Reader<'_> {
             vocabulary,
             extent: extent.unwrap_or_default(),
             clash: clash.map(|(offset, cause)| cursor.error_at(offset, cause)),
+            nameless: nameless.unwrap_or_default(),
         })
+    }
+
+    /// The offsets of the file's gates that are not `kept`, if one that is has had to take another name.
+    fn unkept_rivals(&self, kept: &Gates) -> Vec<usize> {
+        let names = FxHashSet::from_iter(kept.iter().map(|it| &it.name));
+        let has_rival = kept.iter().any(|it| it.is_displaced);
+        let gates = self.own_gates.iter().filter(|_| has_rival);
+        let unkept = gates.filter(|(.., gate)| !names.contains(&gate.worded(Wording::Own).name));
+        unkept.map(|(offset, ..)| *offset).collect()
     }
 
     /// The names inside the `kept` definitions, in the file's own wording.

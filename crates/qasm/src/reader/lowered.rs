@@ -73,7 +73,6 @@ impl Lowered {
             if is_bare {
                 statement = statement.with_single_controls();
             }
-            statement.is_lowered = true;
             self.fences.push(statement, &mut self.gates)?;
         }
         self.gates.extend(template.gates[done..].iter().map(place));

@@ -14,6 +14,7 @@ use super::used::UsedQubits;
 use crate::dialect::Dialect;
 use crate::error::Result;
 use crate::lexer::{Cursor, Token};
+use crate::scope::Scope;
 
 /// So many calls in a row show that the declarations are over.
 const RUN_CALLS: u64 = 256;
@@ -28,13 +29,13 @@ const MOST_LONG_ANGLE_BYTES: usize = 4 * PIECE_BYTES;
 const MOST_PIECES: usize = 32;
 
 /// What a piece has lowered to.
-struct Piece {
+struct Piece<'a> {
     /// The offsets of its first token, and of the first after it.
     span: (usize, usize),
     lowered: Lowered,
     calls_expanded: u64,
-    /// Unless it has shown that the result needs an include.
-    used: Option<UsedQubits>,
+    used: UsedQubits,
+    scope: Scope<'a>,
 }
 
 impl<'a> Reader<'a> {
@@ -54,6 +55,7 @@ impl<'a> Reader<'a> {
             && self.dialect != Dialect::Braket
             && self.lowered.meter.is_none()
             && !self.keeps_calls
+            && !self.recent[0].template.marks_natives
         {
             self.read_pieces(text, &first, cursor);
         }
@@ -102,7 +104,7 @@ impl<'a> Reader<'a> {
         text: &'a str,
         (first, beginning_end): (&Cursor<'a>, usize),
         [start, end]: [usize; 2],
-    ) -> Option<Piece> {
+    ) -> Option<Piece<'a>> {
         let (source, mut cursor) = (&text.as_bytes()[start..end], first.clone());
         let tracks_phase = self.recent[0].template.phase.is_some();
         let mut reader = Reader::new(
@@ -113,6 +115,7 @@ impl<'a> Reader<'a> {
             (self.room, None),
         );
         reader.aliasing = self.aliasing;
+        reader.nameless.clone_from(&self.nameless);
         reader.integers = self.integers.for_another_reading();
         if self.registers.is_complete {
             reader.registers = self.registers.for_another_reading();
@@ -132,13 +135,13 @@ impl<'a> Reader<'a> {
             reader.flat_statement(&mut cursor).ok()?;
             (reader.calls_in_a_row > calls).then_some(())?;
         }
-        let used = reader.may_need_no_include().then_some(reader.used);
         // A call can name a new hardware qubit.
         (reader.registers.totals() == self.registers.totals()).then_some(Piece {
             span: (start, cursor.start()),
             lowered: reader.lowered,
             calls_expanded: reader.calls_expanded,
-            used,
+            used: reader.used,
+            scope: reader.scope,
         })
     }
 
@@ -164,10 +167,8 @@ impl<'a> Reader<'a> {
         own.has_wide_gate |= more.has_wide_gate;
         own.vocabulary.join(more.vocabulary);
         self.calls_expanded += piece.calls_expanded;
-        match piece.used {
-            Some(used) => self.used.join(used),
-            None => self.scope.note_a_gate_that_braket_lacks(),
-        }
+        self.used.join(piece.used);
+        self.scope.join_uses(&piece.scope);
     }
 }
 

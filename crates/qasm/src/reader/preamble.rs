@@ -2,22 +2,16 @@
 
 use std::sync::Arc;
 
-use super::{Aliasing, Reader};
-use crate::definition::{Body, Definition, OWN_SUFFIX, Origin, Wording};
+use rustc_hash::FxHashSet;
+
+use super::Reader;
+use crate::definition::{Body, Definition, Wording};
 use crate::dialect::{Dialect, Preamble};
 use crate::fences::Fences;
-use crate::frame::Renamed;
-use crate::lexer::Cursor;
 use crate::needed::Needed;
 use crate::registers::{Form, Holds};
-use crate::scope::BRAKET_STANDARD_NAMES;
 use crate::standard::STANDARD;
-use crate::statement::Statement;
-use crate::template::Template;
-use crate::version::{Version, is_included};
-
-/// A longer definition is not tried for lowering to one fence.
-const MAX_CALLS_FOR_ONE_FENCE: u64 = 100;
+use crate::version::Version;
 
 impl Reader<'_> {
     pub(super) fn final_dialect(&self, fences: &Fences) -> Dialect {
@@ -48,61 +42,90 @@ impl Reader<'_> {
     pub(super) fn preamble(
         &self,
         fences: &Fences,
-        (version, dialect): (Version, Dialect),
-        has_library_gates: bool,
-    ) -> Result<(Preamble, [Gates; 2]), String> {
-        let usual = self.definitions(fences, version, dialect, Preamble::Usual)?;
-        let wanted = self.wanted_preamble(version, dialect, has_library_gates);
-        if matches!(wanted, Preamble::Usual | Preamble::Bare) {
-            return Ok((wanted, usual));
-        }
-        Ok(match self.definitions(fences, version, dialect, wanted) {
-            Ok(kept) if self.suits(wanted, &kept[0], version, dialect) => (wanted, kept),
-            _ => (Preamble::Usual, usual),
-        })
-    }
-
-    /// That which every reader of the file takes.
-    fn wanted_preamble(
-        &self,
         version: Version,
         dialect: Dialect,
-        has_library_gates: bool,
-    ) -> Preamble {
-        if !self.may_need_no_include()
+    ) -> Result<(Preamble, [Gates; 2]), String> {
+        if let Some(definitions) = self.built_in(fences, version, dialect) {
+            return Ok((Preamble::BuiltIn, definitions));
+        }
+        let definitions = self.definitions(fences, version, (dialect, Preamble::Usual))?;
+        Ok((
+            self.other_preamble(&definitions[0], dialect, version),
+            definitions,
+        ))
+    }
+
+    /// The [definitions](Self::definitions) for [`Preamble::BuiltIn`], if a result can have that.
+    fn built_in(&self, fences: &Fences, version: Version, dialect: Dialect) -> Option<[Gates; 2]> {
+        let has_body = |kind| {
+            Preamble::BuiltIn
+                .body(self.gate_set.name(kind), version)
+                .is_some()
+        };
+        if self.has_include
+            || dialect != Dialect::Standard
+            || self.scope.needs_outer_gates(version)
+            || !self.gate_set.kinds().all(has_body)
+        {
+            return None;
+        }
+        let definitions = self
+            .definitions(fences, version, (dialect, Preamble::BuiltIn))
+            .ok()?;
+        let own = || definitions[0].iter().filter(|it| it.standard().is_none());
+        let defined = FxHashSet::from_iter(own().map(|it| &*it.name));
+        let is_at_hand = |gate: &Arc<Definition>| {
+            let name = &*gate.without_modifiers().worded(Wording::Own).name;
+            matches!(
+                (name, version),
+                ("U" | "gphase" | "barrier", _) | ("CX", Version::Two)
+            ) || defined.contains(name)
+        };
+        let needs_no_other = |gate: &Arc<Definition>| match &gate.body {
+            Body::Calls(calls) => calls.iter().all(|it| is_at_hand(&it.target)),
+            _ => false,
+        };
+        let suits = own().all(needs_no_other)
+            && (fences.named.iter().chain(&fences.named_by_phases)).all(is_at_hand);
+        suits.then_some(definitions)
+    }
+
+    /// The preamble of any other result in `dialect`, which needs the `kept` definitions.
+    fn other_preamble(&self, kept: &Gates, dialect: Dialect, version: Version) -> Preamble {
+        if self.has_include
             || version == Version::Three && self.scope.has_used_a_makers_gate()
+            || !self.scope.needs_outer_gates(version)
         {
             return Preamble::Usual;
         }
         let is_for_a_device = self.registers.has_hardware_qubits();
-        // A device may take no definition, so what Braket has written gets none.
-        let is_exported = self.own_gates.is_empty() && self.has_brakets_registers();
-        // Under a stricter aliasing, a definition from `U` does not read back as its standard gate.
-        let reads_back = self.aliasing == Aliasing::WithRenamed || !has_library_gates;
-        match (dialect, self.scope.has_used_any_outer_gate()) {
-            (Dialect::Standard, true) if version == Version::Two => Preamble::Shared,
-            (Dialect::Standard, true) if !is_for_a_device => Preamble::Bare,
-            (Dialect::Standard, false) if reads_back => Preamble::BuiltIn,
-            (Dialect::Braket, true) if !is_for_a_device && !is_exported => Preamble::Shared,
-            _ => Preamble::Usual,
-        }
-    }
-
-    /// Whether a `preamble` that defines gates can do so for the library, beside the `kept` definitions.
-    fn suits(&self, preamble: Preamble, kept: &Gates, version: Version, dialect: Dialect) -> bool {
-        let mut own = kept.iter().filter(|it| it.origin == Origin::File);
-        let is_shared = preamble == Preamble::Shared;
-        if dialect == Dialect::Braket {
-            return own.all(|it| dialect.gates().get(&it.name).is_none());
-        }
-        let is_built_in = |name: &str| is_shared && BRAKET_STANDARD_NAMES.contains(&name);
-        let mut library = self.gate_set.kinds().map(|it| self.gate_set.name(it));
-        let reads_back = |gate: &Arc<Definition>| match is_included(&gate.name, version) {
-            // It equals that gate, or it would be renamed.
-            true => self.aliasing == Aliasing::WithRenamed,
-            false => !matches!(gate.body, Body::Opaque) && !is_built_in(&gate.name),
+        let brakets = Dialect::Braket;
+        let hides_a_gate = (kept.iter())
+            .any(|gate| !brakets.knows(gate) && brakets.gates().get(&gate.name).is_some());
+        let can_be_shared = |kind| {
+            let name = self.gate_set.name(kind);
+            brakets.gates().defines(name) || Preamble::Shared.body(name, version).is_some()
         };
-        own.all(reads_back) && library.all(|it| is_built_in(it) || preamble.body(it).is_some())
+        let (preamble, suits) = match (dialect, version) {
+            (_, Version::Two) => (
+                Preamble::Shared,
+                self.scope.has_used_only_brakets()
+                    && !hides_a_gate
+                    && self.gate_set.kinds().all(can_be_shared),
+            ),
+            (Dialect::Standard, _) => (Preamble::Bare, !is_for_a_device),
+            _ => {
+                // A device may take no definition, so what Braket has written gets none.
+                let is_exported = self.own_gates.is_empty()
+                    && self.has_brakets_registers()
+                    && self.split.measurements.is_empty();
+                (
+                    Preamble::Shared,
+                    !(is_for_a_device || is_exported || hides_a_gate),
+                )
+            }
+        };
+        if suits { preamble } else { Preamble::Usual }
     }
 
     /// The definitions that the fences and the library's gates need, in the file's own wording and in
@@ -111,19 +134,16 @@ impl Reader<'_> {
         &self,
         fences: &Fences,
         version: Version,
-        dialect: Dialect,
-        preamble: Preamble,
+        (dialect, preamble): (Dialect, Preamble),
     ) -> Result<[Gates; 2], String> {
         let native =
             || (self.gate_set.kinds()).filter_map(|it| STANDARD.get(self.gate_set.name(it)));
-        let has_standard_gates =
-            dialect != Dialect::Braket && matches!(preamble, Preamble::Usual | Preamble::Bare);
         let kept = || fences.named.iter().chain(&fences.named_by_phases);
         let preferring = |is_wanted: &dyn Fn(&Arc<Definition>) -> bool| {
             let mut needed = Needed::new(version, dialect, Wording::Own);
             let own = self.own_gates.iter().map(|(.., gate)| gate);
             own.filter(|it| is_wanted(it))
-                .for_each(|it| needed.prefer(it, has_standard_gates));
+                .for_each(|it| needed.prefer(it, preamble));
             needed
         };
         // A library gate keeps its standard definition unless a fence needs the file's own.
@@ -131,38 +151,6 @@ impl Reader<'_> {
         let own = preferring(&|gate| is_kept(gate, &of_fences)).of(kept().chain(native()))?;
         let standard = Needed::new(version, dialect, Wording::Standard);
         Ok([own, standard.of(fences.named.iter().chain(native()))?])
-    }
-
-    /// The gates of the file at `cursor` that have made way for the included gates of their names.
-    pub(super) fn renamed_gates(&self, cursor: &Cursor) -> Vec<Renamed> {
-        // Reading the result must rename just these again. If calls are kept, the caller checks that.
-        let reads_back = self.aliasing == Aliasing::WithRenamed || self.keeps_calls;
-        if !reads_back || cursor.taken_since(0).contains(OWN_SUFFIX) {
-            return Vec::new();
-        }
-        let renamed = self.own_gates.iter().filter(|(_, name, gate)| {
-            is_included(name, cursor.version) && gate.worded(Wording::Own).name != *name
-        });
-        Vec::from_iter(renamed.map(|(_, name, gate)| Renamed {
-            name: name.to_string(),
-            fence: self.only_fence(gate, cursor.version).unwrap_or_default(),
-        }))
-    }
-
-    /// See [`Renamed::fence`].
-    fn only_fence(&self, gate: &Arc<Definition>, version: Version) -> Option<String> {
-        let is_simple = gate.parameters == 0 && !gate.has_gphase;
-        (is_simple && gate.calls <= MAX_CALLS_FOR_ONE_FENCE).then_some(())?;
-        let mut template = Template::new(false);
-        template.fill(self.gate_set, gate, &[]).ok()?;
-        let ([], [(_, call)]) = (&template.gates[..], &template.fences[..]) else {
-            return None;
-        };
-        let is_in_order = call.qubits.iter().copied().eq(0..gate.qubits as u32);
-        (is_in_order && call.target.without_modifiers().name == "U").then_some(())?;
-        let (target, arguments) = (&call.target, &call.arguments);
-        let head = Statement::call(target, arguments, Vec::new(), &self.registers, version);
-        Some(head.with_single_controls().text.replace(';', ""))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use regraft_circuit::{Angle, Extent, Slice};
 
+use crate::era::Era;
 use crate::error::{QasmError, Result};
 use crate::frame::Program;
 use crate::vocabulary::Vocabulary;
@@ -11,9 +12,10 @@ use crate::vocabulary::Vocabulary;
 pub(crate) enum Purpose {
     Circuit,
     Input,
-    Phase,
+    Phase(Era),
     AsWritten,
     Extent,
+    Natives,
 }
 
 /// All that reading a file finds.
@@ -27,6 +29,8 @@ pub(crate) struct Reading {
     pub extent: Extent,
     /// Why the file can have no valid result.
     pub clash: Option<QasmError>,
+    /// The offsets of the gates that must leave their names to others in another reading.
+    pub nameless: Vec<usize>,
 }
 
 impl Reading {

@@ -9,8 +9,8 @@ use super::lowered::Lowered;
 use crate::dialect::Dialect;
 use crate::error::Result;
 use crate::lexer::{Cursor, Token, same_text};
-use crate::registers::rounds;
-use crate::statement::{Statement, StatementReader, begins_with_bits};
+use crate::registers::{Operand, rounds};
+use crate::statement::{Action, Statement, StatementReader, begins_with_bits};
 use crate::template::LowerError;
 use crate::verbatim::{Copier, Copy};
 use crate::version::Version;
@@ -91,7 +91,7 @@ impl<'a> Reader<'a> {
 
     /// Reads a statement that becomes fences.
     fn keep(&mut self, cursor: &mut Cursor) -> Result<()> {
-        let start = cursor.start();
+        let (start, has_arrow) = (cursor.start(), cursor.text() == "measure");
         let symbols = &|name: &str| self.namespace.meaning(name);
         let mut reader = StatementReader {
             registers: &mut self.registers,
@@ -104,6 +104,20 @@ impl<'a> Reader<'a> {
             self.refuse_to_lose_integers(cursor, start)?;
             return self.push_fence(cursor, statement);
         };
+        let name = |operand| self.registers.text(operand);
+        match &action {
+            Action::Measure {
+                qubit: qubits @ Operand::Whole { .. },
+                bit: bits @ Operand::Whole { .. },
+            } => {
+                self.split.measurements.extend([[qubits, bits].map(name)]);
+                self.split.arrows.extend(has_arrow.then(|| name(qubits)));
+            }
+            Action::Reset(qubits @ Operand::Whole { .. }) => {
+                self.split.resets.extend([name(qubits)])
+            }
+            _ => {}
+        }
         (0..rounds(cursor, &action.operands())?).try_for_each(|round| {
             let part = Statement::action(action.part(round), &self.registers, cursor.version);
             self.push_fence(cursor, part)

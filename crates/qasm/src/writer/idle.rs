@@ -44,7 +44,7 @@ impl IdleCalls {
         });
 
         let identity = spelling(frame, "id");
-        let mut calls = Vec::from_iter(unnamed.iter().map(|&wire| (identity.to_owned(), wire)));
+        let mut calls = Vec::from_iter(unnamed.iter().map(|&wire| (identity.clone(), wire)));
         let mut definitions = String::new();
         for (stem, body, wires) in [
             ("no_phase", "gphase(0.0);", &manner.phased[..]),

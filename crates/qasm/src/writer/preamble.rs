@@ -6,11 +6,14 @@ use regraft_circuit::{Gate, Gates};
 
 use crate::alike::defined_gate;
 use crate::basis::Basis;
+use crate::definition::OWN_SUFFIX;
 use crate::dialect::{Dialect, Preamble};
 use crate::formals::Formals;
 use crate::frame::Frame;
+use crate::registers::{Form, Holds};
 use crate::standard::standard_signature;
-use crate::version::Version;
+use crate::version::is_included;
+use crate::words::words;
 
 /// A maker's [spelling](Dialect::spelling) of `p` is read as `u1`, and that of `cp` as `cu1`.
 /// Where that would not give `gate` back, the result has its own name, defined as that spelling.
@@ -25,28 +28,46 @@ pub(super) fn needs_own_name(frame: &Frame, gate_set: &Basis, gate: &Gate) -> bo
 }
 
 /// How a result writes the standard gate `name`.
-pub(super) fn spelling<'a>(frame: &Frame, name: &'a str) -> &'a str {
+pub(super) fn spelling(frame: &Frame, name: &str) -> String {
     let (manner, usual) = (&frame.manner, frame.manner.dialect.spelling(name));
-    if manner.preamble == Preamble::Shared {
-        return name;
+    let is_a_value =
+        || !defines(frame, name) && global_texts(frame).flat_map(words).any(|it| it == name);
+    match manner.preamble {
+        Preamble::Shared => name.into(),
+        Preamble::BuiltIn if is_included(name, frame.version) && is_a_value() => {
+            [name, OWN_SUFFIX].concat()
+        }
+        _ => {
+            let second = manner.dialect.second_spelling(name);
+            second
+                .filter(|_| defines(frame, usual))
+                .unwrap_or(usual)
+                .into()
+        }
     }
-    let second = manner.dialect.second_spelling(name);
-    second.filter(|_| defines(frame, usual)).unwrap_or(usual)
+}
+
+fn written_declarations(frame: &Frame) -> impl Iterator<Item = &str> {
+    let all = frame.texts.declarations.iter().zip(0..);
+    all.filter(|(_, position)| !frame.manner.unwritten.contains(position))
+        .map(|(text, _)| &**text)
 }
 
 /// Whether a written declaration defines the gate `name`.
-pub(super) fn defines(frame: &Frame, name: &str) -> bool {
-    let defines_it = |(text, position): (&String, u32)| {
-        defined_gate(text) == Some(name) && !frame.manner.unwritten.contains(&position)
-    };
-    frame.texts.declarations.iter().zip(0..).any(defines_it)
+fn defines(frame: &Frame, name: &str) -> bool {
+    written_declarations(frame).any(|it| defined_gate(it) == Some(name))
 }
 
 /// All the text of `frame` that can have a name.
-pub(super) fn texts(frame: &Frame) -> impl Iterator<Item = &str> {
+fn texts(frame: &Frame) -> impl Iterator<Item = &str> {
     let texts = (frame.texts.declarations.iter()).chain(&frame.texts.statements);
     let registers = frame.registers.iter().map(|it| &it.name);
     registers.chain(texts).map(String::as_str)
+}
+
+/// The same without the definitions of gates, which declare no other global name.
+fn global_texts(frame: &Frame) -> impl Iterator<Item = &str> {
+    texts(frame).filter(|text| defined_gate(text).is_none())
 }
 
 /// A name that begins with `stem`, and that `frame` does not have.
@@ -58,11 +79,6 @@ pub(super) fn new_name(frame: &Frame, stem: &str) -> String {
     name
 }
 
-/// The names inside a definition that a result adds.
-pub(super) fn formals(frame: &Frame) -> Formals {
-    Formals::avoiding(texts(frame).filter(|text| defined_gate(text).is_none()))
-}
-
 /// The line that defines a gate with so many angles and qubits. In its `body`, `#t` stands for the
 /// angle, and `#a` and `#b` for the qubits.
 pub(super) fn definition(
@@ -71,7 +87,7 @@ pub(super) fn definition(
     signature: (usize, usize),
     body: &str,
 ) -> String {
-    let formals = formals(frame);
+    let formals = Formals::avoiding(global_texts(frame));
     format!("gate {name}{} {{ {body} }}\n", operands(signature))
         .replace("#t", &formals.angle(0, 1))
         .replace("#a", &formals.qubits(&[0]))
@@ -82,16 +98,8 @@ fn operands((angles, qubits): (usize, usize)) -> String {
     [["", "(#t)"][angles], [" #a", " #a,#b"][qubits - 1]].concat()
 }
 
-/// A [body](Preamble::body) for OpenQASM 2, with `CX` in the place of its controlled phase.
-fn without_modifiers(body: &str) -> String {
-    let cz = "U(pi/2,0,pi) #b; CX #a,#b; U(pi/2,0,pi) #b;";
-    let cp = "U(0,0,-#t) #a; CX #a,#b; U(0,0,#t) #b; CX #a,#b; U(0,0,-#t) #b;";
-    body.replace("ctrl @ ctrl @ gphase(pi) #a,#b;", cz)
-        .replace("ctrl @ ctrl @ gphase(-2*#t) #a,#b;", cp)
-}
-
 /// The names of the gates of `circuit` that are wanted.
-pub(super) fn gate_names<'a>(
+fn gate_names<'a>(
     circuit: &impl Gates,
     gate_set: &'a Basis,
     is_wanted: impl Fn(&Gate) -> bool,
@@ -117,12 +125,20 @@ pub(super) fn preamble(
         names.extend(has_identity.then_some("id"));
         names
     };
-    let needs_a_definition = |name: &&str| {
-        // The other readers of OpenQASM 2 lack `ecr`.
-        Dialect::Braket.spelling(name) != *name || frame.version == Version::Two && *name == "ecr"
-    };
+    let is_respelt = |name: &&str| Dialect::Braket.spelling(name) != *name;
     let mut text = String::new();
-    let defined = match frame.manner.preamble {
+    // PennyLane would run a defined gate on the wrong wires if it is called with an index. It refuses an include.
+    let misleads_pennylane = || {
+        frame
+            .holding(Holds::Qubits)
+            .any(|it| it.form == Form::Array)
+            && !all_names().iter().all(|it| is_included(it, frame.version))
+    };
+    let preamble = match frame.manner.preamble {
+        Preamble::Bare if misleads_pennylane() => Preamble::Usual,
+        preamble => preamble,
+    };
+    let defined = match preamble {
         Preamble::Usual => {
             let file = dialect.include_file(frame.version);
             text.extend(file.map(|file| format!("include \"{file}\";\n")));
@@ -142,19 +158,30 @@ pub(super) fn preamble(
             }
             BTreeSet::new()
         }
-        Preamble::Shared => all_names().into_iter().filter(needs_a_definition).collect(),
-        Preamble::BuiltIn if frame.version == Version::Two => all_names(),
+        Preamble::Shared => {
+            let calls_cx = |text| defined_gate(text).is_some() && words(text).any(|it| it == "cx");
+            let in_definitions = written_declarations(frame).any(calls_cx).then_some("cx");
+            all_names()
+                .into_iter()
+                .filter(is_respelt)
+                .chain(in_definitions)
+                .collect()
+        }
         // So would one that defines no gate.
         Preamble::BuiltIn => all_names().into_iter().chain(["id"]).collect(),
     };
     for name in defined.into_iter().filter(|name| !defines(frame, name)) {
         let signature = standard_signature(name).expect("a library's gates are standard");
-        let body = match frame.manner.preamble.body(name) {
-            Some(body) if frame.version == Version::Two => without_modifiers(body),
+        let body = match frame.manner.preamble.body(name, frame.version) {
             Some(body) => body.to_owned(),
             None => format!("{}{};", dialect.spelling(name), operands(signature)),
         };
-        text += &definition(frame, name, signature, &body);
+        let spelt = spelling(frame, name);
+        text += &match spelt.ends_with(OWN_SUFFIX) {
+            // Only with another phase is such a gate read as the standard one.
+            true => definition(frame, &spelt, signature, &format!("U(2*pi,0,0) #a; {body}")),
+            false => definition(frame, name, signature, &body),
+        };
     }
     text
 }
