@@ -225,9 +225,9 @@ impl CouplingChoice {
     ) -> Result<Option<DirectedPairs>, QasmError> {
         let direct = |pairs: &Coupling| {
             // With no map, only the input shows what the device runs.
-            let kept = library.direct(pairs, source, input)?.kept;
-            let required = kept.clone();
-            Ok(DirectedPairs { required, kept })
+            let mut pairs = library.direct(pairs, source, input)?;
+            pairs.required = std::mem::replace(&mut pairs.kept, pairs.kept_without_a_map.clone());
+            Ok(pairs)
         };
         match self {
             Self::Auto => input.coupling_if_routed().as_ref().map(direct),
