@@ -15,6 +15,7 @@
 //! everything must settle. A new kind of client is a module like `user`, a new fault a variant of
 //! [`Fault`], and a new promise a method of the history.
 
+mod admission;
 mod auditor;
 mod copies;
 mod faults;

@@ -12,6 +12,7 @@ use regraft_node::{Cluster, DEFAULT_PORT, Member};
 use regraft_runtime::random::random_range;
 use regraft_simulator::{Hardware, World};
 
+use crate::admission::Admission;
 use crate::faults::Nemesis;
 use crate::searching::Isolations;
 use crate::shared::Shared;
@@ -38,6 +39,7 @@ pub struct Outcome {
 
 /// Runs `scenario` on the calling thread.
 pub fn simulate(scenario: &Scenario) -> Result<Outcome> {
+    let _admission = Admission::wait();
     let mut world = World::new(scenario.seed, scenario.longest_latency)?;
     write_quick_keys(world.shared_folder())?;
     let members = members(scenario);

@@ -7,6 +7,14 @@ use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
 use regraft_runtime::simulator::unless_simulated;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
+/// A process is short of memory when less than one part in this many of its limit is left.
+const LAST_PART: u64 = 5;
+
+/// From how many bytes on a process with this `limit` is short of memory.
+pub(crate) fn brim(limit: u64) -> u64 {
+    limit - limit / LAST_PART
+}
+
 /// The lesser of its limits on address space and on data, which also count what is mapped and never
 /// touched. It allocates nothing.
 pub fn mapped_bytes() -> Option<u64> {
@@ -117,6 +125,12 @@ impl Gauge {
     /// The lowest limit.
     pub fn limit_bytes(&self) -> Option<u64> {
         self.limits().into_iter().flatten().min()
+    }
+
+    /// What the process may still take before only the last part of some limit is left.
+    pub fn spare_bytes(&self) -> u64 {
+        let spare = |it: Usage| brim(it.limit_bytes).saturating_sub(it.used_bytes);
+        self.read().map_or(u64::MAX, spare)
     }
 
     /// The limit of which least is left. Only Linux tells how much data is mapped.

@@ -141,6 +141,18 @@ pub(crate) enum Call {
     Membership(Ask),
 }
 
+impl Call {
+    /// Whether a holder of the clients' key may make it.
+    pub fn is_for_clients(&self) -> bool {
+        match self {
+            Self::Membership(ask) => ask.is_for_clients(),
+            // It logs entries under any replica's name.
+            Self::Store(_, Request::Adopt(_)) => false,
+            _ => true,
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Answer {
     /// Never [`Response::Refused`], which becomes an [`Error`].

@@ -6,13 +6,15 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ops::RangeInclusive;
 use std::ptr::null_mut;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::{LazyLock, OnceLock};
+use std::time::{Duration, Instant};
 
 use mimalloc::MiMalloc;
 #[cfg(target_os = "linux")]
 use nix::sys::prctl;
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use regraft_node::memory_limit;
 
 /// The sizes that the system's allocator serves.
@@ -31,12 +33,17 @@ const TIGHT_HEAPS: i32 = 4;
 #[cfg(target_env = "gnu")]
 const TIGHT_MAPPED_BYTES: i32 = 256 << 10;
 
-/// How often a refused block is asked for again, and the pause before each time.
-const REFUSED_TRIES: u32 = 400;
+/// A refused block is asked for again in so many rounds of so many tries, with a pause before each.
+const REFUSED_ROUNDS: u32 = 10;
+const REFUSED_TRIES: u32 = 40;
 const REFUSED_PAUSE: Duration = Duration::from_millis(50);
+/// A process that computes for less in a round is only waiting.
+const IDLE_MS: i64 = 100;
 
 /// The largest block that is waited for.
 static AWAITED_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// From then on it is waited for only while other threads work.
+static DEADLINE: OnceLock<Instant> = OnceLock::new();
 
 /// See the module.
 pub struct Allocator;
@@ -95,11 +102,19 @@ pub fn unmap_when_freed() {
 
 /// From now on a block that the system refuses is waited for, while the job ends and frees memory.
 /// A search can take more at one stroke than any margin foresees. If it is in vain, the program says so
-/// and exits.
-pub fn wait_when_refused() {
+/// and exits, soon after its `deadline` at the latest.
+pub fn wait_when_refused(deadline: Option<Instant>) {
+    if let Some(deadline) = deadline {
+        DEADLINE.get_or_init(|| deadline);
+    }
     crate::exhaustion::exit_in_place_of_aborting();
     let limit = memory_limit::mapped_bytes().unwrap_or(0);
     AWAITED_BYTES.store(usize::try_from(limit / 2).unwrap_or(usize::MAX), Relaxed);
+}
+
+/// How long all threads have computed. It allocates nothing.
+fn computed_ms() -> i64 {
+    getrusage(UsageWho::RUSAGE_SELF).map_or(0, |it| it.user_time().num_milliseconds())
 }
 
 /// Does `allocate` for a block of this `size`, and again for a while if [that is wanted](wait_when_refused).
@@ -112,11 +127,21 @@ fn patiently(size: usize, allocate: impl Fn() -> *mut u8) -> *mut u8 {
             return null_mut();
         }
         let _refusal = memory_limit::Refusal::begin();
-        let mut tries = (0..REFUSED_TRIES).map(|_| {
-            std::thread::sleep(REFUSED_PAUSE);
-            allocate()
-        });
-        tries.find(|block| !block.is_null()).unwrap_or(null_mut())
+        for _ in 0..REFUSED_ROUNDS {
+            let before_ms = computed_ms();
+            let mut tries = (0..REFUSED_TRIES).map(|_| {
+                std::thread::sleep(REFUSED_PAUSE);
+                allocate()
+            });
+            if let Some(block) = tries.find(|block| !block.is_null()) {
+                return block;
+            }
+            let is_late = DEADLINE.get().is_some_and(|&it| it <= Instant::now());
+            if is_late && computed_ms() - before_ms < IDLE_MS {
+                break;
+            }
+        }
+        null_mut()
     }
     let block = allocate();
     if block.is_null() {

@@ -12,7 +12,6 @@
 //!
 //! A replay is exact only in a build with `--cfg tokio_unstable`, which lets a world seed `select!`.
 
-mod admission;
 mod connection;
 mod disk;
 mod machine;

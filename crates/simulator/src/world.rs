@@ -21,7 +21,6 @@ use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::sleep;
 
-use crate::admission::Admission;
 use crate::disk::Disk;
 use crate::machine::Machine;
 use crate::network::Passage;
@@ -58,14 +57,11 @@ pub struct World {
     cuts: BTreeMap<(MachineId, MachineId), Cut>,
     folder: TempDir,
     _installed: Installed,
-    _admission: Admission,
 }
 
 impl World {
-    /// One with no machine yet, whose packets take any time up to `longest_latency`. It waits while the
-    /// process has as many worlds as it has open files for, so no world may wait for a later one.
+    /// One with no machine yet, whose packets take any time up to `longest_latency`.
     pub fn new(seed: u64, longest_latency: Duration) -> Result<Self> {
-        let admission = Admission::wait()?;
         let mut runtime = Builder::new_current_thread();
         #[cfg(tokio_unstable)]
         runtime.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
@@ -77,7 +73,6 @@ impl World {
             cuts: BTreeMap::new(),
             folder: TempDir::with_prefix("regraft-world-")?,
             _installed: Installed::new(seed, longest_latency),
-            _admission: admission,
         })
     }
 

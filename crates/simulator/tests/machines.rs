@@ -129,6 +129,33 @@ fn a_loss_of_power_keeps_what_was_synced_and_may_take_the_rest() -> Result<()> {
 }
 
 #[test]
+fn synced_files_are_not_kept_open_and_still_come_back_after_an_unsynced_removal() -> Result<()> {
+    let mut world = World::new(0, ms(5))?;
+    let (machine, log) = add(&mut world, "a", async |folder, log: Log<PathBuf>| {
+        let paths = Vec::from_iter((0..100).map(|number| folder.join(number.to_string())));
+        for path in &paths {
+            std::fs::write(path, "synced")?;
+            sync_data(&File::open(path)?)?;
+        }
+        sync_all(&File::open(&folder)?)?;
+        paths.iter().try_for_each(std::fs::remove_file)?;
+        log.lock().push(folder.join("..").canonicalize()?);
+        Ok(())
+    });
+    world.run_for(ms(1_000))?;
+    let parent = log.lock().remove(0);
+    let open = std::fs::read_dir("/proc/self/fd")?.flat_map(|it| it?.path().read_link());
+    assert_eq!(open.filter(|it| it.starts_with(&parent)).count(), 1);
+
+    world.cut_power(machine)?;
+    let Image::Folder(left) = world.disk_image(machine)? else {
+        panic!("a disk is a folder");
+    };
+    assert!(!left.is_empty() && left.values().all(|it| *it == Image::File("synced".into())));
+    Ok(())
+}
+
+#[test]
 fn a_stalled_sync_holds_its_lock_and_a_kill_frees_all_that_threads_hold() -> Result<()> {
     let mut world = World::new(0, ms(5))?;
     let (machine, log) = add(&mut world, "a", async |folder, log: Log<&str>| {

@@ -87,9 +87,9 @@ impl Depot {
     pub fn scrub(&mut self) -> io::Result<()> {
         for (id, blob) in self.blobs.clone() {
             let mut file = self.file(id)?;
-            file.reload()?;
-            if Frame::read(&*file, &mut 0)?.is_none_or(|frame| frame.payload() != &*blob) {
-                write(&mut *file, &blob)?;
+            match Frame::read(&*file, &mut 0)? {
+                Some(frame) if frame.payload() == &*blob => _ = file.mend(0, frame.bytes())?,
+                _ => write(&mut *file, &blob)?,
             }
         }
         Ok(())

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -65,12 +64,16 @@ pub trait File: Send + Sync {
     /// A later [`File::sync`] may then miss a failure.
     fn write_back(&mut self) {}
 
-    /// Asks that any copy of `span` in memory be replaced from the disk, in the background.
-    fn refresh(&self, _span: Range<u64>) {}
+    /// Reads from the device itself, past any cache, and writes `bytes` at `offset` again unless it
+    /// has them. Returns how many it lacked.
+    fn mend(&mut self, _offset: u64, _bytes: &[u8]) -> io::Result<u64> {
+        Ok(0)
+    }
 
-    /// Fails if the file has been removed, replaced or cut since it was opened.
-    fn inspect(&self) -> io::Result<()> {
-        Ok(())
+    /// Fails if the file has been removed, replaced or cut since it was opened. Tells whether
+    /// something else has written to it since the last call.
+    fn inspect(&mut self) -> io::Result<bool> {
+        Ok(false)
     }
 
     /// Whether a read has given zeros in place of a sector that the disk could not read.
@@ -123,6 +126,38 @@ fn identity(file: &fs::Metadata) -> (u64, u64) {
     (file.dev(), file.ino())
 }
 
+fn write_time(file: &fs::Metadata) -> (i64, i64) {
+    (file.mtime(), file.mtime_nsec())
+}
+
+/// Reads up to `length` bytes at `offset` from the device. `None` if the file system has no such reads.
+#[cfg(target_os = "linux")]
+fn read_direct(file: &fs::File, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
+    use rustix::fs::{OFlags, fcntl_setfl};
+
+    const SECTOR: usize = SECTOR_BYTES as usize;
+    match fcntl_setfl(file, OFlags::DIRECT) {
+        Err(rustix::io::Errno::INVAL) => return Ok(None),
+        outcome => outcome?,
+    }
+    // The offset, the length and the buffer must all be aligned.
+    let lead = (offset % SECTOR_BYTES) as usize;
+    let span = (lead + length).next_multiple_of(SECTOR);
+    let mut buffer = vec![0; span + SECTOR];
+    let start = buffer.as_ptr().align_offset(SECTOR);
+    let sectors = &mut buffer[start..start + span];
+    let read = file.read_at(sectors, offset - lead as u64);
+    fcntl_setfl(file, OFlags::empty())?;
+    Ok(Some(
+        sectors[lead..read?.clamp(lead, lead + length)].to_vec(),
+    ))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_direct(_: &fs::File, _: u64, _: usize) -> io::Result<Option<Vec<u8>>> {
+    Ok(None)
+}
+
 impl Disk for Folder {
     fn open(&mut self, name: &str) -> io::Result<Box<dyn File>> {
         // What the folder lies in may have been moved, and is not this one's to make anew.
@@ -152,6 +187,10 @@ struct FolderFile {
     path: Option<PathBuf>,
     /// Its device and inode.
     identity: (u64, u64),
+    /// When it was last written, as far as this handle has seen.
+    write_time: (i64, i64),
+    /// Whether something else has written to it since it was last inspected.
+    has_foreign_write: bool,
     /// The offsets of the sectors that were read as zeros.
     lost_sectors: Mutex<BTreeSet<u64>>,
     /// Whether its folder, and the folder's own name, have been synced.
@@ -171,6 +210,8 @@ impl FolderFile {
         let size = found.len();
         Ok(Box::new(Self {
             identity: identity(&found),
+            write_time: write_time(&found),
+            has_foreign_write: false,
             lost_sectors: Mutex::default(),
             file: Arc::new(file).into(),
             path,
@@ -194,11 +235,29 @@ impl FolderFile {
             .ok_or_else(|| invalid("a file has changed behind its replica's back"))
     }
 
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let file = self.file()?;
-        // A write past the end of a file that has been cut would hide the cut.
-        if self.path.is_some() && self.flushed == self.size {
-            self.recognise(&file.metadata()?)?;
+    /// The same, and it notes if something else has written to the file.
+    fn look_at(&mut self, found: &fs::Metadata) -> io::Result<()> {
+        let known = std::mem::replace(&mut self.write_time, write_time(found));
+        self.has_foreign_write |= known != self.write_time;
+        self.recognise(found)
+    }
+
+    fn look_at_path(&mut self) -> io::Result<()> {
+        let found = self.path.as_ref().map(fs::metadata).transpose()?;
+        found.map_or(Ok(()), |found| self.look_at(&found))
+    }
+
+    fn note_own_write(&mut self) -> io::Result<()> {
+        if self.path.is_some() {
+            self.write_time = write_time(&self.file()?.metadata()?);
+        }
+        Ok(())
+    }
+
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        // It would hide another's write, or a cut.
+        if self.path.is_some() {
+            self.look_at(&self.file()?.metadata()?)?;
         }
         // A write that finds no room has only been cut short, as by a crash.
         let classify = |cause| {
@@ -208,7 +267,8 @@ impl FolderFile {
                 unwritten(cause)
             }
         };
-        file.write_all_at(bytes, offset).map_err(classify)
+        self.file()?.write_all_at(bytes, offset).map_err(classify)?;
+        self.note_own_write()
     }
 
     fn file(&self) -> io::Result<&Arc<fs::File>> {
@@ -299,7 +359,7 @@ impl File for FolderFile {
     fn truncate(&mut self, size: u64) -> io::Result<()> {
         self.file()?.set_len(size).map_err(unwritten)?;
         (self.size, self.flushed, self.padded) = (size, size, 0);
-        Ok(())
+        self.note_own_write()
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -310,7 +370,7 @@ impl File for FolderFile {
         }
         sync_data(self.file()?).map_err(unwritten)?;
         // A file that has been removed or replaced still takes writes, which no start will find.
-        self.inspect()?;
+        self.look_at_path()?;
         // After the file, so that one commit of the file system's journal serves all three.
         if let Some(path) = self.path.as_ref().filter(|_| !self.is_anchored) {
             for folder in path.ancestors().skip(1).take(2) {
@@ -340,22 +400,23 @@ impl File for FolderFile {
         }
     }
 
-    #[cfg(target_os = "linux")]
-    fn refresh(&self, span: Range<u64>) {
-        use rustix::fs::{Advice, fadvise};
-
-        // The last pages are spared: an append would have to read them back.
-        let end = span.end.min(self.size.saturating_sub(2 * SECTOR_BYTES));
-        let length = std::num::NonZero::new(end.saturating_sub(span.start));
-        if let (Some(_), Ok(file)) = (length, self.file()) {
-            for advice in [Advice::DontNeed, Advice::WillNeed] {
-                let _ = fadvise(file, span.start, length, advice);
-            }
-        }
+    fn mend(&mut self, offset: u64, bytes: &[u8]) -> io::Result<u64> {
+        let found = match read_direct(self.file()?, offset, bytes.len()) {
+            Err(error) if is_unreadable(&error) => Some(Vec::new()),
+            outcome => outcome?,
+        };
+        let Some(found) = found.filter(|found| found != bytes) else {
+            return Ok(0);
+        };
+        self.overwrite(offset, bytes)?;
+        self.sync()?;
+        let intact = bytes.iter().zip(&found).filter(|(a, b)| a == b).count();
+        Ok((bytes.len() - intact) as u64)
     }
 
-    fn inspect(&self) -> io::Result<()> {
-        (self.path.iter()).try_for_each(|path| self.recognise(&fs::metadata(path)?))
+    fn inspect(&mut self) -> io::Result<bool> {
+        self.look_at_path()?;
+        Ok(std::mem::take(&mut self.has_foreign_write))
     }
 
     fn has_lost_sectors(&self) -> bool {

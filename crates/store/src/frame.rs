@@ -141,6 +141,10 @@ impl Frame {
         Ok(Self::check(*offset, bytes).inspect(|frame| *offset += frame.0.len() as u64))
     }
 
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     pub fn payload(&self) -> &[u8] {
         &self.0[HEADER_BYTES..]
     }

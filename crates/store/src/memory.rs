@@ -10,6 +10,8 @@ pub(crate) const INPUT_BYTES_A_GATE: u64 = 48;
 pub(crate) const GRAPH_BYTES_A_GATE: u64 = 40;
 /// Less than this is taken without asking. A history that grows asks for this much at a time.
 pub(crate) const STEP_BYTES: u64 = 1 << 20;
+/// One cache takes at most one part in this many of what is free, since a node has several for each replica.
+const CACHE_PART: u64 = 32;
 
 /// Keeps memory from others until it is dropped, by when that should be in use.
 pub type Reservation = Box<dyn Send>;
@@ -18,6 +20,11 @@ pub type Reservation = Box<dyn Send>;
 pub trait Memory: Debug + Send + Sync {
     /// Sets `bytes` aside, if they fit.
     fn reserve(&self, bytes: u64) -> Option<Reservation>;
+
+    /// What is free for caches to grow into.
+    fn free_bytes(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 /// A replica cannot go on until there is room for so many bytes.
@@ -49,6 +56,12 @@ impl Allowance {
             Some(memory) => (memory.reserve(more)).ok_or(NoMemory(held + more).into()),
             None => Ok(Box::new(())),
         }
+    }
+
+    /// Whether a cache may have so many `bytes`.
+    pub(crate) fn may_cache(&self, bytes: u64) -> bool {
+        let has_room = |memory: &Arc<dyn Memory>| bytes <= memory.free_bytes() / CACHE_PART;
+        bytes <= STEP_BYTES || self.0.as_ref().is_none_or(has_room)
     }
 
     /// Whether a history must not grow.

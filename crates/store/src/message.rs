@@ -95,6 +95,8 @@ pub struct Status {
     pub unreadable: bool,
     /// Whether the disk was empty at this start, and it has not caught up.
     pub is_new: bool,
+    /// Whether its log was damaged or missing at this start, and it has not caught up.
+    pub is_damaged: bool,
     /// Whether `synced` lacks entries that the replica's node has known to be saved.
     pub is_short: bool,
 }

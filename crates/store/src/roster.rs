@@ -61,6 +61,7 @@ impl Roster {
             stranded: false,
             unreadable: false,
             is_new: false,
+            is_damaged: false,
             is_short: false,
         };
         Self {
@@ -192,6 +193,11 @@ impl Roster {
         self.own.unreadable = true;
     }
 
+    /// Notes that the log [is damaged](Status::is_damaged).
+    pub fn begin_damaged(&mut self) {
+        self.own.is_damaged = true;
+    }
+
     /// Notes that the disk [is new](Status::is_new).
     pub fn begin_empty(&mut self) {
         self.own.is_new = true;
@@ -205,7 +211,8 @@ impl Roster {
     /// Declares that this start is older than every record of the group.
     pub fn found(&mut self) {
         (self.own.acknowledges, self.own.caught_up) = (true, true);
-        (self.own.stranded, self.own.unreadable, self.own.is_new) = (false, false, false);
+        (self.own.stranded, self.own.unreadable) = (false, false);
+        (self.own.is_new, self.own.is_damaged) = (false, false);
         self.peers
             .iter_mut()
             .flatten()
@@ -255,6 +262,7 @@ impl Roster {
         heard.status.stranded &= status.stranded;
         heard.status.unreadable &= status.unreadable;
         heard.status.is_new &= status.is_new;
+        heard.status.is_damaged &= status.is_damaged;
         heard.status.is_short &= status.is_short;
         let outranks = |target: &Status| {
             let knows_more = |head: EntryId| !target.synced.lists(head.stream);
@@ -351,7 +359,7 @@ impl Roster {
     /// In the second case each copy must be from after all the others' starts. Otherwise a record
     /// could slip past: to a peer that has been copied, from one that is then lost before its turn.
     /// And a saved record must not fit in the parts of the disks that cannot be read, and on those
-    /// that have been replaced. A copy that is known to lack one counts for nothing.
+    /// that have been replaced or damaged. A copy that is known to lack one counts for nothing.
     ///
     /// Former holders and old disks can make up a whole group that knows of no move. So only
     /// caught-up peers will do until the seats are confirmed.
@@ -362,9 +370,7 @@ impl Roster {
             return;
         }
         let (mut copied, mut trusted, mut recent) = (0, 0, 0);
-        let mut awaited = self.survivors;
-        let may_lack = |status: &Status| usize::from(status.unreadable || status.is_new);
-        let (mut unreadable, mut lacking) = (self.own.unreadable, may_lack(&self.own));
+        let (mut awaited, mut disks) = (self.survivors, vec![&self.own]);
         for heard in self.current() {
             let Some(target) = &heard.target else {
                 continue;
@@ -377,15 +383,17 @@ impl Roster {
                 let knows_all = self.knows_all(target);
                 copied += 1;
                 awaited = awaited.map(|seats| seats & !(1 << heard.from.seat.0));
-                unreadable |= target.unreadable;
-                lacking += may_lack(target);
+                disks.push(target);
                 recent += usize::from(knows_all || Bug::MixCopiesOfAnyAge.is_planted());
                 trusted += usize::from(target.caught_up || Bug::CopyFromAnyThree.is_planted());
             }
         }
         let size = self.peers.len();
         let has_moved = self.generations != Generations::default();
-        let may_be_elsewhere = (unreadable || has_moved) && lacking >= SAVED_COPIES.min(size);
+        let is_unreadable = disks.iter().any(|it| it.unreadable);
+        disks.retain(|it| it.unreadable || it.is_new || (it.is_damaged && is_unreadable));
+        let may_be_elsewhere =
+            (is_unreadable || has_moved) && disks.len() >= SAVED_COPIES.min(size);
         let has_seen_all = recent == size - 1 && self.trusts_seats() && !may_be_elsewhere;
         if trusted > size - quorum(size) || has_seen_all || awaited == Some(0) {
             self.found();

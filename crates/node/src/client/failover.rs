@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use regraft_runtime::collections::HashSet;
 use regraft_runtime::random::{random_range, rng};
 use regraft_runtime::sync::Mutex;
 use regraft_store::{Record, Refusal, Request, Response, Wire, quorum};
@@ -48,29 +47,6 @@ impl Pending {
     }
 }
 
-/// How a request has failed so far.
-struct Failures {
-    last: Error,
-    /// The seats whose latest attempt failed for another cause than a missing record.
-    not_lacking: HashSet<usize>,
-}
-
-impl Failures {
-    fn note(&mut self, seat: usize, error: Error) {
-        match error {
-            Error::Refused(Refusal::Missing(_)) => self.not_lacking.remove(&seat),
-            _ => self.not_lacking.insert(seat),
-        };
-        // What a replica says tells more than that another is down.
-        if !matches!(
-            (&error, &self.last),
-            (Error::Unreachable { .. }, Error::Refused(_))
-        ) {
-            self.last = error;
-        }
-    }
-}
-
 impl Client {
     pub(super) async fn ask_any(
         &self,
@@ -81,19 +57,15 @@ impl Client {
             call: Call::Store(group.id, request),
             encoded: OnceLock::new(),
         };
-        let failures = &Mutex::new(Failures {
-            last: Error::TimedOut,
-            not_lacking: HashSet::default(),
-        });
+        let last = &Mutex::new(Error::TimedOut);
         let has_failed = &AtomicBool::new(false);
         let rounds = |group: GroupSpec| async move {
             let mut backoff = Backoff::new();
             loop {
-                if let Some(outcome) = self.go_round(&group, pending, &mut backoff, failures).await
-                {
+                if let Some(outcome) = self.go_round(&group, pending, &mut backoff, last).await {
                     return outcome;
                 }
-                has_failed.store(failures.lock().last != Refusal::Busy.into(), Relaxed);
+                has_failed.store(*last.lock() != Refusal::Busy.into(), Relaxed);
                 backoff.pause().await;
             }
         };
@@ -102,23 +74,10 @@ impl Client {
             self.following_moves(group, has_failed, rounds),
         )
         .await;
-        outcome.unwrap_or_else(|_| Err(self.verdict(&self.current(group), &failures.lock())))
-    }
-
-    /// The error of a request whose time has run out.
-    fn verdict(&self, group: &GroupSpec, failures: &Failures) -> Error {
-        let may_lack = |(seat, node): &(usize, &NodeName)| {
-            self.health(node) == Health::Up && !failures.not_lacking.contains(seat)
-        };
-        let lacking = group.replicas.iter().enumerate().filter(may_lack).count();
-        let error = match failures.last.clone() {
-            // What only a minority lacks may be saved on the nodes that are silent, stopped or catching up.
-            Error::Refused(Refusal::Missing(_)) if lacking < quorum(group.replicas.len()) => {
-                Refusal::NoQuorum.into()
-            }
-            error => error,
-        };
-        error.blaming(self.absent(group))
+        outcome.unwrap_or_else(|_| {
+            let absent = self.absent(&self.current(group));
+            Err(last.lock().clone().blaming(absent))
+        })
     }
 
     /// The nodes of `group` that were down when this client last tried them.
@@ -133,7 +92,7 @@ impl Client {
         group: &GroupSpec,
         pending: &Pending,
         backoff: &mut Backoff,
-        failures: &Mutex<Failures>,
+        last: &Mutex<Error>,
     ) -> Option<Result<Response, Error>> {
         let mut seats = self.seats_in_order(group).into_iter();
         let mut attempts = FuturesUnordered::new();
@@ -154,22 +113,26 @@ impl Client {
                 finished = attempts.next() => finished?,
                 () = stalled => continue,
             };
-            let error = match outcome {
+            match outcome {
                 Ok(response) => {
                     self.set_favourite(group, seat);
                     return Some(Ok(response));
                 }
-                Err(error) => error,
-            };
-            // One replica may only be behind, but what a majority lacks was not saved.
-            missing += usize::from(matches!(error, Error::Refused(Refusal::Missing(_))));
-            if error.is_permanent() || missing == quorum(group.replicas.len()) {
-                return Some(Err(error));
-            }
-            let is_busy = error == Refusal::Busy.into();
-            failures.lock().note(seat, error);
-            if is_busy {
-                backoff.pause().await;
+                Err(error) if error.is_permanent() => return Some(Err(error)),
+                // One replica may only be behind, but what a majority lacks was not saved.
+                Err(error @ Error::Refused(Refusal::Missing(_))) => {
+                    missing += 1;
+                    if missing == quorum(group.replicas.len()) {
+                        return Some(Err(error));
+                    }
+                }
+                // What a replica says tells more than that another is down.
+                Err(Error::Unreachable { .. }) if matches!(*last.lock(), Error::Refused(_)) => {}
+                Err(error @ Error::Refused(Refusal::Busy)) => {
+                    *last.lock() = error;
+                    backoff.pause().await;
+                }
+                Err(error) => *last.lock() = error,
             }
         }
     }

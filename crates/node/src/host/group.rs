@@ -286,7 +286,8 @@ impl GroupHandle {
             return status;
         }
         let replica = self.0.replica.try_lock();
-        if let Some(Err(stop)) = replica.and_then(|mut at| at.as_mut().map(Replica::inspect)) {
+        let inspect = |replica: &mut Replica| self.check_log(replica, Replica::inspect);
+        if let Some(Err(stop)) = replica.and_then(|mut at| at.as_mut().map(inspect)) {
             self.fail(stop);
         }
         let data = self.host().0.data.as_ref();
@@ -310,10 +311,10 @@ impl GroupHandle {
             && self.status().input_cost.is_none()
     }
 
-    /// What the replica knows to be saved, if it has been opened.
-    pub(super) fn saved_entries(&self) -> Option<Vector> {
-        let replica = self.0.replica.lock();
-        replica.as_ref().map(|at| at.saved_entries().clone())
+    /// What the replica knows to be saved and the size of that log, if it has been opened.
+    pub(super) fn saved_entries(&self) -> Option<(Vector, u64)> {
+        let saved = |at: &Replica| (at.saved_entries().clone(), at.entries_log_size());
+        self.0.replica.lock().as_ref().map(saved)
     }
 
     /// Saves `batch` through this replica, in one attempt.
@@ -377,21 +378,29 @@ impl GroupHandle {
             .is_some_and(Replica::is_dormant)
     }
 
-    /// Does [`Replica::scrub`], and gives the driver a turn if that has found anything.
+    /// Does [`Replica::scrub`].
     pub(super) fn scrub(&self, bytes: u64) -> bool {
         let mut guard = self.0.replica.lock();
         let Some(replica) = guard.as_mut() else {
             return false;
         };
-        let findings = |at: &Replica| (at.has_stopped(), at.stats().corrected_bits);
+        self.check_log(replica, |replica| replica.scrub(bytes))
+    }
+
+    /// Does a `check`, and gives the driver a turn if that has found anything.
+    fn check_log<T>(&self, replica: &mut Replica, check: impl FnOnce(&mut Replica) -> T) -> T {
+        let findings = |at: &Replica| {
+            let stats = at.stats();
+            (at.has_stopped(), stats.corrected_bits, stats.damaged_bytes)
+        };
         let before = findings(replica);
-        let more = replica.scrub(bytes);
+        let outcome = check(replica);
         replica.rest();
         if findings(replica) != before {
             tracing::warn!(group = %self.id(), "the scrub has found damage in a log");
             self.stir();
         }
-        more
+        outcome
     }
 
     pub(super) fn host(&self) -> &Host {

@@ -31,6 +31,10 @@ impl Memory for Host {
     fn reserve(&self, bytes: u64) -> Option<Reservation> {
         self.set_aside(bytes)
     }
+
+    fn free_bytes(&self) -> u64 {
+        self.0.room.free_bytes()
+    }
 }
 
 impl Host {

@@ -185,14 +185,18 @@ impl Host {
         cause.unwrap_or_default()
     }
 
-    /// Stops listening, closes every replica and lets go of the service.
+    /// Stops listening, closes every replica and lets go of the service. If it has a data folder, it
+    /// blocks until no replica is using that.
     pub fn shut_down(&self) {
         self.stop("it was shut down".into());
+        if self.0.data.is_some() {
+            self.pool().wait_until_idle();
+        }
     }
 
     /// Shuts down a host whose threads will never run again, and frees the work that waits for them.
     pub fn dismantle(&self) {
-        self.shut_down();
+        self.stop("it was shut down".into());
         self.pool().clear();
     }
 

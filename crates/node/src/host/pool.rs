@@ -31,6 +31,7 @@ pub(super) struct Pool {
 struct Shared {
     queue: Mutex<Queue>,
     queued: Condvar,
+    idle: Condvar,
     alarms: Mutex<Alarms>,
     alarm_set: Condvar,
 }
@@ -110,6 +111,14 @@ impl Pool {
         let _background = std::mem::take(&mut self.shared.queue.lock().background);
     }
 
+    /// Blocks until no work runs or waits for a thread.
+    pub fn wait_until_idle(&self) {
+        let mut queue = self.shared.queue.lock();
+        while !queue.is_idle() {
+            self.shared.idle.wait(&mut queue);
+        }
+    }
+
     /// Whether a thread may wait for a moment, with no other work held up by that.
     pub fn has_room(&self) -> bool {
         let queue = self.shared.queue.lock();
@@ -156,6 +165,10 @@ impl Drop for Pool {
 }
 
 impl Queue {
+    fn is_idle(&self) -> bool {
+        self.busy + self.urgent.len() + self.background.len() == 0
+    }
+
     fn background_ready(&self) -> usize {
         (MAX_BACKGROUND - self.busy_in_background).min(self.background.len())
     }
@@ -180,6 +193,7 @@ impl Shared {
                 }
                 queue.busy -= 1;
                 queue.busy_in_background -= in_background;
+                while queue.is_idle() && self.idle.notify_one() {}
             } else if queue.threads == 1 {
                 self.queued.wait(&mut queue);
             } else if queue.all_needed.is_none_or(|at| at.elapsed() >= IDLE) {

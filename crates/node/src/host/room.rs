@@ -22,18 +22,18 @@ use crate::{Cluster, Member, memory_limit};
 
 /// What a node takes with no circuit: its code, its libraries and the rewrites that it has met.
 const BASE_BYTES: u64 = 256 << 20;
-/// What it maps and does not use, such as its threads' stacks, and the further stack for each core.
-const MAPPED_BYTES: u64 = 192 << 20;
-const MAPPED_BYTES_A_CORE: u64 = 2 << 20;
+/// What it maps and does not use, such as its threads' stacks, on up to so many cores,
+const MAPPED_BYTES: u64 = 256 << 20;
+const MAPPED_CORES: usize = 32;
+/// and the stack that each further core adds.
+const STACK_BYTES: u64 = 2 << 20;
 /// What a replica takes for each gate of its input, with a first pass and its part of the extractors,
 const BYTES_A_GATE: u64 = 240;
 /// and however small it is.
 const BYTES_A_GROUP: u64 = 48 << 10;
 /// One part in this many of the usable memory is left to tiles and to the growth of histories.
 const SLACK_PART: u64 = 4;
-/// A node is short of memory when less than one part in this many of its ceiling is left.
-const LAST_PART: u64 = 5;
-/// Its replicas never take the last part in this many.
+/// A node's replicas never take the last part in this many of its ceiling.
 const SAFETY_PART: u64 = 16;
 /// Search gets one part in this many of what is free while replicas may still take it, which after a
 /// start is for so long at most.
@@ -58,7 +58,7 @@ pub(super) fn ceiling_bytes(cluster: &Cluster, own: &Member) -> u64 {
         let neighbours = cluster.members().iter().filter(|it| it.host == own.host);
         let resident =
             memory_limit::resident_bytes(neighbours.count().clamp(1, MAX_REPLICAS) as u64);
-        let unused = MAPPED_BYTES + MAPPED_BYTES_A_CORE * cpu::cores() as u64;
+        let unused = MAPPED_BYTES + STACK_BYTES * cpu::cores().saturating_sub(MAPPED_CORES) as u64;
         let used = |mapped: u64| mapped.saturating_sub(unused).max(mapped / 2);
         let limits = [resident, memory_limit::mapped_bytes().map(used)];
         limits.into_iter().flatten().min().unwrap_or(u64::MAX)
@@ -113,7 +113,7 @@ impl Room {
 
     /// From how many resident bytes on the node is short of memory.
     fn brim(&self) -> u64 {
-        self.ceiling - self.ceiling / LAST_PART
+        memory_limit::brim(self.ceiling)
     }
 
     /// Takes the node to be at its ceiling or to use nothing, for the next hour.
@@ -121,6 +121,11 @@ impl Room {
     pub fn pretend(&self, is_short: bool) {
         let until = Instant::now() + Duration::from_secs(3_600);
         *self.resident.lock() = Some((self.ceiling * u64::from(is_short), until));
+    }
+
+    /// What may still become resident before the node is short of memory.
+    pub fn free_bytes(&self) -> u64 {
+        self.brim().saturating_sub(self.resident())
     }
 
     fn resident(&self) -> u64 {
@@ -185,8 +190,7 @@ impl Host {
     pub fn spare_bytes(&self) -> u64 {
         let room = &self.0.room;
         let left = room.usable.saturating_sub(room.awake.load(Relaxed));
-        let free = room.brim().saturating_sub(room.resident());
-        left.min(free / if self.is_filling() { FILLING_PART } else { 1 })
+        left.min(room.free_bytes() / if self.is_filling() { FILLING_PART } else { 1 })
     }
 
     fn is_filling(&self) -> bool {

@@ -39,8 +39,8 @@ pub(super) enum Urgency {
 /// What a replica begins with.
 pub(super) struct Opening {
     head_start: Option<HeadStart>,
-    /// What an earlier one in this process knew to be saved, if there was one.
-    saved: Option<Vector>,
+    /// What an earlier one in this process knew to be saved and the size of that log, if there was one.
+    saved: Option<(Vector, u64)>,
 }
 
 impl Host {
@@ -138,8 +138,8 @@ impl Host {
         if bytes + corrected_bits > 0 {
             tracing::warn!(group = %id, bytes, corrected_bits, "a log has been damaged");
         }
-        if let Some(saved) = saved {
-            replica.require(saved);
+        if let Some((saved, log_size)) = saved {
+            replica.require(saved, log_size);
         }
         match head_start {
             Some(HeadStart::Founder) => {

@@ -15,7 +15,8 @@ use super::{GroupHandle, Host};
 const SLICE_BYTES: u64 = 64 << 10;
 const SLICE_PAUSE: Duration = Duration::from_millis(16);
 const LOG_PAUSE: Duration = Duration::from_millis(2);
-/// After a pass the scrub rests for this many times as long as it took, and at least for so long.
+/// After a pass the scrub rests for this many times its pauses, and at least for so long. What the pass
+/// has waited for besides, such as a busy replica or a paused node, earns no rest.
 const REST_FACTOR: u32 = 10;
 const LEAST_REST: Duration = Duration::from_millis(if cfg!(test) { 100 } else { 10_000 });
 /// Resting logs are read with this many times as long between them. Their peers then read theirs too.
@@ -52,7 +53,8 @@ impl Host {
                 )
                 .await
                 .is_ok();
-                sleep(READING_REST_FACTOR * began.elapsed()).await;
+                // A node that was paused meanwhile earns no more rest than a slow log.
+                sleep(READING_REST_FACTOR * began.elapsed().min(READING_PATIENCE)).await;
             }
         }
     }
@@ -61,7 +63,7 @@ impl Host {
         let mut rest = LEAST_REST;
         loop {
             sleep(rest).await;
-            let began = Instant::now();
+            let mut pauses = Duration::ZERO;
             let host = self.clone();
             self.pool().run_in_background(move || {
                 host.note_room();
@@ -84,10 +86,12 @@ impl Host {
                         break;
                     }
                     sleep(SLICE_PAUSE).await;
+                    pauses += SLICE_PAUSE;
                 }
                 sleep(LOG_PAUSE).await;
+                pauses += LOG_PAUSE;
             }
-            rest = LEAST_REST.max(REST_FACTOR * began.elapsed());
+            rest = LEAST_REST.max(REST_FACTOR * pauses);
         }
     }
 }

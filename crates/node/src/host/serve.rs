@@ -90,9 +90,12 @@ impl Host {
     pub fn serve_metrics(&self, port: u16) -> Result<(), StartError> {
         let listener = listen((Ipv4Addr::LOCALHOST, port).into())?;
         let host = self.clone();
-        self.spawn(transport::accept_all(listener, move |socket| {
+        self.spawn(transport::accept_all(listener, move |socket, stranger| {
             let host = host.clone();
-            async move { metrics::serve_http(&host, socket).await }
+            async move {
+                let _shows_no_key = stranger;
+                metrics::serve_http(&host, socket).await
+            }
         }));
         Ok(())
     }
@@ -179,7 +182,7 @@ impl Handler for Host {
         let call = Call::from_bytes(&body);
         drop(body);
         let outcome = match call {
-            Ok(Call::Membership(ask)) if caller.role != Role::Node && !ask.is_for_clients() => {
+            Ok(call) if caller.role != Role::Node && !call.is_for_clients() => {
                 Err(Error::Protocol("only a node's key may ask that".into()))
             }
             Ok(call) => {

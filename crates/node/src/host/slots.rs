@@ -80,8 +80,8 @@ pub(super) struct Slot {
     pub summary: Option<Summary>,
     /// For the first replica in its post.
     pub head_start: Option<HeadStart>,
-    /// What earlier replicas in this process knew to be saved.
-    pub saved: Option<Vector>,
+    /// What earlier replicas in this process knew to be saved, and the size of that log.
+    pub saved: Option<(Vector, u64)>,
     /// How long it waited after its last failure, unless it has run well since.
     pub waited: Duration,
     /// Since when it has been seen to lack saved records.

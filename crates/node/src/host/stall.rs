@@ -1,7 +1,6 @@
 //! Noticing a disk that has stopped answering, in whichever call.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,11 +91,11 @@ impl File for Watched<Box<dyn File>> {
         self.0.write_back();
     }
 
-    fn refresh(&self, span: Range<u64>) {
-        self.1.time(|| self.0.refresh(span));
+    fn mend(&mut self, offset: u64, bytes: &[u8]) -> io::Result<u64> {
+        self.1.time(|| self.0.mend(offset, bytes))
     }
 
-    fn inspect(&self) -> io::Result<()> {
+    fn inspect(&mut self) -> io::Result<bool> {
         self.1.time(|| self.0.inspect())
     }
 

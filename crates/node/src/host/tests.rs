@@ -253,3 +253,20 @@ async fn idle_groups_hold_no_file_and_no_thread() {
     until(|| files().filter(is_log).count() == 0).await;
     until(|| host.pool().live_threads() <= 32).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_cannot_hand_in_entries_as_a_replica() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let group = fill(&host, 1).await.id;
+    let mut other = Folder::open(dir.path().join("other")).unwrap();
+    let mut log = regraft_store::FormerLog::open(&mut other, group, Default::default()).unwrap();
+    let client = Client::connect(&host.client().cluster().unwrap()).unwrap();
+    let answer = client.ask(
+        host.name(),
+        group,
+        log.request(0, host.libraries()).unwrap(),
+    );
+    assert!(matches!(answer.await, Err(Error::Protocol(_))));
+    host.shut_down();
+}

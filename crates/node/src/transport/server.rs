@@ -1,15 +1,19 @@
 //! The answering end: accepts holders of the cluster's keys, and nobody else.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use regraft_runtime::net::{TcpListener, TcpStream};
 use regraft_runtime::task::{JoinSet, spawn};
+use regraft_runtime::time::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use super::Traffic;
@@ -18,10 +22,14 @@ use super::outbox::Outbox;
 use crate::cluster::{Keys, PROTOCOL, Role};
 
 const MAX_CONNECTIONS: usize = 16_384;
+/// The most connections of one port that have shown no key. They also get at most a quarter of the open files.
+const MAX_STRANGERS: u64 = 4096;
 const MAX_CALLS_PER_CONNECTION: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a caller keeps an unused connection, so that only lost callers are timed out.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(150);
+/// Each piece of a chunk that takes longer is answered, lest the caller take this node for down.
+const SLOW_CHUNK: Duration = Duration::from_millis(100);
 
 /// Whoever is at the other end of a connection.
 #[derive(Clone)]
@@ -71,29 +79,47 @@ pub(crate) async fn serve(
         traffic,
         handler,
     });
-    accept_all(listener, |socket| server.clone().converse(socket)).await
+    let converse = |socket, stranger| server.clone().converse(socket, stranger);
+    accept_all(listener, converse).await
 }
 
-/// Runs `converse` as a task for each connection, up to a bound.
+/// Held by a connection until it has shown a key.
+pub(crate) type Stranger = Arc<OwnedSemaphorePermit>;
+
+/// Runs `converse` as a task for each connection, up to a bound. The oldest [`Stranger`] makes way for a
+/// new one, so idle ones keep nobody out.
 pub(crate) async fn accept_all<F>(
     listener: TcpListener,
-    converse: impl Fn(TcpStream) -> F,
+    converse: impl Fn(TcpStream, Stranger) -> F,
 ) -> Infallible
 where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
+    let files = getrlimit(RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+    let room = Arc::new(Semaphore::new((files / 4).clamp(1, MAX_STRANGERS) as usize));
+    let mut strangers = VecDeque::<(Weak<_>, AbortHandle)>::new();
     let mut connections = JoinSet::new();
     loop {
         let accepted = listener.accept().await;
         while connections.try_join_next().is_some() {}
         match accepted {
             Ok((socket, caller)) if connections.len() < MAX_CONNECTIONS => {
-                let conversation = converse(socket);
-                connections.spawn(async move {
+                strangers.retain(|(stranger, _)| stranger.strong_count() > 0);
+                if room.available_permits() == 0
+                    && let Some((_, oldest)) = strangers.pop_front()
+                {
+                    oldest.abort();
+                }
+                let permit = room.clone().acquire_owned().await;
+                let stranger = Arc::new(permit.expect("it is never closed"));
+                let watch = Arc::downgrade(&stranger);
+                let conversation = converse(socket, stranger);
+                let task = connections.spawn(async move {
                     if let Err(cause) = conversation.await {
                         tracing::debug!(%caller, %cause, "connection ended");
                     }
                 });
+                strangers.push_back((watch, task));
             }
             Ok((_, caller)) => tracing::warn!(%caller, "too many connections"),
             Err(cause) => {
@@ -114,8 +140,9 @@ impl Drop for CloseOnDrop {
 }
 
 impl<H: Handler> Server<H> {
-    async fn converse(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
+    async fn converse(self: Arc<Self>, socket: TcpStream, stranger: Stranger) -> io::Result<()> {
         let (stream, role) = timeout(HANDSHAKE_TIMEOUT, self.keys.accept(socket)).await??;
+        drop(stranger);
         let _open = self.traffic.opened();
         if stream.get_ref().1.alpn_protocol() != Some(PROTOCOL) {
             return self.handler.serve_http(stream).await;
@@ -140,11 +167,20 @@ impl<H: Handler> Server<H> {
         let (_open, connection) = tokio::sync::watch::channel(());
         let (caller, mut greeted) = (Caller { role, connection }, false);
         loop {
-            let Some(frame) = timeout(SILENCE_TIMEOUT, reader.read_chunk()).await?? else {
-                // On a narrow link the caller's ping is far behind its bulk, which is a sign of life too.
+            // On a narrow link the caller's ping is far behind its bulk, which is a sign of life too.
+            let pong = || {
                 if greeted {
                     outbox.offer(Frame::signal(Kind::Pong, CONTROL_LANE));
                 }
+            };
+            let began = Instant::now();
+            let chunk = reader.read_chunk_noting(|_| {
+                if began.elapsed() >= SLOW_CHUNK {
+                    pong();
+                }
+            });
+            let Some(frame) = timeout(SILENCE_TIMEOUT, chunk).await?? else {
+                pong();
                 continue;
             };
             match frame.kind {

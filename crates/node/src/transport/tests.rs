@@ -170,19 +170,32 @@ async fn patience_does_not_end_while_an_answer_is_arriving() {
 
 #[tokio::test]
 async fn a_peer_is_not_down_while_a_chunk_of_its_answer_trickles_in() {
+    call_through_a_narrow_link(false).await;
+}
+
+#[tokio::test]
+async fn a_peer_is_not_down_while_a_chunk_of_the_call_trickles_out() {
+    call_through_a_narrow_link(true).await;
+}
+
+async fn call_through_a_narrow_link(is_call_slow: bool) {
     let fixture = Fixture::new();
     let _server = fixture.serve();
     let relay = Fixture::new();
     let listener = TcpListener::from_std(relay.listener.try_clone().unwrap()).unwrap();
     let server = fixture.listener.local_addr().unwrap();
     tokio::spawn(async move {
-        let (mut calls, mut near) = listener.accept().await?.0.into_split();
-        let (mut answers, mut far) = tokio::net::TcpStream::connect(server).await?.into_split();
-        tokio::spawn(async move { tokio::io::copy(&mut calls, &mut far).await });
+        let (calls, near) = listener.accept().await?.0.into_split();
+        let (answers, far) = tokio::net::TcpStream::connect(server).await?.into_split();
+        let ((mut from, mut to), mut quick) = match is_call_slow {
+            true => ((calls, far), (answers, near)),
+            false => ((answers, near), (calls, far)),
+        };
+        tokio::spawn(async move { tokio::io::copy(&mut quick.0, &mut quick.1).await });
         // A chunk takes 2.4 s, and each of its records a quarter of that.
         let mut piece = [0; 4 << 10];
-        while let count @ 1.. = answers.read(&mut piece).await? {
-            near.write_all(&piece[..count]).await?;
+        while let count @ 1.. = from.read(&mut piece).await? {
+            to.write_all(&piece[..count]).await?;
             tokio::time::sleep(Duration::from_millis(150) * count as u32 / 4_096).await;
         }
         io::Result::Ok(())

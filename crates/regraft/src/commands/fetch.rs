@@ -38,7 +38,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allocator::unmap_when_freed();
-    allocator::wait_when_refused();
+    allocator::wait_when_refused(None);
     let files = JobFiles {
         inputs: args.inputs,
         coupling: args.coupling.as_deref().map(read_coupling).transpose()?,

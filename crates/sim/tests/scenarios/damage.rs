@@ -1,7 +1,6 @@
 //! Damaged logs, and records that could not be read back.
 
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -48,6 +47,38 @@ fn held_by_three() -> Group {
     group.cut_off = vec![3, 4];
     (0..30).for_each(|round| drop(group.save(round % 3, writer.batch(10)).unwrap()));
     group
+}
+
+#[test]
+fn any_flipped_bit_is_corrected_in_a_frame_that_follows_a_lost_one() {
+    for bit in (0..100).chain((100..600).step_by(7)) {
+        let (mut group, mut random) = (held_by_three(), Rng::with_seed(bit as u64));
+        let saved = group.digest(0).unwrap();
+        let last = frames(&log(&group, 0)).pop().unwrap();
+        spoil(&group, 0, 1, &mut random);
+        group.disks[0].edit("log", |log| log[last.start + bit / 8] ^= 1 << (bit % 8));
+        (1..3).for_each(|seat| spoil(&group, seat, 0, &mut random));
+        group.cut_off.clear();
+        (0..5).for_each(|seat| group.start(seat));
+        group.wait(5_000);
+        assert_eq!(group.agreed(), saved, "bit {bit}");
+    }
+}
+
+#[test]
+fn read_errors_on_the_last_holder_leave_a_group_with_two_damaged_logs_stale() {
+    let mut group = held_by_three();
+    let saved = group.digest(0).unwrap();
+    (1..3).for_each(|seat| spoil(&group, seat, 0, &mut Rng::with_seed(0)));
+    group.disks[0].blind(Some(100));
+    group.cut_off.clear();
+    (0..5).for_each(|seat| group.start(seat));
+    group.wait(5_000);
+    assert!((0..5).all(|seat| group.replica(seat).is_stale()));
+    group.disks[0].blind(None);
+    group.start(0);
+    group.wait(5_000);
+    assert_eq!(group.agreed(), saved);
 }
 
 #[test]
@@ -344,15 +375,20 @@ fn salvaging_without_memory() -> (Group, Arc<Scarce>, Digest) {
 }
 
 #[test]
-#[should_panic(expected = "OutOfMemory")]
-fn known_issue_a_replica_that_lacks_the_memory_to_salvage_stops() {
-    salvaging_without_memory().0.wait(5_000);
+fn a_replica_that_lacks_the_memory_to_salvage_is_stale_until_it_has_room() {
+    let (mut group, memory, saved) = salvaging_without_memory();
+    group.wait(5_000);
+    assert!((0..5).all(|seat| group.replica(seat).is_stale()));
+    memory.0.store(false, Relaxed);
+    group.wait(5_000);
+    assert_eq!(group.agreed(), saved);
+    assert!((0..5).all(|seat| !group.replica(seat).is_stale()));
 }
 
 #[test]
 fn a_salvage_that_lacked_the_memory_loses_nothing() {
     let (mut group, memory, saved) = salvaging_without_memory();
-    let _may_stop = catch_unwind(AssertUnwindSafe(|| group.wait(5_000)));
+    group.wait(5_000);
     memory.0.store(false, Relaxed);
     (0..5).for_each(|seat| group.start(seat));
     group.wait(5_000);

@@ -154,7 +154,8 @@ pub(crate) struct History {
 
 impl History {
     pub fn new(config: Config, disk: Box<dyn Disk>) -> Self {
-        Self::empty(config, Scratch::new(disk), Prover::default())
+        let scratch = Scratch::new(disk, config.limits.memory.clone());
+        Self::empty(config, scratch, Prover::default())
     }
 
     fn empty(config: Config, scratch: Scratch, prover: Prover) -> Self {

@@ -19,6 +19,8 @@ pub(super) const LIKELY_BYTES: usize = 2 << 20;
 /// How much is searched at a time, and how far an event's batch may begin from its frame.
 const WINDOW_BYTES: usize = 1 << 20;
 const HEAD_BYTES: usize = 1 << 20;
+/// How far into an event the search looks for a flipped bit that hides its length.
+const USUAL_HEAD_BYTES: usize = 256;
 
 /// What one flipped bit would make of a frame.
 pub(super) enum Correction {
@@ -53,16 +55,22 @@ pub(super) fn correction(
     })
 }
 
-/// The offset of the first intact frame after the byte at `offset`.
-pub(super) fn next_frame(file: &dyn File, offset: u64) -> io::Result<Option<u64>> {
+/// The offset of the first frame after the byte at `offset` that is intact, or has up to
+/// `correctable_bytes` and one flipped bit.
+pub(super) fn next_frame(
+    file: &dyn File,
+    offset: u64,
+    correctable_bytes: usize,
+) -> io::Result<Option<u64>> {
     for start in (offset + 1..file.size()).step_by(WINDOW_BYTES) {
         let length = (file.size() - start).min((WINDOW_BYTES + HEAD_BYTES) as u64);
         let mut window = vec![0; length as usize];
         file.read(start, &mut window)?;
         for place in 0..WINDOW_BYTES.min(window.len()) {
             let offset = start + place as u64;
-            if is_shaped_like_a_frame(&window[place..])
-                && Frame::read(file, &mut offset.clone())?.is_some()
+            if let Some(length) = likely_length(&mut window[place..], correctable_bytes)
+                && (Frame::read(file, &mut offset.clone())?.is_some()
+                    || (length <= correctable_bytes && correction(file, offset, length)?.is_some()))
             {
                 return Ok(Some(offset));
             }
@@ -71,23 +79,39 @@ pub(super) fn next_frame(file: &dyn File, offset: u64) -> io::Result<Option<u64>
     Ok(None)
 }
 
-/// Whether `bytes` begin with a length and an event that agree. It spares nearly every checksum.
-fn is_shaped_like_a_frame(bytes: &[u8]) -> bool {
+/// The payload's length, if `bytes` begin with a length and an event that agree but for one bit. It
+/// spares nearly every checksum.
+fn likely_length(bytes: &mut [u8], correctable_bytes: usize) -> Option<usize> {
+    let (header, payload) = bytes.split_at_mut_checked(HEADER_BYTES)?;
+    if *header == [0; HEADER_BYTES] {
+        return None;
+    }
+    let stated = frame::length(header);
+    let agreed = event_length(payload).filter(|length| (length ^ stated).count_ones() <= 1);
+    if agreed.is_some() || stated > correctable_bytes {
+        return agreed;
+    }
+    (0..8 * payload.len().min(stated).min(USUAL_HEAD_BYTES)).find_map(|bit| {
+        payload[bit / 8] ^= 1 << (bit % 8);
+        let length = event_length(payload);
+        payload[bit / 8] ^= 1 << (bit % 8);
+        length.filter(|&length| length == stated)
+    })
+}
+
+/// The length of the event with which `bytes` begin.
+fn event_length(bytes: &[u8]) -> Option<usize> {
     type EntryHead = (EntryId, Vec<EntryId>, u32, u32);
 
-    let Some((header, [tag, fields @ ..])) = bytes.split_at_checked(HEADER_BYTES) else {
-        return false;
-    };
-    let length = frame::length(header);
+    let (tag, fields) = bytes.split_first()?;
     let rest = match tag {
-        _ if length == 0 => None,
         1 => postcard::take_from_bytes::<EntryHead>(fields)
             .ok()
             .map(|(head, rest)| (rest, head.3 as usize)),
         // All other events are short.
-        _ => postcard::take_from_bytes::<Event>(&bytes[HEADER_BYTES..])
+        _ => postcard::take_from_bytes::<Event>(bytes)
             .ok()
             .map(|(_, rest)| (rest, 0)),
     };
-    rest.is_some_and(|(rest, batch)| 1 + fields.len() - rest.len() + batch == length)
+    rest.map(|(rest, batch)| bytes.len() - rest.len() + batch)
 }

@@ -9,6 +9,7 @@
 mod catalogue;
 mod damage;
 mod former;
+mod scrub;
 mod stranded;
 mod title;
 
@@ -91,9 +92,16 @@ impl Position {
 pub(crate) struct Harm {
     /// Cut from the end, as torn or damaged.
     pub dropped_bytes: u64,
-    /// Stepped over, as damaged or unreadable.
+    /// Stepped over or written again, as damaged or unreadable.
     pub damaged_bytes: u64,
     pub corrected_bits: u64,
+}
+
+impl Harm {
+    /// Whether a frame may have been lost.
+    pub fn is_loss(&self) -> bool {
+        self.dropped_bytes + self.damaged_bytes > 0
+    }
 }
 
 pub(crate) struct Log {
@@ -121,6 +129,14 @@ pub(crate) struct Log {
     unusable: Vec<u64>,
     /// Where the scrub goes on.
     scrubbed: Position,
+    after_title: Position,
+    /// The file's size at this start, without its padding.
+    found_bytes: u64,
+    /// The start and the end of each frame that is too large for its checksum to vouch for a correction.
+    large_frames: Vec<(Position, Position)>,
+    /// The offset and the header of the last event that this start has added, and of the last that it has synced.
+    last_added: Option<(u64, [u8; frame::HEADER_BYTES])>,
+    last_synced: Option<(u64, [u8; frame::HEADER_BYTES])>,
     generations: Generations,
     /// Whether there is an event that the format in the title may not have.
     may_outgrow_title: bool,
@@ -194,6 +210,11 @@ impl Log {
             guesses: BTreeMap::new(),
             unusable: Vec::new(),
             scrubbed: Position::default(),
+            after_title: Position::default(),
+            found_bytes: 0,
+            large_frames: Vec::new(),
+            last_added: None,
+            last_synced: None,
             generations: Generations::default(),
             may_outgrow_title: false,
             harm: Harm::default(),
@@ -208,7 +229,7 @@ impl Log {
                 self.take_up(&frame, after)?;
             } else if self.correct(offset, correctable_bytes)? {
                 continue;
-            } else if let Some(next) = damage::next_frame(&*self.file, offset)? {
+            } else if let Some(next) = damage::next_frame(&*self.file, offset, correctable_bytes)? {
                 self.harm.damaged_bytes += next - offset;
                 self.step_over(next);
             } else {
@@ -223,7 +244,8 @@ impl Log {
             self.step_over(self.file.size());
         }
         let end = self.end.offset;
-        self.harm.dropped_bytes += unpadded_size(&*self.file, end)? - end;
+        self.found_bytes = unpadded_size(&*self.file, end)?;
+        self.harm.dropped_bytes += self.found_bytes - end;
         frame::cut(&mut *self.file, end)?;
         if end == 0 {
             let title = self.titles.written().to_vec();
@@ -235,6 +257,7 @@ impl Log {
     /// Notes the intact `frame`, which stands between the end and `after`.
     fn take_up(&mut self, frame: &Frame, after: Position) -> io::Result<()> {
         let offset = self.end.offset;
+        self.note_frame(self.end, after);
         if offset == 0 {
             self.end = after;
             let is_own = self.titles.include(frame.payload());
@@ -269,7 +292,7 @@ impl Log {
 
     /// The entry that an [`Event::Again`] points to, unless it has been damaged.
     fn original(&self, id: EntryId, offset: u64) -> io::Result<Option<Arc<Entry>>> {
-        let frame = self.frame(&mut Position::at(offset))?;
+        let frame = self.corrected_frame(&mut Position::at(offset))?;
         Ok(match frame.as_ref().map(event) {
             Some(Ok(Event::Entry(entry))) if entry.id == id => Some(entry),
             _ => None,
@@ -292,8 +315,8 @@ impl Log {
         }
     }
 
-    /// Tells whether a flipped bit was found in the frame at `offset`, and flipped back. Only
-    /// a scan allows enough bytes for a guess, which is stepped over.
+    /// Tells whether a flipped bit was found in the frame at `offset`, and flipped back. A guess
+    /// is stepped over.
     fn correct(&mut self, offset: u64, most_bytes: usize) -> io::Result<bool> {
         let flip = match damage::correction(&*self.file, offset, most_bytes)? {
             Some(Correction::Apply(flip)) => flip,
@@ -320,6 +343,12 @@ impl Log {
 
     pub fn has_stranded(&self) -> bool {
         !self.stranded.is_empty()
+    }
+
+    /// Whether it was found damaged, and still of `size`. One that was cut, or is an older copy, is
+    /// shorter by more than the few zeros in which a frame may end.
+    pub fn is_damaged_within(&self, size: u64) -> bool {
+        self.harm.is_loss() && self.found_bytes + frame::HEADER_BYTES as u64 >= size
     }
 
     /// Whether some of the file could not be read at this start.
@@ -373,38 +402,6 @@ impl Log {
         }
     }
 
-    /// Reads about `bytes` more from the disk itself, and tells whether more is left of this pass.
-    pub fn scrub(&mut self, bytes: u64) -> io::Result<bool> {
-        let written = self.end.offset - self.pending.len() as u64;
-        let mut at = std::mem::take(&mut self.scrubbed);
-        if at.offset == 0 && self.file.has_regained_sectors() {
-            return Err(invalid("a part of the log that was unreadable can be read"));
-        }
-        self.skip_gap(&mut at);
-        let span = at.offset..written.min(at.offset + bytes);
-        if span.start == 0 {
-            self.file.refresh(span.clone());
-        }
-        let mut behind = 0;
-        while at.offset + behind < span.end {
-            let is_title = at.offset == 0;
-            let frame = self.mended_frame(&mut at)?;
-            if !is_title && let Event::Again { offset, .. } = event(&frame)? {
-                let mut end = Position::at(offset);
-                self.mended_frame(&mut end)?;
-                self.file.refresh(offset..end.offset);
-                behind += end.offset - offset;
-            }
-            self.skip_gap(&mut at);
-        }
-        if at.offset < written {
-            self.scrubbed = at;
-            // Ahead of time, so that the replica does not wait for the disk.
-            self.file.refresh(at.offset..at.offset + bytes);
-        }
-        Ok(at.offset < written)
-    }
-
     /// Lets go of the file's handle until it is next needed.
     pub fn rest(&mut self) {
         self.file.rest();
@@ -416,10 +413,6 @@ impl Log {
 
     pub fn generations(&self) -> Generations {
         self.generations
-    }
-
-    pub fn inspect(&self) -> io::Result<()> {
-        self.file.inspect()
     }
 
     pub fn end(&self) -> Position {
@@ -435,7 +428,7 @@ impl Log {
             if offset >= self.end.offset {
                 return Ok(None);
             }
-            let frame = self.frame(&mut at)?.ok_or_else(damaged)?;
+            let frame = self.corrected_frame(&mut at)?.ok_or_else(damaged)?;
             match event(&frame)? {
                 Event::Start(_) | Event::Ceiling(_) | Event::Generations(_) => {}
                 Event::Entry(entry) => return Ok(Some((entry, offset, at))),
@@ -482,7 +475,8 @@ impl Log {
         if std::mem::take(&mut self.may_outgrow_title) {
             self.titles.upgrade(&mut *self.file)?;
         }
-        self.file.sync()
+        self.file.sync()?;
+        self.inspect_after_sync()
     }
 
     /// The first entries that `held` lacks, in order, until they weigh `weight`.
@@ -514,8 +508,21 @@ impl Log {
     }
 
     fn put(&mut self, payload: &[u8]) {
-        frame::put(&mut self.pending, self.end.offset, payload);
+        let (start, place) = (self.end, self.pending.len());
+        frame::put(&mut self.pending, start.offset, payload);
         self.end.pass(payload);
+        self.note_frame(start, self.end);
+        let header = self.pending[place..].first_chunk().copied();
+        self.last_added = (start.offset > 0).then_some(start.offset).zip(header);
+    }
+
+    /// Keeps what the scrub must know of the frame between `start` and `end`.
+    fn note_frame(&mut self, start: Position, end: Position) {
+        if start.offset == 0 {
+            self.after_title = end;
+        } else if end.offset - start.offset > damage::SURE_BYTES as u64 {
+            self.large_frames.push((start, end));
+        }
     }
 
     /// Puts all events in the file, without a sync.
@@ -549,18 +556,6 @@ impl Log {
     fn frame(&self, at: &mut Position) -> io::Result<Option<Frame>> {
         let frame = Frame::read(&*self.file, &mut at.offset.clone())?;
         Ok(frame.inspect(|frame| at.pass(frame.payload())))
-    }
-
-    /// The frame that must be at `at`, corrected if that is sure to be right.
-    fn mended_frame(&mut self, at: &mut Position) -> io::Result<Frame> {
-        if let Some(frame) = self.frame(at)? {
-            return Ok(frame);
-        }
-        match at.offset {
-            0 => self.mend_title()?,
-            offset => _ = self.correct(offset, damage::SURE_BYTES)?,
-        }
-        self.frame(at)?.ok_or_else(damaged)
     }
 
     /// Moves `at` over a gap that begins there, and tells whether one does.

@@ -131,7 +131,6 @@ impl Replica {
             }
             _ if !self.ready => None,
             Request::Best if !self.fresh => Some(self.best_answer(false)),
-            Request::Notes(cursor) if !self.fresh => Some(self.notes_page(cursor)?),
             Request::Digest if !self.fresh => Some(Response::StaleDigest(saved.digest)),
             Request::Best if is_best_saved => Some(self.best_answer(true)),
             Request::Notes(cursor) if held.notes == saved.notes => Some(self.notes_page(cursor)?),

@@ -31,6 +31,9 @@ impl Replica {
             !log.held().lists(me),
             "a group is opened once under each start ID"
         );
+        if log.harm.is_loss() || log.held().heads().next().is_none() {
+            self.roster.begin_damaged();
+        }
         log.append(&Event::Start(me));
         log.held().heads().for_each(|head| self.roster.hold(head));
         if log.is_partly_unreadable() {
@@ -54,9 +57,10 @@ impl Replica {
         more
     }
 
-    /// Stops the replica if its log has been removed, replaced or cut. It reads none of the log.
+    /// Stops the replica if its log has been removed, replaced, cut or overwritten. It reads the log
+    /// through only if something else has written to it.
     pub fn inspect(&mut self) -> Result<(), Stop> {
-        self.attempt(|replica| Ok(replica.log.iter().try_for_each(Log::inspect)?));
+        self.attempt(|replica| Ok(replica.log.iter_mut().try_for_each(Log::inspect)?));
         self.stopped.clone().map_or(Ok(()), Err)
     }
 

@@ -18,6 +18,8 @@ pub(super) struct Salvage {
     needs: BTreeMap<RecordId, BTreeSet<usize>>,
     /// The places of those that are to be tried.
     due: BTreeSet<usize>,
+    /// Whether those wait for memory.
+    pub is_held_back: bool,
 }
 
 impl Salvage {
@@ -53,7 +55,16 @@ impl Replica {
     }
 
     /// Lets the records of the entries that are due enter anew, except for those that lack another.
+    /// Without the memory for that they stay due, and reads are stale.
     pub(super) fn salvage(&mut self) -> Result<(), Stop> {
+        match self.salvage_due() {
+            Err(stop) if stop.lacks_memory().is_none() => return Err(stop),
+            _ => self.salvage.is_held_back = self.salvage.is_due(),
+        }
+        Ok(())
+    }
+
+    fn salvage_due(&mut self) -> Result<(), Stop> {
         self.rouse()?;
         while let Some(place) = self.salvage.due.pop_first() {
             let (offset, lost_before) = self.salvage.entries[place];
@@ -66,7 +77,10 @@ impl Replica {
                         self.enter(&record);
                     }
                     Ok(_) => {}
-                    Err(Fault::Disk(error)) => return Err(error.into()),
+                    Err(Fault::Disk(error)) => {
+                        self.salvage.due.insert(place);
+                        return Err(error.into());
+                    }
                     Err(Fault::Invalid(_)) => lost += 1,
                     Err(Fault::Missing(need)) => {
                         lost += 1;

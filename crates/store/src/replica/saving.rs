@@ -42,6 +42,8 @@ pub(super) struct Saving {
     waiters: VecDeque<Waiter>,
     /// The entries that are known to be saved, by this start or an earlier one in the same process.
     entries: Vector,
+    /// The size of the log that held them.
+    entries_log_size: u64,
     saved_log_size: u64,
     /// Who acknowledged the last saved commit.
     holders: Vec<Seat>,
@@ -67,6 +69,11 @@ impl Replica {
         &self.saving.entries
     }
 
+    /// The size of the log that held those.
+    pub fn entries_log_size(&self) -> u64 {
+        self.saving.entries_log_size
+    }
+
     /// The entries that it holds, saved or not.
     pub fn held_entries(&self) -> &Vector {
         self.roster.held()
@@ -74,14 +81,17 @@ impl Replica {
 
     /// Keeps this replica from acknowledging or answering until it holds `saved` again. Otherwise
     /// replicas whose files have all gone would vouch for each other. Call it before the first sync.
-    pub fn require(&mut self, saved: Vector) {
-        self.saving.entries = saved;
+    pub fn require(&mut self, saved: Vector, log_size: u64) {
+        (self.saving.entries, self.saving.entries_log_size) = (saved, log_size);
         self.roster.set_short(self.is_short());
     }
 
-    /// A log with stranded entries is the old one, damaged. What is left of it is worth going on with.
+    /// What is left of the old log, damaged, is worth going on with: no better file will come back.
     fn is_short(&self) -> bool {
-        !self.roster.held().holds_all(&self.saving.entries) && !self.has_stranded()
+        let is_damaged =
+            |log: &Log| log.has_stranded() || log.is_damaged_within(self.saving.entries_log_size);
+        !self.roster.held().holds_all(&self.saving.entries)
+            && !self.log.as_ref().is_some_and(is_damaged)
     }
 
     pub(super) fn unsaved_bytes(&self) -> u64 {
@@ -131,7 +141,8 @@ impl Replica {
         }
         let (acknowledges, caught_up) = self.standing();
         let lacks_root = self.has_lost_root && self.history.mark.input_cost.is_none();
-        let caught_up = caught_up && !self.has_stranded() && !lacks_root;
+        let caught_up =
+            caught_up && !self.has_stranded() && !self.salvage.is_held_back && !lacks_root;
         if acknowledges
             && (self.saving.last_caught_up.replace(caught_up) != Some(caught_up) || news)
         {
@@ -164,6 +175,7 @@ impl Replica {
             self.saving.generations = self.roster.generations();
             self.fresh = commit.caught_up;
             self.saving.entries.clone_from(&commit.entries);
+            self.saving.entries_log_size = commit.log_size;
             self.saving.commits.pop_front();
             self.ready = true;
             self.saved = mark;

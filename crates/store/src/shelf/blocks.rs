@@ -14,8 +14,8 @@ use regraft_check::Key;
 use super::directory::Directory;
 use super::seal::Seal;
 use super::spill::{Reread, Scratch, Spill};
-use crate::File;
 use crate::frame::Frame;
+use crate::{Allowance, File};
 
 /// A block is closed once it holds this much.
 const BLOCK_BYTES: usize = 2048;
@@ -70,7 +70,9 @@ pub struct Blocks {
     /// The closed blocks that follow those on disk.
     recent: VecDeque<Recent>,
     recent_bytes: usize,
+    /// The most that those take, where memory is ample.
     cache_bytes: usize,
+    memory: Allowance,
     open: Vec<u8>,
     open_starts: Vec<u16>,
     /// For each entry that is not on disk.
@@ -94,6 +96,7 @@ impl Blocks {
             recent: VecDeque::new(),
             recent_bytes: 0,
             cache_bytes,
+            memory: scratch.memory().clone(),
             open: Vec::new(),
             open_starts: Vec::new(),
             spots: VecDeque::new(),
@@ -118,10 +121,13 @@ impl Blocks {
             start,
             end: self.open.len().try_into().unwrap_or(TO_THE_END),
         });
-        if self.open.len() >= BLOCK_BYTES {
+        let has_grown = self.open.len() >= BLOCK_BYTES;
+        if has_grown {
             self.close();
         }
-        while self.recent_bytes > self.cache_bytes {
+        while self.recent_bytes > self.cache_bytes
+            || has_grown && !self.memory.may_cache(self.recent_bytes as u64)
+        {
             let Recent { bytes, count } = self
                 .recent
                 .pop_front()

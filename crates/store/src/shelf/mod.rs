@@ -155,10 +155,12 @@ impl Shelf for DiskShelf {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use regraft_diff::content_hash;
 
     use super::*;
-    use crate::MemoryDisk;
+    use crate::{Allowance, Memory, MemoryDisk, Reservation};
 
     fn key(number: u32) -> Key {
         let mut key = content_hash(0, &number.to_le_bytes());
@@ -180,9 +182,34 @@ mod tests {
         ]
     }
 
+    #[derive(Debug)]
+    struct Free(u64);
+
+    impl Memory for Free {
+        fn reserve(&self, _: u64) -> Option<Reservation> {
+            None
+        }
+
+        fn free_bytes(&self) -> u64 {
+            self.0
+        }
+    }
+
+    #[test]
+    fn a_stack_caches_less_on_a_node_that_has_little_memory_free() {
+        for (free_mib, disk_mib) in [(4_096, 0..1), (64, 12..16), (0, 13..16)] {
+            let memory = Allowance(Some(Arc::new(Free(free_mib << 20))));
+            let scratch = Scratch::new(Box::new(MemoryDisk), memory);
+            let mut stack = Stack::new(&scratch, 64 << 20);
+            (0..16_000).for_each(|number| stack.push(key(number), &[7; 1_000]).unwrap());
+            assert!(disk_mib.contains(&(scratch.bytes() >> 20)), "{free_mib}");
+            assert_eq!(*stack.entry(0).unwrap().1, [7; 1_000]);
+        }
+    }
+
     #[test]
     fn a_stack_far_larger_than_its_cache_finds_everything_and_nothing_else() {
-        let scratch = Scratch::new(Box::new(MemoryDisk));
+        let scratch = Scratch::new(Box::new(MemoryDisk), Allowance::default());
         let mut stack = Stack::new(&scratch, 16 << 10);
         for number in 0..30_000 {
             assert_eq!(stack.find(&key(number)).unwrap(), None);

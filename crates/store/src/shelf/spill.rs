@@ -6,17 +6,22 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use crate::frame::{self, Frame, invalid};
-use crate::{Disk, File};
+use crate::{Allowance, Disk, File};
 
 const WRITE_BYTES: usize = 128 << 10;
 
 /// Hands out a replica's files other than its log, and counts their bytes.
 #[derive(Clone)]
-pub struct Scratch(Arc<(Mutex<Box<dyn Disk>>, AtomicU64)>);
+pub struct Scratch(Arc<(Mutex<Box<dyn Disk>>, AtomicU64)>, Allowance);
 
 impl Scratch {
-    pub fn new(disk: Box<dyn Disk>) -> Self {
-        Self(Arc::new((Mutex::new(disk), AtomicU64::new(0))))
+    /// For what a replica does not keep in its `memory`.
+    pub fn new(disk: Box<dyn Disk>, memory: Allowance) -> Self {
+        Self(Arc::new((Mutex::new(disk), AtomicU64::new(0))), memory)
+    }
+
+    pub fn memory(&self) -> &Allowance {
+        &self.1
     }
 
     /// The size of all that is in use.

@@ -135,13 +135,20 @@ async fn a_deletion_leaves_the_library_of_a_circuit_whose_log_is_away() {
     }
     host.shut_down();
     fs::remove_file(dir.path().join(format!("data/groups/{away}/log"))).unwrap();
+    let blobs = fs::read_dir(dir.path().join("data/libraries")).unwrap();
+    let read = |blob: fs::DirEntry| (blob.file_name(), fs::read(blob.path()).unwrap());
+    let blobs = Vec::from_iter(blobs.map(Result::unwrap).map(read));
+    assert!(!blobs.is_empty());
 
     let host = restart(&host, [dir.path(), copy.path()], &[]);
     until(|| is_ready(&host, away) && is_ready(&host, id)).await;
     delete_job(&host.client(), "other").await;
     until(|| !copy.path().join(format!("data/groups/{id}")).exists()).await;
     host.prune_libraries().unwrap();
-    assert!(!host.libraries().at_hand().is_empty());
+    for (name, bytes) in blobs {
+        let kept = fs::read(copy.path().join("data/libraries").join(name));
+        assert!(kept.unwrap() == bytes);
+    }
 
     delete_job(&host.client(), "job").await;
     until(|| library_files(copy.path()) == 0).await;

@@ -147,3 +147,37 @@ async fn a_disk_that_stalls_outside_a_sync_is_noticed() {
     drop(writer);
     until(|| is_ready(&host, id)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pass_of_the_scrub_that_was_held_up_does_not_put_off_the_next() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let id = fill(&host, 0).await.id;
+    // Ten times this is longer than the test waits.
+    let stall = |_: &mut _| {
+        std::thread::sleep(Duration::from_secs(4));
+        Ok(())
+    };
+    block_in_place(|| host.group(id).unwrap().with(stall)).unwrap();
+    let mut files = fs::read_dir(dir.path().join("data/libraries")).unwrap();
+    let library = files.next().unwrap().unwrap().path();
+    fs::remove_file(&library).unwrap();
+    until(|| library.exists()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shutdown_returns_only_once_the_replicas_have_closed() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let group = host.group(fill(&host, 0).await.id).unwrap();
+    let (status, (has_begun, begun)) = (group.watch(), tokio::sync::oneshot::channel());
+    let slow_read = |_: &mut _| {
+        has_begun.send(()).unwrap();
+        std::thread::sleep(Duration::from_millis(500));
+        Ok(())
+    };
+    host.pool().run(move || _ = group.with(slow_read));
+    begun.await.unwrap();
+    host.shut_down();
+    assert!(status.has_changed().is_err());
+}

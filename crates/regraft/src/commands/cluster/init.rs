@@ -1,6 +1,7 @@
 //! `regraft cluster init`.
 
 mod edits;
+mod machines;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
-use regraft_node::{Client, Cluster, NodeName, parse_hosts, storing_machines};
+use regraft_node::{Client, Cluster, NodeName, storing_machines};
 use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 
 use super::{Target, leaving};
@@ -25,7 +26,7 @@ pub fn init(
 ) -> anyhow::Result<()> {
     let name = || hosts.display().to_string();
     let text = std::fs::read_to_string(hosts).with_context(name)?;
-    let mut members = parse_hosts(&text).with_context(name)?;
+    let mut members = machines::parse(&text).with_context(name)?;
     let listed_machines = storing_machines(&members);
     let old = Cluster::in_folder(dir)?;
     if let Some(old) = &old {

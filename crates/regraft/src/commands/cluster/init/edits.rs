@@ -9,17 +9,16 @@ use std::path::Path;
 
 use anyhow::{Context, bail};
 use futures_util::future::join_all;
-use regraft_node::{Cluster, Member, parse_hosts};
+use regraft_node::{Cluster, Member};
 
-use super::Target;
+use super::{Target, machines};
 use crate::display::note;
 
 /// A copy of the hosts file, as `cluster init` last read it.
 const RECORD_FILE: &str = "last-hosts";
 
 pub fn record(dir: &Path, hosts: &str) -> anyhow::Result<()> {
-    let path = dir.join(RECORD_FILE);
-    fs::write(&path, hosts).with_context(|| format!("cannot write {}", path.display()))
+    regraft_files::replace(&dir.join(RECORD_FILE), hosts.as_bytes())
 }
 
 /// Gives `members` each setting that only the file of the `old` cluster in `dir` has changed.
@@ -29,26 +28,32 @@ pub fn keep(dir: &Path, old: &Cluster, members: &mut [Member]) -> anyhow::Result
         Err(cause) if cause.kind() == NotFound => String::new(),
         text => text.with_context(|| path.display().to_string())?,
     };
-    let last = parse_hosts(&last).with_context(|| path.display().to_string())?;
+    let last = machines::parse(&last).with_context(|| path.display().to_string())?;
     let last: HashMap<_, _> = last.iter().map(|member| (&member.name, member)).collect();
     let mut in_doubt = Vec::new();
-    for new in members {
+    let listed = members.to_vec();
+    for new in &mut *members {
         let Some(edited) = old.member(&new.name) else {
             continue;
         };
-        let (name, listed) = (&edited.name, new.clone());
-        match last.get(name) {
+        match last.get(&edited.name) {
             Some(last) => merge(new, last, edited),
             None => {
                 in_doubt.extend((new.address() != edited.address()).then_some(edited));
                 merge_unrecorded(new, edited);
             }
         }
+    }
+    machines::share_names(members);
+    for (new, listed) in zip(&*members, &listed) {
+        let Some(edited @ Member { name, .. }) = old.member(&new.name) else {
+            continue;
+        };
         if settings(new) != settings(edited) {
             let (was, is) = (settings(edited), settings(new));
             note(format_args!("note: {name} changes from {was} to {is}"));
         }
-        if *new != listed {
+        if new != listed && new.host == edited.host {
             note(format_args!(
                 "note: {name} stays as {} has it, with {}, since its line is not known to have \
                  changed. To change that, edit that file",
@@ -93,7 +98,8 @@ fn settings(member: &Member) -> String {
     let word = |yes| if yes { "yes" } else { "no" };
     let threads = (member.threads).map_or_else(String::new, |count| format!(" threads={count}"));
     let (store, search) = (word(member.store), word(member.search));
-    format!("`store={store} search={search}{threads}`")
+    let machine = (member.machine.as_ref()).map_or_else(String::new, |it| format!("machine={it} "));
+    format!("`{machine}store={store} search={search}{threads}`")
 }
 
 fn merge(new: &mut Member, last: &Member, edited: &Member) {
@@ -104,7 +110,10 @@ fn merge(new: &mut Member, last: &Member, edited: &Member) {
     let versions = [&new.clone(), last, edited];
     (new.host, new.port) = pick(versions, |it| (it.host.clone(), it.port));
     new.zone = pick(versions, |it| it.zone.clone());
-    new.machine = pick(versions, |it| it.machine.clone());
+    // An edited name is that of the machine which the node was on.
+    if machines::of_host(new) == machines::of_host(edited) {
+        new.machine = pick(versions, |it| it.machine.clone());
+    }
     new.store = pick(versions, |it| it.store);
     new.search = pick(versions, |it| it.search);
     new.threads = pick(versions, |it| it.threads);
@@ -117,7 +126,7 @@ fn merge_unrecorded(new: &mut Member, edited: &Member) {
     new.search &= edited.search;
     new.zone = new.zone.take().or_else(|| edited.zone.clone());
     new.threads = edited.threads.or(new.threads);
-    if new.address() == edited.address() {
+    if machines::of_host(new) == machines::of_host(edited) {
         // Without it, two nodes of one machine would count as two machines.
         new.machine = new.machine.take().or_else(|| edited.machine.clone());
     }

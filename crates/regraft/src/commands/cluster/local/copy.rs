@@ -41,7 +41,7 @@ pub fn separate_from_original(dir: &Path) -> anyhow::Result<()> {
         }
     }
     if last != here {
-        fs::write(&home, here).with_context(|| home.display().to_string())?;
+        regraft_files::replace(&home, here)?;
     }
     Ok(())
 }
