@@ -1,14 +1,14 @@
 //! Spells moves out as steps: before each move, the swaps that bring its gates together.
 
 use regraft_circuit::Circuit;
-use regraft_diff::MAX_REWRITE_STEPS;
+use regraft_diff::spare::StepLimit;
 
 use crate::colour::Colours;
 use crate::history::History;
 use crate::lane::{Mover, first_lanes};
 
 /// The steps that lead from `circuit` through the standing records of `moves`, unless they are
-/// more than a rewrite may have.
+/// past the [`StepLimit`].
 pub(crate) fn spell<'a>(
     moves: &History<'a>,
     colours: &Colours,
@@ -16,6 +16,7 @@ pub(crate) fn spell<'a>(
 ) -> Option<History<'a>> {
     let mut steps = History::new(moves.library, circuit);
     let mut lanes = first_lanes(moves, colours);
+    let mut limit = StepLimit::default();
     let mut mover = Mover::new(colours);
     // Each swap gives its gates new numbers among the steps.
     let mut numbers: Vec<u32> = (0..moves.gates.len() as u32).collect();
@@ -46,7 +47,7 @@ pub(crate) fn spell<'a>(
         for (gate, number) in moves.made(record).zip(steps.made(step)) {
             numbers[gate as usize] = number;
         }
-        if steps.records.len() > MAX_REWRITE_STEPS {
+        if !limit.allows(steps.records.len()) {
             return None;
         }
     }

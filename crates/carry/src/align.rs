@@ -18,9 +18,9 @@ type Labels = [Vec<u64>; 2];
 
 /// For each gate of `earlier`, its partner in `new`, or [`NONE`]. No two have the same.
 pub(crate) fn partners(earlier: &Circuit, new: &Circuit) -> Vec<u32> {
-    let outline = |gate: &Gate| (gate.op.kind, gate.wires);
-    if (earlier.gates.iter().map(outline)).eq(new.gates.iter().map(outline)) {
-        return (0..new.gates.len() as u32).collect();
+    let in_order = || (0..new.gates.len() as u32).collect();
+    if earlier.gates == new.gates {
+        return in_order();
     }
     let (circuits, wirings) = ([earlier, new], [earlier, new].map(Wiring::of));
     let wirings = wirings.each_ref();
@@ -30,6 +30,14 @@ pub(crate) fn partners(earlier: &Circuit, new: &Circuit) -> Vec<u32> {
         partners: circuits.map(|it| vec![NONE; it.gates.len()]),
         front: VecDeque::new(),
     };
+    // Only their angles tell blocks of one shape apart.
+    pairs.seed(&[0, 1].map(|side| wirings[side].exact_cones(circuits[side])));
+    let outline = |gate: &Gate| (gate.op.kind, gate.wires);
+    if pairs.single(0).next().is_some()
+        && (earlier.gates.iter().map(outline)).eq(new.gates.iter().map(outline))
+    {
+        return in_order();
+    }
     pairs.seed(&wirings.map(Wiring::cones));
     if (0..2).all(|side| pairs.single(side).next().is_some()) {
         pairs.seed(&wirings.map(|it| it.near(RADIUS)));

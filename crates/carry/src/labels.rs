@@ -1,7 +1,9 @@
 //! Hashes of the gates around each gate. They depend on no qubit's number, on no order of independent
-//! gates, and on no angle but the multiples of π/4.
+//! gates, and on no angle but the multiples of π/4, unless they are exact.
 
 use regraft_circuit::{Circuit, Gate};
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
 
 /// Stands for "no gate" and "no port".
 pub(crate) const NONE: u32 = u32::MAX;
@@ -61,7 +63,16 @@ impl Wiring {
 
     /// Hashes of each gate's whole future, and of the whole past of that.
     pub fn cones(&self) -> Vec<u64> {
-        let mut labels = self.own.clone();
+        self.cones_of(self.own.clone())
+    }
+
+    /// The same with every angle of its `circuit`.
+    pub fn exact_cones(&self, circuit: &Circuit) -> Vec<u64> {
+        let own = |gate: &Gate| FxBuildHasher.hash_one(&gate.op);
+        self.cones_of(circuit.gates.iter().map(own).collect())
+    }
+
+    fn cones_of(&self, mut labels: Vec<u64>) -> Vec<u64> {
         for (at, ports) in self.beside.iter().enumerate() {
             labels[at] = joined(labels[at], &ports[..2], &labels);
         }

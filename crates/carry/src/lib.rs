@@ -69,6 +69,9 @@ pub enum CarryError {
     /// It is for another input, and holds no copy of that.
     #[error("the proof is for another input, and holds no copy of it")]
     NoInput,
+    /// Its gain may well hold.
+    #[error("there is no memory to replay its steps")]
+    NoMemory,
     /// One of its rewrites is false.
     #[error("the proof is damaged: {0}")]
     Rewrite(#[from] Invalid),
@@ -94,7 +97,7 @@ pub fn carry(
         .try_for_each(|(_, rewrite)| input.checker.check(rewrite.clone()).map(drop))?;
     let gates = input.checker.library().gate_set();
     let [before, after] = [input.circuit, &carried.result].map(|it| NonClifford::of(it, gates));
-    Ok((!place::adds_rotations(before, after)).then_some(carried))
+    Ok((!after.exceeds(before)).then_some(carried))
 }
 
 /// Like [`carry`], but its rewrites are not checked, and it need not gain.
@@ -121,7 +124,7 @@ fn place_proof(
             ..input
         },
         &is_wanted,
-    );
+    )?;
     if input
         .depth
         .is_none_or(|it| it.holds_for(&all.result, library))
@@ -129,5 +132,5 @@ fn place_proof(
         return Ok(all);
     }
     drop(all);
-    Ok(place::place_all(&history, &partners, input, is_wanted))
+    place::place_all(&history, &partners, input, is_wanted)
 }

@@ -7,13 +7,14 @@ use regraft_check::History;
 use regraft_circuit::{Circuit, DenseWires, Gate, Kind, NO_WIRE, NonClifford};
 use regraft_diff::graph::{Graph, Node, Port};
 use regraft_diff::{
-    GateId, MAX_PLACEHOLDERS, Placed, Rewrite, RewriteId, Selection, Timing, adapt, root_id,
+    GateId, MAX_PLACEHOLDERS, Placed, ReplayError, Rewrite, RewriteId, Selection, Timing, adapt,
+    root_id,
 };
 use regraft_rules::Library;
 use rustc_hash::FxHashMap;
 
 use crate::labels::NONE;
-use crate::{Carried, Input};
+use crate::{Carried, CarryError, Input};
 
 /// About how many diffs each selection adds. A client that runs out of time keeps the selections that it has checked.
 const SELECTION_DIFFS: usize = 1 << 14;
@@ -21,10 +22,6 @@ const SELECTION_DIFFS: usize = 1 << 14;
 const RETRIES: usize = 4;
 /// In an input that has changed, a cycle that so many diffs do not open again is taken to be new.
 const LONGEST_RUN: usize = 8;
-
-pub(crate) fn adds_rotations(before: NonClifford, after: NonClifford) -> bool {
-    after.t > before.t || after.other_rotations > before.other_rotations
-}
 
 /// The new input, with the diffs that have been placed so far.
 struct Placer<'a> {
@@ -40,8 +37,11 @@ struct Placer<'a> {
     /// By the history's numbers. A gate that is live there has a live partner of its own, or none.
     partners: Vec<Option<Node>>,
     diffs: Vec<Placed>,
-    /// Where selections end: rising numbers of diffs after which there was no cycle.
+    /// Where selections end: rising numbers of diffs after which there was no cycle, and no rotation
+    /// more than in the input. The store takes no other selection.
     ends: Vec<usize>,
+    /// How many of the diffs have been counted, and the rotations that those save.
+    saved: (usize, NonClifford),
     /// One proof for each rewrite, so that the one that is checked is the one that is saved.
     rewrites: FxHashMap<RewriteId, Arc<Rewrite>>,
     /// Whether the library has all the rules of each of the history's rewrites.
@@ -52,6 +52,8 @@ struct Placer<'a> {
     has_lost_steps: bool,
     /// Whether a splice that closes a cycle is refused at once.
     commits_each: bool,
+    /// Whether some steps could not be replayed, so that it is unknown what holds.
+    lacks_memory: bool,
 }
 
 /// `partners` pairs the gates of the history's input with those of `input`. No rewrite is checked.
@@ -60,7 +62,7 @@ pub(crate) fn place_all(
     partners: &[u32],
     input: Input,
     is_wanted: impl Fn() -> bool,
-) -> Carried {
+) -> Result<Carried, CarryError> {
     let mut placer = Placer::new(history, partners, input);
     let count = history.diffs.len();
     let (mut next, mut run, mut retries) = (0, 1, RETRIES * count);
@@ -80,9 +82,12 @@ pub(crate) fn place_all(
             placer.place_in_parts(next);
             (next, run) = (next + 1, 1);
         }
+        if placer.lacks_memory {
+            return Err(CarryError::NoMemory);
+        }
     }
     placer.is_complete &= next == count;
-    placer.finish()
+    Ok(placer.finish())
 }
 
 impl<'a> Placer<'a> {
@@ -118,8 +123,10 @@ impl<'a> Placer<'a> {
             partners,
             has_lost_steps: false,
             commits_each: false,
+            lacks_memory: false,
             diffs: Vec::new(),
             ends: vec![0],
+            saved: Default::default(),
             rewrites: FxHashMap::default(),
             has_rules: history.rewrites.iter().map(has_rules).collect(),
         }
@@ -136,10 +143,21 @@ impl<'a> Placer<'a> {
             self.diffs.truncate(placed);
             self.is_complete = was_complete;
         }
-        if self.diffs.len() >= self.ends.last().unwrap_or(&0) + SELECTION_DIFFS {
+        if self.diffs.len() >= self.ends.last().unwrap_or(&0) + SELECTION_DIFFS
+            && !self.adds_rotations()
+        {
             self.ends.push(self.diffs.len());
         }
         is_acyclic
+    }
+
+    /// Whether the diffs so far do so together. None of them may be taken back afterwards.
+    fn adds_rotations(&mut self) -> bool {
+        let (gates, (counted, saved)) = (self.library.gate_set(), &mut self.saved);
+        for Placed { rewrite, .. } in &self.diffs[std::mem::replace(counted, self.diffs.len())..] {
+            *saved = *saved + rewrite.rotations_saved(gates);
+        }
+        saved.is_overdrawn()
     }
 
     /// Places each independent part of a diff that closes no cycle by itself.
@@ -185,7 +203,9 @@ impl<'a> Placer<'a> {
         present.first()?;
         let mut counter = 0..;
         let places = Vec::from_iter(nodes.iter().map(|node| node.and_then(|_| counter.next())));
-        let adapted = adapt(self.library, rewrite, &self.circuit_of(&present), &places).ok()?;
+        let adapted = adapt(self.library, rewrite, &self.circuit_of(&present), &places);
+        self.lacks_memory |= matches!(adapted, Err(ReplayError::NoMemory));
+        let adapted = adapted.ok()?;
         self.is_complete &= adapted.is_whole;
         self.has_lost_steps |= !adapted.is_whole;
         let (gates, mut partners) = (
@@ -196,10 +216,7 @@ impl<'a> Placer<'a> {
         for win in adapted.wins {
             let [before, after] = [win.rewrite.before(), win.rewrite.after()];
             let is_uphill = win.rewrite.gain(gates).two_qubit < 0
-                || adds_rotations(
-                    NonClifford::of(before, gates),
-                    NonClifford::of(after, gates),
-                );
+                || win.rewrite.rotations_saved(gates).is_overdrawn();
             if is_uphill && !adapted.is_whole {
                 continue;
             }

@@ -12,6 +12,7 @@ pub use self::adapt::{Adapted, adapt};
 use crate::canonical::{NONE, canonical, time_order};
 use crate::replay::{Replay, ReplayError};
 use crate::rewrite::{Rewrite, RewriteError, Step};
+use crate::spare::{Loan, replay_bytes};
 
 /// A canonical rewrite, and where it stands in the circuit that was folded.
 #[derive(Clone, Debug)]
@@ -34,6 +35,7 @@ pub fn fold_steps(
     circuit: &Circuit,
     steps: &[Step],
 ) -> Result<Vec<Win>, ReplayError> {
+    let _loan = borrow(library, [steps])?;
     let (replay, numbers) = replayed(library, circuit, steps)?;
     split(replay, circuit, &numbers)
 }
@@ -45,6 +47,7 @@ pub fn fold_whole(
     circuit: &Circuit,
     steps: &[Step],
 ) -> Result<Vec<Win>, ReplayError> {
+    let _loan = borrow(library, [steps])?;
     let (mut replay, numbers) = replayed(library, circuit, steps)?;
     let firsts = first_wires(circuit);
     let part_of = |place: u32| firsts[circuit.gates[place as usize].wires[0] as usize];
@@ -62,6 +65,15 @@ pub fn fold_whole(
         part.is_oversized |= group.is_oversized;
     }
     wins(&replay, parts.into_values().collect(), &numbers)
+}
+
+/// The memory to fold these `proofs` together.
+fn borrow<'a>(
+    library: &Library,
+    proofs: impl IntoIterator<Item = &'a [Step]>,
+) -> Result<Loan, ReplayError> {
+    let bytes = proofs.into_iter().map(|steps| replay_bytes(library, steps));
+    Loan::of(bytes.sum()).ok_or(ReplayError::NoMemory)
 }
 
 /// The replay of `steps`, and the node of each gate number.
@@ -104,6 +116,7 @@ pub fn fold(
     circuit: &Circuit,
     chain: &[(&Rewrite, &[u32])],
 ) -> Result<Vec<Win>, ReplayError> {
+    let _loan = borrow(library, chain.iter().map(|(rewrite, _)| rewrite.steps()))?;
     let steps = chain.iter().map(|(rewrite, _)| rewrite.steps().len()).sum();
     let mut replay = Replay::new(library, circuit, steps);
     let mut numbers: Vec<u32> = (0..circuit.gates.len() as u32).collect();

@@ -14,6 +14,10 @@ use crate::canonical::NONE;
 use crate::fold::standing;
 use crate::replay::Replay;
 use crate::rewrite::{Rewrite, Step};
+use crate::spare::Loan;
+
+/// The most that fusing takes for each step.
+const BYTES_A_STEP: u64 = 600;
 
 /// The rules of two steps and, in five bits for each gate that the second consumes, one more than its
 /// place among those that the first makes, or zero.
@@ -115,9 +119,10 @@ impl Fuser {
         fusions.iter().filter_map(learn).collect()
     }
 
-    /// The same rewrite with a shorter proof, if a fusion fits.
+    /// The same rewrite with a shorter proof, if a fusion fits and there is memory to look for one.
     pub fn fuse(&self, rewrite: &Rewrite) -> Option<Rewrite> {
         (!self.fusions.is_empty() && rewrite.steps().len() > 1).then_some(())?;
+        let _loan = Loan::of(BYTES_A_STEP * rewrite.steps().len() as u64)?;
         let steps = self.fuse_steps(rewrite.before(), rewrite.steps(), |_| {})?;
         (steps.len() < rewrite.steps().len()).then_some(())?;
         Rewrite::new(rewrite.before().clone(), rewrite.after().clone(), steps).ok()

@@ -13,6 +13,7 @@ mod id;
 mod replay;
 mod rewrite;
 mod selection;
+pub mod spare;
 mod tile;
 
 pub use depth::{DepthBound, Margin, Timing};

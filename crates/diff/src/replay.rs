@@ -19,6 +19,9 @@ pub enum ReplayError {
     /// The steps end in a graph that is not a circuit.
     #[error("the steps leave a cycle")]
     Cycle,
+    /// The process cannot [spare](crate::spare) what the replay would take.
+    #[error("there is no memory to replay the steps")]
+    NoMemory,
     /// The net effect is too large for one rewrite.
     #[error(transparent)]
     Rewrite(#[from] RewriteError),

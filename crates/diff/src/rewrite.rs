@@ -1,7 +1,7 @@
 //! A rewrite: a small circuit, an equal one, and the steps between them. It has no position.
 
 use regraft_circuit::codec::{DecodeError, Reader, put_signed, put_varint};
-use regraft_circuit::{Angle, Circuit, Cost, Gate, GateSet, Kind, NO_WIRE, Op};
+use regraft_circuit::{Angle, Circuit, Cost, Gate, GateSet, Kind, NO_WIRE, NonClifford, Op};
 use regraft_rules::RuleIx;
 pub use regraft_rules::Step;
 
@@ -161,6 +161,12 @@ impl Rewrite {
     /// The cost that each placement removes.
     pub fn gain(&self, gates: &GateSet) -> Cost {
         gates.cost_of(&self.before) - gates.cost_of(&self.after)
+    }
+
+    /// The rotations that each placement removes. Those of a selection must not be
+    /// [overdrawn](NonClifford::is_overdrawn) together.
+    pub fn rotations_saved(&self, gates: &GateSet) -> NonClifford {
+        NonClifford::of(&self.before, gates) - NonClifford::of(&self.after, gates)
     }
 
     /// Roughly the memory that the rewrite takes, for bounding caches.

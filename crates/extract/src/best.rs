@@ -8,6 +8,7 @@ use regraft_circuit::{Circuit, DenseWires, Gate, Kind, NO_WIRE, Op};
 use regraft_diff::graph::{Graph, Node, Port, node_table};
 use regraft_diff::{GateId, Snapshot};
 
+use crate::allowance::ByKind;
 use crate::exchange::Exchange;
 use crate::pool::{DiffIx, Entry, GateIx, Holder, Pool};
 use crate::sweep::Item;
@@ -15,12 +16,13 @@ use crate::sweep::Item;
 /// Why an exchange cannot be made.
 #[derive(Debug)]
 pub(crate) enum Refusal {
-    /// It would close a cycle through these gates.
+    /// It would close a cycle through these gates, which each join two wires. The cycle stays as long
+    /// as they do, whatever is put between them.
     Cycle(Vec<GateIx>),
     /// Its diffs conflict with each other, or do not fit the gates that they name.
     Misfit,
-    /// It would leave more non-Clifford rotations than the root has.
-    Rotations,
+    /// It would leave more non-Clifford rotations than the root has, of these kinds.
+    Rotations(ByKind<bool>),
     /// It may leave the graph deeper than its bound allows.
     Depth,
 }
@@ -146,6 +148,7 @@ impl Best {
                 self.graph
                     .cycle()
                     .iter()
+                    .filter(|&&node| self.graph.wires(node).len() == 2)
                     .map(|&node| self.gate(node))
                     .collect(),
             ),

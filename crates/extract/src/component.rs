@@ -10,8 +10,9 @@ use std::collections::{BinaryHeap, VecDeque};
 use regraft_circuit::Cost;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::allowance::by_kind;
 use crate::exchange::Exchange;
-use crate::pool::{DiffIx, Fate, GateIx, Holder, Pool, Reader};
+use crate::pool::{DiffIx, Effect, Fate, GateIx, Holder, Pool, Reader};
 use crate::set::Set;
 use crate::solve::{Cyclic, Problem};
 
@@ -148,11 +149,11 @@ impl Gathering<'_, '_> {
 }
 
 impl Component {
-    /// The component around `seed`, or as much of it as a [`Set`] holds, nearest first. Adds the
-    /// gates looked at to `work`.
+    /// The components around `seed` and any `others`, or as much of them as a [`Set`] holds, nearest
+    /// first. Adds the gates looked at to `work`.
     pub fn around(
         pool: &mut Pool,
-        seed: DiffIx,
+        (seed, others): (DiffIx, &[DiffIx]),
         work: &mut usize,
         reader: &mut Reader,
     ) -> Component {
@@ -167,6 +168,7 @@ impl Component {
             parents: VecDeque::new(),
             work: 0,
         };
+        (gathering.neighbours).extend(others.iter().map(|&diff| Reverse((1, diff))));
         for _ in 0..2 * Set::CAPACITY {
             match gathering.next_invited() {
                 Some(diff) if gathering.members.len() < Set::CAPACITY => gathering.join(diff),
@@ -197,13 +199,19 @@ impl Component {
             .collect()
     }
 
-    /// The choice among the members, with the gates left out.
-    pub fn problem(&self, pool: &Pool) -> Problem {
+    /// The members that are chosen.
+    pub fn chosen(&self, pool: &Pool) -> Set {
+        self.those(|diff| pool.entry(diff).is_chosen())
+    }
+
+    /// The choice of the members with most `gain`, with the gates left out.
+    pub fn problem(&self, pool: &Pool, gain: impl Fn(&Effect) -> Cost) -> Problem {
         Problem::new(self.members.iter().enumerate().map(|(place, &diff)| {
             let entry = pool.entry(diff);
             let (parents, spenders) = self.makers_and_spenders(&entry.spent);
             (
-                entry.effect.gain,
+                gain(&entry.effect),
+                by_kind(entry.effect.rotations_saved),
                 parents,
                 spenders - Set::from_iter([place]),
             )
@@ -229,7 +237,7 @@ impl Component {
 
     /// The change that leaves exactly the members in `wanted` chosen.
     pub fn exchange(&self, pool: &Pool, wanted: Set) -> Exchange {
-        let chosen = self.those(|diff| pool.entry(diff).is_chosen());
+        let chosen = self.chosen(pool);
         let diffs = |set: Set| {
             set.iter()
                 .map(|place| self.members[place])

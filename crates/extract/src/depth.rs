@@ -30,6 +30,8 @@ pub(crate) struct Depth {
     /// The refused diffs by their arrival, and whether any is new since they were last tried together.
     waiting: BTreeMap<u64, DiffIx>,
     has_news: bool,
+    /// Whether they are left alone until the next diff. They still [bind](Self::binds).
+    is_resting: bool,
     /// The gates that have been leased since margins were last made exact for a tile.
     leased: usize,
 }
@@ -46,6 +48,7 @@ impl Depth {
             bound,
             waiting: BTreeMap::new(),
             has_news: false,
+            is_resting: false,
             leased: 0,
         }
     }
@@ -66,6 +69,15 @@ impl Depth {
         }
     }
 
+    /// Tries no refused diff again until it is [woken](Self::wake).
+    pub fn rest(&mut self) {
+        self.is_resting = true;
+    }
+
+    pub fn wake(&mut self) {
+        self.is_resting = false;
+    }
+
     /// The refused diffs that have neither been chosen since nor lost a gate to a rival, newest first.
     fn still_waiting(&mut self, pool: &Pool) -> Vec<DiffIx> {
         self.waiting.retain(|&arrival, &mut diff| {
@@ -77,13 +89,14 @@ impl Depth {
 
     /// Those, if any is new.
     pub fn due_together(&mut self, pool: &Pool) -> Option<Vec<DiffIx>> {
-        std::mem::take(&mut self.has_news).then(|| self.still_waiting(pool))
+        (!self.is_resting && std::mem::take(&mut self.has_news)).then(|| self.still_waiting(pool))
     }
 
     /// Those, if the graph has changed and there is time to weigh them again.
     pub fn due_alone(&mut self, pool: &Pool, graph: &Graph) -> Option<Vec<DiffIx>> {
         let waiting = self.still_waiting(pool);
-        (!waiting.is_empty() && self.timing.refresh(graph, VISITS_A_SELECTION)).then_some(waiting)
+        (!self.is_resting && !waiting.is_empty() && self.timing.refresh(graph, VISITS_A_SELECTION))
+            .then_some(waiting)
     }
 
     /// Whether workers must heed the bound.

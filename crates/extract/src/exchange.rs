@@ -25,6 +25,8 @@ pub(crate) struct Exchange {
 pub(crate) struct Reach {
     /// The most unchosen diffs to add.
     pub added: usize,
+    /// The most gates that the ancestors among them may consume and make.
+    pub ancestors_gates: usize,
     /// The most diffs to evict while the exchange is losing. A winning one may go further.
     pub removed_at_a_loss: usize,
 }
@@ -32,11 +34,12 @@ pub(crate) struct Reach {
 impl Exchange {
     /// The smallest change after which the unchosen `diff` is chosen. `None` if there is none within
     /// reach. Conflicts among the added diffs themselves show only when it is applied. If it gains,
-    /// all its diffs are in the pool.
+    /// all its diffs are in the pool. The ancestors that are found count in `ancestors_gates`.
     pub fn to_take(
         pool: &mut Pool,
         diff: DiffIx,
         reach: Reach,
+        ancestors_gates: &mut usize,
         reader: &mut Reader,
     ) -> Option<Exchange> {
         let mut exchange = Exchange {
@@ -44,7 +47,7 @@ impl Exchange {
             ..Exchange::default()
         };
         let mut seen = FxHashSet::default();
-        exchange.add_ancestors(pool, &mut seen, reach.added, reader)?;
+        exchange.add_ancestors(pool, &mut seen, reach, ancestors_gates, reader)?;
         exchange.remove_descendants(pool, &mut seen, reach.removed_at_a_loss)?;
         let arrival = |&diff: &DiffIx| pool.summary(diff).map(|it| it.arrival);
         exchange.added.sort_unstable_by_key(arrival);
@@ -93,13 +96,20 @@ impl Exchange {
         &mut self,
         pool: &mut Pool,
         seen: &mut FxHashSet<DiffIx>,
-        limit: usize,
+        reach: Reach,
+        gates: &mut usize,
         reader: &mut Reader,
     ) -> Option<()> {
-        for next in 0..limit {
+        for next in 0..reach.added {
             let Some(&diff) = self.added.get(next) else {
                 break;
             };
+            if next > 0 {
+                *gates += pool.summary(diff)?.size as usize;
+            }
+            if *gates > reach.ancestors_gates {
+                return None;
+            }
             pool.recall(diff, reader)?;
             let entry = pool.entry(diff);
             self.gain += entry.effect.gain;
@@ -117,7 +127,7 @@ impl Exchange {
                 }
             }
         }
-        (self.added.len() <= limit).then_some(())
+        (self.added.len() <= reach.added).then_some(())
     }
 
     fn remove_descendants(

@@ -18,6 +18,7 @@ use crate::best::{Best, by_wire};
 use crate::changes::Changes;
 use crate::depth::Depth;
 use crate::pool::{Archive, DiffIx, GateIx, Pool, Reader};
+use crate::ration::Ration;
 use crate::stats::Stats;
 use crate::sweep::Sweep;
 
@@ -57,6 +58,7 @@ pub struct Extractor {
     unsettled: VecDeque<DiffIx>,
     /// Work on components that is paid for. A large component leaves a debt.
     work_allowed: isize,
+    ration: Ration,
     stats: Stats,
 }
 
@@ -109,6 +111,7 @@ impl Extractor {
             changes,
             unsettled: VecDeque::new(),
             work_allowed: 0,
+            ration: Ration::default(),
             stats: Stats::default(),
         }
     }

@@ -6,6 +6,7 @@
 //! | `pool` | recent diffs, and who holds each gate; old diffs are frozen, forgotten or shelved |
 //! | `best` | the graph of the chosen diffs, changed one exchange at a time |
 //! | `exchange` | one diff with its unchosen ancestors, against what it would evict |
+//! | `ration` | a bound on the work for exchanges that lose |
 //! | `component`, `solve` | the best choice among diffs that conflict with each other |
 //! | `depth` | the bound on depth, for selections and for tiles |
 //! | `changes` | the record of exchanges, written out as selections |
@@ -21,6 +22,7 @@ mod exchange;
 mod extractor;
 mod partition;
 mod pool;
+mod ration;
 mod set;
 mod solve;
 mod stats;

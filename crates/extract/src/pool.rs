@@ -17,7 +17,7 @@ use prefetch_index::prefetch_index;
 use regraft_circuit::{Circuit, Cost, Gate, GateSet, NonClifford};
 use regraft_diff::graph::{Node, prefetch_range};
 use regraft_diff::{DiffId, GateId, Placed, Rewrite, RewriteId};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use self::debt::Debt;
 use self::gate_index::{GateIndex, Listed};
@@ -25,8 +25,9 @@ pub use self::shelf::Archive;
 pub(crate) use self::shelf::Reader;
 use self::shelf::Shelf;
 
-/// The most gates that one refused diff watches.
+/// The most gates that one refused diff watches, once so many are watched in all.
 const MAX_WATCHED: usize = 256;
+const FREELY_WATCHED: usize = 1 << 16;
 
 /// A diff, or the root, as this extractor numbers them. Numbers are used again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -164,6 +165,8 @@ pub(crate) struct Pool {
     pub claims: GateIndex,
     /// For each gate, the diffs whose [`Entry::watched`] lists it.
     pub watchers: GateIndex,
+    /// The length of all those lists together.
+    watched: usize,
     shelf: Shelf,
     debt: Debt,
     /// Whether any diff is frozen or forgotten.
@@ -269,7 +272,7 @@ impl Pool {
     /// Whether a diff in the pool removes non-Clifford rotations of either kind.
     pub fn saves_rotations(&self, diff: DiffIx) -> bool {
         let saved = self.entry(diff).effect.rotations_saved;
-        saved.t > 0 || saved.other_rotations > 0
+        saved.exceeds(NonClifford::default())
     }
 
     pub fn holder(&self, gate: GateIx) -> Holder {
@@ -401,8 +404,7 @@ impl Pool {
                 before: rewrite.before().clone(),
                 made: rewrite.made().clone(),
                 gain: rewrite.gain(gate_set),
-                rotations_saved: NonClifford::of(rewrite.before(), gate_set)
-                    - NonClifford::of(rewrite.after(), gate_set),
+                rotations_saved: rewrite.rotations_saved(gate_set),
             };
             self.bytes += effect.bytes();
             Arc::new(effect)
@@ -448,11 +450,13 @@ impl Pool {
             .iter()
             .zip(cycle.iter().rev())
             .flat_map(|(&early, &late)| [early, late]);
-        for gate in inwards.take(MAX_WATCHED / 2) {
-            if entry.watched.len() < MAX_WATCHED && !entry.watched.contains(&gate) {
-                entry.watched.push(gate);
-                self.watchers.insert(gate, diff);
-            }
+        let room = (MAX_WATCHED.saturating_sub(known).min(MAX_WATCHED / 2))
+            .max(FREELY_WATCHED.saturating_sub(self.watched));
+        let mut watched = FxHashSet::from_iter(entry.watched.iter().copied());
+        for gate in inwards.filter(|&gate| watched.insert(gate)).take(room) {
+            entry.watched.push(gate);
+            self.watchers.insert(gate, diff);
+            self.watched += 1;
         }
         self.bytes += watch_bytes(entry.watched.len() - known);
         entry.watched.len() > known
@@ -508,6 +512,7 @@ impl Pool {
         self.has_forgotten_watchers |= !entry.is_chosen() && !entry.watched.is_empty();
         self.set_unsettled(diff, false);
         self.watchers.remove(&entry.watched, diff);
+        self.watched -= entry.watched.len();
         if entry.claiming {
             self.claims.remove(&entry.spent, diff);
         }

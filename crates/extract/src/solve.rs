@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 
 use regraft_circuit::Cost;
 
+use crate::allowance::ByKind;
 use crate::set::Set;
 
 /// Branch and bound is tried on components of up to this many diffs,
@@ -27,6 +28,7 @@ pub(crate) struct Cyclic {
 #[derive(Clone, Copy)]
 struct Member {
     gain: Cost,
+    rotations_saved: ByKind<i64>,
     /// Itself and its ancestors.
     needs: Set,
     /// Itself and its descendants.
@@ -45,16 +47,17 @@ pub(crate) struct Problem {
 }
 
 impl Problem {
-    /// Takes each member's gain, parents and direct rivals. Parents come before their children.
-    pub fn new(diffs: impl Iterator<Item = (Cost, Set, Set)>) -> Problem {
+    /// Takes each member's gain, saved rotations, parents and direct rivals. Parents come first.
+    pub fn new(diffs: impl Iterator<Item = (Cost, ByKind<i64>, Set, Set)>) -> Problem {
         let mut members: Vec<Member> = Vec::new();
-        for (place, (gain, parents, rivals)) in diffs.enumerate() {
+        for (place, (gain, rotations_saved, parents, rivals)) in diffs.enumerate() {
             let itself = Set::from_iter([place]);
             let needs = parents
                 .iter()
                 .fold(itself, |all, parent| all | members[parent].needs);
             members.push(Member {
                 gain,
+                rotations_saved,
                 needs,
                 supports: Set::EMPTY,
                 excludes: rivals,
@@ -92,6 +95,18 @@ impl Problem {
         set.iter().map(|place| self.members[place].gain).sum()
     }
 
+    fn rotations_saved(&self, set: Set, kind: usize) -> impl Iterator<Item = i64> {
+        (set.iter()).map(move |place| self.members[place].rotations_saved[kind])
+    }
+
+    /// How much more than `chosen` a choice can gain, cycles and rotations aside.
+    pub fn headroom(&self, chosen: Set, work: &mut usize) -> Cost {
+        let mut solver = Solver::new(self, chosen, [i64::MAX / 2; 2], |_| Ok(()));
+        solver.solve(self.possible - self.losing);
+        *work += solver.work;
+        solver.gain - self.gain(chosen)
+    }
+
     /// `set` with the member and its ancestors put in, and what they exclude taken out.
     fn taking(&self, set: Set, place: usize) -> Set {
         (set - self.members[place].excludes) | self.members[place].needs
@@ -109,30 +124,51 @@ pub(crate) struct Solver<'a, F> {
     chosen: Set,
     gain: Cost,
     cycles: Vec<Cyclic>,
+    /// The rotations that are spare if no member is chosen.
+    spare: ByKind<i64>,
+    /// The kinds of rotation with more of which there may be a better choice.
+    pub lacking: ByKind<bool>,
     /// Choices looked at.
     pub work: usize,
 }
 
 impl<'a, F: FnMut(Set) -> Result<(), Cyclic>> Solver<'a, F> {
-    pub fn new(problem: &'a Problem, chosen: Set, adopt: F) -> Self {
+    /// `spare` is the rotations that `chosen` leaves.
+    pub fn new(problem: &'a Problem, chosen: Set, spare: ByKind<i64>, adopt: F) -> Self {
         Solver {
             problem,
             adopt,
             chosen,
             gain: problem.gain(chosen),
             cycles: Vec::new(),
+            spare: std::array::from_fn(|kind| {
+                spare[kind] - problem.rotations_saved(chosen, kind).sum::<i64>()
+            }),
+            lacking: ByKind::default(),
             work: 0,
         }
     }
 
-    /// Finds the optimum, or returns false.
-    pub fn solve_exactly(&mut self) -> bool {
+    /// Finds the optimum, or else searches around `starts` and returns false.
+    pub fn solve(&mut self, starts: Set) -> bool {
+        let is_exact = self.solve_exactly();
+        if !is_exact {
+            self.search_locally(starts);
+        }
+        is_exact
+    }
+
+    fn solve_exactly(&mut self) -> bool {
         if self.problem.members.len() > MAX_EXACT_MEMBERS {
             return false;
         }
         // Once the contested members are decided the bound is tight, and the rest costs little.
         let mut order: Vec<usize> = self.problem.possible.iter().collect();
-        order.sort_by_key(|&place| Reverse(self.problem.members[place].excludes.len()));
+        order.sort_by_key(|&place| {
+            let member = &self.problem.members[place];
+            let adds_rotations = member.rotations_saved.iter().any(|&saved| saved < 0);
+            Reverse((adds_rotations.then_some(member.gain), member.excludes.len()))
+        });
         self.branch(&order, Set::EMPTY, self.problem.possible);
         !self.is_spent()
     }
@@ -146,6 +182,10 @@ impl<'a, F: FnMut(Set) -> Result<(), Cyclic>> Solver<'a, F> {
         self.work += 1;
         let bound = self.problem.gain(taken | (open - self.problem.losing));
         if bound <= self.gain || self.is_spent() || self.must_cycle(taken, open) {
+            return;
+        }
+        // Until a better choice has been refused, the bound alone must not suggest a lack.
+        if self.lacking.contains(&true) && self.must_overdraw(taken, open) {
             return;
         }
         let Some(next) = order.iter().position(|&place| open.contains(place)) else {
@@ -167,9 +207,25 @@ impl<'a, F: FnMut(Set) -> Result<(), Cyclic>> Solver<'a, F> {
             .any(|cycle| (cycle.with - taken).is_empty() && !cycle.without.meets(taken | open))
     }
 
+    /// Whether `taken` has too many rotations, whichever members of `open` are added. Notes the lack.
+    fn must_overdraw(&mut self, taken: Set, open: Set) -> bool {
+        let lacking = (0..self.spare.len()).find(|&kind| {
+            let possible = self
+                .problem
+                .rotations_saved(open, kind)
+                .filter(|&it| it > 0);
+            let saved = self.problem.rotations_saved(taken, kind).chain(possible);
+            self.spare[kind] + saved.sum::<i64>() < 0
+        });
+        lacking.inspect(|&kind| self.lacking[kind] = true).is_some()
+    }
+
     fn propose(&mut self, set: Set) {
         let gain = self.problem.gain(set);
-        if gain <= self.gain || self.cycles.len() >= MAX_CYCLES || self.must_cycle(set, Set::EMPTY)
+        if gain <= self.gain
+            || self.cycles.len() >= MAX_CYCLES
+            || self.must_cycle(set, Set::EMPTY)
+            || self.must_overdraw(set, Set::EMPTY)
         {
             return;
         }
@@ -182,7 +238,7 @@ impl<'a, F: FnMut(Set) -> Result<(), Cyclic>> Solver<'a, F> {
     /// Forces in each of the members `starts`, and each longest run of compatible arrivals that has
     /// one of them; repairs the rest greedily; and keeps what is better. A worker's diffs arrive
     /// together and fit together, and often win only together.
-    pub fn search_locally(&mut self, starts: Set) {
+    fn search_locally(&mut self, starts: Set) {
         self.propose(self.climb(self.chosen, Set::EMPTY));
         let mut run = Set::EMPTY;
         for place in self.problem.possible.iter() {

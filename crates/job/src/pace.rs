@@ -28,8 +28,10 @@ const FIRST_TURN: (Duration, Duration) = (Duration::from_millis(200), Duration::
 const REVIEW_NS: (u64, u64) = (20_000, 300);
 /// The diffs that a search leaves, for each hundred gates of its root.
 const DIFFS_A_HUNDRED_GATES: u64 = 11;
+/// The most that an interrupted job waits for reviews and for many groups.
+pub const MOST_INTERRUPTED: Duration = Duration::from_secs(8);
 
-/// About how long a review of so many `diffs` takes, on a circuit of so many `gates`.
+/// About how long a review of so many `diffs` takes, if they and their circuit have so many `gates` in all.
 pub fn review_ms(diffs: u64, gates: usize) -> u64 {
     (REVIEW_NS.0 * diffs + REVIEW_NS.1 * gates as u64) / 1_000_000
 }
@@ -37,6 +39,11 @@ pub fn review_ms(diffs: u64, gates: usize) -> u64 {
 /// The same, for one who knows only the `gates` of the group's root.
 pub fn review_lap(gates: usize) -> Duration {
     Duration::from_millis(review_ms(gates as u64 * DIFFS_A_HUNDRED_GATES / 100, gates))
+}
+
+/// What an interrupted job waits for the review of such a group, besides its time for any closing.
+pub fn interrupted_review(gates: usize) -> Duration {
+    MOST_INTERRUPTED.min(2 * review_lap(gates))
 }
 
 /// The time in which one worker gives so many `circuits`, of so many `gates` in all, their first passes.

@@ -100,6 +100,8 @@ pub enum Call {
         /// How many of the first, in the order of the steward's replica.
         diffs: u64,
     },
+    /// Answered by [`Answer::Sample`].
+    Sample,
 }
 
 /// Asks for a tile.
@@ -241,6 +243,8 @@ pub enum Answer {
         /// Whether only the review is left to do.
         has_weighed: bool,
     },
+    /// A small tile from anywhere, under no lease.
+    Sample(Box<Tile>),
 }
 
 const BALLAST: Bytes = Bytes::from_static(&[0; 48 << 10]);

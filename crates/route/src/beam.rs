@@ -114,6 +114,11 @@ impl Beam {
         self.brood.work
     }
 
+    /// The best routing has made at least so many moves.
+    pub(crate) fn least_moves(&self) -> usize {
+        self.done.max((self.summaries[0].cost / SWAP_COST) as usize)
+    }
+
     /// Makes one more layer, or works on the closing swaps. Returns the route once they are final.
     pub fn advance(&mut self) -> Option<Route> {
         if self.done == self.task.interactions.len() {
@@ -139,7 +144,7 @@ impl Beam {
         brood.children.clear();
         brood.ranking.clear();
         brood.moves.clear();
-        brood.cutoff = i32::MAX;
+        brood.cutoff = i64::MAX;
         let share = self.done as f64 / self.task.interactions.len() as f64;
         let least = (HOMING_DEPTH * sites as f64 / self.task.interactions.len() as f64)
             .clamp(LEAST_HOMING[0], LEAST_HOMING[1]);

@@ -19,9 +19,10 @@ use regraft_circuit::{Circuit, Kind};
 
 pub use beam::Beam;
 pub use device::Device;
-pub use placement::{Legs, Trip, anneal, embed};
+pub use placement::{Legs, Terms, Trip, anneal, embed};
 pub use refine::Refinement;
 pub use task::{Interaction, Task};
+pub use tokens::swaps_between;
 pub use unroute::{Piece, Unrouted};
 
 /// A qubit of the device.

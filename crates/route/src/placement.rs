@@ -9,7 +9,7 @@ mod embedding;
 use std::sync::Arc;
 
 pub use self::annealing::anneal;
-pub use self::embedding::embed;
+pub use self::embedding::{Terms, embed};
 use crate::{Beam, Device, Interaction, Move, Qubit, SWAP_COST, Site, Task};
 
 /// A leg takes no more tasks once it has so many interactions. A beam copies a bit for each with every
@@ -106,13 +106,13 @@ impl Legs {
     }
 
     /// Routes them from `start` with a beam of that `width`. `goes_on` hears of the work as it is done,
-    /// and gives the trip up by saying no.
+    /// and of the moves so far, and gives the trip up by saying no.
     pub fn route(
         &self,
         device: &Arc<Device>,
         start: &[Site],
         width: usize,
-        mut goes_on: impl FnMut(u64) -> bool,
+        mut goes_on: impl FnMut(u64, usize) -> bool,
     ) -> Option<Trip> {
         /// The work between two calls.
         const SLICE_WORK: u64 = 20_000;
@@ -134,8 +134,8 @@ impl Legs {
             let route = loop {
                 let route = beam.advance();
                 if route.is_some() || beam.work() - told >= SLICE_WORK {
-                    goes_on(beam.work() - std::mem::replace(&mut told, beam.work()))
-                        .then_some(())?;
+                    let work = beam.work() - std::mem::replace(&mut told, beam.work());
+                    goes_on(work, moves.len() + beam.least_moves()).then_some(())?;
                 }
                 if let Some(route) = route {
                     break route;

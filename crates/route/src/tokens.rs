@@ -23,6 +23,23 @@ pub(crate) fn swap_tokens(device: &Device, goals: &[Site], rng: &mut impl Rng) -
     board.swaps
 }
 
+/// Swaps that bring the qubits on the sites `from` onto those `to`. The others may end anywhere.
+pub fn swaps_between(
+    device: &Device,
+    [from, to]: [&[Site]; 2],
+    rng: &mut impl Rng,
+) -> Vec<[Site; 2]> {
+    let mut goals = Vec::from_iter(0..device.sites() as Site);
+    for (&from, to) in from.iter().zip(to) {
+        let displaced = goals.iter().position(|it| it == to);
+        goals.swap(
+            from.into(),
+            displaced.expect("each site is one qubit's goal"),
+        );
+    }
+    swap_tokens(device, &goals, rng)
+}
+
 struct Board<'a> {
     device: &'a Device,
     goals: Vec<Site>,

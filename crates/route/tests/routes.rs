@@ -264,3 +264,21 @@ fn annealing_beats_neighbourhoods_alone_at_equal_work() {
     }
     assert!(totals[1] < totals[0] * 97 / 100, "{totals:?}");
 }
+
+#[test]
+fn a_route_of_millions_of_cnots_is_scored_without_overflow() {
+    // Each qubit of a line meets one after another from all over it, in gates that do not commute.
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let mut qubits = Vec::from_iter(0..1000);
+    let layers = (0..30).flat_map(|_| {
+        qubits.shuffle(rng);
+        Vec::from_iter(qubits.chunks(2).map(|it| (it[0], it[1])))
+    });
+    let task = Task::new(&cnots(1000, layers), kinds(), (0..1000).collect());
+    let route = search(&grid(1000, 1), &task, 1);
+    assert!(
+        (1 << 21..15_000_000).contains(&route.cnots),
+        "{}",
+        route.cnots
+    );
+}

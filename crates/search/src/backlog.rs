@@ -13,9 +13,9 @@ use std::sync::Arc;
 
 use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, node_table};
-use regraft_diff::{Placed, Rewrite, fold};
+use regraft_diff::{Placed, Rewrite, RewriteId, fold};
 use regraft_rules::Library;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 pub(crate) use self::public::Public;
 pub(crate) use self::trail::Trail;
@@ -96,6 +96,23 @@ pub(crate) struct Backlog {
     links: Vec<Pending>,
     /// The sum of the links' gains.
     pub gain: Cost,
+    weight: Weight,
+    first_gates: usize,
+}
+
+/// The memory of some links, in which each rewrite counts once.
+#[derive(Default)]
+struct Weight {
+    rewrites: FxHashSet<RewriteId>,
+    bytes: usize,
+}
+
+impl Weight {
+    fn add(&mut self, link: &Pending) {
+        let is_new = self.rewrites.insert(link.rewrite.id());
+        self.bytes += size_of::<Pending>() + size_of_val(&*link.consumed);
+        self.bytes += usize::from(is_new) * link.rewrite.memory_bytes();
+    }
 }
 
 impl Backlog {
@@ -113,6 +130,8 @@ impl Backlog {
             public,
             links: Vec::new(),
             gain: Cost::ZERO,
+            weight: Weight::default(),
+            first_gates: count,
         }
     }
 
@@ -133,7 +152,7 @@ impl Backlog {
         parents.sort_unstable();
         parents.dedup();
         let (first, gain) = (self.next_serial(), rewrite.gain(self.library.gate_set()));
-        self.links.push(Pending {
+        let link = Pending {
             rewrite: rewrite.clone(),
             finder,
             gain,
@@ -141,7 +160,9 @@ impl Backlog {
             first,
             parents,
             is_published: false,
-        });
+        };
+        self.weight.add(&link);
+        self.links.push(link);
         self.number(made.iter().map(|&node| (node, NOWHERE)), first);
         self.gain += gain;
         gain
@@ -150,6 +171,16 @@ impl Backlog {
     /// How many gates the tile has ever held.
     pub fn gates_held(&self) -> usize {
         self.homes.len()
+    }
+
+    /// How many of those its wins have made.
+    pub fn gates_made(&self) -> usize {
+        self.homes.len() - self.first_gates
+    }
+
+    /// About the memory that the links hold.
+    pub fn bytes(&self) -> u64 {
+        self.weight.bytes as u64
     }
 
     /// The place among those of the gate that is at `node`, or was there last.
@@ -203,6 +234,8 @@ impl Backlog {
             }
         }
         self.gain -= out.gain;
+        self.weight = Weight::default();
+        self.links.iter().for_each(|link| self.weight.add(link));
         out
     }
 

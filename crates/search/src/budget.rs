@@ -3,10 +3,21 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
+use regraft_diff::spare;
+
 use crate::prover::Unproved;
 
 /// The share of the time left that a walk may take. Spelling out its proof takes the rest.
 const WALKING_SHARE: f64 = 0.75;
+
+/// One thread's unsaved wins may take one part in this many of the memory that is spare. Their harvest takes
+/// as much again, and so does each copy on its way to the store.
+const WINS_PART: u64 = 16;
+
+/// The bytes that one thread's wins may take before it must wait for them to be saved.
+pub fn room_for_wins() -> u64 {
+    spare::SURE_BYTES.max(spare::bytes() / WINS_PART)
+}
 
 /// The end of a lease.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +56,9 @@ pub(crate) struct Meter<'a> {
     began: Instant,
     pub tries: u64,
     pub wins: u32,
+    /// The memory of those, and their room when that was last measured, if they have to keep to one.
+    win_bytes: u64,
+    pub room_bytes: Option<u64>,
     /// The proofs that have failed.
     pub unproved: u64,
 }
@@ -56,6 +70,8 @@ impl<'a> Meter<'a> {
             began: Instant::now(),
             tries: 0,
             wins: 0,
+            win_bytes: 0,
+            room_bytes: None,
             unproved: 0,
         }
     }
@@ -75,8 +91,18 @@ impl<'a> Meter<'a> {
         proof.map_err(Into::into).map_err(count).ok()
     }
 
+    /// Counts a win that holds so many `bytes`.
+    pub fn count_win(&mut self, bytes: u64) {
+        let chunks = |bytes: u64| bytes / spare::SURE_BYTES;
+        if chunks(self.win_bytes + bytes) > chunks(self.win_bytes) {
+            self.room_bytes = self.room_bytes.map(|_| room_for_wins());
+        }
+        self.wins += 1;
+        self.win_bytes += bytes;
+    }
+
     pub fn has_credit(&self) -> bool {
-        self.wins < self.budget.credits
+        self.wins < self.budget.credits && self.room_bytes.is_none_or(|room| self.win_bytes <= room)
     }
 
     fn tries_left(&self) -> u64 {

@@ -11,7 +11,6 @@ use crate::backlog::Finder;
 use crate::budget::Meter;
 use crate::draft::Draft;
 use crate::instances::{Instance, Instances};
-use crate::prover::Unproved;
 use crate::recorder::Recorder;
 use crate::shape::Tokened;
 use crate::window::cut_out;
@@ -94,7 +93,7 @@ impl<'a> Derivation<'a> {
     /// Forgets the steps, and returns how many there were.
     pub fn discard(&mut self) -> usize {
         self.consumed.clear();
-        std::mem::take(&mut self.recorder).steps().len()
+        std::mem::take(&mut self.recorder).step_count()
     }
 
     /// Replays the steps, unless the cache has their like. `None` if they change nothing, or
@@ -105,12 +104,12 @@ impl<'a> Derivation<'a> {
         cache: &mut Instances,
         meter: &mut Meter<'_>,
     ) -> Option<Outcome> {
-        meter.tries += (self.recorder.steps().len() + self.consumed.len()) as u64 / 4;
+        meter.tries += (self.recorder.step_count() + self.consumed.len()) as u64 / 4;
         self.tile.graph.sort(&mut self.consumed);
         let numbers: FxHashMap<Node, u32> = self.consumed.iter().copied().zip(0..).collect();
         let place = |node| numbers.get(&Node(node)).copied();
         let steps = self.recorder.renumbered(self.consumed.len(), place);
-        let steps = meter.proved(steps.ok_or(Unproved::Stuck))?;
+        let steps = meter.proved(steps)?;
         let circuit = cut_out(self.tile, &self.consumed).circuit;
         let wins = cache.all(FxBuildHasher.hash_one((&circuit, &steps)), || {
             meter.tries += (steps.len() + circuit.gates.len()) as u64 / 2;

@@ -114,9 +114,10 @@ impl Draft {
         meter.tries += self.timing.as_mut().map_or(0, Timing::take_visits) / VISITS_A_TRY;
         let (placeholders, made) = replaced?;
         self.rotations.settle(spare, &made);
+        let held_bytes = self.backlog.bytes();
         self.cost -= (self.backlog).record(rewrite, finder, [consumed, &placeholders, &made]);
         self.note(&made);
-        meter.wins += 1;
+        meter.count_win(self.backlog.bytes() - held_bytes);
         Some(made)
     }
 

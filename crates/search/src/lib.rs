@@ -34,7 +34,7 @@ mod sums;
 mod unswap;
 mod window;
 
-pub use budget::{Budget, Deadline};
+pub use budget::{Budget, Deadline, room_for_wins};
 pub use effort::Effort;
 pub use memory::Memory;
 pub use repetition::repeats;

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 use regraft_anneal::Matcher;
-use regraft_diff::{Fuser, Rewrite};
+use regraft_diff::{Fuser, Rewrite, spare};
 use regraft_rules::Library;
 
 use crate::first_pass::PassRules;
@@ -16,6 +16,8 @@ use crate::routing::RoutingRules;
 
 /// When the known rewrites take more than this, the less useful half is forgotten.
 const MAX_INDEX_BYTES: usize = 256 << 20;
+/// So it is when they take more than one part in this many of the memory that is spare.
+const INDEX_PART: u64 = 2;
 /// While threads read the index, this many new rewrites gather before one of them waits for its turn.
 /// A waiting writer holds up every reader, so waiting for each would leave most cores idle.
 const MAX_UNFILED: usize = 48;
@@ -128,13 +130,20 @@ impl Memory {
         let earlier = std::mem::take(&mut *unfiled);
         drop(unfiled);
         let mut index = free.unwrap_or_else(|| self.index.write());
+        let chunks = |index: &Index| index.memory_bytes() as u64 / spare::SURE_BYTES;
+        let before = chunks(&index);
         for known in earlier {
             index.insert(known);
         }
-        if index.memory_bytes() > MAX_INDEX_BYTES {
-            *index = most_useful(&index, MAX_INDEX_BYTES / 2);
+        let known = index.insert(known);
+        if chunks(&index) > before {
+            let room = (spare::bytes() / INDEX_PART).max(spare::SURE_BYTES);
+            let room = room.min(MAX_INDEX_BYTES as u64) as usize;
+            if index.memory_bytes() > room {
+                *index = most_useful(&index, room / 2);
+            }
         }
-        Some(index.insert(known))
+        Some(known)
     }
 
     /// Forgets the less useful rewrites, until the others take about `bytes`.

@@ -89,7 +89,7 @@ impl Unproved {
             self,
             Self::TooLong
                 | Self::Disjoint
-                | Self::Replay(ReplayError::Cycle)
+                | Self::Replay(ReplayError::Cycle | ReplayError::NoMemory)
                 | Self::Replay(ReplayError::Rewrite(
                     RewriteError::TooLarge | RewriteError::Angles
                 ))

@@ -3,17 +3,25 @@
 //! A step calls a gate by its *number*: the old gates have the lowest, and each step gives the next
 //! free ones to the gates that it makes. A prover may hold those itself, or let the recorder follow
 //! each gate under a *name* that it keeps while steps move it about.
+//!
+//! Past the [`StepLimit`] steps are only counted, and the proof is lost.
 
 use std::ops::Range;
 
 use regraft_diff::Step;
+use regraft_diff::spare::StepLimit;
 use regraft_rules::RuleIx;
+
+use crate::prover::Unproved;
 
 pub(crate) type Name = usize;
 
 #[derive(Clone)]
 pub(crate) struct Recorder {
     steps: Vec<Step>,
+    limit: StepLimit,
+    /// The steps that came after the limit was reached.
+    lost: usize,
     /// The numbers of the gates that the steps have made.
     made: Range<u32>,
     /// By name.
@@ -25,24 +33,35 @@ impl Recorder {
     pub fn new(count: usize) -> Self {
         Self {
             steps: Vec::new(),
+            limit: StepLimit::default(),
+            lost: 0,
             made: count as u32..count as u32,
             numbers: Vec::new(),
         }
     }
 
-    pub fn steps(&self) -> &[Step] {
-        &self.steps
+    pub fn step_count(&self) -> usize {
+        self.steps.len() + self.lost
     }
 
-    pub fn finish(self) -> Vec<Step> {
-        self.steps
+    /// Fails once the proof is lost. A prover that may run long looks at this as it goes.
+    pub fn check(&self) -> Result<(), Unproved> {
+        (self.lost == 0).then_some(()).ok_or(Unproved::TooLong)
+    }
+
+    pub fn finish(self) -> Result<Vec<Step>, Unproved> {
+        self.check().map(|()| self.steps)
     }
 
     /// Adds a step whose left side starts with the gate `anchor`, and returns the numbers of the
     /// `count` gates that it makes.
     #[inline]
     pub fn record(&mut self, rule: RuleIx, anchor: u32, count: usize) -> Range<u32> {
-        self.steps.push(Step { rule, anchor });
+        if self.lost == 0 && self.limit.allows(self.steps.len() + 1) {
+            self.steps.push(Step { rule, anchor });
+        } else {
+            self.lost += 1;
+        }
         self.made.end += count as u32;
         self.made.end - count as u32..self.made.end
     }
@@ -78,18 +97,18 @@ impl Recorder {
     }
 
     /// The steps for the same gates in a circuit of `count`, where `place` says where each old one
-    /// stands. `None` if it lacks an anchor.
+    /// stands. It must have every anchor.
     pub fn renumbered(
         mut self,
         count: usize,
         place: impl Fn(u32) -> Option<u32>,
-    ) -> Option<Vec<Step>> {
+    ) -> Result<Vec<Step>, Unproved> {
         for Step { anchor, .. } in &mut self.steps {
             *anchor = match anchor.checked_sub(self.made.start) {
                 Some(earlier) => count as u32 + earlier,
-                None => place(*anchor)?,
+                None => place(*anchor).ok_or(Unproved::Stuck)?,
             };
         }
-        Some(self.steps)
+        self.finish()
     }
 }

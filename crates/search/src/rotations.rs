@@ -53,11 +53,10 @@ impl SpareRotations {
         let mut parents: Vec<u32> = makers.filter(has_some).collect();
         parents.sort_unstable();
         parents.dedup();
-        let own =
-            NonClifford::of(rewrite.before(), gates) - NonClifford::of(rewrite.after(), gates);
+        let own = rewrite.rotations_saved(gates);
         let spare = (parents.iter()).fold(own, |sum, &parent| sum + self.spare[parent as usize]);
         let (all, is_gaining) = (spare + self.common, rewrite.gain(gates).two_qubit > 0);
-        (all.t >= 0 && all.other_rotations >= 0).then_some(Inheritance {
+        (!all.is_overdrawn()).then_some(Inheritance {
             spare,
             is_gaining,
             parents,

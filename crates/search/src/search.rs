@@ -20,6 +20,7 @@ use rand::{RngExt, SeedableRng};
 use regraft_anneal::Annealer;
 use regraft_circuit::{Circuit, Cost, Coupling, DenseWires, Gate};
 use regraft_diff::graph::Node;
+use regraft_diff::spare::SURE_BYTES;
 use regraft_diff::{Placed, Tile, Timing};
 use regraft_rules::Library;
 use regraft_scout::Scout;
@@ -101,6 +102,7 @@ pub struct TileSearch {
     time: Option<u64>,
     may_scout: bool,
     pauses_after_first_pass: bool,
+    pauses_when_full: bool,
     /// The trek under way, if any.
     scouting: Option<Scouting>,
     /// Whether a race has taken time since [`TileSearch::take_has_raced`].
@@ -125,12 +127,6 @@ impl Searcher {
     /// Whether the library has an `rzz` that is cheaper than two CNOTs.
     pub fn has_rzz(&self) -> bool {
         self.memory.pass_rules.rzz.is_some()
-    }
-
-    /// Has it ask `lend` for so many bytes before large work that it can do without. What that returns is
-    /// dropped after the work.
-    pub fn borrow_from<T: 'static>(&mut self, lend: impl Fn(u64) -> Option<T> + Send + 'static) {
-        self.fused.lender = Box::new(move |bytes| Some(Box::new(lend(bytes)?)));
     }
 
     /// Searchers that share a memory should have different seeds.
@@ -204,6 +200,7 @@ impl TileSearch {
             expansions: None,
             may_scout: true,
             pauses_after_first_pass: false,
+            pauses_when_full: false,
             pace: Pace::default(),
             time: None,
             scouting: None,
@@ -224,6 +221,11 @@ impl TileSearch {
     /// Makes the search pause once the first pass is through, so that its wins can be published.
     pub fn pause_after_first_pass(&mut self) {
         self.pauses_after_first_pass = true;
+    }
+
+    /// Makes the search pause whenever its new wins fill their [room](crate::room_for_wins).
+    pub fn pause_when_full(&mut self) {
+        self.pauses_when_full = true;
     }
 
     /// Says that the tile is a whole circuit that repeats, and that nobody has searched. Up to about
@@ -275,6 +277,7 @@ impl TileSearch {
             searcher,
             meter: Meter::new(budget),
         };
+        run.meter.room_bytes = run.tile.pauses_when_full.then_some(SURE_BYTES);
         let had_given_way = run.tile.has_given_way;
         let pauses = run.tile.pauses_after_first_pass && !run.tile.has_had_first_pass;
         let is_paused =
@@ -332,6 +335,16 @@ impl TileSearch {
     /// The gain of the wins that no harvest has taken yet.
     pub fn withheld(&self) -> Cost {
         self.draft.backlog.gain
+    }
+
+    /// About the memory that those wins hold.
+    pub fn withheld_bytes(&self) -> u64 {
+        self.draft.backlog.bytes()
+    }
+
+    /// How many gates its wins have made. Each keeps a few bytes for as long as the tile is open.
+    pub fn gates_made(&self) -> usize {
+        self.draft.backlog.gates_made()
     }
 
     /// Searches and harvests until the time or the tries are spent, nothing is left to try, or the

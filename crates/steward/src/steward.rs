@@ -34,7 +34,7 @@ use self::payoff::Payoff;
 pub use self::payoff::untouched_rate;
 pub use self::requests::Reply;
 use self::requests::Requests;
-use self::review::{Finish, QUIET_MS, Review};
+use self::review::{Finish, QUIET_MS, Review, Volume};
 pub use self::succession::{Finding, Probe, Succession};
 
 /// An extractor that nobody has needed for this long gives its memory back.
@@ -79,6 +79,8 @@ pub struct Steward {
     finish: Option<Finish>,
     /// Without an extractor, it counts only diffs that one was [done](Steward::is_done) with.
     read_diffs: u32,
+    /// Of the diffs that its extractors have been offered.
+    volume: Volume,
     /// How many diffs had been read when the last saved selection was made, and the one after it.
     selected_diffs: (u32, u32),
     last_needed_ms: u64,
@@ -171,6 +173,7 @@ impl Steward {
         *is_solved &= news.diffs.is_empty();
         (self.payoff).get_or_insert_with(|| Payoff::new(extractor.cost()));
         for placed in &news.diffs {
+            self.volume.add(placed);
             self.feed.count(&placed.rewrite);
             self.arrivals.note(placed.id, now_ms);
         }

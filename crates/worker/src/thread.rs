@@ -202,9 +202,7 @@ impl Worker {
             .take_if(|(memory, _)| !Arc::ptr_eq(memory, &setting.memory));
         let (_, searcher) = self.searcher.get_or_insert_with(|| {
             let seed = circuit.job.seed ^ self.id ^ leased.quote.steward;
-            let mut searcher = Searcher::new(setting.memory.clone(), seed);
-            let client = self.pool.client.clone();
-            searcher.borrow_from(move |bytes| client.try_borrow_bytes(bytes));
+            let searcher = Searcher::new(setting.memory.clone(), seed);
             (setting.memory.clone(), searcher)
         });
         let terms = lease.map(|(_, terms)| terms);

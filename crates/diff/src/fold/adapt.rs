@@ -35,6 +35,7 @@ pub fn adapt(
     circuit: &Circuit,
     places: &[Option<u32>],
 ) -> Result<Adapted, ReplayError> {
+    let _loan = super::borrow(library, [rewrite.steps()])?;
     let trace = Trace::of(library, rewrite)?;
     let mut is_taken = vec![true; rewrite.steps().len()];
     let (mut replay, mut nodes) = trace.follow(circuit, places, &mut is_taken)?;

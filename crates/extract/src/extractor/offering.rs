@@ -4,6 +4,7 @@ use regraft_diff::Placed;
 use regraft_diff::graph::prefetch_range;
 
 use super::Extractor;
+use crate::depth::Depth;
 use crate::pool::{Archive, GateIx, Reader};
 
 const PREFETCH_DIFFS: usize = 16;
@@ -52,7 +53,9 @@ impl Extractor {
         // Even one that gains nothing may break a cycle.
         self.stats.doubtful += u64::from(self.pool.has_forgotten_watchers);
         self.allow_work_for(diff);
+        self.depth.iter_mut().for_each(Depth::wake);
         self.weigh(diff, reader);
+        self.allowance.note(&self.pool, diff);
         self.settle_if_many_wait(reader);
         self.pool.shrink_to(self.max_pool_bytes);
     }

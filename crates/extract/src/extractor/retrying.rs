@@ -25,7 +25,12 @@ impl Extractor {
             .depth
             .as_mut()?
             .due_alone(&self.pool, &self.best.graph)?;
-        self.weigh_again(diffs.into_iter().take(MAX_ALONE).rev());
+        for diff in diffs.into_iter().take(MAX_ALONE).rev() {
+            match self.pool.is_open(diff) {
+                true => self.unsettle(diff),
+                false => self.doubt(),
+            }
+        }
         Some(())
     }
 

@@ -1,8 +1,10 @@
 //! Solves the conflict components of diffs that weighing alone has not settled, with bounded work.
 
 use super::Extractor;
+use crate::allowance::{ByKind, by_kind};
 use crate::best::Refusal;
 use crate::component::Component;
+use crate::depth::Depth;
 use crate::pool::{DiffIx, Reader};
 use crate::set::Set;
 use crate::solve::{Cyclic, Solver};
@@ -23,6 +25,15 @@ impl Extractor {
     }
 
     pub(super) fn solve_with(&mut self, reader: &mut Reader) {
+        self.ration.renew();
+        while let Some(id) = self.ration.next() {
+            if let Some(diff) = self.pool.find(id).filter(|&it| self.pool.is_open(it))
+                && self.pool.recall(diff, reader).is_some()
+            {
+                self.weigh(diff, reader);
+                self.pool.shrink_to(self.max_pool_bytes);
+            }
+        }
         self.allow_work(WORK_FOR_EACH_SELECTION);
         self.retry_deep_diffs(reader);
         self.settle(reader);
@@ -66,10 +77,19 @@ impl Extractor {
                 self.pool.shrink_to(self.max_pool_bytes);
             }
         }
-        for diff in self
-            .unsettled
-            .drain(..self.unsettled.len().saturating_sub(MAX_UNSETTLED / 2))
-        {
+        self.keep_unsettled(MAX_UNSETTLED / 2);
+    }
+
+    /// Gives up the diffs and components that still wait. Nothing then changes until the next diff.
+    pub fn drop_backlog(&mut self) {
+        self.ration.drop_backlog();
+        self.depth.iter_mut().for_each(Depth::rest);
+        self.keep_unsettled(0);
+    }
+
+    fn keep_unsettled(&mut self, newest: usize) {
+        let excess = self.unsettled.len().saturating_sub(newest);
+        for diff in self.unsettled.drain(..excess) {
             self.pool.set_unsettled(diff, false);
         }
     }
@@ -78,28 +98,64 @@ impl Extractor {
     fn solve_around(&mut self, seed: DiffIx, reader: &mut Reader) -> usize {
         let (cost, visits) = (self.cost(), self.best.graph.visits());
         let mut work = 1;
-        let component = Component::around(&mut self.pool, seed, &mut work, reader);
-        let chosen = component.those(|diff| self.pool.entry(diff).is_chosen());
+        let component = Component::around(&mut self.pool, (seed, &[]), &mut work, reader);
         let starts = component.those(|diff| self.pool.is_unsettled(diff));
         for &diff in component.members.iter().chain([&seed]) {
             self.pool.set_unsettled(diff, false);
         }
-        let problem = component.problem(&self.pool);
-        let mut solver = Solver::new(&problem, chosen, |wanted| {
-            self.choose(&component, wanted, seed)
-        });
-        let exact = solver.solve_exactly();
-        if !exact {
-            solver.search_locally(starts);
+        let lacking = self.solve_component(&component, starts, seed, &mut work);
+        self.allowance.defer(seed, lacking);
+        let wanted = self.allowance.wanted_from(&self.pool, &component.members);
+        let contested = std::array::from_fn(|kind| lacking[kind] || wanted[kind]);
+        if contested.contains(&true) {
+            self.share_rotations(seed, contested, &mut work, reader);
         }
-        work += solver.work;
-        *if exact {
-            &mut self.stats.solved_exactly
-        } else {
-            &mut self.stats.searched_locally
-        } += 1;
         self.stats.gain_from_components += cost - self.changes.cost();
         work + (self.best.graph.visits() - visits) as usize
+    }
+
+    /// Solves the component of `seed` together with those that contend for these kinds of rotation.
+    fn share_rotations(
+        &mut self,
+        seed: DiffIx,
+        contested: ByKind<bool>,
+        work: &mut usize,
+        reader: &mut Reader,
+    ) {
+        let others = (self.allowance).contenders(contested, &mut self.pool, work, reader);
+        let joint = Component::around(&mut self.pool, (seed, &others), work, reader);
+        let before = joint.chosen(&self.pool);
+        let lacking = self.solve_component(&joint, joint.those(|diff| diff == seed), seed, work);
+        // Whatever has given up its rotations now waits for others.
+        let way_back = joint.exchange(&self.pool, before);
+        for diff in way_back.added.into_iter().chain(way_back.removed) {
+            self.allowance.defer(diff, lacking);
+        }
+        // To free one kind can take some of the other.
+        if (0..contested.len()).any(|kind| lacking[kind] && !contested[kind]) {
+            self.share_rotations(seed, [true; 2], work, reader);
+        }
+    }
+
+    /// Adds the choices looked at to `work`. Returns the kinds of rotation that a better one may lack.
+    fn solve_component(
+        &mut self,
+        component: &Component,
+        starts: Set,
+        seed: DiffIx,
+        work: &mut usize,
+    ) -> ByKind<bool> {
+        let problem = component.problem(&self.pool, |effect| effect.gain);
+        let (chosen, spare) = (component.chosen(&self.pool), by_kind(self.allowance.spare));
+        let mut solver = Solver::new(&problem, chosen, spare, |wanted| {
+            self.choose(component, wanted, seed)
+        });
+        let is_exact = solver.solve(starts);
+        *work += solver.work;
+        let lacking = solver.lacking;
+        self.stats.solved_exactly += u64::from(is_exact);
+        self.stats.searched_locally += u64::from(!is_exact);
+        lacking
     }
 
     /// Makes `wanted` the component's choice. A cycle may run through diffs outside the component,
@@ -113,13 +169,6 @@ impl Extractor {
                 }
                 component.cyclic(&cycle)
             }
-            Refusal::Rotations => {
-                self.allowance.defer(seed);
-                Cyclic {
-                    with: wanted,
-                    without: component.those(|diff| self.pool.saves_rotations(diff)) - wanted,
-                }
-            }
             Refusal::Depth => {
                 self.depth
                     .iter_mut()
@@ -130,7 +179,7 @@ impl Extractor {
                     without: component.those(|_| true) - wanted,
                 }
             }
-            Refusal::Misfit => Cyclic {
+            Refusal::Rotations(_) | Refusal::Misfit => Cyclic {
                 with: wanted,
                 without: Set::EMPTY,
             },

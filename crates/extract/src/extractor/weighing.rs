@@ -4,41 +4,40 @@ use regraft_circuit::Cost;
 use regraft_diff::graph::Node;
 
 use super::Extractor;
+use crate::allowance::{by_kind, is_reserve};
 use crate::best::Refusal;
 use crate::exchange::{Exchange, MAX_EXCHANGE, Reach};
 use crate::pool::{DiffIx, Entry, Fate, GateIx, Reader};
 
-/// How far a new diff is weighed as it arrives.
-const REACH: Reach = Reach {
-    added: MAX_EXCHANGE,
-    removed_at_a_loss: 64,
-};
+/// A new diff that loses is weighed against at most so many others as it arrives.
+const REMOVED_AT_A_LOSS: usize = 64;
 
 impl Extractor {
     pub(super) fn weigh(&mut self, diff: DiffIx, reader: &mut Reader) {
-        // A diff that gains nothing is of use only to a child, or to break a cycle. The child will
-        // bring it along.
+        // A diff that gains nothing is of use only to a child, which will bring it along, or to let
+        // a refused diff in.
         let Entry { effect, spent, .. } = self.pool.entry(diff);
         let is_watched = |&gate: &GateIx| !self.pool.watchers.get(gate).is_empty();
-        if effect.gain <= Cost::ZERO && !spent.iter().any(is_watched) {
+        let frees_rotations = self.allowance.has_waiting() && self.pool.saves_rotations(diff);
+        if effect.gain <= Cost::ZERO && !frees_rotations && !spent.iter().any(is_watched) {
             return self.pool.claim(diff);
         }
-        let exchange = Exchange::to_take(&mut self.pool, diff, REACH, reader);
+        let reach = Reach {
+            added: MAX_EXCHANGE,
+            ancestors_gates: self.ration.reach(),
+            removed_at_a_loss: REMOVED_AT_A_LOSS,
+        };
+        let mut gates = 0;
+        let exchange = Exchange::to_take(&mut self.pool, diff, reach, &mut gates, reader);
         self.stats.unreached += u64::from(exchange.is_none());
         if let Some(exchange) = exchange.filter(|exchange| exchange.gain > Cost::ZERO) {
             match self.make(&exchange) {
-                // With these gone, diffs that had lost to them may fit.
-                Ok(()) => {
-                    return exchange
-                        .removed
-                        .iter()
-                        .for_each(|&gone| self.unsettle(gone));
-                }
+                Ok(()) => return self.unsettle_around(&exchange),
                 Err(Refusal::Cycle(cycle)) => {
                     self.set_fate(diff, Fate::Refused);
                     self.pool.watch(diff, &cycle);
                 }
-                Err(Refusal::Rotations) => self.allowance.defer(diff),
+                Err(Refusal::Rotations(lacking)) => self.allowance.defer(diff, lacking),
                 Err(Refusal::Depth) => self
                     .depth
                     .iter_mut()
@@ -46,14 +45,31 @@ impl Extractor {
                 Err(Refusal::Misfit) => {}
             }
         }
+        self.ration.charge(self.pool.id(diff), gates);
         self.pool.claim(diff);
         self.unsettle(diff);
+    }
+
+    /// Diffs may gain now that had lost to those which `exchange` evicted, or could not pay for an
+    /// ancestor that it brought in, in gates or in rotations.
+    fn unsettle_around(&mut self, exchange: &Exchange) {
+        exchange
+            .removed
+            .iter()
+            .for_each(|&gone| self.unsettle(gone));
+        for &diff in &exchange.added {
+            if self.pool.entry(diff).effect.gain < Cost::ZERO || is_reserve(&self.pool, diff) {
+                self.unsettle(diff);
+            }
+        }
     }
 
     /// Makes an exchange that gains, or changes nothing.
     pub(super) fn make(&mut self, exchange: &Exchange) -> Result<(), Refusal> {
         let spare = self.allowance.after(&self.pool, exchange);
-        let spare = spare.ok_or(Refusal::Rotations)?;
+        if spare.is_overdrawn() {
+            return Err(Refusal::Rotations(by_kind(spare).map(|left| left < 0)));
+        }
         self.best.open(&mut self.pool, exchange)?;
         if (self.depth.as_mut()).is_some_and(|it| !it.timing.admits(&mut self.best.graph)) {
             self.best.abort(&mut self.pool);
@@ -61,8 +77,11 @@ impl Extractor {
         }
         self.best.commit();
         self.stats.doubtful += u64::from(self.pool.has_forgotten_watchers);
-        let due = self.allowance.settle(spare);
-        self.weigh_again(due);
+        if let Some(mut woken) = self.allowance.settle(spare) {
+            self.doubt();
+            woken.retain(|&diff| self.pool.summary(diff).is_some());
+            woken.into_iter().for_each(|diff| self.unsettle(diff));
+        }
         self.sweep
             .follow(&self.best.graph, &self.best.turnover, exchange.gain.gates);
         self.wear.made += self.best.turnover.fresh.len();
@@ -79,15 +98,6 @@ impl Extractor {
             self.wake_watchers();
         }
         Ok(())
-    }
-
-    pub(super) fn weigh_again(&mut self, refused: impl IntoIterator<Item = DiffIx>) {
-        for diff in refused {
-            match self.pool.is_open(diff) {
-                true => self.unsettle(diff),
-                false => self.doubt(),
-            }
-        }
     }
 
     /// The last exchange may have broken cycles that kept other diffs out.
@@ -111,5 +121,6 @@ impl Extractor {
             std::mem::replace(&mut entry.fate, fate),
             fate,
         );
+        self.allowance.note(&self.pool, diff);
     }
 }

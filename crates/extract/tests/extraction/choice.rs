@@ -12,9 +12,9 @@ use regraft_rules::RuleIx;
 
 use crate::world::{View, World, circuit, library, random_circuit};
 
-const SWAP: [&str; 2] = ["cx 0 1; cx 0 2", "cx 0 2; cx 0 1"];
+pub const SWAP: [&str; 2] = ["cx 0 1; cx 0 2", "cx 0 2; cx 0 1"];
 
-fn made(placed: &Placed, index: u32) -> GateId {
+pub fn made(placed: &Placed, index: u32) -> GateId {
     GateId {
         diff: placed.id,
         index,
@@ -23,7 +23,7 @@ fn made(placed: &Placed, index: u32) -> GateId {
 
 /// A small circuit. Half have a zero rotation after each cx, which makes swaps gain, and swaps
 /// close cycles.
-fn contested_circuit(rng: &mut SmallRng) -> Circuit {
+pub fn contested_circuit(rng: &mut SmallRng) -> Circuit {
     let wires = rng.random_range(3..7);
     let mut circuit = random_circuit(rng, wires, wires - 1, 20);
     if rng.random() {

@@ -2,6 +2,7 @@
 
 mod choice;
 mod depth;
+mod order;
 mod rotations;
 mod shelf;
 mod tiles;

@@ -11,10 +11,10 @@ use regraft_extract::Extractor;
 
 use crate::world::library;
 
-const T: u64 = 1 << 61;
+pub const T: u64 = 1 << 61;
 
 /// Rotations on one wire, by so many turns out of 2^64.
-fn rotations(turns: &[u64]) -> Circuit {
+pub fn rotations(turns: &[u64]) -> Circuit {
     let rz = library().gate_set().kind("rz").unwrap();
     let gate = |&turns| Gate::one(Op::new(rz, Angle::from_turns(turns)), 0);
     let gates = turns.iter().map(gate).collect();

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use regraft_diff::Placed;
+use regraft_diff::{GateId, Placed, Rewrite};
 use regraft_extract::Extractor;
 
-use crate::world::{View, World, library, random_circuit};
+use crate::world::{View, World, circuit, library, random_circuit};
 
 /// The diffs of workers that each go on from what any of them once saw, so that late rivals and
 /// sequels, placeholders and cycles all occur.
@@ -73,4 +73,27 @@ fn an_extractor_stays_sound_once_its_shelf_is_closed() {
         }
         world.assert_sound();
     }
+}
+
+#[test]
+fn a_large_ancestor_that_has_lost_is_seldom_read_again_and_its_line_still_wins() {
+    let shorten = |gates: Vec<GateId>, length: usize| {
+        let [before, after] = [gates.len(), length].map(|count| circuit(&"x 0;".repeat(count)));
+        let rewrite = Rewrite::new(before, after, Vec::new()).unwrap();
+        Placed::new(Arc::new(rewrite), gates, Vec::new())
+    };
+    let world = World::new(circuit(&"x 0;".repeat(20_000)));
+    let mut diffs = Vec::from([10_000, 14_000].map(|it| shorten(world.root.ids.clone(), it)));
+    let made = Vec::from_iter(diffs[1].made());
+    for pair in made[1..].chunks(2).take(2_100) {
+        let top = diffs.last().unwrap().made().next().unwrap();
+        diffs.push(shorten(vec![top, pair[0], pair[1]], 1));
+    }
+    let (mut extractor, mut reads) = (extractor(&world, 0).with_shelf(), 0);
+    extractor.offer_from(diffs.clone(), &mut |number| {
+        reads += u32::from(number == 1);
+        Some(diffs[number as usize].clone())
+    });
+    assert_eq!(extractor.cost().gates, 9_800);
+    assert!(reads < 300, "it was read {reads} times");
 }

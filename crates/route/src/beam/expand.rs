@@ -13,7 +13,7 @@ use crate::{BRIDGE_COST, Device, Move, Qubit, SWAP_COST, Site, Task, merged_swap
 /// each qubit going all the way alone.
 const NEAR: u16 = 3;
 /// A path is given up if it cannot be kept with each further hop adding this little to its score.
-const LEAST_HOP: i32 = 3 * UNIT / 4;
+const LEAST_HOP: i64 = 3 * UNIT as i64 / 4;
 
 /// A partial routing that may join the next layer.
 #[derive(Clone)]
@@ -27,17 +27,25 @@ pub(super) struct Child {
     pub moves: Range<u32>,
 }
 
-/// A child's score and then its place, in one word, which sorts fastest.
+/// A child's score and then its place, in one word, which sorts fastest. A score has 40 bits: enough for
+/// 65,536 interactions that each cross the longest device.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank(i64);
 
 impl Rank {
-    pub fn score(self) -> i32 {
-        (self.0 >> 32) as i32
+    const PLACE_BITS: u32 = 24;
+
+    fn new(score: i64, place: usize) -> Self {
+        debug_assert!(place < 1 << Self::PLACE_BITS);
+        Self(score << Self::PLACE_BITS | place as i64)
+    }
+
+    pub fn score(self) -> i64 {
+        self.0 >> Self::PLACE_BITS
     }
 
     pub fn place(self) -> usize {
-        self.0 as u32 as usize
+        self.0 as usize & ((1 << Self::PLACE_BITS) - 1)
     }
 }
 
@@ -49,7 +57,7 @@ pub(super) struct Brood {
     pub ranking: Vec<Rank>,
     pub moves: Vec<Move>,
     /// No child with this score or more is kept.
-    pub cutoff: i32,
+    pub cutoff: i64,
     /// The share of a unit with which the pull of the goals counts.
     pub homing: i32,
     /// The swaps that have been weighed.
@@ -58,9 +66,9 @@ pub(super) struct Brood {
 
 impl Brood {
     #[inline]
-    pub fn score(&self, cost: u32, outlook: Outlook) -> i32 {
-        let astray = i64::from(outlook.astray) * i64::from(self.homing) / i64::from(UNIT);
-        cost as i32 * UNIT + outlook.apart + astray as i32
+    pub fn score(&self, cost: u32, outlook: Outlook) -> i64 {
+        let astray = outlook.astray * i64::from(self.homing) / i64::from(UNIT);
+        i64::from(cost) * i64::from(UNIT) + outlook.apart + astray
     }
 }
 
@@ -138,7 +146,7 @@ impl<'a> Approach<'a> {
             let swapped = self.swapped(progress, tally, sites, cost);
             return self.offer(progress, swapped, &[done, Move::Swap(sites[0], sites[1])]);
         }
-        if self.brood.score(tally.cost, tally.outlook) + LEAST_HOP * i32::from(distance - 1)
+        if self.brood.score(tally.cost, tally.outlook) + LEAST_HOP * i64::from(distance - 1)
             >= self.brood.cutoff
         {
             return;
@@ -157,7 +165,7 @@ impl<'a> Approach<'a> {
                 );
             }
         }
-        let mut hops: SmallVec<[(i32, usize, Site, Tally); 8]> = SmallVec::new();
+        let mut hops: SmallVec<[(i64, usize, Site, Tally); 8]> = SmallVec::new();
         for side in (0..2).filter(|&side| may_move[side]) {
             for next in self.device.hops(sites[side], sites[1 - side]) {
                 let is_first_here =
@@ -178,7 +186,7 @@ impl<'a> Approach<'a> {
         let is_near = distance <= NEAR;
         let mut has_moved = [false; 2];
         for (rank, &(score, side, next, tally)) in hops.iter().enumerate() {
-            if score + LEAST_HOP * i32::from(distance - 2) >= self.brood.cutoff {
+            if score + LEAST_HOP * i64::from(distance - 2) >= self.brood.cutoff {
                 break;
             }
             let is_best_of_side = !std::mem::replace(&mut has_moved[side], true);
@@ -239,9 +247,7 @@ impl<'a> Approach<'a> {
         }
         let first = brood.moves.len() as u32;
         brood.moves.extend(self.path.iter().chain(last));
-        brood
-            .ranking
-            .push(Rank(i64::from(score) << 32 | brood.children.len() as i64));
+        brood.ranking.push(Rank::new(score, brood.children.len()));
         brood.children.push(Child {
             parent: self.parent,
             cost: tally.cost,

@@ -23,9 +23,9 @@ const CACHE_SLOTS: usize = 1 << 10;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Outlook {
     /// Between the qubits of interactions.
-    pub apart: i32,
+    pub apart: i64,
     /// From qubits to their goals.
-    pub astray: i32,
+    pub astray: i64,
 }
 
 impl Add for Outlook {
@@ -104,24 +104,24 @@ impl Pulls {
             apart += i32::from(partner != other) * weight * change(site_of[usize::from(partner)]);
         }
         Outlook {
-            apart,
-            astray: self.homeward * change(self.goal),
+            apart: apart.into(),
+            astray: (self.homeward * change(self.goal)).into(),
         }
     }
 
     /// The qubit's part of the outlook, but for its interactions with `except`.
     pub fn at(&self, device: &Device, site_of: &[Site], qubit: Qubit, except: Qubit) -> Outlook {
         let row = device.distances(site_of[usize::from(qubit)]);
-        let distance = |site: Site| i32::from(row[usize::from(site)]);
+        let distance = |site: Site| i64::from(row[usize::from(site)]);
         let mut apart = 0;
         for &(partner, weight) in &self.partners {
-            apart += i32::from(partner != except)
-                * weight
+            apart += i64::from(partner != except)
+                * i64::from(weight)
                 * (distance(site_of[usize::from(partner)]) - 1);
         }
         Outlook {
             apart,
-            astray: self.homeward * distance(self.goal),
+            astray: i64::from(self.homeward) * distance(self.goal),
         }
     }
 }

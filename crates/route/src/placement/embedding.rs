@@ -9,18 +9,43 @@ use crate::{Device, Qubit, Site};
 /// The sites that one attempt tries, for each qubit.
 const ATTEMPT_STEPS_A_QUBIT: u64 = 200;
 
+/// What a layout must do besides making partners neighbours.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    /// Whether two partners, in either order, may stand on these neighbours.
+    pub fits: &'a dyn Fn([Qubit; 2], [Site; 2]) -> bool,
+    /// For each qubit, the site that it had best be near.
+    pub near: Option<&'a [Site]>,
+}
+
+impl Terms<'_> {
+    /// Any layout will do.
+    pub const NONE: Self = Self {
+        fits: &|_, _| true,
+        near: None,
+    };
+}
+
 /// The site of each qubit, if about so much `work` finds some on which all that meet are neighbours.
-pub fn embed(device: &Device, legs: &Legs, work: u64, rng: &mut impl Rng) -> Option<Vec<Site>> {
+pub fn embed(
+    device: &Device,
+    legs: &Legs,
+    terms: Terms,
+    work: u64,
+    rng: &mut impl Rng,
+) -> Option<Vec<Site>> {
     let partners = legs.partners(f32::INFINITY);
     let degrees = (0..device.sites() as Site).map(|site| device.neighbours(site).len());
     (partners.iter().map(Vec::len).max() <= degrees.max()).then_some(())?;
     let steps = ATTEMPT_STEPS_A_QUBIT * (1 + legs.qubits() as u64);
-    (0..=work / steps).find_map(|_| {
+    (0..=work / steps).find_map(|number| {
         let mut attempt = Attempt {
             device,
             partners: &partners,
+            terms,
             site_of: vec![None; partners.len()],
             is_taken: vec![false; device.sites()],
+            is_first: number == 0,
             hugs: rng.random(),
             steps,
         };
@@ -48,8 +73,11 @@ fn order(partners: &[Vec<(Qubit, f32)>], rng: &mut impl Rng) -> Vec<usize> {
 struct Attempt<'a> {
     device: &'a Device,
     partners: &'a [Vec<(Qubit, f32)>],
+    terms: Terms<'a>,
     site_of: Vec<Option<Site>>,
     is_taken: Vec<bool>,
+    /// Only the first prefers near sites, or each would try the same.
+    is_first: bool,
     /// Whether it prefers low sites. On most devices a long chain then fills row after row.
     hugs: bool,
     /// Those that are left.
@@ -62,13 +90,16 @@ impl Attempt<'_> {
             return Some(());
         };
         let (device, partners) = (self.device, &self.partners[qubit]);
-        let placed = Vec::from_iter((partners.iter()).filter_map(|it| self.site_of[it.0 as usize]));
+        let with_site = |&(it, _): &(Qubit, f32)| Some((it, self.site_of[usize::from(it)]?));
+        let placed = Vec::from_iter(partners.iter().filter_map(with_site));
         let mut sites = match placed.first() {
-            Some(&site) => device.neighbours(site).to_vec(),
+            Some(&(_, site)) => device.neighbours(site).to_vec(),
             None => (0..device.sites() as Site).collect(),
         };
         sites.shuffle(rng);
-        if self.hugs && !placed.is_empty() {
+        if let Some(near) = self.terms.near.filter(|_| self.is_first) {
+            sites.sort_by_key(|&site| device.distance(near[qubit], site));
+        } else if self.hugs && !placed.is_empty() {
             sites.sort_unstable();
         }
         for site in sites {
@@ -77,7 +108,10 @@ impl Attempt<'_> {
             let room = device.neighbours(site).iter().filter(is_vacant).count();
             if is_vacant(&&site)
                 && placed.len() + room >= partners.len()
-                && placed.iter().all(|&it| device.distance(site, it) == 1)
+                && placed.iter().all(|&(partner, its)| {
+                    device.distance(site, its) == 1
+                        && (self.terms.fits)([qubit as Qubit, partner], [site, its])
+                })
             {
                 (self.site_of[qubit], self.is_taken[usize::from(site)]) = (Some(site), true);
                 if self.place(rest, rng).is_some() {

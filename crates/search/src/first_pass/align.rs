@@ -76,7 +76,7 @@ impl AlignRules {
                 chain = self.twisted(&chain, gap, side, Word::is_empty)?;
             }
         }
-        Some(chain.recorder.finish())
+        chain.recorder.finish().ok()
     }
 
     /// The steps that leave the CNOTs of [`gadget_gates`] with at most a rotation of their target
@@ -107,7 +107,7 @@ impl AlignRules {
         if ends_in_flip(&chain.words[0][target]) {
             chain.apply(0, &self.flip_pass)?;
         }
-        Some(bare(chain)?.recorder.finish())
+        bare(chain)?.recorder.finish().ok()
     }
 
     /// The chain with a rotation taken out of a `gap`, through the CNOT at `at`, if it borders on that.

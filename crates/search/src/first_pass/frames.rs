@@ -98,7 +98,7 @@ impl FrameRules {
         for side in (0..2).filter(|&side| frame.crossings[side]) {
             chain.apply(0, &self.crossings[side ^ usize::from(frame.is_reversed)])?;
         }
-        Some(chain.recorder.finish())
+        chain.recorder.finish().ok()
     }
 }
 

@@ -38,7 +38,7 @@ fn carry(rules: &PassRules, circuit: &Circuit) -> Option<Vec<Step>> {
     }
     let rz = (gadget.proof.moves.rz, 0);
     gadget.proof.apply::<1>(rules.merge(rz, rz)?, 0);
-    Some(gadget.proof.recorder.finish())
+    gadget.proof.recorder.finish().ok()
 }
 
 struct GadgetProof<'a> {

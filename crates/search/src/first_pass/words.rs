@@ -93,7 +93,7 @@ impl WordRules {
         let mut word: Word = ops.zip(0..).collect();
         let mut recorder = Recorder::new(word.len());
         self.shorten_word(&mut word, &mut recorder);
-        (word.len() < circuit.gates.len()).then(|| recorder.finish())
+        (recorder.finish().ok()).filter(|_| word.len() < circuit.gates.len())
     }
 
     /// Shortens `word` by further steps.

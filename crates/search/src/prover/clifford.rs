@@ -75,7 +75,7 @@ pub(crate) fn prove(
         .then_some(())
         .ok_or(Unproved::Differs)?;
     fabric.spell(merges);
-    let steps = cloth.into_steps(old.gates.len() as u32);
+    let steps = cloth.into_steps(old.gates.len() as u32)?;
     (steps.len() <= most_steps)
         .then_some(steps)
         .ok_or(Unproved::TooLong)

@@ -108,7 +108,7 @@ pub(crate) fn prove(
         prover.drop_gate(gate)?;
     }
     match prover.is_settled() {
-        true => Ok(prover.net.recorder.finish()),
+        true => prover.net.recorder.finish(),
         false => Err(Unproved::Differs),
     }
 }

@@ -10,7 +10,7 @@ mod sorting;
 mod wiring;
 
 use regraft_circuit::{Circuit, Gate, Op};
-use regraft_diff::{MAX_REWRITE_STEPS, Rewrite};
+use regraft_diff::Rewrite;
 use regraft_route::{Move, Piece, Route, Task, Unrouted};
 use regraft_rules::Library;
 use rustc_hash::FxHashMap;
@@ -58,7 +58,8 @@ pub(super) fn unroute(
             .iter()
             .flat_map(|&(_, [a, b])| [[a, b], [b, a], [a, b]].map(cnot)),
     );
-    let rewrite = Rewrite::new(region.clone(), after, prover.wiring.recorder.finish()).ok()?;
+    let rewrite =
+        Rewrite::new(region.clone(), after, prover.wiring.recorder.finish().ok()?).ok()?;
     Some(Opened { rewrite, ends })
 }
 
@@ -91,7 +92,7 @@ pub(super) fn route(
     }
     let mut qubit_at: Vec<u32> = (0..opened.wires).collect();
     for &next in &route.moves {
-        (prover.wiring.recorder.steps().len() < MAX_REWRITE_STEPS).then_some(())?;
+        prover.wiring.recorder.check().ok()?;
         match next {
             Move::Swap(a, b) => {
                 prover.swap([a, b].map(|site| qubit_at[usize::from(site)]))?;
@@ -120,7 +121,7 @@ pub(super) fn route(
     }
     (0..opened.wires).for_each(|wire| prover.merge_swaps(wire));
     let after = prover.wiring.to_circuit(prover.emitted.into_iter())?;
-    Rewrite::new(opened, after, prover.wiring.recorder.finish()).ok()
+    Rewrite::new(opened, after, prover.wiring.recorder.finish().ok()?).ok()
 }
 
 struct Prover<'a> {
@@ -157,8 +158,9 @@ impl<'a> Prover<'a> {
     fn pass(&mut self, slot: Slot) -> Option<()> {
         let (kind, wires) = (self.wiring[slot].op.kind, self.wiring.wires(slot));
         for (side, &wire) in wires[..self.wiring[slot].arity].iter().enumerate() {
-            let rules = self.rules.swaps.pass(kind, side)?;
-            self.carried.pass(Some(rules), wire, &mut self.wiring);
+            let rules = self.rules.swaps.pass(kind, side);
+            (rules.is_some() || !self.carried.touches(wire)).then_some(())?;
+            self.carried.pass(rules, wire, &mut self.wiring);
         }
         Some(())
     }

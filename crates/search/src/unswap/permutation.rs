@@ -79,6 +79,11 @@ impl<G: Copy> Permutation<G> {
         self.visitors[wire as usize].partition_point(|&owner| rank(owner) < bound)
     }
 
+    /// Whether any swap is on `wire`.
+    pub fn touches(&self, wire: u32) -> bool {
+        self.owned[wire as usize].is_some() || !self.visitors[wire as usize].is_empty()
+    }
+
     /// Moves one side of a gate back through the swaps, and returns how many it passed. The sides
     /// of a gate move one after the other, since only the last graph of a proof must be acyclic.
     pub fn pass(

@@ -387,7 +387,8 @@ impl StewardHost {
         let status = self.group.status();
         let is_large = status.input_cost.is_some_and(|it| it.gates >= EAGER_GATES);
         let wanted = (self.read.is_none() && is_large && status.stats.saved == 0)
-            || (self.calls.iter()).any(|(call, _)| matches!(call, Call::Lease(_) | Call::Claim(_)));
+            || (self.calls.iter())
+                .any(|(call, _)| matches!(call, Call::Lease(_) | Call::Claim(_) | Call::Sample));
         if self.steward.is_working() {
             self.hear_calls();
             self.send(Steward::quick_answer);

@@ -44,8 +44,6 @@ pub(super) struct Extraction {
     /// The extractor's [`doubts`] at the last review. `None` while some diffs were
     /// never offered to it.
     reviewed: Option<u64>,
-    /// How many diffs it had been offered at that review, if there has been one.
-    reviewed_offers: Option<u64>,
 }
 
 impl Extraction {
@@ -88,15 +86,12 @@ impl Extraction {
             is_solved: true,
             next_selection_ms: 0,
             reviewed: start.is_complete.then_some(0),
-            reviewed_offers: None,
         }
     }
 
     /// Whether diffs out of reach may have cost some gain since the last [review](super::review).
-    /// Doubts go on rising while old conflicts are solved, but with no new diff a review would only be repeated.
     pub fn needs_review(&self) -> bool {
         self.reviewed < Some(doubts(&self.extractor))
-            && self.reviewed_offers < Some(self.extractor.stats().offered)
     }
 
     /// Goes on with the extractor of a review if that is cheaper, and tells whether it is.
@@ -116,8 +111,9 @@ impl Extraction {
         } else if review.extractor.has_refused() {
             self.extractor.note_refused_elsewhere();
         }
+        // The review has weighed those conflicts too. Solving one later would call for another.
+        self.extractor.drop_backlog();
         self.reviewed = Some(doubts(&self.extractor));
-        self.reviewed_offers = Some(self.extractor.stats().offered);
         Ok(is_cheaper)
     }
 

@@ -499,11 +499,11 @@ impl Leases {
             }
             self.has_stalled |= lease.stalls_ms.is_some_and(|stalls_ms| stalls_ms < late_ms);
             match lease.awaited {
-                Some(_) if lease.terms.is_fresh => {
-                    may_revoke && lease.shipped_ms + SHIPPING_MS < late_ms
+                // A worker beats until its last harvest is saved, so no more of this one will come.
+                Some(_) if is_quiet && lease.lapses_ms < late_ms => true,
+                Some(_) => {
+                    lease.terms.is_fresh && may_revoke && lease.shipped_ms + SHIPPING_MS < late_ms
                 }
-                // A holder that has stopped beating will send no more of what it has reported.
-                Some(_) => is_quiet && lease.stage == Stage::Held && lease.lapses_ms < late_ms,
                 None => lease.stage == Stage::Returned || lease.lapses_ms < late_ms,
             }
         };

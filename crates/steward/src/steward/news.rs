@@ -1,12 +1,18 @@
 //! Reads what a steward lacks from its replica, a little at a time, since saving waits meanwhile.
 
+use std::sync::Arc;
+
 use regraft_check::Sketch;
-use regraft_diff::{Placed, Rank, Snapshot};
+use regraft_diff::{Placed, Rank, Snapshot, spare};
 use regraft_store::{Origin, Replica, Reservation, Stop, better};
 
 /// The most diffs taken from the replica at once.
 const MAX_NEWS_DIFFS: usize = 8_192;
-/// Likewise for old diffs, each of which may cost a read from the disk.
+/// They come with their proofs, which may take about so much,
+const MAX_NEWS_BYTES: u64 = 16 << 20;
+/// or for a new extractor one part in this many of what the process can spare, if that is more.
+const RESTART_PART: u64 = 4;
+/// The most old diffs taken at once, each of which may cost a read from the disk.
 const MAX_OLD_DIFFS: usize = 256;
 /// The most unchosen diffs that a new extractor weighs again.
 const MAX_UNCHOSEN_DIFFS: usize = 200_000;
@@ -112,20 +118,57 @@ impl Restart {
                 false => replica.name_gates(sketch, MAX_OLD_DIFFS).map(|()| None),
             })?;
         }
-        let diffs = old_diffs(lender, &self.unchosen)?;
+        let diffs = self.latest_unchosen(lender)?;
+        let is_complete = diffs.len() == self.unchosen.len() && diffs.len() < MAX_UNCHOSEN_DIFFS;
         Ok(News {
             start: Some(Start {
                 origin: self.origin,
                 best: self.best.map(|(rank, sketch)| (rank, sketch.finish())),
                 is_weighed: self.is_weighed,
                 omits_unchosen: self.omits_unchosen,
-                is_complete: self.unchosen.len() < MAX_UNCHOSEN_DIFFS,
+                is_complete,
             }),
             diffs,
             read: self.saved,
             more: false,
         })
     }
+
+    /// As many as there is memory for, parents first.
+    fn latest_unchosen<L: Lender>(&self, lender: &mut L) -> Result<Vec<Placed>, L::Error> {
+        let mut room_bytes = MAX_NEWS_BYTES.max(spare::bytes() / RESTART_PART);
+        let (mut parts, mut diffs) = (self.unchosen.rchunks(MAX_OLD_DIFFS), Vec::new());
+        lender.lend(|replica| {
+            let Some(numbers) = parts.next().filter(|_| room_bytes > 0) else {
+                return Ok(Some(()));
+            };
+            let numbers = numbers.iter().rev().copied();
+            diffs.extend(diffs_within(replica, numbers, &mut room_bytes)?);
+            Ok(None)
+        })?;
+        diffs.reverse();
+        Ok(diffs)
+    }
+}
+
+/// The saved diffs with the first of these `numbers`, up to the one that uses up `room_bytes`.
+fn diffs_within(
+    replica: &Replica,
+    numbers: impl Iterator<Item = u32>,
+    room_bytes: &mut u64,
+) -> Result<Vec<Placed>, Stop> {
+    let mut diffs = Vec::new();
+    for number in numbers {
+        for diff in replica.diffs(number..number + 1)? {
+            let share = diff.rewrite.memory_bytes() / Arc::strong_count(&diff.rewrite);
+            *room_bytes = room_bytes.saturating_sub(share as u64);
+            diffs.push(diff);
+        }
+        if *room_bytes == 0 {
+            break;
+        }
+    }
+    Ok(diffs)
 }
 
 /// The saved diffs with these `numbers`.
@@ -176,7 +219,8 @@ impl Reading {
                 saved,
             }));
         }
-        let diffs = replica.diffs((self.diffs..saved).take(MAX_NEWS_DIFFS))?;
+        let numbers = (self.diffs..saved).take(MAX_NEWS_DIFFS);
+        let diffs = diffs_within(replica, numbers, &mut { MAX_NEWS_BYTES })?;
         let read = self.diffs + diffs.len() as u32;
         Ok(Look::Update((read > self.diffs).then_some(News {
             start: None,

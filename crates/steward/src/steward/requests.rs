@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use regraft_job::pace::turn_ms;
 use regraft_job::protocol::{Answer, Call, Grant, LeaseAsk, LeaseName, Progress, Shipment};
 
+use super::sizing::MIN_TILE_GATES;
 use super::{Steward, Ticket};
 
 /// A request's ticket and its answer. With none, this steward cannot serve it.
@@ -78,6 +79,11 @@ impl Steward {
             }
             (_, Call::Feed(cursor)) => {
                 Answer::Feed(self.feed_page(cursor, turn_ms(self.leases.crowd)))
+            }
+            (_, Call::Sample) => {
+                let tile = (self.extraction.as_mut()).map(|it| it.extractor.sample(MIN_TILE_GATES));
+                let answer = tile.map(|tile| Answer::Sample(tile.into()));
+                return self.requests.ready.push_back((ticket, answer));
             }
         };
         self.requests.ready.push_back((ticket, Some(answer)));

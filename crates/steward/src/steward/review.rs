@@ -7,9 +7,9 @@
 //! A rival, child or sequel may come after any number of other diffs. So a review freezes and forgets
 //! nothing: old diffs are [shelved](Extractor::with_shelf), and read again when they bear on a choice.
 
-use regraft_diff::{DiffId, MAX_SELECTION_DIFFS, Rank, Selection};
+use regraft_diff::{DiffId, MAX_SELECTION_DIFFS, Placed, Rank, Selection};
 use regraft_extract::Extractor;
-use regraft_job::pace::review_ms;
+use regraft_job::pace::{interrupted_review, review_ms};
 use regraft_job::protocol::LeaseAsk;
 
 use super::leases::Leases;
@@ -22,6 +22,11 @@ pub(super) const QUIET_MS: u64 = 1_000;
 const HURRY_MS: u64 = 5;
 /// The most diffs that are weighed in one turn.
 const DIFFS_A_TURN: u32 = 4_096;
+/// They are read so many at a time, and no more once they have so many gates.
+const DIFFS_A_READ: u32 = 32;
+const GATES_A_TURN: u64 = 1 << 18;
+/// A review of this length fits in any closing.
+const BRIEF_MS: u64 = 1_000;
 
 /// What a review may take in all, for each gate of the root and for each diff.
 const BYTES: (u64, u64) = (170, 400);
@@ -50,14 +55,35 @@ impl Finish {
         }
     }
 
-    /// Whether a review of this size must begin, to be done by then.
-    pub fn is_near(self, (diffs, gates): (u32, usize), now_ms: u64) -> bool {
-        self.at_ms <= now_ms + HEAD_START * review_ms(diffs.into(), gates)
+    /// Whether a review of this length must begin, to be done by then.
+    pub fn is_near(self, length_ms: u64, now_ms: u64) -> bool {
+        self.at_ms <= now_ms + HEAD_START * length_ms
     }
 
     /// Whether there would be no time for it, if only the last diffs called for it.
-    pub fn is_too_short(self, diffs: u32) -> bool {
-        review_ms(diffs.into(), 0) > (self.job_ms / ENDING.0).max(ENDING.1)
+    pub fn is_too_short(self, length_ms: u64) -> bool {
+        length_ms > (self.job_ms / ENDING.0).max(ENDING.1)
+    }
+}
+
+/// The size of some diffs. One may have two gates, or a whole lap of routing.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Volume {
+    diffs: u64,
+    /// Those consumed and those made.
+    gates: u64,
+}
+
+impl Volume {
+    pub fn add(&mut self, placed: &Placed) {
+        self.diffs += 1;
+        self.gates += (placed.diff.consumed.len() + placed.rewrite.made().gates.len()) as u64;
+    }
+
+    /// About how long a review takes to weigh so many `diffs` like these.
+    fn weighing_ms(self, diffs: u32) -> u64 {
+        let gates = u64::from(diffs) * (self.gates / self.diffs.max(1));
+        review_ms(diffs.into(), gates as usize)
     }
 }
 
@@ -95,8 +121,13 @@ impl Review {
     /// error the review is of no use.
     pub fn advance<L: Lender>(&mut self, lender: &mut L, saved: u32) -> Result<bool, L::Error> {
         let read = self.ids.len() as u32;
-        let end = saved.min(read + DIFFS_A_TURN);
-        let diffs = old_diffs(lender, &Vec::from_iter(read..end))?;
+        let (mut end, mut diffs, mut volume) = (read, Vec::new(), Volume::default());
+        while end < saved.min(read + DIFFS_A_TURN) && volume.gates < GATES_A_TURN {
+            let numbers = end..saved.min(end + DIFFS_A_READ);
+            end = numbers.end;
+            let more = old_diffs(lender, &Vec::from_iter(numbers))?;
+            diffs.extend(more.into_iter().inspect(|placed| volume.add(placed)));
+        }
         self.ids.extend(diffs.iter().map(|placed| placed.id));
         let (mut outcome, mut read_again) = (Ok(end == saved), 0);
         self.extractor.offer_from(diffs, &mut |number| {
@@ -150,7 +181,7 @@ impl Review {
 
 impl Steward {
     /// Takes a review one step further, if one is called for and no worker is about. One that the end
-    /// of the search would have to wait for begins before that, and then keeps up with the new diffs.
+    /// of the search or an interruption would have to wait for begins early, and then keeps up with the new diffs.
     /// One that finds no memory gives back what it has, and stays owed. Probes are told of that.
     pub fn review<L: Lender>(&mut self, lender: &mut L, now_ms: u64) -> Result<(), L::Error> {
         let review = self.review.take();
@@ -163,9 +194,14 @@ impl Steward {
             (false, is_left) => (is_left.then_some(self.last_needed_ms + QUIET_MS), LOOK_MS),
         };
         let is_quiet = quiet_ms.is_some_and(|quiet_ms| quiet_ms <= now_ms);
-        let size = (self.read_diffs, extraction.extractor.gate_count());
-        let is_early = !is_quiet && self.finish.is_some_and(|it| it.is_near(size, now_ms));
-        let may_be_owed = is_early && self.finish.is_some_and(|it| it.is_too_short(size.0));
+        let weighing_ms = self.volume.weighing_ms(self.read_diffs);
+        let length_ms = weighing_ms + review_ms(0, extraction.extractor.gate_count());
+        let finish = self.finish.filter(|_| !is_quiet);
+        let is_near = finish.is_some_and(|it| it.is_near(length_ms, now_ms));
+        let interrupted_ms =
+            BRIEF_MS + interrupted_review(extraction.root_gates).as_millis() as u64;
+        let is_early = is_near || (finish.is_some() && length_ms > interrupted_ms);
+        let may_be_owed = is_near && finish.is_some_and(|it| it.is_too_short(weighing_ms));
         if !extraction.needs_review() && !may_be_owed {
             return Ok(());
         }
@@ -183,7 +219,9 @@ impl Steward {
                 self.crowded_until_ms = now_ms + CROWDED_MS;
             }
             self.review_due_ms = Some(self.crowded_until_ms);
-            self.lacking_bytes = Some(all_bytes + super::EXTRACTOR_BYTES_A_GATE * gates);
+            // An interruption that may never come is not worth a takeover.
+            self.lacking_bytes =
+                (is_quiet || is_near).then_some(all_bytes + super::EXTRACTOR_BYTES_A_GATE * gates);
             return Ok(());
         };
         let review = match review {

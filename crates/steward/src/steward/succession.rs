@@ -10,6 +10,9 @@ use regraft_job::protocol::Term;
 /// How long a steward has to show progress, and how much longer for each thousand gates.
 const PATIENCE_MS: u64 = 350;
 const PATIENCE_MS_A_THOUSAND_GATES: u64 = 1;
+/// But no more before a probe, or for one. Both, and the question how busy its node is, come to under 5 s.
+/// A steward that is building a large graph is then found busy.
+const LONGEST_PATIENCE_MS: u64 = 1_750;
 /// A silence is no sign of trouble before this, however small the circuit.
 const LEAST_SILENCE_MS: u64 = 1_500;
 /// How many times as long a steward may be busy and save no selection.
@@ -213,7 +216,7 @@ impl Succession {
         Some(Probe {
             term: self.term,
             diffs: self.counts.0,
-            patience_ms: self.grace_ms + (self.patience_ms() << self.doublings(now_ms)),
+            patience_ms: self.grace_ms + self.probe_patience_ms(now_ms),
         })
     }
 
@@ -223,7 +226,8 @@ impl Succession {
             return None;
         };
         let (patience_ms, head_start_ms) = (self.patience_ms(), HEAD_START_MS * self.place());
-        let silence_ms = patience_ms.max(LEAST_SILENCE_MS) + self.grace_ms + head_start_ms;
+        let [silence_ms, busy_ms] = [patience_ms, self.work_ms()]
+            .map(|ms| ms.max(LEAST_SILENCE_MS) + self.grace_ms + head_start_ms);
         let (allowed_ms, retry_ms) = match finding {
             Finding::Serving | Finding::Unreviewed => {
                 if finding == Finding::Serving {
@@ -252,7 +256,7 @@ impl Succession {
                 (CROWDED_MS << self.doublings(now_ms)) + head_start_ms,
                 HEAD_START_MS,
             ),
-            Finding::Busy => (BUSY_FACTOR * silence_ms, patience_ms + head_start_ms),
+            Finding::Busy => (BUSY_FACTOR * busy_ms, patience_ms + head_start_ms),
         };
         if now_ms.saturating_sub(self.stalled_ms) < allowed_ms {
             self.state = State::Doubting(now_ms + retry_ms);
@@ -277,7 +281,21 @@ impl Succession {
         doublings.saturating_sub(now_ms.saturating_sub(since_ms) / DOUBLING_MS)
     }
 
+    /// It has no bound once each replica has had a turn, since all may be slow.
+    fn probe_patience_ms(&self, now_ms: u64) -> u64 {
+        let doublings = self.doublings(now_ms);
+        match self.work_ms() << doublings {
+            ms if doublings + 1 < self.seats as u64 => ms.min(LONGEST_PATIENCE_MS),
+            ms => ms,
+        }
+    }
+
     fn patience_ms(&self) -> u64 {
+        self.work_ms().min(LONGEST_PATIENCE_MS)
+    }
+
+    /// How long a steward may take to show progress.
+    fn work_ms(&self) -> u64 {
         PATIENCE_MS + PATIENCE_MS_A_THOUSAND_GATES * self.gates / 1_000
     }
 
@@ -370,10 +388,54 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_or_silent_steward_of_any_size_goes_within_5_s_until_each_replica_has_had_a_turn() {
+        const VITALS_MS: u64 = 1_200;
+        for gates in [1_000, 1_000_000, 2_500_000, 20_000_000] {
+            for takeovers in 0..4 {
+                for finding in [
+                    Finding::Slow { is_fit: true },
+                    Finding::Silent { is_fit: true },
+                ] {
+                    let mut succession = Succession::new(1, 5, gates, 0);
+                    for number in 1..=takeovers {
+                        succession.learn(Term { number, seat: 0 }, 0);
+                    }
+                    succession.observe(1, 0, 0);
+                    let probed_ms = succession.due_ms().unwrap();
+                    let patience_ms = succession.probe(probed_ms).unwrap().patience_ms;
+                    let now_ms = probed_ms + patience_ms + VITALS_MS;
+                    let is_replaced = succession.conclude(finding, now_ms).is_some();
+                    assert!(
+                        is_replaced && now_ms < 5_000,
+                        "{gates} gates, {takeovers} takeovers"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_busy_steward_has_longer_the_larger_its_group_is() {
+        let mut succession = Succession::new(1, 5, 20_000_000, 0);
+        succession.observe(1, 0, 0);
+        assert!(!(0..240_000).any(|now_ms| {
+            succession.probe(now_ms).is_some()
+                && succession.conclude(Finding::Busy, now_ms).is_some()
+        }));
+    }
+
+    #[test]
     #[should_panic(expected = "the takeover takes over 5 s")]
-    fn known_issue_a_slow_steward_of_a_huge_group_stays_for_over_5_s() {
-        let took_ms = replacement_ms(&mut Succession::new(1, 5, 2_500_000, 0), 0);
-        assert!(took_ms <= 5_000, "the takeover takes over 5 s");
+    fn known_issue_the_fifth_slow_steward_in_a_row_stays_for_over_5_s() {
+        let mut succession = Succession::new(0, 5, 100_000, 0);
+        for seat in 1..5 {
+            let number = seat.into();
+            succession.learn(Term { number, seat }, 0);
+        }
+        assert!(
+            replacement_ms(&mut succession, 0) <= 5_000,
+            "the takeover takes over 5 s"
+        );
     }
 
     #[test]

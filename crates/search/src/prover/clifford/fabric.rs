@@ -10,6 +10,7 @@ use super::lemmas::{Lemma, NetworkRules, Origin, Script};
 use super::sort::Axis;
 use super::sort::Sort;
 use crate::derivation::{Derivation, Handle, Outcome};
+use crate::prover::Unproved;
 use crate::recorder::Recorder;
 use crate::shape::Tokened;
 
@@ -128,15 +129,15 @@ impl Cloth {
 
     pub fn unwritten(&self) -> Unwritten {
         Unwritten {
-            steps: self.recorder.steps().len(),
+            steps: self.recorder.step_count(),
             consumed: self.consumed.len(),
             gain: self.gain,
         }
     }
 
     /// The steps, where the gates stood at the nodes from 0 up to `count`.
-    pub fn into_steps(self, count: u32) -> Vec<Step> {
-        (self.recorder.renumbered(count as usize, Some)).expect("each old gate has a place")
+    pub fn into_steps(self, count: u32) -> Result<Vec<Step>, Unproved> {
+        self.recorder.renumbered(count as usize, Some)
     }
 
     /// Hands the steps over to a derivation that has none. [`Cloth::follow`] must come before any more.
@@ -231,7 +232,7 @@ impl<'a> Fabric<'a> {
     }
 
     pub fn steps(&self) -> usize {
-        self.cloth.recorder.steps().len()
+        self.cloth.recorder.step_count()
     }
 
     pub fn start(&self, wire: usize) -> End {

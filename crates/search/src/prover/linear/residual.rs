@@ -109,6 +109,7 @@ impl Prover<'_> {
 
     /// Moves an end to just before the nearest mark behind it.
     fn slide_past(&mut self, end: End, mark: Mark) -> Result<(), Unproved> {
+        self.net.recorder.check()?;
         let mark = self.net.mark(self.net.wire(end), mark);
         self.slide(end, mark)?;
         self.net.move_before(end, mark);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use regraft_circuit::{Angle, Kind, NO_WIRE, Op};
 use regraft_diff::graph::Node;
+use regraft_diff::spare::StepLimit;
 use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS};
 use regraft_rules::{Library, MAX_VARIABLES, MAX_WIRES, Rule, RuleIx};
 use rustc_hash::FxHashMap;
@@ -79,23 +80,16 @@ pub(crate) struct Net {
     pub work: u64,
 }
 
+#[derive(Default)]
 struct Undo {
-    /// The attempt ends when there are so many steps, since no rewrite could hold them.
-    most_steps: usize,
+    /// How many steps there were when the attempt began, and the limit on those that follow.
+    steps: Option<(usize, StepLimit)>,
+    /// Whether it has come to that limit.
+    is_too_long: bool,
     /// How many origins there were when the attempt began.
     origins: u32,
     /// The gates of that time that it has changed, as they were.
     gates: Vec<(Name, Gate)>,
-}
-
-impl Default for Undo {
-    fn default() -> Self {
-        Self {
-            most_steps: usize::MAX,
-            origins: 0,
-            gates: Vec::new(),
-        }
-    }
 }
 
 fn port((name, side): End) -> u32 {
@@ -272,7 +266,10 @@ impl Net {
             [left.len(), right.len()],
             "{lemma}"
         );
-        (self.steps.len() < self.undo.most_steps).then_some(())?;
+        if let Some((first, limit)) = &mut self.undo.steps {
+            self.undo.is_too_long |= !limit.allows(self.steps.len() + 1 - *first);
+        }
+        (!self.undo.is_too_long).then_some(())?;
         let mut fit = self.fit(rule, left)?;
         let step = self.steps.len() as u32;
         self.steps.push(Step {
@@ -392,10 +389,10 @@ impl Net {
             (self.steps.len(), self.consumed.len(), self.origins.len());
         let (gates, edges) = (self.gates.len(), self.edges.len());
         self.undo.origins = origins as u32;
-        self.undo.most_steps = steps + MAX_REWRITE_STEPS;
-        let derived = derive(self).ok_or(match self.steps.len() < self.undo.most_steps {
-            true => Refusal::Underived,
-            false => Refusal::TooLarge(2 * MAX_REWRITE_GATES),
+        self.undo.steps = Some((steps, StepLimit::default()));
+        let derived = derive(self).ok_or(match self.undo.is_too_long {
+            false => Refusal::Underived,
+            true => Refusal::TooLarge(2 * MAX_REWRITE_GATES),
         });
         let placed = derived.and_then(|()| self.place(steps, placer));
         let edited = std::mem::take(&mut self.undo).gates;

@@ -55,6 +55,6 @@ impl Memory {
         }
         (0..circuit.wires).try_for_each(|wire| prover.emit_locals(wire))?;
         let sorted = prover.wiring.to_circuit(prover.emitted.into_iter())?;
-        Some((sorted, prover.wiring.recorder.finish()))
+        Some((sorted, prover.wiring.recorder.finish().ok()?))
     }
 }

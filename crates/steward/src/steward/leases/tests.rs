@@ -389,8 +389,7 @@ fn a_holder_that_dies_with_a_reported_harvest_loses_its_tile_once_no_diffs_come(
 }
 
 #[test]
-#[should_panic(expected = "the only worker waits for a dead one")]
-fn known_issue_a_worker_that_dies_as_it_gives_a_tile_back_holds_up_its_circuit() {
+fn a_worker_that_dies_as_it_gives_a_tile_back_does_not_hold_up_its_circuit() {
     let mut resources = with_lost_harvest(true);
     resources.wait(HANDOVER_MS / 2);
     assert!(resources.ask(2), "the only worker waits for a dead one");

@@ -8,9 +8,9 @@ use regraft_store::{Batch, Input, Origin, Record, Replica, Request, Reservation,
 use super::*;
 use crate::steward::IDLE_MS;
 
+mod backlog;
 mod cycles;
 mod families;
-mod repeats;
 mod rotations;
 
 const RULES: &str = "\
