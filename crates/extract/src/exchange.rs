@@ -71,7 +71,12 @@ impl Exchange {
                 added: vec![diff],
                 ..Exchange::default()
             };
-            let is_whole = part.add_ancestors(pool, &mut seen, room, reader).is_some();
+            let reach = Reach {
+                added: room,
+                ancestors_gates: usize::MAX,
+                removed_at_a_loss: 0,
+            };
+            let is_whole = (part.add_ancestors(pool, &mut seen, reach, &mut 0, reader)).is_some();
             room = room.saturating_sub(part.added.len());
             let mut gates = part.added.iter().flat_map(|&it| &pool.entry(it).spent);
             if is_whole && part.removed.is_empty() && gates.all(|&gate| spent.insert(gate)) {

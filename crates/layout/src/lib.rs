@@ -22,7 +22,7 @@ use rayon::prelude::*;
 use regraft_check::{Checker, Proved, Routing, pack_layout, without_swaps};
 use regraft_circuit::Coupling;
 use regraft_qasm::{Program, Relocation};
-use regraft_route::embed;
+use regraft_route::{Terms, embed};
 use regraft_search::Memory;
 
 use crate::chip::Chip;
@@ -92,7 +92,13 @@ impl Request<'_> {
         let itineraries = anyhow::Result::<Vec<_>>::from_iter(itineraries)?;
         let (winner, second, moves, start) = if self.holds_gates || gate_set.kind("cx").is_none() {
             let rng = &mut SmallRng::seed_from_u64(self.seed);
-            let start = embed(&chip.device, &itineraries[0].legs, EMBEDDING_WORK, rng);
+            let start = embed(
+                &chip.device,
+                &itineraries[0].legs,
+                Terms::NONE,
+                EMBEDDING_WORK,
+                rng,
+            );
             let cause = if self.holds_gates { NEEDS_SWAPS } else { NO_CX };
             (0, as_it_is(0), Vec::new(), start.context(cause)?)
         } else {

@@ -7,7 +7,7 @@ use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
-use regraft_route::{Legs, Site, Trip, anneal, embed};
+use regraft_route::{Legs, Site, Terms, Trip, anneal, embed};
 
 use crate::chip::Chip;
 use crate::itinerary::Itinerary;
@@ -106,7 +106,8 @@ impl Race<'_> {
         let (is_opening, is_needed) = (place.0 == 0, place == (0, 0));
         (is_needed || !self.pace.is_late()).then_some(())?;
         let work = WORK_A_TRY * self.pace.tries() / START_PART;
-        let embedded = is_opening.then(|| embed(device, legs, LANES as u64 * work, &mut rng));
+        let embedded =
+            is_opening.then(|| embed(device, legs, Terms::NONE, LANES as u64 * work, &mut rng));
         let given = || (self.chip.given(qubits)).filter(|_| is_opening && self.chip.is_routed);
         let start = embedded.flatten().or_else(given).unwrap_or_else(|| {
             let (start, work) = anneal(device, legs, work, &mut rng);
@@ -139,7 +140,7 @@ impl Race<'_> {
 
     fn route(&self, legs: &Legs, start: &[Site], width: usize, is_needed: bool) -> Option<Trip> {
         let is_quick = legs.cnots() <= QUICK_CNOTS;
-        legs.route(&self.chip.device, start, width, |work| {
+        legs.route(&self.chip.device, start, width, |work, _| {
             self.pace.spend(work / WORK_A_TRY);
             !self.pace.is_late() || is_needed && (is_quick || !self.pace.is_stopped())
         })

@@ -72,6 +72,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn run_job(args: Args, standing: Arc<Standing>) -> anyhow::Result<ExitCode> {
+    let gauge = regraft_node::memory_limit::Gauge::of_process();
+    regraft_diff::spare::follow(move || gauge.spare_bytes());
     if args.tries.is_none() {
         outlet::end_by(Instant::now() + args.time);
     }

@@ -32,7 +32,7 @@ impl Memory {
                 numbers.push(number);
             }
         }
-        Some((expanded, recorder.finish(), numbers))
+        Some((expanded, recorder.finish().ok()?, numbers))
     }
 
     /// The `circuit` of a `task` with its interactions in the `order` of some route, and the steps that
