@@ -5,7 +5,7 @@ mod term;
 
 use regraft_circuit::Cost;
 use regraft_diff::{DiffId, GateId, Tile};
-use regraft_node::{Bytes, Holdings};
+use regraft_node::{Bytes, Holdings, NodeName};
 use regraft_search::Effort;
 use regraft_store::protocol::Vector;
 use regraft_store::{Batch, Wire};
@@ -55,6 +55,8 @@ pub enum Ask {
     Echo,
     /// Answered by [`Answer::Vitals`], by any node.
     Vitals,
+    /// Answered by [`Answer::Unreached`], by any node.
+    Unreached,
     /// Answered by [`Answer::Weighing`], by any replica that has caught up.
     Weighing,
     /// Answered like a [`Call::Probe`] for the diffs of these saved entries.
@@ -232,6 +234,8 @@ pub enum Answer {
     Unreviewed(Bytes),
     /// The share of a core that the node has just spent on all but search.
     Vitals(f32),
+    /// The nodes that were down when this one last tried them.
+    Unreached(Vec<NodeName>),
     /// The latest term that the replica knows of.
     Elsewhere(Term),
     /// How far extraction has come.

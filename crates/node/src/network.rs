@@ -190,6 +190,13 @@ impl Network {
         self.lines.redial(has_moved);
     }
 
+    /// The nodes that were down when they were last tried.
+    pub fn silent(&self) -> Vec<NodeName> {
+        let links = self.links.lock();
+        let silent = links.iter().filter(|it| it.1.health() == Health::Down);
+        silent.map(|it| it.0.clone()).collect()
+    }
+
     /// What is known of `node`, without contacting it.
     pub fn health(&self, node: &NodeName) -> Health {
         self.links
@@ -205,10 +212,7 @@ async fn seek_silent_nodes(network: Weak<Network>) -> Option<()> {
         let size = network.upgrade()?.size() as u32;
         sleep(SEARCH_GAP.1.max(SEARCH_GAP.0 * size)).await;
         let network = network.upgrade()?;
-        let name = |(node, link): (&NodeName, &Arc<Link>)| {
-            (link.health() == Health::Down).then(|| node.to_string())
-        };
-        let silent = Vec::from_iter(network.links.lock().iter().filter_map(name));
+        let silent = Vec::from_iter(network.silent().iter().map(NodeName::to_string));
         if !silent.is_empty() {
             network.seek(silent).await;
         }

@@ -132,6 +132,7 @@ impl Stewards {
                 Answer::Elsewhere(mailbox.notices.lock().term)
             }
             (Ok(Ask::Vitals), _) => Answer::Vitals(self.service_share().await),
+            (Ok(Ask::Unreached), _) => Answer::Unreached(self.resources.client.unreached()),
             (Ok(ask), Some(mailbox)) => return mailbox.answer(ask).await,
             _ => Answer::Elsewhere(Term::default()),
         };
@@ -202,7 +203,7 @@ impl Mailbox {
                 elsewhere()
             }
             Ask::Weighing => self.weighing().map_or_else(elsewhere, Answer::Weighing),
-            Ask::Echo | Ask::Vitals => elsewhere(),
+            Ask::Echo | Ask::Vitals | Ask::Unreached => elsewhere(),
         };
         answer.to_bytes()
     }

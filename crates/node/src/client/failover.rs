@@ -86,6 +86,12 @@ impl Client {
         group.replicas.iter().filter(is_down).cloned().collect()
     }
 
+    /// All nodes that were down when this client last tried them.
+    pub fn unreached(&self) -> Vec<NodeName> {
+        let network = self.shared.network.as_ref();
+        network.map_or(Vec::new(), |it| it.silent())
+    }
+
     /// Asks each replica at most once. `None` if all failed in a way that may pass.
     async fn go_round(
         &self,

@@ -1,7 +1,9 @@
 //! A cluster of real processes, driven only through the command line.
 
+mod placement;
+
 use std::collections::BTreeMap;
-use std::io::{Seek, Write};
+use std::io::{Read, Seek, Write};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Command, Output};
@@ -59,6 +61,24 @@ pub struct Node(pub std::process::Child);
 impl Node {
     pub fn spawn(command: &mut Command) -> Self {
         Self(command.spawn().unwrap())
+    }
+
+    /// Waits for a process whose two outputs are piped.
+    pub fn output(mut self) -> Output {
+        let read = |pipe: &mut dyn Read| {
+            let mut bytes = Vec::new();
+            pipe.read_to_end(&mut bytes).unwrap();
+            bytes
+        };
+        let (mut stdout, mut stderr) = (self.0.stdout.take(), self.0.stderr.take());
+        std::thread::scope(|scope| {
+            let stderr = scope.spawn(|| read(stderr.as_mut().unwrap()));
+            Output {
+                stdout: read(stdout.as_mut().unwrap()),
+                stderr: stderr.join().unwrap(),
+                status: self.0.wait().unwrap(),
+            }
+        })
     }
 }
 
@@ -179,15 +199,19 @@ impl Cluster {
 
     /// Kills a node and waits until it is gone.
     pub fn kill(&self, node: &str) {
-        self.signal(node, Signal::SIGKILL);
-        self.await_exit(node);
+        self.kill_all(&[node]);
+    }
+
+    /// Kills these nodes at one moment, and waits until they are gone.
+    pub fn kill_all(&self, nodes: &[impl AsRef<str>]) {
+        let nodes = || nodes.iter().map(AsRef::as_ref);
+        nodes().for_each(|node| self.signal(node, Signal::SIGKILL));
+        nodes().for_each(|node| self.await_exit(node));
     }
 
     pub fn await_exit(&self, node: &str) {
-        std::fs::File::open(self.path(node).join("pid"))
-            .unwrap()
-            .lock()
-            .unwrap();
+        let pid = std::fs::File::open(self.path(node).join("pid"));
+        pid.unwrap().lock().unwrap();
         self.hold_ports();
     }
 

@@ -70,7 +70,7 @@ impl<'a> Job<'a> {
     }
 
     /// A job on the file `a.qasm` in the cluster's folder.
-    fn of_input(cluster: &'a Cluster, options: &[&str]) -> Self {
+    pub fn of_input(cluster: &'a Cluster, options: &[&str]) -> Self {
         let input = cluster.path("a.qasm");
         let mut command = cluster.command(&["optimize", "--threads", "2"]);
         command.args(options);
@@ -99,10 +99,15 @@ impl<'a> Job<'a> {
         kill(Pid::from_raw(self.client.id() as i32), signal).unwrap();
     }
 
-    /// Stops the client as Ctrl-C does.
+    /// Stops the client as Ctrl-C does, unless it has just ended with no gate left to search.
     pub fn interrupt(&mut self) {
         self.signal(SIGINT);
-        assert_eq!(self.client.wait().unwrap().code(), Some(130));
+        let code = self.client.wait().unwrap().code();
+        let is_spent = |it: Value| it["stopped"] == "exhausted" && it["after"]["gates"] == 0;
+        assert!(
+            code == Some(130) || code == Some(0) && is_spent(self.verified()),
+            "{code:?}"
+        );
     }
 
     /// Verifies the result, and returns its report.

@@ -1,7 +1,6 @@
 //! An extractor that workers can reach, and that cannot reach the other replicas.
 
 use std::net::TcpListener;
-use std::time::Duration;
 
 use regraft_job::protocol::{Answer, Ask};
 use regraft_node::Client;
@@ -67,8 +66,8 @@ fn a_report_does_not_take_its_counts_from_a_replica_that_is_cut_off() {
     let (first, others) = replicas.split_first().unwrap();
     wiring.cut(first, others);
     others.iter().for_each(|other| wiring.cut(other, &[first]));
-    // A node takes a moment to read its file.
-    std::thread::sleep(Duration::from_secs(3));
+    cluster.await_cut(first, others);
+    (others.iter()).for_each(|other| cluster.await_cut(other, &[first]));
     let mut save = cluster.command(&["store", "save", circuit["group"].as_str().unwrap()]);
     let saved = exchange(save.args(["--node", others[0]]), &[diff]).remove(0);
     assert_eq!(saved["status"], "saved");
