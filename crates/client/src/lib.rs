@@ -23,6 +23,7 @@ pub mod remote;
 mod resources;
 mod seal;
 mod sources;
+mod stamp;
 mod standing;
 mod subject;
 

@@ -36,22 +36,17 @@ pub(crate) async fn run_batch(
     let deadline = Arc::new(Deadline::new(standing.clone(), time));
     let opening = deadline.clone();
     let open = move || Session::open(options, standing, opening, time);
-    let (session, mut inputs, learned) =
-        (deadline.run(Task::SmallWait, "the job began", open)).await?;
+    let (session, mut inputs) = (deadline.run(Task::SmallWait, "the job began", open)).await?;
     inputs
         .iter_mut()
         .for_each(|it| it.gates = gates.unwrap_or(it.gates));
-    let report = see_through(&session, inputs, learned).await;
+    let report = see_through(&session, inputs).await;
     session.resources.out.sweep();
     report
 }
 
-async fn see_through(
-    session: &Arc<Session>,
-    mut inputs: Vec<InputFile>,
-    learned: Option<Learned>,
-) -> anyhow::Result<Report> {
-    let for_rewrites = learned
+async fn see_through(session: &Arc<Session>, mut inputs: Vec<InputFile>) -> anyhow::Result<Report> {
+    let for_rewrites = (session.learned.lock())
         .as_ref()
         .map_or(Duration::ZERO, Learned::saving_time);
     let limit = match session.options.limit {
@@ -80,6 +75,7 @@ async fn see_through(
         own_reports::refuse_others(&session.options.out)?;
     }
     let earnings = outcome::conclude(&mut report, outcomes, &session.options.out)?;
+    let learned = session.learned.lock().take();
     if let Some(learned) = learned {
         let has_time = || session.resources.deadline.cause(Task::Wait).is_none();
         learned.save(earnings, has_time)?;

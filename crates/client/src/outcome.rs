@@ -67,7 +67,9 @@ pub(crate) fn conclude(
     let (json, html) = rayon::join(
         || {
             stage("report.json", &|out| {
-                Ok(out.write_all(&serde_json::to_vec_pretty(report)?)?)
+                let mut out = std::io::BufWriter::new(out);
+                serde_json::to_writer_pretty(&mut out, report)?;
+                Ok(out.flush()?)
             })
         },
         || {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use regraft_job::learned::Learned;
-use regraft_owner::{JobLibraries, LayoutChoice, Limit, Placing, lower, read_whole};
+use regraft_owner::{JobLibraries, JobLibrary, LayoutChoice, Limit, Placing, lower, read_whole};
 use regraft_qasm::Basis;
 use regraft_rules::RulesChoice;
 
@@ -28,6 +28,8 @@ const REWRITE_CHECKS_PER_TIME: u32 = 3;
 pub(crate) struct Session {
     pub options: Options,
     pub libraries: JobLibraries,
+    /// The file of `--rewrites`, until it is saved.
+    pub learned: parking_lot::Mutex<Option<Learned>>,
     pub sources: Sources,
     /// What bounds the circuits that a timed batch holds at once.
     pub memory: Option<Memory>,
@@ -46,27 +48,15 @@ impl Session {
         standing: Arc<Standing>,
         deadline: Arc<Deadline>,
         time: Option<Duration>,
-    ) -> anyhow::Result<(Arc<Self>, Vec<InputFile>, Option<Learned>)> {
+    ) -> anyhow::Result<(Arc<Self>, Vec<InputFile>)> {
         let inputs = inputs::list(&options.inputs, &options.out)?;
         let libraries = JobLibraries::default();
         if let RulesChoice::Named(library) = &options.recipe.rules {
             libraries.get(library);
         }
         let learned = options.rewrites.as_deref();
-        let mut learned =
+        let learned =
             (learned.map(|path| Learned::load(path, &options.recipe.rules))).transpose()?;
-        let goes_on = || {
-            let has_time =
-                time.is_none_or(|time| standing.elapsed() < time / REWRITE_CHECKS_PER_TIME);
-            has_time && !standing.interrupted.load(Relaxed)
-        };
-        if let Some(learned) = &mut learned {
-            for library in learned.libraries().iter().map(|it| libraries.get(it)) {
-                library
-                    .rewrites
-                    .get_or_init(|| learned.check(&library.checker, goes_on));
-            }
-        }
         let (circuits, keeps_steps) = (inputs.len(), learned.is_some());
         // A lone input endangers no other, so it is tried whatever its size.
         let is_held_at_once = time.is_some() && circuits > 1;
@@ -89,9 +79,25 @@ impl Session {
             sources: Sources::open(&options),
             options,
             libraries,
+            learned: learned.into(),
             standing,
         };
-        Ok((Arc::new(session), inputs, learned))
+        Ok((Arc::new(session), inputs))
+    }
+
+    /// Checks the rewrites of `library`, unless an earlier input of it has done so.
+    fn check_rewrites(&self, library: &JobLibrary) {
+        let goes_on = || {
+            let has_time = match self.options.limit {
+                Limit::Time(time) => self.standing.elapsed() < time / REWRITE_CHECKS_PER_TIME,
+                Limit::Tries(_) => true,
+            };
+            has_time && !self.standing.is_interrupted()
+        };
+        library.rewrites.get_or_init(|| {
+            (self.learned.lock().as_mut())
+                .map_or_else(Vec::new, |it| it.check(&library.checker, goes_on))
+        });
     }
 
     /// Does [`InputFile::knock`] in a turn of `readers`. A file that stalls must hold no turn for memory.
@@ -172,6 +178,7 @@ impl Session {
                 (self.sources).proof_for_layout(&self.options, &input.name, &lowered.input);
         }
         let (job_library, took) = (lowered.library.clone(), lowered.took);
+        self.check_rewrites(&job_library);
         let (began, limit, circuits) = match *self.turn.lock() {
             Some((began, time, circuits)) => (began, Limit::Time(time), circuits),
             None => (Duration::ZERO, *limit, self.standing.circuits().1),

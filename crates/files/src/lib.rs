@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rayon::prelude::*;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, PROC_SUPER_MAGIC, fadvise, statfs};
 
 pub use self::disk::Disk;
 use self::disk::GivenUp;
@@ -79,6 +79,24 @@ pub fn cannot_write(path: &Path) -> String {
 fn folder_of(path: &Path) -> &Path {
     let parent = path.parent().filter(|name| !name.as_os_str().is_empty());
     parent.unwrap_or(Path::new("."))
+}
+
+/// `path`, and where each link on its way points.
+fn hops(path: &Path) -> impl Iterator<Item = PathBuf> {
+    const MOST_LINKS: usize = 40;
+
+    let next = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    std::iter::successors(Some(path.to_owned()), next).take(MOST_LINKS)
+}
+
+/// Where `path` leads, even if nothing is there.
+pub fn followed(path: &Path) -> PathBuf {
+    hops(path).last().expect("there is a first")
+}
+
+/// Whether `path` stands for a file that is open, as `/dev/stdout` does. A new file of its name would be another.
+pub fn is_descriptor(path: &Path) -> bool {
+    hops(path).any(|hop| statfs(folder_of(&hop)).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC))
 }
 
 /// Makes a folder and any that it lies in, so that they survive a power loss.
@@ -205,6 +223,19 @@ impl Staged {
     /// Gives files their names. All are on the disk first, and so is each name before the next.
     pub fn commit_in_order(files: impl Into<Vec<Self>>) -> anyhow::Result<()> {
         Synced::new(files.into())?.name()
+    }
+
+    /// Gives the file its name once it is on the disk. Fails if something has that name.
+    pub fn commit_new(mut self) -> anyhow::Result<()> {
+        let path = self.path.clone();
+        let commit = || {
+            let folder = folder_of(&path);
+            disk::sync(folder, vec![self.finish()?])?;
+            let part = self.part.expect("it was finished");
+            part.path.persist_noclobber(&path)?;
+            disk::sync(folder, vec![File::open(folder)?])
+        };
+        commit().with_context(|| cannot_write(&path))
     }
 
     /// Like [`Staged::commit_in_order`], but if the disk is given up they get their names all

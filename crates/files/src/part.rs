@@ -1,5 +1,5 @@
 //! Files that have no name yet. None outlives its job, even if the thread that writes it does, and
-//! those of a process that was killed are removed by the next job in their folder.
+//! those of a process that was killed are removed by the next process that writes in their folder.
 //!
 //! While a process has parts in a folder, it holds the lock on `.regraft-OWNER.owner.part` there, and
 //! names each `.regraft-OWNER-RANDOM.part`.
@@ -21,7 +21,7 @@ const OWNER_SUFFIX: &str = ".owner.part";
 
 /// This process's parts and its owners' files, as they were named.
 static PARTS: SharedMutex<BTreeSet<PathBuf>> = SharedMutex::new(BTreeSet::new());
-/// By folder.
+/// By folder, for each that has been rid of orphans.
 static OWNERS: SharedMutex<BTreeMap<PathBuf, Weak<Owner>>> = SharedMutex::new(BTreeMap::new());
 /// The output folders of this process. Each also holds the parts of its subfolders.
 static OPENED: SharedMutex<BTreeSet<PathBuf>> = SharedMutex::new(BTreeSet::new());
@@ -71,6 +71,9 @@ impl Owner {
         let mut owners = OWNERS.lock();
         if let Some(owner) = owners.get(folder).and_then(Weak::upgrade) {
             return Ok(owner);
+        }
+        if !owners.contains_key(folder) {
+            remove_orphans(folder);
         }
         let mut builder = tempfile::Builder::new();
         builder.prefix(PREFIX).rand_bytes(12).suffix(OWNER_SUFFIX);
@@ -138,6 +141,11 @@ impl HiddenFolder {
 pub fn open(folder: &Path) {
     SWEPT.write().remove(folder);
     OPENED.lock().insert(folder.into());
+    OWNERS.lock().entry(folder.into()).or_default();
+    remove_orphans(folder);
+}
+
+fn remove_orphans(folder: &Path) {
     let files = read_dir(folder).into_iter().flatten();
     let is_part = |file: &PathBuf| file.to_string_lossy().ends_with(SUFFIX);
     let parts = Vec::from_iter(files.map(|entry| entry.path()).filter(is_part));

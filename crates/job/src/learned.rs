@@ -6,7 +6,7 @@
 //! they are found again by their gates.
 //!
 //! A file for any other number of libraries than one is of version 3. After its magic line, it has for
-//! each library a length and a file of version 2.
+//! each library a length and a file of an earlier version.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -23,7 +23,7 @@ use rayon::prelude::*;
 use regraft_check::{Checker, RewriteIx};
 use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_signed, put_varint};
 use regraft_diff::{Rewrite, RewriteId, Step};
-use regraft_files::{self as files, Lock, Staged};
+use regraft_files::{self as files, Lock, Staged, followed};
 use regraft_rules::{Library, LibraryId, Rule, RuleIx, RulesChoice};
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::fs::modified;
@@ -36,18 +36,16 @@ use crate::Follower;
 const MAGIC: &[u8] = b"regraft rewrites 2\n";
 const MAGIC_OF_SEVERAL: &[u8] = b"regraft rewrites 3\n";
 const MAGIC_WITHOUT_LEMMAS: &[u8] = b"regraft rewrites 1\n";
-/// The most bytes of one library's rewrites, which leaves room in 16 MiB for the lemmas.
-const MAX_FILE_BYTES: usize = (16 << 20) - (512 << 10);
-/// No release has written a larger file.
-const MAX_READ_BYTES: u64 = 64 << 20;
+/// The most bytes for one library, with its lemmas. A file has one library, or else built-in ones only.
+const MAX_SECTION_BYTES: usize = 16 << 20;
 /// A process that is running lets go of the file sooner.
 const LOCK_WAIT: Duration = Duration::from_secs(3);
 /// Even a run that is out of time waits so long, since runs that share a file often end together.
 const LEAST_LOCK_WAIT: Duration = Duration::from_millis(200);
 /// Reading and merging a full file, which another run may leave there at any moment.
 const MERGING_TIME: Duration = Duration::from_millis(300);
-/// No machine decodes rewrites more slowly.
-const LEAST_BYTES_PER_S: f64 = 4e6;
+/// About how fast rewrites are decoded, or ranked and written.
+const BYTES_PER_S: f64 = 50e6;
 const EARNINGS_FORMAT: u8 = 1;
 const DAMAGED: &str = "is damaged";
 const UNUSABLE: &str = "has rewrites that do not hold";
@@ -90,13 +88,15 @@ fn check_in_order<'a>(
 
 /// Those rewrites of a `file` that are for the library of `checker`, and are found to hold while it `goes_on`.
 pub fn usable_in(file: &[u8], checker: &Checker, goes_on: impl Fn() -> bool) -> Vec<Arc<Rewrite>> {
-    let (mut sections, _) = parse(file, &RulesChoice::Named(checker.library().clone()));
-    check_in_order(
-        checker,
-        rewrites_for(checker.library(), &mut sections),
-        goes_on,
-    )
-    .0
+    let (library, mut sections) = (checker.library(), Sections::new());
+    let rules = RulesChoice::Named(library.clone());
+    unpack(
+        library.listed_id(),
+        &rules,
+        &mut split(file, &rules).0,
+        &mut sections,
+    );
+    check_in_order(checker, rewrites_for(library, &mut sections), goes_on).0
 }
 
 /// Appends the lemmas that the steps of `rewrites` rest on: their text, and then their numbers.
@@ -157,36 +157,32 @@ struct Section {
 /// By the ID of the listed library.
 type Sections = BTreeMap<LibraryId, Section>;
 
+/// The same as they stand in the file. Decoded they take fifteen times the memory, so only those in use are.
+type Packed = Vec<(LibraryId, Vec<u8>)>;
+
 /// A file of rewrites, from its loading to its saving.
 pub struct Learned {
     /// With links followed.
     path: PathBuf,
     /// What it held. Only those that [`Learned::check`] returns are known to be true.
     earlier: Sections,
+    packed: Packed,
     rules: RulesChoice,
     /// The hash of the file as it was read.
     hash: blake3::Hash,
     /// Why the file must be copied before it is replaced, if it must.
     flaw: Option<&'static str>,
-    /// How long it took to read.
-    took: Duration,
-}
-
-/// Where `path` leads, even if nothing is there.
-fn followed(path: &Path) -> PathBuf {
-    const MOST_LINKS: usize = 40;
-
-    let next = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
-    let places = std::iter::successors(Some(path.to_owned()), next);
-    places.take(MOST_LINKS).last().expect("there is a first")
+    file_bytes: usize,
 }
 
 /// The bytes of the file. A missing one has none, and one of another kind is refused.
 fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
     let not_ours = || format!("{} is not a file of rewrites", path.display());
+    // Twice what is written, since earlier releases did not count all lemmas.
+    let most = 2 * MAX_SECTION_BYTES * Library::builtin_names().count();
     let bytes = match path.metadata() {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        Ok(file) if !file.is_file() || file.len() > MAX_READ_BYTES => bail!(not_ours()),
+        Ok(file) if !file.is_file() || file.len() > most as u64 => bail!(not_ours()),
         _ => std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?,
     };
     let is_ours = [MAGIC, MAGIC_OF_SEVERAL, MAGIC_WITHOUT_LEMMAS]
@@ -233,20 +229,47 @@ fn write_beside(path: &Path, bytes: &[u8]) -> anyhow::Result<PathBuf> {
 }
 
 /// The sections of a file that are for editions of the libraries of `rules`, and what is wrong with it.
-fn parse(bytes: &[u8], rules: &RulesChoice) -> (Sections, Option<&'static str>) {
-    let mut sections = Sections::new();
+fn split(bytes: &[u8], rules: &RulesChoice) -> (Packed, Option<&'static str>) {
+    let mut packed = Packed::new();
+    let mut add = |bytes: &[u8]| {
+        let (_, library, _) = read_head(bytes, rules)?;
+        packed.push((library.listed_id(), bytes.into()));
+        Ok(())
+    };
     let Some(mut rest) = bytes.strip_prefix(MAGIC_OF_SEVERAL).map(Reader::new) else {
-        let flaw = parse_section(bytes, rules, &mut sections).err();
-        return (sections, flaw);
+        let flaw = add(bytes).err();
+        return (packed, flaw);
     };
     let mut flaw = None;
     while !rest.is_empty() {
         let Ok(bytes) = rest.bytes() else {
-            return (sections, Some(DAMAGED));
+            return (packed, Some(DAMAGED));
         };
-        flaw = flaw.or(parse_section(bytes, rules, &mut sections).err());
+        flaw = flaw.or(add(bytes).err());
     }
-    (sections, flaw)
+    (packed, flaw)
+}
+
+/// Moves those of one `library` from `packed` to `sections`. Returns what is wrong with them.
+fn unpack(
+    library: LibraryId,
+    rules: &RulesChoice,
+    packed: &mut Packed,
+    sections: &mut Sections,
+) -> Option<&'static str> {
+    let own = packed.extract_if(.., |(id, _)| *id == library);
+    (own.map(|(_, bytes)| parse_section(&bytes, rules, sections).err())).fold(None, Option::or)
+}
+
+/// The edition that one library's file names, today's library for that, and the rest of the file.
+fn read_head<'a>(
+    bytes: &'a [u8],
+    rules: &RulesChoice,
+) -> Result<(LibraryId, Arc<Library>, Reader<'a>), &'static str> {
+    let mut reader = Reader::new(bytes.get(MAGIC.len()..).ok_or(DAMAGED)?);
+    let id = LibraryId(reader.array().or(Err(DAMAGED))?);
+    let library = (rules.with_edition(id)).ok_or("was made with another rule library")?;
+    Ok((id, library, reader))
 }
 
 /// Adds what can be used of one library's file to `sections`. Fails with what is wrong with the rest.
@@ -255,9 +278,7 @@ fn parse_section(
     rules: &RulesChoice,
     sections: &mut Sections,
 ) -> Result<(), &'static str> {
-    let mut reader = Reader::new(bytes.get(MAGIC.len()..).ok_or(DAMAGED)?);
-    let id = LibraryId(reader.array().or(Err(DAMAGED))?);
-    let library = (rules.with_edition(id)).ok_or("was made with another rule library")?;
+    let (id, library, mut reader) = read_head(bytes, rules)?;
     let edition = library.edition(id).expect("it was found by that");
     let mut numbers = match bytes.starts_with(MAGIC) {
         true => read_lemmas(&mut reader, &edition, &library).ok_or(DAMAGED)?,
@@ -303,38 +324,34 @@ impl Learned {
                 files::replace(&path, &bytes)?;
             }
         }
-        let began = Instant::now();
-        let (earlier, flaw) = parse(&bytes, rules);
-        // Loading its libraries is not repeated.
-        let most = Duration::from_secs_f64(bytes.len() as f64 / LEAST_BYTES_PER_S);
+        let (packed, flaw) = split(&bytes, rules);
         Ok(Self {
             hash: blake3::hash(&bytes),
-            took: began.elapsed().min(most),
+            file_bytes: bytes.len(),
             rules: rules.clone(),
             path,
-            earlier,
+            earlier: Sections::new(),
+            packed,
             flaw,
         })
     }
 
-    /// A file with all that could be read of this one.
+    /// A file with all that could be read of this one. It decodes nothing.
     pub fn encoded(&self) -> Vec<u8> {
-        let sections = self.earlier.values();
-        joined(
-            sections
-                .map(|it| file_of(&it.library, &it.rewrites))
-                .collect(),
-        )
+        let unpacked = (self.earlier.values()).map(|it| file_of(&it.library, &it.rewrites));
+        let packed = self.packed.iter().map(|(_, bytes)| bytes.clone());
+        joined(unpacked.chain(packed).collect())
     }
 
-    /// The libraries that it has rewrites for.
-    pub fn libraries(&self) -> Vec<Arc<Library>> {
-        self.earlier.values().map(|it| it.library.clone()).collect()
+    fn unpack(&mut self, library: LibraryId) {
+        let flaw = unpack(library, &self.rules, &mut self.packed, &mut self.earlier);
+        self.flaw = self.flaw.or(flaw);
     }
 
     /// Checks the rewrites for the library of `checker` in their order while it `goes_on`. Returns those
     /// that hold, and forgets those that do not.
     pub fn check(&mut self, checker: &Checker, goes_on: impl Fn() -> bool) -> Vec<Arc<Rewrite>> {
+        self.unpack(checker.library().listed_id());
         let earlier = rewrites_for(checker.library(), &mut self.earlier);
         let (held, unchecked) = check_in_order(checker, earlier, goes_on);
         if held.len() + unchecked.len() < earlier.len() {
@@ -344,24 +361,46 @@ impl Learned {
         held
     }
 
-    /// The file with the best of `earnings`, of what `others` have saved, and of what it held.
-    fn merged(&mut self, mut earnings: Earnings, mut others: Sections) -> Vec<u8> {
-        let ids = earnings.0.keys().chain(others.keys());
-        for library in ids.filter_map(|&id| self.rules.with_edition(id)) {
+    /// The file with the best of `earnings`, of what others have saved `since`, and of what it held. Also
+    /// returns what is wrong with theirs.
+    fn merged(
+        &mut self,
+        mut earnings: Earnings,
+        mut since: Packed,
+    ) -> (Vec<u8>, Option<&'static str>) {
+        for library in earnings
+            .0
+            .keys()
+            .filter_map(|&id| self.rules.with_edition(id))
+        {
             rewrites_for(&library, &mut self.earlier);
         }
+        let (mut others, mut flaw) = (Sections::new(), None);
+        for library in Vec::from_iter(self.earlier.keys().copied()) {
+            self.unpack(library);
+            flaw = flaw.or(unpack(library, &self.rules, &mut since, &mut others));
+        }
+        // Whoever saved one of those has merged into it what this run had read.
+        (self.packed).retain(|(library, _)| since.iter().all(|(other, _)| other != library));
+        since.append(&mut self.packed);
         let file = |(id, Section { library, rewrites }): (&LibraryId, &Section)| {
             let earned = earnings.0.remove(id).unwrap_or_default();
-            let best = best_of(earned, rewrites, rewrites_for(library, &mut others));
-            file_of(library, &best)
+            let others = rewrites_for(library, &mut others);
+            (
+                *id,
+                file_of(library, &best_of(library, earned, rewrites, others)),
+            )
         };
-        joined(self.earlier.iter().map(file).collect())
+        since.extend(self.earlier.iter().map(file));
+        since.sort_by_key(|&(library, _)| library);
+        (joined(since.into_iter().map(|it| it.1).collect()), flaw)
     }
 
-    /// What to keep back for [`Learned::save`], which goes over the same rewrites as reading did, and
-    /// over those that other runs save meanwhile.
+    /// What to keep back for [`Learned::save`], which goes over the file's rewrites, and over
+    /// those that other runs save meanwhile.
     pub fn saving_time(&self) -> Duration {
-        self.took + self.took.max(MERGING_TIME)
+        let once = Duration::from_secs_f64(self.file_bytes as f64 / BYTES_PER_S);
+        once + once.max(MERGING_TIME)
     }
 
     /// Writes those that earned most, then those that other runs have saved meanwhile, and then as many
@@ -369,20 +408,21 @@ impl Learned {
     /// Another run that is saving is waited for while this one `has_time`.
     pub fn save(mut self, earnings: Earnings, has_time: impl Fn() -> bool) -> anyhow::Result<()> {
         let Some(_lock) = lock(&self.path, has_time)? else {
-            let bytes = self.merged(earnings, Sections::new());
+            let (bytes, _) = self.merged(earnings, Packed::new());
             let beside = write_beside(&self.path, &bytes)?;
             let (path, beside) = (self.path.display(), beside.display());
             tracing::warn!("another process holds {path}; this run's rewrites are in {beside}");
             return Ok(());
         };
         let there = read(&self.path)?;
-        let (others, flaw) = match blake3::hash(&there) == self.hash {
-            true => (Sections::new(), self.flaw),
-            false if there.is_empty() => (Sections::new(), None),
-            false => parse(&there, &self.rules),
+        let is_as_read = blake3::hash(&there) == self.hash;
+        let (since, flaw) = match is_as_read || there.is_empty() {
+            true => (Packed::new(), None),
+            false => split(&there, &self.rules),
         };
-        let bytes = self.merged(earnings, others);
-        if let Some(flaw) = flaw {
+        drop(there);
+        let (bytes, theirs) = self.merged(earnings, since);
+        if let Some(flaw) = flaw.or(theirs).or(self.flaw.filter(|_| is_as_read)) {
             let [copy] = files::set_aside([&self.path], "replaced")?;
             let (path, copy) = (self.path.display(), copy.display());
             tracing::warn!("{path} {flaw}; it is kept as {copy}");
@@ -400,15 +440,21 @@ fn joined(mut files: Vec<Vec<u8>>) -> Vec<u8> {
         return files.remove(0);
     }
     let mut bytes = MAGIC_OF_SEVERAL.to_vec();
-    files.iter().for_each(|file| put_bytes(&mut bytes, file));
+    (files.into_iter()).for_each(|file| put_bytes(&mut bytes, &file));
     bytes
 }
 
 /// The file for these `rewrites`.
 fn file_of(library: &Library, rewrites: &[Arc<Rewrite>]) -> Vec<u8> {
+    let mut bytes = header_of(library, rewrites);
+    rewrites.iter().for_each(|it| it.encode(&mut bytes));
+    bytes
+}
+
+/// All of that file but the rewrites themselves.
+fn header_of(library: &Library, rewrites: &[Arc<Rewrite>]) -> Vec<u8> {
     let mut bytes = [MAGIC, &library.listed_id().0].concat();
     put_lemmas(&mut bytes, library, rewrites);
-    rewrites.iter().for_each(|it| it.encode(&mut bytes));
     bytes
 }
 
@@ -502,13 +548,13 @@ impl Earnings {
     pub fn add_within_bounds(&mut self, other: Self) {
         self.add(other);
         for earned in self.0.values_mut() {
-            if earned.values().map(|it| it.1.len()).sum::<usize>() > 4 * MAX_FILE_BYTES {
+            if earned.values().map(|it| it.1.len()).sum::<usize>() > 4 * MAX_SECTION_BYTES {
                 let mut ranked = Vec::from_iter(earned.values_mut());
                 ranked.sort_by_key(|it| Reverse(it.0));
                 let mut bytes = 0;
                 for (_, rewrite) in ranked {
                     bytes += rewrite.len();
-                    if bytes > 2 * MAX_FILE_BYTES {
+                    if bytes > 2 * MAX_SECTION_BYTES {
                         rewrite.clear();
                     }
                 }
@@ -531,7 +577,12 @@ impl Earnings {
 
 /// Those that earned most, then those that only `others` has, and then as many of the `earlier` ones
 /// as still fit, in their order.
-fn best_of(earned: Earned, earlier: &[Arc<Rewrite>], others: &[Arc<Rewrite>]) -> Vec<Arc<Rewrite>> {
+fn best_of(
+    library: &Library,
+    earned: Earned,
+    earlier: &[Arc<Rewrite>],
+    others: &[Arc<Rewrite>],
+) -> Vec<Arc<Rewrite>> {
     // An earlier one is at hand, and a new one is decoded only if it is kept.
     let entry = |rewrite: &Arc<Rewrite>| {
         let bytes = encoded(rewrite)?.len();
@@ -548,18 +599,31 @@ fn best_of(earned: Earned, earlier: &[Arc<Rewrite>], others: &[Arc<Rewrite>]) ->
     }
     let mut ranked: Vec<_> = all.into_values().enumerate().collect();
     ranked.sort_by_key(|(_, (gain, ..))| Reverse(*gain));
-    let mut room = MAX_FILE_BYTES;
-    let mut kept: Vec<_> = (ranked.into_iter())
-        .map_while(|(place, (_, bytes, rewrite))| {
-            room = room.checked_sub(bytes)?;
-            Some((place, rewrite))
-        })
-        .collect();
-    kept.sort_unstable_by_key(|&(place, _)| place);
+    let sizes = Vec::from_iter(ranked.iter().map(|(_, (_, bytes, _))| *bytes));
+    ranked.truncate(count_within(&sizes, MAX_SECTION_BYTES));
     let decode = |bytes: Vec<u8>| decoded(&bytes).next().map(Arc::new);
-    (kept.into_par_iter())
-        .filter_map(|(_, rewrite)| rewrite.either(Some, decode))
+    let mut kept: Vec<_> = (ranked.into_par_iter())
+        .map(|(place, (.., rewrite))| (place, rewrite.either(Some, decode)))
+        .collect();
+    // Fewer rewrites need no more lemmas.
+    let header = header_of(
+        library,
+        &Vec::from_iter(kept.iter().filter_map(|it| it.1.clone())),
+    );
+    kept.truncate(count_within(
+        &sizes,
+        MAX_SECTION_BYTES.saturating_sub(header.len()),
+    ));
+    kept.sort_unstable_by_key(|&(place, _)| place);
+    kept.into_iter()
+        .filter_map(|(_, rewrite)| rewrite)
         .collect()
+}
+
+/// How many of the first `sizes` fit in `room`.
+fn count_within(sizes: &[usize], room: usize) -> usize {
+    let take = |room: &mut usize, &size| room.checked_sub(size).map(|left| *room = left);
+    sizes.iter().scan(room, take).count()
 }
 
 #[cfg(test)]

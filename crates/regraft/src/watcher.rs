@@ -1,7 +1,8 @@
-//! A small second process, which writes the report of a local run that dies.
+//! A small second process, which writes the report of a run that dies for lack of memory.
 //!
 //! No handler sees the kernel's kill, and one that sees an abort has no memory to write with. The run stays the
-//! process that the user started, so signals, limits and exit codes are its own.
+//! process that the user started, so signals, limits and exit codes are its own. After any other kill, nothing
+//! more is written.
 //!
 //! ```text
 //! the run                                 the watcher
@@ -15,7 +16,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::parent_id;
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::libc;
 use nix::sys::signal::{SIGHUP, SIGINT, SIGKILL, SIGTERM, SigSet, kill};
@@ -27,7 +28,8 @@ use crate::{display, exhaustion, outlet};
 
 const WAITING: u8 = 0;
 const REPORTED: u8 = 1;
-const KILLED: &str = "the process was killed or crashed first, as for lack of memory";
+const KILLED: &str =
+    "the process was killed while memory was short; give it more, or fewer circuits or threads";
 
 static RUN_END: OnceLock<UnixStream> = OnceLock::new();
 
@@ -46,6 +48,7 @@ impl Watcher {
         json: bool,
     ) -> Option<(Self, &'static UnixStream)> {
         let ((run_end, own_end), run) = (UnixStream::pair().ok()?, std::process::id());
+        let earlier_kills = kills_for_memory();
         // SAFETY: with no other thread, no lock is held in the copy.
         match unsafe { fork() }.ok()? {
             ForkResult::Parent { child } => Some((Self(child), RUN_END.get_or_init(|| run_end))),
@@ -53,16 +56,19 @@ impl Watcher {
                 drop(run_end);
                 let _then_it_ends_with_the_run =
                     SigSet::from_iter([SIGINT, SIGTERM, SIGHUP]).thread_block();
-                if let Some(report) = watch(&own_end, &salvage) {
-                    let _the_files_say_the_same = display::summary(&report, out, json);
-                    outlet::flush();
-                    let _killed_meanwhile = (&own_end).write_all(&[REPORTED]);
+                if let Some((journal, cause)) = await_death(&own_end, earlier_kills) {
+                    outlet::end_by(Instant::now());
+                    if let Ok(report) = salvage.write_report(&journal, cause) {
+                        let _the_files_say_the_same = display::summary(&report, out, json);
+                        outlet::flush();
+                        let _it_was_killed = (&own_end).write_all(&[REPORTED]);
+                    }
+                    drop(own_end);
+                    while parent_id() == run {
+                        std::thread::sleep(Duration::from_millis(1));
+                    }
+                    salvage.sweep();
                 }
-                drop(own_end);
-                while parent_id() == run {
-                    std::thread::sleep(Duration::from_millis(1));
-                }
-                salvage.sweep();
                 std::process::exit(0)
             }
         }
@@ -76,21 +82,29 @@ impl Drop for Watcher {
     }
 }
 
-/// Waits for the run to die, and writes its report. Returns that if the run waits for it.
-fn watch(mut own_end: &UnixStream, salvage: &Salvage) -> Option<regraft_report::Report> {
+/// How many processes the kernel has killed for lack of memory, in a control group or on the whole machine.
+fn kills_for_memory() -> Option<u64> {
+    let counts = std::fs::read_to_string("/proc/vmstat").ok()?;
+    counts
+        .lines()
+        .find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
+}
+
+/// Waits for the run to die. If that may be for lack of memory, returns its journal and the cause.
+fn await_death(
+    mut own_end: &UnixStream,
+    earlier_kills: Option<u64>,
+) -> Option<(Vec<u8>, &'static str)> {
     let mut journal = Vec::new();
     own_end.read_to_end(&mut journal).ok()?;
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(1)
         .use_current_thread();
     pool.build_global().ok()?;
-    if own_end.write_all(&[WAITING]).is_ok() {
-        return salvage.write_report(&journal, exhaustion::CAUSE).ok();
+    match own_end.write_all(&[WAITING]) {
+        Ok(()) => Some((journal, exhaustion::CAUSE)),
+        Err(_) => (kills_for_memory() > earlier_kills).then_some((journal, KILLED)),
     }
-    if !journal.is_empty() || salvage.lacks_report() {
-        let _nobody_is_left_to_tell = salvage.write_report(&journal, KILLED);
-    }
-    None
 }
 
 /// Has the watcher write the report of a run that is out of memory, and tells whether it has, if there is one.

@@ -1,18 +1,29 @@
-//! Files that are written whole or not left at all.
+//! Files that appear whole or not at all, since the start of a library or a circuit can pass for all of it.
 
-use std::fs::{self, File};
+use std::fs::File;
+use std::io::Write;
 use std::path::Path;
 
-/// Fills `file`, which has just been made at `path`. If that fails it is removed, since the start of
-/// a library or a circuit can pass for all of it.
-pub fn fill<E>(
+use anyhow::Context;
+use regraft_files::{Staged, cannot_write, followed, is_descriptor};
+
+/// Makes the file `path`, and fails if something has that name.
+pub fn create(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
+    let mut file = Staged::new(path);
+    file.append(|out| Ok(out.write_all(bytes)?))?;
+    file.commit_new()
+}
+
+/// Makes or replaces the file that `path` leads to. A pipe, a device or an open file is written to, and stays.
+pub fn replace(
     path: &Path,
-    mut file: File,
-    write: impl FnOnce(&mut File) -> Result<(), E>,
-) -> Result<(), E> {
-    write(&mut file).inspect_err(|_| {
-        if fs::symlink_metadata(path).is_ok_and(|it| it.is_file()) {
-            _ = fs::remove_file(path);
-        }
-    })
+    write: impl FnOnce(&mut dyn Write) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    if is_descriptor(path) || path.metadata().is_ok_and(|it| !it.is_file()) {
+        let stream = || write(&mut File::create(path)?);
+        return stream().with_context(|| cannot_write(path));
+    }
+    let mut file = Staged::new(&followed(path));
+    file.append(write)?;
+    Staged::commit_in_order([file])
 }

@@ -111,7 +111,7 @@ pub async fn optimize(
     (upload.client, upload.rewrites) = (client.clone(), rewrites);
     upload.earlier.resumes = (!options.force && !is_from_out).then_some(options.out);
 
-    let checking = learned.map(|it| check_rewrites(it, &collector, &standing, time));
+    let checking = learned.map(|it| check_rewrites(it, &upload, (&collector, &standing), time));
     let run = Run {
         following: Following::new(&upload, &collector, &standing, time),
         verdicts: upload.inputs.iter().map(|_| OnceLock::new()).collect(),
@@ -149,22 +149,23 @@ pub async fn optimize(
     report
 }
 
-/// Owners check what they use. This finds the rewrites that must not stay in the file.
+/// Owners check what they use. This finds the rewrites that must not stay in the file, for the job's usual library.
+/// Only owners know which others it has, and decoding all of them would take more memory than the rest of the client.
 fn check_rewrites(
     mut learned: Learned,
-    collector: &Arc<Collector>,
-    standing: &Arc<Standing>,
+    upload: &Upload,
+    (collector, standing): (&Arc<Collector>, &Arc<Standing>),
     time: Duration,
 ) -> regraft_runtime::task::JoinHandle<Learned> {
     let (collector, standing) = (collector.clone(), standing.clone());
+    let rules = upload.batch.recipe.rules.clone();
     spawn_blocking(move || {
         let goes_on = || {
             standing.elapsed() < time / REWRITE_CHECKS_PER_TIME
                 && !standing.interrupted.load(Relaxed)
         };
-        for library in learned.libraries() {
-            learned.check(&collector.libraries.get(&library).checker, goes_on);
-        }
+        let library = rules.for_circuit(&Default::default());
+        learned.check(&collector.libraries.get(&library).checker, goes_on);
         learned
     })
 }

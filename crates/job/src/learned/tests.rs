@@ -122,8 +122,17 @@ fn earned_by(library: &Library, rule: u32) -> Earnings {
     Earnings([(library.listed_id(), earned.into())].into())
 }
 
+/// All the sections of a file, and what is wrong with it.
+fn parse(bytes: &[u8], rules: &RulesChoice) -> (Sections, Option<&'static str>) {
+    let ((mut packed, mut flaw), mut sections) = (split(bytes, rules), Sections::new());
+    while let Some(&(library, _)) = packed.first() {
+        flaw = flaw.or(unpack(library, rules, &mut packed, &mut sections));
+    }
+    (sections, flaw)
+}
+
 fn rewrites_in(path: &Path) -> Vec<Arc<Rewrite>> {
-    let sections = Learned::load(path, &RulesChoice::Auto).unwrap().earlier;
+    let (sections, _) = parse(&read(path).unwrap(), &RulesChoice::Auto);
     sections.into_values().flat_map(|it| it.rewrites).collect()
 }
 
@@ -162,4 +171,85 @@ fn a_rewrite_that_makes_a_gate_which_no_result_may_hold_is_left_out() {
     let file = file_of(&library, &[step_by(&library, RuleIx(0))]);
     let (sections, flaw) = parse(&file, &RulesChoice::Named(library.clone()));
     assert!(sections[&library.listed_id()].rewrites.is_empty() && flaw == Some(UNUSABLE));
+}
+
+/// Distinct rewrites that take at least so many `bytes`, and name all of the lemmas. They do not hold.
+fn bulky_rewrites(library: &Library, bytes: usize) -> Vec<Arc<Rewrite>> {
+    let lemmas = library.listed_rules().len() as u32..library.rules().len() as u32;
+    let mut steps = lemmas.cycle().map(|rule| Step {
+        rule: RuleIx(rule),
+        anchor: 0,
+    });
+    let instance = |rule: &Rule, turns| rule.instance(&[turns; 8].map(Angle::from_turns));
+    let has_an_angle = |rule: &&Rule| instance(rule, 1) != instance(rule, 2);
+    let rule = library.rules().iter().find(has_an_angle).unwrap();
+    let (mut rewrites, mut taken) = (Vec::new(), 0);
+    while taken < bytes {
+        let [before, after] = instance(rule, taken as u64 + 1);
+        let rewrite = Rewrite::new(before, after, steps.by_ref().take(10_000).collect()).unwrap();
+        taken += encoded(&rewrite).unwrap().len();
+        rewrites.push(Arc::new(rewrite));
+    }
+    rewrites
+}
+
+#[test]
+fn a_file_past_64_mib_opens_and_is_saved_with_16_mib_for_each_library() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("rewrites");
+    let libraries = Library::builtin_names().map(|it| Library::named(it).unwrap());
+    let sections = Vec::from_iter(libraries.map(|it| file_of(&it, &bulky_rewrites(&it, 17 << 20))));
+    let (count, bytes) = (sections.len(), joined(sections));
+    assert!(bytes.len() > 64 << 20);
+    std::fs::write(&path, bytes).unwrap();
+    let mut learned = Learned::load(&path, &RulesChoice::Auto).unwrap();
+    for name in Library::builtin_names() {
+        learned.check(&Checker::new(Library::named(name).unwrap()), || false);
+    }
+    assert_eq!(learned.flaw, None);
+    learned.save(Earnings::default(), || true).unwrap();
+
+    let bytes = read(&path).unwrap();
+    let mut reader = Reader::new(&bytes[MAGIC_OF_SEVERAL.len()..]);
+    for _ in 0..count {
+        let size = reader.bytes().unwrap().len();
+        assert!((15 << 20..=16 << 20).contains(&size), "{size}");
+    }
+}
+
+#[test]
+fn the_rewrites_of_a_library_that_no_input_has_are_passed_on_undecoded() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("rewrites");
+    let [used, unused] = ["h-x-rz-cx", "rz-sx-x-cx"].map(|it| Library::named(it).unwrap());
+    // Decoding would leave each rewrite only once.
+    let twice = |rule| file_of(&unused, &[rule; 2].map(|it| step_by(&unused, RuleIx(it))));
+    for saved_meanwhile in [0, 1] {
+        std::fs::write(&path, twice(0)).unwrap();
+        let learned = Learned::load(&path, &RulesChoice::Auto).unwrap();
+        std::fs::write(&path, twice(saved_meanwhile)).unwrap();
+        learned.save(earned_by(&used, 0), || true).unwrap();
+        let (packed, flaw) = split(&read(&path).unwrap(), &RulesChoice::Auto);
+        assert_eq!((packed.len(), flaw), (2, None));
+        assert!(packed.contains(&(unused.listed_id(), twice(saved_meanwhile))));
+    }
+}
+
+#[test]
+fn what_is_sent_to_nodes_has_the_rewrites_whether_or_not_they_were_decoded() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("rewrites");
+    let libraries = ["h-x-rz-cx", "rz-sx-x-cx"].map(|it| Library::named(it).unwrap());
+    let section = |it: &Arc<Library>| file_of(it, &[step_by(it, RuleIx(0))]);
+    std::fs::write(&path, joined(libraries.iter().map(section).collect())).unwrap();
+    let (mut learned, checkers) = (
+        Learned::load(&path, &RulesChoice::Auto).unwrap(),
+        libraries.map(Checker::new),
+    );
+    for decoded in &checkers {
+        for checker in &checkers {
+            assert_eq!(usable_in(&learned.encoded(), checker, || true).len(), 1);
+        }
+        learned.check(decoded, || true);
+    }
 }

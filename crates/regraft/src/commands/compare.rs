@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use regraft_qasm::WrittenCounts;
 use regraft_report::{REPORT_VERSION, grouped};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::arguments::read_file;
@@ -30,6 +32,13 @@ pub struct Args {
 struct Report {
     version: u32,
     circuits: Vec<Circuit>,
+    #[serde(default)]
+    failures: Vec<Failure>,
+}
+
+#[derive(Deserialize)]
+struct Failure {
+    name: String,
 }
 
 #[derive(Deserialize)]
@@ -37,6 +46,8 @@ struct Circuit {
     name: String,
     before: Counts,
     after: Counts,
+    written: Option<WrittenCounts>,
+    unchanged: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -49,6 +60,23 @@ struct Counts {
 struct Figures {
     before: u64,
     after: u64,
+    #[serde(skip)]
+    written: Option<WrittenCounts>,
+    /// Such an input is counted in its own gates, and any other as it lowers.
+    #[serde(skip)]
+    is_unchanged: bool,
+}
+
+impl Figures {
+    /// The two-qubit gates of this input and of a `later` one, counted alike.
+    fn inputs(self, later: Self) -> [u64; 2] {
+        match self.written.zip(later.written) {
+            Some((old, new)) if self.is_unchanged || later.is_unchanged => {
+                [old.two_qubit, new.two_qubit]
+            }
+            _ => [self.before, later.before],
+        }
+    }
 }
 
 /// One name in both jobs. At least one has it.
@@ -69,31 +97,44 @@ struct Comparison {
     missing: Vec<Change>,
 }
 
-fn read(folder: &Path) -> anyhow::Result<BTreeMap<String, Figures>> {
+/// A job's inputs by name. One that failed has no figures.
+type Inputs = BTreeMap<String, Option<Figures>>;
+
+fn read(folder: &Path) -> anyhow::Result<Inputs> {
     let path = folder.join("report.json");
     let report = serde_json::from_slice(&read_file(&path)?);
     let path = path.display();
-    let Report { version, circuits } =
-        report.with_context(|| format!("{path} is not a report of regraft"))?;
+    let Report {
+        version,
+        circuits,
+        failures,
+    } = report.with_context(|| format!("{path} is not a report of regraft"))?;
     ensure!(
         version <= REPORT_VERSION,
         "{path} is of version {version}, and this program reads up to {REPORT_VERSION}"
     );
     let entry = |it: Circuit| {
-        let (before, after) = (it.before.two_qubit, it.after.two_qubit);
-        (it.name, Figures { before, after })
+        let figures = Figures {
+            before: it.before.two_qubit,
+            after: it.after.two_qubit,
+            written: it.written,
+            is_unchanged: it.unchanged.is_some(),
+        };
+        (it.name, Some(figures))
     };
-    Ok(circuits.into_iter().map(entry).collect())
+    let failed = failures.into_iter().map(|it| (it.name, None));
+    Ok(failed.chain(circuits.into_iter().map(entry)).collect())
 }
 
 impl Comparison {
-    fn of(old: &BTreeMap<String, Figures>, new: &BTreeMap<String, Figures>) -> Self {
+    fn of(old: &Inputs, new: &Inputs) -> Self {
         let mut lists = Self::default();
-        for name in BTreeSet::from_iter(old.keys().chain(new.keys()).cloned()) {
-            let (old, new) = (old.get(&name).copied(), new.get(&name).copied());
+        let had_result = old.keys().filter(|&name| old[name].is_some());
+        for name in BTreeSet::from_iter(had_result.chain(new.keys()).cloned()) {
+            let [old, new] = [old, new].map(|it| it.get(&name).copied().flatten());
             let list = match (old, new) {
-                (None, _) => &mut lists.new,
                 (_, None) => &mut lists.missing,
+                (None, _) => &mut lists.new,
                 (Some(old), Some(new)) if new.after < old.after => &mut lists.better,
                 (Some(old), Some(new)) if new.after > old.after => &mut lists.worse,
                 _ => &mut lists.same,
@@ -114,13 +155,12 @@ impl Comparison {
             for Change { name, old, new } in list {
                 let sides = || old.iter().chain(new);
                 let counts = Vec::from_iter(sides().map(|it| grouped(it.after))).join(" -> ");
-                let input = match old.zip(*new).filter(|(old, new)| old.before != new.before) {
-                    Some((old, new)) => format!(
-                        " (its input: {} -> {})",
-                        grouped(old.before),
-                        grouped(new.before)
-                    ),
-                    None => String::new(),
+                let counts = old.or(*new).map_or("it failed", |_| &counts);
+                let input = match old.zip(*new).map(|(old, new)| old.inputs(new)) {
+                    Some([old, new]) if old != new => {
+                        format!(" (its input: {} -> {})", grouped(old), grouped(new))
+                    }
+                    _ => String::new(),
                 };
                 writeln!(Stdout, "{word:<8} {}: {counts}{input}", name.escape_debug())?;
             }

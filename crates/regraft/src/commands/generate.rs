@@ -1,6 +1,6 @@
 //! `regraft generate`: seeded synthetic circuits and batches.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -62,9 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             path.display()
         );
     }
-    let write_one = |(path, recipe): &(PathBuf, Recipe)| {
-        write(path, recipe).with_context(|| format!("cannot write {}", path.display()))
-    };
+    let write_one = |(path, recipe): &(PathBuf, Recipe)| write(path, recipe);
     // Each thread has one circuit at a time. Within `par_iter`, one that waits for help would begin another.
     let cost = (files.iter().par_bridge().map(write_one)).sum::<anyhow::Result<Cost>>()?;
     let widest = files
@@ -146,11 +144,12 @@ fn spelling(value: impl ValueEnum) -> String {
 
 fn write(path: &Path, recipe: &Recipe) -> anyhow::Result<Cost> {
     if let Some(folder) = path.parent() {
-        fs::create_dir_all(folder)?;
+        fs::create_dir_all(folder).with_context(|| regraft_files::cannot_write(path))?;
     }
     let (circuit, gate_set) = (recipe.build_sliced(LISTED_GATES)?, Basis::nam());
-    whole::fill(path, File::create(path)?, |file| {
-        write_qasm(&Frame::plain(recipe.qubits()), &circuit, &gate_set, file)
+    whole::replace(path, |mut file| {
+        let frame = Frame::plain(recipe.qubits());
+        Ok(write_qasm(&frame, &circuit, &gate_set, &mut file)?)
     })?;
     Ok(gate_set.cost_of(&circuit))
 }

@@ -63,7 +63,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allocator::unmap_when_freed();
     allocator::wait_when_refused(args.tries.is_none().then(|| Instant::now() + args.time));
-    let salvage = Salvage::new(args.inputs.clone(), args.out.clone(), args.force);
+    let salvage = Salvage::new(&args.inputs, &args.out, args.force);
     // SAFETY: no thread has been started yet.
     let watch = || unsafe { Watcher::start(salvage, &args.out, args.json) };
     let (_watcher, journal) = args.cluster.is_none().then(watch).flatten().unzip();

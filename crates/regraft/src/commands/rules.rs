@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
-use anyhow::Context;
 use regraft_rules::{Library, LibraryError, StageOff};
 
 use crate::display::note;
@@ -168,9 +167,7 @@ fn describe(library: &Library) -> String {
 fn write(library: &Library, out: Option<&Path>) -> anyhow::Result<()> {
     let text = library.text().as_bytes();
     match out {
-        Some(path) => std::fs::File::create_new(path)
-            .and_then(|file| whole::fill(path, file, |file| file.write_all(text)))
-            .with_context(|| format!("cannot write {}", path.display()))?,
+        Some(path) => whole::create(path, text)?,
         None => Stdout.write_all(text)?,
     }
     note(format_args!("{}", describe(library)));

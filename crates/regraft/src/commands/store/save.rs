@@ -20,7 +20,7 @@ use super::{Group, failure, print};
 const LINES_UNDER_WAY: usize = 512;
 const MAX_LINE_BYTES: u64 = 16 << 20;
 
-/// The lines of standard input that are not blank, each with its number.
+/// The lines of standard input that are not blank, each with its number. A line that is too long is cut.
 fn input_lines() -> impl Iterator<Item = anyhow::Result<(u64, Vec<u8>)>> {
     let read = |number| {
         let mut line = Vec::new();
@@ -28,20 +28,31 @@ fn input_lines() -> impl Iterator<Item = anyhow::Result<(u64, Vec<u8>)>> {
             .lock()
             .take(MAX_LINE_BYTES)
             .read_until(b'\n', &mut line)?;
-        ensure!(
-            (length as u64) < MAX_LINE_BYTES,
-            "line {number} is over {} MiB",
-            MAX_LINE_BYTES >> 20
-        );
+        if is_too_long(&line) && !line.ends_with(b"\n") {
+            std::io::stdin().lock().skip_until(b'\n')?;
+        }
         Ok((length > 0).then_some((number, line)))
     };
     let is_blank = |line: &anyhow::Result<(u64, Vec<u8>)>| {
         line.as_ref()
-            .is_ok_and(|(_, line)| line.trim_ascii().is_empty())
+            .is_ok_and(|(_, line)| !is_too_long(line) && line.trim_ascii().is_empty())
     };
     (1..)
         .map_while(move |number| read(number).transpose())
         .filter(move |line| !is_blank(line))
+}
+
+fn is_too_long(line: &[u8]) -> bool {
+    line.len() as u64 >= MAX_LINE_BYTES
+}
+
+fn parse(reader: &LineReader, line: &[u8]) -> anyhow::Result<Parsed> {
+    ensure!(
+        !is_too_long(line),
+        "the line is over {} MiB",
+        MAX_LINE_BYTES >> 20
+    );
+    reader.read(line)
 }
 
 fn malformed(cause: anyhow::Error) -> Value {
@@ -70,9 +81,7 @@ pub fn name(library: &Library) -> anyhow::Result<ExitCode> {
         let (number, line) = line?;
         all_succeeded &= report(
             number,
-            reader
-                .read(&line)
-                .map_or_else(malformed, |parsed| parsed.names),
+            parse(&reader, &line).map_or_else(malformed, |parsed| parsed.names),
         )?;
     }
     Ok(exit_code(all_succeeded))
@@ -119,7 +128,7 @@ pub(super) async fn save(
     let reader = &LineReader::new(&library);
     let save_line = |(line, came): (anyhow::Result<(u64, Vec<u8>)>, Instant)| async move {
         let (number, line) = line?;
-        let answer = match reader.read(&line) {
+        let answer = match parse(reader, &line) {
             Ok(parsed) => acknowledgement(client, spec_since(came).await?, node, parsed).await,
             Err(cause) => malformed(cause),
         };
