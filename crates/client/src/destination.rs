@@ -5,8 +5,6 @@
 //! circuit and the new, takes the old proof's place; the circuit is replaced; the new proof takes the
 //! bridge's place.
 
-use std::fs::{self};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -25,6 +23,7 @@ use crate::earlier::{self, Earlier};
 use crate::in_the_way::{head, in_the_way};
 use crate::resources::{Examiner, Resources};
 use crate::seal;
+use crate::stamp::Stamp;
 
 /// A pair of fewer bytes is verified in a moment.
 const SMALL_PAIR_BYTES: u64 = 64 << 10;
@@ -36,9 +35,6 @@ pub(crate) enum Prepared {
     /// To name its files, while their lock is held.
     New(Synced, Lock),
 }
-
-/// Tells whether a file has been replaced or changed: its inode, length and time of change.
-type Stamp = (u64, u64, i64, i64);
 
 /// The circuit's and the proof's.
 type Stamps = [Option<Stamp>; 2];
@@ -130,10 +126,7 @@ impl Destination {
     }
 
     fn stamps(&self) -> Stamps {
-        self.paths().map(|path| {
-            let file = path.symlink_metadata().ok().filter(fs::Metadata::is_file)?;
-            Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
-        })
+        self.paths().map(Stamp::of)
     }
 
     /// That of the files as they are now.
@@ -221,7 +214,7 @@ impl Destination {
             if let Some(figures) = vouched {
                 return Ok(Earlier::Valid(figures, None));
             }
-            let bytes: u64 = examination.stamps.iter().flatten().map(|it| it.1).sum();
+            let bytes: u64 = examination.stamps.iter().flatten().map(|it| it.bytes).sum();
             if bytes > SMALL_PAIR_BYTES || wait(Task::SmallWait).is_err() {
                 // The examination may be far back in its queue.
                 let count = || earlier::count(&self.original, &self.circuit);
@@ -276,7 +269,7 @@ impl Destination {
 
     /// A bridge from the proof that is there, if there is a pair.
     fn begin_bridge(&self, stamps: Stamps, earlier: &Earlier) -> anyhow::Result<Option<Bridge>> {
-        let [Some(_), Some((_, length, ..))] = stamps else {
+        let [Some(_), Some(Stamp { bytes: length, .. })] = stamps else {
             return Ok(None);
         };
         let (offset, length) = match earlier {

@@ -127,6 +127,7 @@ pub(crate) fn examine(
             let (verified, part) = (accepted.verified, accepted.proof);
             let figures = Figures {
                 after: *claimed.get().expect("the circuit was read"),
+                gain: Default::default(),
                 new_qubit_pairs: verified.new_pairs,
                 layout: verified.layout,
                 unchanged: None,

@@ -102,6 +102,7 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
             two_qubit_depth,
             non_clifford,
         },
+        gain: Default::default(),
         new_qubit_pairs,
         layout: original.layout(),
         unchanged: None,

@@ -121,18 +121,17 @@ impl Session {
     ) -> anyhow::Result<(Subject, Duration)> {
         let (deadline, task) = (&self.resources.deadline, Task::reading(input.gates));
         let (session, file) = (self.clone(), input.clone());
-        let mut room = None;
-        if let Some(intake) = &self.intake
-            && file.bytes() >= intake::TINY_FILE_BYTES
-        {
-            self.knock(&file, readers).await?;
-            let turn = intake.admit_file(&file, &self.resources.headroom);
-            room =
-                Some((readers.step_aside_for(deadline.within(task, "it was read", turn))).await?);
-        }
-        let fitting = room.as_ref().map_or(usize::MAX, |(_, gates)| *gates);
-        let text = deadline.run(task, "it was read", move || file.text());
-        let text = readers.wait_for(text).await?;
+        let (text, _room, fitting) = match &self.intake {
+            Some(intake) if file.bytes() >= intake::TINY_FILE_BYTES => {
+                intake.watch(&file, self.knock(&file, readers)).await?;
+                let (text, room, fitting) = intake.text(&file, readers, &self.resources).await?;
+                (text, Some(room), fitting)
+            }
+            _ => {
+                let text = deadline.run(task, "it was read", move || file.text());
+                (readers.wait_for(text).await?, None, usize::MAX)
+            }
+        };
         let lower = move || match session.lower(&input, text, most_gates.min(fitting)) {
             Err(error) if error.is::<intake::Outgrown>() && fitting <= most_gates => anyhow::bail!(
                 "{}: it would not fit in memory: only {fitting} gates fit beside its text",

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use regraft_control::{Applied, CircuitId, Command, Fence, JobKey, Submission};
@@ -21,8 +22,9 @@ use regraft_owner::{Following, Mandate, Moments, Observer, Owner, Start};
 use regraft_report::StopReason;
 use regraft_rules::LibraryId;
 use regraft_store::Libraries;
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{SetOnce, oneshot, watch};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use self::checkpointing::keep_writing;
 use crate::early_finish::{EarlyFinish, STAYING, Ticket};
@@ -227,16 +229,43 @@ impl Job {
             let (job, name) = (self.clone(), input.name.clone());
             // Taken here, so that inputs are read in their order: the largest first.
             self.readers.take_turn().await;
-            let task = tokio::spawn(async move { job.run_one(input, rank).await });
+            let (stall, (reading, is_read)) = (self.head_start(&input), oneshot::channel());
+            let task = tokio::spawn(async move { job.run_one(input, rank, reading).await });
             tasks.push(async move {
                 task.await
                     .unwrap_or_else(|panic| Some(self.session.record(&name, Err(panic.into()))))
             });
+            if let Some(stall) = stall {
+                tokio::select! {
+                    _ = is_read => {}
+                    () = stall => {}
+                }
+            }
         }
         join_all(tasks).await.into_iter().flatten().collect()
     }
 
-    async fn run_one(self: &Arc<Self>, input: InputFile, rank: usize) -> Option<Outcome> {
+    fn head_start(&self, input: &InputFile) -> Option<impl Future<Output = ()> + use<>> {
+        self.session.intake.as_ref()?.head_start(input)
+    }
+
+    /// An `input` that the others wait for gets only half of the time that is left.
+    async fn read(&self, input: InputFile) -> anyhow::Result<(Subject, Duration)> {
+        let left = (self.timetable.moments().cutoff).saturating_duration_since(Instant::now());
+        let patience = self.head_start(&input).map_or(Duration::MAX, |_| left / 2);
+        let read = self.session.read(input, &self.readers, usize::MAX);
+        timeout(patience, read).await.ok().context(
+            "its share of --time ran out before it was read; give it more, or a run of its own",
+        )?
+    }
+
+    /// It drops `reading` once the text of `input` is freed.
+    async fn run_one(
+        self: &Arc<Self>,
+        input: InputFile,
+        rank: usize,
+        reading: oneshot::Sender<()>,
+    ) -> Option<Outcome> {
         let (
             Session {
                 standing,
@@ -246,11 +275,9 @@ impl Job {
             },
             guessed,
         ) = (&*self.session, input.gates);
-        let read = self
-            .session
-            .read(input.clone(), &self.readers, usize::MAX)
-            .await;
+        let read = self.read(input.clone()).await;
         self.readers.end_turn();
+        drop(reading);
         let (name, is_put_off) = (input.name.clone(), self.is_put_off(input, &read));
         let finished = async {
             let (subject, took) = read?;

@@ -28,6 +28,8 @@ pub struct Counters {
 pub struct Account {
     /// The two-qubit gain that was carried into the first group from an earlier result.
     pub carried: i64,
+    /// What to tell the user if the store has refused those diffs.
+    pub cold_start: Option<String>,
     /// Whether its layout is an earlier job's too.
     pub has_carried_layout: bool,
     groups: BTreeMap<Option<GroupId>, Counted>,
@@ -150,7 +152,9 @@ impl Account {
                 0
             };
             let behind = (counted.best_gain - gain.max(start)).max(0);
-            report.gain += Tally::gain(&counted.tallies, (gain - start).max(0), behind);
+            report.gain += Tally::gain(&counted.tallies, gain.max(start), behind);
+            // Stewards count the carried diffs among the saved ones.
+            report.gain.saved -= start;
             report.stages.add(&effort.stages);
             if !effort.workers.is_empty() {
                 *report.search_seconds.get_or_insert(0.0) += effort.search_seconds;

@@ -283,6 +283,7 @@ impl CheckedCircuit {
             proof: file,
             figures: Figures {
                 layout: self.original().layout(),
+                gain: self.input_cost - followers.iter().map(|it| it.cost()).sum(),
                 ..Figures::new(after, new_qubit_pairs, proof)
             },
         })

@@ -1,6 +1,7 @@
 //! A result: a circuit and its proof.
 
 use regraft_check::{Layout, Summary};
+use regraft_circuit::Cost;
 use regraft_files::Staged;
 use regraft_report::{Counts, Unchanged};
 
@@ -9,6 +10,8 @@ use regraft_report::{Counts, Unchanged};
 pub struct Figures {
     /// The counts of the written circuit.
     pub after: Counts,
+    /// What its diffs remove, in the search's gates. It is known only of a pair that has just been staged.
+    pub gain: Cost,
     /// How many pairs of qubits it uses that the input does not.
     pub new_qubit_pairs: u64,
     /// Where it has the input's qubits, if they may have moved.
@@ -26,6 +29,7 @@ impl Figures {
     pub fn new(after: Counts, new_qubit_pairs: u64, proof: Summary) -> Self {
         Self {
             after,
+            gain: Cost::default(),
             new_qubit_pairs,
             proof,
             layout: None,

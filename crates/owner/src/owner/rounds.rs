@@ -74,7 +74,7 @@ impl Owner {
     ) -> anyhow::Result<Terms> {
         let notes = learned::to_notes(rewrites).into_iter();
         let rewrites = Vec::from_iter(notes.map(|it| Batch::from(Record::Note(it))));
-        let (whole, has_rewrites) = (self.following.checked.line(), !rewrites.is_empty());
+        let (mut whole, has_rewrites) = (self.following.checked.line(), !rewrites.is_empty());
         let round = |terms| Round {
             terms,
             note,
@@ -100,11 +100,19 @@ impl Owner {
                         .open(whole.uncut(), (0, founded), round(terms), has_rewrites)
                         .await;
                 }
-                Err(cause) if plan.is_none() => return Err(cause).context(REFUSED),
-                Err(cause) => tracing::warn!(
-                    "{} is searched from its input: {cause}",
-                    self.following.checked.name
-                ),
+                // What has been checked of it stays the result, until the search has a cheaper one.
+                Err(cause) => {
+                    let checked = &self.following.checked;
+                    let warning = format!(
+                        "nothing is carried from its earlier result: the search of {} starts cold: {cause}",
+                        checked.name
+                    );
+                    tracing::warn!("{warning}");
+                    self.following.account.lock().cold_start = Some(warning);
+                    whole = Arc::new(work_on(checked.size(), || {
+                        Line::whole(None, original, &checked.buffers)
+                    }));
+                }
             }
         }
         let line = match plan {

@@ -1,5 +1,6 @@
 //! What `optimize` and `verify` make of files that are there already, and of waits that do not end.
 
+mod deaths;
 mod earlier;
 mod export;
 mod pairs;

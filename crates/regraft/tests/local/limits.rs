@@ -1,7 +1,5 @@
 //! A process that runs into a limit of the system either does its work or says that it did not.
 
-mod exhaustion;
-
 use std::process::Command;
 
 use crate::harness::{Desk, HEADER, stderr};
@@ -282,6 +280,28 @@ fn a_batch_on_tries_outlives_an_input_that_can_be_read_and_not_searched() {
     let small = report["circuits"].as_array().unwrap().last().unwrap();
     assert_eq!(small["after"]["two_qubit"], 0, "{report}");
     desk.succeed("verify in/small.qasm out/small.qasm out/small.proof");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_file_that_nearly_fills_the_memory_does_not_end_the_search_of_its_batch() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 150k --circuits 6 --out in");
+    desk.write("in/large.qasm", &format!("{HEADER}//"));
+    let large = std::fs::File::options()
+        .write(true)
+        .open(desk.path("in/large.qasm"));
+    large.unwrap().set_len(620_000_000).unwrap();
+    let mut command = Command::new("prlimit");
+    command.args([
+        "--data=900000000",
+        "--core=0",
+        env!("CARGO_BIN_EXE_regraft"),
+    ]);
+    command.args("optimize in --out out --threads 1 --time 20s".split(' '));
+    let said = stderr(&command.current_dir(desk.path("")).output().unwrap());
+    assert!(!said.contains("ran short of memory"), "{said}");
+    assert!(desk.report("out")["circuits"].as_array().unwrap().len() >= 6);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use crate::harness::{Desk, HEADER, stderr};
 
 const VERIFY: &str = "verify in/a.qasm out/a.qasm out/a.proof";
 const LONG: &str = "optimize in --out out --tries 200000 --coupling all";
+const UNSEARCHED: &str = "optimize in --out out --tries 0 --coupling all";
 /// Too short to find anything.
 const SHORT: &str = "optimize in --out out --time 0s --coupling all";
 
@@ -16,6 +17,14 @@ fn desk() -> Desk {
     let desk = Desk::new();
     let body = "cx q[0],q[1];\ncx q[1],q[2];\ncx q[0],q[1];\ncx q[1],q[2];\n";
     desk.write("in/a.qasm", &format!("{HEADER}{body}"));
+    desk
+}
+
+/// A desk with a result that can be bettered. With a deadline, a stall of the machine could fail this run.
+fn desk_with_a_dear_result() -> Desk {
+    let desk = desk();
+    desk.succeed(UNSEARCHED);
+    assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 4);
     desk
 }
 
@@ -29,13 +38,16 @@ fn traced(desk: &Desk, options: &str, line: &str) -> bool {
     command.current_dir(desk.path("")).args(options.split(' '));
     command.arg(env!("CARGO_BIN_EXE_regraft"));
     let output = command.args(line.split(' ')).output();
-    output.expect("these tests need strace").status.success()
+    let output = output.expect("these tests need strace");
+    println!("{options} {line}: {}\n{}", output.status, stderr(&output));
+    output.status.success()
 }
 
 #[test]
 fn no_result_is_named_without_its_lock() {
     let desk = desk();
-    assert!(traced(&desk, "-f -o trace -y -e trace=flock", SHORT));
+    assert!(traced(&desk, "-f -o trace -y -e trace=flock", UNSEARCHED));
+    assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 4);
     let (before, trace) = (pair(&desk), fs::read_to_string(desk.path("trace")).unwrap());
     let mut words = trace.split(['<', '>']);
     let lock = words.find(|it| it.contains(".regraft-lock-")).unwrap();
@@ -51,8 +63,7 @@ fn no_result_is_named_without_its_lock() {
 
 #[test]
 fn a_kill_before_any_rename_leaves_a_pair_that_verifies_again_and_again() {
-    let desk = desk();
-    desk.succeed(SHORT);
+    let desk = desk_with_a_dear_result();
     // Each run starts from what the kill before it left.
     for nth in [1, 2, 2, 3, 2] {
         let kill = format!("-f -o trace -e inject=/^rename:signal=KILL:when={nth}");
@@ -69,8 +80,7 @@ fn a_kill_before_any_rename_leaves_a_pair_that_verifies_again_and_again() {
 
 #[test]
 fn each_file_is_synced_before_it_is_named_and_each_name_before_the_next() {
-    let desk = desk();
-    desk.succeed(SHORT);
+    let desk = desk_with_a_dear_result();
     assert!(traced(&desk, "-f -y -o trace -e /^rename,fsync", LONG));
     let (mut synced, mut is_settled, mut renames) = (String::new(), true, 0);
     for line in desk.read("trace").lines() {
@@ -119,8 +129,7 @@ fn with_stalled_syncs(desk: &Desk, line: &str) -> Output {
 
 #[test]
 fn a_disk_that_stays_stalled_is_not_waited_for_and_the_old_pair_stays() {
-    let desk = desk();
-    desk.succeed(SHORT);
+    let desk = desk_with_a_dear_result();
     let (old, began) = (pair(&desk), Instant::now());
     let output = with_stalled_syncs(&desk, &SHORT.replace("0s", "3s"));
     assert!(began.elapsed() < Duration::from_secs(60));
@@ -203,8 +212,7 @@ fn a_file_that_is_no_result_is_replaced_only_by_force() {
 
 #[test]
 fn modes_are_kept() {
-    let desk = desk();
-    desk.succeed(SHORT);
+    let desk = desk_with_a_dear_result();
     let names = ["out/a.qasm", "out/a.proof", "out/report.json"].map(|name| desk.path(name));
     let modes = [0o600, 0o440, 0o666];
     for (name, mode) in names.iter().zip(modes) {

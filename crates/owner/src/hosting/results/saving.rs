@@ -99,6 +99,7 @@ impl Work {
         let warnings = tenure
             .warnings()
             .into_iter()
+            .chain(self.following.account.lock().cold_start.clone())
             .chain(checked.warning())
             .collect();
         Part {
