@@ -15,6 +15,7 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from checks import (
+    answer_scenarios,
     batch_scenarios,
     client_scenarios,
     content_scenarios,
@@ -97,6 +98,17 @@ FRESHNESS: dict[str, Callable[[Trial], None]] = {
     "watch-through-move": freshness_scenarios.watch_through_move,
     "fetch-after-move": freshness_scenarios.fetch_after_move,
 }
+ANSWERS: dict[str, Callable[[Trial], None]] = {
+    "carried-no-worker": answer_scenarios.carried_with_no_worker,
+    "regions-gone-back": answer_scenarios.regions_gone_back,
+    "wait-parted": answer_scenarios.wait_in_a_partition,
+    "unfinished-create": answer_scenarios.unfinished_create,
+    "fetch-another-map": answer_scenarios.fetch_for_another_map,
+    "after-a-blackout": answer_scenarios.job_after_a_blackout,
+    "routed-hot-spot": answer_scenarios.routed_hot_spot,
+    "orders": answer_scenarios.orders_of_arrival,
+    "compare": answer_scenarios.failed_input_compared,
+}
 RECENT: dict[str, Callable[[Trial], None]] = {
     "recent-upgrade": rest_scenarios.upgrade,
     "recent-rounds": region_scenarios.upgraded,
@@ -174,6 +186,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     **REGIONS,
     **MOVES,
     **FRESHNESS,
+    **ANSWERS,
     **SERVICE,
     **FLEET,
     **PIECES,
@@ -226,6 +239,13 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "foreign-files": folder_scenarios.foreign_files,
     "fetch-deleted": folder_scenarios.fetch_deleted,
 }
+# Other names that `--only` takes. The record then has the name that was given.
+SYNONYMS = {
+    "catalogue-lost": "control-lost",
+    "catalogue-behind": "control-behind",
+    "wardens-lost": "owners-lost",
+}
+SCENARIOS |= {synonym: SCENARIOS[name] for synonym, name in SYNONYMS.items()}
 # The option that names the earlier release, for each scenario that needs one.
 RELEASES = dict.fromkeys(("upgrade", "old-files", "old-poison", "old-hosts"), "old")
 RELEASES |= dict.fromkeys(RECENT, "recent")
@@ -262,6 +282,8 @@ WAVES = {
         [*MOVES, "late-job"],
         list(FRESHNESS)[:4],
         list(FRESHNESS)[4:],
+        list(ANSWERS)[:4],
+        list(ANSWERS)[4:],
         ["whole-first-round"],
         ["owners-lost", "huge-batch", "slow-links", "slow-extractor"],
         [*RECENT, "rotations", "long-files"],
@@ -344,7 +366,8 @@ def parse_arguments() -> argparse.Namespace:
     for name, waves in WAVES.items():
         names = [scenario for wave in waves for scenario in wave]
         profile = modes.add_parser(name, parents=[shared], help=", ".join(names))
-        profile.add_argument("--only", nargs="+", choices=names, default=names)
+        synonyms = [synonym for synonym, scenario in SYNONYMS.items() if scenario in names]
+        profile.add_argument("--only", nargs="+", choices=names + synonyms, default=names)
         profile.add_argument("--together", action="store_true", help="run all side by side")
     observe = modes.add_parser("observe", parents=[shared], help="load a cluster that others harm")
     observe.add_argument("--cluster", type=Path, required=True)
@@ -407,7 +430,8 @@ def run_all(arguments: argparse.Namespace) -> list[bool]:
             if name in names and getattr(arguments, option) is None:
                 print(f"{name}: skipped, since --{option} names no earlier release", flush=True)
                 names.remove(name)
-        waves = [[n for n in wave if n in names] for wave in WAVES[arguments.mode]]
+        given = {SYNONYMS.get(name, name): name for name in names}
+        waves = [[given[n] for n in wave if n in given] for wave in WAVES[arguments.mode]]
         if arguments.together:
             waves = [[name for wave in waves for name in wave]]
     out: Path = arguments.out or Path(tempfile.mkdtemp(prefix="regraft-check-"))

@@ -151,15 +151,15 @@ class Cluster:
             shutil.rmtree(self._data(node))
             self._record.add("fault", action="wipe", node=node)
 
-    def back_up(self, *nodes: str) -> None:
-        """Copies the folders of stopped nodes, for `roll_back`."""
+    def back_up(self, *nodes: str, part: str = "") -> None:
+        """Copies the folders of stopped nodes, or that `part` of each, for `roll_back`."""
         for node in nodes:
-            shutil.copytree(self._data(node), self._folder / f"{node}.old")
+            shutil.copytree(self.file(node, part), self._folder / f"{node}.old")
 
-    def roll_back(self, *nodes: str) -> None:
+    def roll_back(self, *nodes: str, part: str = "") -> None:
         for node in nodes:
-            shutil.rmtree(self._data(node))
-            (self._folder / f"{node}.old").rename(self._data(node))
+            shutil.rmtree(self.file(node, part))
+            (self._folder / f"{node}.old").rename(self.file(node, part))
             self._record.add("fault", action="roll back", node=node)
 
     def damage(self, node: str) -> None:

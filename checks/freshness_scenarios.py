@@ -200,6 +200,7 @@ def round_left_behind(trial: Trial) -> None:
     island = [*doomed(job, rounds.first_regions())[1], *cluster.nodes[-3:]]
     _wait_for_gain(trial, rounds.whole)
     cluster.partition(island, cluster.all_but(island))
+    trial.record.add("workers cut off", job=job.name)
     for _ in range(3):
         cluster.join()
     job.finish()

@@ -230,6 +230,7 @@ def opener_lost(trial: Trial) -> None:
     roles = [STORES] * 5 + [SEARCHES] * 4
     clusters = [trial.cluster(roles, name.replace(" ", "-")) for name in names]
     pairs = zip(clusters, names, strict=True)
+    # With no library named, the input would stand in for a best that just halves its lowered gates.
     jobs = [
         Job(cluster.client, name, trial.seed, [], 45, small=False, rules="h-x-rz-cx")
         for cluster, name in pairs

@@ -6,6 +6,7 @@ from pathlib import Path
 from checks import (
     judge_client,
     judge_contents,
+    judge_exits,
     judge_fleet,
     judge_freshness,
     judge_jobs,
@@ -24,6 +25,7 @@ JUDGES = (
     judge_store,
     judge_freshness,
     judge_jobs,
+    judge_exits,
     judge_client,
     judge_outings,
     judge_rounds,

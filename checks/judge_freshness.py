@@ -85,6 +85,12 @@ def a_reported_best_is_fetched(record: Evidence) -> Iterator[Finding]:
                     yield Violation("4", what, graph)
 
 
+def the_order_of_arrival_is_nothing(record: Evidence) -> Iterator[Finding]:
+    for event in record("orders"):
+        if any(cost != event["costs"][0] for cost in event["costs"]):
+            yield Violation("2", f"the same diffs gave the fresh bests {event['costs']}", event)
+
+
 def _written(record: Evidence, **fields: object) -> list[Json]:
     """The circuits that `optimize` wrote."""
     ends = {result["end"] for result in record("result", command="optimize", **fields)}
@@ -98,4 +104,5 @@ RULES = (
     a_job_with_no_fault_is_fresh,
     no_best_is_fresh_without_control,
     a_reported_best_is_fetched,
+    the_order_of_arrival_is_nothing,
 )

@@ -7,7 +7,6 @@ from checks.evidence import Evidence, Finding, Violation, cost, is_together, wit
 from checks.record import PATIENCE_SECONDS, Json
 
 FAILOVER_SECONDS = 5
-INTERRUPTED = 130
 LEAST_SHARE = 0.95
 WRITING_SECONDS = 0.5
 """A fault this close to a client's exit may have come after its last read."""
@@ -27,31 +26,6 @@ def nothing_hangs_or_crashes(record: Evidence) -> Iterator[Finding]:
         yield Violation("recovery", crash["what"], crash)
     if not record("done"):
         yield Violation("recovery", "the scenario did not reach its end", record("run")[0])
-
-
-def every_circuit_comes_back(record: Evidence) -> Iterator[Finding]:
-    """A bad input, or one that a killed client had no time to send, is a failure instead.
-
-    A client that is cut off must say so, and name the `fetch` to run.
-    """
-    for result in record("result"):
-        job, is_optimize = result["job"], result["command"] == "optimize"
-        names = {circuit["name"] for circuit in result["report"]["circuits"]}
-        failed = (failure["name"] for failure in result["report"].get("failures", []))
-        excused = {
-            name
-            for name in failed
-            if record("cut short", job=job) or record("bad input", job=job, name=name)
-        }
-        stopped = record("fault", action="SIGINT to the client", job=job)
-        code = INTERRUPTED if stopped and is_optimize else int(bool(excused))
-        for cut in record("client cut off", job=job) if is_optimize else ():
-            code = 1
-            if f"fetch {cut['id']}" not in result["said"]:
-                yield Violation("results", f"it names no fetch: {result['said']}", result)
-        if result["code"] != code or names | excused != set(result["inputs"]):
-            what = f"{result['command']} exited with {result['code']} and {sorted(names)}"
-            yield Violation("results", f"{what}: {result['said']}", result)
 
 
 def only_unsent_inputs_are_excused(record: Evidence) -> Iterator[Finding]:
@@ -294,7 +268,6 @@ def _readings(record: Evidence, node: str) -> list[tuple[Json, Json]]:
 
 RULES = (
     nothing_hangs_or_crashes,
-    every_circuit_comes_back,
     only_unsent_inputs_are_excused,
     jobs_end_on_time,
     extraction_fails_over,
