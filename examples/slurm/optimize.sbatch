@@ -23,6 +23,22 @@ input=${1:?usage: optimize.sbatch INPUT OUT [TIME]}
 out=${2:?usage: optimize.sbatch INPUT OUT [TIME]}
 time=${3:-20m}
 
+# After USR1 the nodes stay until the client has written its checked best so far. If no client has
+# begun, a short run on this machine gives the results.
+job_before_client=
+end_early() {
+    trap '' USR1 TERM
+    local code=143
+    if [ -n "$job_before_client" ] && [ $! != "$job_before_client" ]; then
+        kill -TERM $! || true
+        wait $! && code=0 || code=$?
+    fi
+    [ "$code" = 143 ] || exit "$code"
+    regraft optimize "$input" --time 20s --out "$out" || exit $?
+    exit 130
+}
+trap end_early USR1
+
 if ! [[ $time =~ ^(([0-9]+)d)?(([0-9]+)h)?(([0-9]+)m)?(([0-9]+)s)?$ ]]; then
     echo "TIME must be like 90s, 20m or 1h30m, and not $time" >&2
     exit 2
@@ -41,7 +57,9 @@ if [[ $left =~ ^((([0-9]+)-)?([0-9]+):)?([0-9]+):([0-9]+)$ ]]; then
 fi
 
 dir=$(mktemp -d "$PWD/regraft-cluster.XXXXXX")
+waiter=
 stop() {
+    [ -z "$waiter" ] || kill "$waiter" || true
     # Slurm takes no signal for a job that it has cancelled, but srun still passes one on.
     scancel --signal INT "$SLURM_JOB_ID" || jobs -p | xargs -r kill -USR2 || true
     wait
@@ -74,14 +92,25 @@ start() {
     srun --overlap --ntasks-per-node 1 --cpu-bind none --no-kill --kill-on-bad-exit=0 --wait 0 --task-epilog "$dir/clean" "$@" \
         bash -c 'exec regraft node --ignore-sigterm --cluster "$0" --name "$SLURMD_NODENAME" --data "$REGRAFT_DATA-$SLURMD_NODENAME"' \
         "$dir/cluster.toml" &
-    regraft status --cluster "$dir/cluster.toml" --wait "${REGRAFT_START_TIME:-2m}" | tee "$dir/status"
+    regraft status --cluster "$dir/cluster.toml" --wait "${REGRAFT_START_TIME:-2m}" >"$dir/status" &
+    waiter=$!
+    local code=0
+    wait "$waiter" || code=$?
+    waiter=
+    cat "$dir/status"
+    return "$code"
 }
 
 # A new cluster needs two thirds of its machines, and begins again with fewer if it lacks more.
-if ! start && grep -q '^control has no leader' "$dir/status"; then
+only=()
+while ! start "${only[@]}" && grep -q '^control has no leader' "$dir/status"; do
+    awk 'NR == FNR { if ($3 == "down") down["name=" $1]; next } !($2 in down)' "$dir/status" "$dir/hosts" >"$dir/live"
+    # After the second start, it goes on only while that leaves out more machines.
+    if [ "${#only[@]}" -gt 0 ] && cmp -s "$dir/live" "$dir/hosts"; then
+        break
+    fi
     echo "starting again without the machines that are down" >&2
     stop
-    awk 'NR == FNR { if ($3 == "down") down["name=" $1]; next } !($2 in down)' "$dir/status" "$dir/hosts" >"$dir/live"
     mv "$dir/live" "$dir/hosts"
     count=$(grep -c . "$dir/hosts")
     if [ "$count" -eq 1 ]; then
@@ -89,12 +118,12 @@ if ! start && grep -q '^control has no leader' "$dir/status"; then
     fi
     names=$(sed -E 's/.* name=([^ ]+).*/\1/' "$dir/hosts" | paste -sd,)
     export REGRAFT_DATA=$REGRAFT_DATA-again
-    start --nodes "$count" --ntasks "$count" --nodelist "$names" || true
-fi
+    only=(--nodes "$count" --ntasks "$count" --nodelist "$names")
+done
 
-# In the background, so that traps run at once. After either signal the nodes stay until it has
-# written its checked best so far.
+# In the background, so that traps run at once. One may do so before the client starts. From here on,
+# a cancelled job also keeps its nodes until the client has written.
+job_before_client=$!
+trap end_early TERM
 regraft optimize "$input" --cluster "$dir/cluster.toml" --time "$time" --out "$out" &
-client=$!
-trap 'trap "" USR1 TERM; kill -TERM "$client" || true; wait "$client"; exit $?' USR1 TERM
-wait "$client"
+wait $!

@@ -12,6 +12,7 @@ mod logging;
 mod losses;
 mod readiness;
 mod retiring;
+mod slurm;
 mod vanishing;
 
 use std::path::Path;
