@@ -43,7 +43,8 @@ pub fn carry_layout(
         circuit: in_order_of(&wires.of_circuit(first.circuit)?, &made.circuit)?,
         frame: input.frame.clone(),
     };
-    let (unrouted, wire_of) = without_swaps(&program, checker.library().gate_set()).ok()?;
+    let (unrouted, wire_of) =
+        without_swaps(&program, routing.is_on_a_map, checker.library().gate_set()).ok()?;
     let first = Proved {
         circuit: program.circuit,
         ..made

@@ -8,7 +8,7 @@ use regraft_qasm::read_angle;
 use regraft_rules::{AngleExpr, Lemma, Library, LibraryId, MAX_VARIABLES, Pattern, Rule, RuleIx};
 use smallvec::SmallVec;
 
-use crate::error::{Difference, Invalid, Mismatch};
+use crate::error::{Difference, Invalid, Mismatch, TooMuchWork};
 use crate::replay::Replay;
 use crate::shape::{Shape, is_connected};
 
@@ -18,6 +18,8 @@ const MAX_GROWTH_BYTES: usize = 256 << 20;
 const LARGE_GROWTH_BYTES: usize = 16 << 20;
 static LARGE_REPLAY: Mutex<()> = Mutex::new(());
 static SHARED: Mutex<Vec<Weak<Checker>>> = Mutex::new(Vec::new());
+/// The work of a step on angles of no length.
+const STEP_WORK: u64 = 32;
 
 /// A library, made ready for checking. Build one for each library and share it.
 pub struct Checker {
@@ -45,6 +47,8 @@ struct Matcher {
     right: Box<[(Kind, Term)]>,
     /// For each of the rule's variables, a position in the left side at which it stands bare.
     binders: SmallVec<[u8; MAX_VARIABLES]>,
+    /// Such a position for each time that a step compares its angle or computes with it.
+    operands: Box<[u8]>,
 }
 
 /// A rewrite whose proof has been replayed. Only a [`Checker`] makes one.
@@ -78,6 +82,13 @@ impl Matched<'_> {
     pub fn eval(&self, expr: &AngleExpr<impl Copy + Into<i64>>) -> Angle {
         self.matcher.sum(expr, self.replay)
     }
+
+    /// The [work](Angle::work) of the step and of its phase.
+    #[inline]
+    pub fn work(&self) -> u64 {
+        let work_at = |&position: &u8| self.replay.op(position.into()).angle.work();
+        STEP_WORK + self.matcher.operands.iter().map(work_at).sum::<u64>()
+    }
 }
 
 #[inline]
@@ -106,6 +117,20 @@ impl Matcher {
             (_, Some(variable)) => (gate.kind, Term::Bare(binders[variable].into())),
             _ => (gate.kind, Term::Sum(gate.angle)),
         };
+        let mut operands = Vec::new();
+        for (variable, &binder) in binders.iter().enumerate() {
+            let sums = rule
+                .right
+                .iter()
+                .filter(|it| it.angle.as_variable().is_none());
+            let gates = rule.left.iter().chain(sums);
+            let others = gates
+                .filter(|it| it.angle.coefficients[variable] != 0)
+                .count()
+                - 1;
+            let uses = others + usize::from(rule.phase.coefficients[variable] != 0);
+            operands.extend(std::iter::repeat_n(binder, uses));
+        }
         let sides = [&rule.left, &rule.right].map(|side| side.iter().map(wires_of));
         Self {
             shape: Shape::new(rule.wires.into(), sides)
@@ -113,6 +138,7 @@ impl Matcher {
             left: rule.left.iter().map(term).collect(),
             right: rule.right.iter().map(term).collect(),
             binders,
+            operands: operands.into(),
         }
     }
 
@@ -199,9 +225,9 @@ impl Checker {
         if lemma.is_definition {
             return Ok(());
         }
-        let end = self.run(right, &lemma.steps[1], |_| {})?.circuit();
+        let end = self.run(right, &lemma.steps[1], |_| Ok(()))?.circuit();
         let end = end.ok_or(Invalid::Result(Difference::Cycle))?;
-        (self.run(left, &lemma.steps[0], |_| {})?.compare(&end)).map_err(Invalid::Result)
+        (self.run(left, &lemma.steps[0], |_| Ok(()))?.compare(&end)).map_err(Invalid::Result)
     }
 
     /// The first of the library's lemmas that does not follow from earlier rules, and why.
@@ -216,7 +242,9 @@ impl Checker {
 
     /// Checks that the steps are instances of listed rules or of lemmas, and lead from `before` to `after`.
     pub fn check(&self, rewrite: Arc<Rewrite>) -> Result<CheckedRewrite, Invalid> {
-        self.replay(rewrite.before(), rewrite.after(), rewrite.steps(), |_| {})?;
+        self.replay(rewrite.before(), rewrite.after(), rewrite.steps(), |_| {
+            Ok(())
+        })?;
         Ok(self.recall(rewrite))
     }
 
@@ -235,7 +263,7 @@ impl Checker {
         before: &Circuit,
         after: &Circuit,
         steps: &[Step],
-        watch: impl FnMut(Matched),
+        watch: impl FnMut(Matched) -> Result<(), TooMuchWork>,
     ) -> Result<(), Invalid> {
         let gate_set = self.library.gate_set();
         if !before
@@ -259,7 +287,7 @@ impl Checker {
         &self,
         circuit: &Circuit,
         steps: &[Step],
-        mut watch: impl FnMut(Matched),
+        mut watch: impl FnMut(Matched) -> Result<(), TooMuchWork>,
     ) -> Result<Replay, Invalid> {
         let mut replay = Replay::new(circuit, 4 * steps.len());
         let (start, mut turn) = (replay.memory_bytes(), None);
@@ -284,7 +312,7 @@ impl Checker {
         replay: &mut Replay,
         step: usize,
         Step { rule, anchor }: Step,
-        watch: &mut impl FnMut(Matched),
+        watch: &mut impl FnMut(Matched) -> Result<(), TooMuchWork>,
     ) -> Result<(), Invalid> {
         let compile = || {
             let is_true = self.library.confirms(rule);
@@ -295,7 +323,20 @@ impl Checker {
             return Err(Invalid::UnlistedRule { step, rule: rule.0 });
         };
         let rule = &self.library.rules()[rule.0 as usize];
-        apply(replay, rule, matcher, anchor, watch).map_err(|cause| Invalid::Step { step, cause })
+        let mismatch = |cause| Invalid::Step { step, cause };
+        replay.find(&matcher.shape, anchor).map_err(mismatch)?;
+        if !matcher.fits(replay) {
+            return Err(mismatch(Mismatch::Op));
+        }
+        watch(Matched {
+            rule,
+            replay,
+            matcher,
+        })?;
+        replay.replace(&matcher.shape, |position, replay| {
+            matcher.made(position, replay)
+        });
+        Ok(())
     }
 }
 
@@ -305,27 +346,4 @@ pub(crate) fn symbols() -> [Angle; MAX_VARIABLES] {
         let name = AngleExpr::variable(variable).to_string();
         read_angle(&name).expect("a letter is a symbol")
     })
-}
-
-#[inline]
-fn apply(
-    replay: &mut Replay,
-    rule: &Rule,
-    matcher: &Matcher,
-    anchor: u32,
-    watch: &mut impl FnMut(Matched),
-) -> Result<(), Mismatch> {
-    replay.find(&matcher.shape, anchor)?;
-    if !matcher.fits(replay) {
-        return Err(Mismatch::Op);
-    }
-    watch(Matched {
-        rule,
-        replay,
-        matcher,
-    });
-    replay.replace(&matcher.shape, |position, replay| {
-        matcher.made(position, replay)
-    });
-    Ok(())
 }

@@ -53,6 +53,9 @@ pub enum Invalid {
     /// The graph on the way outgrows its limit.
     #[error("the steps take more memory than one rewrite may")]
     TooLarge,
+    /// The proof that holds the steps has used up its budget.
+    #[error(transparent)]
+    TooMuchWork(#[from] TooMuchWork),
     /// The steps lead somewhere else than the rewrite says.
     #[error("the steps do not lead to the rewrite's result: {0}")]
     Result(Difference),
@@ -89,6 +92,11 @@ pub enum Invalid {
     #[error("the chosen diffs form a cycle")]
     Cycle,
 }
+
+/// Checking a proof would take far more time than an honest one of its size needs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the proof passes the limit on work for one of its size and input")]
+pub struct TooMuchWork;
 
 /// Why a rule or a rewrite does not match where it is placed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

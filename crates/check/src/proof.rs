@@ -2,6 +2,7 @@
 //!
 //! `docs/proof-format.md` gives the format in full.
 
+mod allowance;
 mod assembly;
 mod bridge;
 mod changes;
@@ -13,6 +14,7 @@ mod layout;
 mod lemmas;
 mod listing;
 mod measurements;
+mod readers;
 mod regions;
 mod rewrites;
 mod sites;
@@ -28,24 +30,26 @@ mod write;
 pub use assembly::{Assembly, as_part};
 pub use bridge::{MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, proof_count, proofs_in};
 pub use explain::{explain, explain_lemma};
-pub use history::{History, ids_of, input_of};
+pub use history::{History, Outline, ids_of, input_of};
 pub use layout::{Layout, Placed, Proved, layout_block, pack_layout, place, placed_by};
 pub use measurements::MeasurementOrder;
 pub use regions::compare_regions;
-pub use sites::{qubits_of, unlisted_qubits};
+pub use sites::{busy_qubits, check_fences, check_gates, check_placed, unlisted_qubits};
 pub use splice::{Numbered, Numbering, Spliced};
 pub use stages::{given_input_of, layout_stages, steps_on};
 pub use summary::{RuleUse, Summary};
 pub use swaps::{Move, Routing, without_swaps};
 pub use verdict::{Accepted, LayoutTerms, Lowered, Refused, judge};
-pub use verify::{Verified, edition_for, library_of, lowering_for, verify, verify_circuits};
+pub use verify::{
+    Verified, edition_for, eras_of, library_of, lowering_for, verify, verify_circuits,
+};
 pub use write::{Draft, prove_steps, write_proof, write_proof_with_input};
 
 use regraft_circuit::codec::DecodeError;
 use regraft_circuit::{Miscut, limits};
-use regraft_qasm::{Immovable, OffMap};
+use regraft_qasm::{Immovable, Misplaced, OffMap};
 
-use crate::error::{Difference, Invalid, Mismatch};
+use crate::error::{Difference, Invalid, Mismatch, TooMuchWork};
 
 /// Why a proof does not show that an output equals an input.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -54,7 +58,7 @@ pub enum ProofError {
     #[error("the file is not a regraft proof")]
     NotAProof,
     /// The file is of a format that this build cannot read.
-    #[error("the proof is of format version {0}, and this program reads versions 2 to 4")]
+    #[error("the proof is of format version {0}, and this program reads versions 2 to 6")]
     Version(u64),
     /// The file cannot be decoded.
     #[error("the proof is damaged: {0}")]
@@ -64,6 +68,9 @@ pub enum ProofError {
         "the proof unpacks past its limit of 512 MiB, plus 1 KiB for each of its bytes and each input gate"
     )]
     TooLarge,
+    /// The same for time. A step that passes the limit is named by its own error.
+    #[error(transparent)]
+    TooMuchWork(#[from] TooMuchWork),
     /// A bridge holds too many proofs.
     #[error("the bridge holds more than {MAX_BRIDGED_PROOFS} proofs")]
     LongBridge,
@@ -123,6 +130,21 @@ pub enum ProofError {
     /// The two files differ in something that no rule may touch.
     #[error("the output's registers, declarations or fences are not the input's")]
     Frame,
+    /// The two files are of editions in which a kept statement means different things.
+    #[error(
+        "the output is of another edition of OpenQASM 3, which changes a control or a power of `U`"
+    )]
+    Edition,
+    /// Only one of the files defines a kept gate that is misread without a definition.
+    #[error(
+        "only one of the two files defines `{0}`, and pytket takes it for another gate in the other"
+    )]
+    Misread(String),
+    /// Only one of the files acts on a qubit, and their readers leave out an idle one.
+    #[error(
+        "only one of the two files acts on qubit {0}, and Braket and PennyLane leave it out of the other"
+    )]
+    IdleQubit(u32),
     /// The output does not end as the input does from its first final measurement on.
     #[error("the measurements that end the input do not end the output, in their order")]
     FinalMeasurements,
@@ -152,6 +174,9 @@ pub enum ProofError {
     /// The proof declares a layout, and the input cannot have one.
     #[error("the input cannot have another layout: {0}")]
     Immovable(#[from] Immovable),
+    /// Moving a kept statement has changed what it does.
+    #[error("the input cannot have another layout: {0}")]
+    Misplaced(#[from] Misplaced),
     /// An explanation was asked of a diff past the last.
     #[error("the proof has {0} diffs, numbered from 0")]
     NoSuchDiff(usize),

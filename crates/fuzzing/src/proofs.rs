@@ -112,7 +112,7 @@ fn cut_proof(proof: &[u8]) -> std::io::Result<Vec<u8>> {
         Cut::between(&Vec::from_iter(pairs))
     };
     let (input, mut out) = (SAMPLE.ledger.root(), Vec::new());
-    let mut assembly = Assembly::begin(SAMPLE.checker.library().clone(), input, &mut out)?;
+    let mut assembly = Assembly::new(SAMPLE.checker.library().clone(), input);
     assembly.cut(0..1, &cut(input), &mut out)?;
     assembly.cut(1..3, &Cut::default(), &mut out)?;
     assembly.cut(0..4, &Cut::default(), &mut out)?;
@@ -154,7 +154,7 @@ pub fn carry_seeds() -> Vec<Vec<u8>> {
     // The same proof is also the first stage of a layout.
     let (circuit, gates) = (SAMPLE.output.clone(), ledger.library().gate_set());
     let (unrouted, wire_of) =
-        without_swaps(&in_a_file(circuit.clone()), gates).expect("it can move");
+        without_swaps(&in_a_file(circuit.clone()), true, gates).expect("it can move");
     let stages = [(proof.clone(), circuit), (Vec::new(), unrouted.circuit)]
         .map(|(proof, circuit)| Proved { proof, circuit });
     let layout = pack_layout(stages, &wire_of, &Routing::none(ledger.root().wires, true));
@@ -165,6 +165,7 @@ pub fn carry_seeds() -> Vec<Vec<u8>> {
     write_proof(ledger, &none, &mut bare).expect("it is empty");
     regraft_check::write_proof_with_input(ledger, &none, &mut copied).expect("it is small");
     copied.truncate(copied.len() - bare[PROOF_HEADER_BYTES..].len());
+    copied[..PROOF_HEADER_BYTES].copy_from_slice(&cut[..PROOF_HEADER_BYTES]);
     copied.extend(&cut[PROOF_HEADER_BYTES..]);
     let unpacked = [&proof, &cut, &copied, &placed].map(|it| unpacked(it));
     [&unpacked[..], &[proof]].concat()

@@ -52,7 +52,11 @@ impl<'a> Itinerary<'a> {
             Some((circuit, steps, numbers)) => (Cow::Owned(circuit), (steps, numbers)),
             None => (Cow::Borrowed(&program.circuit), Default::default()),
         };
-        let qubits_of = |gate: &Gate| regraft_check::qubits_of(gate, Some(&file));
+        let qubits_of = |gate: &Gate| match file.statement(&gate.op) {
+            Some(statement) => Vec::from_iter(statement.busy_qubits()),
+            None if gate.op.kind.is_gate() => gate.wires().to_vec(),
+            None => Vec::new(),
+        };
         let mut is_busy = vec![false; program.frame.qubits() as usize];
         let (mut interacts, gates) = (is_busy.clone(), &expanded.gates);
         (gates.iter().flat_map(qubits_of)).for_each(|qubit| is_busy[qubit as usize] = true);

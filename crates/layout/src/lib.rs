@@ -65,7 +65,11 @@ impl Request<'_> {
         let rivals = rivals::of(self, &pace)?;
         let unswap = |rival: &rivals::Rival| {
             let (circuit, frame) = (rival.circuit.clone(), self.input.frame.clone());
-            Ok(without_swaps(&Program { circuit, frame }, gate_set)?)
+            Ok(without_swaps(
+                &Program { circuit, frame },
+                self.is_on_a_map,
+                gate_set,
+            )?)
         };
         let unrouted = anyhow::Result::<Vec<_>>::from_par_iter(rivals.par_iter().map(unswap))?;
         let (unrouted, wires_of): (Vec<_>, Vec<_>) = unrouted.into_iter().unzip();
@@ -108,6 +112,7 @@ impl Request<'_> {
         };
         let routing = Routing {
             is_on_a_map: self.is_on_a_map,
+            left_out: 0,
             initial: chip.layout(&itineraries[winner], &start)?,
             moves,
         };

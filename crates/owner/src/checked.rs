@@ -262,9 +262,6 @@ impl CheckedCircuit {
                 let region = (&region.root, follower.ledger(), follower.chosen());
                 draft.place(region, &mut spliced, &mut out)?;
             }
-            if self.original().is_piece {
-                spliced.forget_cuts();
-            }
             Ok(draft.end(spliced, out)?)
         };
         let (circuit, proof) = join(self.size(), write, || file.append(end));

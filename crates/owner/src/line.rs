@@ -259,6 +259,7 @@ impl Line {
                 .zip(picks)
                 .map(|(it, &pick)| (it.group(), it.gain_at(pick))),
         );
+        checked.proof_writer.expect_cuts();
         let results = retire(old, picks, (&checked.proof_writer, &mut spliced))?;
         let roots = cut(&Vec::from_iter(results.iter().map(Numbered::circuit)));
         let roots = Numbered::recut(&results, roots)

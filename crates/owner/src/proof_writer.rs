@@ -12,6 +12,17 @@ use crate::target::Target;
 
 type Proof = Mutex<anyhow::Result<(Draft, Staged)>>;
 
+/// A larger circuit may open whole, and be cut once its proof has begun. A smaller one has cuts in its proof only
+/// if its first round makes them, and is quick to check without.
+const CUT_GATES: usize = 300_000;
+
+/// The proof of a piece becomes one part of another.
+fn allow_cuts(draft: &mut Draft, target: &dyn Target) {
+    if !target.original().is_piece {
+        draft.allow_cuts();
+    }
+}
+
 /// See the module.
 pub struct ProofWriter {
     target: Arc<dyn Target>,
@@ -28,6 +39,9 @@ impl ProofWriter {
         let place = target.clone();
         let begin = move || {
             let mut draft = place.original().draft();
+            if place.original().size > CUT_GATES {
+                allow_cuts(&mut draft, &*place);
+            }
             let copied = match place.original().is_piece {
                 true => Ok(()),
                 false => draft.copy_input(&place.original().circuit()),
@@ -46,6 +60,13 @@ impl ProofWriter {
     /// Hashes and packs the input, unless that has been done.
     pub fn begin(&self) {
         LazyLock::force(&self.proof);
+    }
+
+    /// Hears that the circuit is about to be cut.
+    pub fn expect_cuts(&self) {
+        if let Ok((draft, _)) = &mut *self.proof.lock() {
+            allow_cuts(draft, &*self.target);
+        }
     }
 
     /// An error of `write` spoils the proof for good.

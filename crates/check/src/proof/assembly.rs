@@ -12,11 +12,11 @@ use std::sync::Arc;
 
 use hashbrown::HashSet;
 use regraft_circuit::{Circuit, Cut, Gates};
-use regraft_diff::root_id;
+use regraft_diff::{DiffId, root_id};
 use regraft_rules::Library;
 
 use super::changes::{pack_cut, pack_part};
-use super::format::{self, ProofFile, REWRITES, SPELLING};
+use super::format::{self, ProofFile, REWRITES, SPELLING, VERSION_WITH_CUTS, VERSION_WITHOUT_CUTS};
 use super::lemmas::Lemmas;
 use super::splice::renumber_by_wire;
 
@@ -45,7 +45,8 @@ pub fn as_part(region: &Circuit, proof: &[u8]) -> io::Result<Vec<u8>> {
     renumber_by_wire(region, &mut diffs);
     body.extend(format::pack_diffs(&diffs)?);
     (file.spelling.iter()).for_each(|block| block.copy(SPELLING, &mut body));
-    let mut out = [format::header(file.library, file.root), pack_part(0, &body)].concat();
+    let header = format::header(VERSION_WITH_CUTS, file.library, file.root);
+    let mut out = [header, pack_part(0, &body)].concat();
     lemmas.copy(format::LEMMAS, &mut out);
     out.extend(format::TRAILER);
     Ok(out)
@@ -56,6 +57,8 @@ pub fn as_part(region: &Circuit, proof: &[u8]) -> io::Result<Vec<u8>> {
 #[derive(Clone)]
 pub struct Assembly {
     library: Arc<Library>,
+    /// The input's ID, until the header is written. That tells whether any change follows.
+    unwritten: Option<DiffId>,
     /// The length of the row of regions.
     regions: usize,
     /// The lemmas that the parts name.
@@ -64,22 +67,24 @@ pub struct Assembly {
 
 impl Assembly {
     /// Begins a proof whose one region is `input`. It has no copy of that, which only a reader that holds it whole could use.
-    pub fn begin(
-        library: Arc<Library>,
-        input: &impl Gates,
-        mut out: impl Write,
-    ) -> io::Result<Self> {
-        out.write_all(&format::header(library.id(), root_id(input, library.id())))?;
-        Ok(Self {
+    pub fn new(library: Arc<Library>, input: &impl Gates) -> Self {
+        Self {
+            unwritten: Some(root_id(input, library.id())),
             library,
             regions: 1,
             used: HashSet::new(),
-        })
+        }
+    }
+
+    fn begin(&mut self, version: u64, out: &mut impl Write) -> io::Result<()> {
+        let header = |input| format::header(version, self.library.id(), input);
+        out.write_all(&self.unwritten.take().map(header).unwrap_or_default())
     }
 
     /// Replaces the regions at these `places` of the row by those that `cut` makes of them.
     pub fn cut(&mut self, places: Range<usize>, cut: &Cut, mut out: impl Write) -> io::Result<()> {
         self.replace(&places, cut.regions.len() + 1)?;
+        self.begin(VERSION_WITH_CUTS, &mut out)?;
         out.write_all(&pack_cut(places, cut)?)
     }
 
@@ -97,6 +102,7 @@ impl Assembly {
         for mut change in file.changes {
             change.regions = place + change.regions.start..place + change.regions.end;
             self.replace(&change.regions, change.made().map_err(refusal)?)?;
+            self.begin(VERSION_WITH_CUTS, &mut out)?;
             out.write_all(&change.encode())?;
         }
         let named = file.lemmas.iter().flat_map(|it| &it.numbers);
@@ -116,7 +122,8 @@ impl Assembly {
     }
 
     /// Ends the proof. It leads to any list of the graph that its regions now form.
-    pub fn end(self, mut out: impl Write) -> io::Result<()> {
+    pub fn end(mut self, mut out: impl Write) -> io::Result<()> {
+        self.begin(VERSION_WITHOUT_CUTS, &mut out)?;
         out.write_all(&Lemmas::pack(&self.library, self.used.into_iter())?.0)?;
         out.write_all(&format::TRAILER)?;
         out.flush()

@@ -2,18 +2,19 @@
 
 use std::fmt::Write;
 
-use regraft_circuit::{Circuit, Gate, GateSet, Op};
+use regraft_circuit::{Circuit, Gate, GateSet, Gates, Op};
 use regraft_rules::{RuleIx, Step};
 
-use super::ProofError;
-use super::format::{Placement, ProofFile, Stated, total};
+use super::allowance::Allowance;
+use super::format::{Placement, Stated, total};
 use super::history::History;
-use super::rewrites::{Allowance, Rewrites};
+use super::rewrites::Rewrites;
 use super::verify::{Placer, open};
+use super::{ProofError, regions};
 use crate::checker::{Checker, Matched, symbols, wires_of};
 
 /// Describes diff `number` of a proof: where it stands, what it consumes and makes, and each step.
-/// `wire_name` spells a wire of the input. The proof is checked as far as that diff.
+/// `wire_name` spells a wire of the input. All the rewrites and diffs of the proof are checked.
 pub fn explain(
     checker: &Checker,
     input: &Circuit,
@@ -22,12 +23,23 @@ pub fn explain(
     wire_name: impl Fn(u32) -> String,
 ) -> Result<String, ProofError> {
     let (mut file, own) = open(checker, input, proof)?;
-    let (diffs, count) = first_diffs(checker, input, (proof, &file), number)?;
-    let checker = own.as_ref().unwrap_or(checker);
-    file.pool_rewrites()?;
-    let allowance = Allowance::new(&file, input.gates.len());
+    let (library, checker) = (checker.library(), own.as_ref().unwrap_or(checker));
+    let mut history = None;
+    if !file.changes.is_empty() {
+        let allowance = Allowance::new(file.bytes, input);
+        let rewrites = Rewrites::new(checker, &file, &allowance);
+        rewrites.prove_during(|| regions::follow(&file, &rewrites, input.to_sliced()))?;
+        let diffs = History::read(library, input, proof)?.diffs.into_iter();
+        history = Some(Vec::from_iter(diffs.map(|(rewrite, consumed)| Placement {
+            rewrite,
+            anchor: consumed[0],
+        })));
+        file.pool_rewrites()?;
+    }
+    let count = history.as_ref().map_or(total(&file.diffs), Vec::len);
+    let allowance = Allowance::new(file.bytes, input);
     let rewrites = Rewrites::new(checker, &file, &allowance);
-    let site = rewrites.prove_during(|| locate(&rewrites, input, &diffs, number))?;
+    let site = rewrites.prove_during(|| locate(&rewrites, input, history.as_deref(), number))?;
     let site = site.ok_or(ProofError::NoSuchDiff(count))?;
     let rewrite = site.diff.rewrite as usize;
     let mut text = String::new();
@@ -36,12 +48,17 @@ pub fn explain(
         .iter()
         .filter(|block| (block.first..block.first + block.count).contains(&rewrite))
     {
-        block.for_each(checker.library(), &file, |position, stated| {
-            if position == rewrite {
-                text = describe(checker, &site, &stated, &wire_name);
-            }
-            Ok(())
-        })?;
+        block.for_each(
+            checker.library(),
+            &file,
+            allowance.all_bytes,
+            |position, stated| {
+                if position == rewrite {
+                    text = describe(checker, &site, &stated, &wire_name);
+                }
+                Ok(())
+            },
+        )?;
     }
     Ok(format!("diff {number} of {count}: {text}"))
 }
@@ -84,43 +101,21 @@ struct Site {
     consumed: Vec<(String, [u32; 2])>,
 }
 
-/// At least the diffs up to number `last`, as diffs of the whole input, and how many there are in all.
-fn first_diffs(
-    checker: &Checker,
-    input: &Circuit,
-    (proof, file): (&[u8], &ProofFile),
-    last: usize,
-) -> Result<(Vec<Placement>, usize), ProofError> {
-    if !file.changes.is_empty() {
-        let all = History::read(checker.library(), input, proof)?.diffs;
-        let diffs = all.iter().map(|(rewrite, consumed)| Placement {
-            rewrite: *rewrite,
-            anchor: consumed[0],
-        });
-        return Ok((diffs.collect(), all.len()));
-    }
-    let mut diffs = Vec::new();
-    for block in file.diffs.iter().take_while(|block| block.first <= last) {
-        block.for_each(|_, diff| {
-            diffs.push(diff);
-            Ok(())
-        })?;
-    }
-    Ok((diffs, total(&file.diffs)))
-}
-
+/// Places all the diffs: those of the `history` of a proof that is cut, or else the file's.
 fn locate(
     rewrites: &Rewrites,
     input: &Circuit,
-    diffs: &[Placement],
+    history: Option<&[Placement]>,
     wanted: usize,
 ) -> Result<Option<Site>, ProofError> {
     let mut placer = Placer::new(input, rewrites);
     // The number of the first gate that each diff makes.
     let mut firsts = Vec::new();
     let mut site = None;
-    for (number, &diff) in (0..=wanted).zip(diffs) {
-        firsts.push(placer.replay.numbered() as u32);
+    let mut place = |number, diff| {
+        if number <= wanted {
+            firsts.push(placer.replay.numbered() as u32);
+        }
         placer.place(number, diff, |replay| {
             let origin = |gate: u32| match firsts.partition_point(|&first| first <= gate) {
                 0 => format!("input gate {gate}"),
@@ -132,7 +127,13 @@ fn locate(
                     consumed: replay.numbers().map(origin).zip(replay.wires()).collect(),
                 });
             }
-        })?;
+        })
+    };
+    match history {
+        Some(diffs) => (0..)
+            .zip(diffs)
+            .try_for_each(|(number, &diff)| place(number, diff))?,
+        None => (rewrites.file.diffs.iter()).try_for_each(|block| block.for_each(&mut place))?,
     }
     Ok(site)
 }
@@ -232,6 +233,7 @@ fn list_steps(
         )
         .expect("a string takes any text");
         lines.push(line);
+        Ok(())
     });
     replayed.expect("the steps were checked");
     lines

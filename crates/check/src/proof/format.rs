@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 use std::io::{self, Read};
+use std::sync::{Mutex, PoisonError};
 
 use rayon::prelude::*;
 use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_signed, put_varint};
@@ -12,20 +13,30 @@ use regraft_diff::{DiffId, MAX_REWRITE_GATES, MAX_REWRITE_STEPS, Rewrite, Step};
 use regraft_rules::{Library, LibraryId, MAX_RULES, RuleIx};
 
 use super::ProofError;
+use super::allowance::decode_within;
 use super::changes::{Change, Part};
 use super::layout::LayoutBlock;
 use super::lemmas::Lemmas;
 
 pub(super) const MAGIC: &[u8] = b"regraft proof\n";
-/// The version that is written. It has a block of lemmas, if only an empty one.
-const VERSION: u64 = 4;
-/// The first version whose output has its measurements in the input's order, and that may have a layout or be cut.
+/// The latest version, and the first that may have cuts and parts. No other proof is written in it, so that
+/// earlier releases can check those.
+pub(super) const VERSION_WITH_CUTS: u64 = 6;
+/// The version of a proof that is not cut. It has a block of lemmas, if only an empty one. Since this version,
+/// a layout may leave idle qubits out and have longer columns.
+pub(super) const VERSION_WITHOUT_CUTS: u64 = 5;
+/// The first version whose output has its measurements in the input's order, and that may have a layout.
 const VERSION_WITH_ORDER: u64 = 4;
 /// An earlier version, which has neither lemmas nor a spelling.
 const VERSION_WITHOUT_LEMMAS: u64 = 2;
 
 /// The most bytes that one column may unpack to.
-const MAX_COLUMN_BYTES: u64 = 64 << 20;
+pub(super) const MAX_COLUMN_BYTES: u64 = 64 << 20;
+/// Only one block of rewrites at a time may have a longer column than this, so memory does not follow
+/// the threads. The writer ends a block at less, unless a single rewrite takes it there.
+const LARGE_COLUMN_BYTES: u64 = 4 << 20;
+/// Whoever holds it must hand no work to the pool of threads. It could take up another block while it waits.
+static LARGE_BLOCK: Mutex<()> = Mutex::new(());
 /// The most regions at any one time.
 pub(super) const MAX_REGIONS: usize = 1 << 16;
 /// The most gates that the input and the diffs may number. Ports then fit in 32 bits.
@@ -53,9 +64,9 @@ pub(super) struct Placement {
     pub anchor: u32,
 }
 
-pub(super) fn header(library: LibraryId, root: DiffId) -> Vec<u8> {
+pub(super) fn header(version: u64, library: LibraryId, root: DiffId) -> Vec<u8> {
     let mut out = MAGIC.to_vec();
-    put_varint(&mut out, VERSION);
+    put_varint(&mut out, version);
     out.extend(library.0.iter().chain(&root.0));
     out
 }
@@ -63,14 +74,34 @@ pub(super) fn header(library: LibraryId, root: DiffId) -> Vec<u8> {
 pub(super) const TRAILER: [u8; 1] = [END];
 
 pub(super) fn pack(tag: u8, count: usize, columns: &[Vec<u8>]) -> io::Result<Vec<u8>> {
+    if (columns.iter()).any(|it| it.len() as u64 > MAX_COLUMN_BYTES) {
+        return Err(io::Error::other("a rewrite is too large for a proof"));
+    }
+    pack_loosely(tag, count, columns, 0)
+}
+
+/// Pads the packed columns to `least_bytes` in all, with a frame that Zstandard skips.
+pub(super) fn pack_loosely(
+    tag: u8,
+    count: usize,
+    columns: &[Vec<u8>],
+    least_bytes: usize,
+) -> io::Result<Vec<u8>> {
+    const SKIPPABLE_FRAME: u32 = 0x184D_2A50;
+    let compress = |column: &Vec<u8>| zstd::bulk::compress(column, COMPRESSION_LEVEL);
+    let mut packed: Vec<_> = columns.iter().map(compress).collect::<Result<_, _>>()?;
+    let missing = least_bytes.saturating_sub(packed.iter().map(Vec::len).sum());
+    if let Some(last) = packed.last_mut().filter(|_| missing > 0) {
+        last.extend(
+            [SKIPPABLE_FRAME, missing as u32]
+                .map(u32::to_le_bytes)
+                .concat(),
+        );
+        last.resize(last.len() + missing, 0);
+    }
     let mut out = vec![tag];
     put_varint(&mut out, count as u64);
-    for column in columns {
-        if column.len() as u64 > MAX_COLUMN_BYTES {
-            return Err(io::Error::other("a rewrite is too large for a proof"));
-        }
-        put_bytes(&mut out, &zstd::bulk::compress(column, COMPRESSION_LEVEL)?);
-    }
+    packed.iter().for_each(|it| put_bytes(&mut out, it));
     Ok(out)
 }
 
@@ -109,12 +140,16 @@ impl<'a, const COLUMNS: usize> Block<'a, COLUMNS> {
     }
 
     pub fn unpack(&self) -> Result<[Vec<u8>; COLUMNS], DecodeError> {
+        self.unpack_within(MAX_COLUMN_BYTES)
+    }
+
+    pub fn unpack_within(&self, column_bytes: u64) -> Result<[Vec<u8>; COLUMNS], DecodeError> {
         let mut columns = [const { Vec::new() }; COLUMNS];
         for (column, packed) in columns.iter_mut().zip(self.columns) {
             let unpacked = zstd::Decoder::with_buffer(packed)
-                .and_then(|decoder| decoder.take(MAX_COLUMN_BYTES + 1).read_to_end(column));
+                .and_then(|decoder| decoder.take(column_bytes + 1).read_to_end(column));
             FileBytes::release(packed);
-            if !unpacked.is_ok_and(|bytes| bytes as u64 <= MAX_COLUMN_BYTES) {
+            if !unpacked.is_ok_and(|bytes| bytes as u64 <= column_bytes) {
                 return Err(DecodeError::Invalid(
                     "a column that does not unpack within its limit",
                 ));
@@ -158,7 +193,7 @@ impl<'a> ProofFile<'a> {
     pub fn read(bytes: &'a [u8]) -> Result<Self, ProofError> {
         let mut reader = Reader::new(bytes.strip_prefix(MAGIC).ok_or(ProofError::NotAProof)?);
         let version = reader.varint()?;
-        if !(VERSION_WITHOUT_LEMMAS..=VERSION).contains(&version) {
+        if !(VERSION_WITHOUT_LEMMAS..=VERSION_WITH_CUTS).contains(&version) {
             return Err(ProofError::Version(version));
         }
         let (library, root) = (LibraryId(reader.array()?), DiffId(reader.array()?));
@@ -173,7 +208,7 @@ impl<'a> ProofFile<'a> {
                 LEMMAS if lemma_block.is_none() => {
                     lemma_block = Some(Block::read(&mut reader, &[])?)
                 }
-                tag @ (CUT | PART) if version >= VERSION_WITH_ORDER => {
+                tag @ (CUT | PART) if version >= VERSION_WITH_CUTS => {
                     let change = Change::read(tag, &mut reader)?;
                     if change.regions.end > regions {
                         return Err(DecodeError::Invalid(
@@ -230,12 +265,6 @@ impl<'a> ProofFile<'a> {
         }
     }
 
-    /// The memory that what it states may take, for an input of so many `gates`. A few compressed bytes can
-    /// spell any number of valid rewrites or diffs.
-    pub fn allowed_bytes(&self, gates: usize) -> usize {
-        (512 << 20) + 1024 * (self.bytes + gates)
-    }
-
     /// The place in `library`, which has just the proof's lemmas, of the rule that steps name so.
     #[inline]
     pub fn renumber(&self, library: &Library, rule: RuleIx) -> Result<RuleIx, DecodeError> {
@@ -257,16 +286,20 @@ pub(super) struct Stated<'a> {
     pub steps: &'a [Step],
 }
 
-pub(super) fn decode_sides(reader: &mut Reader) -> Result<[Circuit; 2], DecodeError> {
+/// Their angles may take `room` bytes.
+pub(super) fn decode_sides(
+    reader: &mut Reader,
+    mut room: usize,
+) -> Result<[Circuit; 2], ProofError> {
     let mut side = || {
         // Looked at first, so that an oversized side is refused before it is built.
         let mut sizes = reader.clone();
         if sizes.u32()? as usize > regraft_diff::MAX_REWRITE_WIRES
             || sizes.u32()? as usize > MAX_REWRITE_GATES
         {
-            return Err(OVERSIZED);
+            return Err(OVERSIZED.into());
         }
-        Circuit::decode(reader)
+        decode_within(reader, &mut room)
     };
     Ok([side()?, side()?])
 }
@@ -327,21 +360,25 @@ fn read_table(
 }
 
 impl RewriteBlock<'_> {
-    /// Passes each rewrite, with its number, to `take`.
+    /// Passes each rewrite, with its number, to `take`. The angles of each may take `room` bytes.
     pub fn for_each(
         &self,
         library: &Library,
         file: &ProofFile,
+        room: usize,
         mut take: impl FnMut(usize, Stated) -> Result<(), ProofError>,
     ) -> Result<(), ProofError> {
-        let [sides, table, rules, ages] = &self.unpack()?;
+        let small = self.unpack_within(LARGE_COLUMN_BYTES);
+        let _turn =
+            (small.is_err()).then(|| LARGE_BLOCK.lock().unwrap_or_else(PoisonError::into_inner));
+        let [sides, table, rules, ages] = &small.or_else(|_| self.unpack())?;
         let table = read_table(library, file, table)?;
         let mut readers = [sides, rules, ages].map(|column| Reader::new(column));
         let mut steps = Vec::new();
         for number in self.first..self.first + self.count {
             let [reader, rules, ages] = &mut readers;
             let start = reader.rest();
-            let sides = decode_sides(reader)?;
+            let sides = decode_sides(reader, room)?;
             let side_bytes = &start[..start.len() - reader.rest().len()];
             let count = reader.u32()? as usize;
             if count > MAX_REWRITE_STEPS {
@@ -416,5 +453,33 @@ impl DiffBlock<'_> {
             take(number, Placement { rewrite, anchor })?;
         }
         Ok(rewrites.finish().and(anchors.finish())?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_rules::sample;
+
+    use super::*;
+
+    #[test]
+    fn only_a_large_block_keeps_other_large_ones_waiting() {
+        const EMPTY_REWRITE: [u8; 5] = [0; 5];
+        let library = sample::library("h 0; h 0 -> nothing\n");
+        let most = LARGE_COLUMN_BYTES as usize / EMPTY_REWRITE.len();
+        for (count, is_large) in [(most, false), (most + 1, true)] {
+            let columns = [EMPTY_REWRITE.repeat(count), vec![], vec![], vec![]];
+            let block = pack(REWRITES, count, &columns).unwrap();
+            let bytes = [MAGIC, &[2], &[0; 32], &block, &TRAILER].concat();
+            let (file, mut with_the_turn) = (ProofFile::read(&bytes).unwrap(), 0);
+            let read = file.rewrites[0].for_each(&library, &file, 0, |_, _| {
+                with_the_turn += usize::from(LARGE_BLOCK.try_lock().is_err());
+                Ok(())
+            });
+            assert_eq!(
+                (read, with_the_turn),
+                (Ok(()), count * usize::from(is_large))
+            );
+        }
     }
 }

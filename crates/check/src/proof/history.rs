@@ -9,6 +9,7 @@ use regraft_diff::{DiffId, Rewrite, Step};
 use regraft_rules::{Library, LibraryId, Rule, RuleIx};
 
 use super::ProofError;
+use super::allowance::allowed_bytes;
 use super::changes::Part;
 use super::format::{CUT, MAGIC, ProofFile, total};
 use super::lemmas::checker_for;
@@ -42,7 +43,40 @@ pub fn ids_of(head: &[u8]) -> Option<(LibraryId, DiffId)> {
 /// The lowered input of `proof`, if it holds a copy.
 pub fn input_of(proof: &[u8]) -> Result<Option<Circuit>, ProofError> {
     let file = ProofFile::read(proof)?;
-    file.copied_input(file.allowed_bytes(0))
+    file.copied_input(allowed_bytes(file.bytes, 0))
+}
+
+/// What a proof shows without being replayed.
+#[derive(Clone, Copy)]
+pub struct Outline {
+    /// Whether it changes its input at all.
+    pub has_diffs: bool,
+    /// Whether it places its input first, so that its input ID is the placed circuit's.
+    pub has_layout: bool,
+    /// How many gates its copy of the input has, if there is one.
+    pub input_gates: Option<u64>,
+}
+
+impl Outline {
+    /// That of `proof`.
+    pub fn of(proof: &[u8]) -> Result<Self, ProofError> {
+        let (file, mut input_gates) = (ProofFile::read(proof)?, None);
+        if let Some(first) = file.input.first() {
+            let [piece] = first.unpack()?;
+            let mut reader = Reader::new(&piece);
+            let _wires = reader.varint()?;
+            input_gates = Some(reader.u32()?.into());
+        }
+        let mut diffs = total(&file.diffs);
+        for change in file.changes.iter().filter(|it| it.tag != CUT) {
+            diffs += total(&change.part()?.diffs);
+        }
+        Ok(Self {
+            has_diffs: diffs > 0,
+            has_layout: file.layout.is_some(),
+            input_gates,
+        })
+    }
 }
 
 impl History {
@@ -57,7 +91,8 @@ impl History {
             let edition = edition_for(library.clone(), proof);
             checker_for(&edition, &file)?.map_or(edition, |it| it.library().clone())
         };
-        let (mut room, firsts) = (file.allowed_bytes(input.gates.len()), file.pool_rewrites()?);
+        let mut room = allowed_bytes(file.bytes, input.gates.len());
+        let firsts = file.pool_rewrites()?;
         let rewrites = read_rewrites(&file, [&own, library], &mut room)?;
         let numbered = input.gates.len() as u32;
         let history = Self {
@@ -246,7 +281,7 @@ fn read_rewrites(
     };
     let mut rewrites = Vec::new();
     for block in &file.rewrites {
-        block.for_each(own, file, |_, stated| {
+        block.for_each(own, file, *room, |_, stated| {
             let ([before, after], steps) = (stated.sides, stated.steps.iter().map(renumber));
             let rewrite = Rewrite::new(before, after, steps.collect()).map_err(|_| MALFORMED)?;
             *room = (room.checked_sub(rewrite.memory_bytes())).ok_or(ProofError::TooLarge)?;

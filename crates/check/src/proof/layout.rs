@@ -12,18 +12,23 @@ use regraft_qasm::Program;
 use serde::{Deserialize, Serialize};
 
 use super::ProofError;
-use super::format::{Block, LAYOUT, ProofFile, pack};
+use super::allowance::{allowed_bytes, angle_bytes, decode_within};
+use super::format::{Block, LAYOUT, MAX_COLUMN_BYTES, ProofFile, pack_loosely};
 use super::lemmas::checker_for;
 use super::swaps::{Move, Routing, without_swaps};
-use super::verify::{check_order, listed, verify_circuits};
+use super::verify::{check_order, listed, refuse_a_layout, replay};
 use crate::checker::Checker;
 
-/// Columns: a proof and the circuit that it leads to, twice; the routing.
+/// Columns: a proof and the circuit that it leads to, twice; the routing. If the first four are empty, the
+/// input itself is routed.
 pub(super) type LayoutBlock<'a> = Block<'a, 5>;
 
-/// Each circuit, the sites and the moves may number so many, and two more for each byte of the block
-/// and each gate and wire of the input.
+/// Each circuit, the sites and the moves may number so many, and [`ITEMS_A_BYTE`] more for each byte of the
+/// block and each gate and wire of the input. A block that packs tighter than its limits allow is padded.
 const FREE_ITEMS: usize = 1 << 20;
+const ITEMS_A_BYTE: usize = 2;
+/// A column may pass the usual limit by so many bytes for each of the block's.
+const COLUMN_BYTES_A_BYTE: usize = 32;
 
 /// Where a result has the qubits of its input. Both lists have each of the result's qubits once: first
 /// for the input's qubits in their order, and then for idle ones.
@@ -65,14 +70,33 @@ pub fn pack_layout(
     wire_of: &[u32],
     routing: &Routing,
 ) -> io::Result<Vec<u8>> {
-    let mut columns = Vec::new();
+    let (mut columns, mut items) = (Vec::new(), routing.moves.len());
     for Proved { proof, circuit } in circuits {
         let mut bytes = Vec::new();
         circuit.encode(&mut bytes);
+        items = items.max(circuit.gates.len());
         columns.extend([proof, bytes]);
     }
-    let (mut bytes, mut last) = (vec![routing.is_on_a_map.into()], 0);
+    pack_routing(columns, items, wire_of, routing)
+}
+
+impl Routing {
+    /// The block that routes the input itself, gate for gate.
+    pub fn pack_alone(&self) -> io::Result<Vec<u8>> {
+        pack_routing(vec![Vec::new(); 4], self.moves.len(), &[], self)
+    }
+}
+
+/// The block with the `columns` of its circuits, and at most so many `items` in those or in its `routing`.
+fn pack_routing(
+    mut columns: Vec<Vec<u8>>,
+    items: usize,
+    wire_of: &[u32],
+    routing: &Routing,
+) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut last) = (Vec::new(), 0);
     let mut put = |number: u32| put_varint(&mut bytes, number.into());
+    put(u32::from(routing.is_on_a_map) + routing.left_out);
     put(routing.initial.len() as u32);
     (routing.initial.iter().chain(&routing.ends(wire_of))).for_each(|&site| put(site));
     for &(position, next) in &routing.moves {
@@ -84,16 +108,24 @@ pub fn pack_layout(
         sites.into_iter().for_each(&mut put);
     }
     columns.push(bytes);
-    pack(LAYOUT, routing.moves.len(), &columns)
+    let longest = columns.iter().map(Vec::len).max().unwrap_or(0);
+    let excess = longest.saturating_sub(MAX_COLUMN_BYTES as usize);
+    let least_bytes = (items.saturating_sub(FREE_ITEMS).div_ceil(ITEMS_A_BYTE))
+        .max(excess.div_ceil(COLUMN_BYTES_A_BYTE));
+    pack_loosely(LAYOUT, routing.moves.len(), &columns, least_bytes)
 }
 
-/// A circuit of at `most` so many gates.
-pub(super) fn read_circuit(column: &[u8], most: usize) -> Result<Circuit, ProofError> {
+/// A circuit of at `most` so many gates, whose angles may take `room` bytes.
+pub(super) fn read_circuit(
+    column: &[u8],
+    most: usize,
+    mut room: usize,
+) -> Result<Circuit, ProofError> {
     let (mut reader, mut sizes) = (Reader::new(column), Reader::new(column));
     if sizes.u32().and_then(|_wires| sizes.u32())? as usize > most {
         return Err(ProofError::TooLarge);
     }
-    let circuit = Circuit::decode(&mut reader)?;
+    let circuit = decode_within(&mut reader, &mut room)?;
     reader.finish()?;
     Ok(circuit)
 }
@@ -105,10 +137,8 @@ pub(super) fn read_routing(
     most: usize,
 ) -> Result<(Routing, Vec<u32>), ProofError> {
     let (mut reader, mut position) = (Reader::new(column), 0_u32);
-    let (is_on_a_map, sites) = (reader.u32()?, reader.u32()? as usize);
-    if is_on_a_map > 1 {
-        return Err(DecodeError::Invalid("an unknown tag").into());
-    } else if sites.max(moves) > most {
+    let (register, sites) = (reader.u32()?, reader.u32()? as usize);
+    if sites.max(moves) > most {
         return Err(ProofError::TooLarge);
     }
     let mut list = || (0..sites).map(|_| reader.u32()).collect::<Result<_, _>>();
@@ -123,7 +153,8 @@ pub(super) fn read_routing(
     let moves = moves.collect::<Result<_, DecodeError>>()?;
     reader.finish()?;
     let routing = Routing {
-        is_on_a_map: is_on_a_map == 1,
+        is_on_a_map: register > 0,
+        left_out: register.saturating_sub(1),
         initial,
         moves,
     };
@@ -170,32 +201,49 @@ pub fn placed_by(
 impl LayoutBlock<'_> {
     /// How many gates, sites or moves it may state, for an input of this `size`.
     pub(super) fn most_items(&self, size: usize) -> usize {
-        FREE_ITEMS + 2 * (self.packed_bytes() + size)
+        FREE_ITEMS + ITEMS_A_BYTE * (self.packed_bytes() + size)
+    }
+
+    pub(super) fn columns(&self) -> Result<[Vec<u8>; 5], DecodeError> {
+        self.unpack_within(MAX_COLUMN_BYTES + (COLUMN_BYTES_A_BYTE * self.packed_bytes()) as u64)
     }
 
     pub(super) fn place(&self, checker: &Checker, input: &Program) -> Result<Placed, ProofError> {
         let size = input.circuit.gates.len() + input.circuit.wires as usize;
         let (most, gate_set) = (self.most_items(size), checker.library().gate_set());
-        let [first_proof, first, second_proof, second, routing] = &self.unpack()?;
+        let [first_proof, first, second_proof, second, routing] = &self.columns()?;
         let (mut phase, mut steps) = (Angle::ZERO, 0);
         let mut follow = |from: &Program, proof: &[u8], column: &[u8]| {
-            let (circuit, frame) = (read_circuit(column, most)?, from.frame.clone());
+            let room = angle_bytes(&from.circuit)
+                + allowed_bytes(self.packed_bytes(), from.circuit.gates.len());
+            let (circuit, frame) = (read_circuit(column, most, room)?, from.frame.clone());
             if !(circuit.gates.iter()).all(|it| it.op.kind == Kind::FENCE || gate_set.admits(it)) {
                 return Err(DecodeError::Invalid("a gate that the library lacks").into());
             }
             if proof.is_empty() {
                 crate::compare(&from.circuit, &circuit).map_err(|_| ProofError::OtherInput)?;
             } else {
-                let verified = verify_circuits(checker, &from.circuit, &circuit, proof, None)?;
+                refuse_a_layout(proof)?;
+                let packed = (proof, proof.len().min(self.packed_bytes()));
+                let verified = replay(checker, (&from.circuit, &circuit), packed, None)?;
                 (phase, steps) = (&phase + &verified.phase, steps + verified.steps);
             }
             let to = Program { circuit, frame };
             check_order(from, &to).map(|()| to)
         };
-        let (unrouted, wire_of) = without_swaps(&follow(input, first_proof, first)?, gate_set)?;
-        let second = follow(&unrouted, second_proof, second)?;
         let (routing, ends) = read_routing(routing, self.count, most)?;
-        let program = routing.apply(&second, gate_set)?;
+        let (second, wire_of) = if [first_proof, first, second_proof, second]
+            .iter()
+            .all(|it| it.is_empty())
+        {
+            (input.clone(), Vec::new())
+        } else {
+            let first = follow(input, first_proof, first)?;
+            let (unrouted, wire_of) = without_swaps(&first, routing.is_on_a_map, gate_set)?;
+            drop(first);
+            (follow(&unrouted, second_proof, second)?, wire_of)
+        };
+        let (program, routing_phase) = routing.apply(&second, gate_set)?;
         if routing.ends(&wire_of) != ends {
             return Err(
                 DecodeError::Invalid("a final layout that its swaps do not lead to").into(),
@@ -208,7 +256,7 @@ impl LayoutBlock<'_> {
         };
         Ok(Placed {
             program,
-            phase,
+            phase: &phase + &routing_phase,
             layout,
             steps,
         })

@@ -29,6 +29,8 @@ use crate::error::Difference;
 const UNPACKED_GATES: usize = 3_000_000;
 /// A larger region is compared in runs of so many gates.
 const COMPARED_GATES: usize = 1 << 20;
+/// The work of taking one gate through a cut or a part. A long angle is shared, and adds none.
+const GATE_WORK: u64 = 256;
 
 enum Work<'a> {
     /// With its number.
@@ -103,12 +105,12 @@ impl<'a> Schedule<'a> {
     }
 }
 
-/// Checks that the proof leads from `input` to `output`. `rewrites` are the file's.
+/// The regions that the proof makes of `input`. `rewrites` are the file's.
 pub(super) fn follow(
     file: &ProofFile,
     rewrites: &Rewrites,
-    [input, output]: [SlicedCircuit; 2],
-) -> Result<Tally, ProofError> {
+    input: SlicedCircuit,
+) -> Result<(Vec<SlicedCircuit>, Tally), ProofError> {
     let (schedule, mut tally) = (Schedule::of(file)?, Tally::default());
     let mut regions = vec![input];
     regions.resize_with(schedule.ready.len(), SlicedCircuit::default);
@@ -127,8 +129,7 @@ pub(super) fn follow(
         }
     }
     let row = (schedule.row.iter()).map(|&region| std::mem::take(&mut regions[region]));
-    compare_regions(row, output).map_err(ProofError::Output)?;
-    Ok(tally)
+    Ok((row.collect(), tally))
 }
 
 impl Work<'_> {
@@ -139,7 +140,7 @@ impl Work<'_> {
         rewrites: &Rewrites,
     ) -> Result<(Vec<SlicedCircuit>, Tally), ProofError> {
         // A change of a few bytes goes over all the gates of its regions.
-        rewrites.allowance.spend(span.size())?;
+        (rewrites.allowance).spend_work(GATE_WORK * span.size() as u64)?;
         let (number, change) = match *self {
             Self::Whole(ref part) => return run_part(part, span, rewrites),
             Self::Change(number, change) => (number, change),

@@ -8,48 +8,32 @@ use regraft_circuit::codec::DecodeError;
 use regraft_rules::Phase;
 
 use super::ProofError;
-use super::format::{MAX_NUMBERED_GATES, ProofFile, RewriteBlock, total};
+use super::allowance::{Allowance, angle_bytes, work_of};
+use super::format::{ProofFile, RewriteBlock, total};
 use super::verify::Tally;
 use crate::checker::Checker;
-use crate::replay::Replay;
 
 /// A block of rewrites whose steps have been replayed.
 #[derive(Default)]
 struct Proved {
     /// Every rewrite's two sides, still encoded: a long proof has millions.
     sides: Vec<u8>,
-    /// For each rewrite, where its sides start, and its phase.
-    rewrites: Vec<(usize, Angle)>,
+    rewrites: Vec<Entry>,
     steps: u64,
 }
 
-/// What is left of [the memory that a proof may take](ProofFile::allowed_bytes). Nothing is given back,
-/// so it bounds the work too.
-pub(super) struct Allowance(AtomicUsize);
+/// What is kept of a proved rewrite.
+pub(super) struct Entry {
+    /// Where its sides start.
+    start: u32,
+    /// The memory that their angles take once they are decoded, rounded up.
+    angle_kib: u32,
+    pub phase: Angle,
+}
 
-impl Allowance {
-    pub fn new(file: &ProofFile, input_gates: usize) -> Self {
-        Self(file.allowed_bytes(input_gates).into())
-    }
-
-    pub fn spend(&self, bytes: usize) -> Result<(), ProofError> {
-        let spent = (self.0).try_update(Relaxed, Relaxed, |left| left.checked_sub(bytes));
-        spent.map(drop).map_err(|_| ProofError::TooLarge)
-    }
-
-    /// Pays for what `graph` has grown beyond `paid_bytes`.
-    #[inline]
-    pub fn spend_on(&self, graph: &Replay, paid_bytes: &mut usize) -> Result<(), ProofError> {
-        /// Paid ahead, so that threads seldom meet here.
-        const ADVANCE_BYTES: usize = 4096;
-        let bytes = graph.memory_bytes();
-        if graph.numbered() > MAX_NUMBERED_GATES {
-            return Err(ProofError::TooLarge);
-        } else if bytes > *paid_bytes {
-            self.spend(bytes + ADVANCE_BYTES - *paid_bytes)?;
-            *paid_bytes = bytes + ADVANCE_BYTES;
-        }
-        Ok(())
+impl Entry {
+    pub fn angle_bytes(&self) -> usize {
+        (self.angle_kib as usize) << 10
     }
 }
 
@@ -123,28 +107,41 @@ impl<'a> Rewrites<'a> {
     }
 
     fn prove(&self, block: &RewriteBlock) -> Result<Proved, ProofError> {
-        let mut proved = Proved::default();
-        block.for_each(self.checker.library(), self.file, |number, stated| {
+        let (mut proved, mut meter) = (Proved::default(), self.allowance.meter());
+        let (library, room) = (self.checker.library(), self.allowance.all_bytes);
+        block.for_each(library, self.file, room, |number, stated| {
             let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
+            meter.spend(work_of(before) + work_of(after))?;
             let replayed = self.checker.replay(before, after, stated.steps, |step| {
+                meter.spend(step.work())?;
                 if step.rule.phase != Phase::default() {
-                    phase = &phase + &step.eval(&step.rule.phase);
+                    let term = step.eval(&step.rule.phase);
+                    if term.as_turns().is_none() {
+                        meter.spend(phase.work())?;
+                    }
+                    phase = &phase + &term;
                 }
+                Ok(())
             });
             replayed.map_err(|cause| ProofError::Rewrite { number, cause })?;
-            let bytes = size_of::<(usize, Angle)>() + stated.side_bytes.len() + phase.heap_bytes();
-            self.allowance.spend(bytes)?;
-            proved.rewrites.push((proved.sides.len(), phase));
+            let bytes = size_of::<Entry>() + stated.side_bytes.len() + phase.heap_bytes();
+            self.allowance.spend_bytes(bytes)?;
+            proved.rewrites.push(Entry {
+                start: proved.sides.len() as u32,
+                angle_kib: (angle_bytes(before) + angle_bytes(after)).div_ceil(1 << 10) as u32,
+                phase,
+            });
             proved.sides.extend_from_slice(stated.side_bytes);
             proved.steps += stated.steps.len() as u64;
             Ok(())
         })?;
+        meter.settle()?;
         proved.sides.shrink_to_fit();
         Ok(proved)
     }
 
-    /// Bytes that start with the two sides of a proved rewrite, and its phase.
-    pub fn get(&self, number: u32) -> Result<(&[u8], &Angle), ProofError> {
+    /// Bytes that start with the two sides of a proved rewrite, and the rest of what is kept.
+    pub fn get(&self, number: u32) -> Result<(&[u8], &Entry), ProofError> {
         let number = number as usize;
         let block = (self.blocks).partition_point(|block| block.first + block.count <= number);
         let lacking = DecodeError::Invalid("a diff names a rewrite that the proof lacks");
@@ -152,8 +149,8 @@ impl<'a> Rewrites<'a> {
         // Rather than wait for the thread that has this block, check another.
         while self.proved[block].get().is_none() && self.prove_next() {}
         let proved = self.block(block)?;
-        let (start, phase) = &proved.rewrites[number - first];
-        Ok((&proved.sides[*start..], phase))
+        let entry = &proved.rewrites[number - first];
+        Ok((&proved.sides[entry.start as usize..], entry))
     }
 
     /// Their number and their steps. They must all have been proved.

@@ -105,7 +105,7 @@ impl Stepper<'_> {
         if self.checked.is_ok() {
             let number = self.steps.count;
             self.steps.push(step, self.graph.numbered() as u32);
-            self.checked = (self.checker).step(&mut self.graph, number, step, &mut |_| {});
+            self.checked = (self.checker).step(&mut self.graph, number, step, &mut |_| Ok(()));
         }
     }
 
@@ -188,7 +188,7 @@ pub(super) fn replay(
         .ok_or(ProofError::Output(Difference::Cycle))?;
     *graph = Replay::new(&ordered, 0);
     let (mut phase, mut last_old) = (AngleSum::default(), 0_i64);
-    let mut paid_bytes = graph.memory_bytes();
+    let (mut paid_bytes, mut meter) = (graph.memory_bytes(), allowance.meter());
     for block in blocks {
         let columns = block.unpack()?;
         let [mut rules, mut anchors] = columns.each_ref().map(|column| Reader::new(column));
@@ -210,11 +210,13 @@ pub(super) fn replay(
                 if step.rule.phase != Phase::default() {
                     phase.add(&step.eval(&step.rule.phase));
                 }
+                meter.spend(step.work())
             });
             applied.map_err(ProofError::Spelling)?;
             watch(Step { rule, anchor });
         }
         rules.finish().and(anchors.finish())?;
     }
+    meter.settle()?;
     Ok(phase.total())
 }

@@ -112,9 +112,9 @@ impl Spliced {
         });
     }
 
-    /// The blocks of all the diffs, cuts and parts.
-    pub(super) fn blocks(&self) -> io::Result<Vec<Vec<u8>>> {
-        let Some(row) = &self.row else {
+    /// The blocks of all the diffs, as cuts and parts if the proof `may_be_cut`.
+    pub(super) fn blocks(&self, may_be_cut: bool) -> io::Result<Vec<Vec<u8>>> {
+        let Some(row) = self.row.as_ref().filter(|_| may_be_cut) else {
             return Ok(vec![pack_diffs(&self.diffs)?]);
         };
         let changes = row.changes.par_iter().map(|change| match change {
@@ -126,11 +126,6 @@ impl Spliced {
             .into_iter()
             .chain(changes.collect::<Vec<_>>())
             .collect()
-    }
-
-    /// Has all its diffs written as those of the whole input, so that the proof can [become a part](super::as_part).
-    pub fn forget_cuts(&mut self) {
-        self.row = None;
     }
 
     /// No diffs yet.

@@ -13,7 +13,8 @@ use regraft_rules::Library;
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
 use super::format::ProofFile;
 use super::layout::placed_by;
-use super::sites::unlisted_qubits;
+use super::readers::check_read_alike;
+use super::sites::{check_fences, check_placed, unlisted_qubits};
 use super::spelling::spelt_cost;
 use super::verify::verify_placed;
 use super::{ProofError, Verified, edition_for, lowering_for};
@@ -39,6 +40,7 @@ pub enum LayoutTerms {
     /// It is refused.
     Kept,
     /// Its output must keep to these pairs and directions, if there are any, also in kept statements.
+    /// If they are a map, so must that of a proof which declares none.
     Free(Option<Arc<Coupling>>),
 }
 
@@ -52,6 +54,9 @@ pub struct Accepted<'a, G = Circuit> {
     pub input: Lowered<G>,
     /// Whether kept statements have the same phases in both files. If not, no one phase is between them.
     pub has_phase: bool,
+    /// Why the tool that reads the input takes the output for another program, if it does. Such an output
+    /// is invalid as it stands, though its gates can be written anew.
+    pub read_alike: Result<(), ProofError>,
     /// Whether the output is written as a new result would be, for the tool that reads the input.
     pub is_written_alike: bool,
     /// Whether the proof is from before version 4, and so says nothing of the order of measurements.
@@ -69,23 +74,32 @@ pub struct Refused {
     pub is_of_another_library: bool,
 }
 
-/// Holds the kept statements of an output to a `map`. They may have a standard gate for the input's own.
-fn check_fences(map: &Coupling, [input, output]: [&Frame; 2]) -> Result<(), ProofError> {
-    output.check_fences(map)?;
-    let against = output.first_new_against(map.directions(), input);
-    against.map_or(Ok(()), |[a, b]| Err(ProofError::Direction(a, b)))
+/// What a proof shows, then [`Accepted::read_alike`], and the three flags of [`Accepted`] in their order.
+type Examined = (Verified, Result<(), ProofError>, [bool; 3]);
+
+/// Follows a proof from the circuit that its diffs `start` from. Also returns [`Accepted::read_alike`].
+fn lead(
+    checker: &Checker,
+    (start, output): (&Program<impl Gates>, &Program<impl Gates>),
+    (proof, coupling, is_early): (&[u8], Option<&Coupling>, bool),
+) -> Result<(Verified, Result<(), ProofError>), ProofError> {
+    let verified = verify_placed(checker, (start, output), proof, coupling)?;
+    Ok((verified, check_read_alike(start, output, is_early)))
 }
 
-/// Checks one proof. Also returns the three flags of [`Accepted`], in their order.
+/// Checks one proof.
 fn examine<G: Gates>(
     checker: &Checker,
     input: &Lowered<G>,
     output: &Program<G>,
     proof: &[u8],
-) -> Result<(Verified, [bool; 3]), ProofError> {
+) -> Result<Examined, ProofError> {
     let (placed, no_frame) = (placed_by(checker, &input.program, proof)?, Frame::default());
     // The last is the frame whose kept statements may go against a direction.
     let (start, coupling, given) = match (&placed, &input.layout) {
+        (None, LayoutTerms::Free(map)) if input.is_on_a_map => {
+            (&input.program.frame, map.as_deref(), &no_frame)
+        }
         (None, _) => (
             &input.program.frame,
             input.coupling.as_deref(),
@@ -98,22 +112,27 @@ fn examine<G: Gates>(
     };
     let map = coupling.filter(|_| input.is_on_a_map || placed.is_some());
     // Without a map, a result before version 4 could use both ways a pair that has a swap.
-    let is_early = || ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
-    let two_way = (coupling.filter(|_| map.is_none() && is_early())).map(Coupling::undirected);
+    let is_early = ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
+    let two_way = (coupling.filter(|_| map.is_none() && is_early)).map(Coupling::undirected);
     let coupling = two_way.as_ref().or(coupling);
-    let mut verified = match &placed {
-        None => verify_placed(checker, (&input.program, output), proof, coupling)?,
-        Some(placed) => verify_placed(checker, (&placed.program, output), proof, coupling)?,
+    let terms = (proof, coupling, is_early);
+    let (mut verified, read_alike) = match &placed {
+        None => lead(checker, (&input.program, output), terms)?,
+        Some(placed) => lead(checker, (&placed.program, output), terms)?,
     };
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
     let flags = [
         start.has_phases_of(&output.frame),
-        start.is_written_like(&output.frame),
-        is_early(),
+        read_alike.is_ok() && start.is_written_like(&output.frame),
+        is_early,
     ];
+    if let (LayoutTerms::Free(Some(device)), true) = (&input.layout, input.is_on_a_map) {
+        check_placed(device, output)?;
+    }
     if let Some(placed) = placed {
-        if let Some(device) = map.filter(|_| input.is_on_a_map)
-            && let Some(qubit) = unlisted_qubits(output, device).pop_first()
+        if let Some(pairs) = map.filter(|_| !input.is_on_a_map)
+            && let [used, given] = [output, &input.program].map(|it| unlisted_qubits(it, pairs))
+            && let Some(&qubit) = used.difference(&given).next()
         {
             return Err(ProofError::UnlistedQubit(qubit));
         }
@@ -130,7 +149,7 @@ fn examine<G: Gates>(
             ..verified
         };
     }
-    Ok((verified, flags))
+    Ok((verified, read_alike, flags))
 }
 
 /// Judges `file` by the listed rules of `library`. The output is read once, and the input once for
@@ -175,12 +194,17 @@ pub fn judge<'a, G: Gates + Send, E: Send>(
         };
         let checker = Checker::new(edition);
         let is_misplaced = match examine(&checker, input, &output, proof) {
-            Ok((mut verified, [has_phase, is_written_alike, is_of_an_earlier_release])) => {
+            Ok((
+                mut verified,
+                read_alike,
+                [has_phase, is_written_alike, is_of_an_earlier_release],
+            )) => {
                 verified.phase = &(&input.phase + &verified.phase) - &output_phase;
                 return Ok(Ok(Accepted {
                     verified,
                     proof,
                     has_phase,
+                    read_alike,
                     is_written_alike,
                     is_of_an_earlier_release,
                     input: inputs[way(&lowering)].take().expect("it was read"),

@@ -8,16 +8,18 @@ use regraft_circuit::{
     Angle, AngleSum, Circuit, Cost, Coupling, Gate, Gates, Kind, SlicedCircuit, limits,
 };
 use regraft_diff::root_id;
-use regraft_qasm::Program;
+use regraft_qasm::{Era, Program};
 use regraft_rules::{Library, LibraryId, RuleIx};
 
 use super::ProofError;
+use super::allowance::{Allowance, angle_bytes, work_of};
 use super::changes::Part;
 use super::format::{Placement, ProofFile, decode_sides, total};
 use super::layout::Layout;
 use super::lemmas::{checker_for, steps_of};
 use super::measurements::MeasurementOrder;
-use super::rewrites::{Allowance, Rewrites};
+use super::rewrites::Rewrites;
+use super::sites::check_gates;
 use super::{regions, spelling};
 use crate::checker::Checker;
 use crate::error::Mismatch;
@@ -25,6 +27,7 @@ use crate::replay::Replay;
 use crate::shape::Shape;
 
 /// How many rewrites are kept ready to place. They may hold as many gates as their region, within these bounds.
+/// Angles count as the gates that would take their memory.
 const READY_REWRITES: usize = 1 << 13;
 const READY_GATES: [usize; 2] = [1 << 18, 1 << 21];
 
@@ -45,6 +48,8 @@ pub struct Verified {
     pub new_pairs: u64,
     /// `input = exp(i * phase) * output`, for the two circuits as they are once lowered.
     pub phase: Angle,
+    /// Whether the measurements have lost their order, as only a proof before version 4 allows.
+    pub reorders_measurements: bool,
     /// Where the output has the input's qubits, if they may have moved.
     pub layout: Option<Layout>,
 }
@@ -73,6 +78,8 @@ struct Ready {
     sides: [Circuit; 2],
     shape: Shape,
     phase: Angle,
+    /// That of decoding its angles, comparing them and adding its phase.
+    work: u64,
 }
 
 /// The input or a region, with the proof's diffs applied so far.
@@ -82,6 +89,8 @@ pub(super) struct Placer<'a> {
     /// The sum of the phases of those diffs.
     phase: AngleSum,
     paid_bytes: usize,
+    /// For the angles of the largest rewrite so far.
+    paid_angle_bytes: usize,
     /// By a rewrite's number, modulo their count. The last is for one that is placed for the first time,
     /// since most never are again.
     ready: Vec<Option<Ready>>,
@@ -94,6 +103,15 @@ pub(super) struct Placer<'a> {
 /// The listed library that a proof names, if it can be read.
 pub fn library_of(proof: &[u8]) -> Option<LibraryId> {
     Some(ProofFile::read(proof).ok()?.listed())
+}
+
+/// The ways in which the input of a proof may have been lowered, the latest first. A job that an earlier
+/// release has stored gets a proof of today's version.
+pub fn eras_of(proof: &[u8]) -> &'static [Era] {
+    match ProofFile::read(proof).is_ok_and(|it| !it.orders_measurements) {
+        true => &[Era::Current, Era::Second, Era::First],
+        false => &[Era::Current, Era::Second],
+    }
 }
 
 /// The edition of `library` that a proof names, or else `library` itself.
@@ -146,6 +164,7 @@ impl<'a> Placer<'a> {
         let replay = Replay::new(input, 0);
         Self {
             paid_bytes: replay.memory_bytes(),
+            paid_angle_bytes: 0,
             replay,
             rewrites,
             phase: AngleSum::default(),
@@ -170,15 +189,19 @@ impl<'a> Placer<'a> {
             self.ready.fill_with(|| None);
             self.ready_gates = 0;
         }
-        let (sides, phase) = self.rewrites.get(number)?;
-        let sides = decode_sides(&mut Reader::new(sides))?;
+        let ((sides, entry), allowance) = (self.rewrites.get(number)?, self.rewrites.allowance);
+        // Parts are followed side by side, and each may decode the same long angles.
+        allowance.spend_up_to(entry.angle_bytes(), &mut self.paid_angle_bytes)?;
+        let sides = decode_sides(&mut Reader::new(sides), entry.angle_bytes())?;
         let shape = Shape::of(&sides[0], &sides[1]).expect("a proved rewrite is connected");
-        self.ready_gates += usize::from(is_kept) * (sides[0].gates.len() + sides[1].gates.len());
+        let size = |it: &Circuit| it.gates.len() + angle_bytes(it) / size_of::<Gate>();
+        self.ready_gates += usize::from(is_kept) * sides.iter().map(size).sum::<usize>();
         self.ready[position] = Some(Ready {
             number,
+            work: sides.iter().map(work_of).sum::<u64>() + entry.phase.work(),
             sides,
             shape,
-            phase: phase.clone(),
+            phase: entry.phase.clone(),
         });
         Ok(position)
     }
@@ -196,8 +219,10 @@ impl<'a> Placer<'a> {
             sides: [before, after],
             shape,
             phase,
+            work,
             ..
         } = self.ready[position].as_ref().expect("it was made ready");
+        self.rewrites.allowance.spend_work(*work)?;
         let replay = &mut self.replay;
         replay
             .find(shape, diff.anchor)
@@ -287,7 +312,7 @@ pub fn verify(
 }
 
 /// Only [`judge`](super::judge) follows a layout.
-fn refuse_a_layout(proof: &[u8]) -> Result<(), ProofError> {
+pub(super) fn refuse_a_layout(proof: &[u8]) -> Result<(), ProofError> {
     (ProofFile::read(proof)?.layout).map_or(Ok(()), |_| Err(ProofError::FreeLayout))
 }
 
@@ -301,10 +326,14 @@ pub(super) fn verify_placed(
     if !input.frame.matches(&output.frame) {
         return Err(ProofError::Frame);
     }
-    let verified = replay(checker, (&input.circuit, &output.circuit), proof, coupling)?;
+    let circuits = (&input.circuit, &output.circuit);
+    let verified = replay(checker, circuits, (proof, proof.len()), coupling)?;
     match check_order(input, output) {
         Err(error) if ProofFile::read(proof)?.orders_measurements => Err(error),
-        _ => Ok(verified),
+        order => Ok(Verified {
+            reorders_measurements: order.is_err(),
+            ..verified
+        }),
     }
 }
 
@@ -318,30 +347,34 @@ pub fn verify_circuits(
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     refuse_a_layout(proof)?;
-    replay(checker, (input, output), proof, coupling)
+    replay(checker, (input, output), (proof, proof.len()), coupling)
 }
 
-fn replay(
+/// The limits are those of a proof of `packed_bytes`.
+pub(super) fn replay(
     checker: &Checker,
     (input, output): (&impl Gates, &impl Gates),
-    proof: &[u8],
+    (proof, packed_bytes): (&[u8], usize),
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     let (file, own) = open(checker, input, proof)?;
     let checker = own.as_ref().unwrap_or(checker);
-    let (library, allowance) = (checker.library(), Allowance::new(&file, input.size()));
+    let (library, allowance) = (checker.library(), Allowance::new(packed_bytes, input));
     let (rewrites, uncut) = (Rewrites::new(checker, &file, &allowance), file.uncut());
     // A huge circuit that comes back unchanged needs no graph.
     let is_huge_and_unchanged = input.size() > SlicedCircuit::MAX_LISTED_GATES
         && uncut.diffs.len() + uncut.spelling.len() == 0;
     let follow = || {
         if !file.changes.is_empty() || is_huge_and_unchanged {
-            return regions::follow(&file, &rewrites, [input.to_sliced(), output.to_sliced()]);
+            let (row, tally) = regions::follow(&file, &rewrites, input.to_sliced())?;
+            regions::compare_regions(row, output.to_sliced()).map_err(ProofError::Output)?;
+            return Ok(tally);
         }
         let (graph, tally) = follow_part(&uncut, input, &rewrites)?;
         graph.compare(output).map_err(ProofError::Output)?;
         Ok(tally)
     };
+    let gate_set = library.gate_set();
     let measure = || {
         rayon::join(
             || {
@@ -350,32 +383,14 @@ fn replay(
                     Coupling::of_circuit(input),
                 )
             },
-            || {
-                (
-                    library.gate_set().cost_of(output),
-                    Coupling::of_circuit(output),
-                )
-            },
+            || (gate_set.cost_of(output), Coupling::of_circuit(output)),
         )
     };
     let (tally, ((before, old_pairs), (after, pairs))) =
         rayon::join(|| rewrites.prove_during(follow), measure);
     let mut tally = tally?;
     tally.add(&rewrites.tally());
-    let is_off = |gate: &Gate, pairs: &Coupling| {
-        let [a, b] = gate.wires;
-        let is_off = gate.op.kind.is_gate() && gate.arity() == 2 && !pairs.allows(a, b);
-        is_off.then(|| ProofError::Coupling(a.min(b), a.max(b)))
-    };
-    if let Some(error) = coupling.and_then(|pairs| output.find_gate(|gate| is_off(gate, pairs))) {
-        return Err(error);
-    }
-    let gate_set = checker.library().gate_set();
-    if let Some([a, b]) =
-        coupling.and_then(|it| it.directions().first_asymmetric_against(output, gate_set))
-    {
-        return Err(ProofError::Direction(a, b));
-    }
+    coupling.map_or(Ok(()), |it| check_gates(it, output, gate_set))?;
     let lemmas = (library.listed_rules().len()..library.rules().len()).map(|at| RuleIx(at as u32));
     Ok(Verified {
         before,
@@ -385,6 +400,7 @@ fn replay(
         steps: tally.steps + steps_of(library, lemmas),
         new_pairs: pairs.pairs_beyond(&old_pairs) as u64,
         phase: tally.phase.total(),
+        reorders_measurements: false,
         layout: None,
     })
 }

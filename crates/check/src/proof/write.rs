@@ -57,10 +57,7 @@ pub fn prove_steps(
 ) -> Result<Vec<u8>, CheckError> {
     let (library, mut out) = (checker.library(), Vec::new());
     let mut draft = Draft::new(library.clone(), root_id(circuit, library.id()));
-    let written = &mut draft.written;
-    written.rewrites(&[], &mut out)?;
-    written.emit(&blocks_of(library, circuit, steps)?, &mut out)?;
-    (written.used).extend(steps.iter().map(|step| step.rule.0 as usize));
+    draft.take_steps(circuit, steps, &mut out)?;
     draft.end(Spliced::new(circuit, library.gate_set()), &mut out)?;
     Ok(out)
 }
@@ -87,6 +84,7 @@ pub struct Draft {
 struct Written {
     library: Arc<Library>,
     input: DiffId,
+    version: u64,
     /// The blocks of a copy of the input, until they are written.
     copy: Vec<u8>,
     bytes: u64,
@@ -112,6 +110,7 @@ impl Draft {
             written: Written {
                 library,
                 input,
+                version: format::VERSION_WITHOUT_CUTS,
                 copy: Vec::new(),
                 bytes: 0,
                 steps: 0,
@@ -119,6 +118,14 @@ impl Draft {
                 earners: Vec::new(),
                 used: HashSet::new(),
             },
+        }
+    }
+
+    /// Lets the proof have cuts and parts, unless some of it has been written: its header must say so. Without
+    /// them, all its diffs are written as those of the whole input.
+    pub fn allow_cuts(&mut self) {
+        if self.written.bytes == 0 {
+            self.written.version = format::VERSION_WITH_CUTS;
         }
     }
 
@@ -222,11 +229,26 @@ impl Draft {
         Ok(Some(spelt.circuit))
     }
 
+    /// Writes some `steps` on the whole of `circuit`, in a proof with no diff. They are not checked.
+    pub fn take_steps(
+        &mut self,
+        circuit: &Circuit,
+        steps: &[Step],
+        mut out: impl Write,
+    ) -> io::Result<()> {
+        let written = &mut self.written;
+        written.rewrites(&[], &mut out)?;
+        written.emit(&blocks_of(&written.library, circuit, steps)?, &mut out)?;
+        (written.used).extend(steps.iter().map(|step| step.rule.0 as usize));
+        written.steps += steps.len() as u64;
+        Ok(())
+    }
+
     /// Writes the diffs, which this draft must have placed, and the proof's end.
     pub fn end(mut self, spliced: Spliced, mut out: impl Write) -> Result<Summary, CheckError> {
         let (diffs, written) = (&spliced.diffs, &mut self.written);
         written.rewrites(&[], &mut out)?;
-        for block in spliced.blocks()? {
+        for block in spliced.blocks(written.version == format::VERSION_WITH_CUTS)? {
             written.emit(&block, &mut out)?;
         }
         let (lemmas, steps) = Lemmas::pack(&written.library, written.used.drain())?;
@@ -271,7 +293,7 @@ impl Written {
     fn rewrites(&mut self, rewrites: &[Arc<Rewrite>], out: &mut impl Write) -> io::Result<()> {
         let library = &self.library.clone();
         if self.bytes == 0 {
-            self.emit(&format::header(library.id(), self.input), out)?;
+            self.emit(&format::header(self.version, library.id(), self.input), out)?;
         }
         let copy = std::mem::take(&mut self.copy);
         self.emit(&copy, out)?;

@@ -1,5 +1,7 @@
 //! Proof files: forged ones, written from `docs/proof-format.md` alone, and damaged real ones.
 
+mod allowance;
+
 use std::sync::Arc;
 
 use rand::rngs::StdRng;
@@ -457,4 +459,12 @@ fn a_short_proof_cannot_grow_a_graph_without_end() {
         Forgery::new(&circuit(1, "rz 0 1"), &[grow], &diffs).verify(""),
         Err(ProofError::TooLarge)
     );
+}
+
+#[test]
+fn a_diff_is_not_explained_if_a_later_one_overlaps_it() {
+    let input = circuit(1, "h 0; h 0");
+    let proof = Forgery::new(&input, &[instance(CANCEL_H)], &[(0, 0), (0, 0)]).bytes();
+    let text = explain(&CHECKER, &input, &proof, 0, |wire| wire.to_string());
+    assert!(matches!(text, Err(ProofError::Diff { number: 1, .. })));
 }

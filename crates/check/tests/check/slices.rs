@@ -52,7 +52,7 @@ fn random_places(rng: &mut StdRng, regions: usize) -> std::ops::Range<usize> {
 /// Some rounds on `input`, each on a few neighbours. With some `depth`, a region has rounds of its own.
 fn assemble(rng: &mut StdRng, input: &Circuit, depth: u32) -> (Circuit, Vec<u8>) {
     let (mut row, mut proof) = (vec![SlicedCircuit::packed(input)], Vec::new());
-    let mut assembly = Assembly::begin(CHECKER.library().clone(), input, &mut proof).unwrap();
+    let mut assembly = Assembly::new(CHECKER.library().clone(), input);
     for _round in 0..4 {
         let places = random_places(rng, row.len());
         let span = SlicedCircuit::joined(row.drain(places.clone()));
@@ -133,6 +133,7 @@ fn a_draft_follows_neighbours_that_move_their_seams() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (input, library) = (Arc::new(random_circuit(rng)), CHECKER.library());
         let mut draft = Draft::new(library.clone(), root_id(&input, library.id()));
+        draft.allow_cuts();
         let (mut spliced, mut proof) = (Spliced::new(&input, gate_set()), Vec::new());
         let mut row = vec![Numbered::input(input.clone())];
         let joined = |parts: &[Numbered]| {
@@ -197,7 +198,7 @@ fn a_cut_must_fit_and_a_part_must_be_in_its_place() {
     write_proof(&ledger, &chosen, &mut whole).unwrap();
     let check = |ports: &[u8], place| {
         let (mut proof, regions) = (Vec::new(), vec![Ports::decode(ports, 2).unwrap()]);
-        let mut assembly = Assembly::begin(CHECKER.library().clone(), &input, &mut proof).unwrap();
+        let mut assembly = Assembly::new(CHECKER.library().clone(), &input);
         assembly.cut(0..1, &Cut { regions }, &mut proof).unwrap();
         assert!(assembly.append(place, &whole, &mut proof).is_err());
         assembly
@@ -243,7 +244,7 @@ fn each_region_can_be_spelt_by_itself_with_the_lemmas_of_all() {
     let text = b"OPENQASM 2.0; qreg q[3]; h q[0]; h q[1]; rz(0.3) q[1]; ccx q[0],q[1],q[2];";
     let input = read_qasm(text, gates).unwrap().circuit;
     let (cut, mut proof) = (plan_cut(&input, &[1, 9, input.gates.len()], 0), Vec::new());
-    let mut assembly = Assembly::begin(library.clone(), &input, &mut proof).unwrap();
+    let mut assembly = Assembly::new(library.clone(), &input);
     assembly.cut(0..1, &cut, &mut proof).unwrap();
     let mut row = cut.apply(SlicedCircuit::packed(&input)).unwrap();
     for (place, region) in row.iter_mut().enumerate().rev() {

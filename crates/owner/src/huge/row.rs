@@ -36,13 +36,13 @@ pub struct Row {
 impl Row {
     /// Cuts `original` into `count` regions.
     pub fn new(original: Arc<Original>, count: usize, seed: u64) -> anyhow::Result<Self> {
-        let (input, library, mut proof) = (
+        let (input, library, proof) = (
             original.sliced(),
             original.checker.library().clone(),
             Vec::new(),
         );
         let mut row = Self {
-            assembly: Assembly::begin(library.clone(), &input, &mut proof)?,
+            assembly: Assembly::new(library.clone(), &input),
             regions: vec![original.held.fenced_in_slices(input)],
             depths: original.depth.clone().map(|it| vec![it]),
             input_pairs: Arc::default(),

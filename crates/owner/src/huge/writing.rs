@@ -164,7 +164,7 @@ fn stage_source(original: &Original, path: &Path) -> anyhow::Result<Option<Writt
     }
     let (mut circuit, mut proof) = (Staged::new(path), Vec::new());
     circuit.append(|out| Ok(FileBytes::windows(&text).try_for_each(|it| out.write_all(it))?))?;
-    Assembly::begin(library.clone(), &input, &mut proof)?.end(&mut proof)?;
+    Assembly::new(library.clone(), &input).end(&mut proof)?;
     let summary = Summary {
         bytes: proof.len() as u64,
         ..Summary::default()

@@ -4,14 +4,16 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::anyhow;
 use regraft_check::{
-    Checker, ProofError, edition_for, explain, explain_lemma, library_of, lowering_for, placed_by,
-    proofs_in,
+    Checker, ProofError, edition_for, eras_of, explain, explain_lemma, library_of, lowering_for,
+    placed_by, proofs_in,
 };
+use regraft_qasm::{Program, read_qasm_as_in};
 use regraft_rules::RulesChoice;
 
 use super::verify::{EXIT_INVALID, complain};
-use crate::arguments::{lower, read_file};
+use crate::arguments::read_file;
 use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
@@ -39,15 +41,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let library = edition_for(rules.for_proof(library_of(proof)), proof);
     let (source, lowering) = (read_file(&args.input)?, lowering_for(&library, proof));
     let checker = Checker::new(library);
-    let (input, _) = lower(&args.input, &source, lowering.gate_set())?;
-    let text = placed_by(&checker, &input, proof).and_then(|placed| {
-        let input = placed.map_or(input, |it| it.program);
+    let explained = |input: Program| {
+        let input = placed_by(&checker, &input, proof)?.map_or(input, |it| it.program);
         let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
         match args.lemma {
             Some(number) => explain_lemma(&checker, &input.circuit, proof, number),
             None => explain(&checker, &input.circuit, proof, args.diff, wire_name),
         }
-    });
+    };
+    let mut text = Err(ProofError::OtherInput);
+    for &era in eras_of(proof) {
+        if matches!(text, Err(ProofError::OtherInput)) {
+            let read = read_qasm_as_in(&source, lowering.gate_set(), era);
+            let (input, _) = read.map_err(|error| anyhow!("{}: {error}", args.input.display()))?;
+            text = explained(input);
+        }
+    }
     match text {
         Ok(text) => {
             writeln!(Stdout, "{text}")?;

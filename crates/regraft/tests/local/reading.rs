@@ -12,10 +12,14 @@ use crate::harness::{Desk, assert_success, stderr};
 
 const HEADER_3: &str = "OPENQASM 3.0;\ninclude \"stdgates.inc\";\n";
 
-/// The verdicts on the inputs, results and proofs in one folder, which release e74ece1 wrote and accepted.
-fn verdicts_on_released(kind: &str) -> Vec<(PathBuf, Output)> {
+/// A folder of inputs with the results and proofs that a release wrote and accepted, as a rule e74ece1.
+fn released(kind: &str) -> PathBuf {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/local/reading");
-    let cases = fs::read_dir(folder.join(kind)).unwrap();
+    folder.join(kind)
+}
+
+fn verdicts_on_released(kind: &str) -> Vec<(PathBuf, Output)> {
+    let cases = fs::read_dir(released(kind)).unwrap();
     let verdicts = Vec::from_iter(cases.map(|case| {
         let (case, desk) = (case.unwrap().path(), Desk::new());
         let mut verify = desk.command("verify input.qasm output.qasm output.proof --json");
@@ -45,11 +49,59 @@ fn released_proofs_of_equal_circuits_verify() {
     }
 }
 
-/// A file has one reading. These results are of another, or agree with theirs only by chance.
+/// Release a729cc34 wrote these.
 #[test]
-fn a_released_result_of_another_reading_is_not_accepted() {
-    for (case, verdict) in verdicts_on_released("read-otherwise") {
-        assert!(matches!(verdict.status.code(), Some(1 | 2)), "{case:?}");
+fn released_results_of_quantinuum_files_and_of_those_with_no_version_verify() {
+    for (case, verdict) in verdicts_on_released("second-era") {
+        assert_success(&case.to_string_lossy(), &verdict);
+    }
+    let desk = Desk::new();
+    let mut explain = desk.command("explain input.qasm output.proof");
+    let explained = explain.current_dir(released("second-era/quantinuum-cp"));
+    assert_success("explain", &explained.output().unwrap());
+}
+
+#[test]
+fn a_result_that_has_lowered_the_calls_which_this_run_keeps_is_copied() {
+    let quantinuum = "OPENQASM 2.0; include \"hqslib1.inc\";";
+    for (header, lowered, kept) in [
+        (quantinuum, "cu1(0.1)", "cp(0.1)"),
+        (HEADER_3, "cp(0.5)", "cp(1/2)"),
+    ] {
+        // The first file is read as release a729cc34 may have read the second.
+        let desk = Desk::new();
+        let [earlier, ..] = [lowered, kept, kept].map(|call| {
+            let calls = format!("{call} q[0],q[1]; t q[0];").repeat(10);
+            desk.write("a.qasm", &format!("{header} qreg q[2]; {calls}"));
+            desk.succeed("optimize a.qasm --out out --tries 2000");
+            desk.read("out/a.qasm")
+        });
+        assert_eq!(desk.read("out/a.qasm.unproved-1"), earlier);
+        assert!(!desk.path("out/a.qasm.unproved-2").exists());
+    }
+}
+
+#[test]
+#[should_panic(expected = "an equal result is refused")]
+fn known_issue_a_released_result_that_divides_in_other_terms_is_refused() {
+    for (_, verdict) in verdicts_on_released("refused-division") {
+        assert!(verdict.status.success(), "an equal result is refused");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an equal result gets no verdict")]
+fn known_issue_a_released_braket_result_with_a_hidden_name_gets_no_verdict() {
+    for (_, verdict) in verdicts_on_released("refused-name") {
+        assert!(verdict.status.success(), "an equal result gets no verdict");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an equal result is refused")]
+fn known_issue_a_released_result_that_merged_two_equal_gates_is_refused() {
+    for (_, verdict) in verdicts_on_released("refused-namesake") {
+        assert!(verdict.status.success(), "an equal result is refused");
     }
 }
 

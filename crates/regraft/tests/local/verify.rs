@@ -1,5 +1,7 @@
 //! `regraft verify` and `regraft explain` on files.
 
+mod readers;
+
 use std::fs;
 use std::sync::Arc;
 
@@ -311,8 +313,7 @@ fn a_circuit_that_is_too_large_to_list_is_verified_with_its_fences_and_pairs() {
     let (input, _) = read_sliced_input(text.as_bytes(), gates, most).unwrap();
     assert!(input.circuit.is_packed());
     let (proof, mut output) = (fs::File::create(desk.path("proof")).unwrap(), Vec::new());
-    let mut assembly =
-        regraft_check::Assembly::begin(library.clone(), &input.circuit, &proof).unwrap();
+    let mut assembly = regraft_check::Assembly::new(library.clone(), &input.circuit);
     let cut = Cut::between(&Vec::from_iter(input.circuit.clone().into_runs(300_000)));
     assembly.cut(0..1, &cut, &proof).unwrap();
     assembly.end(&proof).unwrap();

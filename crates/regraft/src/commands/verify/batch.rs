@@ -7,14 +7,13 @@ use std::process::ExitCode;
 use std::sync::{Condvar, Mutex, PoisonError};
 
 use anyhow::{Context, ensure};
-use regraft_check::Verified;
 use regraft_circuit::Cost;
 use regraft_client::manifest::Overrides;
 use regraft_node::memory_limit;
 use regraft_rules::RulesChoice;
 use serde_json::json;
 
-use super::{Args, EXIT_INVALID, advised, as_json, verdict};
+use super::{Args, EXIT_INVALID, Valid, advised, as_json, caveats, verdict};
 use crate::arguments::read_coupling;
 use crate::display::note;
 use crate::outlet::Stdout;
@@ -35,8 +34,7 @@ struct Entry {
 }
 
 enum Outcome {
-    /// With whether its phase is the one between the files.
-    Valid(Box<Verified>, bool),
+    Valid(Box<Valid>),
     Failed(Failure, String),
 }
 
@@ -92,8 +90,9 @@ pub fn check(args: &Args) -> anyhow::Result<ExitCode> {
             let (failure, cause) = match absent {
                 Some(path) => (Failure::Missing, format!("there is no {}", path.display())),
                 None => match verdict(rules, files, terms) {
-                    Ok(Ok((verified, has_phase))) => {
-                        return Outcome::Valid(verified.into(), has_phase);
+                    Ok(Ok(valid)) => {
+                        caveats(&valid).for_each(|it| note(format_args!("{name}: {it}")));
+                        return Outcome::Valid(valid.into());
                     }
                     Ok(Err(error)) => (Failure::Invalid, advised(&error)),
                     Err(error) => (Failure::Unreadable, format!("{error:#}")),
@@ -227,9 +226,9 @@ fn conclude(entries: &[Entry], outcomes: &[Outcome], is_json: bool) -> anyhow::R
     let (mut before, mut after, mut circuits) = (Cost::ZERO, Cost::ZERO, Vec::new());
     for (entry, outcome) in entries.iter().zip(outcomes) {
         let mut circuit = match outcome {
-            Outcome::Valid(verified, has_phase) => {
-                (before, after) = (before + verified.before, after + verified.after);
-                as_json(verified, *has_phase)
+            Outcome::Valid(valid) => {
+                (before, after) = (before + valid.verified.before, after + valid.verified.after);
+                as_json(valid)
             }
             Outcome::Failed(failure, cause) => {
                 json!({ "valid": false, "failure": failure.word(), "error": cause })

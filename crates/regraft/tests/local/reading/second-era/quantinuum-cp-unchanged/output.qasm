@@ -1,0 +1,4 @@
+OPENQASM 2.0;
+include "hqslib1.inc";
+qreg q[2];
+cp(0.7) q[0],q[1];
