@@ -28,7 +28,7 @@ mod survey;
 mod tests;
 
 pub use best::{BestReader, Named, Reading, RoundReading, own_group};
-pub use control::{delete, job, jobs, stop, wait};
+pub use control::{delete, job, jobs, stop, undelete, wait};
 pub use export::{Exported, export};
 pub use fetch::{JobFiles, fetch};
 pub(crate) use gate_count::GateCount;

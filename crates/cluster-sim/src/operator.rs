@@ -54,13 +54,13 @@ async fn give_up_the_unheard(shared: &Shared, client: &Client) {
 
 async fn remove(client: &Client, node: &NodeName) -> Result<()> {
     let nodes = client.overview().await?.nodes;
-    if let Some(&(id, _)) = nodes
+    if let Some(&(id, ref member)) = nodes
         .iter()
         .find(|(_, it)| it.profile.name == node.as_str())
     {
         client
             .control()
-            .propose(vec![Command::Drain(id)])
+            .propose(vec![Command::Drain(id, member.starts)])
             .await?
             .remove(0)?;
         let overview = client.overview().await?;

@@ -1,6 +1,7 @@
 //! Applies the log. What a command does, and when it is refused, is part of the stored format.
 
 mod circuits;
+mod deletions;
 mod groups;
 mod jobs;
 mod nodes;
@@ -44,7 +45,7 @@ impl State {
     ///
     /// let settings = Settings { repair_after_ms: 60_000, allows_few_hosts: false };
     /// let mut state = State::new(settings, ClusterEpoch(7));
-    /// let commands = vec![Command::Drain(NodeId(0))];
+    /// let commands = vec![Command::Drain(NodeId(0), 1)];
     /// assert_eq!(state.apply(Proposal::V1 { now_ms: 5, commands }), [Err(Refusal::NoSuchNode)]);
     /// assert_eq!(state.now_ms(), 5);
     /// ```
@@ -64,12 +65,14 @@ impl State {
             }
             Command::BeginEpoch(epoch) => self.begin_epoch(epoch),
             Command::Mark(node, condition) => self.edit_node(node, |it| it.condition = condition),
-            Command::Drain(node) => self.edit_node(node, |it| it.is_draining = true),
+            Command::Drain(node, starts) => self.drain(node, starts),
             Command::Configure(settings) => {
                 self.tables.settings = settings;
                 Ok(())
             }
-            Command::Purge(job) => self.purge(job),
+            Command::Purge(job, full) => self.purge(job, full),
+            Command::SetAside(job, id) => self.set_aside(job, id),
+            Command::Undelete(job) => self.undelete(job),
             Command::Recover(count) => self.recover(count),
             Command::Remove(node) => self.remove_node(node),
             Command::Place(group, nodes) => self.place(group, &nodes),

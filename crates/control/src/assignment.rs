@@ -6,9 +6,10 @@ use regraft_store::{GroupId, Seat, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Fence, Refusal};
+use crate::deletion::JobRegister;
 use crate::group::{Group, Holder, Kind, Stage};
 use crate::ids::{JobKey, NodeId, Version};
-use crate::job::{Circuit, JobRegister};
+use crate::job::Circuit;
 use crate::node::{Node, Profile};
 use crate::state::State;
 
@@ -26,7 +27,7 @@ pub enum Duty {
 /// One group whose log a node has, or is to have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
-    /// The job with which it is deleted.
+    /// The job with which it is purged.
     pub job: JobKey,
     /// What its client calls that job.
     pub job_id: String,
@@ -68,7 +69,7 @@ pub struct Assignment {
     pub version: Version,
     /// What control holds of it.
     pub node: Node,
-    /// Those of its groups that have changed. Any other stays, until it is released or its job deleted.
+    /// Those of its groups that have changed. Any other stays, until it is released or its job purged.
     pub groups: BTreeMap<GroupId, Holding>,
     /// The nodes in the seats of those.
     pub peers: BTreeMap<NodeId, Profile>,
@@ -142,7 +143,7 @@ impl State {
         };
         Holding {
             job: group.job,
-            job_id: self.jobs()[&group.job].submission.id.clone(),
+            job_id: self.id_of(group.job).clone(),
             name: group.name.clone(),
             kind: group.kind,
             bytes: group.bytes,

@@ -230,7 +230,7 @@ impl State {
                 job: group.job,
                 place,
             },
-            &self.jobs()[&group.job],
+            self.jobs().get(&group.job)?,
         );
         let circuit = self.circuit(id).ok().filter(|it| it.ending.is_none())?;
         let (round, region) = open_regions(circuit).find(|(_, it)| it.group == region)?;

@@ -5,6 +5,7 @@ use regraft_circuit::Cost;
 use regraft_store::{GroupId, Seat, Wire};
 use serde::{Deserialize, Serialize};
 
+use crate::deletion::JobFence;
 use crate::group::NewGroup;
 use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId};
 use crate::job::{Best, Ending, Input, NewPiece, Round, Submission, Timing};
@@ -41,14 +42,14 @@ pub enum Command {
     BeginEpoch(ClusterEpoch),
 
     /// Adds a node, or takes the new profile of one that has started again. Another data folder may take
-    /// over the name of a node that is down, with its seats. A member must give its count of
+    /// over the name of a node that is down, with its seats. A member, or one that was removed, must give its count of
     /// [starts](crate::Node::starts), so that an earlier start cannot undo a later one.
     Join(Profile, u64),
     /// Records what the leader hears of a node.
     Mark(NodeId, Condition),
-    /// Has a node hand over its seats, its circuits and its vote.
-    Drain(NodeId),
-    /// Forgets a node that has no seat.
+    /// Has a node hand over its seats, its circuits and its vote, if it still has this count of starts.
+    Drain(NodeId, u64),
+    /// Forgets a node that has no seat, and is down or drained.
     Remove(NodeId),
 
     /// Seats a new group on these nodes.
@@ -94,7 +95,7 @@ pub enum Command {
     },
 
     /// Begins a job with circuits of these names. Its time runs from now. With none, it only holds
-    /// [bare](crate::Purpose::Bare) groups.
+    /// [bare](crate::Purpose::Bare) groups. The ID of a deleted job is refused.
     Submit(Submission, Vec<String>),
     /// Says that a circuit's input is saved, so that it can have an owner.
     Upload(CircuitId, Input),
@@ -102,8 +103,8 @@ pub enum Command {
     Stop(JobKey),
     /// Brings one circuit's deadline forward to this time.
     Due(CircuitId, u64),
-    /// Deletes a job with all of its groups.
-    Delete(JobKey),
+    /// Stops a job, and hides it for [a week](crate::RETENTION_MS).
+    Delete(JobFence),
 
     /// Deposes the owner of this epoch, if there is one, for this node.
     Assign(Fence, NodeId),
@@ -120,13 +121,13 @@ pub enum Command {
     /// Ends a circuit, for good.
     Finish(Fence, Ending),
 
-    /// Changes the settings.
+    /// Changes the settings. The leader sends it for as long as they are not its own, which mends a late one.
     Configure(crate::Settings),
     /// Says that decisions may have been lost, for the time with this number. Every seat and owner is put
     /// above any that those could have made. So all nodes that have followed control before may stay.
     Recover(u32),
-    /// Deletes a job of an earlier epoch, even if only nodes know of it.
-    Purge(JobKey),
+    /// Removes a hidden job for good: once its time has come, or sooner for the full disk of this node.
+    Purge(JobFence, Option<NodeId>),
 
     /// Says that a huge circuit of this cost is cut into so many pieces. The first word stands.
     Split(Fence, Cost, u32),
@@ -136,6 +137,12 @@ pub enum Command {
     /// Moves the time on to this, after a blackout in which it stood still. Clocks may be wrong, so it goes
     /// no further than the last running job's deadline, and finished jobs are kept for that much longer.
     SkipTo(u64),
+
+    /// Hides a job with this ID that only nodes have: one that control has forgotten, or one whose purge may be
+    /// another history's.
+    SetAside(JobFence, String),
+    /// Brings a hidden job back. It is then kept until it is deleted again, whatever its `keep_ms` was.
+    Undelete(JobFence),
 }
 
 /// What a command that is accepted returns.

@@ -5,9 +5,12 @@ use std::collections::BTreeSet;
 use regraft_store::{MAX_REPLICAS, quorum};
 use serde::{Deserialize, Serialize};
 
+use crate::deletion::EarlyPurge;
 use crate::group::Group;
 use crate::node::Node;
 use crate::state::State;
+
+const MOST_NAMED: usize = 100;
 
 /// See the module.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +25,10 @@ pub struct Health {
     pub groups_in_one_zone: usize,
     /// Zones with storing members, of which none is up.
     pub lacking_zones: Vec<String>,
+    /// The IDs of some hidden jobs that no user is known to have deleted.
+    pub set_aside: Vec<String>,
+    /// The latest jobs that could still be had back, but for a full disk.
+    pub early_purges: Vec<EarlyPurge>,
 }
 
 impl State {
@@ -37,6 +44,14 @@ impl State {
                 .difference(&live)
                 .filter_map(|&it| it.clone())
                 .collect(),
+            set_aside: (self.hidden().filter(|it| !it.1.deletion.is_requested))
+                .map(|it| it.1.id.clone())
+                .take(MOST_NAMED)
+                .collect(),
+            early_purges: (self.tables.early_purges.iter())
+                .filter(|it| self.now_ms() < it.due_ms)
+                .cloned()
+                .collect(),
             ..Health::default()
         };
         for group in self.groups().values().filter(|it| it.is_kept_whole()) {
@@ -45,6 +60,16 @@ impl State {
                 self.nodes_of(group).filter(|it| it.is_up()),
             );
             let whole = machines.len().clamp(group.seats.len(), MAX_REPLICAS);
+            if self.is_hidden(group.job) {
+                // What cannot be repaired is no longer anybody's concern.
+                let mut holders = group.seats.iter().filter(|it| self.node(it.node).is_ok());
+                let is_short = serving >= group.peers_needed()
+                    && (holders.any(|it| !self.is_serving(it))
+                        || serving < whole && self.has_heir(group));
+                health.short_groups += usize::from(is_short);
+                health.repairs += usize::from(is_short) * (up.count() - serving);
+                continue;
+            }
             health.short_groups += usize::from(serving < whole);
             health.groups_without_majority += usize::from(!self.has_majority(group));
             health.repairs += up.count() - serving;

@@ -31,16 +31,6 @@ pub struct JobKey {
     pub number: u64,
 }
 
-impl JobKey {
-    /// A key for the same job that no control has given, and so none has deleted. It is the same on all nodes.
-    pub fn unregistered(self) -> Self {
-        Self {
-            epoch: ClusterEpoch(self.epoch.0.wrapping_add(1)),
-            ..self
-        }
-    }
-}
-
 /// One circuit of one job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CircuitId {

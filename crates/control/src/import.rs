@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use regraft_store::GroupId;
 
+use crate::deletion::{RETENTION_MS, hash_of_id};
 use crate::group::{Group, Holder, Kind, Stage};
 use crate::ids::{ClusterEpoch, JobKey, NodeId};
 use crate::index::Change;
@@ -29,9 +30,9 @@ pub struct ImportedGroup {
 
 impl JobKey {
     /// That of the imported job with this ID. It has an epoch to itself, so a node that finds the ID in an old
-    /// folder can tell whether the job is deleted.
+    /// folder can tell whether the job is purged.
     pub fn imported(id: &str) -> Self {
-        let hash = u128::from_le_bytes(regraft_diff::content_hash(b'J', id.as_bytes()));
+        let hash = u128::from_le_bytes(hash_of_id(id));
         Self {
             epoch: ClusterEpoch(hash as u64),
             number: 0,
@@ -40,12 +41,22 @@ impl JobKey {
 }
 
 impl State {
-    /// Records that there was a job with this `id`. It counts as deleted unless it is [kept](Self::import_job).
-    pub fn import_id(&mut self, id: &str) -> JobKey {
+    fn import_id(&mut self, id: &str) -> JobKey {
         let key = JobKey::imported(id);
         self.tables.submitted.insert(key.epoch, 1);
         self.tables.jobs_changed = self.tables.version.proposals;
         key
+    }
+
+    /// Hides the imported job with this `id`, whose groups have been set aside for `age_ms`. With no age, a
+    /// node has it still, so the deletion is the import's own decision.
+    pub fn import_deletion(&mut self, id: &str, age_ms: Option<u64>) {
+        let job = self.import_id(id);
+        let _or_only_nodes_have_it = self.delete(job.into());
+        self.note_deletion(job, id.into(), age_ms.is_some());
+        let spent_ms = age_ms.unwrap_or(0).min(RETENTION_MS);
+        let entry = self.tables.deleted.entry(job);
+        entry.and_modify(|it| it.deletion.purge_ms -= spent_ms);
     }
 
     /// Adds a finished job that the state lacks, whose `circuits` have all ended, and refer only to its `groups`.

@@ -1,13 +1,11 @@
 //! A job and its circuits.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_store::{BlobId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{ClusterEpoch, JobKey, NodeId};
+use crate::ids::NodeId;
 
 /// What a client asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,25 +60,6 @@ impl Job {
     /// When the result of one of its circuits is due.
     pub fn deadline_of(&self, circuit: &Circuit) -> u64 {
         self.deadline_ms().min(circuit.due_ms.unwrap_or(u64::MAX))
-    }
-}
-
-/// Tells a deleted job from one that control has never heard of, with no record of any deletion.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct JobRegister {
-    pub(crate) submitted: BTreeMap<ClusterEpoch, u64>,
-    pub(crate) kept: BTreeSet<JobKey>,
-    /// The exception: jobs that were deleted after control had forgotten them.
-    pub(crate) purged: BTreeSet<JobKey>,
-}
-
-impl JobRegister {
-    /// Whether this history had the job, and has deleted it. Nothing else allows a node to drop its data:
-    /// a job that a restore or a recovery has made control forget is not deleted.
-    pub fn is_deleted(&self, job: JobKey) -> bool {
-        let submitted = self.submitted.get(&job.epoch);
-        self.purged.contains(&job)
-            || (submitted.is_some_and(|&count| job.number < count) && !self.kept.contains(&job))
     }
 }
 

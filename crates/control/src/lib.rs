@@ -17,6 +17,7 @@ mod apply;
 mod assignment;
 mod board;
 mod command;
+mod deletion;
 mod group;
 mod health;
 mod ids;
@@ -33,13 +34,14 @@ mod views;
 pub use assignment::{Assignment, Duty, Holding, Ownership};
 pub use board::{Board, Opening, Posting, Postings};
 pub use command::{Applied, Command, Fence, Outcome, Proposal, Refusal};
+pub use deletion::{Deletion, EarlyPurge, Fate, JobFence, JobRegister, RETENTION_MS};
 pub use group::{Group, Holder, Kind, NewGroup, Purpose, Stage};
 pub use health::Health;
 pub use ids::{CircuitId, ClusterEpoch, FolderId, JobKey, NodeId, Version};
 pub use import::ImportedGroup;
 pub use job::{
-    Best, Circuit, Ending, Input, Job, JobRegister, NewPiece, Pick, Region, Round, Split, Stored,
-    Submission, Terms, Timing,
+    Best, Circuit, Ending, Input, Job, NewPiece, Pick, Region, Round, Split, Stored, Submission,
+    Terms, Timing,
 };
 pub use node::{Condition, Node, Profile};
 pub use placement::Placer;

@@ -48,6 +48,8 @@ pub struct Node {
     pub condition: Condition,
     /// Whether it is handing all that it has to others.
     pub is_draining: bool,
+    /// Whether it has been removed, and is listed only for its seats in hidden jobs. It counts as down and draining.
+    pub is_removed: bool,
     /// How often it has joined.
     pub starts: u64,
     /// The count of proposals when it last got something new to do.

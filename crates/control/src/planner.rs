@@ -141,7 +141,9 @@ impl Planner {
             times
                 .is_some_and(|(finished_ms, keep_ms)| now_ms.saturating_sub(finished_ms) >= keep_ms)
         });
-        commands.extend(expired.map(|(&job, _)| Command::Delete(job)));
+        commands.extend(expired.map(|(&job, _)| Command::Delete(state.job_fence(job))));
+        let due = state.hidden().filter(|it| it.1.deletion.purge_ms <= now_ms);
+        commands.extend(due.map(|(job, _)| Command::Purge(state.job_fence(job), None)));
         commands
     }
 
@@ -169,7 +171,8 @@ impl Planner {
     }
 
     fn marks(&self, state: &State, now_ms: u64) -> Vec<Command> {
-        let marks = state.nodes().iter().filter_map(|(&id, node)| {
+        let members = state.nodes().iter().filter(|it| !it.1.is_removed);
+        let marks = members.filter_map(|(&id, node)| {
             let condition = self.condition(id, now_ms)?;
             let is_news =
                 std::mem::discriminant(&condition) != std::mem::discriminant(&node.condition);

@@ -10,7 +10,7 @@ use crate::command::Refusal;
 use crate::group::{Group, Holder, Kind, Stage};
 use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId, Version};
 use crate::index::{Change, Index};
-use crate::job::{Circuit, Job, JobRegister};
+use crate::job::{Circuit, Job};
 use crate::node::Node;
 use crate::tables::{Settings, Tables};
 
@@ -63,6 +63,10 @@ impl State {
             nodes: BTreeMap::new(),
             departed: Vec::new(),
             purged: Default::default(),
+            purged_ids: Vec::new(),
+            early_purges: Vec::new(),
+            deleted: BTreeMap::new(),
+            hidden_jobs: BTreeMap::new(),
             groups: BTreeMap::new(),
             jobs: BTreeMap::new(),
         })
@@ -95,7 +99,7 @@ impl State {
         &self.tables.nodes
     }
 
-    /// The groups of all jobs.
+    /// The groups of all jobs, hidden ones included.
     pub fn groups(&self) -> &BTreeMap<GroupId, Group> {
         &self.tables.groups
     }
@@ -105,9 +109,10 @@ impl State {
         &self.tables.jobs
     }
 
-    /// One member.
+    /// One member, unless it [is removed](Node::is_removed).
     pub fn node(&self, id: NodeId) -> Result<&Node, Refusal> {
-        self.nodes().get(&id).ok_or(Refusal::NoSuchNode)
+        let node = self.nodes().get(&id).filter(|it| !it.is_removed);
+        node.ok_or(Refusal::NoSuchNode)
     }
 
     /// The member with this name.
@@ -143,32 +148,42 @@ impl State {
         !self.index.running.is_empty()
     }
 
-    /// Tells which jobs are deleted.
-    pub fn job_register(&self) -> JobRegister {
-        JobRegister {
-            submitted: self.tables.submitted.clone(),
-            kept: self.jobs().keys().copied().collect(),
-            purged: self.tables.purged.clone(),
-        }
-    }
-
     /// Whether `node` owns no circuit and has no log that is needed, so that it can be switched off.
     pub fn is_drained(&self, node: NodeId) -> bool {
         let load = self.index.load(node);
-        load.groups.is_empty() && load.circuits.is_empty()
+        self.groups_to_hand_over(node).next().is_none() && load.circuits.is_empty()
     }
 
     /// The names of the latest nodes that were removed. Cluster files may still list them.
-    pub fn departed(&self) -> &[String] {
-        &self.tables.departed
+    pub fn departed(&self) -> Vec<String> {
+        self.tables.departed.iter().map(|it| it.0.clone()).collect()
     }
 
-    /// How many seats `node` has.
+    /// How many seats `node` has, but for those of hidden jobs that no other node can take.
     pub fn seats_of(&self, node: NodeId) -> usize {
+        let groups = self.groups_to_hand_over(node);
+        groups.filter(|it| it.nodes().any(|it| it == node)).count()
+    }
+
+    /// The groups whose logs `node` must not leave with. A hidden job holds it up only if that can be helped.
+    pub(crate) fn groups_to_hand_over(&self, node: NodeId) -> impl Iterator<Item = &Group> {
         let groups = self.index.load(node).groups.iter();
-        groups
-            .filter(|it| self.groups()[*it].nodes().any(|it| it == node))
-            .count()
+        groups.map(|it| &self.groups()[it]).filter(move |group| {
+            !self.is_hidden(group.job)
+                || self.serving(group) >= group.peers_needed()
+                    && (group.former.contains_key(&node) || self.has_heir(group))
+        })
+    }
+
+    /// Whether a machine that has nothing of `group` could take one of its seats.
+    pub(crate) fn has_heir(&self, group: &Group) -> bool {
+        let machine = |node: NodeId| &self.nodes()[&node].profile.machine;
+        let mut able = self.nodes().values().filter(|it| it.takes_seats());
+        able.any(|new| {
+            group
+                .log_holders()
+                .all(|it| *machine(it) != new.profile.machine)
+        })
     }
 
     /// Whether the cluster no longer waits for the member `id`: it is drained, or has long been dead and

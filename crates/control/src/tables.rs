@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use regraft_store::{GroupId, MAX_REPLICAS};
 use serde::{Deserialize, Serialize};
 
+use crate::deletion::{Deleted, EarlyPurge};
 use crate::group::Group;
 use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId, Version};
 use crate::job::{Circuit, Job};
@@ -31,15 +32,21 @@ pub(crate) struct Tables {
     pub joined: u64,
     /// How many jobs each epoch of this history has had.
     pub submitted: BTreeMap<ClusterEpoch, u64>,
-    /// The count of proposals when a job was last submitted or deleted.
+    /// The count of proposals when a job was last submitted, hidden, undeleted or purged.
     pub jobs_changed: u64,
     /// Likewise when an open region, or the nodes that search, last changed.
     pub search_changed: u64,
     pub nodes: BTreeMap<NodeId, Node>,
-    /// The names of the latest nodes that were removed, and have not joined since.
-    pub departed: Vec<String>,
-    /// The deleted jobs whose submission a restore or a recovery had undone.
+    /// The names of the latest nodes that were removed, and have not joined since, with their counts of starts.
+    pub departed: Vec<(String, u64)>,
+    /// The jobs that were deleted after a restore or a recovery had undone their submission.
     pub purged: BTreeSet<JobKey>,
+    /// A hash of the ID of each of the latest jobs that were purged.
+    pub purged_ids: Vec<[u8; 16]>,
+    pub early_purges: Vec<EarlyPurge>,
+    pub deleted: BTreeMap<JobKey, Deleted>,
+    /// Those of them that are hidden, and that control has not forgotten.
+    pub hidden_jobs: BTreeMap<JobKey, Job>,
     pub groups: BTreeMap<GroupId, Group>,
     pub jobs: BTreeMap<JobKey, Job>,
 }
@@ -59,6 +66,13 @@ impl Tables {
             && self
                 .circuits()
                 .all(|(_, it)| self.is_consistent_circuit(it))
+            && self.hidden_jobs.iter().all(|(key, job)| {
+                let is_unowned =
+                    |it: &Circuit| it.owner.is_none() && self.is_consistent_circuit(it);
+                self.deleted.get(key).is_some_and(|it| it.is_hidden)
+                    && job.circuits.iter().all(is_unowned)
+            })
+            && (self.deleted.iter()).all(|(key, it)| !it.is_hidden || !self.jobs.contains_key(key))
     }
 
     fn is_consistent_group(&self, group: &Group) -> bool {
@@ -69,7 +83,7 @@ impl Tables {
             && group.seats.is_empty() != group.is_kept_whole()
             && group.survivors.iter().all(|it| it.index() < MAX_REPLICAS)
             && group.bytes <= MAX_BYTES
-            && self.jobs.contains_key(&group.job)
+            && (self.jobs.contains_key(&group.job) || self.hidden_jobs.contains_key(&group.job))
     }
 
     fn is_consistent_circuit(&self, circuit: &Circuit) -> bool {

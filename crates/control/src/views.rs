@@ -113,8 +113,13 @@ pub struct JobNews {
 }
 
 impl State {
-    /// Where the records of `group` are, unless control knows of no place.
+    /// Where the records of `group` are, unless control knows of no place, or its job is deleted.
     pub fn seating(&self, id: GroupId) -> Option<Seating> {
+        self.seats(id).filter(|it| !self.is_hidden(it.job))
+    }
+
+    /// The same for its holders, which keep a hidden job whole.
+    pub fn seats(&self, id: GroupId) -> Option<Seating> {
         let group = self.groups().get(&id).filter(|it| it.is_kept_whole())?;
         let seats = group.seats.iter().map(|holder| {
             let profile = &self.nodes()[&holder.node].profile;
@@ -129,7 +134,7 @@ impl State {
         Some(Seating {
             group: id,
             job: group.job,
-            job_id: self.jobs()[&group.job].submission.id.clone(),
+            job_id: self.id_of(group.job).clone(),
             name: group.name.clone(),
             kind: group.kind,
             stage: group.stage,
@@ -169,7 +174,7 @@ impl State {
 
     /// How a job stands, for which so many `threads` work.
     pub fn summary(&self, key: JobKey, threads: u64) -> Result<JobSummary, Refusal> {
-        let absence = || match self.job_register().is_deleted(key) {
+        let absence = || match self.is_hidden(key) || self.is_purged(key) {
             true => Refusal::Deleted,
             false => Refusal::NoSuchJob,
         };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use regraft_control::{JobKey, NodeId, Refusal, State, Version};
+use regraft_control::{Fate, JobFence, JobKey, NodeId, Refusal, State, Version};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -54,15 +54,17 @@ impl Leader<'_> {
             })?),
             Request::Overview => Answer::Overview(self.overview().await?.into()),
             Request::Job(id) => {
-                let find = |state: &State| {
-                    let key = state.job_with_id(&id)?;
-                    Some(Answer::Job(
+                let find = |state: &State| match state.fate(&id) {
+                    Fate::Listed(JobFence { job: key, .. }) => Ok(Answer::Job(
                         key,
                         state.jobs()[&key].clone().without_pieces().into(),
-                    ))
+                    )),
+                    Fate::Hidden(_) | Fate::Purged(_) => Err(Refusal::Deleted),
+                    Fate::Forgotten(_) | Fate::Unknown => Err(Refusal::NoSuchJob),
                 };
-                log.read(find).await?.ok_or(Refusal::NoSuchJob)?
+                log.read(find).await??
             }
+            Request::Fate(id) => Answer::Fate(log.read(|state| state.fate(&id)).await?),
             Request::Jobs => {
                 let threads = self.term.threads();
                 let list = |state: &State| {
@@ -74,6 +76,10 @@ impl Leader<'_> {
             Request::Watch(job, since) => self.watch(job, since).await?,
             Request::Circuit(id) => Answer::Brief(log.read(|state| state.brief(id)).await??.into()),
             Request::Groups(job) => Answer::Groups(log.read(|state| state.seatings(job)).await?),
+            Request::Seats(groups) => {
+                let seats = |state: &State| groups.iter().map(|&it| state.seats(it)).collect();
+                Answer::Seatings(log.read(seats).await?)
+            }
             Request::Locate(groups, recency) => {
                 // Old seats do no harm, since replicas know their generations. A false "none" would.
                 let locate =
@@ -231,7 +237,9 @@ impl Leader<'_> {
             let dispensable = dispensable.map(|it| it.1.profile.name.clone());
             Overview {
                 health: state.health(),
-                nodes: nodes.clone().into_iter().collect(),
+                nodes: (nodes.clone().into_iter())
+                    .filter(|it| !it.1.is_removed)
+                    .collect(),
                 seats: nodes
                     .keys()
                     .map(|&id| (id, state.seats_of(id)))
@@ -240,7 +248,7 @@ impl Leader<'_> {
                 dispensable: dispensable
                     .filter(|it| !voters.contains(it.as_str()))
                     .collect(),
-                departed: state.departed().into(),
+                departed: state.departed(),
                 voters: status.voters.clone(),
                 are_voters_settled: BTreeSet::from_iter(&wanted)
                     == BTreeSet::from_iter(&status.voters),

@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use regraft_consensus::Transport;
 use regraft_control::{
-    Brief, CircuitId, Command, Job, JobKey, JobNews, JobSummary, NewGroup, Opening, Outcome,
+    Brief, CircuitId, Command, Fate, Job, JobKey, JobNews, JobSummary, NewGroup, Opening, Outcome,
     Refusal, Seating, Version,
 };
 use regraft_runtime::random::random;
@@ -241,6 +241,14 @@ impl Link {
         }
     }
 
+    /// What has become of the job with this `id`.
+    pub async fn fate(&self, id: &str) -> Result<Fate, Error> {
+        match self.ask(&Request::Fate(id.into())).await? {
+            Answer::Fate(fate) => Ok(fate),
+            _ => Err(unexpected()),
+        }
+    }
+
     /// What has changed in `job` `since`, or all of it. It waits a while for a change.
     pub async fn watch(&self, job: JobKey, since: Option<Version>) -> Result<JobNews, Error> {
         match self.ask(&Request::Watch(job, since)).await? {
@@ -276,7 +284,21 @@ impl Link {
         groups: &[GroupId],
         recency: Recency,
     ) -> Result<Vec<Option<Seating>>, Error> {
-        match self.ask(&Request::Locate(groups.into(), recency)).await? {
+        self.seatings(groups, Request::Locate(groups.into(), recency))
+            .await
+    }
+
+    /// The same for their holders: with all that is decided so far, and even if their jobs are hidden.
+    pub async fn seats(&self, groups: &[GroupId]) -> Result<Vec<Option<Seating>>, Error> {
+        self.seatings(groups, Request::Seats(groups.into())).await
+    }
+
+    async fn seatings(
+        &self,
+        groups: &[GroupId],
+        request: Request,
+    ) -> Result<Vec<Option<Seating>>, Error> {
+        match self.ask(&request).await? {
             Answer::Seatings(all) if all.len() == groups.len() => Ok(all),
             _ => Err(unexpected()),
         }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_consensus::{Follower, Peer, Stamp};
 use regraft_control::{
-    Assignment, Brief, CircuitId, Command, Health, Heartbeat, Job, JobKey, JobNews, JobSummary,
-    NewGroup, Node, NodeId, Opening, Outcome, Postings, Refusal, Seating, Version,
+    Assignment, Brief, CircuitId, Command, Fate, Health, Heartbeat, Job, JobKey, JobNews,
+    JobSummary, NewGroup, Node, NodeId, Opening, Outcome, Postings, Refusal, Seating, Version,
 };
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,10 @@ pub enum Request {
     Groups(JobKey),
     /// Where are these groups?
     Locate(Vec<GroupId>, Recency),
+    /// Who holds their seats, by all that is decided so far, and even if their jobs are hidden?
+    Seats(Vec<GroupId>),
+    /// What has become of the job with this ID?
+    Fate(String),
     /// What must a worker know of these regions?
     Openings(Vec<GroupId>),
     /// This node has tested its link. Was it slow?
@@ -167,8 +171,10 @@ pub enum Answer {
     Brief(Box<Brief>),
     /// To [`Request::Groups`].
     Groups(Vec<Seating>),
-    /// To [`Request::Locate`]: one for each group.
+    /// To [`Request::Locate`] and [`Request::Seats`]: one for each group.
     Seatings(Vec<Option<Seating>>),
+    /// To [`Request::Fate`].
+    Fate(Fate),
     /// To [`Request::Openings`]: those that have not ended.
     Openings(Vec<Opening>),
     /// To [`Request::Link`] and [`Request::Ballast`].

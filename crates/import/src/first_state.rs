@@ -60,11 +60,7 @@ pub(crate) fn first_state(
             logs.insert((listing.spec.id, node), *bytes);
         }
     }
-    let mut jobs = Job::all_of(&notes);
-    for id in deleted_jobs(&disks) {
-        jobs.remove(id);
-        state.import_id(id);
-    }
+    let jobs = Job::all_of(&notes);
 
     let holders = jobs
         .values()
@@ -115,6 +111,9 @@ pub(crate) fn first_state(
         };
         let groups = job.groups.iter().map(group).collect();
         state.import_job(submission, circuits, groups);
+    }
+    for id in deleted_jobs(&disks) {
+        state.import_deletion(id, None);
     }
     Ok(state)
 }

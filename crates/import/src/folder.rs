@@ -146,7 +146,7 @@ impl OldFolder {
     /// will ever name them.
     pub fn remove_deleted(&self, groups: &[(PathBuf, Listing)], jobs: &JobRegister) {
         for (folder, Listing { job, .. }) in groups {
-            if jobs.is_deleted(JobKey::imported(job)) && self.listing(folder).is_some() {
+            if jobs.is_purged(JobKey::imported(job)) && self.listing(folder).is_some() {
                 remove_group_folder(folder);
             }
         }

@@ -77,6 +77,11 @@ impl Import for Upgrade {
         first_state(state, &catalogue, &folders, |name| self.absent(name))
     }
 
+    fn jobs(&self) -> Vec<String> {
+        let groups = self.folder.groups().unwrap_or_default();
+        groups.into_iter().map(|it| it.1.job).collect()
+    }
+
     fn tidy(&self, jobs: &JobRegister) {
         let groups = self.groups.get_or_init(|| {
             self.folder.retire_catalogue();

@@ -32,7 +32,7 @@ pub use host::membership::{Import, Startup};
 #[doc(hidden)]
 pub use host::membership::{check_member_file, sample_member_files};
 pub use host::room::{plain_replica_bytes, replica_bytes};
-pub use host::{GroupHandle, Host, Service, StartError, remove_group_folder};
+pub use host::{GroupHandle, Host, Service, StartError, jobs_to_undelete, remove_group_folder};
 pub use protocol::Error;
 pub use regraft_control::{Kind, Purpose, Seating};
 pub use spec::GroupSpec;

@@ -37,8 +37,6 @@ pub struct NodeStatus {
     pub has_strays: bool,
     /// A group of its own whose reads are stale, since a former holder may have more of it.
     pub doubtful: Option<GroupId>,
-    /// Whether its data folder keeps jobs that another history may have deleted.
-    pub has_set_aside: bool,
     /// Its replicas that have stopped, and why. They are not among `groups`.
     pub stopped: BTreeMap<GroupId, String>,
     /// Why its disk can take nothing more, if it is to store anything.

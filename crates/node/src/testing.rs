@@ -41,14 +41,18 @@ pub async fn found(client: &Client, id: GroupId, purpose: Purpose) -> GroupSpec 
     founded.expect("the group is placed")
 }
 
-/// Deletes `job`.
+/// Deletes `job`, and has it purged as a full disk would.
 pub async fn delete_job(client: &Client, job: &str) {
     let (job, _) = client.control().job(job).await.expect("it exists");
-    let outcomes = client.control().propose(vec![Command::Delete(job)]).await;
-    outcomes
-        .expect("control answers")
-        .remove(0)
-        .expect("it is deleted");
+    let overview = client.control().overview().await.expect("control answers");
+    let purge = Command::Purge(job.into(), Some(overview.nodes[0].0));
+    let outcomes = client
+        .control()
+        .propose(vec![Command::Delete(job.into()), purge])
+        .await;
+    for outcome in outcomes.expect("control answers") {
+        outcome.expect("it is purged");
+    }
 }
 
 #[cfg(test)]

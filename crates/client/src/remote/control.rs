@@ -1,10 +1,10 @@
-//! Listing, awaiting, stopping and deleting jobs.
+//! Listing, awaiting, stopping, deleting and undeleting jobs.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{anyhow, bail};
-use regraft_control::{Applied, Command, Job, JobKey, JobSummary, Refusal};
+use regraft_control::{Applied, Command, Fate, Job, JobKey, JobSummary, Refusal};
 use regraft_controller::Error;
 use regraft_node::Client;
 use regraft_runtime::collections::HashMap;
@@ -105,18 +105,44 @@ pub async fn stop(client: &Client, id: &str) -> anyhow::Result<()> {
     command(client, id, Command::Stop).await
 }
 
-/// Deletes a job and its results, for good.
+/// Stops a job, and hides it with its results until it is purged or [undeleted](undelete).
 pub async fn delete(client: &Client, id: &str) -> anyhow::Result<()> {
-    let command = match answer(client, client.control().job(id)).await {
-        Ok((key, _)) => Ok(Command::Delete(key)),
-        // A restore or a recovery may have made control forget a job that nodes still hold.
-        Err(error) if is_gone(&error) => (client.census(Some(id)).await.pop())
-            .map(|it| Command::Purge(it.job))
-            .ok_or(error),
-        Err(error) => Err(error),
+    let deleted = async {
+        let command = match answer(client, client.control().fate(id)).await? {
+            Fate::Listed(job) => Command::Delete(job),
+            Fate::Forgotten(job) => Command::SetAside(job, id.into()),
+            Fate::Hidden(_) | Fate::Purged(_) => return Err(Refusal::Deleted.into()),
+            // A restore or a recovery may have made control forget a job that nodes still hold.
+            Fate::Unknown => {
+                let group = client.census(Some(id)).await.pop();
+                Command::SetAside(group.ok_or(Refusal::NoSuchJob)?.job.into(), id.into())
+            }
+        };
+        propose(client, command).await
     };
-    let applied = async { propose(client, command?).await };
-    applied.await.map(drop).map_err(|it| explained(it, id))
+    deleted.await.map(drop).map_err(|it| explained(it, id))
+}
+
+/// Brings a deleted job back, and tells whether it was deleted.
+pub async fn undelete(client: &Client, id: &str) -> anyhow::Result<bool> {
+    loop {
+        let fate = answer(client, client.control().fate(id)).await;
+        let job = match fate.map_err(|it| explained(it, id))? {
+            Fate::Hidden(job) => job,
+            Fate::Listed(_) | Fate::Forgotten(_) => return Ok(false),
+            Fate::Purged(None) => bail!("job {id} was purged, seven days after its deletion"),
+            Fate::Purged(Some(node)) => {
+                bail!("job {id} was purged early, since the disk of {node} was short of room")
+            }
+            Fate::Unknown => {
+                bail!("there is no job {id}, and none was deleted in the last seven days")
+            }
+        };
+        match propose(client, Command::Undelete(job)).await {
+            Err(Error::Refused(Refusal::Deleted | Refusal::Superseded)) => {}
+            outcome => return outcome.map(|_| true).map_err(|it| explained(it, id)),
+        }
+    }
 }
 
 async fn command(client: &Client, id: &str, command: fn(JobKey) -> Command) -> anyhow::Result<()> {

@@ -131,7 +131,7 @@ pub async fn submit(
         }
         () = standing.interruption() => {
             let is_deleted = upload.batch.terms.id.is_none()
-                && propose(client, Command::Delete(upload.key)).await.is_ok();
+                && propose(client, Command::Delete(upload.key.into())).await.is_ok();
             let fate = if is_deleted { "it is deleted" } else { "it has those that were sent" };
             bail!("interrupted before job {} had all its inputs; {fate}", upload.id)
         }

@@ -76,6 +76,7 @@ impl Survey {
                 let survey = Self::read(client, specs, Some((key, job))).await;
                 return Ok(survey.expect("control has named the job"));
             }
+            Err(deleted @ Error::Refused(Refusal::Deleted)) => return Err(explained(deleted, id)),
             Err(error) => error,
         };
         // Control may be away, or may have forgotten the job in a restore or a recovery.
@@ -95,10 +96,7 @@ impl Survey {
     pub async fn of_nodes(client: &Client, id: &str) -> Option<Self> {
         let groups = client.census(Some(id)).await;
         let files = groups.iter().filter(|it| it.kind == Kind::Files);
-        let survey = Self::read(client, files.filter_map(GroupSpec::of).collect(), None).await?;
-        // A job that was set aside and put back has another key than its notes say.
-        let key = groups.first()?.job;
-        Some(Self { key, ..survey })
+        Self::read(client, files.filter_map(GroupSpec::of).collect(), None).await
     }
 
     async fn read(

@@ -48,7 +48,7 @@ impl State {
         Ok(())
     }
 
-    fn set_stage(&mut self, group: GroupId, stage: Stage) {
+    pub(super) fn set_stage(&mut self, group: GroupId, stage: Stage) {
         let proposals = self.version().proposals;
         if self.groups()[&group].stage != stage {
             self.edit_group(group, |group| {
@@ -61,7 +61,7 @@ impl State {
     }
 
     /// Moves each group of a circuit that is in the stage `from` on `to` another.
-    fn advance_groups(&mut self, id: CircuitId, from: Stage, to: Stage) {
+    pub(super) fn advance_groups(&mut self, id: CircuitId, from: Stage, to: Stage) {
         for id in self.index.groups_of_circuit(id) {
             let group = &self.groups()[&id];
             if group.stage == from {

@@ -1,9 +1,8 @@
-//! Submitting, stopping and deleting jobs.
-
-use regraft_store::planted::Bug;
+//! Submitting and stopping jobs.
 
 use super::{Checked, require, require_at_most, require_short, require_valid};
 use crate::command::Refusal;
+use crate::deletion::Fate;
 use crate::ids::{CircuitId, ClusterEpoch, JobKey};
 use crate::index::Change;
 use crate::job::{Circuit, Job, Submission};
@@ -38,7 +37,16 @@ impl State {
                 job.submission == submission && job.listed().iter().map(|it| &it.name).eq(&names);
             return require_valid(is_retry, "another job has that ID").map(|()| key);
         }
-        require_at_most(self.jobs().len() + 1, MAX_JOBS, "jobs")?;
+        match self.fate(&submission.id) {
+            Fate::Hidden(_) | Fate::Purged(_) => return Err(Refusal::Deleted),
+            fate => require_valid(fate == Fate::Unknown, "another job has that ID")?,
+        }
+        let count = self.jobs().len() + self.tables.hidden_jobs.len();
+        require_at_most(
+            count + 1,
+            MAX_JOBS,
+            "jobs, with those deleted in the last week,",
+        )?;
         require_at_most(names.len(), MAX_CIRCUITS, "circuits")?;
         require_short(names.iter().chain([&submission.id]).chain(&submission.name))?;
 
@@ -93,20 +101,8 @@ impl State {
         for keep_ms in finished.flat_map(|it| &mut it.submission.keep_ms) {
             *keep_ms = keep_ms.saturating_add(skipped_ms);
         }
-    }
-
-    pub(super) fn delete(&mut self, key: JobKey) -> Checked {
-        let Some(job) = self.tables.jobs.remove(&key) else {
-            return require(self.job_register().is_deleted(key), Refusal::NoSuchJob);
-        };
-        self.count_job(Change::Remove, key, &job.circuits);
-        self.touch_search();
-        for group in self.index.groups_of_job(key) {
-            self.remove_group(group);
+        for deletion in self.tables.deleted.values_mut().map(|it| &mut it.deletion) {
+            deletion.purge_ms = deletion.purge_ms.saturating_add(skipped_ms);
         }
-        if Bug::ReviveDeletedJob.is_planted() {
-            self.submit(job.submission, Vec::new())?;
-        }
-        Ok(())
     }
 }

@@ -13,7 +13,8 @@ const MAX_DEPARTED: usize = 2_000;
 
 impl State {
     pub(super) fn edit_node(&mut self, id: NodeId, work: impl FnOnce(&mut Node)) -> Checked {
-        let node = self.tables.nodes.get_mut(&id).ok_or(Refusal::NoSuchNode)?;
+        self.node(id)?;
+        let node = self.tables.nodes.get_mut(&id).expect("it was looked up");
         let before = node.clone();
         work(node);
         if *node != before {
@@ -33,13 +34,17 @@ impl State {
                 .map(|()| Applied::Node(id, next));
         }
         require_at_most(self.nodes().len() + 1, MAX_MEMBERS, "nodes")?;
-        self.tables.departed.retain(|it| *it != profile.name);
+        if let Some(&(_, had)) = self.tables.departed.iter().find(|it| it.0 == profile.name) {
+            require(had == starts, Refusal::Restarted(had))?;
+        }
+        self.tables.departed.retain(|it| it.0 != profile.name);
         let id = NodeId(self.tables.joined);
         self.tables.joined = id.0.saturating_add(1);
         let node = Node {
             profile,
             condition: Condition::Up,
             is_draining: false,
+            is_removed: false,
             starts: next,
             changed: 0,
         };
@@ -49,7 +54,7 @@ impl State {
     }
 
     fn rejoin(&mut self, id: NodeId, profile: Profile, starts: u64) -> Checked {
-        let (now_ms, node) = (self.now_ms(), self.node(id)?);
+        let (now_ms, node) = (self.now_ms(), &self.nodes()[&id]);
         let is_second = node.is_up() && node.profile.address != profile.address;
         require(!is_second, Refusal::NameInUse(node.profile.address.clone()))?;
         require(node.starts == starts, Refusal::Restarted(node.starts))?;
@@ -57,6 +62,11 @@ impl State {
             node.profile == profile,
             node.profile.folder != profile.folder,
         );
+        if node.is_removed {
+            self.tables.departed.retain(|it| it.0 != profile.name);
+            let entry = self.tables.nodes.entry(id);
+            entry.and_modify(|it| (it.is_removed, it.is_draining) = (false, false));
+        }
         self.edit_node(id, |node| {
             if !node.is_up() {
                 node.condition = Condition::Up;
@@ -89,6 +99,11 @@ impl State {
         Ok(())
     }
 
+    pub(super) fn drain(&mut self, id: NodeId, starts: u64) -> Checked {
+        require(self.node(id)?.starts == starts, Refusal::Superseded)?;
+        self.edit_node(id, |it| it.is_draining = true)
+    }
+
     fn depose(&mut self, node: NodeId) {
         for circuit in self.index.load(node).circuits.clone() {
             self.set_owner(circuit, None);
@@ -97,24 +112,37 @@ impl State {
 
     /// One that is up must have merged its former logs. One that is down is not waited for.
     pub(super) fn remove_node(&mut self, id: NodeId) -> Checked {
-        let Ok(node) = self.node(id) else {
+        let Some(node) = self.nodes().get(&id) else {
             return require(id.0 < self.tables.joined, Refusal::NoSuchNode);
         };
-        let load = self.index.load(id).clone();
-        let is_needed =
-            |group: &&_| node.is_up() || self.groups()[*group].nodes().any(|it| it == id);
-        let needed = load.groups.iter().filter(is_needed).count();
+        let needed = match node.is_up() {
+            true => self.groups_to_hand_over(id).count(),
+            false => self.seats_of(id),
+        };
         require(needed == 0, Refusal::StillHolds(needed))?;
-        for group in load.groups {
-            self.edit_group(group, |group| {
-                group.former.remove(&id);
-                group.account_for(id);
-            });
+        require(node.is_draining || !node.is_up(), Refusal::Superseded)?;
+        let name = (!node.is_removed).then(|| (node.profile.name.clone(), node.starts));
+        for group in self.index.load(id).groups.clone() {
+            if self.groups()[&group].former.contains_key(&id) {
+                self.edit_group(group, |group| {
+                    group.former.remove(&id);
+                    group.account_for(id);
+                });
+            }
         }
         self.depose(id);
         let departed = &mut self.tables.departed;
-        departed.extend(self.tables.nodes.remove(&id).map(|it| it.profile.name));
+        departed.extend(name);
         departed.drain(..departed.len().saturating_sub(MAX_DEPARTED));
+        if self.index.load(id).groups.is_empty() {
+            self.tables.nodes.remove(&id);
+        } else {
+            let since_ms = self.now_ms();
+            let _or_removed_already = self.edit_node(id, |node| {
+                node.condition = Condition::Down { since_ms };
+                (node.is_removed, node.is_draining) = (true, true);
+            });
+        }
         self.touch_search();
         Ok(())
     }

@@ -216,6 +216,8 @@ fn a_job_is_deleted_by_age_only_if_that_was_asked_for() {
     assert_eq!(fleet.state.jobs().len(), 2);
     fleet.wait(2_000);
     assert!(fleet.state.jobs().keys().eq([&kept]));
+    fleet.now_ms += RETENTION_MS;
+    fleet.wait(2_000);
     assert!(
         fleet
             .mirrors
@@ -240,9 +242,12 @@ fn a_job_that_a_restore_has_made_control_forget_is_not_deleted() {
     );
     fleet.run(Command::BeginEpoch(ClusterEpoch(2))).unwrap();
     let new = fleet.submit(1);
-    fleet.propose(vec![Command::Delete(old), Command::Delete(new)]);
+    fleet.propose(vec![
+        Command::Delete(old.into()),
+        Command::Delete(new.into()),
+    ]);
     assert_eq!(
-        fleet.run(Command::Delete(forgotten)),
+        fleet.run(Command::Delete(forgotten.into())),
         Err(Refusal::NoSuchJob)
     );
     let told = fleet.state.assignment(NodeId(0), read).unwrap();

@@ -22,7 +22,7 @@ impl Mirror {
         self.version = Some(assignment.version);
         self.groups.extend(assignment.groups);
         if let Some(jobs) = assignment.jobs {
-            self.groups.retain(|_, it| !jobs.is_deleted(it.job));
+            self.groups.retain(|_, it| !jobs.is_purged(it.job));
         }
     }
 }
@@ -205,7 +205,7 @@ impl Fleet {
             .nodes()
             .keys()
             .copied()
-            .filter(|it| !self.silent.contains(it))
+            .filter(|&it| !self.silent.contains(&it) && self.state.node(it).is_ok())
             .collect()
     }
 

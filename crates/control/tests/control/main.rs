@@ -2,6 +2,7 @@
 
 mod board;
 mod circuits;
+mod deletions;
 mod fleet;
 mod format;
 mod members;

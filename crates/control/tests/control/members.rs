@@ -148,7 +148,7 @@ fn voters_are_spread_over_the_zones_and_replaced_as_soon_as_they_are_down() {
 
     let (&dead, &leaving) = (first.first().unwrap(), first.last().unwrap());
     fleet.silent.insert(dead);
-    fleet.run(Command::Drain(leaving)).unwrap();
+    fleet.run(Command::Drain(leaving, 1)).unwrap();
     fleet.wait(5_000);
     let second = voters(&fleet, &first);
     assert_eq!(

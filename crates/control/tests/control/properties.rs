@@ -32,7 +32,7 @@ fn any_command(fleet: &mut Fleet, rng: &mut Rng) -> Option<Command> {
                 rng.u64(..3),
             ));
         }
-        7 => return Some(Command::Drain(node)),
+        7 => return Some(Command::Drain(node, fleet.state.nodes()[&node].starts)),
         8..12 => return Some(Command::Remove(node)),
         12 => return Some(Command::BeginEpoch(ClusterEpoch(rng.u64(..)))),
         _ => {}
@@ -56,7 +56,7 @@ fn any_command(fleet: &mut Fleet, rng: &mut Rng) -> Option<Command> {
     });
     let cost = Cost::new(rng.i64(0..100), 0);
     Some(match rng.u32(..50) {
-        0 => Command::Delete(job),
+        0 => Command::Delete(fleet.state.job_fence(job)),
         1 => Command::Stop(job),
         2..4 => Command::Finish(fence, Ending::Final(cost, files?)),
         4..14 => Command::Upload(

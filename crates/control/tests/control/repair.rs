@@ -252,7 +252,7 @@ fn groups_grow_to_five_as_machines_join() {
 fn drained_nodes_hand_over_one_seat_of_a_group_at_a_time() {
     let mut fleet = busy(8, 0, 40);
     let leaving = [0, 1, 2].map(NodeId);
-    fleet.propose(leaving.map(Command::Drain).into());
+    fleet.propose(leaving.map(|it| Command::Drain(it, 1)).into());
     assert!(matches!(
         fleet.run(Command::Remove(NodeId(0))),
         Err(Refusal::StillHolds(_))

@@ -299,7 +299,7 @@ fn a_node_from_an_undone_history_is_refused_and_an_old_or_empty_one_is_not() {
         );
         let backup = images(&fleet)?;
         let forgotten = fleet.submit("forgotten")?;
-        fleet.ask(async move |link| link.propose(vec![Command::Delete(kept)]).await)??;
+        fleet.ask(async move |link| link.propose(vec![Command::Delete(kept.into())]).await)??;
         fleet.world.run_for(ms(2_000))?;
         let undone = images(&fleet)?;
 

@@ -60,7 +60,7 @@ fn lost_entries_leave_a_sign() {
 fn only_a_tombstone_makes_a_job_deleted() {
     let tombstone = Note::Tombstone(JOB.into()).to_bytes();
     let state = state_of([sample_notes(), vec![tombstone]].concat()).unwrap();
-    assert!(state.jobs().is_empty() && state.groups().is_empty());
+    assert!(state.jobs().is_empty());
     let is_deleted = |job| state.job_register().is_deleted(JobKey::imported(job));
     assert_eq!([JOB, "unheard of"].map(is_deleted), [true, false]);
 }

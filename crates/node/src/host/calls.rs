@@ -21,6 +21,15 @@ const OPENING_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Host {
     pub(crate) async fn carry_out(&self, call: Call) -> Result<Answer, Error> {
+        match &call {
+            // That is a former holder's log.
+            Call::Store(_, Request::Adopt(_)) => {}
+            Call::Store(group, _)
+            | Call::Service(group, _)
+            | Call::GroupStatus(group)
+            | Call::Seating(group) => self.check_shown(*group)?,
+            _ => {}
+        }
         let outcome = match call {
             Call::Store(group, request) => self.request(group, request).await.map(Answer::Store),
             Call::Service(group, request) => {
@@ -102,7 +111,7 @@ impl Host {
         let kept = slots
             .groups
             .iter()
-            .filter(|(id, _)| !slots.deleted.contains(id));
+            .filter(|(id, it)| !slots.deleted.contains(id) && !slots.is_hidden(it));
         let asked = kept.filter(|(_, it)| job.is_none_or(|job| it.tenure.job_id == job));
         asked.map(|(_, it)| it.tenure.seating()).collect()
     }

@@ -3,7 +3,6 @@
 mod libraries;
 mod reserve;
 mod seats;
-mod set_aside;
 
 use std::cmp::Reverse;
 use std::fs::{self, File};
@@ -33,6 +32,8 @@ const LOCK_FILE: &str = "lock";
 pub(super) const OWNER_FILE: &str = "owner";
 pub(super) const MEMBER_FILE: &str = "member";
 pub(super) const CONTROL_FOLDER: &str = "control";
+/// An operator's list of jobs that the next start is to undelete.
+const UNDELETE_FILE: &str = "undelete";
 const GROUPS_FOLDER: &str = "groups";
 const LIBRARIES_FOLDER: &str = "libraries";
 
@@ -177,7 +178,7 @@ impl DataFolder {
             CONTROL_FOLDER,
             GROUPS_FOLDER,
             LIBRARIES_FOLDER,
-            set_aside::FOLDER,
+            UNDELETE_FILE,
         ];
         let is_own = |entry: fs::DirEntry| own.iter().any(|name| entry.file_name() == *name);
         let is_all_own = read_dir(&self.path)?.into_iter().all(is_own);
@@ -318,6 +319,20 @@ impl DataFolder {
             && reserve::is_ample(&self.path, self.stopwatch.time(free_bytes))
     }
 
+    /// Whether its disk has too little room to keep deleted jobs.
+    pub fn is_short_of_room(&self) -> bool {
+        !self.stopwatch.has_stalled() && self.stopwatch.time(|| reserve::is_short(&self.path))
+    }
+
+    /// The IDs in the file `undelete`, if there is one.
+    pub fn jobs_to_undelete(&self) -> io::Result<Option<Vec<String>>> {
+        jobs_to_undelete(&self.path)
+    }
+
+    pub fn end_undeleting(&self) -> io::Result<()> {
+        fs::remove_file(self.path.join(UNDELETE_FILE))
+    }
+
     /// Finishes the removals that a kill has cut short.
     pub fn finish_removals(&self) {
         let folders = read_dir(&self.groups)
@@ -338,6 +353,14 @@ impl DataFolder {
 
     fn path_of(&self, group: GroupId) -> PathBuf {
         self.groups.join(group.to_string())
+    }
+}
+
+/// The IDs in the file `undelete` of the `data` folder, if there is one.
+pub fn jobs_to_undelete(data: &Path) -> io::Result<Option<Vec<String>>> {
+    match fs::read_to_string(data.join(UNDELETE_FILE)) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        text => Ok(Some(text?.split_whitespace().map(Into::into).collect())),
     }
 }
 

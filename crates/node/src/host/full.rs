@@ -1,6 +1,6 @@
 //! A disk with no room left.
 //!
-//! A node that has run with room exits when its disk fills. No start does: until all of its replicas
+//! A node that has run with room exits when its disk fills, unless it has a deleted job to purge. No start does: until all of its replicas
 //! have caught up with room to spare, lack of room stops only the replica that meets it. Control's
 //! log is given the reserve, so that jobs can be deleted.
 
@@ -27,6 +27,7 @@ impl Host {
 
     /// Whether the node must exit for `stop`.
     pub(super) fn is_fatal(&self, stop: &Stop) -> bool {
-        !stop.calls_for_a_restart() && (!stop.lacks_room() || self.0.has_had_room.load(Relaxed))
+        let must_have_room = || self.0.has_had_room.load(Relaxed) && !self.can_purge();
+        !stop.calls_for_a_restart() && (!stop.lacks_room() || must_have_room())
     }
 }

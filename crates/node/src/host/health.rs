@@ -22,19 +22,25 @@ impl Host {
         status.joined = self.has_joined();
         status.control = self.control_status();
         let slots = self.0.slots.lock();
-        status.has_strays = slots.groups.values().any(Slot::is_stray);
+        let shown = || slots.groups.values().filter(|it| !slots.is_hidden(it));
+        status.has_strays = shown().any(Slot::is_stray);
         let is_doubtful = |it: &Slot| it.tenure.may_lack_saved && it.source != Source::Inquiry;
-        let doubtful = slots.groups.values().filter(|it| is_doubtful(it));
+        let doubtful = shown().filter(|it| is_doubtful(it));
         status.doubtful = doubtful
             .filter_map(Slot::handle)
             .map(|it| it.spec().id)
             .min();
-        let counted = slots.groups.values().filter(|it| !it.is_stray());
+        // Control counts a hidden replica that it knows to be behind.
+        let is_starting = |it: &Slot| {
+            !it.tenure.is_behind && it.handle().is_some_and(|it| !it.status().is_caught_up())
+        };
+        let is_counted = |it: &Slot| !it.is_stray() && (!slots.is_hidden(it) || is_starting(it));
+        let counted = slots.groups.values().filter(|it| is_counted(it));
         let open = Vec::from_iter(counted.filter_map(|it| it.handle()).cloned());
         for (&id, slot) in slots
             .groups
             .iter()
-            .filter(|it| it.1.handle().is_none() && !it.1.is_stray())
+            .filter(|it| it.1.handle().is_none() && is_counted(it.1))
         {
             let stoppage = slot
                 .stoppage()
@@ -50,7 +56,6 @@ impl Host {
         }
         drop(slots);
         let folder = self.0.data.iter().try_for_each(DataFolder::check);
-        status.has_set_aside = folder.is_ok() && self.0.data.iter().any(DataFolder::has_set_aside);
         let libraries = self.tend_libraries(|| self.0.libraries.restore());
         for handle in &open {
             let group = handle.inspect();

@@ -10,6 +10,7 @@ mod assistants;
 mod calls;
 mod copying;
 mod data;
+mod deleted;
 mod driver;
 mod full;
 mod group;
@@ -47,7 +48,7 @@ use regraft_runtime::time::Instant;
 use regraft_store::{Libraries, StartId};
 use tokio::sync::{Notify, Semaphore, watch};
 
-pub use data::{check_seats_file, remove_group_folder, sample_seats_files};
+pub use data::{check_seats_file, jobs_to_undelete, remove_group_folder, sample_seats_files};
 pub use group::GroupHandle;
 pub use plug::Service;
 pub use serve::StartError;

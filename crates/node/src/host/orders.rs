@@ -37,6 +37,7 @@ impl Host {
         ids.iter().for_each(|&id| self.reconcile(slots, id));
         self.spawn(self.clone().inquire());
         self.spawn(self.clone().scrub());
+        self.spawn(self.clone().purge_for_room());
         self.spawn(self.clone().read_resting(ids));
     }
 
@@ -48,6 +49,7 @@ impl Host {
             None
         });
         let (slots, mut ids) = (&mut *self.0.slots.lock(), Vec::new());
+        slots.hidden = self.hidden_at_start();
         for file in stored.into_iter().flatten() {
             let id = file.tenure.spec.id;
             let slot = Slot {
@@ -78,19 +80,21 @@ impl Host {
             && !Bug::KeepDeletedGroups.is_planted()
         {
             let slots = &mut *self.0.slots.lock();
+            slots.hidden.clone_from(jobs.hidden());
             let mut deleted = Vec::new();
             for (&id, slot) in slots
                 .groups
                 .iter_mut()
-                .filter(|it| jobs.is_deleted(it.1.tenure.job))
+                .filter(|it| jobs.is_purged(it.1.tenure.job))
             {
-                slot.is_deleted = true;
+                slot.is_purged = true;
                 deleted.push(id);
             }
             deleted.into_iter().for_each(|id| self.reconcile(slots, id));
         }
         if !is_older {
             self.0.has_inquiries.notify_one();
+            self.spawn(self.clone().undelete_listed());
         }
         if !is_older || !assignment.groups.is_empty() {
             self.0.joined.send_replace(true);

@@ -50,7 +50,7 @@ impl Host {
                 host.edit_slot(id, |slot| (slot.state, slot.saved) = (State::Removed, None));
             }),
             Step::Forget => {
-                if let (Source::Orders(left), false) = (slot.source, slot.is_deleted) {
+                if let (Source::Orders(left), false) = (slot.source, slot.is_purged) {
                     slots.releases.push((id, left));
                     self.0.has_reports.notify_one();
                 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use regraft_control::{Command, Seating};
-use regraft_controller::Recency;
 use regraft_runtime::time::Instant;
 use regraft_store::GroupId;
 use tokio::time::{sleep, timeout};
@@ -208,7 +207,7 @@ impl Host {
                     self.client(),
                     Vec::from_iter(questions.iter().map(|it| it.0)),
                 );
-                let answers = client.control().locate_with(&ids, Recency::Confirmed).await;
+                let answers = client.control().seats(&ids).await;
                 for ((id, waiting), seating) in questions.iter().zip(answers.unwrap_or_default()) {
                     // Control cannot move the seats of a group that a recovery has made it forget.
                     if let Some(group) = waiting {

@@ -17,7 +17,8 @@ use crate::NodeName;
 #[derive(Default)]
 pub(super) struct Slots {
     pub groups: HashMap<GroupId, Slot>,
-    /// Those that have been deleted or discarded since the start.
+    pub hidden: super::deleted::Hidden,
+    /// Those that have been purged or discarded since the start.
     pub deleted: HashSet<GroupId>,
     /// Those whose logs are gone, each with the number for its release, until control has been told.
     pub releases: Vec<(GroupId, u64)>,
@@ -75,7 +76,7 @@ pub(super) struct Slot {
     pub tenure: Arc<Tenure>,
     pub source: Source,
     pub state: State,
-    pub is_deleted: bool,
+    pub is_purged: bool,
     /// Present for as long as the log need not be opened.
     pub summary: Option<Summary>,
     /// For the first replica in its post.
@@ -94,7 +95,7 @@ impl Slot {
             tenure,
             source,
             state: State::Closed,
-            is_deleted: false,
+            is_purged: false,
             summary: None,
             head_start: None,
             saved: None,
@@ -105,7 +106,7 @@ impl Slot {
 
     pub fn goal(&self, own: &NodeName) -> Goal {
         match self.tenure.post_of(own) {
-            _ if self.is_deleted || self.tenure.stage == Stage::Abandoned => Goal::Remove,
+            _ if self.is_purged || self.tenure.stage == Stage::Abandoned => Goal::Remove,
             Some(_) if self.summary.is_some() => Goal::Rest,
             Some(post) => Goal::Serve(post),
             None => Goal::Merge,

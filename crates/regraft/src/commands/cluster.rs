@@ -81,9 +81,16 @@ enum Action {
         #[command(flatten)]
         target: Target,
     },
-    /// Delete a job and all of its circuits from every node, for good
+    /// Delete a job. It can be had back for seven days, unless a disk runs short of room
     Delete {
         /// The job's ID, as `jobs` shows it
+        job: String,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Bring back a job that was deleted in the last seven days
+    Undelete {
+        /// The job's ID
         job: String,
         #[command(flatten)]
         target: Target,
@@ -168,6 +175,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             writeln!(Stdout, "{outcome}")?;
         }
         Action::Delete { job, target } => target.run(async |client| delete(&client, &job).await)?,
+        Action::Undelete { job, target } => {
+            match target
+                .run(async |client| regraft_client::remote::undelete(&client, &job).await)?
+            {
+                true => writeln!(Stdout, "undeleted job {job}")?,
+                false => writeln!(Stdout, "job {job} is not deleted")?,
+            }
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -1,4 +1,4 @@
-//! Removes a rule library once its last job has been deleted.
+//! Removes a rule library once its last job has been purged.
 //!
 //! A library that no replica has asked for may belong to a group whose folder is only away. So one
 //! goes only if a deleted group is known to have had it. An empty file beside it says so across a
@@ -13,7 +13,7 @@ use regraft_store::GroupId;
 
 use super::{DataFolder, LIBRARIES_FOLDER, private_file};
 
-pub(super) const NOTE_SUFFIX: &str = ".released";
+const NOTE_SUFFIX: &str = ".released";
 
 impl DataFolder {
     /// Notes that the deleted `group` needs its library no more. A note that is lost only costs room.

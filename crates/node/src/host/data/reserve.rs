@@ -17,6 +17,8 @@ pub(super) const FILE: &str = "reserve";
 const BYTES: u64 = 1 << 20;
 /// Enough for the files of the replicas that a node opens at once.
 const LEAST_INODES: nix::libc::fsfilcnt_t = 256;
+/// Deleted jobs are kept only while so much is free, or a quarter of a small disk.
+const SPARE_BYTES: u64 = 1 << 30;
 
 /// The bytes that may still be written in `folder`, if its file system tells.
 pub(super) fn free_bytes(folder: &Path) -> Option<u64> {
@@ -88,6 +90,15 @@ pub(super) fn check_bytes(folder: &Path) -> io::Result<()> {
 /// Whether the room could be set aside with so much free, and the next start would not give it up at once.
 pub(super) fn is_ample(folder: &Path, free_bytes: Option<u64>) -> bool {
     free_bytes.is_none_or(|bytes| bytes >= 2 * wanted_bytes(folder) + BYTES)
+}
+
+/// Whether the disk of `folder` has too little room to keep deleted jobs.
+pub(super) fn is_short(folder: &Path) -> bool {
+    let (disk, free) = (nix::sys::statvfs::statvfs(folder), free_bytes(folder));
+    let is_mostly_used = disk.is_ok_and(|it| it.blocks_available() < it.blocks() / 4);
+    is_mostly_used && free.is_some_and(|it| it < SPARE_BYTES)
+        || !is_ample(folder, free)
+        || check_inodes(folder).is_err()
 }
 
 /// The cause of a replica's stop on a full disk.

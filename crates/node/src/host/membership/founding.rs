@@ -72,6 +72,9 @@ pub trait Import: Send + Sync + 'static {
     /// wait, and says what for.
     fn first_state(&self, state: State, nodes: &[(Profile, Vec<u8>)]) -> Result<State, String>;
 
+    /// The IDs of the jobs that have groups in the data folder which this release has not opened.
+    fn jobs(&self) -> Vec<String>;
+
     /// Removes what the data folder no longer needs, now that control has these `jobs`.
     fn tidy(&self, jobs: &JobRegister);
 }

@@ -1,12 +1,11 @@
 //! A node joins, and then asks control for orders until it stops.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use regraft_control::{JobRegister, Refusal};
+use regraft_control::Refusal;
 use regraft_controller::{Error, Member, Orders, Position, Recency};
 use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::time::Instant;
@@ -90,7 +89,10 @@ impl Host {
             };
             match answer {
                 None => member.want_whole_orders(),
-                Some(Ok(orders)) => self.take_orders(&orders, member.joins()).await,
+                Some(Ok(orders)) if self.has_objected(&orders, member.joins().start).await? => {
+                    member.want_whole_orders()
+                }
+                Some(Ok(orders)) => self.take_orders(&orders, member.joins().end).await,
                 Some(Err(Error::Refused(Refusal::Superseded | Refusal::Restarted(_)))) => {
                     return Ok(());
                 }
@@ -104,22 +106,27 @@ impl Host {
         }
     }
 
-    /// Returns only once the deleted `jobs` can be removed without a loss.
-    async fn set_jobs_aside(&self, jobs: JobRegister) {
-        let host = self.clone();
-        let work = move || host.0.data.iter().try_for_each(|it| it.set_aside(&jobs));
-        if let Err(cause) = spawn_blocking(work)
-            .await
-            .unwrap_or_else(|it| Err(it.into()))
-        {
-            self.stop(format!(
-                "cannot set deleted jobs aside in its data folder: {cause}"
-            ));
-            std::future::pending().await
-        }
+    /// Whether `orders` would have it remove jobs that another history may have purged. Control has then
+    /// hidden those anew.
+    async fn has_objected(&self, orders: &Orders, earlier_joins: u64) -> Result<bool, Error> {
+        let membership = &self.0.membership;
+        let doubts = membership
+            .keeper
+            .iter()
+            .any(|it| it.doubts(orders, earlier_joins));
+        let Some(jobs) = orders.assignment.jobs.as_ref().filter(|_| doubts) else {
+            return Ok(false);
+        };
+        let earlier = match membership.founding.import.clone() {
+            Some(import) => spawn_blocking(move || import.jobs())
+                .await
+                .unwrap_or_default(),
+            None => Vec::new(),
+        };
+        self.set_purged_jobs_aside(jobs, earlier).await
     }
 
-    async fn take_orders(&self, orders: &Orders, joins: Range<u64>) {
+    async fn take_orders(&self, orders: &Orders, joins: u64) {
         if let (Some(network), Some(keeper)) = (self.network(), &self.0.membership.keeper) {
             network.learn_size(orders.members as usize);
             for peer in orders.assignment.peers.values() {
@@ -130,12 +137,7 @@ impl Host {
             let mut seats = orders.assignment.groups.values().flat_map(|it| &it.seats);
             let has_moved_seats = seats.any(|it| it.generation > 0);
             drop(seats);
-            if let Some(jobs) = &orders.assignment.jobs
-                && keeper.doubts(orders, joins.start)
-            {
-                self.set_jobs_aside(jobs.clone()).await;
-            }
-            let (has_moved, is_first) = (keeper.note(orders), keeper.note_joins(joins.end));
+            let (has_moved, is_first) = (keeper.note(orders), keeper.note_joins(joins));
             if is_first || has_moved && has_moved_seats {
                 self.store_record().await;
             }

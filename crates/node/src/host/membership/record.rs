@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use super::founding::Founders;
 use crate::cluster::{Keys, write_private};
 use crate::host::data::{MEMBER_FILE, OWNER_FILE};
+use crate::host::deleted::Hidden;
 use crate::network::Network;
 use crate::{Address, Host, NodeName};
 
@@ -42,6 +43,8 @@ struct Record {
     home: Option<u128>,
     /// How often its node had joined by then.
     joins: u64,
+    /// So that it shows no deleted job while control is away.
+    hidden: Hidden,
     /// Until it has had orders: the voters of each founding that it has agreed to, and how often. So each
     /// agreement takes a write, and a node whose disk has failed is left out of the next attempt.
     foundings: BTreeMap<Founders, u64>,
@@ -60,6 +63,7 @@ impl Record {
             addresses: BTreeMap::new(),
             home: None,
             joins: 0,
+            hidden: Hidden::new(),
             foundings: BTreeMap::new(),
         }
     }
@@ -104,6 +108,7 @@ pub fn sample_member_files() -> Vec<Vec<u8>> {
             addresses,
             home: Some(7),
             joins: 2,
+            hidden: Hidden::new(),
             foundings: [(["local".into()].into(), 1)].into(),
         }
         .to_bytes(),
@@ -149,7 +154,7 @@ impl Decisions {
             self.groups.insert(id, (*job, hash((id, seats))));
         }
         if let Some(jobs) = &assignment.jobs {
-            self.groups.retain(|_, (job, _)| !jobs.is_deleted(*job));
+            self.groups.retain(|_, (job, _)| !jobs.is_purged(*job));
             self.jobs = hash(jobs.clone());
         }
         let rest = self.jobs ^ hash(assignment.version.recoveries);
@@ -235,13 +240,13 @@ impl Keeper {
             .for_each(|(node, address)| network.learn(&node, address));
     }
 
-    /// Whether the deletions in `orders` may be [another history's](crate::host::data::DataFolder::set_aside): the
-    /// folder is a copy, it lacks some of its node's `earlier_joins`, or it has yet to follow a recovery.
+    /// Whether the purges in `orders` may be another history's: the folder is a copy, it lacks some of its
+    /// node's `earlier_joins`, it has never followed control, or it has yet to follow a recovery.
     pub fn doubts(&self, orders: &Orders, earlier_joins: u64) -> bool {
         let (known, now) = (self.position(), orders.assignment.version);
         self.is_copy()
             || earlier_joins > self.current.lock().0.joins
-            || known.is_some_and(|it| it.0.recoveries != now.recoveries)
+            || known.is_none_or(|it| it.0.recoveries != now.recoveries)
     }
 
     /// Notes that the folder has had orders after so many `joins`, and tells whether that is news.
@@ -259,6 +264,9 @@ impl Keeper {
         }
         let (record, decisions) = &mut *self.current.lock();
         let digest = decisions.update(orders);
+        if let Some(jobs) = &orders.assignment.jobs {
+            record.hidden.clone_from(jobs.hidden());
+        }
         let is_news = record.followed.is_none_or(|it| it.1 != digest);
         if is_news {
             record.followed = Some(((orders.assignment.version, orders.stamp), digest));
@@ -272,6 +280,12 @@ impl Keeper {
 }
 
 impl Host {
+    /// The jobs that were hidden when the node last had orders.
+    pub(in crate::host) fn hidden_at_start(&self) -> Hidden {
+        let keeper = self.0.membership.keeper.as_ref();
+        keeper.map_or_else(Hidden::new, |it| it.current.lock().0.hidden.clone())
+    }
+
     /// Writes the file, if it has changed, and tells whether it is up to date. A member goes on if it is not, so
     /// that a full disk can be cleared.
     pub(super) async fn store_record(&self) -> bool {

@@ -81,7 +81,7 @@ fn an_old_catalogue_is_not_adopted_without_its_owner_file() {
 
 #[test]
 fn each_released_format_of_the_owner_file_opens_and_a_later_one_does_not() {
-    for (format, opens) in [(2, true), (3, true), (4, true), (5, false)] {
+    for (format, opens) in [(2, true), (3, true), (4, true), (5, true), (6, false)] {
         let dir = stored("groups-0.1.0");
         let line = format!(
             "node node0 of cluster {}, format {format}\n",
@@ -90,7 +90,7 @@ fn each_released_format_of_the_owner_file_opens_and_a_later_one_does_not() {
         let owner = dir.path().join("data/owner");
         fs::write(&owner, line.repeat(2)).unwrap();
         assert_eq!(open(dir.path(), "node0").is_ok(), opens);
-        let is_current = fs::read_to_string(&owner).unwrap().ends_with("format 4\n");
+        let is_current = fs::read_to_string(&owner).unwrap().ends_with("format 5\n");
         assert_eq!(is_current, opens);
     }
 }

@@ -79,8 +79,10 @@ pub async fn drain(client: &Client, name: &NodeName) -> anyhow::Result<NodeId> {
         }
         check_heirs(&overview, found)?;
         if !node.is_draining {
-            propose(client, Command::Drain(*id)).await??;
-            continue;
+            match propose(client, Command::Drain(*id, node.starts)).await? {
+                Ok(_) | Err(Refusal::Superseded) => continue,
+                Err(refusal) => bail!("cannot drain {name}: {refusal}"),
+            }
         }
         if noted.elapsed() >= PROGRESS_GAP {
             noted = Instant::now();
@@ -103,8 +105,8 @@ pub async fn remove(client: &Client, name: &NodeName) -> anyhow::Result<()> {
     {
         match propose(client, Command::Remove(drain(client, name).await?)).await? {
             Ok(_) => break,
-            // It has come back, with logs to merge.
-            Err(Refusal::StillHolds(_)) => sleep(POLL).await,
+            // It has come back, with logs to merge or on another folder.
+            Err(Refusal::StillHolds(_) | Refusal::Superseded) => sleep(POLL).await,
             Err(refusal) => bail!("cannot remove {name}: {refusal}"),
         }
     }

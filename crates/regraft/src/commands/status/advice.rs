@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use regraft_control::{Kind, Seated, Seating, Stage};
+use regraft_control::{Health, Kind, Seated, Seating, Stage};
 use regraft_node::GroupStatus;
 use regraft_store::{MAX_REPLICAS, SAVED_COPIES, quorum};
 use serde::Serialize;
 
 use super::Report;
-use super::survey::{Sighting, Survey};
+use super::survey::Survey;
 
 /// One thing to know or do.
 #[derive(Serialize)]
@@ -49,8 +49,8 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
             zone.escape_debug()
         ))
     }));
-    all.extend(on_set_aside(survey));
     if let Some(overview) = &survey.overview {
+        all.extend(on_deletions(&overview.health));
         let exposed = Some(overview.health.groups_in_one_zone).filter(|&it| it > 0);
         all.extend(exposed.map(|it| {
             remark(format!(
@@ -89,22 +89,29 @@ fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
     }))
 }
 
-fn on_set_aside(survey: &Survey) -> Option<Advice> {
-    let has_some = |it: &&Sighting| it.samples.as_ref().is_ok_and(|it| it.after.has_set_aside);
-    let names = Vec::from_iter(
-        survey
-            .nodes
-            .iter()
-            .filter(has_some)
-            .map(|it| it.name.as_str()),
-    );
-    (!names.is_empty()).then(|| {
-        remark(format!(
-            "after a restore or a recovery, deleted jobs are kept in the data folders of {}. If no job is \
-             missing, remove `set-aside` there",
-            names.join(", ")
-        ))
-    })
+/// The deletions that no user has asked for, and those that a full disk has made final.
+fn on_deletions(health: &Health) -> impl Iterator<Item = Advice> {
+    let set_aside = Some(&health.set_aside).filter(|it| !it.is_empty()).map(|ids| {
+        format!(
+            "after an upgrade, a restore or a recovery, these jobs count as deleted, and will be purged within \
+             seven days. Run `cluster undelete` for any that you miss: {}",
+            ids.join(", ").escape_debug()
+        )
+    });
+    let mut purges = BTreeMap::<_, Vec<_>>::new();
+    for purge in &health.early_purges {
+        purges
+            .entry(&purge.node)
+            .or_default()
+            .push(purge.id.as_str());
+    }
+    let purges = purges.into_iter().map(|(node, ids)| {
+        format!(
+            "{node} was short of room, so these deleted jobs were purged early: {}",
+            ids.join(", ").escape_debug()
+        )
+    });
+    set_aside.into_iter().chain(purges).map(remark)
 }
 
 fn on_shortness(survey: &Survey, report: &Report) -> Option<Advice> {
