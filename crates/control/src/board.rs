@@ -18,7 +18,8 @@ use crate::job::{Circuit, Job, Region, Round, Terms};
 use crate::state::State;
 use crate::views::Seating;
 
-const WARDENS: usize = 12;
+/// How many nodes are named to see to a region's first pass.
+pub const WARDENS: usize = 12;
 /// A region can draw this many times the workers that its size would give it.
 const REACH: f64 = 32.0;
 /// Every node hears of so many of a job's regions that hold rewrites.

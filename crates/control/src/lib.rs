@@ -32,7 +32,7 @@ mod tables;
 mod views;
 
 pub use assignment::{Assignment, Duty, Holding, Ownership};
-pub use board::{Board, Opening, Posting, Postings};
+pub use board::{Board, Opening, Posting, Postings, WARDENS};
 pub use command::{Applied, Command, Fence, Outcome, Proposal, Refusal};
 pub use deletion::{Deletion, EarlyPurge, Fate, JobFence, JobRegister, RETENTION_MS};
 pub use group::{Group, Holder, Kind, NewGroup, Purpose, Stage};

@@ -22,6 +22,7 @@ const WORKERS: u64 = 12;
 const GATES: usize = 24_000;
 
 struct Scenario {
+    gates: usize,
     /// The steps that the store checks in a millisecond.
     store_speed: u64,
     /// From when which replica is how.
@@ -50,7 +51,7 @@ fn simulate(seed: u64, scenario: &Scenario) -> Outcome {
     let recipe = Recipe {
         family: Family::Mixed,
         shape: Shape::NonRepeating,
-        gates: GATES,
+        gates: scenario.gates,
         qubits: None,
         seed,
     };
@@ -97,6 +98,7 @@ fn for_each_seed(scenario: impl Fn(u64) -> Scenario, holds: impl Fn(&Outcome, u6
 
 fn with_faults(faults: &[(u64, usize, Health)]) -> Scenario {
     Scenario {
+        gates: GATES,
         store_speed: 2_000,
         faults: faults.into(),
     }
@@ -107,7 +109,7 @@ fn a_slow_store_or_a_busy_steward_leads_to_no_takeover_and_no_work_done_twice() 
     let holds = |it: &Outcome, _| it.takeovers == 0 && it.wasted_percent() <= 2.0;
     let slow_store = |_| Scenario {
         store_speed: 100,
-        faults: Vec::new(),
+        ..with_faults(&[])
     };
     for_each_seed(slow_store, holds);
     for_each_seed(|at_ms| with_faults(&[(at_ms, 0, Health::Busy)]), holds);
@@ -140,4 +142,27 @@ fn workers_search_on_while_no_steward_can_serve() {
         |at_ms| with_faults(&[0, 1, 2].map(|seat| (at_ms, seat, Health::Dead))),
         |it, _| it.takeovers == 0 && it.longest_idle_ms < 5_000,
     );
+}
+
+/// A sound group with so many `gates` for each worker.
+fn with_gates_a_worker(gates: usize) -> Scenario {
+    Scenario {
+        gates: gates * WORKERS as usize,
+        ..with_faults(&[])
+    }
+}
+
+#[test]
+fn nothing_is_redone_or_undone_at_the_density_of_1000_workers_on_2_million_gates() {
+    for_each_seed(
+        |_| with_gates_a_worker(2_000),
+        |it, _| it.wasted_percent() == 0.0,
+    );
+}
+
+#[test]
+#[should_panic(expected = "gain is redone")]
+fn known_issue_workers_with_under_1000_gates_each_redo_gain() {
+    let outcome = simulate(0, &with_gates_a_worker(750));
+    assert!(outcome.wasted_percent() <= 2.0, "gain is redone");
 }

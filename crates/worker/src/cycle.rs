@@ -39,6 +39,8 @@ pub(crate) struct Facts {
     pub two_qubit: i64,
     /// Whether all that the worker has published on its circuit is saved.
     pub is_clear: bool,
+    /// Whether there is no memory for more wins.
+    pub is_full: bool,
 }
 
 /// What to do.
@@ -48,6 +50,8 @@ pub(crate) enum Step {
     Search(u64),
     /// Likewise.
     Wait(u64),
+    /// Likewise, in place of a search. Its time passes all the same, so that a lease or a stay ends when it is due.
+    Rest(u64),
     /// Send what has been found.
     Publish,
     /// Likewise, and give the tile back.
@@ -154,6 +158,13 @@ impl Cycle {
         self.phase = Phase::Recalled;
     }
 
+    /// Gives the tile back, unless the lease is at its end anyway.
+    pub fn give_back(&mut self) {
+        if let Phase::Serving { .. } | Phase::Resting { .. } | Phase::Idling { .. } = self.phase {
+            self.recall();
+        }
+    }
+
     /// Takes the news that another worker has the tile.
     pub fn revoke(&mut self) {
         if self.terms.take().is_some() && !matches!(self.phase, Phase::Asking { .. }) {
@@ -172,8 +183,13 @@ impl Cycle {
     /// The next step, which the caller must take.
     pub fn next(&mut self, facts: Facts, now_ms: u64) -> Step {
         self.has_raced |= facts.has_raced;
-        let step = self.choose(facts, now_ms);
+        let step = match self.choose(facts, now_ms) {
+            Step::Search(_) if facts.is_full => Step::Rest(REST_MS),
+            step => step,
+        };
         match step {
+            // It leaves nothing to publish. An empty harvest would be one more to wait for, and so on for ever.
+            Step::Rest(_) => self.has_begun = true,
             Step::Search(_) => (self.has_news, self.has_begun) = (self.is_leased(), true),
             Step::Publish => self.has_news = false,
             Step::Release => (self.has_news, self.terms) = (false, None),
@@ -297,7 +313,7 @@ mod tests {
         while now_ms < 60_000 {
             match cycle.next(facts, now_ms) {
                 Step::Search(ms) => (now_ms, searched_ms) = (now_ms + ms, now_ms + ms),
-                Step::Wait(ms) => now_ms += ms,
+                Step::Wait(ms) | Step::Rest(ms) => now_ms += ms,
                 Step::Publish | Step::Release | Step::Ask => now_ms += 1,
             }
             longest_ms = longest_ms.max(now_ms - searched_ms);
@@ -342,18 +358,25 @@ mod tests {
         }
     }
 
-    /// It holds no other tile, though its job may have circuits with much left to gain.
+    /// No harvest takes wins that gain nothing by themselves.
     #[test]
-    #[should_panic(expected = "it idles")]
-    fn known_issue_a_cut_off_worker_with_an_exhausted_tile_idles() {
-        let facts = Facts {
-            is_open: true,
-            is_exhausted: true,
-            has_had_first_pass: true,
-            ..Facts::default()
+    fn a_worker_whose_harvest_frees_no_memory_searches_again_once_that_is_saved() {
+        let terms = LeaseTerms {
+            search_ms: 10_000,
+            ..LeaseTerms::default()
         };
-        let pause_ms = longest_pause_ms(Cycle::new(Some(LeaseTerms::default()), 0), facts);
-        assert!(pause_ms < 10_000, "it idles for {pause_ms} ms");
+        let mut cycle = Cycle::new(Some(terms), 0);
+        let steps = [true, true, false, true].map(|is_clear| {
+            let facts = Facts {
+                is_open: true,
+                is_clear,
+                is_full: !is_clear,
+                ..Facts::default()
+            };
+            cycle.next(facts, 0)
+        });
+        let search = Step::Search(terms.search_ms);
+        assert_eq!(steps, [search, Step::Publish, Step::Rest(REST_MS), search]);
     }
 
     #[test]

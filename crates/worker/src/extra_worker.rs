@@ -3,10 +3,14 @@
 //! A first pass may take minutes, and one that is cut short is mostly lost. So a node whose workers
 //! are all busy in that way lets an *extra worker* share their cores, until one of them is done with its tile.
 //! An urgent job gets one *beside* each such worker that it has a right to, with most of that worker's core.
+//! New jobs for which the node lacks the memory to start one share those that are beside nobody.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use regraft_runtime::time::Instant;
+
+use crate::circuit::CircuitHandle;
 use crate::job::OpenJob;
 use crate::pool::{Post, WorkerPool};
 
@@ -15,6 +19,13 @@ const SURE_EXTRA_WORKERS: usize = 4;
 /// What it must have spare for each, to have more. They start together and grow later, so those that
 /// run are counted again. One with a tile of 50,000 gates maps a third of this.
 const EXTRA_WORKER_BYTES: u64 = 128 << 20;
+
+pub(crate) fn is_among<'a>(
+    job: &Arc<OpenJob>,
+    jobs: impl IntoIterator<Item = &'a Arc<OpenJob>>,
+) -> bool {
+    jobs.into_iter().any(|it| Arc::ptr_eq(it, job))
+}
 
 /// What an extra worker is for.
 #[derive(Clone)]
@@ -60,11 +71,55 @@ impl ExtraWorker {
 
 impl Drop for ExtraWorker {
     fn drop(&mut self) {
-        self.pool.extra_workers.lock()[self.seat] = None;
+        let mut extra_workers = self.pool.extra_workers.lock();
+        extra_workers[self.seat] = None;
+        if extra_workers.iter().all(Option::is_none) {
+            self.pool.unseated_jobs.lock().clear();
+        }
     }
 }
 
 impl WorkerPool {
+    /// Calls one of the extra workers away to `job`, unless that has its own.
+    pub(crate) fn share_extra_workers(&self, job: &Arc<OpenJob>) {
+        let extra_workers = self.extra_workers.lock();
+        if is_among(job, extra_workers.iter().flatten().map(|it| &it.job)) {
+            return;
+        }
+        drop(extra_workers);
+        let circuits = self.circuits();
+        let mut unseated = self.unseated_jobs.lock();
+        unseated
+            .retain(|it| !Arc::ptr_eq(it, job) && is_among(it, circuits.iter().map(|it| &it.job)));
+        unseated.push(job.clone());
+        drop(unseated);
+        self.summon(Instant::now(), true);
+    }
+
+    /// The jobs whose `circuits` the extra worker for this `purpose` chooses among. Those that nobody has
+    /// turned to come first.
+    pub(crate) fn jobs_of_extra_worker(
+        &self,
+        purpose: &Purpose,
+        circuits: &[Arc<CircuitHandle>],
+    ) -> Vec<Arc<OpenJob>> {
+        let waits = |job: &Arc<OpenJob>| {
+            let mut open = circuits
+                .iter()
+                .filter(|it| Arc::ptr_eq(&it.job, job) && it.is_open());
+            open.clone()
+                .all(|it| !it.is_touched() && !it.has_arrivals())
+                && open.any(|it| it.prospect(0, false).is_some())
+        };
+        let mut jobs = match purpose.beside {
+            Some(_) => Vec::new(),
+            None => self.unseated_jobs.lock().clone(),
+        };
+        let waiting = Vec::from_iter(jobs.iter().filter(|it| waits(it)).cloned());
+        jobs.push(purpose.job.clone());
+        if waiting.is_empty() { jobs } else { waiting }
+    }
+
     /// A seat for an extra worker, unless there is one for that `purpose`, or no room.
     pub(crate) fn seat_extra_worker(
         self: &Arc<Self>,
@@ -96,10 +151,13 @@ impl WorkerPool {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+    use regraft_circuit::Cost;
     use regraft_node::Host;
 
     use super::*;
     use crate::fixture::{Fixture, opening};
+    use crate::scheduler::{Asker, Standpoint};
 
     /// How many of so many new `jobs` get an extra worker, on a node with so many MiB spare.
     fn relieved(jobs: usize, mib: u64) -> usize {
@@ -129,7 +187,75 @@ mod tests {
 
     #[tokio::test]
     #[should_panic(expected = "a new job waits")]
-    async fn known_issue_a_fifth_new_job_waits_on_a_node_that_is_short_of_memory() {
-        assert_eq!(relieved(5, 0), 5, "a new job waits");
+    async fn known_issue_a_fifth_new_job_waits_for_first_passes_on_a_node_short_of_memory() {
+        let (pool, extra_workers, fifth) = five_new_jobs(&Host::in_process());
+        let posts = Vec::from_iter(extra_workers.iter().map(|it| at_work(it, true)));
+        let has_seat = pool.seat_extra_worker(fifth.clone(), 0).is_some();
+        pool.share_extra_workers(&fifth.job);
+        let is_called = posts.iter().any(|it| it.summons.lock().is_some());
+        assert!(has_seat || is_called, "a new job waits");
+    }
+
+    /// A node with no memory to spare, the extra workers of four jobs, and a fifth job with a far smaller circuit.
+    fn five_new_jobs(host: &Host) -> (Arc<WorkerPool>, Vec<ExtraWorker>, Purpose) {
+        let pool = Fixture::new(host, 1).pool;
+        let circuits = [1, 2, 3, 4, 5].map(|number| {
+            let mut opening = opening("a", number);
+            opening.circuit.job.number = number.into();
+            opening.region.cost = Cost::new(0, i64::from(number < 5) << 30);
+            let job = OpenJob::new(&pool.client, &opening);
+            Arc::new(CircuitHandle::new(&pool.client, job.into(), &opening))
+        });
+        let [four @ .., fifth] = circuits.each_ref().map(|it| Purpose {
+            job: it.job.clone(),
+            beside: None,
+        });
+        pool.set_circuits(Some(circuits.into()));
+        let seated = four.map(|it| pool.seat_extra_worker(it, 0).unwrap());
+        (pool, seated.into(), fifth)
+    }
+
+    /// The post of `extra_worker`, with a tile.
+    fn at_work(extra_worker: &ExtraWorker, is_in_first_pass: bool) -> Arc<Post> {
+        let post = extra_worker.pool.enlist(Some(&extra_worker.purpose));
+        *post.circuit.lock() = extra_worker.pool.circuits().first().cloned();
+        post.is_in_first_pass.store(is_in_first_pass, Relaxed);
+        post
+    }
+
+    #[tokio::test]
+    async fn a_fifth_new_job_calls_an_extra_worker_away_and_is_the_first_that_it_asks() {
+        let (pool, extra_workers, fifth) = five_new_jobs(&Host::in_process());
+        let posts = [0, 1].map(|at| at_work(&extra_workers[at], at == 0));
+        assert!(pool.seat_extra_worker(fifth.clone(), 0).is_none());
+        pool.share_extra_workers(&fifth.job);
+        assert_eq!(posts.map(|it| it.summons.lock().is_some()), [false, true]);
+
+        let asker = Asker {
+            worker: 0,
+            only: Some(extra_workers[1].purpose.clone()),
+            priority: None,
+            core_share: None,
+            has_peers: false,
+            is_downloading: |_| false,
+            asks: Arc::default(),
+        };
+        let leased = pool.next_lease(asker, Standpoint::Idle);
+        assert!(leased.now_or_never().is_none());
+        for circuit in pool.circuits().iter() {
+            let is_fifth = Arc::ptr_eq(&circuit.job, &fifth.job);
+            assert_eq!(circuit.has_arrivals(), is_fifth);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_urgent_job_does_not_share_its_extra_worker() {
+        let (pool, mut extra_workers, fifth) = five_new_jobs(&Host::in_process());
+        extra_workers[0].purpose.beside = Some(pool.enlist(None));
+        let (urgent, post) = (&extra_workers[0].purpose, at_work(&extra_workers[0], false));
+        pool.share_extra_workers(&fifth.job);
+        assert!(post.summons.lock().is_none());
+        let jobs = pool.jobs_of_extra_worker(urgent, &pool.circuits());
+        assert!(jobs.len() == 1 && is_among(&urgent.job, &jobs));
     }
 }

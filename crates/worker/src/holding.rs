@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use regraft_diff::{GateId, Placed};
+use regraft_diff::{DiffId, GateId, Placed};
 use regraft_job::link::Need;
 use regraft_job::protocol::{Answer, Ask, Beat, Call, Claim, LeaseName, LeaseTerms};
 use regraft_runtime::cpu::ThreadClock;
@@ -30,8 +30,10 @@ pub(crate) struct Holding {
     pub name: LeaseName,
     pub terms: LeaseTerms,
     worker: u64,
-    /// The gates of the tile, and all that its harvests have made.
-    gates: Mutex<Vec<GateId>>,
+    /// The gates of the tile.
+    gates: Vec<GateId>,
+    /// The diffs of its harvests, and how many gates each has made.
+    made: Mutex<Vec<(DiffId, u32)>>,
     /// When a steward was last told of the lease.
     told: Mutex<Instant>,
     /// During the tile's first pass: the search thread's clock, its reading at the start, and when.
@@ -54,7 +56,8 @@ impl Holding {
             name,
             terms,
             worker,
-            gates: Mutex::new(gates),
+            gates,
+            made: Mutex::default(),
             told: Mutex::new(now),
             first_pass: Mutex::new(clock.seconds().map(|seconds| (clock, seconds, now))),
             is_revoked: AtomicBool::new(false),
@@ -69,9 +72,8 @@ impl Holding {
     }
 
     pub fn note_harvest(&self, diffs: &[Placed]) {
-        self.gates
-            .lock()
-            .extend(diffs.iter().flat_map(Placed::made));
+        let count = |it: &Placed| (it.id, it.rewrite.made().gates.len() as u32);
+        self.made.lock().extend(diffs.iter().map(count));
     }
 
     pub fn end_first_pass(&self) {
@@ -94,11 +96,14 @@ impl Holding {
     }
 
     fn claim(&self) -> Ask {
+        let mut gates = Claim::pack(self.gates.clone());
+        let list = |&(diff, count): &(DiffId, u32)| (diff, Vec::from_iter(0..count));
+        gates.extend(self.made.lock().iter().map(list));
         Ask::Call(Call::Claim(Claim {
             lease: self.name,
             worker: self.worker,
             terms: self.terms,
-            gates: Claim::pack(self.gates.lock().clone()),
+            gates,
         }))
     }
 }

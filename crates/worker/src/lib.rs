@@ -16,6 +16,7 @@ mod job;
 mod outbox;
 mod pool;
 mod priorities;
+mod reserve;
 mod run;
 mod scheduler;
 mod search_period;

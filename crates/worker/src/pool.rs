@@ -27,6 +27,7 @@ use crate::circuit::{CircuitHandle, Setting};
 use crate::extra_worker::Purpose;
 use crate::job::OpenJob;
 use crate::priorities::Shares;
+use crate::reserve::Reserve;
 
 /// On a node, saving must never wait for a search thread.
 const NODE_NICENESS: i32 = 15;
@@ -37,9 +38,9 @@ const URGENT_NICENESS: i32 = NODE_NICENESS - 7;
 /// away to other programs.
 const LOCAL_NICENESS: i32 = 4;
 /// About what a first pass takes of a worker's memory.
-const BYTES_A_TILE_GATE: u64 = 450;
+pub(crate) const BYTES_A_TILE_GATE: u64 = 450;
 /// A worker takes a tile of this size however little memory its node has left.
-const SURE_TILE_GATES: usize = 20_000;
+pub(crate) const SURE_TILE_GATES: usize = 20_000;
 
 /// A library, and the rewrites that this process has met for it.
 type Knowledge = (Arc<Checker>, Arc<Memory>);
@@ -54,6 +55,8 @@ fn knowledge(checker: Arc<Checker>) -> Knowledge {
 pub(crate) struct Post {
     /// Its place among the node's workers.
     pub number: usize,
+    /// Whether it is an [extra worker](crate::extra_worker).
+    is_extra: bool,
     /// That of the worker whose core it takes, if it is an urgent job's extra worker.
     pub beside: Option<usize>,
     /// That of its tile.
@@ -99,6 +102,9 @@ pub struct WorkerPool {
     posts: Mutex<Vec<Arc<Post>>>,
     /// What each extra worker is for.
     pub(crate) extra_workers: Mutex<Vec<Option<Purpose>>>,
+    /// The jobs that have found no seat, and so share the extra workers of others.
+    pub(crate) unseated_jobs: Mutex<Vec<Arc<OpenJob>>>,
+    pub(crate) reserve: Reserve,
     /// How often workers other than extra workers have ended a lease, and so chosen a circuit anew.
     pub(crate) choices: AtomicU64,
     /// When other circuits were last sampled.
@@ -128,6 +134,8 @@ impl WorkerPool {
             diffs: AtomicU64::new(0),
             posts: Mutex::default(),
             extra_workers: Mutex::default(),
+            unseated_jobs: Mutex::default(),
+            reserve: Reserve::default(),
             choices: AtomicU64::new(0),
             sampled: Mutex::new(Instant::now()),
             lots: AtomicUsize::new(0),
@@ -146,13 +154,15 @@ impl WorkerPool {
         }
     }
 
-    /// Takes on the calling thread as a worker, which may run [`beside`](Post::beside) another.
-    pub(crate) fn enlist(&self, beside: Option<usize>) -> Arc<Post> {
+    /// Takes on the calling thread as a worker, which is an extra one if it has a `purpose`.
+    pub(crate) fn enlist(&self, purpose: Option<&Purpose>) -> Arc<Post> {
+        let beside = purpose.and_then(|it| Some(it.beside.as_ref()?.number));
         self.give_way(beside.is_some());
         self.stewards.search_clocks.join();
         let mut posts = self.posts.lock();
         let post = Arc::new(Post {
             number: posts.len(),
+            is_extra: purpose.is_some(),
             beside,
             ..Post::default()
         });
@@ -230,7 +240,7 @@ impl WorkerPool {
         });
         let coming: usize = asked.map(|it| size(it)).sum();
         let spare = (self.host.spare_bytes()).saturating_sub(self.client.borrowed_bytes());
-        let room = (spare / BYTES_A_TILE_GATE) as usize;
+        let room = (spare.min(regraft_diff::spare::bytes()) / BYTES_A_TILE_GATE) as usize;
         let max_gates = room.saturating_sub(held + coming).max(SURE_TILE_GATES);
         (max_gates < size(circuit)).then_some(max_gates)
     }
@@ -242,9 +252,12 @@ impl WorkerPool {
     }
 
     /// Tells one worker to have ended its lease or its stay by `end`, unless all are in first passes.
-    pub(crate) fn summon(&self, end: Instant) {
+    /// It `is_extra`, or else one of the node's own. That of an urgent job is never called away.
+    pub(crate) fn summon(&self, end: Instant, is_extra: bool) {
         let posts = self.posts.lock();
-        let mut free = posts.iter().filter(|it| !it.is_in_first_pass.load(Relaxed));
+        let mut free = posts.iter().filter(|it| {
+            it.is_extra == is_extra && it.beside.is_none() && !it.is_in_first_pass.load(Relaxed)
+        });
         if let Some(post) = free.find(|post| post.circuit.lock().is_some()) {
             post.summon(end);
         }

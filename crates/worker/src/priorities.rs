@@ -161,7 +161,7 @@ mod tests {
         let fixture = Fixture::new(&Host::in_process(), 5);
         let pool = &fixture.pool;
         let circuits = [0, 1].map(|priority| circuit_of(pool, priority));
-        for post in [None; 5].map(|beside| pool.enlist(beside)) {
+        for post in [(); 5].map(|()| pool.enlist(None)) {
             *post.circuit.lock() = Some(circuits[busy].clone());
             post.is_in_first_pass.store(true, Relaxed);
         }
@@ -195,7 +195,7 @@ mod tests {
             beside: Some(worker.clone()),
         };
         let extra_worker = pool.seat_extra_worker(purpose, 0).unwrap();
-        *pool.enlist(Some(0)).circuit.lock() = Some(urgent.clone());
+        *pool.enlist(Some(&extra_worker.purpose)).circuit.lock() = Some(urgent.clone());
         for is_free in [false, true] {
             let priorities = Vec::from_iter(pool.jobs_on_cores().iter().map(|it| it.priority));
             assert_eq!(priorities, [0, 0, 0, 0, 1]);

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use regraft_circuit::Cost;
+use regraft_diff::spare;
 use regraft_job::cpu::timed;
 use regraft_job::pace::TRIES_PER_MS;
 use regraft_job::protocol::Progress;
@@ -16,12 +17,18 @@ use crate::circuit::CircuitHandle;
 use crate::cycle::Facts;
 use crate::holding::Holding;
 use crate::outbox::Parcel;
+use crate::pool::{BYTES_A_TILE_GATE, SURE_TILE_GATES};
 
 /// A search pauses after this many wins, so that a flood of them can be published as it comes.
 const MAX_RUN_WINS: u32 = 16_384;
 /// For how many times its lease a worker may stay on to finish a walk, and the limit of that.
 const GRACE_LEASES: u32 = 2;
 const MAX_GRACE: Duration = Duration::from_secs(3);
+
+/// What a tile and its lease keep for each gate that a win has made,
+const BYTES_A_MADE_GATE: u64 = 10;
+/// and the growth for which it is worth giving back.
+const OVERGROWN_BYTES: u64 = 4 * spare::SURE_BYTES;
 
 /// A search pauses after this part of its circuit's time that is left, so that its wins are published.
 /// Folding, saving and checking them take about as long as finding them did.
@@ -56,6 +63,26 @@ pub(crate) struct TileRun {
 }
 
 impl TileRun {
+    /// For a tile of this `cost` that has just come, under no lease.
+    pub fn unleased(circuit: Arc<CircuitHandle>, search: TileSearch, cost: Cost) -> Self {
+        Self {
+            began_ms: circuit.job.now_ms(),
+            circuit,
+            search,
+            holding: None,
+            cost,
+            lease: Duration::ZERO,
+            stay_end: Instant::now(),
+            core_share: 1.0,
+            unreported_s: None,
+        }
+    }
+
+    /// Whether more search of it would be in vain.
+    pub fn is_spent(&self) -> bool {
+        self.search.is_exhausted() || !self.circuit.is_live()
+    }
+
     pub fn facts(&mut self, worker: u64) -> Facts {
         Facts {
             is_open: self.circuit.is_open(),
@@ -67,7 +94,20 @@ impl TileRun {
             has_raced: self.search.take_has_raced(),
             two_qubit: (self.cost - self.search.withheld()).two_qubit,
             is_clear: self.circuit.is_clear(worker),
+            is_full: false,
         }
+    }
+
+    /// Whether the process is short of memory, and a new tile would take much less than this one. Its size
+    /// counts only while a harvest of `worker` waits, which a node that is short does not save.
+    pub fn is_overgrown(&self, worker: u64) -> bool {
+        let mut bytes = self.search.withheld_bytes();
+        bytes += self.search.gates_made() as u64 * BYTES_A_MADE_GATE;
+        if !self.circuit.is_clear(worker) {
+            let excess = (self.cost.gates as usize).saturating_sub(SURE_TILE_GATES);
+            bytes += excess as u64 * BYTES_A_TILE_GATE;
+        }
+        bytes > OVERGROWN_BYTES && spare::bytes() == 0
     }
 
     /// Searches for at most `time`, and returns its tries and the processor time that they took.

@@ -22,8 +22,8 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::asks::Asks;
 use crate::choice::{Prospect, choose};
 use crate::circuit::{CircuitHandle, Setting};
+use crate::extra_worker::{Purpose, is_among};
 use crate::holding::{Holding, call};
-use crate::job::OpenJob;
 use crate::outbox::Delivery;
 use crate::pool::WorkerPool;
 use crate::priorities::keep_priority;
@@ -61,8 +61,8 @@ const KEPT_BACK: u32 = 5;
 /// A worker that wants a tile.
 pub(crate) struct Asker {
     pub worker: u64,
-    /// The only job that it works for, if there is one.
-    pub only: Option<Arc<OpenJob>>,
+    /// What it was started for, if it is an extra worker.
+    pub only: Option<Purpose>,
     /// The [priority](crate::priorities) that it serves first, if there are several.
     pub priority: Option<i32>,
     /// See [`LeaseAsk::core_share`].
@@ -157,7 +157,7 @@ impl WorkerPool {
             Standpoint::Holding(held) => (Some(held), None),
         };
         let own = (held.as_ref().map(|it| it.holding.circuit.clone())).or_else(|| home.clone());
-        // A tile of an ended job gives nothing to search. Within a job, the next round has leases soon.
+        // Between two rounds of one job, a crowd's standbys would be of no use a moment later.
         let lacks_work = |asked: &CircuitHandle| {
             (own.as_ref()).is_none_or(|own| !own.is_live() && !Arc::ptr_eq(&own.job, &asked.job))
         };
@@ -165,8 +165,9 @@ impl WorkerPool {
         let (worker, mut refusals) = (asker.worker, 0);
         loop {
             let mut circuits = self.circuits();
-            if let Some(job) = &asker.only {
-                Arc::make_mut(&mut circuits).retain(|it| Arc::ptr_eq(&it.job, job));
+            if let Some(purpose) = &asker.only {
+                let jobs = self.jobs_of_extra_worker(purpose, &circuits);
+                Arc::make_mut(&mut circuits).retain(|it| is_among(&it.job, &jobs));
             } else if let Some(priority) = asker.priority {
                 keep_priority(&mut circuits, priority, worker);
                 home.take_if(|home| !circuits.iter().any(|it| Arc::ptr_eq(it, home)));
@@ -222,6 +223,9 @@ impl WorkerPool {
             match timeout(patience, asks.next()).await {
                 Ok(Some(leased)) => {
                     self.sample(&circuits, &leased.circuit);
+                    if asker.has_peers {
+                        self.keep_reserve();
+                    }
                     return Some(leased);
                 }
                 Ok(None) => refusals += 1,

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
 
+use regraft_diff::spare::SURE_BYTES;
 use regraft_job::cpu::CoreShare;
 use regraft_job::panics::{AFTER_PANIC, survive};
 use regraft_job::protocol::{Grant, LeaseTerms, Quote};
 use regraft_runtime::sync::Queue;
 use regraft_runtime::thread;
 use regraft_runtime::time::Instant;
-use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats};
+use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats, room_for_wins};
 
 use crate::cycle::{Cycle, Step};
 use crate::extra_worker::{ExtraWorker, Purpose};
@@ -18,6 +19,7 @@ use crate::holding::Holding;
 use crate::job::OpenJob;
 use crate::outbox::{Delivery, Outbox};
 use crate::pool::{Post, WorkerPool};
+use crate::reserve::RESERVE_AFTER;
 use crate::run::TileRun;
 use crate::scheduler::{Asker, Asks, Held, Leased, Standpoint};
 
@@ -45,14 +47,19 @@ struct Worker {
 }
 
 impl WorkerPool {
-    /// Starts an extra worker for `job`, perhaps `beside` a worker, if it gets a seat.
+    /// Starts an extra worker for `job`, perhaps `beside` a worker, if it gets a seat. A new job that
+    /// gets none shares the others.
     pub(crate) fn start_extra_worker(
         self: &Arc<Self>,
         job: Arc<OpenJob>,
         beside: Option<Arc<Post>>,
     ) {
         let purpose = Purpose { job, beside };
-        let Some(extra_worker) = self.seat_extra_worker(purpose, self.host.spare_bytes()) else {
+        let seat = self.seat_extra_worker(purpose.clone(), self.host.spare_bytes());
+        let Some(extra_worker) = seat else {
+            if purpose.beside.is_none() {
+                self.share_extra_workers(&purpose.job);
+            }
             return;
         };
         let name = format!("{}/{}", self.node, self.threads + extra_worker.seat);
@@ -75,12 +82,11 @@ pub(crate) fn spawn(
 
 fn work(pool: &Arc<WorkerPool>, name: &str, extra_worker: Option<ExtraWorker>) {
     let id = u128::from_le_bytes(regraft_diff::content_hash(b'W', name.as_bytes())) as u64;
-    let beside = (extra_worker.as_ref()).and_then(|it| it.purpose.beside.as_ref());
     let mut worker = Worker {
         pool: pool.clone(),
         name: name.into(),
         id,
-        post: pool.enlist(beside.map(|it| it.number)),
+        post: pool.enlist(extra_worker.as_ref().map(|it| &it.purpose)),
         epoch: Instant::now(),
         searcher: None,
         outbox: Outbox::new(pool.clone(), id),
@@ -120,10 +126,7 @@ impl Worker {
     fn asker(&self) -> Asker {
         Asker {
             worker: self.id,
-            only: self
-                .extra_worker
-                .as_ref()
-                .map(|extra_worker| extra_worker.purpose.job.clone()),
+            only: self.extra_worker.as_ref().map(|it| it.purpose.clone()),
             priority: self.pool.priority_of(&self.post),
             core_share: self.core_share.measured(),
             has_peers: self.pool.client.has_cluster(),
@@ -215,9 +218,11 @@ impl Worker {
             .unheld_cost_of(&tile.gates.circuit);
         if terms.is_some_and(|it| it.is_fresh) {
             let (name, ms) = (&circuit.name, circuit.job.now_ms());
-            tracing::debug!(name, ms, cost.gates, is_opening, "a first pass begins");
+            let is_brief = leased.is_brief;
+            tracing::debug!(name, ms, cost.gates, is_opening, is_brief, "a first pass begins");
         }
         let mut search = searcher.open(tile, setting.coupling, effort);
+        search.pause_when_full();
         search.set_whole(terms.is_some_and(|terms| terms.is_whole));
         set_methods(&mut search, terms, leased.is_frugal, leased.quote);
         if leased.is_brief {
@@ -234,15 +239,11 @@ impl Worker {
             cycle.begin_opening(cost.two_qubit);
         }
         let run = TileRun {
-            began_ms: circuit.job.now_ms(),
-            circuit,
-            search,
             holding,
-            cost,
             lease: Duration::from_millis(terms.map_or(0, |terms| terms.search_ms)),
             stay_end: Instant::now() + leased.stay,
             core_share: self.core_share.get(),
-            unreported_s: None,
+            ..TileRun::unleased(circuit, search, cost)
         };
         Some((run, cycle))
     }
@@ -251,6 +252,7 @@ impl Worker {
     fn serve(&mut self, mut run: TileRun, mut cycle: Cycle) -> Option<Leased> {
         let (answers, interrupt) = (Arc::new(Queue::default()), self.post.interrupt.clone());
         let (mut published, mut pause) = (None, Duration::ZERO);
+        let (mut searched, mut reserve) = (Instant::now(), None);
         loop {
             interrupt.store(false, SeqCst);
             let answer = answers.pop_within(std::mem::take(&mut pause));
@@ -297,14 +299,29 @@ impl Worker {
                 }
                 None => {}
             }
-            let facts = run.facts(self.id);
+            let is_overgrown = run.is_overgrown(self.id);
+            if is_overgrown {
+                cycle.give_back();
+            }
+            let mut facts = run.facts(self.id);
+            facts.is_full = is_overgrown || !facts.is_clear && self.is_full(&run);
             let is_in_first_pass = cycle.is_leased() && !facts.has_had_first_pass;
             self.post.is_in_first_pass.store(is_in_first_pass, Relaxed);
             (self.post.is_in_opening).store(cycle.is_opening(), Relaxed);
             let step = cycle.next(facts, self.now_ms());
             tracing::trace!(circuit = run.circuit.name, ?step, gates = run.cost.gates);
             match step {
-                Step::Search(ms) => self.search(&mut run, Duration::from_millis(ms), &interrupt),
+                Step::Rest(ms) => {
+                    self.search(&mut run, Duration::ZERO, &interrupt);
+                    pause = Duration::from_millis(ms);
+                }
+                Step::Search(ms) => {
+                    self.search(&mut run, Duration::from_millis(ms), &interrupt);
+                    searched = Instant::now();
+                }
+                Step::Wait(ms) if run.is_spent() && searched.elapsed() >= RESERVE_AFTER => {
+                    pause = self.search_reserve(&mut reserve, Duration::from_millis(ms));
+                }
                 Step::Wait(ms) => pause = Duration::from_millis(ms),
                 Step::Publish => published = self.publish(&mut run, false),
                 Step::Release => {
@@ -328,6 +345,13 @@ impl Worker {
         }
     }
 
+    /// Whether wins that have yet to be saved take all their room.
+    fn is_full(&self, run: &TileRun) -> bool {
+        let sent_bytes = self.pool.outbox_bytes.load(Relaxed) / self.pool.threads.max(1);
+        let bytes = run.search.withheld_bytes() + sent_bytes as u64;
+        bytes > SURE_BYTES && bytes > room_for_wins()
+    }
+
     fn search(&mut self, run: &mut TileRun, time: Duration, stop: &AtomicBool) {
         if let Some((_, searcher)) = &mut self.searcher {
             let began = Instant::now();
@@ -335,6 +359,18 @@ impl Worker {
             self.core_share.note(search_s, began.elapsed());
             self.pool.count_search(tries, search_s);
         }
+    }
+
+    /// Spends `time` on the node's [reserve](crate::reserve), or returns it if there is none to search.
+    fn search_reserve(&self, open: &mut Option<(TileRun, Searcher)>, time: Duration) -> Duration {
+        open.take_if(|(run, _)| run.is_spent() || run.is_overgrown(self.id));
+        *open = open.take().or_else(|| self.pool.reserve.open());
+        let Some((run, searcher)) = open else {
+            return time;
+        };
+        let (tries, search_s) = run.search(searcher, time, &self.post.interrupt);
+        self.pool.count_search(tries, search_s);
+        Duration::ZERO
     }
 
     /// Asks for the next lease, whose arrival interrupts the search.

@@ -3,13 +3,15 @@
 //! A worker knows only the few circuits that it samples. So each circuit is the *ward* of one node
 //! that control names, which asks after it until its first search is reported, since a lease's holder may
 //! starve or die. More do so later, in case that node is
-//! away or busy. A ward of another job than the node's workers have calls one of them away, or else
+//! away or busy, and in the end all that hear of it. A ward of another job than the node's workers have calls one of them away, or else
 //! gets an [extra worker](super::extra_worker).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use regraft_control::WARDENS;
+use regraft_job::pace::repeat_ms;
 use regraft_runtime::task::spawn;
 use regraft_runtime::time::Instant;
 use tokio::time::{sleep, timeout};
@@ -26,10 +28,18 @@ const WARDS_A_THREAD: usize = 8;
 /// after the last. A worker that is called away has one, and an extra worker starts after two.
 const NOTICE_PART: u32 = 40;
 const LONGEST_NOTICE: Duration = Duration::from_secs(10);
+/// A node that has no nearer ward to see to waits no longer, since all before it may be dead.
+const MOST_NOTICES: u32 = 3;
 /// A later warden that works for the ward's job already waits so long, while nearer wards have no lease.
 const NOTICES_WHILE_AT_WORK: u32 = 8;
 /// A round goes over all open circuits, so it is followed by this pause for each.
 const ROUND_PER_CIRCUIT: Duration = Duration::from_micros(500);
+
+/// This node's place among the wardens of `ward`. All that control has not named share the last, since
+/// the others may die while control is away.
+fn rank(ward: &CircuitHandle) -> u32 {
+    ward.warden.lock().map_or(WARDENS as u32, u32::from)
+}
 
 fn notice(ward: &CircuitHandle) -> Duration {
     LONGEST_NOTICE.min((ward.opened.elapsed() + ward.time_left()) / NOTICE_PART)
@@ -44,10 +54,10 @@ fn with_turns(
     let nearest = untouched.map(|&(_, rank)| rank).min().unwrap_or(u32::MAX);
     let with_turn = |(ward, rank): (Arc<CircuitHandle>, u32)| {
         let delay = match rank > nearest && jobs.iter().any(|job| Arc::ptr_eq(job, &ward.job)) {
-            true => LONGEST_NOTICE.min(NOTICES_WHILE_AT_WORK * notice(&ward)),
-            false => notice(&ward),
+            true => rank * LONGEST_NOTICE.min(NOTICES_WHILE_AT_WORK * notice(&ward)),
+            false => rank.min(MOST_NOTICES) * notice(&ward),
         };
-        let is_due = ward.opened.elapsed() >= rank * delay;
+        let is_due = ward.opened.elapsed() >= delay;
         (ward, is_due)
     };
     wards.into_iter().map(with_turn).collect()
@@ -60,6 +70,7 @@ impl WorkerPool {
             let mut wards = self.waiting_wards();
             let soonest = wards.iter().map(|(ward, _)| notice(ward) / 2).min();
             wards.retain(|(ward, is_due)| *is_due && !ward.is_asked_after.load(Relaxed));
+            self.keep_to_pace_of_crowd(&mut wards);
             wards.sort_by_cached_key(|(ward, _)| *ward.asked_after.lock());
             wards.truncate(WARDS_A_THREAD * self.threads);
             // Each on its own, so that one which is out of reach holds up no other.
@@ -75,14 +86,24 @@ impl WorkerPool {
         }
     }
 
+    /// Drops those `wards` that this node shares with all others, and has asked after lately.
+    fn keep_to_pace_of_crowd(&self, wards: &mut Vec<(Arc<CircuitHandle>, bool)>) {
+        let (_, searchers) = self.news.borrow().postings.place;
+        let gap = Duration::from_millis(repeat_ms(searchers as usize));
+        wards.retain(|(ward, _)| {
+            ward.warden.lock().is_some()
+                || ward.asked_after.lock().is_none_or(|at| at.elapsed() >= gap)
+        });
+    }
+
     /// The open wards that may have had no search, and whether this node's turn with each has come.
     fn waiting_wards(&self) -> Vec<(Arc<CircuitHandle>, bool)> {
         let circuits = self.circuits();
-        let rank = |it: &Arc<CircuitHandle>| Some((it.clone(), u32::from((*it.warden.lock())?)));
         let waiting = circuits
             .iter()
             .filter(|it| !it.is_searched() && it.is_open());
-        with_turns(waiting.filter_map(rank).collect(), &self.jobs_in_hand())
+        let ranked = waiting.map(|it| (it.clone(), rank(it)));
+        with_turns(ranked.collect(), &self.jobs_in_hand())
     }
 
     pub(crate) fn has_waiting_ward(&self, job: &Arc<OpenJob>) -> bool {
@@ -98,7 +119,7 @@ impl WorkerPool {
             if !ward.is_touched() && !self.serves(&ward.job) {
                 let (waited, notice) = (ward.opened.elapsed(), notice(&ward));
                 if waited >= notice / 2 {
-                    self.summon(ward.opened + notice);
+                    self.summon(ward.opened + notice, false);
                 }
                 if waited >= 2 * notice {
                     self.start_extra_worker(ward.job.clone(), None);
@@ -138,5 +159,22 @@ mod tests {
             assert_eq!((turns[0].1, turns[1].1), (true, is_due));
             assert!(!wards[0].0.is_searched());
         }
+    }
+
+    #[tokio::test]
+    async fn every_searcher_looks_after_a_circuit_that_has_waited_for_a_twelfth_of_its_time() {
+        let client = Host::in_process().client();
+        let job = Arc::new(OpenJob::new(&client, &opening("a", 1)));
+        let is_due = |place: u8, seconds| {
+            let mut ward = CircuitHandle::new(&client, job.clone(), &opening("a", 1));
+            ward.retime(1_000 * (90 - seconds), 1_000 * (90 - seconds));
+            ward.opened -= Duration::from_secs(seconds);
+            *ward.warden.lock() = Some(place).filter(|&it| usize::from(it) < WARDENS);
+            let rank = rank(&ward);
+            with_turns(vec![(ward.into(), rank)], std::slice::from_ref(&job))[0].1
+        };
+        let wardens_after = |seconds| (0..100).filter(|&place| is_due(place, seconds)).count();
+        assert!(wardens_after(1) <= WARDENS);
+        assert_eq!(wardens_after(7), 100);
     }
 }

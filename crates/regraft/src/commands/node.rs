@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use regraft_import::Upgrade;
+use regraft_node::memory_limit::Gauge;
 use regraft_node::{Address, Cluster, Host, Member, NodeName, Startup};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -88,6 +89,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     outcome
 }
 
+/// Search takes only what the node's replicas leave, and what is left of the process's own limits.
+fn follow_spare_memory(host: &Host) {
+    let (host, client, gauge) = (host.clone(), host.client(), Gauge::of_process());
+    regraft_diff::spare::follow(move || {
+        let unborrowed = host.spare_bytes().saturating_sub(client.borrowed_bytes());
+        unborrowed.min(gauge.spare_bytes())
+    });
+}
+
 async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let member = args.member(cluster)?;
@@ -102,6 +112,7 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
             import: Some(Arc::new(Upgrade::new(cluster, &args.data))),
         },
     )?;
+    follow_spare_memory(&host);
     if let Some(port) = args.metrics_port {
         host.serve_metrics(port)?;
     }

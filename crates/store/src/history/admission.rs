@@ -3,7 +3,6 @@
 //! A peer's or a log's records are not held to this: they may be saved already, by an earlier
 //! release or before the group was closed.
 
-use regraft_circuit::NonClifford;
 use regraft_diff::{Rewrite, RewriteError, Selection};
 
 use super::{Fault, History, Outcome, Rooted};
@@ -45,10 +44,9 @@ impl Rooted {
     }
 
     fn admit_new_selection(&mut self, selection: &Selection) -> Result<(), Fault> {
-        let [before, after] = self.selections.rotations_added(&self.ledger, selection)?;
+        let [before, after] = self.selections.rotations_saved(&self.ledger, selection)?;
         // An earlier release may have saved a parent that is over the bound already.
-        let rises = |count: fn(NonClifford) -> i64| count(after) > count(before).max(0);
-        if rises(|it| it.t) || rises(|it| it.other_rotations) {
+        if after.overdraft().exceeds(before.overdraft()) {
             return Err(Fault::invalid(
                 "the selection has more T gates, or more other rotations, than the input",
             ));

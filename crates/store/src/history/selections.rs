@@ -72,7 +72,7 @@ pub(crate) struct Selections {
     changes: Stack,
     /// One live graph, moved to wherever it is needed. It is not built until then.
     live: Option<(Place, Chosen)>,
-    /// How many more rotations each selection has than the root. It is not counted until needed.
+    /// How many fewer rotations each selection has than the root. It is not counted until needed.
     rotations: Vec<NonClifford>,
     /// The rewrites that one selection and its ancestors use, moved likewise.
     used: (Place, HashSet<u32>),
@@ -147,8 +147,8 @@ impl Selections {
         Ok(Some(rank))
     }
 
-    /// How many more rotations than the root the parent of `selection` has, and it would have itself.
-    pub fn rotations_added(
+    /// How many fewer rotations than the root the parent of `selection` has, and it would have itself.
+    pub fn rotations_saved(
         &mut self,
         ledger: &Ledger,
         selection: &Selection,
@@ -159,9 +159,9 @@ impl Selections {
         };
         for place in self.rotations.len() as u32..parent.map_or(0, |parent| parent + 1) {
             let (change, parent) = (self.change(place)?, self.tree[place as usize].0);
-            let rise =
+            let saved =
                 rotations_of(ledger, &change.added)? - rotations_of(ledger, &change.removed)?;
-            self.rotations.push(of(&self.rotations, parent) + rise);
+            self.rotations.push(of(&self.rotations, parent) + saved);
         }
         let removed = rotations_of(ledger, &numbers(ledger, &selection.removed)?)?;
         let added = rotations_of(ledger, &numbers(ledger, &selection.added)?)?;
@@ -282,20 +282,16 @@ impl Selections {
     }
 }
 
-/// How many more rotations `diffs` make than they consume.
+/// How many more rotations `diffs` consume than they make.
 fn rotations_of(ledger: &Ledger, diffs: &[u32]) -> Result<NonClifford, CheckError> {
     let (gate_set, mut known) = (ledger.library().gate_set(), HashMap::default());
     diffs.iter().try_fold(NonClifford::default(), |sum, &diff| {
         let ix = ledger.rewrite_of(DiffIx(diff))?;
-        let rise = match known.entry(ix.0) {
-            Entry::Occupied(rise) => *rise.get(),
-            Entry::Vacant(slot) => {
-                let rewrite = ledger.rewrite(ix)?;
-                let count = |side| NonClifford::of(side, gate_set);
-                *slot.insert(count(rewrite.after()) - count(rewrite.before()))
-            }
+        let saved = match known.entry(ix.0) {
+            Entry::Occupied(saved) => *saved.get(),
+            Entry::Vacant(slot) => *slot.insert(ledger.rewrite(ix)?.rotations_saved(gate_set)),
         };
-        Ok(sum + rise)
+        Ok(sum + saved)
     })
 }
 

@@ -266,7 +266,7 @@ impl Worker {
                 run.unreported_ms += ms;
                 self.busy_until_ms = now_ms + ms;
             }
-            Step::Wait(_) => return false,
+            Step::Wait(_) | Step::Rest(_) => return false,
             Step::Publish => self.publish(false),
             Step::Release => self.publish(true),
             Step::Ask => {

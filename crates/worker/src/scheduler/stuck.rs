@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use super::*;
 use crate::fixture::opening;
+use crate::job::OpenJob;
 
 const SMALL: GroupId = GroupId([1; 16]);
 
