@@ -2,7 +2,10 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
+use regraft_node::Client;
 use serde_json::Value;
 
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
@@ -39,6 +42,68 @@ fn a_new_job_is_searched_while_the_only_worker_is_in_a_first_pass() {
         "{}",
         report["workers"]
     );
+}
+
+#[test]
+fn a_worker_that_is_cut_off_with_an_exhausted_tile_searches_another_circuit() {
+    let (cluster, runtime) = (Cluster::new(1), tokio::runtime::Runtime::new().unwrap());
+    let (file, port) = (
+        cluster.path("cluster.toml"),
+        regraft_node::testing::reserved_address().port(),
+    );
+    let worker =
+        format!("[[node]]\nname = 'w'\nhost = '127.0.0.1'\nport = {port}\nstore = false\n");
+    std::fs::write(&file, std::fs::read_to_string(&file).unwrap() + &worker).unwrap();
+    let mut worker = cluster.command(&["node", "--threads=1", "--name=w"]);
+    worker.arg("--data").arg(cluster.path("w"));
+    worker.env("REGRAFT_LOG", "regraft_worker=debug");
+    let _worker = Node::spawn(worker.stderr(std::fs::File::create(cluster.path("said")).unwrap()));
+    succeed(&mut cluster.command(&["status", "--wait=60s"]));
+
+    let inputs = cluster.path("in");
+    std::fs::create_dir(&inputs).unwrap();
+    let tiny = "OPENQASM 2.0; qreg q[2]; cx q[0],q[1]; cx q[0],q[1];";
+    for number in 0..500 {
+        std::fs::write(inputs.join(format!("{number}.qasm")), tiny).unwrap();
+    }
+    succeed(
+        regraft()
+            .args(["generate", "--gates=1500", "--out"])
+            .arg(inputs.join("large.qasm")),
+    );
+    let mut client = cluster.command(&["optimize", "--time=10m", "--threads=1"]);
+    client.arg(inputs).arg("--out").arg(cluster.path("out"));
+    let _client = Node::spawn(client.stderr(Stdio::null()));
+    // Each tiny circuit has its turn before the large one has another.
+    eventually("it has gone on to the tiny circuits", || {
+        let said = std::fs::read_to_string(cluster.path("said")).unwrap();
+        let since = said.rsplit_once("large.qasm").unwrap_or_default().1;
+        since.matches("a first pass begins").count() >= 20
+    });
+    cluster.signal("node0", Signal::SIGSTOP);
+
+    let _entered = runtime.enter();
+    let client = Client::connect(&regraft_node::Cluster::load(&file).unwrap()).unwrap();
+    let searched_s = || {
+        let status = runtime
+            .block_on(client.status(&"w".parse().unwrap()))
+            .unwrap();
+        let mut readings = status.readings.into_iter();
+        readings
+            .find(|it| it.name == "search_seconds")
+            .unwrap()
+            .value
+    };
+    let before = searched_s();
+    let mut last = (before, Instant::now());
+    eventually("it has searched on", || {
+        let now = searched_s();
+        if now > last.0 {
+            last = (now, Instant::now());
+        }
+        assert!(last.1.elapsed() < Duration::from_secs(10), "it idles");
+        now > before + 0.2
+    });
 }
 
 #[test]

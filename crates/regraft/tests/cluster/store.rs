@@ -173,3 +173,14 @@ fn each_line_has_an_outcome_though_its_group_cannot_be_looked_up() {
         assert_eq!(statuses(name, "1s"), ["unknown"; 2]);
     }
 }
+
+#[test]
+fn a_line_that_is_too_long_is_malformed_and_the_others_are_saved() {
+    let cluster = Cluster::new(1);
+    let group = cluster.create_pairs(2);
+    let mut lines = group.cancellations(0..2);
+    lines.insert(1, "x".repeat(17 << 20).into());
+    let answers = group.store("save", &[], &lines);
+    let outcomes = Vec::from_iter(answers.iter().map(|it| it["status"].clone()));
+    assert_eq!(outcomes, ["saved", "malformed", "saved"]);
+}
