@@ -33,7 +33,7 @@ impl Host {
         data.finish_removals();
         let ids = self.list_stored();
         let slots = &mut *self.0.slots.lock();
-        slots.sealed = None;
+        slots.is_sealed = false;
         ids.iter().for_each(|&id| self.reconcile(slots, id));
         self.spawn(self.clone().inquire());
         self.spawn(self.clone().scrub());

@@ -14,7 +14,7 @@ impl Host {
     }
 
     fn reconcile_with(&self, slots: &mut Slots, id: GroupId, urgency: Option<Urgency>) {
-        let may_write = slots.sealed.is_none() && !self.is_stopped();
+        let may_write = !slots.is_sealed && !self.is_stopped();
         let Some(slot) = slots.groups.get_mut(&id).filter(|_| may_write) else {
             return;
         };

@@ -105,6 +105,10 @@ impl Host {
             return Ok((Replica::in_memory(id, libraries), None));
         };
         let (folder, stored) = group.stopwatch().time(|| data.folder(tenure))?;
+        if let Some(slot) = self.0.slots.lock().groups.get_mut(&id) {
+            // It would miss what is written from now on.
+            slot.reader = Default::default();
+        }
         let is_empty = !data.has_log(id);
         group.0.was_empty.store(is_empty, SeqCst);
         let config = Config {

@@ -1,4 +1,5 @@
-//! Serves files from a data folder that may not be written, since it may be from another history.
+//! Serves files from logs that cannot be written: the data folder is *sealed*, since it may be from another
+//! history, or their replica has stopped, as on a full disk.
 //!
 //! One replica is enough to fetch a result. So a group of files that is asked for is read by a replica of its
 //! own, which has no peers, acknowledges nothing, and keeps in memory what it would write.
@@ -7,7 +8,6 @@ use std::io;
 use std::sync::Arc;
 
 use regraft_control::Kind;
-use regraft_runtime::collections::HashMap;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
 use regraft_store::{
@@ -19,17 +19,17 @@ use super::Host;
 use super::tenure::Tenure;
 use crate::Error;
 
-/// The readers of a sealed folder.
-pub(super) type Readers = HashMap<GroupId, Arc<Mutex<Option<Replica>>>>;
+/// The replica that only reads a group's log, once that has been asked for.
+pub(super) type Reader = Arc<Mutex<Option<Replica>>>;
 
 impl Host {
     /// Lists the stored groups, and opens none until [`Host::open_stored`].
     pub(super) fn seal(&self) {
-        self.0.slots.lock().sealed = Some(Readers::default());
+        self.0.slots.lock().is_sealed = true;
         self.list_stored();
     }
 
-    /// The answer to `request`, if the folder is sealed.
+    /// The answer to `request`, if it is for files whose log cannot be written.
     pub(super) async fn read_sealed(
         &self,
         id: GroupId,
@@ -38,16 +38,18 @@ impl Host {
         if !matches!(request, Request::Blob(_) | Request::SavedNotes(_)) {
             return None;
         }
-        let (tenure, reader) = {
-            let slots = &mut *self.0.slots.lock();
-            let slot = slots
-                .groups
-                .get(&id)
-                .filter(|it| it.tenure.kind == Kind::Files)?;
-            (
-                slot.tenure.clone(),
-                slots.sealed.as_mut()?.entry(id).or_default().clone(),
-            )
+        let (tenure, reader, failure) = {
+            let slots = self.0.slots.lock();
+            let slot = (slots.groups.get(&id)).filter(|it| it.tenure.kind == Kind::Files)?;
+            let failure = match slot.stoppage() {
+                _ if slots.is_sealed => Refusal::Unknown.into(),
+                Some(it) if !it.lacks_memory && !slot.is_purged => Error::Stopped {
+                    node: self.name().clone(),
+                    cause: it.cause.clone(),
+                },
+                _ => return None,
+            };
+            (slot.tenure.clone(), slot.reader.clone(), failure)
         };
         let (host, request) = (self.clone(), request.clone());
         let read = move || {
@@ -57,16 +59,16 @@ impl Host {
             }
             let replica = reader.as_mut()?;
             replica.request(Token(0), request);
-            replica
-                .take_outputs()
-                .into_iter()
-                .find_map(|output| match output {
-                    Output::Reply(_, response) => Some(response),
-                    Output::Send(..) => None,
-                })
+            let outputs = replica.take_outputs();
+            replica.rest();
+            reader.take_if(|it| it.has_stopped());
+            outputs.into_iter().find_map(|output| match output {
+                Output::Reply(_, response) => Some(response),
+                Output::Send(..) => None,
+            })
         };
         Some(match spawn_blocking(read).await.ok().flatten() {
-            None => Err(Refusal::Unknown.into()),
+            None | Some(Response::Refused(Refusal::Unknown)) => Err(failure),
             Some(Response::Refused(refusal)) => Err(refusal.into()),
             Some(response) => Ok(response),
         })
@@ -74,6 +76,7 @@ impl Host {
 
     fn open_reader(&self, tenure: &Tenure) -> Option<Replica> {
         let (data, network) = self.0.data.as_ref().zip(self.network())?;
+        data.check().ok()?;
         let config = Config {
             group: tenure.spec.id,
             seat: tenure.spec.seat_of(self.name())?,
@@ -89,7 +92,7 @@ impl Host {
             libraries: Arc::default(),
             limits: Limits::default(),
         };
-        let disk = ReadOnly(data.log(tenure.spec.id).ok()?);
+        let disk = ReadOnly(Some(data.log(tenure.spec.id).ok()??));
         let note =
             |cause: &_| tracing::debug!(group = %tenure.spec.id, %cause, "cannot read a log");
         Replica::open(config, Box::new(disk)).inspect_err(note).ok()
@@ -176,6 +179,10 @@ impl File for Overlay {
 
     fn reload(&mut self) -> io::Result<()> {
         Ok(())
+    }
+
+    fn rest(&mut self) {
+        self.base.rest();
     }
 
     fn has_lost_sectors(&self) -> bool {

@@ -24,8 +24,8 @@ pub(super) struct Slots {
     pub releases: Vec<(GroupId, u64)>,
     /// The peers whose return is being watched for.
     pub watched: HashSet<NodeName>,
-    /// Present while no log may be written.
-    pub sealed: Option<super::sealed::Readers>,
+    /// Whether no log may be written.
+    pub is_sealed: bool,
 }
 
 impl Slots {
@@ -79,6 +79,8 @@ pub(super) struct Slot {
     pub is_purged: bool,
     /// Present for as long as the log need not be opened.
     pub summary: Option<Summary>,
+    /// It serves files while the log cannot be written.
+    pub reader: super::sealed::Reader,
     /// For the first replica in its post.
     pub head_start: Option<HeadStart>,
     /// What earlier replicas in this process knew to be saved, and the size of that log.
@@ -97,6 +99,7 @@ impl Slot {
             state: State::Closed,
             is_purged: false,
             summary: None,
+            reader: Default::default(),
             head_start: None,
             saved: None,
             waited: Duration::ZERO,
