@@ -219,7 +219,14 @@ impl Worker {
         if terms.is_some_and(|it| it.is_fresh) {
             let (name, ms) = (&circuit.name, circuit.job.now_ms());
             let is_brief = leased.is_brief;
-            tracing::debug!(name, ms, cost.gates, is_opening, is_brief, "a first pass begins");
+            tracing::debug!(
+                name,
+                ms,
+                cost.gates,
+                is_opening,
+                is_brief,
+                "a first pass begins"
+            );
         }
         let mut search = searcher.open(tile, setting.coupling, effort);
         search.pause_when_full();

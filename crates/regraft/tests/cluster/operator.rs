@@ -1,7 +1,9 @@
 //! The steps that the manual gives an operator, followed as they are written.
 
 mod backup;
+mod blackouts;
 mod control;
+mod damage;
 mod examples;
 mod forks;
 mod founding;
@@ -13,6 +15,7 @@ mod losses;
 mod readiness;
 mod retiring;
 mod slurm;
+mod strangers;
 mod vanishing;
 
 use std::path::Path;

@@ -1,6 +1,7 @@
 //! A fault that keeps a circuit from being searched never looks like success.
 
 mod stewards;
+mod wardens;
 
 use std::net::TcpListener;
 use std::process::{Command, Output, Stdio};

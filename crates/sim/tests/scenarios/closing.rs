@@ -1,13 +1,14 @@
 //! Groups that are halted, and those that an earlier release has closed.
 
 use regraft_diff::{Rank, Selection};
+use regraft_sim::simulation::SimDisk;
 use regraft_store::{BestRead, Closure, Halt, Limits, Record, Refusal, Request, Seat};
 
 use crate::Group;
 use crate::saving::{batch, searched, select};
 
 /// A group that has saved one selection, and a better one that it does not hold.
-fn selected() -> (Group, Option<Rank>, Selection) {
+pub fn selected() -> (Group, Option<Rank>, Selection) {
     let (workload, mut group, diffs) = searched(Limits::default());
     group.save(0, batch(&diffs)).unwrap();
     let first = select(&workload, None, &diffs[..10]);
@@ -17,13 +18,13 @@ fn selected() -> (Group, Option<Rank>, Selection) {
     (group, Some(first.rank()), later)
 }
 
-fn close(group: &mut Group, seat: usize, best: Option<Rank>, is_confirmed: bool) -> bool {
+pub fn close(group: &mut Group, seat: usize, best: Option<Rank>, is_confirmed: bool) -> bool {
     let closure = Record::from(Closure { best, is_confirmed });
     group.save(seat, closure.into()).is_ok()
 }
 
 /// The best, and whether it is fresh.
-fn read(group: &mut Group, seats: &[usize]) -> (Option<Rank>, bool) {
+pub fn read(group: &mut Group, seats: &[usize]) -> (Option<Rank>, bool) {
     let mut read = BestRead::new(5, None);
     for &seat in seats {
         read.take(Seat(seat as u8), &group.ask(seat, Request::Best).unwrap());
@@ -31,7 +32,7 @@ fn read(group: &mut Group, seats: &[usize]) -> (Option<Rank>, bool) {
     (read.best().rank, !read.best().stale)
 }
 
-fn restart(group: &mut Group) {
+pub fn restart(group: &mut Group) {
     (0..5).for_each(|seat| group.cut_power(seat));
     (0..5).for_each(|seat| group.start(seat));
     group.wait(1_000);
@@ -74,6 +75,29 @@ fn a_closure_that_is_not_confirmed_takes_back_nothing_that_was_shown() {
         group.wait(5_000);
         assert_eq!(read(&mut group, &[0, 1, 2]), (best, true));
     }
+}
+
+#[test]
+fn a_final_best_is_not_beaten_while_its_last_closed_replica_is_away() {
+    let (mut group, first, later) = selected();
+    let copies = [0, 1].map(|seat| group.disks[seat].image());
+    group.cut_off = vec![3, 4];
+    assert!(close(&mut group, 2, first, false) && close(&mut group, 2, first, true));
+    assert_eq!(read(&mut group, &[0, 1, 2]), (first, true));
+
+    (0..3).for_each(|seat| group.cut_power(seat));
+    for (seat, copy) in copies.into_iter().enumerate() {
+        group.disks[seat] = SimDisk::with_image(copy);
+        group.start(seat);
+    }
+    group.cut_off.clear();
+    group.wait(10_000);
+    let _may_be_refused = group.save(3, Record::from(later).into());
+    group.start(2);
+    group.wait(10_000);
+    assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (first, true));
+    restart(&mut group);
+    assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (first, true));
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod narrow;
 mod recovery;
 mod reseating;
 mod saving;
+mod shown;
 mod sleep;
 mod widening;
 

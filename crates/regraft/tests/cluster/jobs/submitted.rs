@@ -88,6 +88,12 @@ impl<'a> Submitted<'a> {
         }
     }
 
+    /// One that some other command has begun.
+    pub fn named(cluster: &'a Cluster, id: &str) -> Self {
+        let id = id.into();
+        Self { cluster, id }
+    }
+
     pub fn run(&self, command: &str) -> Output {
         self.cluster
             .command(&[command, &self.id, "--json"])

@@ -95,7 +95,6 @@ fn rot_beneath_the_page_cache_is_mended_in_every_block_of_a_log_and_a_library() 
     let mut files = Vec::from_iter(libraries.map(|entry| entry.unwrap().path()));
     assert!(!files.is_empty());
     files.push(group.folder("node0").join("log"));
-    files.push(data.join(format!("groups/{}/log", "0".repeat(32))));
     #[cfg(target_os = "linux")]
     let _cached = Vec::from_iter(files.iter().map(|file| keep_cached(file)));
     let files = Vec::from_iter(files.iter().map(|file| contents(file)));

@@ -1,15 +1,14 @@
-//! Disks that are really full. Each test mounts a small one, and says that it is skipped where a user
+//! Disks that are really full. Each test mounts a small one, and fails where `unshare -Urm`
 //! may not. A limit on file size is no substitute: nodes go by the room that their file system reports.
 
-use std::io::Write;
 use std::process::Command;
 
 use super::expect_success;
 
-const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=24m,nr_inodes=1000 small small";
-
 /// The steps that the scripts share. The cluster is in `$D`.
 const STEPS: &str = r#"
+    mount_small() { mkdir -p $1 && mount -t tmpfs -o size=24m,nr_inodes=1000 small $1; }
+    mount_small small
     D=D
     trap 'kill $alone 2> /dev/null || true; "$0" cluster down --dir $D' EXIT
     up() { "$0" cluster up --nodes "$1" --threads 0 --dir $D; }
@@ -38,22 +37,10 @@ fn run(script: &str) {
     let dir = tempfile::tempdir().unwrap();
     let circuit = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; cx q[0],q[1];";
     std::fs::write(dir.path().join("in.qasm"), circuit).unwrap();
-    let shell = |script: &str| {
-        let mut command = Command::new("unshare");
-        command.args(["-Urm", "sh", "-ec", script, env!("CARGO_BIN_EXE_regraft")]);
-        command.current_dir(&dir).output()
-    };
-    let cause = match shell(MOUNT) {
-        Ok(output) if output.status.success() => {
-            return expect_success(shell(&format!("{MOUNT}\n{STEPS}\n{script}")).unwrap());
-        }
-        Ok(output) => String::from_utf8_lossy(&output.stderr).trim().to_owned(),
-        Err(cause) => cause.to_string(),
-    };
-    let test = std::thread::current().name().unwrap_or("a test").to_owned();
-    // The harness hides what `eprintln!` says in a test that passes.
-    let line = format!("SKIPPED {test}: `unshare -Urm` cannot mount a disk here: {cause}\n");
-    std::io::stderr().write_all(line.as_bytes()).unwrap();
+    let script = format!("{STEPS}\n{script}");
+    let mut command = Command::new("unshare");
+    command.args(["-Urm", "sh", "-ec", &script, env!("CARGO_BIN_EXE_regraft")]);
+    expect_success(command.current_dir(&dir).output().unwrap());
 }
 
 #[test]
@@ -71,6 +58,17 @@ fn up_starts_the_nodes_of_a_full_disk_so_that_a_job_can_be_deleted() {
         up 3
         test -s small/node0/pid
         test -s small/node1/pid
+    "#);
+}
+
+#[test]
+fn up_writes_the_pid_file_that_a_full_disk_has_left_empty() {
+    run(r#"
+        up 3
+        process=$(cat D/node0/pid)
+        : > D/node0/pid
+        up 3
+        test "$(cat D/node0/pid)" = "$process"
     "#);
 }
 
@@ -227,14 +225,16 @@ fn jobs_begin_and_are_deleted_though_most_voters_are_nearly_full() {
 fn a_batch_that_full_disks_keep_out_of_the_store_names_them() {
     run(r#"
         for node in 0 1 2; do
-            place node$node small/node$node
+            # On a shared disk, two that gave up their reserves would leave room for the third.
+            mount_small small$node
+            place node$node small$node/data
         done
         up 5
         "$0" cluster down --dir D
-        rm small/node*/reserve
-        fill_but 512K
+        for node in 0 1 2; do
+            fill small$node/filler
+        done
         "$0" cluster up --nodes 5 --threads 1 --dir D || true
-        sleep 4
 
         "$0" generate --gates 9000 --circuits 30 --out batch
         code=0
@@ -242,6 +242,75 @@ fn a_batch_that_full_disks_keep_out_of_the_store_names_them() {
         test $code -eq 1
         test "$(grep -c '"fault": ".*no space' out/report.json)" -eq 30
     "#);
+}
+
+#[test]
+fn repair_puts_no_seat_on_a_disk_that_is_nearly_full() {
+    run(r#"
+        "$0" cluster up --nodes 5 --threads 0 --repair-after 1s --dir D
+        create in.qasm
+        place node5 small
+        up 7
+        fill_but 600K
+        await_full 1
+        crash node3
+        crash node4
+        timeout 120 sh -c 'until test -n "$(ls D/node6/data/groups)"; do sleep 0.2; done'
+        test -z "$(ls small/groups)"
+        kill -0 "$(cat D/node5/pid)"
+    "#);
+}
+
+/// Has five nodes finish a job, does `spoil` to the disk `$disk` of each while all are down, and starts so many `nodes`.
+/// The result must be the same at once, and after all else that the nodes do.
+fn expect_result_after(spoil: &str, nodes: usize) {
+    run(&format!(
+        r#"
+        for node in 0 1 2 3 4; do
+            mount_small small$node
+            place node$node small$node/data
+        done
+        "$0" cluster up --nodes 5 --threads 1 --repair-after 1s --dir D
+        "$0" generate --gates 2000 --circuits 2 --out batch
+        job=$(ask submit batch --time 5s)
+        ask wait "$job"
+        ask fetch "$job" --out first
+        ask status --wait 1m
+        "$0" cluster down --dir D
+        for disk in small?; do
+            {spoil}
+        done
+        up {nodes} &
+        until ask status > /dev/null; do kill -0 $!; done
+        ask fetch "$job" --out early
+        diff -r first early
+        wait $! || true
+        ask fetch "$job" --out late
+        diff -r first late
+    "#
+    ));
+}
+
+#[test]
+fn a_result_is_fetched_from_nodes_that_start_on_full_disks() {
+    expect_result_after("fill $disk/filler", 5);
+}
+
+#[test]
+fn a_result_is_fetched_from_nodes_that_start_on_full_disks_with_no_reserve() {
+    expect_result_after("rm $disk/data/reserve; fill $disk/filler", 5);
+}
+
+#[test]
+fn a_result_is_fetched_from_nodes_that_start_with_no_inode_left() {
+    let use_up =
+        "(mkdir $disk/filler && cd $disk/filler && touch $(seq 1000) 2> /dev/null) || true";
+    expect_result_after(use_up, 5);
+}
+
+#[test]
+fn a_result_is_fetched_from_full_disks_while_added_machines_take_their_seats() {
+    expect_result_after("fill $disk/filler", 10);
 }
 
 /// The node has room to open its replica, and then copies more than fits.

@@ -6,7 +6,7 @@ use regraft_node::testing::reserved_address;
 
 use serde_json::json;
 
-use super::{expect_failure, expect_success, file_of, init, items, join, states, wait};
+use super::{copy, expect_failure, expect_success, file_of, init, items, join, states, wait};
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
 
 /// Adds the nodes `new0` and so on, each on a machine of its own.
@@ -21,11 +21,19 @@ fn add_unstarted(cluster: &Cluster, count: usize) {
 }
 
 /// Starts `node`, which is down, with a cluster `file` of its own.
-fn run_with(cluster: &Cluster, node: &str, file: &Path) -> Node {
+pub fn run_with(cluster: &Cluster, node: &str, file: &Path) -> Node {
     let mut command = regraft();
     command.args(["node", "--threads=0", "--name", node, "--cluster"]);
     let data = cluster.path(node).join("data");
     Node::spawn(command.arg(file).arg("--data").arg(data))
+}
+
+/// Unlike `--wait`, it does not ask that they can save.
+fn await_ready_nodes(cluster: &Cluster) {
+    eventually("all are ready", || {
+        let status = serde_json::from_slice::<serde_json::Value>(&wait(cluster, "0s").stdout);
+        status.is_ok_and(|it| (items(&it["nodes"]).iter()).all(|it| it["state"] == "ready"))
+    });
 }
 
 #[test]
@@ -57,6 +65,48 @@ fn init_keeps_an_address_that_was_edited_in_the_cluster_file() {
     assert_eq!(kept, ("new.invalid".into(), false));
     let moved = init("a.invalid\nb.invalid\nthird.invalid name=c\nd.invalid");
     assert_eq!(moved, ("third.invalid".into(), true));
+}
+
+#[test]
+fn nodes_that_come_to_a_host_count_as_its_machine_whatever_that_is_called() {
+    let cluster = Cluster::unstarted();
+    let init = |lines: &str| {
+        let hosts = format!("a.invalid\nd.invalid\n{lines}");
+        std::fs::write(cluster.path("hosts"), hosts).unwrap();
+        let words = ["cluster", "init", "--hosts", "hosts", "--dir", "."];
+        succeed(regraft().current_dir(cluster.path("")).args(words));
+        Vec::from_iter(
+            file_of(&cluster).members()[2..]
+                .iter()
+                .map(|it| it.machine()),
+        )
+    };
+    init("b.invalid name=b\nc.invalid name=c");
+    let mut text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    for node in ["b", "c"] {
+        let name = format!("name = \"{node}\"\n");
+        text = text.replace(&name, &format!("{name}machine = \"rack-{node}\"\n"));
+    }
+    std::fs::write(cluster.path("cluster.toml"), text).unwrap();
+
+    let together = "b.invalid name=b\nb.invalid:2 name=c\nb.invalid:3 name=new";
+    assert_eq!(init(together), ["rack-b"; 3]);
+    assert_eq!(init(together), ["rack-b"; 3]);
+    let renamed = together.replace("name=b", "name=b machine=box");
+    assert_eq!(init(&renamed), ["box"; 3]);
+    let apart = renamed.replace("b.invalid:2", "e.invalid");
+    assert_eq!(init(&apart), ["box", "e.invalid", "box"]);
+}
+
+#[test]
+fn the_record_of_the_hosts_file_is_never_written_in_place() {
+    let cluster = Cluster::new(3);
+    expect_success(init(&cluster, |_| ()));
+    std::fs::hard_link(cluster.path("last-hosts"), cluster.path("earlier")).unwrap();
+    expect_success(init(&cluster, |it| it[0].search = true));
+    let read = |name| std::fs::read_to_string(cluster.path(name)).unwrap();
+    assert_eq!(read("last-hosts"), read("hosts"));
+    assert_ne!(read("earlier"), read("hosts"));
 }
 
 #[test]
@@ -147,6 +197,50 @@ fn a_cluster_of_one_that_gains_machines_keeps_its_list_of_jobs_on_them() {
 }
 
 #[test]
+fn nodes_that_join_a_cluster_of_one_do_not_go_on_without_it() {
+    let cluster = Cluster::new(1);
+    cluster.create_pairs(1);
+    add_unstarted(&cluster, 4);
+    cluster.kill("node0");
+    let _new = ["new0", "new1", "new2", "new3"].map(|node| cluster.run(node));
+    assert!(!wait(&cluster, "8s").status.success());
+    let status = cluster.status();
+    assert!(status["control"]["leader"].is_null(), "{status}");
+
+    let first = cluster.run("node0");
+    expect_success(wait(&cluster, "1m"));
+    drop(first);
+    cluster.create_pairs(1);
+    assert_eq!(items(&cluster.status()["circuits"]).len(), 2);
+}
+
+#[test]
+fn a_node_restored_with_the_file_of_a_cluster_of_one_confirms_nothing_alone() {
+    let cluster = Cluster::new(1);
+    let [data, backup, own] = ["node0/data", "backup", "own.toml"].map(|it| cluster.path(it));
+    cluster.kill("node0");
+    copy(&data, &backup);
+    copy(&cluster.path("cluster.toml"), &own);
+    cluster.up(5);
+    let job = cluster.create_pairs(1).field("job").to_owned();
+
+    expect_success(cluster.down());
+    std::fs::remove_dir_all(&data).unwrap();
+    copy(&backup, &data);
+    let _node = run_with(&cluster, "node0", &own);
+    let mut outdated = regraft();
+    succeed(outdated.args(["status", "--wait=1m", "--cluster"]).arg(own));
+    let circuit = cluster.path("circuit.qasm");
+    for words in [
+        ["cluster", "delete", &job],
+        ["store", "create", circuit.to_str().unwrap()],
+    ] {
+        let output = cluster.command(&words).arg("--timeout=2s").output();
+        assert!(!output.unwrap().status.success(), "it confirms {words:?}");
+    }
+}
+
+#[test]
 fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved() {
     let cluster = Cluster::new(3);
     let group = cluster.create_pairs(4);
@@ -156,7 +250,8 @@ fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved()
     let text = text.replace(r#"machine = "node2""#, r#"machine = "node0""#);
     std::fs::write(cluster.path("cluster.toml"), text).unwrap();
     let mut nodes = ["node0", "node1", "node2"].map(|node| Some(cluster.run(node)));
-    expect_success(wait(&cluster, "1m"));
+    await_ready_nodes(&cluster);
+    expect_failure(wait(&cluster, "0s"), 1, "move node2");
     group.expect_contents(&group.replicas(), &saved);
     let refused = group.store("save", &["--timeout", "1s"], &group.cancellations(2..3));
     assert_eq!(refused[0]["status"], "unknown");
@@ -199,6 +294,24 @@ fn a_node_that_has_missed_the_new_file_saves_with_a_peer_that_it_lacks() {
         group.store("save", &["--node=node0"], &group.cancellations(0..1))[0]["status"],
         "saved"
     );
+}
+
+#[test]
+fn a_node_whose_file_has_a_peer_at_its_former_address_saves_with_it() {
+    let cluster = Cluster::new(3);
+    let group = cluster.create_pairs(1);
+    let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let ports = [
+        file_of(&cluster).members()[1].port,
+        reserved_address().port(),
+    ];
+    let [current, former] = ports.map(|port| format!("port = {port}\n"));
+    std::fs::write(cluster.path("own.toml"), text.replace(&current, &former)).unwrap();
+    cluster.kill("node0");
+    let _outdated = run_with(&cluster, "node0", &cluster.path("own.toml"));
+    expect_success(wait(&cluster, "1m"));
+    let outcome = group.store("save", &["--node=node0"], &group.cancellations(0..1));
+    assert_eq!(outcome[0]["status"], "saved");
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! More disks are lost than the promises allow. A final result can be fetched while any copy of it survives,
 //! and what is left never passes for all that there was.
 
+mod control;
+mod regions;
+
 use std::fs::remove_dir_all;
 
 use regraft_control::{Kind, Seating, Stage};
@@ -45,6 +48,12 @@ fn while_down(cluster: &Cluster, groups: &[Seating], work: fn(&std::path::Path, 
     }
     // With a group gone, the cluster may rightly not be ready.
     cluster.try_up(nodes(cluster).len());
+}
+
+/// For [`while_down`], after a [`copy`].
+fn roll_back(folder: &std::path::Path, backup: &std::path::Path) {
+    remove_dir_all(folder).unwrap();
+    copy(backup, folder);
 }
 
 fn wipe(cluster: &Cluster, groups: &[Seating]) {
@@ -168,10 +177,7 @@ fn gone_back(cluster: &Cluster) -> Submitted<'_> {
     while_down(cluster, &files, copy);
     job.improves_on(early);
     finish(&job);
-    while_down(cluster, &files, |folder, backup| {
-        remove_dir_all(folder).unwrap();
-        copy(backup, folder);
-    });
+    while_down(cluster, &files, roll_back);
     job
 }
 
@@ -186,27 +192,6 @@ fn an_earlier_result_does_not_pass_for_the_final_one_if_all_copies_go_back() {
     });
     expect(&wait(&cluster, "3s"), 1, "the cluster has lost part of job");
     expect_loss(&cluster, &job);
-}
-
-#[test]
-fn a_reported_best_that_is_lost_with_no_client_there_makes_the_result_stale() {
-    let cluster = Cluster::searching(5);
-    let job = gaining(&cluster, &["--time=10m", "--regions=1"]);
-    let regions = groups(&cluster, &job).1;
-    while_down(&cluster, &regions, copy);
-    // The first gain may be of diffs that the copies hold.
-    let soon = job.improves_on(job.status()["two_qubit"].as_i64().unwrap());
-    let reported = job.improves_on(job.improves_on(soon));
-    while_down(&cluster, &regions, |folder, backup| {
-        remove_dir_all(folder).unwrap();
-        copy(backup, folder);
-    });
-    let state = json(&job.run("stop"))["details"][0]["state"].take();
-    let circuit = json(&job.fetch("out"))["circuits"][0].take();
-    // The search may have found as much again.
-    let is_worse = circuit["after"]["two_qubit"].as_i64().unwrap() > reported;
-    assert_eq!(circuit["stale"], state == "stale");
-    assert!(!is_worse || state == "stale", "{circuit}");
 }
 
 #[test]
