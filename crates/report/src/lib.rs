@@ -113,6 +113,8 @@ pub enum Unchanged {
     MoreTwoQubitGates,
     /// It removes no two-qubit or T gate, and has more gates or a greater depth.
     LargerOrDeeper,
+    /// It has more T gates or other rotations.
+    MoreRotations,
     /// It has a gate in a direction that the device may lack, which the library cannot turn round.
     AgainstADirection,
     /// It is deeper than its bound allows.
@@ -177,7 +179,7 @@ pub struct CircuitReport {
     pub library: String,
     /// The input as written.
     pub written: WrittenCounts,
-    /// The input, lowered into the library's gates.
+    /// The input, lowered into the library's gates. If it is `unchanged`, as its file has it.
     pub before: Counts,
     /// The result.
     pub after: Counts,
@@ -289,7 +291,8 @@ impl CircuitReport {
     pub fn had_no_time(&self) -> bool {
         self.stopped == StopReason::Deadline
             && self.search_seconds.is_none()
-            && self.diffs.saved + self.diffs.chosen == 0
+            && (self.diffs.saved + self.diffs.chosen == 0
+                || self.carried > 0 && self.carried == self.before.two_qubit - self.after.two_qubit)
     }
 
     /// Uphill steps spend much of what downhill steps remove. This scales the rules' gains down

@@ -55,13 +55,11 @@ impl Report {
             format!("{lowered} -> {left} in the library's costs ({cut:.1}% less)")
         } else if wider == 0 && written == before {
             format!("{lowered} -> {left} two-qubit gates ({cut:.1}% fewer)")
-        } else if self
-            .circuits
-            .iter()
+        } else if (self.circuits.iter())
             .all(|it| it.unchanged == Some(Unchanged::MoreTwoQubitGates))
         {
             format!(
-                "{0} -> {0} two-qubit gates, which would lower to {lowered}",
+                "{0} -> {0} two-qubit gates, which count as {lowered}",
                 grouped(written)
             )
         } else {
@@ -103,6 +101,10 @@ impl Report {
             self.naming(
                 "returned unchanged, since the best result removes no two-qubit or T gate and is larger or deeper",
                 |circuit| circuit.unchanged == Some(Unchanged::LargerOrDeeper),
+            ),
+            self.naming(
+                "returned unchanged, since the best result has more T gates or other rotations",
+                |circuit| circuit.unchanged == Some(Unchanged::MoreRotations),
             ),
             self.naming(
                 "returned unchanged, since the best result is deeper than --max-depth allows",
