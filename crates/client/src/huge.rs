@@ -11,7 +11,7 @@ use anyhow::Context;
 use regraft_circuit::limits::MAX_GATES;
 use regraft_files::{self as files, HiddenFolder, Staged};
 use regraft_owner::huge::{MAX_WHOLE_GATES, Piece, Row, lacks};
-use regraft_owner::{Limit, Lowered, Pair, Recipe, lower};
+use regraft_owner::{Limit, Lowered, Pair, Recipe, Target, lower};
 use regraft_report::{CircuitReport, Part, Report, Sample};
 use regraft_runtime::task::{block_in_place, spawn_blocking};
 use regraft_runtime::time::Instant;
@@ -133,11 +133,12 @@ fn read(session: &Session, input: &InputFile) -> anyhow::Result<Lowered> {
     let recipe = &input.recipe(recipe);
     let read = |text: &[u8], gates: &_| recipe.read(text, gates);
     let lowered = lower(bytes_of(&input.path)?, recipe, &session.libraries, read);
-    let mut lowered = lowered.with_context(|| input.path.display().to_string())?;
-    lowered.refuse_unrouted()?;
+    let path = input.path.display().to_string();
+    let mut lowered = (lowered.and_then(|it| it.keep_in_place(recipe))).context(path.clone())?;
     lowered.input.source = Some(input.path.clone());
     lowered.library.circuits.fetch_add(1, Relaxed);
     lacks(&input.name, recipe, [from.is_some(), rewrites.is_some()])
+        .chain(lowered.warning(&path, recipe))
         .for_each(|it| tracing::warn!("{it}"));
     Ok(lowered)
 }
@@ -215,7 +216,7 @@ async fn see_through(
     let (circuit, figures, report) = (written.circuit, written.figures, &mut part.circuit);
     if let Some(kept) = resources
         .publish(
-            destination,
+            destination.clone(),
             Pair {
                 circuit,
                 proof,
@@ -224,9 +225,8 @@ async fn see_through(
         )
         .await?
     {
-        (report.after, report.new_qubit_pairs, report.proof) =
-            (kept.after, kept.new_qubit_pairs, kept.proof);
-        (report.unchanged, report.kept) = (kept.unchanged, true);
+        report.kept = true;
+        block_in_place(|| destination.original().describe(kept, report))?;
     }
     if let Some(first) = searched.failures.first() {
         let (name, failed) = (&input.name, searched.failures.len());

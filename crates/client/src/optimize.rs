@@ -49,8 +49,10 @@ async fn see_through(session: &Arc<Session>, mut inputs: Vec<InputFile>) -> anyh
     let for_rewrites = (session.learned.lock())
         .as_ref()
         .map_or(Duration::ZERO, Learned::saving_time);
+    let for_layout = |it: &InputFile| it.recipe(&session.options.recipe).time_for_its_layout();
+    let afterwards = for_rewrites + inputs.iter().map(for_layout).sum::<Duration>();
     let limit = match session.options.limit {
-        Limit::Time(time) => Limit::Time(time - for_rewrites.min(time / 4)),
+        Limit::Time(time) => Limit::Time(time - afterwards.min(time / 4)),
         tries => tries,
     };
     session.standing.expect(inputs.len());

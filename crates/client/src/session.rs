@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use regraft_job::learned::Learned;
-use regraft_owner::{JobLibraries, JobLibrary, LayoutChoice, Limit, Placing, lower, read_whole};
+use regraft_owner::{
+    JobLibraries, JobLibrary, LayoutChoice, Limit, Placing, Room, lower, read_whole,
+};
 use regraft_qasm::Basis;
 use regraft_rules::RulesChoice;
 
@@ -182,12 +184,19 @@ impl Session {
             Some((began, time, circuits)) => (began, Limit::Time(time), circuits),
             None => (Duration::ZERO, *limit, self.standing.circuits().1),
         };
+        let (name, warn) = (&path.to_string(), &|it| tracing::warn!("{it}"));
+        lowered.warning(name, recipe).into_iter().for_each(warn);
         let placing = Placing {
-            name: &path.to_string(),
+            name,
             limit,
             elapsed: self.standing.elapsed().saturating_sub(began),
             cores: *threads as f64 / circuits.max(1) as f64,
+            room: Room {
+                spare_bytes: &|| self.resources.headroom.spare_bytes().unwrap_or(u64::MAX),
+                sharers: circuits.min(*threads),
+            },
             stop: &self.standing.interrupted,
+            warn,
         };
         let original = lowered
             .place(recipe, &placing)

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::ensure;
+use rand::rngs::SmallRng;
+use regraft_check::busy_qubits;
 use regraft_circuit::Coupling;
-use regraft_route::{Device, Site};
+use regraft_route::{Device, Legs, Qubit, Site, Terms, embed};
 
 use crate::Request;
 use crate::itinerary::Itinerary;
@@ -13,14 +15,26 @@ use crate::itinerary::Itinerary;
 /// The most qubits of a map or a circuit. A layout lists them all.
 const MAX_QUBITS: u32 = Site::MAX as u32;
 
-/// A map, and the part of it on which routes are found.
-pub(crate) struct Chip {
+/// The part of a map on which routes are found. It takes milliseconds to make, so a job's circuits share it.
+pub struct Grid {
+    /// The whole map.
+    pub pairs: Arc<Coupling>,
+    /// The qubits of those, rising.
+    listed: Vec<u32>,
     /// Its largest connected part, or as much of that as a device may have.
-    pub device: Arc<Device>,
+    pub(crate) device: Arc<Device>,
     /// The map's number for each site of that, rising.
-    pub numbers: Vec<u32>,
-    /// By the map's numbers, whether a site may have gates. One that a map skips is taken for dead.
+    pub(crate) numbers: Vec<u32>,
+}
+
+/// A map, as one circuit may use it.
+pub(crate) struct Chip<'a> {
+    pub grid: &'a Grid,
+    /// By the map's numbers, whether a site may have gates. One that a map skips is taken for dead, and
+    /// with no map one that the input does not use.
     is_live: Vec<bool>,
+    /// How many of the last sites the map lacks, if the input has more qubits.
+    pub left_out: u32,
     /// Whether the input lies on the pairs as it is.
     pub is_routed: bool,
 }
@@ -43,38 +57,80 @@ fn largest_part(pairs: &[(u32, u32)]) -> Vec<u32> {
     parts.max_by_key(Vec::len).unwrap_or_default()
 }
 
-/// How many qubits a circuit of so many `qubits` has once it is placed on `map`.
-pub fn site_count(map: &Coupling, qubits: u32) -> u32 {
-    (map.pairs().iter().map(|it| it.1.saturating_add(1))).fold(qubits, u32::max)
+/// How many qubits a circuit of so many `qubits` has once it is placed on `pairs`.
+pub fn width_on(pairs: &Coupling, is_a_map: bool, qubits: u32) -> u32 {
+    let last = pairs.qubits().max().filter(|_| is_a_map);
+    last.map_or(qubits, |it| it.saturating_add(1))
 }
 
-impl Chip {
-    pub fn new(map: &Coupling, request: &Request) -> anyhow::Result<Self> {
-        let (pairs, qubits) = (map.pairs(), request.input.frame.qubits());
-        let sites = site_count(map, qubits);
-        ensure!(
-            sites <= MAX_QUBITS,
-            "a layout is over the limit of {MAX_QUBITS} qubits"
-        );
-        let mut is_live = vec![!request.is_on_a_map; sites as usize];
-        (pairs.iter().flat_map(|&(a, b)| [a, b])).for_each(|site| is_live[site as usize] = true);
+impl Grid {
+    /// That of `map`.
+    pub fn new(map: Arc<Coupling>) -> Self {
+        let pairs = map.pairs();
         let mut numbers = largest_part(&pairs);
         numbers.truncate(Device::MAX_SITES);
         numbers.sort_unstable();
         let part = map.renumbered(|it| Some(numbers.binary_search(&it).ok()? as u32));
         let device = Device::new(numbers.len(), part.pairs()).expect("it is small and connected");
-        let own = Coupling::of_circuit(&request.input.circuit).pairs();
-        Ok(Self {
+        let listed = BTreeSet::from_iter(map.qubits());
+        Self {
+            pairs: map,
+            listed: listed.into_iter().collect(),
             device: Arc::new(device),
             numbers,
+        }
+    }
+
+    /// The map's number for a `site`.
+    pub(crate) fn number(&self, site: Site) -> u32 {
+        self.numbers[usize::from(site)]
+    }
+
+    /// Does [`embed`], with each `directed` control and target in the direction of their pair.
+    pub(crate) fn embed_directed(
+        &self,
+        (legs, directed): (&Legs, &BTreeSet<[Qubit; 2]>),
+        near: Option<&[Site]>,
+        work: u64,
+        rng: &mut SmallRng,
+    ) -> Option<Vec<Site>> {
+        let is_against = |qubits, sites: [Site; 2]| {
+            directed.contains(&qubits)
+                && (self.pairs.directions()).lacks(sites.map(|it| self.number(it)))
+        };
+        let fits = &|[a, b]: [Qubit; 2], [x, y]: [Site; 2]| {
+            !is_against([a, b], [x, y]) && !is_against([b, a], [y, x])
+        };
+        embed(&self.device, legs, Terms { fits, near }, work, rng)
+    }
+}
+
+impl<'a> Chip<'a> {
+    pub fn new(grid: &'a Grid, request: &Request) -> anyhow::Result<Self> {
+        let qubits = request.input.frame.qubits();
+        let width = width_on(&grid.pairs, request.is_on_a_map, qubits);
+        let sites = width.max(qubits);
+        ensure!(
+            sites <= MAX_QUBITS,
+            "a layout is over the limit of {MAX_QUBITS} qubits"
+        );
+        let mut is_live = vec![false; sites as usize];
+        if !request.is_on_a_map {
+            (busy_qubits(request.input).iter()).for_each(|&site| is_live[site as usize] = true);
+        }
+        (grid.listed.iter()).for_each(|&site| is_live[site as usize] = true);
+        let own = Coupling::of_circuit(&request.input.circuit).pairs();
+        Ok(Self {
+            grid,
             is_live,
-            is_routed: own.into_iter().all(|(a, b)| map.allows(a, b)),
+            left_out: sites - width,
+            is_routed: own.into_iter().all(|(a, b)| grid.pairs.allows(a, b)),
         })
     }
 
     /// The site of each of these `qubits` if it stays where it is.
     pub fn given(&self, qubits: &[u32]) -> Option<Vec<Site>> {
-        let site = |qubit| Some(self.numbers.binary_search(qubit).ok()? as Site);
+        let site = |qubit| Some(self.grid.numbers.binary_search(qubit).ok()? as Site);
         qubits.iter().map(site).collect()
     }
 
@@ -85,21 +141,28 @@ impl Chip {
         let key = |site: usize| (!self.is_live[site], site);
         let mut vacant = BTreeSet::from_iter((0..layout.len()).map(key));
         for (&qubit, &site) in itinerary.qubits.iter().zip(start) {
-            layout[qubit as usize] = vacant.take(&key(self.numbers[usize::from(site)] as usize));
+            layout[qubit as usize] = vacant.take(&key(self.grid.number(site) as usize));
         }
-        let is_busy = |qubit: &usize| itinerary.is_busy.get(*qubit) == Some(&true);
-        let (busy, idle): (Vec<_>, Vec<_>) = (0..layout.len()).partition(is_busy);
+        let busy = &itinerary.busy;
         let live = self.is_live.iter().filter(|it| **it).count();
         ensure!(
             busy.len() <= live,
             "it acts on {} qubits, and the map's pairs have only {live}",
             busy.len()
         );
-        for qubits in [busy, idle] {
-            for &qubit in qubits
-                .iter()
-                .filter(|it| self.is_live[**it] || !is_busy(it))
-            {
+        let (all, width) = (
+            BTreeSet::from_iter(0..layout.len() as u32),
+            layout.len() - self.left_out as usize,
+        );
+        // The busy ones choose first, and those that nothing names last.
+        let may_stay: [(_, &dyn Fn(usize) -> bool); 3] = [
+            (busy, &|site| self.is_live[site]),
+            (&itinerary.named, &|site| site < width),
+            (&all, &|_| true),
+        ];
+        for (qubits, may_stay) in may_stay {
+            let qubits = qubits.iter().map(|&it| it as usize);
+            for qubit in qubits.clone().filter(|&it| may_stay(it)) {
                 layout[qubit] = layout[qubit].or_else(|| vacant.take(&key(qubit)));
             }
             for qubit in qubits {

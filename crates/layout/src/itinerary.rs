@@ -1,13 +1,16 @@
 //! A circuit as a router sees it, and the way back from a route to its gates.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
-use regraft_check::{Move, Proved, prove_steps};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use regraft_check::{Move, Proved, busy_qubits, prove_steps};
 use regraft_circuit::{Circuit, Gate};
 use regraft_qasm::{Program, Relocation};
-use regraft_route::{self as route, Legs, Qubit, Task, Trip};
+use regraft_route::{self as route, Legs, Qubit, Site, Task, Trip, swaps_between};
 use regraft_rules::Step;
 use regraft_search::Memory;
 
@@ -16,6 +19,8 @@ use crate::chip::Chip;
 
 /// The most gates of one stretch.
 const STRETCH_GATES: usize = 30_000;
+/// The work that goes into looking for one layout that serves all the statements of an ending.
+const GATHERING_WORK: u64 = 100_000;
 
 /// Some gates in a row. Those of one stretch may change places, and those of two may not.
 struct Stretch {
@@ -33,8 +38,10 @@ pub(crate) struct Itinerary<'a> {
     stretches: Vec<Stretch>,
     /// Those that interact, rising. The legs know each by its place here.
     pub qubits: Vec<u32>,
-    /// For each qubit, whether anything but a pause acts on it.
-    pub is_busy: Vec<bool>,
+    /// Those on which anything but a pause acts.
+    pub busy: BTreeSet<u32>,
+    /// Those that its kept statements name.
+    pub named: BTreeSet<u32>,
     pub legs: Legs,
 }
 
@@ -42,34 +49,52 @@ fn cut_out(circuit: &Circuit, gates: Range<usize>) -> Circuit {
     circuit.gates[gates].iter().cloned().collect()
 }
 
+/// The control and the target of a gate, or of the gates in a statement of `file`.
+fn pair_of(gate: &Gate, file: &Relocation) -> Option<[u32; 2]> {
+    match file.statement(&gate.op) {
+        Some(statement) => statement.pair().map(|it| file.in_direction(it)),
+        None => (gate.op.kind.is_gate() && gate.arity() == 2).then_some(gate.wires),
+    }
+}
+
+/// How many statements with a two-qubit gate follow the first of the measurements which end `input`.
+fn pairs_in_the_ending(input: &Program) -> anyhow::Result<usize> {
+    let (file, effects) = (Relocation::new(&input.frame)?, input.frame.effects());
+    let fences = input.circuit.gates.rsplit(|it| it.op.kind.is_gate()).next();
+    let ending = (fences.into_iter().flatten())
+        .skip_while(|gate| !effects.at(&gate.op).is_some_and(|it| it.measures));
+    Ok(ending.filter_map(|it| pair_of(it, &file)).count())
+}
+
 impl<'a> Itinerary<'a> {
-    pub fn new(program: &'a Program, memory: &Memory, chip: &Chip) -> anyhow::Result<Self> {
-        let (file, kinds) = (Relocation::new(&program.frame)?, memory.routing_kinds());
+    /// With the lemmas of a `memory`, gates may change places where they commute.
+    pub fn new(program: &'a Program, memory: Option<&Memory>, chip: &Chip) -> anyhow::Result<Self> {
+        let (file, kinds) = (
+            Relocation::new(&program.frame)?,
+            memory.and_then(Memory::routing_kinds),
+        );
         let may_commute = |gate: &Gate| {
             kinds.is_some_and(|it| [it.cnot, it.hadamard, it.rz, it.flip].contains(&gate.op.kind))
         };
-        let (expanded, expansion) = match memory.expanded(&program.circuit) {
+        let (expanded, expansion) = match memory.and_then(|it| it.expanded(&program.circuit)) {
             Some((circuit, steps, numbers)) => (Cow::Owned(circuit), (steps, numbers)),
             None => (Cow::Borrowed(&program.circuit), Default::default()),
         };
-        let qubits_of = |gate: &Gate| match file.statement(&gate.op) {
-            Some(statement) => Vec::from_iter(statement.busy_qubits()),
-            None if gate.op.kind.is_gate() => gate.wires().to_vec(),
-            None => Vec::new(),
-        };
-        let mut is_busy = vec![false; program.frame.qubits() as usize];
-        let (mut interacts, gates) = (is_busy.clone(), &expanded.gates);
-        (gates.iter().flat_map(qubits_of)).for_each(|qubit| is_busy[qubit as usize] = true);
+        let mut interacts = vec![false; program.frame.qubits() as usize];
+        let gates = &expanded.gates;
         let (mut stretches, mut end) = (Vec::new(), 0);
         let runs = gates.chunk_by(|a, b| may_commute(a) && may_commute(b));
         for run in runs.flat_map(|it| it.chunks(STRETCH_GATES)) {
             let gates = end..end + run.len();
             end = gates.end;
-            let task = match (kinds.filter(|_| may_commute(&run[0])), &*qubits_of(&run[0])) {
+            let task = match (
+                kinds.filter(|_| may_commute(&run[0])),
+                pair_of(&run[0], &file),
+            ) {
                 (Some(kinds), _) => {
                     Task::new(&cut_out(&expanded, gates.clone()), kinds, Vec::new())
                 }
-                (None, &[a, b]) => Task::lone(file.in_direction([a, b]).map(|it| it as Qubit)),
+                (None, Some(pair)) => Task::lone(pair.map(|it| it as Qubit)),
                 _ => continue,
             };
             let qubits = task.interactions.iter().flat_map(|it| it.qubits);
@@ -84,22 +109,70 @@ impl<'a> Itinerary<'a> {
             "{count} of its qubits share gates, which is over a free layout's limit of {most}"
         );
         ensure!(
-            count <= chip.numbers.len(),
+            count <= chip.grid.numbers.len(),
             "{count} of its qubits share gates, and the pairs connect only {}",
-            chip.numbers.len()
+            chip.grid.numbers.len()
         );
         let mut legs = Legs::new(count);
         let number = |qubit: Qubit| qubits.partition_point(|&it| it < qubit.into()) as Qubit;
         stretches.iter().for_each(|it| legs.push(&it.task, number));
+        let statements = gates.iter().filter_map(|it| file.statement(&it.op));
+        let named = statements.flat_map(|it| it.qubits()).collect();
         Ok(Self {
             program,
             expanded,
             expansion,
             stretches,
             qubits,
-            is_busy,
+            busy: busy_qubits(program),
+            named,
             legs,
         })
+    }
+
+    /// The number by which the legs know a `qubit` that interacts.
+    fn place(&self, qubit: u32) -> usize {
+        self.qubits.partition_point(|&it| it < qubit)
+    }
+
+    /// A start that needs no swap, if so much `work` finds one. Each statement runs in its pair's direction,
+    /// and so does each gate unless the caller `turns_gates`.
+    pub fn start_as_it_is(
+        &self,
+        chip: &Chip,
+        turns_gates: bool,
+        work: u64,
+        seed: u64,
+    ) -> Option<Vec<Site>> {
+        let file = Relocation::new(&self.program.frame).ok()?;
+        let gates = self.program.circuit.gates.iter();
+        let directed = (gates.filter(|it| !turns_gates || !it.op.kind.is_gate()))
+            .filter_map(|it| Some(pair_of(it, &file)?.map(|qubit| self.place(qubit) as Qubit)));
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        (chip.grid).embed_directed((&self.legs, &directed.collect()), None, work, rng)
+    }
+
+    /// Swaps after which the last `count` interactions lie on the map at once, if some are found.
+    fn gather(
+        &self,
+        count: usize,
+        site_of: &[Site],
+        chip: &Chip,
+        seed: u64,
+    ) -> Option<Vec<[Site; 2]>> {
+        let file = Relocation::new(&self.program.frame).ok()?;
+        let gates = self.program.circuit.gates.iter().rev();
+        let pairs = Vec::from_iter(gates.filter_map(|it| pair_of(it, &file)).take(count));
+        let qubits = Vec::from_iter(BTreeSet::from_iter(pairs.iter().flatten().copied()));
+        let number = |qubit| qubits.partition_point(|&it| it < qubit) as Qubit;
+        let directed = BTreeSet::from_iter(pairs.iter().map(|it| it.map(number)));
+        let mut legs = Legs::new(qubits.len());
+        (directed.iter()).for_each(|&pair| legs.push(&Task::lone(pair), |it| it));
+        let from = Vec::from_iter(qubits.iter().map(|&it| site_of[self.place(it)]));
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let to =
+            (chip.grid).embed_directed((&legs, &directed), Some(&from), GATHERING_WORK, rng)?;
+        Some(swaps_between(&chip.grid.device, [&from, &to], rng))
     }
 
     /// The circuit in the order of `trip`, and that trip's swaps and bridges.
@@ -114,7 +187,8 @@ impl<'a> Itinerary<'a> {
             route::Move::Swap(..) => None,
         }));
         let (proved, spans) = self.sorted(&order, request)?;
-        let number = |site: route::Site| chip.numbers[usize::from(site)];
+        let number = |site| chip.grid.number(site);
+        let mut ending = Some(pairs_in_the_ending(request.input)?).filter(|&it| it > 0);
         // A swap comes straight after the interaction before it, with which it may merge.
         let (mut moves, mut spans, mut end) = (Vec::new(), spans.into_iter(), 0);
         let mut site_of = trip.start.clone();
@@ -122,6 +196,13 @@ impl<'a> Itinerary<'a> {
             Vec::from_iter(self.stretches.iter().flat_map(|it| &it.task.interactions));
         let mut interactions = order.iter().map(|&number| interactions[number]);
         for &next in &trip.moves {
+            // No gate may follow the first of the final measurements, so all swaps come before it.
+            if let Some(count) = ending.take_if(|it| *it == spans.len())
+                && let Some(swaps) = self.gather(count, &site_of, chip, request.seed)
+            {
+                moves.extend(swaps.iter().map(|it| (end, Move::Swap(it.map(number)))));
+                return Ok((proved, moves));
+            }
             if let route::Move::Swap(a, b) = next {
                 moves.push((end, Move::Swap([a, b].map(number))));
                 for site in site_of.iter_mut().filter(|it| [a, b].contains(it)) {
@@ -134,11 +215,10 @@ impl<'a> Itinerary<'a> {
                 moves.push((span.start, Move::Bridge(number(middle))));
             }
             let qubits = interactions.next().expect("it is in the order").qubits;
-            let place = |qubit: Qubit| self.qubits.partition_point(|&it| it < qubit.into());
-            let sites = qubits.map(|qubit| number(site_of[place(qubit)]));
+            let sites = qubits.map(|qubit| number(site_of[self.place(qubit.into())]));
             // No rule turns the gates of a kept statement round, so its qubits change places meanwhile.
             if !proved.circuit.gates[span.start as usize].op.kind.is_gate()
-                && request.pairs.is_some_and(|it| it.directions().lacks(sites))
+                && chip.grid.pairs.directions().lacks(sites)
             {
                 moves.extend([span.start, span.end].map(|at| (at, Move::Swap(sites))));
             }

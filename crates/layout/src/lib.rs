@@ -9,30 +9,36 @@
 
 mod chip;
 mod itinerary;
+mod natives;
 mod pace;
 mod race;
 mod rivals;
 
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
 use regraft_check::{Checker, Proved, Routing, pack_layout, without_swaps};
-use regraft_circuit::Coupling;
+use regraft_circuit::{Circuit, Coupling};
 use regraft_qasm::{Program, Relocation};
 use regraft_route::{Terms, embed};
 use regraft_search::Memory;
 
 use crate::chip::Chip;
-pub use crate::chip::site_count;
+pub use crate::chip::{Grid, width_on};
 use crate::itinerary::Itinerary;
-pub use crate::pace::Allowance;
+pub use crate::natives::NativeRoute;
 use crate::pace::Pace;
+pub use crate::pace::{Allowance, Overgrown};
 
 /// The work that goes into looking for a layout with no swap, where no other will do.
 const EMBEDDING_WORK: u64 = 3_000_000;
+const LEAST_EMBEDDING_WORK: u64 = 20_000;
+/// With fewer gates, loading the lemmas that prove a new order takes longer than the route. So such a circuit
+/// keeps its order once the time is used up.
+const SMALL_GATES: usize = 1_000;
 
 /// What to place, and on what.
 pub struct Request<'a> {
@@ -43,7 +49,7 @@ pub struct Request<'a> {
     /// One for that library. It is left as it is.
     pub memory: &'a Memory,
     /// The pairs that the result may use, unless it may use all.
-    pub pairs: Option<&'a Coupling>,
+    pub grid: Option<&'a Grid>,
     /// Whether those are a device's map, and not some of the input's own.
     pub is_on_a_map: bool,
     /// Whether its two-qubit gates must stay as they are, with no swap among them.
@@ -52,15 +58,45 @@ pub struct Request<'a> {
     pub seed: u64,
 }
 
+/// A placement that has yet to be checked.
+pub struct Plan {
+    /// A proof's block of layout.
+    pub block: Vec<u8>,
+    /// About how many gates the placed circuit has.
+    pub gates: usize,
+    /// The cheapest form of the input that was met and that lies on the pairs with no qubit moved.
+    pub unmoved: Option<Circuit>,
+}
+
 impl Request<'_> {
-    /// The block for the cheapest placement that the `allowance` finds. It may overrun that for its first.
-    pub fn plan(&self, allowance: Allowance) -> anyhow::Result<Vec<u8>> {
+    /// A layout for the input just as it is, if the `allowance` finds one. Unless the caller `turns_gates`
+    /// round, they too must keep to the directions.
+    pub fn renaming(&self, allowance: Allowance, turns_gates: bool) -> Option<Routing> {
+        let chip = Chip::new(self.grid?, self).ok()?;
+        let itinerary = Itinerary::new(self.input, Some(self.memory), &chip).ok()?;
+        let work = match self.holds_gates {
+            true => EMBEDDING_WORK,
+            false => (Pace::new(allowance).tries()).clamp(LEAST_EMBEDDING_WORK, EMBEDDING_WORK),
+        };
+        let start = itinerary.start_as_it_is(&chip, turns_gates, work, self.seed)?;
+        Some(Routing {
+            is_on_a_map: self.is_on_a_map,
+            left_out: chip.left_out,
+            initial: chip.layout(&itinerary, &start).ok()?,
+            moves: Vec::new(),
+        })
+    }
+
+    /// The cheapest placement that the `allowance` finds. It may overrun that for its first.
+    pub fn plan(&self, allowance: Allowance) -> anyhow::Result<Plan> {
         let (gate_set, pace) = (self.checker.library().gate_set(), Pace::new(allowance));
         Relocation::new(&self.input.frame)?;
-        let chip = self.pairs.map(|it| Chip::new(it, self)).transpose()?;
+        let keeps_order = pace.is_late() && self.input.circuit.gates.len() < SMALL_GATES;
+        let prover = Some(self.memory).filter(|_| !keeps_order);
+        let chip = self.grid.map(|it| Chip::new(it, self)).transpose()?;
         if let Some(chip) = &chip {
             // What does not fit is refused before any search.
-            chip.layout(&Itinerary::new(self.input, self.memory, chip)?, &[])?;
+            chip.layout(&Itinerary::new(self.input, prover, chip)?, &[])?;
         }
         let rivals = rivals::of(self, &pace)?;
         let unswap = |rival: &rivals::Rival| {
@@ -73,31 +109,37 @@ impl Request<'_> {
         };
         let unrouted = anyhow::Result::<Vec<_>>::from_par_iter(rivals.par_iter().map(unswap))?;
         let (unrouted, wires_of): (Vec<_>, Vec<_>) = unrouted.into_iter().unzip();
-        let pack = |winner: usize, second: Proved, routing: Routing| {
-            let circuits = [rivals[winner].proved()?, second];
-            Ok(pack_layout(circuits, &wires_of[winner], &routing)?)
+        let lies_on_pairs = |circuit: &&Circuit| {
+            let mut own = Coupling::of_circuit(circuit).pairs().into_iter();
+            (self.grid).is_none_or(|it| own.all(|(a, b)| it.pairs.allows(a, b)))
         };
-        let cost = |program: &Program| gate_set.cost_of(&program.circuit);
-        ensure!(
-            !self.holds_gates || cost(&unrouted[0]) == cost(self.input),
-            NEEDS_SWAPS
-        );
+        let pack = |winner: usize, second: Proved, routing: Routing| {
+            let gates = second.circuit.gates.len() + 3 * routing.moves.len();
+            let circuits = [rivals[winner].proved()?, second];
+            let unmoved = rivals.iter().map(|it| &it.circuit).filter(lies_on_pairs);
+            Ok(Plan {
+                block: pack_layout(circuits, &wires_of[winner], &routing)?,
+                gates,
+                unmoved: unmoved.min_by_key(|it| gate_set.cost_of(it)).cloned(),
+            })
+        };
         let as_it_is = |winner: usize| Proved {
             proof: Vec::new(),
             circuit: unrouted[winner].circuit.clone(),
         };
         let Some(chip) = chip else {
-            let winner = (0..rivals.len()).min_by_key(|&at| cost(&unrouted[at]));
+            let winner =
+                (0..rivals.len()).min_by_key(|&at| gate_set.cost_of(&unrouted[at].circuit));
             let winner = winner.expect("the input is a rival");
             let routing = Routing::none(self.input.frame.qubits(), false);
             return pack(winner, as_it_is(winner), routing);
         };
-        let itineraries = (unrouted.iter()).map(|it| Itinerary::new(it, self.memory, &chip));
+        let itineraries = (unrouted.iter()).map(|it| Itinerary::new(it, prover, &chip));
         let itineraries = anyhow::Result::<Vec<_>>::from_iter(itineraries)?;
         let (winner, second, moves, start) = if self.holds_gates || gate_set.kind("cx").is_none() {
             let rng = &mut SmallRng::seed_from_u64(self.seed);
             let start = embed(
-                &chip.device,
+                &chip.grid.device,
                 &itineraries[0].legs,
                 Terms::NONE,
                 EMBEDDING_WORK,
@@ -112,7 +154,7 @@ impl Request<'_> {
         };
         let routing = Routing {
             is_on_a_map: self.is_on_a_map,
-            left_out: 0,
+            left_out: chip.left_out,
             initial: chip.layout(&itineraries[winner], &start)?,
             moves,
         };

@@ -1,5 +1,6 @@
 //! How much of its allowance a placement has used.
 
+use std::fmt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -10,8 +11,24 @@ pub struct Allowance<'a> {
     pub tries: u64,
     /// By the clock.
     pub time: Option<Duration>,
+    /// The most gates that there is memory for, in a placed circuit.
+    pub gates: usize,
     /// Ends it promptly once set.
     pub stop: &'a AtomicBool,
+}
+
+/// Every route has more than so many gates, which is all that its allowance has memory for.
+#[derive(Debug)]
+pub struct Overgrown(pub usize);
+
+impl fmt::Display for Overgrown {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            out,
+            "it would not fit in memory: once routed it has over {} gates",
+            self.0
+        )
+    }
 }
 
 /// An allowance in use. Threads add to its tries side by side, so those are read only while one runs.

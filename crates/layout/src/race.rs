@@ -3,15 +3,15 @@
 //! In the heats, each entry anneals a layout for one rival and routes it with a narrow beam. In the
 //! finals, the best are routed again with ever wider ones.
 
-use anyhow::Context;
+use anyhow::anyhow;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
-use regraft_route::{Legs, Site, Terms, Trip, anneal, embed};
+use regraft_route::{Legs, SWAP_COST, Site, Terms, Trip, anneal, embed};
 
 use crate::chip::Chip;
 use crate::itinerary::Itinerary;
-use crate::pace::Pace;
+use crate::pace::{Overgrown, Pace};
 
 /// The entries that run side by side. It is fixed, so that results do not depend on the cores.
 const LANES: usize = 4;
@@ -35,7 +35,7 @@ const QUICK_CNOTS: u64 = 20_000;
 type Entry = (usize, Trip);
 
 struct Race<'a> {
-    chip: &'a Chip,
+    chip: &'a Chip<'a>,
     rivals: &'a [Itinerary<'a>],
     /// For each, its [way back](Legs::way_back) and the same forwards.
     openings: Vec<[Legs; 2]>,
@@ -75,9 +75,10 @@ pub(crate) fn run(
             Some((rival, race.enter(rival, (heat, lane), rng)?))
         }));
         rank(&mut entries);
-        let best = entries
-            .first()
-            .context("interrupted before it was routed")?;
+        let best = entries.first().ok_or_else(|| match pace.is_stopped() {
+            true => anyhow!("interrupted before it was routed"),
+            false => anyhow!(Overgrown(pace.allowance.gates)),
+        })?;
         if Some(best.1.cnots) == floor || pace.used() >= heats_end {
             break;
         }
@@ -102,7 +103,8 @@ pub(crate) fn run(
 impl Race<'_> {
     /// One entry of a heat. The very first gets through however late it is.
     fn enter(&self, rival: usize, place: (u64, usize), mut rng: SmallRng) -> Option<Trip> {
-        let (device, Itinerary { legs, qubits, .. }) = (&self.chip.device, &self.rivals[rival]);
+        let (device, Itinerary { legs, qubits, .. }) =
+            (&self.chip.grid.device, &self.rivals[rival]);
         let (is_opening, is_needed) = (place.0 == 0, place == (0, 0));
         (is_needed || !self.pace.is_late()).then_some(())?;
         let work = WORK_A_TRY * self.pace.tries() / START_PART;
@@ -122,6 +124,7 @@ impl Race<'_> {
     /// The best trip from `start`, or from where so many `returns` through the first leg lead.
     fn improve(&self, rival: usize, start: &[Site], width: usize, returns: usize) -> Option<Trip> {
         let (legs, [there, back]) = (&self.rivals[rival].legs, &self.openings[rival]);
+        (!self.pace.is_late()).then_some(())?;
         let route = |legs, start: &[Site]| self.route(legs, start, width, false);
         let mut best = route(there, start)?;
         let mut end = best.end.clone();
@@ -140,9 +143,10 @@ impl Race<'_> {
 
     fn route(&self, legs: &Legs, start: &[Site], width: usize, is_needed: bool) -> Option<Trip> {
         let is_quick = legs.cnots() <= QUICK_CNOTS;
-        legs.route(&self.chip.device, start, width, |work, _| {
+        legs.route(&self.chip.grid.device, start, width, |work, moves| {
             self.pace.spend(work / WORK_A_TRY);
-            !self.pace.is_late() || is_needed && (is_quick || !self.pace.is_stopped())
+            moves <= self.pace.allowance.gates / SWAP_COST as usize
+                && (!self.pace.is_late() || is_needed && (is_quick || !self.pace.is_stopped()))
         })
     }
 }

@@ -21,6 +21,8 @@ const SHARE: f64 = 0.5;
 const STOPS: [f64; 3] = [0.02, 0.2, 1.0];
 /// A larger circuit is left to the workers.
 const MAX_GATES: usize = 300_000;
+/// The searches and their rivals take the memory of a placed circuit with so many times the input's gates.
+const MEMORY_FACTOR: usize = 30;
 /// A search with more steps is not taken, since its proof might not fit in a column.
 const MAX_STEPS: usize = 20_000_000;
 
@@ -56,11 +58,12 @@ impl Rival {
 pub(crate) fn of(request: &Request, pace: &Pace) -> anyhow::Result<Vec<Rival>> {
     let (input, effects) = (&request.input.circuit, request.input.frame.effects());
     let mut aims = Vec::new();
-    if !request.holds_gates && input.gates.len() <= MAX_GATES {
+    let most_gates = MAX_GATES.min(pace.allowance.gates / MEMORY_FACTOR);
+    if !request.holds_gates && input.gates.len() <= most_gates && !pace.is_late() {
         let has_rzz = (request.memory.routing_kinds()).is_some_and(|it| it.has_rzz);
         aims.push(Aim::Fewest);
-        aims.extend(request.pairs.map(|_| Aim::OwnPairs));
-        aims.extend(request.pairs.filter(|_| has_rzz).map(|_| Aim::FewestCnots));
+        aims.extend(request.grid.map(|_| Aim::OwnPairs));
+        aims.extend(request.grid.filter(|_| has_rzz).map(|_| Aim::FewestCnots));
     }
     let count = aims.len();
     let searches = (aims.into_par_iter()).map(|it| search(request, it, pace, count));
@@ -132,7 +135,7 @@ fn search(request: &Request, aim: Aim, pace: &Pace, count: usize) -> anyhow::Res
 
 /// Moves the fences that no gate waits for to the end, as far as the order of measurements allows. No
 /// swap then follows a qubit's last measurement.
-fn put_off_last_fences(circuit: &mut Circuit, effects: &Effects) {
+pub(crate) fn put_off_last_fences(circuit: &mut Circuit, effects: &Effects) {
     let (mut is_awaited, mut holds_measurements) = (vec![false; circuit.wires as usize], false);
     let (mut staying, last): (Vec<_>, Vec<_>) = circuit.gates.drain(..).rev().partition(|gate| {
         let measures = effects.at(&gate.op).is_some_and(|it| it.measures);

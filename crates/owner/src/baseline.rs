@@ -14,23 +14,24 @@
 //!
 //! A device cannot run an input whose angles are out of its range. The baseline then has them folded.
 
+mod placed;
+mod staging;
+
 use std::io::Write;
 use std::sync::OnceLock;
 
-use regraft_check::{Draft, Spliced};
-use regraft_circuit::{Circuit, Extent, FileBytes, Gates, NonClifford, SlicedCircuit};
-use regraft_diff::root_id;
-use regraft_files::Staged;
+use regraft_circuit::codec::{DecodeError, Reader};
+use regraft_circuit::{Directions, Extent, FileBytes, Gates, NonClifford, SlicedCircuit};
 use regraft_qasm::{
-    Basis, Program, Vocabulary, read_as_written, read_qasm, read_sliced, write_qasm, written_extent,
+    Basis, Program, Vocabulary, WrittenCounts, WrittenDirections, read_sliced, write_qasm,
+    written_extent,
 };
 use regraft_report::{Counts, Unchanged};
 
+pub(crate) use self::staging::{refuse_direction, stage_baseline};
+use crate::device::Form;
 use crate::huge::MAX_WHOLE_GATES;
 use crate::original::Original;
-use crate::pair::{Figures, Pair};
-use crate::readback::{stage_checked, stage_unlowered};
-use crate::target::Target;
 
 /// Packs OpenQASM about fivefold, faster than it is read.
 const COMPRESSION_LEVEL: i32 = 1;
@@ -58,6 +59,8 @@ struct Source {
     has_no_t: bool,
     /// See [`Vocabulary::surplus`]. It is 0 unless the input stands as written.
     surplus: u64,
+    /// If the text is the user's file with swaps added, the block of layout that adds them: see [`placed`].
+    route: Option<Box<[u8]>>,
 }
 
 /// A text, and its length.
@@ -72,6 +75,15 @@ impl Compressed {
         out.set_pledged_src_size(Some(length))?;
         FileBytes::windows(text).try_for_each(|it| out.write_all(it))?;
         Ok(Self(out.finish()?.into(), length))
+    }
+
+    /// For the `bytes` that an earlier release stored.
+    fn stored(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let length = zstd::zstd_safe::get_frame_content_size(bytes)
+            .ok()
+            .flatten();
+        let length = length.ok_or(DecodeError::Invalid("a text of no known length"))?;
+        Ok(Self(bytes.into(), length))
     }
 }
 
@@ -131,6 +143,7 @@ impl Baseline {
             is_counted_unspelt,
             has_no_t: is_as_written && gates.has_only_incidental_t(),
             surplus: if is_as_written { gates.surplus } else { 0 },
+            route: None,
         }))
     }
 
@@ -144,6 +157,19 @@ impl Baseline {
             is_counted_unspelt: true,
             has_no_t: false,
             surplus: 0,
+            route: None,
+        }))
+    }
+
+    /// Reads one that release 0.3.0 stored, which [`is_routed`](Self::is_routed) or not.
+    pub fn decode(reader: &mut Reader, is_routed: bool) -> Result<Self, DecodeError> {
+        Ok(Self::of(Source {
+            is_as_written: reader.byte()? != 0,
+            is_counted_unspelt: reader.byte()? != 0,
+            has_no_t: reader.byte()? != 0,
+            surplus: reader.u32()?.into(),
+            text: Compressed::stored(reader.bytes()?)?,
+            route: (is_routed.then(|| reader.bytes().map(Box::from))).transpose()?,
         }))
     }
 
@@ -160,8 +186,26 @@ impl Baseline {
     }
 
     /// Whether it stands in its own gates, and not in the library's.
-    pub(crate) fn is_as_written(&self) -> bool {
+    pub fn is_as_written(&self) -> bool {
         self.source.as_ref().is_some_and(|it| it.is_as_written)
+    }
+
+    /// The gates that it is written in.
+    pub fn form(&self) -> Form {
+        match self.is_as_written() {
+            true => Form::AsWritten,
+            false => Form::Lowered,
+        }
+    }
+
+    /// The block of layout that leads to it, if it is the user's file with swaps added.
+    pub fn route(&self) -> Option<&[u8]> {
+        self.source.as_ref()?.route.as_deref()
+    }
+
+    /// Whether it has such a [route](Self::route).
+    pub fn is_routed(&self) -> bool {
+        self.route().is_some()
     }
 
     /// Lets a result through that is no dearer, however deep: for whoever asks for a selection itself.
@@ -209,6 +253,44 @@ impl Original {
         self.baseline.source.as_ref().map(Source::text)
     }
 
+    /// Whether it may come back in its own gates, and one of those has its qubits against `directions`.
+    pub fn is_written_against(&self, directions: &Directions) -> bool {
+        let read = |it: &Source| {
+            WrittenDirections::read(&it.text().ok()?, self.checker.library().gate_set()).ok()
+        };
+        (self.baseline.source.as_ref())
+            .filter(|it| it.is_as_written && !directions.is_empty())
+            .is_some_and(|it| read(it).is_none_or(|it| it.has_any_against(directions)))
+    }
+
+    /// The counts of its baseline in the gates of that file, from the `lowered` ones and from what is `written`.
+    pub fn baseline_counts(
+        &self,
+        lowered: Counts,
+        written: WrittenCounts,
+    ) -> anyhow::Result<Counts> {
+        if !self.baseline.is_as_written() {
+            return Ok(lowered);
+        }
+        let cost = written.cost(lowered.cost(), self.surplus() as u64);
+        let [depth, two_qubit_depth] = match self.size > MAX_WHOLE_GATES {
+            true => [lowered.depth, lowered.two_qubit_depth],
+            false => self.extent().map(|it| [it.depth, it.multi_qubit_depth])?,
+        };
+        Ok(Counts {
+            two_qubit: cost.two_qubit,
+            gates: cost.gates,
+            depth,
+            two_qubit_depth,
+            ..lowered
+        })
+    }
+
+    /// The two-qubit gates with which it is written if nothing better is found.
+    pub(crate) fn written_two_qubit(&self) -> anyhow::Result<i64> {
+        Ok(self.counts()?.two_qubit - self.surplus())
+    }
+
     /// How many of its two-qubit gates must go before a result has as few as it was written with.
     pub fn surplus(&self) -> i64 {
         self.baseline
@@ -225,6 +307,16 @@ impl Original {
     /// Whether the baseline differs from the input by angles that are folded into their range.
     pub(crate) fn is_folded(&self) -> bool {
         !self.baseline.is_as_written() && !self.is_in_range()
+    }
+
+    /// What a report says of its baseline, if that is written for this `reason`. One with other gates than the
+    /// user's file has is not called unchanged.
+    pub fn as_unchanged(&self, reason: Unchanged) -> Option<Unchanged> {
+        let has_its_gates = match self.placement {
+            Some(_) => !self.baseline.is_lowered() && !self.baseline.is_routed(),
+            None => true,
+        };
+        (has_its_gates && !self.is_folded()).then_some(reason)
     }
 
     /// That of a `circuit` in its frame.
@@ -259,6 +351,12 @@ impl Original {
         if !self.allows_depth(|| result.depths()[1]) {
             return Ok(Some(Unchanged::TooDeep));
         }
+        // The search is bound by the rotations of the lowered input, which has those of the definitions too.
+        if (self.baseline.source.as_ref()).is_some_and(|it| it.is_counted_unspelt)
+            && NonClifford::of(result, gates).exceeds(before.non_clifford)
+        {
+            return Ok(Some(Unchanged::MoreRotations));
+        }
         // A device's own gates are given up only for fewer.
         if cost.two_qubit != written || self.surplus() > 0 {
             return Ok((cost.two_qubit >= written).then_some(Unchanged::MoreTwoQubitGates));
@@ -276,90 +374,4 @@ impl Original {
         };
         Ok(is_worse.then_some(Unchanged::LargerOrDeeper))
     }
-}
-
-/// Stages the baseline of the input of `target` as its result, for this `reason`, with a proof of no diffs.
-pub(crate) fn stage_baseline(target: &dyn Target, reason: Unchanged) -> anyhow::Result<Pair> {
-    let original = target.original();
-    let is_folded = original.is_folded();
-    let source = original.baseline.source.as_ref().filter(|_| !is_folded);
-    let unlowered = source.map(|it| stage_source(target, it));
-    let mut pair = match unlowered.transpose()?.flatten() {
-        Some(pair) => pair,
-        None => stage_lowered(target)?,
-    };
-    pair.figures.unchanged = Some(reason).filter(|_| original.placement.is_none() && !is_folded);
-    pair.figures.layout = original.layout();
-    Ok(pair)
-}
-
-/// Gives `None` if the file's gates cannot be written again, as when two of them have one name, or
-/// if they must be turned round.
-fn stage_source(target: &dyn Target, source: &Source) -> anyhow::Result<Option<Pair>> {
-    let library = target.original().checker.library().listed();
-    let (text, gates) = (source.text()?, library.gate_set());
-    let declared = read_qasm(&text, gates)?;
-    let is_against = || {
-        target
-            .original()
-            .directions()
-            .first_against(&declared.circuit)
-            .is_some()
-    };
-    if !source.is_as_written && is_against() {
-        return Ok(None);
-    }
-    let written = source.is_as_written.then(|| read_as_written(&text, gates));
-    drop(text);
-    let mut file = Staged::new(target.circuit_path());
-    let staged = match written.transpose() {
-        Ok(written) => stage_unlowered(&mut file, written, &declared, gates)?,
-        Err(cause) => Err(cause.into()),
-    };
-    if let Err(cause) = staged {
-        let path = target.circuit_path().display();
-        tracing::warn!("{path} is lowered, since its own gates cannot be written again: {cause:#}");
-        return Ok(None);
-    }
-    let input = &declared.circuit;
-    let draft = Draft::new(library.clone(), root_id(input, library.id()));
-    let mut proof = Staged::new(target.proof_path());
-    let summary = proof.append(|out| Ok(draft.end(Spliced::new(input, gates), out)?))?;
-    Ok(Some(Pair {
-        circuit: file,
-        proof,
-        figures: Figures::new(Counts::of(input, gates), 0, summary),
-    }))
-}
-
-fn stage_lowered(target: &dyn Target) -> anyhow::Result<Pair> {
-    let original = target.original();
-    let (checker, input) = (&original.checker, original.circuit());
-    let (gates, directions) = (checker.library().gate_set(), original.directions());
-    let mut draft = original.draft();
-    let mut proof = Staged::new(target.proof_path());
-    let copy = || Circuit::clone(&input);
-    let spelt = proof.append(|out| Ok(draft.spell(checker, copy, directions, out)?))?;
-    let circuit = spelt.as_ref().unwrap_or(&input);
-    refuse_direction(original, circuit)?;
-    let mut file = Staged::new(target.circuit_path());
-    stage_checked(&mut file, original, circuit)?;
-    let summary = proof.append(|out| Ok(draft.end(Spliced::new(&input, gates), out)?))?;
-    Ok(Pair {
-        circuit: file,
-        proof,
-        figures: Figures::new(Counts::of(circuit, gates), 0, summary),
-    })
-}
-
-/// Fails if a `result` for `original` has a gate that could not be turned to its directions.
-pub(crate) fn refuse_direction(original: &Original, result: &impl Gates) -> anyhow::Result<()> {
-    if let Some([a, b]) = original.directions().first_against(result) {
-        anyhow::bail!(
-            "the result has a gate from qubit {a} to {b}, a direction that the device may lack, \
-             and the library has no rule that turns it round with Clifford gates; add one, or give \
-             --coupling all"
-        );
-    }
-    Ok(())
 }

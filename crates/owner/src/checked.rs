@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use rayon::prelude::*;
-use regraft_check::{Draft, ProofError};
+use regraft_check::Draft;
 use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_control::Best;
 use regraft_files::Staged;
 use regraft_job::{CheckedPage, Follower};
-use regraft_report::{CircuitReport, Counts, DiffCounts, GainCounts, Pairs, StopReason, Unchanged};
+use regraft_report::{CircuitReport, Counts, DiffCounts, StopReason, Unchanged};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::thread::Pool;
 use regraft_store::{Batch, Follow, GroupId, Input};
@@ -211,7 +211,6 @@ impl CheckedCircuit {
     fn stage_circuit(&self, circuit: Circuit) -> anyhow::Result<(Staged, Counts, u64)> {
         let (input, mut file) = (self.original(), Staged::new(self.target.circuit_path()));
         let gates = input.checker.library().gate_set();
-        let is_new = |&(a, b): &(u32, u32)| !self.input_pairs().allows(a, b);
         let size = circuit.gates.len();
         let (written, (after, pairs)) = join(
             size,
@@ -220,16 +219,11 @@ impl CheckedCircuit {
                 join(
                     size,
                     || Counts::of(&circuit, gates),
-                    || Coupling::of_circuit(&circuit).pairs(),
+                    || Coupling::of_circuit(&circuit),
                 )
             },
         );
-        let coupling = self.original().coupling.as_deref();
-        let is_off = |&&(a, b): &&(u32, u32)| coupling.is_some_and(|it| !it.allows(a, b));
-        if let Some(&(a, b)) = pairs.iter().find(is_off) {
-            anyhow::bail!(ProofError::Coupling(a, b));
-        }
-        written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
+        written.map(|()| (file, after, pairs.pairs_beyond(self.input_pairs()) as u64))
     }
 
     /// `proof` is asked for once the followers stand still, so that it holds all their rewrites.
@@ -325,50 +319,20 @@ impl CheckedCircuit {
             earlier.as_ref().is_some_and(|it| !it.is_checkpoint),
             own.proof.diffs,
         );
-        let Figures {
-            after,
-            new_qubit_pairs,
-            proof,
-            unchanged,
-            layout,
-            ..
-        } = earlier.unwrap_or(own);
         self.warning().inspect(|it| tracing::warn!("{it}"));
-        let line = self.line();
+        let (line, figures) = (self.line(), earlier.unwrap_or(own));
+        let report = (self.original()).report(&self.name, figures, self.input_pairs());
         CircuitReport {
-            name: self.name.clone(),
-            written: self.original().frame.written(),
-            library: self.original().checker.library().name(),
-            unchanged,
-            before: if proof.steps == 0 && unchanged.is_some() {
-                after
-            } else {
-                self.original()
-                    .given()
-                    .counts()
-                    .expect("its result was compared with them")
-            },
-            after,
-            coupling: Pairs::of(self.original().coupling.as_ref(), self.input_pairs()),
-            new_qubit_pairs,
-            max_two_qubit_depth: self.original().depth.as_ref().map(|it| it.limit.into()),
-            layout,
-            syndrome_gates: self.original().held.len() as u64,
             diffs: DiffCounts {
                 chosen,
                 ..DiffCounts::default()
             },
-            carried: 0,
-            gain: GainCounts::default(),
-            proof,
-            search_seconds: None,
-            stages: Default::default(),
             rounds: if line.is_uncut() { 0 } else { line.rounds },
             regions: line.regions.len() as u32,
             stopped,
             stale: is_stale || self.has_forgone_a_gain(),
             kept,
-            fault: None,
+            ..report.expect("staging has counted its input")
         }
     }
 }

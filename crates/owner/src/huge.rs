@@ -17,6 +17,7 @@ mod writing;
 
 use std::time::Duration;
 
+use anyhow::Context;
 use regraft_circuit::SlicedCircuit;
 use regraft_control::Split;
 use regraft_qasm::{Basis, Program, Vocabulary, read_sliced_input};
@@ -26,6 +27,7 @@ pub(crate) use self::piece::lower_piece;
 pub use self::row::Row;
 pub use self::writing::Written;
 use crate::pace::writing_s;
+use crate::placing::Unplaced;
 use crate::{LayoutChoice, Lowered, Recipe};
 
 /// The default of [`Recipe::max_whole`]. A larger circuit does not fit a node of 4 GiB with slack, and one core
@@ -76,13 +78,15 @@ impl Lowered {
         Duration::from_secs_f64(writing_s(&self.input, self.took))
     }
 
-    /// Fails if it would first have to be placed, which takes the whole circuit.
-    pub fn refuse_unrouted(&self) -> anyhow::Result<()> {
-        anyhow::ensure!(
-            self.is_routed,
-            "it is not routed, and is too large to be placed; route it first, or raise --max-whole"
-        );
-        Ok(())
+    /// Leaves its qubits where they are. Fails if it would first have to be placed, which takes the whole circuit.
+    pub fn keep_in_place(mut self, recipe: &Recipe) -> anyhow::Result<Self> {
+        if recipe.layout == LayoutChoice::Free {
+            let unplaced = Unplaced::of(self.input, (self.is_routed, self.max_depth), recipe);
+            self.input = unplaced.where_it_lies().context(
+                "it is not routed, and is too large to be placed; route it first, or raise --max-whole",
+            )?;
+        }
+        Ok(self)
     }
 }
 

@@ -1,15 +1,20 @@
 //! The libraries of one job. Each is loaded when the first circuit needs it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use regraft_check::Checker;
+use regraft_circuit::Coupling;
 use regraft_diff::Rewrite;
+use regraft_layout::Grid;
 use regraft_rules::{Library, LibraryId};
 use regraft_runtime::sync::Mutex;
 
 use crate::lowering;
+
+/// The distances on a large map take megabytes.
+const KEPT_GRIDS: usize = 8;
 
 /// What the circuits of one library share.
 pub struct JobLibrary {
@@ -21,6 +26,8 @@ pub struct JobLibrary {
     pub rewrites: OnceLock<Vec<Arc<Rewrite>>>,
     /// What the searches for a free layout start from.
     pub memory: OnceLock<regraft_search::Memory>,
+    /// The latest maps that those have routed on.
+    grids: Mutex<VecDeque<Arc<Grid>>>,
     /// How many circuits have been read for it.
     pub circuits: AtomicUsize,
     /// How many of those have been saved.
@@ -31,6 +38,17 @@ impl JobLibrary {
     /// The rewrites to start from.
     pub fn rewrites(&self) -> &[Arc<Rewrite>] {
         self.rewrites.get().map_or(&[], Vec::as_slice)
+    }
+
+    /// That of `map`. A manifest may give each circuit another.
+    pub(crate) fn grid(&self, map: &Arc<Coupling>) -> Arc<Grid> {
+        let mut grids = self.grids.lock();
+        if let Some(known) = grids.iter().find(|it| it.pairs == *map) {
+            return known.clone();
+        }
+        grids.truncate(KEPT_GRIDS - 1);
+        grids.push_front(Arc::new(Grid::new(map.clone())));
+        grids[0].clone()
     }
 }
 
@@ -48,6 +66,7 @@ impl JobLibraries {
                 growth: lowering::growth(library),
                 rewrites: OnceLock::new(),
                 memory: OnceLock::new(),
+                grids: Mutex::default(),
                 circuits: AtomicUsize::new(0),
                 submitted: AtomicUsize::new(0),
             })

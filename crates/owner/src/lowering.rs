@@ -9,7 +9,7 @@ use regraft_circuit::limits::{MAX_GATES, MAX_SLICED_GATES};
 use regraft_circuit::{
     Angle, Circuit, Coupling, Directions, Gate, Gates, Held, NO_WIRE, Op, SlicedCircuit,
 };
-use regraft_qasm::{Basis, Program, Vocabulary, read_input_within};
+use regraft_qasm::{Basis, Era, Program, Vocabulary, read_input_within, read_qasm_as_in};
 use regraft_rules::{Library, RulesChoice};
 use regraft_runtime::time::Instant;
 
@@ -41,6 +41,8 @@ pub struct Lowered {
     pub took: Duration,
     /// A proof whose layout it may take, if that is free.
     pub earlier: Option<Vec<u8>>,
+    /// Its file, if that has calls which are kept for a reader's sake, and which may keep it from being placed.
+    pub(crate) text_with_kept_calls: Option<Vec<u8>>,
     pub(crate) is_routed: bool,
     pub(crate) max_depth: MaxDepth,
 }
@@ -62,46 +64,80 @@ pub fn lower<G: Into<SlicedCircuit>>(
     }
     let (program, vocabulary, shared, began) =
         lower_into_its_library(&text, &recipe.rules, libraries, read)?;
-    let (program, library) = (program.into_sliced(), shared.checker.library());
-    let coupling =
-        (recipe.coupling.for_input(&program, library, &text)?).map(|it| Arc::new(it.kept));
-    let most = program
-        .circuit
-        .as_listed()
-        .map_or(MAX_SLICED_GATES, |_| MAX_GATES);
-    ensure!(
-        fits_once_spelt(&program.circuit, library, shared.growth, most),
-        "in the library's gates, the circuit is over the limit of {most} gates"
-    );
-    let is_routed = match &recipe.coupling {
-        CouplingChoice::Fixed(map) => match check_routed(&program, map) {
-            Err(error) if recipe.layout == LayoutChoice::Keep => return Err(error),
-            checked => checked.is_ok(),
-        },
-        _ => true,
-    };
-    let held = match recipe.syndromes {
-        Syndromes::Keep => program.syndrome_extraction(library.gate_set()),
-        Syndromes::Free => Held::default(),
-    };
-    let mut input = Original::new(program, shared.checker.clone(), coupling);
+    let (mut input, is_routed) = with_its_terms(program.into_sliced(), &text, recipe, &shared)?;
     let is_named = matches!(recipe.rules, RulesChoice::Named(_));
     input.baseline = Baseline::new(&input, (&text, &vocabulary), is_named)?;
-    input.held = held;
     let took = began.elapsed();
     let is_for_a_device = !matches!(recipe.coupling, CouplingChoice::Auto)
         || input.frame.has_hardware_qubits()
         || vocabulary.device_gates().is_some();
     let max_depth = (recipe.max_depth).settled(input.coupling.is_some() && is_for_a_device);
     input.depth = max_depth.limit(&input)?;
+    let may_be_read_again =
+        recipe.layout == LayoutChoice::Free && input.frame.has_misread_calls() && !input.is_huge();
     Ok(Lowered {
         earlier: None,
+        text_with_kept_calls: may_be_read_again.then(|| text.to_vec()),
         input,
         library: shared,
         took,
         max_depth,
         is_routed,
     })
+}
+
+impl Lowered {
+    /// What its user must be told of the circuit `name`, before any search.
+    pub fn warning(&self, name: &str, recipe: &Recipe) -> Option<String> {
+        let map = recipe.coupling.map()?;
+        (recipe.layout == LayoutChoice::Keep && !self.input.suits(map)).then(|| {
+            format!(
+                "the map is taken to have no directions for {name}, which has a gate against the listed \
+                 order. For a one-way device give --layout free, which turns such gates; for any \
+                 other list each pair in both orders"
+            )
+        })
+    }
+
+    /// Reads its `text` again, with the calls that were kept for a reader's sake lowered as their include
+    /// defines them.
+    pub(crate) fn lower_kept_calls(&mut self, text: &[u8], recipe: &Recipe) -> anyhow::Result<()> {
+        let gates = self.library.checker.library().gate_set();
+        let program = read_qasm_as_in(text, gates, Era::Second)?.0.into_sliced();
+        let source = self.input.source.take();
+        (self.input, self.is_routed) = with_its_terms(program, text, recipe, &self.library)?;
+        self.input.depth = self.max_depth.limit(&self.input)?;
+        self.input.source = source;
+        Ok(())
+    }
+}
+
+/// The `program` that was read from `text`, with its pairs and its held gates. Also says whether it lies on
+/// those pairs.
+fn with_its_terms(
+    program: Program<SlicedCircuit>,
+    text: &[u8],
+    recipe: &Recipe,
+    shared: &JobLibrary,
+) -> anyhow::Result<(Original, bool)> {
+    let (library, map) = (shared.checker.library(), recipe.coupling.map());
+    let pairs = (recipe.coupling.for_input(&program, library, text)?).map(|it| Arc::new(it.kept));
+    let most = (program.circuit.as_listed()).map_or(MAX_SLICED_GATES, |_| MAX_GATES);
+    ensure!(
+        fits_once_spelt(&program.circuit, library, shared.growth, most),
+        "in the library's gates, the circuit is over the limit of {most} gates"
+    );
+    let is_routed = match map.map_or(Ok(()), |it| check_routed(&program, it)) {
+        Err(error) if recipe.layout == LayoutChoice::Keep => return Err(error),
+        checked => checked.is_ok(),
+    };
+    let held = match recipe.syndromes {
+        Syndromes::Keep => program.syndrome_extraction(library.gate_set()),
+        Syndromes::Free => Held::default(),
+    };
+    let mut input = Original::new(program, shared.checker.clone(), pairs);
+    (input.held, input.is_on_a_map) = (held, Some(map.is_some()));
+    Ok((input, is_routed))
 }
 
 /// Lowers `text` for the library that its gates call for. Also returns when that would have begun, had

@@ -29,6 +29,8 @@ pub struct Original {
     pub frame: Frame,
     /// The pairs that its result may use.
     pub coupling: Option<Arc<Coupling>>,
+    /// Whether those are a device's map, and not its own. A stored job of an earlier release does not say.
+    pub is_on_a_map: Option<bool>,
     /// How deep its result may be.
     pub depth: Option<DepthBound>,
     /// The gates that the search must leave.
@@ -63,6 +65,7 @@ impl Original {
             checker,
             frame: program.frame,
             coupling,
+            is_on_a_map: None,
             depth: None,
             held: Held::default(),
             size: circuit.size(),

@@ -18,6 +18,8 @@ const SPELLING: f64 = 4.0;
 /// The same for each lowered gate of an input in a device's gates. Its text is as long as its result's,
 /// so the time that it took to read needs no such factor.
 const RESPELLING: f64 = 1.5;
+/// The shortest search removes a two-qubit gate for so many gates, unless it finds next to nothing.
+const GATES_A_SURE_GAIN: usize = 1_000;
 
 /// How long before its deadline a node has a result final when all goes as planned, in a job of `job_ms`.
 pub fn slack_ms(job_ms: u64) -> u64 {
@@ -34,14 +36,19 @@ pub enum Spelling {
     Back,
     /// Its input was in other gates.
     Anew,
+    /// It is searched in them, but its input has a device's own gates and may well be written instead. That
+    /// is then read twice more.
+    OrAsWritten,
 }
 
 impl Spelling {
     /// That of the results of `input`.
     pub fn of(input: &Original) -> Self {
+        let may_stay = input.surplus() as usize * GATES_A_SURE_GAIN > input.size;
         match input.checker.library().is_lowered_for_search() {
+            false if may_stay => Self::OrAsWritten,
             false => Self::None,
-            true if input.baseline.is_lowered() => Self::Anew,
+            true if input.baseline.is_lowered() || may_stay => Self::Anew,
             true => Self::Back,
         }
     }
@@ -51,7 +58,7 @@ impl Spelling {
         match self {
             Self::None => (1.0, 1.0),
             Self::Back => (RESPELLING, 1.0),
-            Self::Anew => (SPELLING, SPELLING),
+            Self::Anew | Self::OrAsWritten => (SPELLING, SPELLING),
         }
     }
 }

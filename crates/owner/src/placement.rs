@@ -3,8 +3,12 @@
 
 use std::sync::Arc;
 
-use regraft_check::{Draft, Layout, place};
+use anyhow::ensure;
+use regraft_check::{Draft, Layout, ProofError, layout_block, place};
+use regraft_circuit::SlicedCircuit;
 use regraft_qasm::Program;
+use regraft_store::Wire;
+use serde::{Deserialize, Serialize};
 
 use crate::original::Original;
 
@@ -16,6 +20,8 @@ pub struct Placement {
     pub layout: Layout,
     /// Whether it is an earlier job's.
     pub(crate) is_carried: bool,
+    /// Whether its block has no step, and adds no swap.
+    pub(crate) only_moves_qubits: bool,
     /// The part of a proof that leads from the one to the other. It has been checked.
     block: Arc<[u8]>,
 }
@@ -28,13 +34,43 @@ impl Placement {
             input,
             layout: placed.layout,
             is_carried: false,
+            only_moves_qubits: placed.steps == 0 && placed.moves == 0,
             block: block.into(),
         };
         Ok((placement, placed.program))
     }
 
-    pub(crate) fn block(&self) -> &[u8] {
-        &self.block
+    /// As [`Placement::new`], if the placed circuit is the `stored` one.
+    pub fn leading_to(
+        stored: &Original,
+        input: Original,
+        block: Vec<u8>,
+    ) -> anyhow::Result<(Self, Program)> {
+        let (placement, placed) = Self::new(input.into(), block)?;
+        ensure!(
+            placed.circuit == *stored.circuit() && placed.frame.matches(&stored.frame),
+            "its stored layout does not lead to its stored circuit"
+        );
+        Ok((placement, placed))
+    }
+}
+
+/// What placing has chosen for a circuit. With the input, that is all it takes to make the placed circuit again.
+#[derive(Serialize, Deserialize)]
+pub struct ChosenLayout {
+    /// The part of a proof that leads to the circuit which is searched.
+    pub(crate) block: Vec<u8>,
+    /// The text and the block of its baseline, if that has a route of its own.
+    pub(crate) own_route: Option<[Vec<u8>; 2]>,
+}
+
+impl Wire for ChosenLayout {}
+
+impl ChosenLayout {
+    /// The one that `proof` declares, if it has one.
+    pub fn of_proof(proof: &[u8]) -> Result<Option<Self>, ProofError> {
+        let own_route = None;
+        Ok(layout_block(proof)?.map(|block| Self { block, own_route }))
     }
 }
 
@@ -47,6 +83,16 @@ impl Original {
     /// Where its results have the qubits of that, if they may have moved.
     pub fn layout(&self) -> Option<Layout> {
         self.placement.as_ref().map(|it| it.layout.clone())
+    }
+
+    /// What [`Lowered::place_as`](crate::Lowered::place_as) makes it from, if it has been placed.
+    pub(crate) fn chosen_layout(&self) -> anyhow::Result<Option<ChosenLayout>> {
+        let own_route = match self.baseline.route() {
+            Some(block) => (self.text().transpose()?).map(|it| [it.to_vec(), block.into()]),
+            None => None,
+        };
+        let block = self.placement.as_ref().map(|it| it.block.to_vec());
+        Ok(block.map(|block| ChosenLayout { block, own_route }))
     }
 
     /// Whether it has been placed as an earlier job placed it.
@@ -62,9 +108,19 @@ impl Original {
         }
     }
 
+    /// The same in a form that a [huge](Original::is_huge) one can afford.
+    pub fn sliced_program(&self) -> Program<SlicedCircuit> {
+        let (circuit, frame) = (self.sliced(), self.frame.clone());
+        Program { circuit, frame }
+    }
+
     /// The beginning of a proof about it.
     pub(crate) fn draft(&self) -> Draft {
-        let mut draft = Draft::new(self.checker.library().clone(), self.root_id());
+        self.with_layout(Draft::new(self.checker.library().clone(), self.root_id()))
+    }
+
+    /// A new `draft` with its block of layout, if it has one.
+    pub(crate) fn with_layout(&self, mut draft: Draft) -> Draft {
         (self.placement.iter()).for_each(|it| draft.set_layout(&it.block));
         draft
     }

@@ -8,10 +8,13 @@ use regraft_circuit::{Circuit, in_written_order};
 use regraft_files::{self as files, Staged};
 use regraft_qasm::{Basis, Frame, Program, read_qasm_with_phase, write_qasm};
 
+use crate::device::Form;
 use crate::original::Original;
 
+pub(crate) const WOULD_NOT_VERIFY: &str = "its result would not verify, and is not written";
+
 /// Writes `circuit` into `file`, with its measurements in the input's order. Fails unless the file then
-/// reads as that circuit in the input's frame.
+/// reads as that circuit in the input's frame, and runs on its device.
 pub fn stage_checked(
     file: &mut Staged,
     original: &Original,
@@ -35,29 +38,31 @@ pub fn stage_checked(
         write(circuit)?;
     }
     let expected = (frame, circuit, library.result_gates());
-    check(read_back(file)?, expected, order)
-        .context("its result would not verify, and is not written")
+    let read = check(read_back(file)?, expected, order).context(WOULD_NOT_VERIFY)?;
+    original.check_device(&read, Form::Lowered)
 }
 
 /// Writes an `input` in these `gates` into `file`: as it is `written` if that is given, and in its own
-/// order. The inner error says that the file does not read as that input.
+/// order. The inner error says that the file does not read as that input, or does not run on the device of `original`.
 pub(crate) fn stage_unlowered(
     file: &mut Staged,
+    original: &Original,
     written: Option<Program>,
     input: &Program,
     gates: &Basis,
 ) -> anyhow::Result<anyhow::Result<()>> {
     let Program { frame, circuit } = written.as_ref().unwrap_or(input);
     file.append(|mut out| Ok(write_qasm(frame, circuit, gates, &mut out)?))?;
-    drop(written);
+    let form = written.map_or(Form::Lowered, |_| Form::AsWritten);
     let effects = input.frame.effects();
     let order =
         (effects.has_measurements()).then(|| MeasurementOrder::of(&input.circuit, &effects));
-    Ok(check(
+    let read = check(
         read_back(file)?,
         (&input.frame, &input.circuit, gates),
         order,
-    ))
+    );
+    Ok(read.and_then(|read| original.check_device(&read, form)))
 }
 
 fn read_back(file: &Staged) -> anyhow::Result<Vec<u8>> {
@@ -68,7 +73,7 @@ fn check(
     text: Vec<u8>,
     (frame, circuit, gates): (&Frame, &Circuit, &Basis),
     order: Option<MeasurementOrder>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Program> {
     let read = read_qasm_with_phase(&text, gates);
     let (read, _) = read.map_err(|error| anyhow!("it cannot be read: {error}"))?;
     drop(text);
@@ -76,7 +81,8 @@ fn check(
     if read.circuit != *circuit {
         compare(circuit, &read.circuit).map_err(ProofError::Output)?;
     }
-    Ok(order.map_or(Ok(()), |order| order.check(&read.circuit))?)
+    order.map_or(Ok(()), |order| order.check(&read.circuit))?;
+    Ok(read)
 }
 
 #[cfg(test)]
@@ -84,10 +90,45 @@ mod tests {
     use std::sync::Arc;
 
     use regraft_check::Checker;
+    use regraft_circuit::Coupling;
     use regraft_qasm::{Frame, Program, read_qasm};
     use regraft_rules::Library;
 
     use super::*;
+
+    #[test]
+    fn a_circuit_that_would_not_run_on_its_device_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let library = Arc::new(Library::named("rz-sx-x-cz").unwrap().with_lemmas());
+        let read = |gates| {
+            let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[3]; {gates}");
+            read_qasm(text.as_bytes(), library.result_gates()).unwrap()
+        };
+        let (checker, map) = (
+            Checker::new(library.clone()),
+            Coupling::parse("0 1").unwrap(),
+        );
+        let original = Original::new(read("cz q[0],q[1];"), checker.into(), Some(map.into()));
+        for (gates, fault) in [
+            ("cz q[0],q[1];", None),
+            ("cz q[1],q[0];", Some(ProofError::Direction(1, 0))),
+            ("cz q[1],q[2];", Some(ProofError::Coupling(1, 2))),
+        ] {
+            let mut file = Staged::new(&folder.path().join("a.qasm"));
+            let searched = stage_checked(&mut file, &original, &read(gates).circuit);
+            let mut file = Staged::new(&folder.path().join("b.qasm"));
+            let unchanged = stage_unlowered(
+                &mut file,
+                &original,
+                None,
+                &read(gates),
+                library.result_gates(),
+            );
+            for staged in [searched, unchanged.unwrap()] {
+                assert_eq!(staged.err().map(|it| it.downcast().unwrap()), fault);
+            }
+        }
+    }
 
     #[test]
     fn a_circuit_that_does_not_read_back_is_refused() {

@@ -199,6 +199,14 @@ pub enum CouplingChoice {
 }
 
 impl CouplingChoice {
+    /// The device's map, if one is given.
+    pub fn map(&self) -> Option<&Arc<Coupling>> {
+        match self {
+            Self::Fixed(map) => Some(map),
+            _ => None,
+        }
+    }
+
     /// What a `--coupling` argument stands for. The path of a map starts from `folder`.
     pub fn read(argument: &Path, folder: &Path) -> anyhow::Result<Self> {
         let path = match argument.to_str() {

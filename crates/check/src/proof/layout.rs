@@ -61,6 +61,8 @@ pub struct Placed {
     pub layout: Layout,
     /// The steps that were replayed.
     pub steps: u64,
+    /// The swaps and bridges that were added.
+    pub moves: usize,
 }
 
 /// The block for these two circuits, and the `routing` of the second. `wire_of` is what
@@ -259,6 +261,7 @@ impl LayoutBlock<'_> {
             phase: &phase + &routing_phase,
             layout,
             steps,
+            moves: self.count,
         })
     }
 }

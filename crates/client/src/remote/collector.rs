@@ -18,11 +18,13 @@ use regraft_files::Staged;
 use regraft_job::learned::Earnings;
 use regraft_job::stored::{File, FileGroup, InputManifest, ResultManifest, attachment};
 use regraft_node::{Client, Error};
-use regraft_owner::{CouplingChoice, Figures, JobLibraries, Pair, Recipe};
+use regraft_owner::{ChosenLayout, CouplingChoice, JobLibraries, Pair, Recipe, Target};
 use regraft_report::Part;
 use regraft_rules::Library;
 use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::block_in_place;
 use regraft_runtime::task::spawn_blocking;
+use regraft_store::Wire;
 use regraft_store::{BlobId, Libraries};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::sleep;
@@ -71,6 +73,7 @@ pub(super) struct Downloaded<'a> {
     /// Its circuit and proof, unless those very files have their names already.
     staged: Option<(Staged, Staged)>,
     earnings: Option<Vec<u8>>,
+    layout: Option<ChosenLayout>,
     metered: Metered<'a>,
     _slot: SemaphorePermit<'a>,
 }
@@ -291,7 +294,14 @@ impl Collector {
             self.patiently(group.attached(own)).await.ok()
         };
         let (staged, earnings) = tokio::join!(self.download_pair(group, &result, &paths), earnings);
+        let mut layout = None;
+        if let Some(file) = result.attachments.get(attachment::LAYOUT) {
+            layout = Some(ChosenLayout::from_bytes(
+                &self.patiently(group.attached(file)).await?,
+            )?);
+        }
         Ok(Downloaded {
+            layout,
             part,
             input,
             recipe,
@@ -341,6 +351,7 @@ impl Collector {
             recipe,
             staged,
             metered,
+            layout,
             ..
         } = files;
         let paths = self.paths(&wanted.name)?;
@@ -353,16 +364,18 @@ impl Collector {
             .turn_to_check((gates, files.proof_bytes), &recipe)
             .await?;
         let (path, text) = self.text(wanted, files.input).await?;
-        let (name, claimed) = (wanted.name.clone(), part.circuit.clone());
+        let (name, mut report) = (wanted.name.clone(), part.circuit);
         let checking = self.on_a_core(move |this| {
             let pair = pair.each_ref().map(PathBuf::as_path);
-            let checked = check((&path, text), (&recipe, &this.libraries), pair, claimed)?;
-            let library = this.libraries.get(checked.original.checker.library());
+            let terms = (&recipe, &this.libraries);
+            let (original, figures) = check((&path, text), terms, (pair, layout), &report)?;
+            original.describe(figures.clone(), &mut report)?;
+            let library = this.libraries.get(original.checker.library());
             library.circuits.fetch_add(1, Relaxed);
-            let destination = Destination::new(&this.resources, &name, checked.original)?;
-            Ok((Arc::new(destination), checked.before, checked.figures))
+            let destination = Destination::new(&this.resources, &name, original)?;
+            Ok((Arc::new(destination), report, figures))
         });
-        let (destination, before, figures) = checking.await?;
+        let (destination, mut report, figures) = checking.await?;
 
         let mut kept = None;
         if let Some((circuit, proof)) = staged {
@@ -372,24 +385,18 @@ impl Collector {
                 proof,
                 figures: figures.clone(),
             };
-            kept = self.resources.publish(destination, pair).await?;
+            kept = self.resources.publish(destination.clone(), pair).await?;
         }
         metered.end(check_s(gates, figures.proof.steps));
         if let Some((all, bytes)) = self.earnings.as_ref().zip(files.earnings) {
             all.lock()
                 .add_within_bounds(Earnings::decode(&bytes).unwrap_or_default());
         }
-        let report = &mut part.circuit;
         (report.name, report.kept) = (wanted.name.clone(), kept.is_some());
-        report.before = before;
-        Figures {
-            after: report.after,
-            new_qubit_pairs: report.new_qubit_pairs,
-            layout: report.layout,
-            proof: report.proof,
-            unchanged: report.unchanged,
-            ..
-        } = kept.unwrap_or(figures);
+        if let Some(kept) = kept {
+            block_in_place(|| destination.original().describe(kept, &mut report))?;
+        }
+        part.circuit = report;
         Ok(part)
     }
 }

@@ -135,10 +135,11 @@ async fn export_bare(
 
 async fn stored_original(client: &Client, group: &GroupSpec) -> anyhow::Result<Original> {
     let root = client.root(group).await?;
-    let (library, circuit, frame) = tokio::try_join!(
+    let (library, circuit, frame, bounds) = tokio::try_join!(
         client.blobs(group, &root.library_text),
         client.blobs(group, &root.circuit),
         client.blobs(group, &root.frame),
+        client.blobs(group, &root.coupling),
     )?;
     block_in_place(|| {
         let checker: Arc<Checker> = Libraries::default()
@@ -148,6 +149,9 @@ async fn stored_original(client: &Client, group: &GroupSpec) -> anyhow::Result<O
             Root::decode_circuit(&circuit)?,
             regraft_qasm::Frame::decode(&mut Reader::new(&frame))?,
         );
-        Ok(Original::new(Program { circuit, frame }, checker, None))
+        let (pairs, depth) = Root::decode_bounds(&bounds)?;
+        let mut original = Original::new(Program { circuit, frame }, checker, pairs.map(Arc::new));
+        original.depth = depth;
+        Ok(original)
     })
 }

@@ -24,6 +24,8 @@ pub mod attachment {
     pub const EARLIER: &str = "earlier";
     /// Of a result: what its rewrites have [earned](crate::learned::Earnings).
     pub const EARNINGS: &str = "earnings";
+    /// Of a result: the layouts that its owner chose, if its proof shows only one of two.
+    pub const LAYOUT: &str = "layout";
     /// Of a result: what tells a later job whether an input is like its own.
     pub const FINGERPRINT: &str = "fingerprint";
 }

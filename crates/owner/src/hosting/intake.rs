@@ -12,6 +12,7 @@ use regraft_control::Brief;
 use regraft_diff::{Rewrite, root_id};
 use regraft_job::learned;
 use regraft_job::stored::{Attachment, File, FileGroup, InputManifest, attachment};
+use regraft_layout::Overgrown;
 use regraft_qasm::{Basis, read_input_within};
 use regraft_rules::Library;
 use regraft_runtime::memory::resident_bytes;
@@ -28,7 +29,10 @@ use super::results::blame_disk;
 use super::tenure::{FIRST_EPOCH, NodeFault, Tenure};
 use crate::carrying::{place_proof, worthwhile};
 use crate::earlier::{EarlierProofs, likest, none_is_like};
-use crate::{JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe, Start, lower};
+use crate::{
+    ChosenLayout, JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe, Room,
+    Start, lower,
+};
 
 /// The least that an owner takes for each gate, by the time that it writes.
 const BYTES_PER_GATE: u64 = 180;
@@ -54,7 +58,7 @@ pub(super) struct JobCache {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Handover {
     V1 {
-        /// The part of the proof that places the input, if it has been placed.
+        /// Its [`ChosenLayout`], if it has been placed.
         layout: Option<File>,
         /// The two-qubit gain that was carried.
         carried: i64,
@@ -136,10 +140,7 @@ impl Tenure {
             .await
             .map_err(blame_disk)?;
         let core = Mutex::new(Some(self.node.capacity.core().await));
-        let spare_bytes = self
-            .node
-            .ceiling_bytes
-            .saturating_sub(resident_bytes().unwrap_or(0));
+        let spare_bytes = self.spare_bytes();
         let own_bytes = dossier.brief.circuit.input.map_or(0, |it| it.owner_bytes);
         let most_gates = (own_bytes.max(spare_bytes / 2) / BYTES_PER_GATE) as usize;
         let read = |text: &[u8], gates: &Basis| {
@@ -150,19 +151,35 @@ impl Tenure {
                 return recipe.read(text, gates);
             }
             whole.map(|(it, gates)| (it.into_sliced(), gates)).ok_or_else(|| {
-                let (node, tries) = (&self.node.profile, self.fence.epoch.saturating_sub(FIRST_EPOCH) / 2);
-                let cause = anyhow!("it would not fit in memory: it lowers to more than the {most_gates} gates that {} has room for", node.name);
-                let is_crowded = spare_bytes < self.node.ceiling_bytes / 2;
-                match is_crowded && tries < OTHER_NODES && !self.time_left().is_zero() {
-                    true => cause.context(NodeFault::Memory),
-                    false => cause,
-                }
+                let node = &self.node.profile.name;
+                self.blame_crowding(anyhow!("it would not fit in memory: it lowers to more than the {most_gates} gates that {node} has room for"))
             })
         };
-        dossier
-            .marks
-            .around(|| block_in_place(|| lower(text, recipe, &self.job.libraries, read)))
-            .await
+        let lower = || {
+            let lowered = lower(text, recipe, &self.job.libraries, read)?;
+            let is_first = dossier.brief.circuit.rounds.is_empty();
+            let warning = lowered.warning(&dossier.manifest.path, recipe);
+            warning
+                .filter(|_| is_first)
+                .into_iter()
+                .for_each(|it| self.warn(it));
+            Ok(lowered)
+        };
+        dossier.marks.around(|| block_in_place(lower)).await
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        (self.node.ceiling_bytes).saturating_sub(resident_bytes().unwrap_or(0))
+    }
+
+    /// Adds [`NodeFault::Memory`] to the `cause` that a circuit does not fit, if another node may have the room.
+    fn blame_crowding(&self, cause: anyhow::Error) -> anyhow::Error {
+        let tries = self.fence.epoch.saturating_sub(FIRST_EPOCH) / 2;
+        let is_crowded = self.spare_bytes() < self.node.ceiling_bytes / 2;
+        match is_crowded && tries < OTHER_NODES && !self.time_left().is_zero() {
+            true => cause.context(NodeFault::Memory),
+            false => cause,
+        }
     }
 
     /// Gives the circuit the layout that its first round has, or else finds one.
@@ -183,8 +200,9 @@ impl Tenure {
             Some(Handover::V1 {
                 layout: Some(file), ..
             }) => {
-                let block = self.insist(|| files.read(&file)).await?;
-                block_in_place(|| lowered.place_as(recipe, Some(block)))
+                let chosen = ChosenLayout::from_bytes(&self.insist(|| files.read(&file)).await?)?;
+                let place = || block_in_place(|| lowered.place_as(recipe, Some(chosen)));
+                marks.around(place).await
             }
             None if recipe.layout == LayoutChoice::Free => {
                 let earlier = self.proof_for_layout(dossier, &lowered.input);
@@ -192,23 +210,36 @@ impl Tenure {
                 lowered.earlier = earlier.and_then(|it| Some(proofs_in(&it).next()?.to_vec()));
                 let placers = (self.job.placers).get_or_init(|| Semaphore::new(self.node.cores));
                 let _turn = placers.acquire().await;
-                let placing = Placing {
-                    name: &manifest.path,
-                    limit: Limit::Time(Duration::from_millis(
-                        self.due_ms().saturating_sub(brief.submitted_ms),
-                    )),
-                    elapsed: Duration::from_millis(
-                        self.now_ms().saturating_sub(brief.submitted_ms),
-                    ),
-                    cores: (brief.threads as f64 / f64::from(brief.job_circuits))
-                        .min(self.node.cores as f64),
-                    stop: &self.is_stopped,
+                let place = || {
+                    lowered.place(
+                        recipe,
+                        &Placing {
+                            name: &manifest.path,
+                            limit: Limit::Time(Duration::from_millis(
+                                self.due_ms().saturating_sub(brief.submitted_ms),
+                            )),
+                            elapsed: Duration::from_millis(
+                                self.now_ms().saturating_sub(brief.submitted_ms),
+                            ),
+                            cores: (brief.threads as f64 / f64::from(brief.job_circuits))
+                                .min(self.node.cores as f64),
+                            room: Room {
+                                // The rest is for its search, and for the replicas on this node.
+                                spare_bytes: &|| self.spare_bytes() / 2,
+                                sharers: self.node.cores,
+                            },
+                            stop: &self.is_stopped,
+                            warn: &|it| self.warn(it),
+                        },
+                    )
                 };
-                marks
-                    .around(|| block_in_place(|| lowered.place(recipe, &placing)))
-                    .await
+                let placed = marks.around(|| block_in_place(place)).await;
+                placed.map_err(|cause| match cause.is::<Overgrown>() {
+                    true => self.blame_crowding(cause),
+                    false => cause,
+                })
             }
-            _ => lowered.place_as(recipe, None),
+            _ => block_in_place(|| lowered.place_as(recipe, None)),
         }
     }
 
@@ -221,8 +252,8 @@ impl Tenure {
     ) -> anyhow::Result<Start> {
         let carried = self.carry(dossier, original).await;
         let mut layout = None;
-        if let Some(placement) = &original.placement {
-            let save = || dossier.files.save(placement.block());
+        if let Some(chosen) = original.chosen_layout()?.map(|it| it.to_bytes()) {
+            let save = || dossier.files.save(&chosen);
             layout = Some(self.insist(save).await?);
         }
         let rewrites = timeout(

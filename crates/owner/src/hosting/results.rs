@@ -72,7 +72,7 @@ impl Work {
         let original = tenure.place(&dossier, &recipe, lowered).await?;
         let (gates, staging_ms) = (original.size, (1e3 * writing_s(&original, took)) as u64);
         let has_syndromes = || {
-            !original
+            !(original.given())
                 .program()
                 .syndrome_extraction(original.checker.library().gate_set())
                 .is_empty()

@@ -93,7 +93,7 @@ impl Splitting {
         (dossier, recipe): (Dossier, Recipe),
         (lowered, began): (Lowered, Instant),
     ) -> anyhow::Result<Ending> {
-        lowered.refuse_unrouted()?;
+        let lowered = block_in_place(|| lowered.keep_in_place(&recipe))?;
         let (brief, name) = (&dossier.brief, &dossier.manifest.name);
         let attached = [attachment::EARLIER, attachment::REWRITES]
             .map(|it| dossier.manifest.attachments.contains_key(it));

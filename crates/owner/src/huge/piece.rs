@@ -123,6 +123,7 @@ pub(crate) fn lower_piece(
         library,
         took: began.elapsed(),
         earlier: None,
+        text_with_kept_calls: None,
         is_routed: true,
         max_depth: MaxDepth::Unbounded,
     })

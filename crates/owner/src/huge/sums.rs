@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use regraft_check::{RuleUse, Summary};
 use regraft_circuit::{Cost, Coupling};
-use regraft_report::{CircuitReport, DiffCounts, Pairs, Part, Sample, StopReason};
+use regraft_report::{CircuitReport, DiffCounts, Part, Sample, StopReason};
 
 use crate::{Figures, Original};
 
@@ -109,25 +109,7 @@ impl Sums {
             StopReason::Tries,
             StopReason::Exhausted,
         ];
-        // If it had to be spelt, that was done piece by piece.
-        let is_the_input = figures.unchanged.is_some();
         let mut circuit = CircuitReport {
-            name: name.into(),
-            library: original.checker.library().name(),
-            written: original.frame.written(),
-            before: if is_the_input {
-                figures.after
-            } else {
-                original.counts()?
-            },
-            after: figures.after,
-            unchanged: figures.unchanged,
-            coupling: Pairs::of(original.coupling.as_ref(), input_pairs),
-            new_qubit_pairs: figures.new_qubit_pairs,
-            max_two_qubit_depth: original.depth.as_ref().map(|it| it.limit.into()),
-            layout: None,
-            syndrome_gates: original.held.len() as u64,
-            carried: 0,
             diffs: DiffCounts {
                 proposed: sum(|it| it.proposed),
                 duplicate: sum(|it| it.duplicate),
@@ -137,13 +119,10 @@ impl Sums {
                 reused: sum(|it| it.reused),
                 chosen: figures.proof.diffs,
             },
-            gain: Default::default(),
-            proof: figures.proof,
             search_seconds: self
                 .reports()
                 .filter_map(|it| it.search_seconds)
                 .reduce(|a, b| a + b),
-            stages: Default::default(),
             rounds: 1 + u32::from(self.parts.len() > self.first_costs.len()),
             regions: regions as u32,
             stopped: match fault {
@@ -154,8 +133,8 @@ impl Sums {
                     .unwrap_or(StopReason::Deadline),
             },
             stale: self.reports().any(|it| it.stale),
-            kept: false,
             fault,
+            ..original.report(name, figures, input_pairs)?
         };
         for report in self.reports() {
             circuit.gain += report.gain;

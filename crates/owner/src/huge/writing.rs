@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use regraft_check::{
     Assembly, Draft, MeasurementOrder, ProofError, Spliced, Summary, compare_regions,
 };
@@ -16,7 +16,8 @@ use regraft_report::{Counts, Part, Unchanged};
 
 use super::Row;
 use crate::baseline::refuse_direction;
-use crate::{Figures, Original};
+use crate::readback::WOULD_NOT_VERIFY;
+use crate::{Figures, Form, Original};
 
 /// So many gates are listed at once.
 const RUN_GATES: usize = 1 << 20;
@@ -54,7 +55,7 @@ impl Row {
                         row.spell().and_then(|spelt| row.stage(spelt, path))?
                     }
                 };
-                written.figures.unchanged = Some(reason).filter(|_| !original.is_folded());
+                written.figures.unchanged = original.as_unchanged(reason);
                 written
             }
         };
@@ -92,14 +93,6 @@ impl Row {
     ) -> anyhow::Result<Written> {
         let (original, pairs) = (self.original.clone(), Coupling::of_circuit(&result));
         refuse_direction(&original, &result)?;
-        if let Some(allowed) = &original.coupling
-            && let Some((a, b)) = pairs
-                .pairs()
-                .into_iter()
-                .find(|&(a, b)| !allowed.allows(a, b))
-        {
-            bail!(ProofError::Coupling(a, b));
-        }
         let after = Counts::of(&result, original.checker.library().gate_set());
         let new_pairs = pairs.pairs_beyond(self.prepare()?) as u64;
         drop((pairs, self.regions));
@@ -141,9 +134,11 @@ fn stage_checked(
         if effects.has_measurements() {
             MeasurementOrder::of(&input, &effects).check(&read.circuit)?;
         }
-        Ok(file)
+        Ok(read)
     };
-    check().context("its result would not verify, and is not written")
+    let read = check().context(WOULD_NOT_VERIFY)?;
+    original.check_device(&read, Form::Lowered)?;
+    Ok(file)
 }
 
 /// Stages the very text of `original`, if that is its baseline.
@@ -156,15 +151,15 @@ fn stage_source(original: &Original, path: &Path) -> anyhow::Result<Option<Writt
         return Ok(None);
     };
     let library = original.checker.library().listed();
-    let input = read_sliced(&text, library.gate_set(), RUN_GATES)?
-        .program
-        .circuit;
-    if !original.baseline.is_as_written() && original.directions().first_against(&input).is_some() {
+    let read = read_sliced(&text, library.gate_set(), RUN_GATES)?.program;
+    let (input, form) = (&read.circuit, original.baseline.form());
+    if form == Form::Lowered && original.directions().first_against(input).is_some() {
         return Ok(None);
     }
+    original.check_device(&read, form)?;
     let (mut circuit, mut proof) = (Staged::new(path), Vec::new());
     circuit.append(|out| Ok(FileBytes::windows(&text).try_for_each(|it| out.write_all(it))?))?;
-    Assembly::new(library.clone(), &input).end(&mut proof)?;
+    Assembly::new(library.clone(), input).end(&mut proof)?;
     let summary = Summary {
         bytes: proof.len() as u64,
         ..Summary::default()
@@ -173,6 +168,6 @@ fn stage_source(original: &Original, path: &Path) -> anyhow::Result<Option<Writt
         circuit,
         proof,
         is_whole_proof: true,
-        figures: Figures::new(Counts::of(&input, library.gate_set()), 0, summary),
+        figures: Figures::new(Counts::of(input, library.gate_set()), 0, summary),
     }))
 }

@@ -53,6 +53,116 @@ fn a_job_and_its_fetch_prove_the_same_layout() {
 }
 
 #[test]
+fn fetch_holds_placed_and_unchanged_circuits_to_their_files() {
+    let cluster = Cluster::searching(5);
+    let path = |name: &str| cluster.path(name).to_str().unwrap().to_owned();
+    let write = |folder: &str, name: &str, body: &str| {
+        let header = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; creg c[2];";
+        fs::create_dir_all(cluster.path(folder)).unwrap();
+        fs::write(cluster.path(folder).join(name), [header, body].concat()).unwrap();
+    };
+    let code =
+        "reset q[3]; cx q[0],q[3]; cx q[1],q[3]; cx q[2],q[3]; measure q[3] -> c[0];".repeat(2);
+    let native = "rzz(0.3) q[0],q[1]; measure q[0] -> c[0]; if(c==1) x q[1];";
+    write("given", "placed.qasm", &code);
+    write("given", "unchanged.qasm", native);
+    write("other", "placed.qasm", &format!("x q[0]; {code}"));
+    write("other", "unchanged.qasm", &native.replace("c==1", "c==0"));
+    fs::write(path("map"), "0 1\n1 2\n2 3\n").unwrap();
+    fs::write(path("ring"), "0 1\n1 2\n2 3\n3 0\n").unwrap();
+    let mut job = cluster.command(&["optimize", &path("given"), "--out", &path("out")]);
+    job.args("--json --time 10s --layout free --syndromes free --coupling".split(' '));
+    let report: Value = serde_json::from_slice(&succeed(job.arg(path("map"))).stdout).unwrap();
+    let fetch = |inputs: &str, map: &str| {
+        let out = cluster.path(&format!("{inputs}-on-{map}"));
+        let mut fetch = cluster.command(&["fetch", report["job"].as_str().unwrap()]);
+        fetch.args(["--inputs", &path(inputs), "--coupling", &path(map), "--out"]);
+        let said = String::from_utf8(fetch.arg(&out).output().unwrap().stderr).unwrap();
+        let results = ["placed.qasm", "unchanged.qasm"].map(|it| fs::read_to_string(out.join(it)));
+        (said, results.map(Result::ok))
+    };
+
+    let (said, results) = fetch("given", "map");
+    assert!(results.iter().all(Option::is_some), "{said}");
+
+    let (said, [placed, unchanged]) = fetch("other", "map");
+    assert!(placed.is_none() && said.contains("does not hold"), "{said}");
+    assert!(unchanged.unwrap().contains("c==0"));
+
+    let (said, results) = fetch("given", "ring");
+    assert_eq!(results, [None, None], "{said}");
+}
+
+/// Up to `a729cc34` such a file was stored as it is today with a line that says version 2.
+#[test]
+fn fetch_takes_a_placed_file_that_was_read_as_another_version() {
+    let cluster = Cluster::searching(5);
+    let text = "include \"stdgates.inc\"; qreg q[3]; \
+                cx q[0],q[1]; t q[1]; cx q[1],q[2]; h q[2]; cx q[2],q[0];";
+    let write = |name: &str, text: &str| fs::write(cluster.path(name), text).unwrap();
+    let command = |line: &str| {
+        let mut command = cluster.command(&Vec::from_iter(line.split(' ')));
+        command.current_dir(cluster.path(""));
+        command
+    };
+    write("a.qasm", &format!("OPENQASM 2.0; {text}"));
+    write("map", "0 1\n1 0\n1 2\n2 1\n");
+    let job = "optimize a.qasm --out out --json --time 10s --layout free --coupling map";
+    let report: Value = serde_json::from_slice(&succeed(&mut command(job)).stdout).unwrap();
+    let job = report["job"].as_str().unwrap();
+    let fetch = |out: &str| command(&format!("fetch {job} --out {out} --inputs a.qasm"));
+
+    write("a.qasm", text);
+    succeed(&mut fetch("fetched"));
+    let verify = "verify a.qasm fetched/a.qasm fetched/a.proof --layout free --coupling map";
+    succeed(
+        regraft()
+            .args(verify.split(' '))
+            .current_dir(cluster.path("")),
+    );
+
+    write("a.qasm", &format!("{text} creg c[1];"));
+    let said = String::from_utf8(fetch("other").output().unwrap().stderr).unwrap();
+    assert!(said.contains("does not hold"), "{said}");
+}
+
+/// One round of a surface code of distance 3.
+fn surface_code() -> String {
+    let x_checks: [&[u32]; 4] = [&[0, 1, 3, 4], &[4, 5, 7, 8], &[1, 2], &[6, 7]];
+    let z_checks: [&[u32]; 4] = [&[1, 4, 2, 5], &[3, 6, 4, 7], &[0, 3], &[5, 8]];
+    let mut text = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[17]; creg c[8];".to_owned();
+    for (ancilla, data) in (9..).zip(x_checks) {
+        text += &format!("h q[{ancilla}];");
+        text.extend(data.iter().map(|it| format!("cx q[{ancilla}],q[{it}];")));
+        text += &format!("h q[{ancilla}];");
+    }
+    for (ancilla, data) in (13..).zip(z_checks) {
+        text.extend(data.iter().map(|it| format!("cx q[{it}],q[{ancilla}];")));
+    }
+    text.extend((0..8).map(|bit| format!("measure q[{}] -> c[{bit}];", bit + 9)));
+    text
+}
+
+/// Its swaps leave a routed code with nothing that looks like syndrome extraction.
+#[test]
+fn fetch_warns_of_lost_syndrome_extraction_by_the_input() {
+    let cluster = Cluster::searching(5);
+    let (input, map) = (cluster.path("code.qasm"), cluster.path("map"));
+    fs::write(&input, surface_code()).unwrap();
+    let line = (0..16).map(|a| format!("{a} {b}\n{b} {a}\n", b = a + 1));
+    fs::write(&map, String::from_iter(line)).unwrap();
+    let mut job = cluster.command(&["optimize", input.to_str().unwrap()]);
+    job.arg("--out").arg(cluster.path("out"));
+    job.args("--json --time 10s --layout free --syndromes free --coupling".split(' '));
+    let report: Value = serde_json::from_slice(&succeed(job.arg(map)).stdout).unwrap();
+
+    let mut fetch = cluster.command(&["fetch", report["job"].as_str().unwrap()]);
+    fetch.arg("--out").arg(cluster.path("fetched"));
+    let said = String::from_utf8(succeed(&mut fetch).stderr).unwrap();
+    assert!(said.contains("did not keep its syndrome"), "{said}");
+}
+
+#[test]
 fn a_short_job_passes_circuits_that_wait_to_be_placed_and_a_stop_routes_those() {
     let cluster = Cluster::searching(3);
     let [inputs, map, out] = ["in", "map", "out"].map(|it| cluster.path(it));

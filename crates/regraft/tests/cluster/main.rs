@@ -19,6 +19,7 @@ mod pieces;
 mod power;
 mod region_faults;
 mod regions;
+mod reports;
 mod scheduling;
 mod store;
 mod unsearched;

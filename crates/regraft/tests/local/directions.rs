@@ -66,6 +66,33 @@ fn an_input_against_the_listed_order_shows_that_the_map_has_no_directions() {
 }
 
 #[test]
+fn a_maps_directions_are_not_dropped_in_silence() {
+    for (gate, map, layout, is_dropped) in [
+        ("cx", "0 1", "keep", true),
+        ("cx", "0 1", "free", false),
+        ("cx", "1 0", "keep", false),
+        ("cx", "0 1\n1 0", "keep", false),
+        ("swap", "0 1", "keep", false),
+    ] {
+        let desk = Desk::new();
+        desk.write(
+            "a.qasm",
+            &format!("OPENQASM 2.0; qreg q[2]; {gate} q[1],q[0];"),
+        );
+        desk.write("map", map);
+        let terms = format!("--coupling map --layout {layout}");
+        let done = desk.run(&format!("optimize a.qasm --out out --tries 100 {terms}"));
+        let (said, case) = (stderr(&done), format!("{gate}, {map}, {layout}"));
+        assert!(done.status.success(), "{case}: {said}");
+        assert_eq!(
+            said.contains("no directions for a.qasm"),
+            is_dropped,
+            "{case}"
+        );
+    }
+}
+
+#[test]
 fn a_swap_shows_nothing_about_a_maps_directions() {
     for swap in ["swap q[2],q[1];", "iswap q[1],q[2];"] {
         let desk = Desk::new();
@@ -149,7 +176,7 @@ fn a_standard_gate_that_a_file_spells_for_its_device_stays_on_it() {
 #[test]
 fn an_earlier_result_with_the_standard_gates_pairs_is_not_kept() {
     let desk = Desk::new();
-    let case = "tests/local/reading/read-otherwise/own-one-way-swap";
+    let case = "tests/local/reading/equal/own-one-way-swap";
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join(case);
     fs::create_dir(desk.path("out")).unwrap();
     for (from, to) in [
@@ -326,4 +353,18 @@ fn a_small_library_that_defines_cx_in_reverse_keeps_the_directions_or_refuses() 
     desk.succeed("optimize a.qasm --out free --tries 100 --coupling all --rules bare");
     let refused = desk.run("verify a.qasm free/a.qasm free/a.proof --coupling map --rules bare");
     assert!(stderr(&refused).contains("the map lists only `0 1`"));
+}
+
+#[test]
+#[should_panic(expected = "valid, with no word of the directions")]
+fn known_issue_verify_drops_a_maps_directions_in_silence() {
+    let desk = Desk::new();
+    desk.write("a.qasm", "OPENQASM 2.0; qreg q[2]; cx q[1],q[0];");
+    desk.write("map", "0 1");
+    desk.succeed("optimize a.qasm --out out --tries 100 --coupling map");
+    let done = desk.run("verify a.qasm out/a.qasm out/a.proof --coupling map");
+    assert!(
+        !done.status.success() || stderr(&done).contains("directions"),
+        "valid, with no word of the directions"
+    );
 }

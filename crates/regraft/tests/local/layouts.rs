@@ -1,5 +1,9 @@
 //! `--layout free`. The Python tests also run such results in Qiskit's simulator.
 
+mod devices;
+mod libraries;
+mod statements;
+
 use std::fs;
 
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
@@ -22,6 +26,13 @@ fn desk_with(body: &str) -> Desk {
     let desk = Desk::new();
     desk.write("a.qasm", &format!("{HEADER}{body}"));
     desk.write("map", MAP);
+    desk
+}
+
+fn desk_in_version_3(body: &str) -> Desk {
+    let desk = desk_with("");
+    let header = "OPENQASM 3.0;\ninclude \"stdgates.inc\";\n";
+    desk.write("a.qasm", &format!("{header}{body}"));
     desk
 }
 
@@ -201,8 +212,8 @@ fn what_cannot_be_placed_is_refused_with_its_reason() {
         ("qubit[3] q; let r = q[0:1];", "cannot follow"),
         ("qubit[7] q; h q;", "the map's pairs have only 6"),
         (
-            "qubit[3] q; bit c; if (c) x q;",
-            "`if (c) x q;` cannot follow",
+            "qubit[3] q; input int n; x q[n];",
+            "`x q[n];` cannot follow",
         ),
         (
             "qubit[3] q; bit c; if (c) ccx q[0],q[1],q[2];",
@@ -280,6 +291,16 @@ fn no_result_measures_a_qubit_that_the_map_has_lost() {
 
     let desk = desk_with("cx a[0],a[1]; measure a[2] -> c[0];");
     assert_ne!(sites(&optimize(&desk, "--tries 1k", FREE), "final")[2], 2);
+}
+
+#[test]
+fn a_placed_result_with_a_proof_of_version_4_still_verifies() {
+    let desk = desk_with("");
+    desk.write("a.qasm", include_str!("released/placed/input.qasm"));
+    desk.write("b.qasm", include_str!("released/placed/output.qasm"));
+    let proof = include_bytes!("released/placed/output.proof");
+    fs::write(desk.path("b.proof"), proof).unwrap();
+    desk.succeed(&format!("verify a.qasm b.qasm b.proof {FREE}"));
 }
 
 #[test]

@@ -167,6 +167,21 @@ fn neither_count_of_rotations_ends_above_the_inputs() {
 }
 
 #[test]
+fn compare_counts_a_failed_input_as_missing_though_it_never_had_a_result() {
+    let desk = Desk::new();
+    desk.optimize("cx q[0],q[1];");
+    desk.write("in/b.qasm", "OPENQASM 2.0; nonsense");
+    let failed = desk.run("optimize in --out failed --tries 1k");
+    assert_eq!(failed.status.code(), Some(1));
+    for old in ["out", "failed"] {
+        let output = desk.run(&format!("compare {old} failed"));
+        assert_eq!(output.status.code(), Some(1));
+        assert!(output.stdout.starts_with(b"missing  b.qasm: it failed\n"));
+    }
+    desk.succeed("compare failed out");
+}
+
+#[test]
 fn two_qubit_depth_counts_no_other_gate_and_follows_fences() {
     let (_, report) = Desk::new().optimize(
         "h q[0]; cx q[0],q[1]; cx q[1],q[2]; cx q[1],q[2]; barrier q[1],q[3]; h q[3]; cx q[3],q[2];",

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use regraft_owner::{Recipe, lower};
+use regraft_owner::{LayoutChoice, Recipe, lower};
 use regraft_runtime::task::spawn_blocking;
 
 use super::Collector;
@@ -35,13 +35,15 @@ impl Collector {
         let look = spawn_blocking(move || {
             let (text, terms) = (bytes_of(&input.path)?, (&recipe, &this.libraries));
             // The layout of a proof of another input cannot be applied.
-            let original = check::original((&input.path, &text), terms, &proof).or_else(|_| {
-                let mut lowered = lower(&*text, &recipe, &this.libraries, |text, gates| {
-                    recipe.read(text, gates)
+            let original =
+                check::original((&input.path, &text), terms, (&proof, None)).or_else(|_| {
+                    let mut lowered = lower(&*text, &recipe, &this.libraries, |text, gates| {
+                        recipe.read(text, gates)
+                    })?;
+                    lowered.input.source = Some(input.path.clone());
+                    lowered.input.is_layout_free = recipe.layout == LayoutChoice::Free;
+                    anyhow::Ok(lowered.input)
                 })?;
-                lowered.input.source = Some(input.path.clone());
-                lowered.place_as(&recipe, None)
-            })?;
             let is_vouched = seal::vouched(&original, [&circuit, &proof]).is_some();
             let destination = Destination::new(&this.resources, &input.name, original)?;
             anyhow::Ok((!is_vouched).then(|| destination.verdict()))

@@ -12,8 +12,9 @@ use futures_util::future::{join_all, select_ok};
 use regraft_control::{Best, Round, Seating};
 use regraft_node::{Client, GroupSpec};
 use regraft_owner::huge::MAX_WHOLE_GATES;
-use regraft_owner::{CheckedCircuit, Following, Limit, Placing, Recipe, lower, read_whole};
+use regraft_owner::{CheckedCircuit, Following, Limit, Placing, Recipe, Room, lower, read_whole};
 use regraft_report::{Part, StopReason};
+use regraft_runtime::thread::Pool;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
@@ -182,10 +183,17 @@ impl Collector {
             limit: Limit::Time(Duration::ZERO),
             elapsed: Duration::ZERO,
             cores: 1.0,
+            room: Room {
+                spare_bytes: &|| self.resources.headroom.spare_bytes().unwrap_or(u64::MAX),
+                sharers: Pool::shared().threads(),
+            },
             stop: &AtomicBool::new(true),
+            warn: &|it| tracing::warn!("{it}"),
         };
         let placed = lower(text, recipe, &self.libraries, read_whole).and_then(|mut it| {
             it.input.source = Some(path.clone());
+            let warning = it.warning(&path.display().to_string(), recipe);
+            warning.into_iter().for_each(placing.warn);
             it.place(recipe, &placing)
         });
         let original = placed.with_context(|| path.display().to_string())?;

@@ -143,7 +143,7 @@ impl Work {
         } = &self.dossier;
         let is_last = stopped != StopReason::Fetched
             && brief.circuit.best.as_ref().is_none_or(|it| cost <= it.cost);
-        let (mut part, more) = work_on(checked.size(), || {
+        let (mut part, mut more) = work_on(checked.size(), || {
             let mut more = vec![(
                 attachment::FINGERPRINT,
                 Fingerprint::of(checked.original()).encode(),
@@ -157,6 +157,10 @@ impl Work {
             }
             (self.part(tenure, &pair, stopped, !is_last), more)
         });
+        if checked.original().baseline.is_routed() {
+            let chosen = work_on(checked.size(), || checked.original().chosen_layout())?;
+            more.extend(chosen.map(|it| (attachment::LAYOUT, it.to_bytes())));
+        }
         if let Some(fault) = &mut part.circuit.fault
             && let Some(nodes) = self.unheard_nodes().await
         {

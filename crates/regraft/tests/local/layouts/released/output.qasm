@@ -1,0 +1,15 @@
+OPENQASM 2.0;
+include "qelib1.inc";
+qreg q[3];
+creg c[3];
+rz(-3.141592653589793/2+0.3) q[2];
+h q[2];
+rz(0.1) q[2];
+h q[2];
+rz(3.141592653589793/2+1.8) q[2];
+cx q[2],q[1];
+rz(2.4) q[1];
+cx q[2],q[1];
+measure q[2] -> c[0];
+measure q[0] -> c[1];
+measure q[1] -> c[2];
