@@ -1,5 +1,6 @@
 //! Brings a checked circuit up to what the store holds: to a selection, or through a list of rounds.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -78,6 +79,8 @@ pub struct Following {
     pub(crate) wanted: Arc<Notify>,
     /// Groups for which control need not be asked.
     known: Arc<[GroupSpec]>,
+    /// The groups of all the lines that it has followed.
+    way: Arc<Mutex<BTreeSet<GroupId>>>,
 }
 
 impl Following {
@@ -91,6 +94,7 @@ impl Following {
             account: Arc::default(),
             wanted: Arc::default(),
             known: Arc::default(),
+            way: Arc::default(),
         }
     }
 
@@ -257,9 +261,28 @@ impl Following {
         side_by_side(all).await.into_iter().collect()
     }
 
+    /// Whether no replica serves some group that it has come through, if control tells.
+    pub(crate) async fn is_way_lost(&self) -> Option<bool> {
+        let way = Vec::from_iter(self.way.lock().iter().copied());
+        self.has_lost_any(&way, BEST_PATIENCE).await
+    }
+
+    /// The same for these `groups`. Control's word tells that from an owner which is cut off itself.
+    pub(crate) async fn has_lost_any(
+        &self,
+        groups: &[GroupId],
+        patience: Duration,
+    ) -> Option<bool> {
+        let found = timeout(patience, self.client.control().locate(groups)).await;
+        let mut found = found.ok()?.ok()?.into_iter().flatten();
+        Some(found.any(|it| it.seats.iter().all(|seat| !seat.is_serving)))
+    }
+
     /// Follows `line` from now on.
     pub(crate) fn adopt(&self, line: Line) {
         let is_cut = line.regions.len() > 1;
+        let groups = line.regions.iter().filter_map(|it| it.spec.get());
+        self.way.lock().extend(groups.map(|it| it.id));
         if self.checked.buffers.keeps_steps {
             let mut left = self.checked.line().regions.clone();
             left.retain(|old| !line.regions.iter().any(|it| Arc::ptr_eq(it, old)));

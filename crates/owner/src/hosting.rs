@@ -27,6 +27,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use self::intake::JobCache;
+pub use self::intake::stored_layout;
 use self::tenure::Tenure;
 use crate::capacity::Capacity;
 use crate::line::Buffers;

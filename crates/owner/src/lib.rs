@@ -43,7 +43,7 @@ pub use checked::CheckedCircuit;
 pub use depth::MaxDepth;
 pub use device::Form;
 pub use following::{Following, Observer};
-pub use hosting::Owners;
+pub use hosting::{Owners, stored_layout};
 pub use libraries::{JobLibraries, JobLibrary};
 pub use line::{Buffers, Line, Region};
 pub use lowering::{Lowered, lower, read_whole};

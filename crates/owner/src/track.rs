@@ -11,7 +11,7 @@ use regraft_job::protocol::{Answer, Ask, Quote};
 use regraft_runtime::task::JoinSet;
 use regraft_runtime::time::Instant;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep_until, timeout, timeout_at};
+use tokio::time::{sleep_until, timeout_at};
 
 use self::grace_period::GracePeriod;
 use crate::blocking::work_on;
@@ -260,13 +260,9 @@ impl Track {
         }
     }
 
-    /// Control's word tells that from an owner which is cut off itself.
     async fn is_lost(&self) -> bool {
-        let (control, group) = (self.following.client.control(), [self.region.spec().id]);
-        let Ok(Ok(found)) = timeout(QUOTE_PATIENCE.1, control.locate(&group)).await else {
-            return false;
-        };
-        (found.iter().flatten()).any(|it| it.seats.iter().all(|seat| !seat.is_serving))
+        let group = [self.region.spec().id];
+        self.following.has_lost_any(&group, QUOTE_PATIENCE.1).await == Some(true)
     }
 
     async fn look(&self) -> Result<(), String> {

@@ -3,6 +3,7 @@
 mod imported;
 mod look_ahead;
 mod meter;
+mod pieces;
 mod stand_in;
 
 use std::iter::zip;

@@ -75,7 +75,8 @@ fn cost_of(counts: &Counts) -> Cost {
     Cost::new(counts.two_qubit, counts.gates)
 }
 
-struct Scratch(Original, [PathBuf; 2]);
+/// An input whose result is staged for these paths, of the circuit and of the proof.
+pub(super) struct Scratch(pub Original, pub [PathBuf; 2]);
 
 impl Target for Scratch {
     fn original(&self) -> &Original {

@@ -12,7 +12,7 @@ use regraft_control::{CircuitId, Ending, Kind, Seating, Stored};
 use regraft_import::{Source, needs_its_files};
 use regraft_job::stored::{CircuitNotes, FileGroup, Note, Notes, ResultRequest, SavedResult};
 use regraft_node::Client;
-use regraft_owner::CouplingChoice;
+use regraft_owner::{CouplingChoice, stored_layout};
 use regraft_report::{Failure, Part, Report, StopReason};
 use regraft_runtime::collections::HashMap;
 use tokio::sync::OnceCell;
@@ -236,8 +236,8 @@ impl Fetch<'_> {
         (file.map(|it| it.context("its file is not among the --inputs"))).transpose()
     }
 
-    async fn collect(&self, entry: &Entry, files: Stored) -> anyhow::Result<Part> {
-        let wanted = Wanted {
+    fn wanted(&self, entry: &Entry, files: Stored) -> anyhow::Result<Wanted> {
+        Ok(Wanted {
             name: entry.name.clone(),
             group: self.group(files)?,
             manifest: files.manifest,
@@ -249,7 +249,11 @@ impl Fetch<'_> {
             file: self.file(entry)?,
             coupling: self.files.coupling.clone(),
             earlier: None,
-        };
+        })
+    }
+
+    async fn collect(&self, entry: &Entry, files: Stored) -> anyhow::Result<Part> {
+        let wanted = self.wanted(entry, files)?;
         let slot = self.collector.slot().await;
         let files = self.collector.download(slot, &wanted).await?;
         self.collector.install(&wanted, files).await
@@ -259,7 +263,7 @@ impl Fetch<'_> {
         let (files, is_stale) = match ending {
             Ending::Final(_, files) => (*files, false),
             Ending::Stale(_, files) => (*files, true),
-            Ending::Failed(cause) => bail!(cause.clone()),
+            Ending::Failed(cause) => return self.failed(entry, cause).await,
             Ending::Imported(bytes) => {
                 let source = |it: InputFile| match self.files.inputs.is_empty() {
                     true => Source::on_stored_pairs(it.path),
@@ -284,6 +288,35 @@ impl Fetch<'_> {
         Ok(part)
     }
 
+    /// The best that was reported of a circuit which has then failed, for this `cause`.
+    async fn failed(&self, entry: &Entry, cause: &str) -> anyhow::Result<Part> {
+        let decided = entry.decided.as_ref().filter(|it| it.best.is_some());
+        let input = decided.and_then(|it| it.input).context(cause.to_owned())?;
+        let best = self.without_owner(entry, input.files, anyhow!("it has failed"));
+        let mut part = best.await.context(cause.to_owned())?;
+        (part.circuit.stale, part.circuit.stopped) = (true, StopReason::Fault);
+        part.circuit.fault = Some(cause.into());
+        Ok(part)
+    }
+
+    /// The cheaper of what the client can check itself, and of what owners have saved.
+    async fn without_owner(
+        &self,
+        entry: &Entry,
+        input: Stored,
+        cause: anyhow::Error,
+    ) -> anyhow::Result<Part> {
+        let own = Box::pin(self.stand_in(entry, input, cause)).await;
+        let is_better = |it: &SavedResult| {
+            !own.as_ref()
+                .is_ok_and(|own| own.circuit.after.cost() <= it.cost)
+        };
+        match entry.notes.best.filter(is_better) {
+            Some(saved) => self.collect(entry, saved.files).await,
+            None => own,
+        }
+    }
+
     async fn unfinished(&self, entry: &Entry) -> anyhow::Result<Part> {
         let (decided, mut notes) = (entry.decided.as_ref(), entry.notes.clone());
         let input = decided.map_or(notes.input, |it| Some(it.input?.files));
@@ -297,15 +330,11 @@ impl Fetch<'_> {
         let mut part = match best {
             Ok(best) => self.collect(entry, best.files).await?,
             Err(cause) => {
-                let own = Box::pin(self.stand_in(entry, input, cause)).await;
-                let is_better = |it: &SavedResult| {
-                    !own.as_ref()
-                        .is_ok_and(|own| own.circuit.after.cost() <= it.cost)
+                let entry = Entry {
+                    notes,
+                    ..entry.clone()
                 };
-                match notes.best.filter(is_better) {
-                    Some(saved) => self.collect(entry, saved.files).await?,
-                    None => own?,
-                }
+                self.without_owner(&entry, input, cause).await?
             }
         };
         (part.circuit.stale, part.circuit.stopped) = (true, StopReason::Fetched);
@@ -321,7 +350,13 @@ impl Fetch<'_> {
     ) -> anyhow::Result<Part> {
         let (group, decided) = (self.group(input)?, entry.decided.as_ref());
         let manifest = group.input(input.manifest).await?;
+        if let Some(split) = decided.and_then(|it| it.split.as_ref()) {
+            let (job, place) = (self.survey.key, entry.place);
+            let (id, wanted) = (CircuitId { job, place }, self.wanted(entry, input)?);
+            return (self.collector.join_pieces((id, split), &wanted, manifest)).await;
+        }
         let recipe = self.collector.recipe(&group, &manifest).await?;
+        let layout = stored_layout(&group, decided.map_or(&[], |it| &it.rounds)).await?;
         let file = InputFile::new(
             manifest.path.into(),
             entry.name.clone(),
@@ -333,7 +368,10 @@ impl Fetch<'_> {
                 None => group.read(&manifest.text).await,
             }
         };
-        let stand_in = self.collector.stand_in(file, recipe, text).await?;
+        let stand_in = self
+            .collector
+            .stand_in(file, (recipe, layout), text)
+            .await?;
         let mut groups = Vec::new();
         if decided.is_none() {
             let census = || self.client.census(Some(self.id));

@@ -31,6 +31,8 @@ pub enum Note {
         epoch: u32,
         /// Counts its notes from 1, so an odd one begins a step.
         mark: u32,
+        /// In the cluster's time.
+        at_ms: u64,
     },
     /// By each of these milliseconds of its job, so many two-qubit gates had gone.
     Gains(u32, Vec<(u64, i64)>),

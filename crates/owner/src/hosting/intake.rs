@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use regraft_carry::Carried;
 use regraft_check::{ids_of, proofs_in};
-use regraft_control::Brief;
+use regraft_control::{Brief, Round};
 use regraft_diff::{Rewrite, root_id};
 use regraft_job::learned;
-use regraft_job::stored::{Attachment, File, FileGroup, InputManifest, attachment};
+use regraft_job::stored::{Attachment, File, FileGroup, InputManifest, SavedResult, attachment};
 use regraft_layout::Overgrown;
 use regraft_qasm::{Basis, read_input_within};
 use regraft_rules::Library;
@@ -70,6 +70,21 @@ pub(super) enum Handover {
 
 impl Wire for Handover {}
 
+/// The layout that the owners of a circuit with these `rounds` have saved in its `files`, if they have.
+pub async fn stored_layout(
+    files: &FileGroup,
+    rounds: &[Round],
+) -> anyhow::Result<Option<ChosenLayout>> {
+    let first = rounds.first().map(|it| Handover::from_bytes(&it.note));
+    let Some(Handover::V1 {
+        layout: Some(file), ..
+    }) = first.transpose()?
+    else {
+        return Ok(None);
+    };
+    Ok(Some(ChosenLayout::from_bytes(&files.read(&file).await?)?))
+}
+
 /// What control and the store hold of one circuit.
 pub(super) struct Dossier {
     pub brief: Brief,
@@ -77,6 +92,8 @@ pub(super) struct Dossier {
     pub manifest: InputManifest,
     pub manifest_id: BlobId,
     pub marks: Marks,
+    /// The cheapest result that earlier owners have saved.
+    pub inherited: Option<SavedResult>,
 }
 
 impl Dossier {
@@ -152,7 +169,7 @@ impl Tenure {
             }
             whole.map(|(it, gates)| (it.into_sliced(), gates)).ok_or_else(|| {
                 let node = &self.node.profile.name;
-                self.blame_crowding(anyhow!("it would not fit in memory: it lowers to more than the {most_gates} gates that {node} has room for"))
+                self.blame_crowding(dossier, anyhow!("it would not fit in memory: it lowers to more than the {most_gates} gates that {node} has room for"))
             })
         };
         let lower = || {
@@ -173,10 +190,11 @@ impl Tenure {
     }
 
     /// Adds [`NodeFault::Memory`] to the `cause` that a circuit does not fit, if another node may have the room.
-    fn blame_crowding(&self, cause: anyhow::Error) -> anyhow::Error {
+    fn blame_crowding(&self, dossier: &Dossier, cause: anyhow::Error) -> anyhow::Error {
         let tries = self.fence.epoch.saturating_sub(FIRST_EPOCH) / 2;
         let is_crowded = self.spare_bytes() < self.node.ceiling_bytes / 2;
-        match is_crowded && tries < OTHER_NODES && !self.time_left().is_zero() {
+        let has_fitted = dossier.brief.circuit.first_cost().is_some();
+        match has_fitted || is_crowded && tries < OTHER_NODES && !self.time_left().is_zero() {
             true => cause.context(NodeFault::Memory),
             false => cause,
         }
@@ -235,7 +253,7 @@ impl Tenure {
                 };
                 let placed = marks.around(|| block_in_place(place)).await;
                 placed.map_err(|cause| match cause.is::<Overgrown>() {
-                    true => self.blame_crowding(cause),
+                    true => self.blame_crowding(dossier, cause),
                     false => cause,
                 })
             }

@@ -7,7 +7,7 @@ mod starting;
 mod timeline;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -56,6 +56,8 @@ pub(super) struct Work {
     reported_at: Mutex<Option<Cost>>,
     /// Is notified again and again while a reader waits for a report.
     report_wanted: Notify,
+    /// Whether a group on the way to its best has no replica left, so that no successor could follow it.
+    is_sole_holder: AtomicBool,
     /// The latest result, after the searched cost that it is of. It is held while one is saved.
     saved: tokio::sync::Mutex<Option<(Cost, SavedResult)>>,
 }
@@ -134,6 +136,7 @@ impl Work {
             lack: Mutex::default(),
             reported_at: Mutex::default(),
             report_wanted: Notify::new(),
+            is_sole_holder: AtomicBool::new(false),
             saved: Default::default(),
         })
     }
@@ -193,7 +196,10 @@ impl Work {
         *saved = Some((checked.cost(), result));
         Ok(match result.is_last {
             true => Ending::Final(result.cost, result.files),
-            false => Ending::Stale(result.cost, result.files),
+            false => {
+                let best = self.or_inherited(result);
+                Ending::Stale(best.cost, best.files)
+            }
         })
     }
 

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Node;
-use super::crashes::{self, Marks};
+use super::crashes::{Deaths, Marks};
 use super::intake::{Dossier, JobCache};
 use super::results::Work;
 use super::schedule::{self, Load};
@@ -270,9 +270,10 @@ impl Tenure {
         self.files.get_or_init(|| files.clone());
         let _greeting = JoinSet::from_iter([self.clone().save_address(files.clone())]);
         let is_successor = epoch > FIRST_EPOCH;
+        let mut inherited = None;
         if is_successor {
             let notes = self.insist(|| files.notes()).await?;
-            let saved = Notes::from_iter(notes.clone())
+            inherited = Notes::from_iter(notes.clone())
                 .circuits
                 .remove(&circuit.place)
                 .and_then(|it| it.best);
@@ -284,15 +285,15 @@ impl Tenure {
                         .as_ref()
                         .is_none_or(|best| it.cost <= best.cost)
             };
-            if let Some(saved) = saved.filter(will_do) {
+            if let Some(saved) = inherited.filter(will_do) {
                 return Ok(Ending::Final(saved.cost, saved.files));
             }
-            crashes::check(&notes, circuit.place)?;
+            Deaths::of(&notes, circuit.place).wait_out(&self).await?;
         }
         let manifest = self.insist(|| files.input(stored.manifest)).await?;
         let (path, marks) = (
             manifest.path.clone(),
-            Marks::new(is_successor.then(|| files.clone()), self.fence),
+            Marks::new(is_successor.then(|| files.clone()), &self),
         );
         let dossier = Dossier {
             brief,
@@ -300,6 +301,7 @@ impl Tenure {
             manifest,
             manifest_id: stored.manifest,
             marks,
+            inherited,
         };
         let (recipe, began) = (
             self.recipe(&dossier).await.context(path.clone())?,

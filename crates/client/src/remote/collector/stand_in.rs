@@ -12,7 +12,9 @@ use futures_util::future::{join_all, select_ok};
 use regraft_control::{Best, Round, Seating};
 use regraft_node::{Client, GroupSpec};
 use regraft_owner::huge::MAX_WHOLE_GATES;
-use regraft_owner::{CheckedCircuit, Following, Limit, Placing, Recipe, Room, lower, read_whole};
+use regraft_owner::{
+    CheckedCircuit, ChosenLayout, Following, Limit, Placing, Recipe, Room, lower, read_whole,
+};
 use regraft_report::{Part, StopReason};
 use regraft_runtime::thread::Pool;
 use tokio::sync::OwnedSemaphorePermit;
@@ -34,6 +36,8 @@ pub(in crate::remote) struct StandIn {
     following: Following,
     destination: Arc<Destination>,
     is_answered: AtomicBool,
+    /// Whether it has the layout that its groups have.
+    can_follow: bool,
     _room: (OwnedSemaphorePermit, Turn),
 }
 
@@ -82,8 +86,7 @@ impl StandIn {
             groups,
         }: Search<'_>,
     ) {
-        // Its owner has chosen another layout.
-        if self.checked.original().placement.is_some() {
+        if !self.can_follow {
             return;
         }
         if rounds.is_empty() {
@@ -112,25 +115,27 @@ impl StandIn {
 }
 
 impl Collector {
-    /// Lowers the `input` that has this `text`, once there is room for it.
+    /// Lowers the `input` that has this `text`, once there is room for it. It takes its owner's `layout`, if that is known.
     pub(in crate::remote) async fn stand_in(
         self: &Arc<Self>,
         input: InputFile,
-        recipe: Recipe,
+        (recipe, layout): (Recipe, Option<ChosenLayout>),
         text: impl Future<Output = anyhow::Result<Vec<u8>>>,
     ) -> anyhow::Result<StandIn> {
         self.paths(&input.name)?;
         anyhow::ensure!(
             input.gates <= MAX_WHOLE_GATES.max(recipe.max_whole()) as u64,
-            "it is searched in pieces, and has no result until they are joined; fetch it once its job has finished, or is stopped"
+            "it is searched in pieces, and only control knows of those; fetch it once control answers"
         );
         let slot = self.stand_ins.clone().acquire_owned().await?;
         let (turn, text) = (self.turn(input.gates, 0).await?, text.await?);
         let open = move |this: &Self| {
-            let (checked, destination) = this.read(input, text, &recipe)?;
+            let has_layout = layout.is_some();
+            let (checked, destination) = this.read((input, text), &recipe, layout)?;
             let capacity = this.resources.capacity.clone();
             Ok(StandIn {
                 client: this.client.clone(),
+                can_follow: has_layout || checked.original().placement.is_none(),
                 following: Following::new(this.client.clone(), capacity, checked.clone()),
                 checked,
                 destination,
@@ -157,7 +162,9 @@ impl Collector {
         let library = self.libraries.get(checked.original().checker.library());
         library.circuits.fetch_add(1, Relaxed);
         let staged = checked.clone();
-        let pair = self.on_a_core(move |_| staged.stage_last()).await?;
+        let pair = self
+            .on_a_core(move |_| staged.turn_to_cheapest().and_then(|()| staged.stage_last()))
+            .await?;
         destination.recall(earlier);
         let own = pair.figures.clone();
         let kept = self.resources.publish(destination, pair).await?;
@@ -173,9 +180,9 @@ impl Collector {
 
     fn read(
         &self,
-        input: InputFile,
-        text: Vec<u8>,
+        (input, text): (InputFile, Vec<u8>),
         recipe: &Recipe,
+        layout: Option<ChosenLayout>,
     ) -> anyhow::Result<(Arc<CheckedCircuit>, Arc<Destination>)> {
         let InputFile { path, name, .. } = input;
         let placing = Placing {
@@ -194,7 +201,10 @@ impl Collector {
             it.input.source = Some(path.clone());
             let warning = it.warning(&path.display().to_string(), recipe);
             warning.into_iter().for_each(placing.warn);
-            it.place(recipe, &placing)
+            match layout {
+                Some(_) => it.place_as(recipe, layout),
+                None => it.place(recipe, &placing),
+            }
         });
         let original = placed.with_context(|| path.display().to_string())?;
         let destination = Arc::new(Destination::new(&self.resources, &name, original)?);

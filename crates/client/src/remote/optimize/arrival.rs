@@ -145,6 +145,10 @@ impl<'a> Race<'a> {
     async fn download(&self, ending: Ending) -> anyhow::Result<Arrival<'a>> {
         let stored = match &ending {
             Ending::Final(_, files) | Ending::Stale(_, files) => *files,
+            Ending::Failed(cause) if self.progress().circuit.best.is_some() => {
+                let id = &self.run.upload.id;
+                bail!("{cause}; `regraft fetch {id}` gets the best that was reported")
+            }
             Ending::Failed(cause) => bail!(cause.clone()),
             Ending::Imported(_) => bail!(regraft_node::Error::wrong_answer()),
         };

@@ -110,7 +110,7 @@ impl Race<'_> {
         } = self.run;
         let input = upload.inputs[self.place].clone();
         let task = Task::writing(input.gates as usize, self.progress().is_open());
-        let open = collector.stand_in(input, upload.recipe(self.place), self.text());
+        let open = collector.stand_in(input, (upload.recipe(self.place), None), self.text());
         match task {
             Some(task) => {
                 (collector

@@ -1,6 +1,7 @@
 //! What others hear of a search while it runs: control its best, and a successor its timeline.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use regraft_circuit::Cost;
@@ -17,6 +18,10 @@ use crate::owner::commit;
 const REPORT_GAP: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(4));
 /// The timeline is saved each time that the job has grown older by one part in so many.
 const TIMELINE_PART: u64 = 3;
+/// Control is asked whether a group is lost once in so many of those.
+const REPORTS_A_ROLL_CALL: u32 = 10;
+/// While each report needs a copy, one is made only once the job has grown older by one part in so many.
+const COPYING_PART: u64 = 20;
 /// Appraisals take one part in so many of a core, and up to a half while a reader waits.
 const APPRAISAL_PART: u32 = 30;
 
@@ -37,6 +42,21 @@ impl Work {
                 .await;
             if self.staging.timeline.lock().has_news() {
                 let _costs_some_samples = self.save_timeline(&tenure).await;
+            }
+        }
+    }
+
+    /// Saves a copy of the best as soon as no successor could follow the way to it.
+    pub(super) async fn guard_best(self: Arc<Self>, tenure: Arc<Tenure>) {
+        loop {
+            sleep(REPORTS_A_ROLL_CALL * self.report_gap()).await;
+            let Some(is_lost) = self.following.is_way_lost().await else {
+                continue;
+            };
+            let is_searched = Instant::now() < tenure.moments.borrow().search_end;
+            if !self.is_sole_holder.swap(is_lost, Relaxed) && is_lost && is_searched {
+                let is_saved = self.save_copy(&tenure).await.is_ok();
+                self.is_sole_holder.store(is_saved, Relaxed);
             }
         }
     }
@@ -93,7 +113,11 @@ impl Work {
             let took = began.elapsed();
             let best = best?.filter(|best| reported.is_none_or(|it| best.cost < it));
             reported = best.as_ref().map(|it| it.cost).or(reported);
+            let needs_copy = best.is_some() && self.is_sole_holder.load(Relaxed);
             let tell = async {
+                while needs_copy && self.save_copy(&tenure).await.is_err() {
+                    sleep(self.report_gap()).await;
+                }
                 if let Some(best) = best {
                     commit(client, Command::Improve(tenure.fence, best)).await?;
                 }
@@ -107,6 +131,9 @@ impl Work {
                 drop(turn);
             };
             tokio::join!(tell, rest).0?;
+            if needs_copy {
+                sleep(Duration::from_millis(self.staging.job_ms() / COPYING_PART)).await;
+            }
         }
     }
 }

@@ -33,14 +33,21 @@ impl Work {
         ) = (&self.following, self.saved.lock().await);
         let cost = checked.cost();
         if let Some((_, result)) = saved.filter(|(of, result)| *of <= cost || result.is_last) {
-            return Ok(result);
+            return Ok(self.or_inherited(result));
         }
         let stage = capacity.compute(checked.size(), || {
             checked.appraise().and_then(|_| checked.stage_copy())
         });
         let ((), pair) = tokio::join!(biased; self.owner.count(COUNTS_PATIENCE), stage);
         let result = self.save(tenure, pair?, StopReason::Fetched).await?;
-        Ok(saved.insert((cost, result)).1)
+        Ok(self.or_inherited(saved.insert((cost, result)).1))
+    }
+
+    /// An earlier owner's copy is the cheaper one if the way to it is lost.
+    pub(super) fn or_inherited(&self, own: SavedResult) -> SavedResult {
+        (self.dossier.inherited)
+            .filter(|it| it.cost < own.cost)
+            .unwrap_or(own)
     }
 
     /// The part of the report for `pair`.

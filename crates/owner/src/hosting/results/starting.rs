@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use regraft_control::Best;
 use regraft_runtime::task::JoinSet;
 use regraft_runtime::time::Instant;
 use regraft_store::planted::Bug;
@@ -63,6 +64,7 @@ impl Work {
         tenure.begin_search(matches!(start, Start::Resumed(_)));
         let _reporter = JoinSet::from_iter([self.clone().report_gains(tenure.clone())]);
         let _keeper = JoinSet::from_iter([self.clone().keep_timeline(tenure.clone())]);
+        let _guard = JoinSet::from_iter([self.clone().guard_best(tenure.clone())]);
         assert!(!Bug::PanicInOwner.is_planted(), "a planted bug");
         self.owner.search(start).await
     }
@@ -88,11 +90,11 @@ impl Work {
                 sleep(RETRY).await;
             }
             // What is lacking then is only gain that nobody has been promised.
-            if !circuit
-                .best
-                .as_ref()
-                .is_none_or(|it| self.following.checked.has_passed(it))
-            {
+            let is_at_hand = |best: &Best| {
+                self.following.checked.has_passed(best)
+                    || (self.dossier.inherited).is_some_and(|it| it.cost <= best.cost)
+            };
+            if !circuit.best.as_ref().is_none_or(is_at_hand) {
                 let _may_be_asked_for_again = self.save_copy(tenure).await;
                 std::future::pending().await
             }
