@@ -1,5 +1,8 @@
 //! Brings a checked circuit up to what the store holds: to a selection, or through a list of rounds.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;

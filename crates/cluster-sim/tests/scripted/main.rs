@@ -1,6 +1,8 @@
 //! Simulated clusters in which a chosen fault strikes at a chosen moment.
 
+mod cuts;
 mod deadlines;
+mod losses;
 mod owners;
 mod reads;
 mod script;

@@ -295,7 +295,12 @@ impl Script {
     /// Waits for the job, and fetches it.
     pub async fn fetch(&self) -> Result<Report> {
         remote::wait(&self.client, JOB, &standing()).await?;
-        let out = self.disk.join("fetched");
+        self.fetch_now("fetched").await
+    }
+
+    /// Fetches what the job has so far, into the folder `out`.
+    pub async fn fetch_now(&self, out: &str) -> Result<Report> {
+        let out = self.disk.join(out);
         remote::fetch(
             &self.client,
             JOB,

@@ -1,5 +1,6 @@
 //! Nodes that die, pause, lose their disks and come back.
 
+mod deaths;
 mod healing;
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};

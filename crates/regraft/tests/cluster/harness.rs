@@ -114,6 +114,14 @@ impl Cluster {
         cluster
     }
 
+    /// The same for nodes that also search.
+    pub fn searching_with(nodes: usize, options: &[&str]) -> Self {
+        let mut cluster = Self::unstarted();
+        cluster.threads = "1";
+        succeed(cluster.up_command(nodes).args(options));
+        cluster
+    }
+
     /// An empty folder, for nodes that only store.
     pub fn unstarted() -> Self {
         Self {

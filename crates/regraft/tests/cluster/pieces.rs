@@ -69,8 +69,7 @@ fn an_input_that_gains_nothing_but_must_be_folded_is_fetched() {
 }
 
 #[test]
-#[should_panic(expected = "it has no gain")]
-fn known_issue_a_circuit_in_pieces_has_no_best_so_far_to_fetch() {
+fn a_circuit_in_pieces_has_a_best_so_far_to_fetch() {
     let cluster = Cluster::searching(3);
     generate(&cluster, "a.qasm", "3k");
     let job = Submitted::new(&cluster, &["--time=1h", "--max-whole=2k"]);

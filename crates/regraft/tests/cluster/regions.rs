@@ -1,6 +1,8 @@
 //! Circuits that are cut into regions, while nodes die.
 
+mod moves;
 pub mod owners;
+mod reclaimed;
 
 use nix::sys::signal::Signal::SIGSTOP;
 use serde_json::Value;

@@ -66,6 +66,7 @@ impl Collector {
             proof_bytes: written.figures.proof.bytes,
             staged: Some((written.circuit, proof)),
             earnings: None,
+            layout: None,
             metered: self.meter.begin(),
             _slot: slot,
         };

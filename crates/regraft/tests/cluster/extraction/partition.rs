@@ -1,4 +1,4 @@
-//! An extractor that workers can reach, and that cannot reach the other replicas.
+//! Replicas that clients and workers can reach, and that are cut off from their peers.
 
 use std::net::TcpListener;
 
@@ -14,9 +14,20 @@ use crate::jobs::Job;
 struct Wiring<'a> {
     cluster: &'a Cluster,
     file: regraft_node::Cluster,
-    _nodes: Vec<Node>,
+    nodes: Vec<Node>,
     /// Ports at which nobody answers.
     voids: Vec<TcpListener>,
+}
+
+fn run_on_own_file(cluster: &Cluster, name: &str, threads: &str) -> Node {
+    let mut command = regraft();
+    command.args(["node", "--threads", threads, "--name", name, "--data"]);
+    command.arg(cluster.path(name).join("data"));
+    Node::spawn(
+        command
+            .arg("--cluster")
+            .arg(cluster.path(&format!("{name}.toml"))),
+    )
 }
 
 impl<'a> Wiring<'a> {
@@ -25,18 +36,15 @@ impl<'a> Wiring<'a> {
         let file = regraft_node::Cluster::load(&shared).unwrap();
         assert!(cluster.down().status.success());
         let nodes = Vec::from_iter(file.members().iter().map(|member| {
-            let (name, mut command) = (member.name.as_str(), regraft());
-            let own = cluster.path(&format!("{name}.toml"));
-            std::fs::copy(&shared, &own).unwrap();
-            command.args(["node", "--threads", threads, "--name", name, "--data"]);
-            command.arg(cluster.path(name).join("data"));
-            Node::spawn(command.arg("--cluster").arg(own))
+            let name = member.name.as_str();
+            std::fs::copy(&shared, cluster.path(&format!("{name}.toml"))).unwrap();
+            run_on_own_file(cluster, name, threads)
         }));
         succeed(&mut cluster.command(&["status", "--wait=1m"]));
         Self {
             cluster,
             file,
-            _nodes: nodes,
+            nodes,
             voids: Vec::new(),
         }
     }
@@ -102,5 +110,51 @@ fn workers_leave_an_extractor_that_is_cut_off_from_its_peers() {
     wiring.cut(first, &others);
     eventually("its successor has workers", || {
         others.iter().any(has_workers)
+    });
+}
+
+#[test]
+fn a_saved_input_is_not_called_missing_on_the_word_of_replicas_that_are_cut_off() {
+    let cluster = Cluster::new(5);
+    let mut wiring = Wiring::new(&cluster, "0");
+    let (holders, behind) = (["node0", "node1", "node2"], ["node3", "node4"]);
+    holders.iter().for_each(|node| wiring.cut(node, &behind));
+    (holders.iter()).for_each(|node| cluster.await_cut(node, &behind));
+    let group = cluster.create_pairs(1);
+    wiring.nodes.drain(1..holders.len());
+    // Which replica is asked first differs from one try to the next.
+    std::thread::scope(|scope| {
+        for _ in 0..6 {
+            scope.spawn(|| {
+                let answers = group.store("save", &["--timeout=3s"], &group.cancellations(0..1));
+                let status = answers[0]["status"].as_str().unwrap();
+                assert!(["unknown", "busy"].contains(&status), "{answers:?}");
+            });
+        }
+    });
+}
+
+#[test]
+fn a_deletion_that_only_one_node_can_pass_on_does_not_stop_that_node() {
+    let cluster = Cluster::new(5);
+    let mut wiring = Wiring::new(&cluster, "0");
+    let (group, spokes) = (
+        cluster.create_pairs(1),
+        ["node1", "node2", "node3", "node4"],
+    );
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    for spoke in spokes {
+        let others = Vec::from_iter(spokes.into_iter().filter(|it| *it != spoke));
+        wiring.cut(spoke, &others);
+        cluster.await_cut(spoke, &others);
+    }
+    drop(wiring.nodes.pop());
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    let _last = run_on_own_file(&cluster, "node4", "0");
+    eventually("the last node has heard of the deletion", || {
+        let hub = wiring.nodes[0].0.try_wait().unwrap();
+        assert_eq!(hub, None, "the hub has stopped");
+        let digest = group.store("digest", &["--node=node4", "--timeout=2s"], &[]);
+        digest[0]["error"].to_string().contains("deleted")
     });
 }

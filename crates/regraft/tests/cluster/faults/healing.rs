@@ -7,14 +7,14 @@ use serde_json::Value;
 
 use crate::harness::{Cluster, Group, eventually, exchange, regraft, succeed};
 
-const QUICK_REPAIR: &[&str] = &["--repair-after", "2s"];
+pub(super) const QUICK_REPAIR: &[&str] = &["--repair-after", "2s"];
 
-fn names(list: &Value) -> Vec<String> {
+pub(super) fn names(list: &Value) -> Vec<String> {
     serde_json::from_value(list.clone()).unwrap_or_default()
 }
 
 /// Waits until `group` and control each have five nodes or more, none of them `gone`, and returns the group's.
-fn healed(cluster: &Cluster, group: &Group, gone: &[&str]) -> Vec<String> {
+pub(super) fn healed(cluster: &Cluster, group: &Group, gone: &[&str]) -> Vec<String> {
     let is_whole =
         |all: &[String]| all.len() >= 5 && all.iter().all(|it| !gone.contains(&it.as_str()));
     let mut seats = Vec::new();
@@ -32,7 +32,7 @@ fn healed(cluster: &Cluster, group: &Group, gone: &[&str]) -> Vec<String> {
     seats
 }
 
-fn expect_on(group: &Group, seats: &[String], saved: &[Value]) {
+pub(super) fn expect_on(group: &Group, seats: &[String], saved: &[Value]) {
     group.expect_contents(&Vec::from_iter(seats.iter().map(String::as_str)), saved);
 }
 
