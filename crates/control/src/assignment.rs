@@ -152,7 +152,7 @@ impl State {
             stage: group.stage,
             seats: group.seats.clone(),
             survivors: group.survivors.clone(),
-            may_lack_saved: !group.unheard.is_empty(),
+            may_lack_saved: group.may_lack_saved(),
         }
     }
 }

@@ -102,6 +102,8 @@ pub struct Group {
     /// The holders that a successor went on without, until each one's log is merged or gone for good. Any
     /// of them may alone have a saved record, since the others' disks may have gone back.
     pub unheard: Vec<NodeId>,
+    /// Whether it was imported from disks of which most may have lacked a saved record. That doubt stays.
+    pub is_partial: bool,
     /// The count of proposals at its last change.
     pub(crate) changed: u64,
 }
@@ -110,6 +112,11 @@ impl Group {
     /// Whether it has memory set aside on its nodes.
     pub fn is_searched(&self) -> bool {
         self.kind != Kind::Files && matches!(self.stage, Stage::Placed | Stage::InUse)
+    }
+
+    /// See [`Seating::may_lack_saved`](crate::Seating::may_lack_saved).
+    pub(crate) fn may_lack_saved(&self) -> bool {
+        self.is_partial || !self.unheard.is_empty()
     }
 
     /// Whether it is kept on five machines.

@@ -24,8 +24,10 @@ pub struct ImportedGroup {
     pub stage: Stage,
     /// What one replica takes.
     pub bytes: u64,
-    /// One to five different members, each with whether it may have its log.
+    /// One to five different members, each with whether it may have all that it had saved.
     pub seats: Vec<(NodeId, bool)>,
+    /// As in [`Group`].
+    pub is_partial: bool,
 }
 
 impl JobKey {
@@ -41,7 +43,8 @@ impl JobKey {
 }
 
 impl State {
-    fn import_id(&mut self, id: &str) -> JobKey {
+    /// Records that there was a job with this `id`. It counts as purged unless it is [kept](Self::import_job).
+    pub fn import_id(&mut self, id: &str) -> JobKey {
         let key = JobKey::imported(id);
         self.tables.submitted.insert(key.epoch, 1);
         self.tables.jobs_changed = self.tables.version.proposals;
@@ -73,6 +76,7 @@ impl State {
             submitted_ms: now_ms,
             stopped_ms: None,
             finished_ms: Some(now_ms),
+            skipped_ms: 0,
             circuits,
         };
         self.tables.jobs.insert(job, entry);
@@ -94,6 +98,7 @@ impl State {
                 former: BTreeMap::new(),
                 survivors: Vec::new(),
                 unheard: Vec::new(),
+                is_partial: old.is_partial,
                 changed: 0,
             };
             self.insert_group(old.id, group);

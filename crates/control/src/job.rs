@@ -35,6 +35,8 @@ pub struct Job {
     pub stopped_ms: Option<u64>,
     /// When its last circuit finished.
     pub finished_ms: Option<u64>,
+    /// How much of the time since then was [skipped](crate::Command::SkipTo), and so does not count for its `keep_ms`.
+    pub skipped_ms: u64,
     /// In the order in which the client listed them, and then the pieces of those that are [split](Split).
     pub circuits: Vec<Circuit>,
 }

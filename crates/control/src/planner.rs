@@ -138,8 +138,9 @@ impl Planner {
         }
         let expired = state.jobs().iter().filter(|(_, job)| {
             let times = job.finished_ms.zip(job.submission.keep_ms);
-            times
-                .is_some_and(|(finished_ms, keep_ms)| now_ms.saturating_sub(finished_ms) >= keep_ms)
+            times.is_some_and(|(finished_ms, keep_ms)| {
+                now_ms.saturating_sub(finished_ms) >= keep_ms.saturating_add(job.skipped_ms)
+            })
         });
         commands.extend(expired.map(|(&job, _)| Command::Delete(state.job_fence(job))));
         let due = state.hidden().filter(|it| it.1.deletion.purge_ms <= now_ms);

@@ -139,7 +139,7 @@ impl State {
             kind: group.kind,
             stage: group.stage,
             seats: seats.collect(),
-            may_lack_saved: !group.unheard.is_empty(),
+            may_lack_saved: group.may_lack_saved(),
         })
     }
 

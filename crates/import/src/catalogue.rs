@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_circuit::Cost;
 use regraft_control::Pick;
-use regraft_store::{BlobId, GroupId, MAX_REPLICAS, Wire};
+use regraft_diff::Rank;
+use regraft_store::{BlobId, GroupId, MAX_REPLICAS, StartId, Wire};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -15,6 +16,12 @@ pub(crate) enum Note {
     Announcement(String, Vec<u8>),
     /// The ID of a deleted job.
     Tombstone(String),
+    /// These starts of the catalogue's replicas are older than the job.
+    Beginning(String, Vec<StartId>),
+    /// Whether the input of a job of `store create` is saved. It says so before and after.
+    Creation(String, bool),
+    /// An operator has had the job back for this time, so a tombstone that does not follow it in its log is void.
+    Undeletion(String, u32),
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,6 +52,43 @@ pub(crate) enum Announcement {
     Ended(Vec<GroupId>),
     Founded(GroupId, Vec<Spec>),
     Spare(Spare),
+    /// The client has written stale results of these costs, as searched, for the circuits with these own groups.
+    Reached(Vec<(GroupId, Cost)>),
+    /// `fetch` has called this result fresh.
+    Written(WrittenBest),
+    /// As `Carried`, with no gain.
+    Carrying(GroupId),
+    Final(Vec<FinalResult>),
+    /// As `Reached`, for costs that a reader has called fresh.
+    Read(Vec<(GroupId, Cost)>),
+    /// This group gets diffs of so much gain from an earlier result, before any note opens it.
+    Carried(GroupId, Cost),
+    /// `fetch` may have gone on to note this as `Written`.
+    Staged(WrittenBest),
+    /// As `Reached`, for results with carried gain that no group has taken.
+    Unsaved(Vec<(GroupId, Cost)>),
+}
+
+/// What every later fresh read of a circuit gives.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FinalResult {
+    /// The circuit's own group.
+    pub home: GroupId,
+    /// With its cost as searched.
+    pub best: WrittenBest,
+    /// The cheapest that was staged before the circuit ended. No later one counts.
+    pub fetched: Option<WrittenBest>,
+}
+
+/// The selections that a result was written from.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct WrittenBest {
+    /// The file name of the result. It has a suffix if that was written for another coupling than the job's.
+    pub name: String,
+    /// The hash of their round, unless they are of the circuit's own group.
+    pub round: Option<BlobId>,
+    pub selections: Vec<(GroupId, Rank)>,
+    pub cost: Cost,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -110,10 +154,19 @@ impl Wire for Announcement {}
 impl Wire for Round {}
 
 impl Listing {
+    pub fn to_note(&self) -> Vec<u8> {
+        Note::Listing(self.clone()).to_bytes()
+    }
+
     pub fn is_valid(&self) -> bool {
         let distinct = BTreeSet::from_iter(&self.spec.replicas).len();
         distinct == self.spec.replicas.len() && (1..=MAX_REPLICAS).contains(&distinct)
     }
+}
+
+/// `store create` left the ending out.
+pub(crate) fn result_name(circuit: &str) -> String {
+    format!("{}.qasm", circuit.strip_suffix(".qasm").unwrap_or(circuit))
 }
 
 /// Whether `store create` made the job. It then has one group, and no announcement.
@@ -136,30 +189,74 @@ pub(crate) struct Job {
     /// By their circuits' own groups.
     pub rounds: BTreeMap<GroupId, Vec<Round>>,
     pub spares: Vec<Spare>,
+    /// Whether it has an announcement that no release is known to write.
+    pub is_unreadable: bool,
+    /// The least cost that was written or read, by each circuit's own group.
+    pub least: BTreeMap<GroupId, Cost>,
+    /// Likewise.
+    pub finals: BTreeMap<GroupId, FinalResult>,
+    /// The cheapest of each name.
+    pub written: BTreeMap<String, WrittenBest>,
+    /// The gain that each group began with.
+    pub carried: BTreeMap<GroupId, Cost>,
+    /// Every group that was announced as a circuit's own. A client whose saving failed has tried again in another.
+    opened: Vec<Entry>,
+}
+
+/// Says that the import has met a note that no release is known to write, of this `job` if that shows.
+pub(crate) fn unknown_entry(job: Option<&str>) -> String {
+    let (entry, way_out) = match job {
+        Some(job) => (
+            format!("an entry of job {}", job.escape_debug()),
+            ", or delete that job there",
+        ),
+        None => ("an entry".into(), ""),
+    };
+    format!(
+        "the earlier release's catalogue has {entry} that this release does not know, so nothing is imported. \
+         Go on with the release that wrote it{way_out}"
+    )
 }
 
 impl Job {
-    /// Every job of `notes`, by its ID. No group is in two.
-    pub fn all_of(notes: &BTreeSet<Vec<u8>>) -> BTreeMap<String, Self> {
+    /// Every job of `notes`, by its ID. No group is in two. It fails at a note of an unknown kind.
+    pub fn all_of(notes: &BTreeSet<&Vec<u8>>) -> Result<BTreeMap<String, Self>, String> {
         let (mut jobs, mut listed) = (BTreeMap::<String, Self>::new(), BTreeSet::new());
         for note in notes {
-            match Note::from_bytes(note) {
-                Ok(Note::Listing(it)) if it.is_valid() && listed.insert(it.spec.id) => {
+            match Note::from_bytes(note).map_err(|_| unknown_entry(None))? {
+                Note::Listing(it) if it.is_valid() && listed.insert(it.spec.id) => {
                     jobs.entry(it.job.clone()).or_default().list(it)
                 }
-                Ok(Note::Announcement(job, bytes)) => {
+                Note::Announcement(job, bytes) => {
                     let job = jobs.entry(job).or_default();
-                    Announcement::from_bytes(&bytes)
-                        .into_iter()
-                        .for_each(|it| job.hear(it));
+                    match Announcement::from_bytes(&bytes) {
+                        Ok(announcement) => job.hear(announcement),
+                        Err(_) => job.is_unreadable = true,
+                    }
                 }
-                Ok(_) => {}
-                Err(cause) => {
-                    tracing::warn!(%cause, "skipping an unreadable entry of the catalogue")
-                }
+                Note::Listing(_)
+                | Note::Tombstone(_)
+                | Note::Beginning(..)
+                | Note::Creation(..)
+                | Note::Undeletion(..) => {}
             }
         }
-        jobs
+        jobs.values_mut().for_each(Self::choose_homes);
+        Ok(jobs)
+    }
+
+    /// Of two groups of one name, the circuit's own is the one that its client went on with.
+    fn choose_homes(&mut self) {
+        let mut opened = std::mem::take(&mut self.opened);
+        opened.sort_by_key(|it| {
+            let id = &it.spec.id;
+            (
+                self.finals.contains_key(id),
+                self.least.contains_key(id),
+                self.rounds.contains_key(id),
+            )
+        });
+        self.homes = opened.into_iter().map(|it| (it.name.clone(), it)).collect();
     }
 
     /// Those whose roots are known to have been saved.
@@ -179,7 +276,7 @@ impl Job {
         if let Some((circuit, _)) = group
             .name
             .split_once('/')
-            .filter(|(_, end)| *end != "spare")
+            .filter(|_| !group.name.ends_with("/spare"))
         {
             self.regions
                 .entry(circuit.into())
@@ -194,13 +291,11 @@ impl Job {
         match announcement {
             Announcement::Open(part) => {
                 (self.circuits, self.gates) = (part.job_circuits, part.job_gates);
-                self.homes
-                    .extend(part.circuits.into_iter().map(|it| (it.name.clone(), it)));
+                self.opened.extend(part.circuits);
             }
             Announcement::Round(round) => {
                 (self.circuits, self.gates) = (round.part.job_circuits, round.part.job_gates);
-                self.homes
-                    .insert(round.home.name.clone(), round.home.clone());
+                self.opened.push(round.home.clone());
                 self.rounds
                     .entry(round.home.spec.id)
                     .or_default()
@@ -208,8 +303,36 @@ impl Job {
             }
             Announcement::Inputs(names) => self.inputs.extend(names),
             Announcement::Spare(spare) => self.spares.push(spare),
-            _ => {}
+            Announcement::Reached(costs)
+            | Announcement::Read(costs)
+            | Announcement::Unsaved(costs) => costs
+                .into_iter()
+                .for_each(|(home, cost)| self.note_cost(home, cost)),
+            Announcement::Final(results) => self
+                .finals
+                .extend(results.into_iter().map(|it| (it.home, it))),
+            Announcement::Written(best) => {
+                let cheapest = self
+                    .written
+                    .entry(best.name.clone())
+                    .or_insert_with(|| best.clone());
+                if best.cost < cheapest.cost {
+                    *cheapest = best;
+                }
+            }
+            Announcement::Carrying(group) => _ = self.carried.entry(group).or_insert(Cost::ZERO),
+            Announcement::Carried(group, gain) => _ = self.carried.insert(group, gain),
+            Announcement::Closed
+            | Announcement::Elapsed(_)
+            | Announcement::Ended(_)
+            | Announcement::Founded(..)
+            | Announcement::Staged(_) => {}
         }
+    }
+
+    fn note_cost(&mut self, home: GroupId, cost: Cost) {
+        let least = self.least.entry(home).or_insert(cost);
+        *least = cost.min(*least);
     }
 }
 

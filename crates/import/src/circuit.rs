@@ -1,13 +1,14 @@
 //! Finds the best saved result of an imported circuit.
 //!
-//! It is fresh on positive evidence alone: a lineage that lacks nothing, and a majority of every group in
-//! it, whose diffs are weighed. A timeout or an error is no evidence.
+//! It is fresh on positive evidence alone: its client has called it final, or else its lineage lacks nothing, and a
+//! majority of every group and spare in it has answered, with its diffs weighed. A timeout or an error is no evidence.
+//! Nor is a result fresh that is dearer than one that was written or read before.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use futures_util::future::{join_all, select_ok, try_join_all};
+use futures_util::future::{OptionFuture, join_all, select_ok, try_join_all};
 use regraft_circuit::Cost;
 use regraft_control::{Pick, Round};
 use regraft_node::{Client, Error, GroupSpec};
@@ -17,6 +18,7 @@ use regraft_store::{Best, Follow, GroupId, better};
 use tokio::time::sleep;
 
 use crate::lineage::{Cut, Lineage};
+use crate::record::Graph;
 
 /// Spares are asked so much later than their group, so that they can mostly stay asleep.
 const HEAD_START: Duration = Duration::from_millis(200);
@@ -31,8 +33,8 @@ pub struct ImportedCircuit {
 pub struct Way {
     /// The roots of the first are the input.
     pub(crate) rounds: Vec<Round>,
-    /// One for each region that there is after those.
-    picks: Vec<Pick>,
+    /// Each region that there is after those, and its selection.
+    ends: Vec<(GroupId, Pick)>,
     /// What it comes to, as searched.
     pub cost: Cost,
     /// Whether a better result may have been saved.
@@ -53,56 +55,99 @@ impl ImportedCircuit {
         self.lineage.gates
     }
 
-    /// The way to the cheapest result whose records are all within reach.
+    /// The two-qubit gain that it began with, from an earlier result.
+    pub fn carried(&self) -> i64 {
+        self.lineage.record.carried
+    }
+
+    /// Whether any of its groups has a spare.
+    pub fn has_spares(&self) -> bool {
+        !self.lineage.spares.is_empty()
+    }
+
+    /// The way to its final result. Without that, the way to the cheapest whose records are all within reach.
     pub async fn best(&self) -> anyhow::Result<Way> {
-        let groups = self.lineage.groups();
+        let record = &self.lineage.record;
+        let last = OptionFuture::from(record.final_best.as_ref().map(|it| self.way_to(it)));
+        let mut way = match last.await {
+            Some(Ok(way)) => way,
+            lost => {
+                let mut way = self.cheapest().await?;
+                way.is_stale |= lost.is_some();
+                way
+            }
+        };
+        way.is_stale |= record.least.is_some_and(|least| least < way.cost);
+        Ok(way)
+    }
+
+    /// The way to a result that `fetch` has written for less than `cost`, if there is one.
+    pub async fn fetched_for_less(&self, cost: Cost) -> Option<anyhow::Result<Way>> {
+        let (graph, _) = (self.lineage.record.fetched.as_ref()).filter(|it| it.1 < cost)?;
+        Some(self.way_to(graph).await.map_err(Into::into))
+    }
+
+    async fn way_to(&self, Graph { cut, picks }: &Graph) -> Result<Way, Error> {
+        let way = Way::to(&self.lineage, &self.lineage.cuts[*cut], picks.clone());
+        self.find(way).await.map_err(|it| it.1)
+    }
+
+    /// Has `way` lead through the groups that hold it, or says what none has shown.
+    async fn find(&self, way: Way) -> Result<Way, ((GroupId, Pick), Error)> {
+        let find = async |need @ (group, pick)| match self.holder(group, pick).await {
+            Ok(holder) => Ok((group, holder.id)),
+            Err(cause) => Err((need, cause)),
+        };
+        let holders = try_join_all(Vec::from_iter(way.needs().map(find))).await?;
+        Ok(way.through(&holders.into_iter().collect()))
+    }
+
+    async fn cheapest(&self) -> anyhow::Result<Way> {
+        let (groups, spares) = (self.lineage.groups(), &self.lineage.spares);
         let strays = self.lineage.strays.iter().map(|&it| self.has_gain(it));
-        let (reads, gains) = tokio::join!(
+        let (reads, spared, gains) = tokio::join!(
             join_all(groups.iter().map(|&it| self.read(it))),
+            join_all(spares.iter().map(|it| self.read(it.group))),
             join_all(strays)
         );
-        let mut is_stale = !self.lineage.is_complete
+        let is_stale = !self.lineage.is_complete
             || gains.contains(&true)
-            || reads
-                .iter()
-                .any(|it| !it.as_ref().is_ok_and(|it| !it.stale));
+            || (reads.iter().chain(&spared)).any(|it| !it.as_ref().is_ok_and(|it| !it.stale));
         let mut bests = BTreeMap::from_iter(
             groups
                 .iter()
                 .zip(&reads)
                 .map(|(&group, read)| (group, read.as_ref().ok().and_then(|it| it.rank))),
         );
-        for spare in &self.lineage.spares {
+        // A spare may be ahead of a sound group: it may have diffs that were never confirmed, or have made more of them.
+        for (spare, read) in spares.iter().zip(spared) {
             let best = bests.entry(spare.of).or_default();
-            // A group that lacks what its spare has may have lost more.
-            is_stale |= better(*best, spare.best) != *best;
-            *best = better(*best, spare.best);
+            *best = better(
+                *best,
+                read.map_or(spare.best, |it| better(it.rank, spare.best)),
+            );
         }
 
         let (mut lost, mut trouble) = (BTreeSet::new(), None);
         for cut in self.lineage.ranked(|group| bests[&group]) {
-            let way = Way {
-                rounds: self.lineage.rounds_to(cut),
-                picks: cut.groups().map(|group| bests[&group]).collect(),
-                cost: cut.cost(|group| bests[&group]),
-                is_stale: is_stale || trouble.is_some(),
-            };
-            if way.needs(cut).any(|need| lost.contains(&need)) {
+            let mut way = Way::to(
+                &self.lineage,
+                cut,
+                cut.groups().map(|it| bests[&it]).collect(),
+            );
+            way.is_stale = is_stale || trouble.is_some();
+            if way.needs().any(|need| lost.contains(&need)) {
                 continue;
             }
             // Without an answer, the bare input would pass for the best that is saved.
-            if way.needs(cut).all(|(_, pick)| pick.is_none()) {
+            if way.needs().all(|(_, pick)| pick.is_none()) {
                 trouble = trouble.or(reads.iter().find_map(|it| it.clone().err()));
                 if trouble.is_some() {
                     break;
                 }
             }
-            let find = async |need @ (group, pick)| match self.holder(group, pick).await {
-                Ok(holder) => Ok((group, holder.id)),
-                Err(cause) => Err((need, cause)),
-            };
-            match try_join_all(Vec::from_iter(way.needs(cut).map(find))).await {
-                Ok(holders) => return Ok(way.through(&holders.into_iter().collect())),
+            match self.find(way).await {
+                Ok(way) => return Ok(way),
                 Err((need, cause)) => {
                     lost.insert(need);
                     trouble.get_or_insert(cause);
@@ -162,16 +207,29 @@ impl ImportedCircuit {
 }
 
 impl Way {
+    /// That to these `picks` of `cut`.
+    fn to(lineage: &Lineage, cut: &Cut, picks: Vec<Pick>) -> Self {
+        let ends = Vec::from_iter(cut.groups().zip(picks));
+        let picks = BTreeMap::from_iter(ends.iter().copied());
+        Self {
+            rounds: lineage.rounds_to(cut),
+            cost: cut.cost(|group| picks[&group]),
+            ends,
+            is_stale: false,
+        }
+    }
+
     /// Has `following`, which is at the bare input, check all of it.
     pub async fn follow(&self, following: &Following) -> anyhow::Result<()> {
         following.replay(&self.rounds, None).await?;
-        following.end_at(&self.picks).await
+        let picks = Vec::from_iter(self.ends.iter().map(|it| it.1));
+        following.end_at(&picks).await
     }
 
-    /// Each of its groups, with the selection that it needs of that. It ends at `last`.
-    fn needs(&self, last: &Cut) -> impl Iterator<Item = (GroupId, Pick)> {
+    /// Each of its groups, with the selection that it needs of that.
+    fn needs(&self) -> impl Iterator<Item = (GroupId, Pick)> {
         let left = self.rounds.iter().flat_map(|it| it.old.iter().copied());
-        left.chain(last.groups().zip(self.picks.iter().copied()))
+        left.chain(self.ends.iter().copied())
     }
 
     /// The same, with each group's holder in its place.

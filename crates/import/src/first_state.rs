@@ -10,12 +10,13 @@ use regraft_control::{
     Circuit, Command, Condition, Ending, ImportedGroup, Kind, NodeId, Profile, Proposal, Stage,
     State, Submission,
 };
-use regraft_store::{GroupId, Seat, Wire};
+use regraft_store::{Seat, quorum};
 
-use crate::catalogue::{Job, Listing, Note, is_bare};
+use crate::catalogue::{Job, Listing, is_bare, result_name, unknown_entry};
+use crate::deletions::{Deleted, deleted, has_missed};
 use crate::folder::Holdings;
 use crate::lineage::Lineage;
-use crate::testimony::{are_enough, deleted_jobs};
+use crate::testimony::are_enough;
 
 /// Stands among a job's circuits for those whose names are lost.
 const UNKNOWN_NAME: &str = "(unknown)";
@@ -38,7 +39,7 @@ pub(crate) fn first_state(
         .map(Seat)
         .zip(catalogue)
         .filter_map(|(seat, node)| Some((seat, folders.get(node)?)));
-    let disks = Vec::from_iter(heard.clone().map(|(seat, it)| it.testimony(seat)));
+    let disks = Vec::from_iter(heard.map(|(seat, it)| it.catalogue.testimony(seat)));
     if !are_enough(&disks, catalogue.len()) {
         let silent = Vec::from_iter(
             catalogue
@@ -52,15 +53,15 @@ pub(crate) fn first_state(
             silent.join(", ")
         ));
     }
-    let mut notes = BTreeSet::from_iter(heard.flat_map(|(_, it)| it.notes.iter().cloned()));
-    let mut logs = Logs::new();
-    for (&node, holdings) in folders {
-        for (listing, bytes) in &holdings.groups {
-            notes.insert(Note::Listing(listing.clone()).to_bytes());
-            logs.insert((listing.spec.id, node), *bytes);
-        }
+    let mut jobs = Job::all_of(&folders.values().flat_map(Holdings::notes).collect())?;
+    let deleted = deleted(&jobs, &disks, folders);
+    if let Some((id, _)) = jobs
+        .iter()
+        .find(|it| it.1.is_unreadable && !deleted.contains_key(it.0))
+    {
+        return Err(unknown_entry(Some(id)));
     }
-    let jobs = Job::all_of(&notes);
+    jobs.retain(|id, _| !matches!(deleted.get(id), Some(Deleted::Purged)));
 
     let holders = jobs
         .values()
@@ -75,11 +76,17 @@ pub(crate) fn first_state(
         });
         let (circuits, saved) = (circuits(id, job), job.saved_groups());
         let group = |Listing { name, spec, .. }: &Listing| {
-            let log = |node: &String| logs.get(&(spec.id, node.as_str())).copied();
+            let log = |node: &String| folders.get(node.as_str())?.logs.get(&spec.id);
+            let has_missed =
+                |node: &&String| has_missed(folders, node, spec.id, deleted.contains_key(id));
+            // So many can catch up only with each other.
+            let is_partial =
+                spec.replicas.iter().filter(has_missed).count() >= quorum(spec.replicas.len());
             let seat = |node: &String| {
+                let is_whole = log(node).is_some() && (is_partial || !has_missed(&node));
                 (
                     members[node.as_str()],
-                    log(node).is_some() || !folders.contains_key(node.as_str()),
+                    is_whole || !folders.contains_key(node.as_str()),
                 )
             };
             let circuit = result_name(name.split('/').next().unwrap_or_default());
@@ -97,7 +104,14 @@ pub(crate) fn first_state(
                 } else {
                     Stage::Placed
                 },
-                bytes: spec.replicas.iter().filter_map(log).max().unwrap_or(0),
+                bytes: spec
+                    .replicas
+                    .iter()
+                    .filter_map(log)
+                    .map(|it| it.bytes)
+                    .max()
+                    .unwrap_or(0),
+                is_partial,
                 seats: spec.replicas.iter().map(seat).collect(),
             }
         };
@@ -112,14 +126,14 @@ pub(crate) fn first_state(
         let groups = job.groups.iter().map(group).collect();
         state.import_job(submission, circuits, groups);
     }
-    for id in deleted_jobs(&disks) {
-        state.import_deletion(id, None);
+    for (id, deleted) in deleted {
+        match deleted {
+            Deleted::Hidden(age_ms) => state.import_deletion(&id, age_ms),
+            Deleted::Purged => _ = state.import_id(&id),
+        }
     }
     Ok(state)
 }
-
-/// The bytes of each group's log on each node.
-type Logs<'a> = BTreeMap<(GroupId, &'a str), u64>;
 
 /// The numbers of `nodes`. Those that are no members yet join, as down.
 fn admit<'a>(
@@ -145,11 +159,6 @@ fn admit<'a>(
         Ok((node, id))
     };
     nodes.into_iter().map(number).collect()
-}
-
-/// `store create` left the ending out.
-fn result_name(circuit: &str) -> String {
-    format!("{}.qasm", circuit.strip_suffix(".qasm").unwrap_or(circuit))
 }
 
 fn ended(ending: Ending) -> Circuit {
@@ -178,6 +187,7 @@ fn circuits(id: &str, job: &Job) -> Vec<Circuit> {
         .map(|(name, it)| (name, (it.spec.id, it.cost)));
     for (name, home) in unannounced.chain(announced) {
         let mut lineage = Lineage::new(job, name, home);
+        lineage.is_complete &= !job.is_unreadable;
         lineage.is_complete &= is_bare(id) || job.homes.contains_key(name);
         let mut circuit = ended(Ending::Imported(lineage.clone().encode()));
         // For `status`, which shows the latest regions whether or not they are the best.

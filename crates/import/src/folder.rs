@@ -1,58 +1,59 @@
 //! What an earlier release has left in one data folder.
 
-use std::collections::BTreeSet;
+mod catalogue_log;
+mod job_entries;
+mod set_aside;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use regraft_control::{JobKey, JobRegister};
-use regraft_node::remove_group_folder;
-use regraft_runtime::fs::{modified, read_dir};
-use regraft_store::protocol::Stream;
-use regraft_store::{BlobId, CatalogueLog, ClusterTag, Disk, Folder, Seat, Wire};
+use regraft_node::{jobs_to_undelete, remove_group_folder};
+use regraft_runtime::fs::read_dir;
+use regraft_store::{BlobId, ClusterTag, GroupId, Wire};
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::{Listing, Note};
+pub(crate) use self::catalogue_log::CatalogueCopy;
+pub(crate) use self::set_aside::deletion_mark;
+use crate::catalogue::Listing;
 
-use crate::testimony::{Provenance, Testimony};
-
-const CATALOGUE_FOLDER: &str = "groups/00000000000000000000000000000000";
-/// What that is called once control has taken its place. Nothing reads it then.
-const IMPORTED_FOLDER: &str = "catalogue.imported";
+const GROUPS_FOLDER: &str = "groups";
+const LOG_FILE: &str = "log";
 
 /// All that the import needs of a folder.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Holdings {
-    /// Of its log of the catalogue, as are the next three.
-    pub provenance: Provenance,
-    pub is_damaged: bool,
-    pub starts: BTreeSet<Stream>,
-    pub notes: Vec<Vec<u8>>,
-    /// The other groups of which it has a log, with the bytes of each.
-    pub groups: Vec<(Listing, u64)>,
+    pub catalogue: CatalogueCopy,
+    /// What it has of the catalogue's notes beside that: its groups' listings, and its jobs' entries.
+    pub copies: Vec<Vec<u8>>,
+    /// Those of the other groups.
+    pub logs: BTreeMap<GroupId, Log>,
+    /// The [marks](deletion_mark) of the deleted groups that it has held, or should have.
+    pub marks: BTreeSet<GroupId>,
+    /// The jobs that an operator has asked to have back.
+    pub wanted: BTreeSet<String>,
+}
+
+/// A group's log that is not empty.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Log {
+    pub bytes: u64,
+    /// For how long it has been set aside, if it is.
+    pub aside_ms: Option<u64>,
+    /// Whether a deletion has kept it from catching up, so that it may lack what its seat had saved.
+    pub has_missed: bool,
 }
 
 impl Wire for Holdings {}
 
 impl Holdings {
     pub fn is_empty(&self) -> bool {
-        self.provenance == Provenance::New && self.notes.is_empty() && self.groups.is_empty()
+        self.catalogue.notes.is_empty() && self.copies.is_empty() && self.logs.is_empty()
     }
 
-    pub fn testimony(&self, seat: Seat) -> Testimony {
-        let deleted = self
-            .notes
-            .iter()
-            .filter_map(|note| match Note::from_bytes(note) {
-                Ok(Note::Tombstone(job)) => Some(job),
-                _ => None,
-            });
-        Testimony {
-            seat,
-            provenance: self.provenance,
-            is_damaged: self.is_damaged,
-            starts: self.starts.clone(),
-            deleted: deleted.collect(),
-        }
+    pub fn notes(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.catalogue.notes.iter().chain(&self.copies)
     }
 }
 
@@ -64,63 +65,71 @@ impl Wire for ListingFile {}
 
 pub(crate) struct OldFolder {
     pub path: PathBuf,
+    pub node: String,
     pub cluster: ClusterTag,
+}
+
+/// Whether this release has opened the group in `folder`.
+fn is_opened(folder: &Path) -> bool {
+    folder.join("seats").exists()
+}
+
+fn log_bytes(folder: &Path) -> u64 {
+    fs::metadata(folder.join(LOG_FILE)).map_or(0, |it| it.len())
+}
+
+/// What `folder` holds, if it is there.
+fn paths_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    match read_dir(folder) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => Ok(entries?.iter().map(|it| it.path()).collect()),
+    }
+}
+
+fn group_in(folder: &Path) -> Option<GroupId> {
+    let id: GroupId = folder.file_name()?.to_str()?.parse().ok()?;
+    (id != GroupId::CATALOGUE).then_some(id)
 }
 
 impl OldFolder {
     /// It writes nothing, so it gives the same after any kill.
     pub fn holdings(&self) -> io::Result<Holdings> {
-        let with_size = |(folder, listing): (PathBuf, _)| {
-            Some((listing, fs::metadata(folder.join("log")).ok()?.len()))
-        };
-        let catalogue = self.catalogue().unwrap_or_else(|cause| {
-            tracing::warn!(%cause, "cannot read the catalogue's log, so the import relies on other nodes'");
-            Holdings::default()
-        });
-        Ok(Holdings {
-            groups: self.groups()?.into_iter().filter_map(with_size).collect(),
-            ..catalogue
-        })
-    }
-
-    fn catalogue(&self) -> io::Result<Holdings> {
-        let folder = self.path.join(CATALOGUE_FOLDER);
-        if !folder.join("log").try_exists()? {
-            return Ok(Holdings::default());
+        let mut logs = BTreeMap::<_, Log>::new();
+        for folder in self.group_folders()? {
+            let (id, log) = (group_in(&folder), set_aside::log_in(&folder));
+            // A restore over a data folder can leave a group in both places.
+            if let Some(id) = id.filter(|it| log.bytes > logs.get(it).map_or(0, |it| it.bytes)) {
+                logs.insert(id, log);
+            }
         }
-        let log = CatalogueLog::read(&*Folder::open(&folder)?.open("log")?, self.cluster)?;
-        let is_copying = self.path.join("copying").exists() && !folder.join("copied").exists();
-        let file = fs::metadata(folder.join("log"))?;
+        let listings = self.groups()?.into_iter().map(|it| it.1.to_note());
         Ok(Holdings {
-            provenance: match (file.created(), modified(&folder.join("log"))) {
-                _ if is_copying || folder.join("added").exists() => Provenance::New,
-                // A copy that keeps its times is born after its last change, until a node runs on it.
-                (Ok(born), Ok(changed)) if born > changed => Provenance::Copy,
-                _ => Provenance::Unknown,
-            },
-            is_damaged: log.is_damaged,
-            starts: log.starts.into_iter().collect(),
-            notes: log.notes,
-            groups: Vec::new(),
+            catalogue: self.catalogue(),
+            copies: listings.chain(self.job_entries()?).collect(),
+            logs,
+            marks: self.marks(),
+            wanted: (jobs_to_undelete(&self.path)?.into_iter().flatten()).collect(),
         })
     }
 
-    /// The folders of the groups that this release has not opened.
+    /// Those of the groups that this release has not opened, set aside or not.
+    fn group_folders(&self) -> io::Result<Vec<PathBuf>> {
+        let mut folders = paths_in(&self.path.join(GROUPS_FOLDER))?;
+        folders.extend(paths_in(&self.path.join(set_aside::FOLDER))?);
+        folders.retain(|it| group_in(it).is_some() && it.is_dir() && !is_opened(it));
+        Ok(folders)
+    }
+
+    /// Those of them that say whose they are.
     pub fn groups(&self) -> io::Result<Vec<(PathBuf, Listing)>> {
-        let mut groups = Vec::new();
-        for entry in read_dir(&self.path.join("groups"))? {
-            let folder = entry.path();
-            groups.extend(
-                self.listing(&folder)
-                    .filter(|it| !it.job.is_empty())
-                    .map(|it| (folder, it)),
-            );
-        }
-        Ok(groups)
+        let listed = |folder: PathBuf| {
+            let listing = self.listing(&folder).filter(|it| !it.job.is_empty())?;
+            Some((folder, listing))
+        };
+        Ok((self.group_folders()?.into_iter().filter_map(listed)).collect())
     }
 
     fn listing(&self, folder: &Path) -> Option<Listing> {
-        (!folder.join("seats").exists()).then_some(())?;
         let ListingFile(listing, checksum) =
             Wire::from_bytes(&fs::read(folder.join("listing")).ok()?).ok()?;
         let is_intact =
@@ -131,22 +140,11 @@ impl OldFolder {
             .then_some(listing)
     }
 
-    /// Takes the catalogue's log out from among the groups.
-    pub fn retire_catalogue(&self) {
-        if let Err(cause) = fs::rename(
-            self.path.join(CATALOGUE_FOLDER),
-            self.path.join(IMPORTED_FOLDER),
-        ) && cause.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!(%cause, "cannot move the catalogue's folder away");
-        }
-    }
-
-    /// Removes those of `groups` that are deleted, and that this release has still not opened. No orders
+    /// Removes those of `groups` that are purged, and that this release has still not opened. No orders
     /// will ever name them.
-    pub fn remove_deleted(&self, groups: &[(PathBuf, Listing)], jobs: &JobRegister) {
+    pub fn remove_purged(&self, groups: &[(PathBuf, Listing)], jobs: &JobRegister) {
         for (folder, Listing { job, .. }) in groups {
-            if jobs.is_purged(JobKey::imported(job)) && self.listing(folder).is_some() {
+            if jobs.is_purged(JobKey::imported(job)) && !is_opened(folder) {
                 remove_group_folder(folder);
             }
         }

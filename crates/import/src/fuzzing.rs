@@ -4,14 +4,16 @@ use regraft_circuit::Cost;
 use regraft_control::{ClusterEpoch, Ending, FolderId, Profile, Settings, State};
 use regraft_store::{BlobId, GroupId, Wire};
 
-use crate::catalogue::{Announcement, Entry, Listing, Note, Part, Plan, Round, Spare, Spec};
+use crate::catalogue::{
+    Announcement, Entry, FinalResult, Listing, Note, Part, Plan, Round, Spare, Spec, WrittenBest,
+};
 use crate::first_state::first_state;
 use crate::folder::Holdings;
 use crate::lineage::Lineage;
 
 pub(crate) const JOB: &str = "night";
 
-/// A job whose `a.qasm` is whole and has a spare, whose `b.qasm` has two rounds, and whose `c.qasm` was being sent.
+/// A job whose `a.qasm` is whole, final and has a spare, whose `b.qasm` has two rounds, and whose `c.qasm` was being sent.
 pub fn sample_notes() -> Vec<Vec<u8>> {
     let names = [
         "a.qasm",
@@ -74,15 +76,39 @@ pub fn sample_notes() -> Vec<Vec<u8>> {
     let notes = announcements
         .into_iter()
         .map(|it| Note::Announcement(JOB.into(), it.to_bytes()));
+    let best = WrittenBest {
+        name: names[0].into(),
+        round: None,
+        selections: Vec::new(),
+        cost: entry(0).cost,
+    };
+    let (home, fetched) = (entry(0).spec.id, Some(best.clone()));
+    let records = [
+        Announcement::Read(vec![(home, best.cost)]),
+        Announcement::Carried(home, Cost::new(1, 1)),
+        Announcement::Written(best.clone()),
+        Announcement::Final(vec![FinalResult {
+            home,
+            best,
+            fetched,
+        }]),
+    ];
     Vec::from_iter(
         notes
             .chain((0..names.len()).map(entry).map(listing))
+            .chain(records.map(|it| Note::Announcement(JOB.into(), it.to_bytes())))
             .map(|it| it.to_bytes()),
     )
 }
 
 /// That of a lone node with these `notes`.
 pub(crate) fn state_of(notes: Vec<Vec<u8>>) -> Option<State> {
+    state_with(notes, Holdings::default()).ok()
+}
+
+/// The same if it has the `rest` too.
+pub(crate) fn state_with(notes: Vec<Vec<u8>>, mut rest: Holdings) -> Result<State, String> {
+    rest.catalogue.notes = notes;
     let state = State::new(
         Settings {
             repair_after_ms: 0,
@@ -100,20 +126,7 @@ pub(crate) fn state_of(notes: Vec<Vec<u8>>) -> Option<State> {
         stores: true,
         threads: 0,
     };
-    first_state(
-        state,
-        &["node"],
-        &[(
-            "node",
-            Holdings {
-                notes,
-                ..Holdings::default()
-            },
-        )]
-        .into(),
-        profile,
-    )
-    .ok()
+    first_state(state, &["node"], &[("node", rest)].into(), profile)
 }
 
 /// The first state does not depend on the order of the `notes`, control can open it again, and each of its

@@ -1,48 +1,21 @@
-//! The input of an imported circuit. No text was stored, but its lowered gates and its frame.
-//!
-//! The root of the circuit's own group has these as its frame, in order:
-//!
-//! 1. if the input was cheaper before it was lowered for the search, a mark and that form of it;
-//! 2. the frame of the lowered input;
-//! 3. if it was cut from the start, the region of each gate, as runs. That root then has no gates.
+//! The input of an imported circuit. No text was stored, but its lowered gates and its [frame](crate::stored_frame).
+//! The root of a circuit that was cut from the start has no gates.
+
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
-use regraft_circuit::Circuit;
-use regraft_circuit::codec::{DecodeError, Reader};
+use regraft_circuit::codec::Reader;
+use regraft_circuit::{Circuit, Held};
 use regraft_control::Region;
-use regraft_owner::{Baseline, Original};
-use regraft_qasm::{Frame, Program};
+use regraft_owner::{Baseline, Original, Placement, Syndromes};
+use regraft_qasm::Program;
 use regraft_runtime::task::block_in_place;
 use regraft_store::{Libraries, Root};
 
 use crate::circuit::{ImportedCircuit, Way};
-use crate::job_files::{JobInput, Source};
-
-/// The mark. No frame has this format.
-const UNLOWERED_FORMAT: u8 = 128;
-
-struct StoredFrame<'a> {
-    unlowered: Option<Program>,
-    frame: Frame,
-    runs: Reader<'a>,
-}
-
-impl<'a> StoredFrame<'a> {
-    fn decode(stored: &'a [u8]) -> Result<Self, DecodeError> {
-        let (mut rest, mut unlowered) = (Reader::new(stored), None);
-        if stored.first() == Some(&UNLOWERED_FORMAT) {
-            rest.byte()?;
-            let (frame, circuit) = (Frame::decode(&mut rest)?, Circuit::decode(&mut rest)?);
-            unlowered = Some(Program { circuit, frame });
-        }
-        Ok(Self {
-            unlowered,
-            frame: Frame::decode(&mut rest)?,
-            runs: rest,
-        })
-    }
-}
+use crate::job_files::Source;
+use crate::stored_frame::{StoredFrame, decode_placement};
 
 /// The input, from its `runs` and the `roots` of its first round.
 fn rejoin(runs: &mut Reader, roots: &[Circuit]) -> anyhow::Result<Circuit> {
@@ -63,14 +36,13 @@ fn rejoin(runs: &mut Reader, roots: &[Circuit]) -> anyhow::Result<Circuit> {
 }
 
 impl ImportedCircuit {
-    /// The input from which `way` starts, checked against its `file` if that is given. Also tells whether it
-    /// has syndrome extraction, which no earlier release kept.
+    /// The input from which `way` starts, checked against its `file` if that is given.
     pub async fn original(
         &self,
         way: &Way,
         libraries: &Libraries,
         file: Option<Source>,
-    ) -> anyhow::Result<(Original, bool)> {
+    ) -> anyhow::Result<Original> {
         let home = &self.holder(self.lineage.home, None).await?;
         let root = self.client.root(home).await?;
         let blobs = |ids| self.client.blobs(home, ids);
@@ -85,43 +57,69 @@ impl ImportedCircuit {
         )?;
         block_in_place(|| {
             let StoredFrame {
+                placement,
+                baseline,
                 unlowered,
                 frame,
-                mut runs,
+                regions: mut runs,
             } = StoredFrame::decode(&frame)?;
             let mut roots = first
                 .into_iter()
                 .map(|it| Root::decode_circuit(&it))
                 .collect::<Result<Vec<_>, _>>()?;
-            let circuit = match runs.is_empty() && roots.len() == 1 {
+            let mut circuit = match runs.is_empty() && roots.len() == 1 {
                 true => roots.remove(0),
                 false => rejoin(&mut runs, &roots)?,
             };
             drop(roots);
             let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
-            let mut input = JobInput {
-                program: Program { circuit, frame },
-                coupling: Root::decode_coupling(&coupling)?,
-                written: None,
-            };
-            if let Some(file) = file {
-                input = file.check(input, checker.library())?;
-            }
-            let syndromes = input
-                .program
-                .syndrome_extraction(checker.library().gate_set());
-            let mut original =
-                Original::new(input.program, checker, input.coupling.map(Into::into));
-            if let Some((text, gates)) = input.written {
-                original.baseline = Baseline::new(&original, (&text, &gates), true)?;
-            } else if let Some(declared) =
-                unlowered.filter(|it| original.directions().first_against(&it.circuit).is_none())
+            let held = Held::release(&mut circuit, checker.library().gate_set());
+            let coupling = Root::decode_coupling(&coupling)?.map(Arc::new);
+            let mut original = Original::new(Program { circuit, frame }, checker.clone(), coupling);
+            (original.held, original.baseline) = (held, baseline);
+            original.is_layout_free = placement.is_some();
+            if let Some(bytes) = placement.filter(|it| !it.is_empty()) {
+                let (input, block) = decode_placement(bytes, checker)?;
+                if let Some(file) = file {
+                    return file.check_placed(original, input, block);
+                }
+                original.placement = Some(Placement::leading_to(&original, input, block)?.0);
+            } else if let Some(file) = file {
+                return file.check(original);
+            } else if let Some(declared) = unlowered
+                && (original.directions().first_against(&declared.circuit)).is_none()
             {
                 original.baseline =
-                    Baseline::of_declared(&declared, original.checker.library().result_gates())?;
+                    Baseline::of_declared(&declared, checker.library().result_gates())?;
             }
-            Ok((original, !syndromes.is_empty()))
+            Ok(original)
         })
+    }
+
+    /// What the user must be told of the circuit `name`, whose `original` has been checked against its file or not.
+    pub fn warnings(&self, name: &str, original: &Original, has_file: bool) -> Vec<String> {
+        let (gates, mut warnings) = (original.checker.library().gate_set(), Vec::new());
+        if original.held.is_empty()
+            && original.frame.effects().statements() > 0
+            && !original
+                .given()
+                .program()
+                .syndrome_extraction(gates)
+                .is_empty()
+        {
+            warnings.push(Syndromes::warning(name));
+        }
+        // Every later release has noted the results of a job that has ended.
+        let record = &self.lineage.record;
+        let may_be_of_0_2_0 =
+            record.least.is_none() && record.final_best.is_none() && !original.is_layout_free;
+        let has_no_directions = (original.coupling.iter()).any(|it| it.directions().is_empty());
+        if may_be_of_0_2_0 && has_no_directions && !has_file {
+            warnings.push(format!(
+                "{name}: its job may not have stored which pairs of qubits are one-way; if any is, fetch it with --inputs"
+            ));
+        }
+        warnings
     }
 
     async fn gates_of(&self, region: &Region) -> Result<Vec<u8>, regraft_node::Error> {

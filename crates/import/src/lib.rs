@@ -1,4 +1,4 @@
-//! Opens the clusters and jobs of releases up to 0.2.0, which had a catalogue in the place of control.
+//! Opens the clusters and jobs of releases up to 0.3.0, which had a catalogue in the place of control.
 //!
 //! ```text
 //! each node's old folder ──▶ the founder ──▶ control's first state: jobs, seats, and a lineage for each circuit
@@ -11,6 +11,7 @@
 
 mod catalogue;
 mod circuit;
+mod deletions;
 mod first_state;
 mod folder;
 #[doc(hidden)]
@@ -18,6 +19,8 @@ pub mod fuzzing;
 mod input;
 mod job_files;
 mod lineage;
+mod record;
+mod stored_frame;
 mod testimony;
 mod upgrade;
 

@@ -9,7 +9,8 @@ use regraft_control::{Pick, Region, Round};
 use regraft_store::{BlobId, GroupId, Wire};
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::Job;
+use crate::catalogue::{Job, result_name};
+use crate::record::Record;
 
 /// Regions that, one after another, equal the input.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,7 +23,7 @@ pub(crate) struct Cut {
     pub regions: Vec<(GroupId, Cost)>,
 }
 
-/// A group with the root of another, and the records that lead to its `best`.
+/// A group with the root of another, and the records that lead to its `best`. It may have got more since.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Spare {
     pub of: GroupId,
@@ -49,6 +50,7 @@ pub(crate) struct Lineage {
     pub strays: Vec<GroupId>,
     /// Whether nothing else shows that.
     pub is_complete: bool,
+    pub record: Record,
 }
 
 /// What control keeps. A new format gets a new variant.
@@ -59,7 +61,7 @@ enum Stored {
 
 impl Wire for Stored {}
 
-fn is_possible(cost: Cost) -> bool {
+pub(crate) fn is_possible(cost: Cost) -> bool {
     (0..=Circuit::MAX_GATES as i64).contains(&cost.gates)
         && (0..=i64::from(u32::MAX)).contains(&cost.two_qubit)
 }
@@ -77,6 +79,7 @@ impl Lineage {
             spares: Vec::new(),
             strays: Vec::new(),
             is_complete: true,
+            record: Record::default(),
         };
         let began_whole = rounds.iter().all(|round| round.plan.regions == Some(1));
         if began_whole {
@@ -105,17 +108,23 @@ impl Lineage {
             }
         }
         let groups = lineage.groups();
-        let spares = job
-            .spares
-            .iter()
-            .filter(|it| groups.contains(&it.of) && it.best.is_none_or(|it| is_possible(it.cost)));
-        lineage.spares = Vec::from_iter(spares.map(|it| Spare {
-            of: it.of,
-            best: it.best,
-            group: it.spec.id,
-        }));
+        let originals = BTreeMap::from_iter(job.spares.iter().map(|it| (it.spec.id, it.of)));
+        let spares = job.spares.iter().filter_map(|spare| {
+            // A spare of a spare stands for the same group.
+            let chain = std::iter::successors(Some(spare.of), |it| originals.get(it).copied());
+            let of = chain
+                .take(originals.len() + 1)
+                .find(|it| groups.contains(it))?;
+            let (best, group) = (spare.best, spare.spec.id);
+            best.is_none_or(|it| is_possible(it.cost))
+                .then_some(Spare { of, best, group })
+        });
+        lineage.spares = spares.collect();
         let regions = job.regions.get(name).into_iter().flatten().copied();
-        lineage.strays = regions.filter(|it| !groups.contains(it)).collect();
+        let is_stray = |it: &GroupId| !groups.contains(it) && !job.carried.contains_key(it);
+        lineage.strays = regions.filter(is_stray).collect();
+        let (record, is_whole) = Record::new(job, (&result_name(name), &lineage), &places);
+        (lineage.record, lineage.is_complete) = (record, lineage.is_complete && is_whole);
         lineage
     }
 
@@ -127,7 +136,8 @@ impl Lineage {
         let Stored::V1(lineage) = Stored::from_bytes(bytes)?;
         let fits = |(place, cut): (usize, &Cut)| cut.can_follow(&lineage.cuts[..place]);
         ensure!(
-            lineage.cuts.iter().enumerate().all(fits),
+            lineage.cuts.iter().enumerate().all(fits)
+                && lineage.record.graphs().all(|it| it.fits(&lineage)),
             "its rounds do not fit together"
         );
         Ok(lineage)
@@ -236,6 +246,7 @@ mod tests {
             spares: Vec::new(),
             strays: Vec::new(),
             is_complete: true,
+            record: Record::default(),
         }
     }
 

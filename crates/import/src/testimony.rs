@@ -1,5 +1,4 @@
-//! Whether some of the catalogue's logs hold all that was saved, and which of their tombstones are this
-//! cluster's.
+//! Whether some of the catalogue's logs hold all that was saved, and which of their tombstones are this cluster's.
 //!
 //! A restored folder may come from a history that the cluster never had, or has left:
 //!
@@ -9,168 +8,235 @@
 //!            └─ deletes job B ── the cluster now      restored from Monday's copies
 //! ```
 //!
-//! A Tuesday's copy must not bring the tombstone of A, and a Monday's must get that of B. Where the
-//! disks cannot tell the two cases apart, the job is kept: it can be deleted again.
+//! A Tuesday's copy must not bring the tombstone of A, and a Monday's must get that of B.
+//!
+//! An *explanation* divides the disks into current ones, of which none has missed a start of its own
+//! seat that another has seen, and *strays*, which are old or foreign. A tombstone stands unless
+//! "all of its holders are foreign" is as likely an explanation as any in which one is current, or a
+//! disk of the cluster has a record that an operator has undone it.
 
-use std::collections::BTreeSet;
+#[cfg(test)]
+mod model;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_store::protocol::Stream;
 use regraft_store::{SAVED_COPIES, Seat, quorum};
 use serde::{Deserialize, Serialize};
 
+/// How many disks may be old or foreign at once.
+const TOLERATED: usize = SAVED_COPIES - 1;
+
 /// What a node can tell of its catalogue's log without asking a peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Provenance {
+    /// The very file with which the node has caught up, as far as it shows. It may have been rolled
+    /// back in place.
+    Original,
+    /// Another file, or at another path.
+    Copy,
+    /// A copy with which the node has gone on stale, and has yet to catch up.
+    Stale,
     /// There is none, or it began empty and had yet to catch up.
     #[default]
     New,
-    /// No node has run on this very file.
-    Copy,
-    /// It may be an original, a copy, or rolled back in place.
-    Unknown,
 }
 
 /// What the disk of one of the catalogue's nodes shows.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Testimony {
     pub seat: Seat,
     pub provenance: Provenance,
+    /// Whether its log has lost frames since it last caught up.
     pub is_damaged: bool,
     /// The starts that its log lists.
     pub starts: BTreeSet<Stream>,
     /// The jobs for which it has a tombstone.
     pub deleted: BTreeSet<String>,
+    /// How often an operator has had each job back, before any tombstone that the log has for it.
+    pub undeleted: BTreeMap<String, u32>,
 }
 
 /// Whether every majority of so many `seats` has a whole disk among these, or no more can be heard.
 pub(crate) fn are_enough(disks: &[Testimony], seats: usize) -> bool {
-    let is_whole_restore = disks.iter().all(|it| it.provenance != Provenance::Unknown);
+    let is_whole_restore = disks.iter().all(|it| it.provenance != Provenance::Original);
+    let supersedes =
+        |disk: &Testimony, old: &Testimony| disk.starts.iter().any(|it| old.has_missed(it));
     // Disks of two histories supersede each other.
     let is_old = |it: &Testimony| {
-        let later = Vec::from_iter(disks.iter().filter(|other| other.supersedes(it)));
-        2 * later.len() >= disks.len() || later.iter().any(|other| !it.supersedes(other))
+        let later = Vec::from_iter(disks.iter().filter(|other| supersedes(other, it)));
+        2 * later.len() >= disks.len() || later.iter().any(|other| !supersedes(it, other))
     };
     let is_whole = |it: &&Testimony| match it.provenance {
         _ if it.is_damaged || is_old(it) => false,
         Provenance::New => false,
-        Provenance::Copy => is_whole_restore,
-        Provenance::Unknown => true,
+        Provenance::Copy | Provenance::Stale => is_whole_restore,
+        Provenance::Original => true,
     };
     disks.len() == seats || disks.iter().filter(is_whole).count() + quorum(seats) > seats
 }
 
-/// The jobs that the cluster of `disks` can be shown to have deleted.
-///
-/// A tombstone stands if an original has it. With no original, as after a whole restore, it takes three
-/// disks, or all that are not new.
-pub(crate) fn deleted_jobs(disks: &[Testimony]) -> BTreeSet<&String> {
-    let originals = Vec::from_iter(disks.iter().filter(|it| it.is_original(disks)));
-    let stands = |job: &&String| {
-        let has_it = |disk: &Testimony| disk.deleted.contains(*job);
-        let concurs = |disk: &Testimony| has_it(disk) || disk.provenance == Provenance::New;
-        match originals.is_empty() {
-            true => {
-                disks.iter().filter(|it| has_it(it)).count() >= SAVED_COPIES
-                    || disks.iter().all(concurs)
-            }
-            false => originals.iter().any(|it| has_it(it)),
-        }
-    };
-    let (deleted, kept): (BTreeSet<_>, _) =
-        disks.iter().flat_map(|it| &it.deleted).partition(stands);
-    if !kept.is_empty() {
-        tracing::warn!(jobs = ?kept, "a data folder has deletions that its peers do not bear out, so they are dropped");
+/// The jobs that the cluster of `disks` has deleted.
+pub(crate) fn deleted_jobs(disks: &[Testimony]) -> BTreeSet<String> {
+    let (mut deleted, mut kept) = (BTreeSet::new(), BTreeSet::new());
+    for disk in disks {
+        let unfounded = disk.unfounded(disks);
+        deleted.extend(disk.deleted.difference(&unfounded).cloned());
+        kept.extend(unfounded);
+    }
+    if !kept.is_subset(&deleted) {
+        let jobs = &kept - &deleted;
+        tracing::warn!(
+            ?jobs,
+            "a data folder has deletions that its peers do not bear out, so they are dropped"
+        );
     }
     deleted
 }
 
+/// What an explanation supposes of its strays, the likeliest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Strays {
+    FewCopies,
+    ThreeCopies,
+    FewWithAnOriginal,
+    Many,
+}
+
 impl Testimony {
-    /// Whether this has seen the seat of `other` start on another disk than `other`.
-    fn supersedes(&self, other: &Self) -> bool {
-        (self.starts.difference(&other.starts)).any(|start| start.seat == other.seat)
+    /// Whether `start` is of this disk's seat, and took place on another disk.
+    fn has_missed(&self, start: &Stream) -> bool {
+        start.seat == self.seat && !self.starts.contains(start)
     }
 
-    /// A disk is taken for an original if known copies explain every sign of a restore.
-    fn is_original(&self, disks: &[Self]) -> bool {
-        let agrees = |other: &Self| {
-            other.provenance != Provenance::Unknown
-                || !(other.supersedes(self) || self.supersedes(other))
-        };
-        self.provenance == Provenance::Unknown && disks.iter().all(agrees)
+    /// Whether what its log lacks shows anything.
+    fn is_whole(&self) -> bool {
+        !self.is_damaged && self.provenance != Provenance::New
+    }
+
+    /// The jobs that this disk has deleted, and the cluster of `disks` has not. This one is among them.
+    fn unfounded(&self, disks: &[Self]) -> BTreeSet<String> {
+        let is_unfounded =
+            |job: &&String| self.is_undone(job, disks) || Tombstone::new(job, disks).is_foreign();
+        self.deleted.iter().filter(is_unfounded).cloned().collect()
+    }
+
+    /// Whether one of `disks` has had `job` back since this one's tombstone. A copy may have done so apart,
+    /// unless the whole cluster has been moved or restored.
+    fn is_undone(&self, job: &str, disks: &[Self]) -> bool {
+        let has_moved = disks.iter().all(|it| it.provenance != Provenance::Original);
+        disks.iter().any(|it| {
+            (has_moved || it.provenance != Provenance::Copy)
+                && it.undeleted.get(job) > self.undeleted.get(job)
+                && !it.deleted.contains(job)
+        })
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use regraft_store::StartId;
+/// One job's tombstone, and the disks that bear on it.
+struct Tombstone<'a> {
+    holders: Vec<&'a Testimony>,
+    /// Without the new disks.
+    others: Vec<&'a Testimony>,
+    /// Whether the holders and the new disks are more than may be foreign or lost at once.
+    is_widespread: bool,
+    /// Whether enough disks to save it hold it, or may have lost it.
+    may_have_been_saved: bool,
+}
 
-    use super::*;
-
-    /// A letter for each seat, as in the drawing: `m`onday's, `t`uesday's, `n`ow's, `e`mpty, or `-` for one that
-    /// is not heard. `b` is now's, from just before it would have got its tombstone. Capitals show that they are copies.
-    fn disks(letters: &str) -> Vec<Testimony> {
-        let disk = |(seat, letter): (u8, char)| {
-            let (starts, deleted): (&[u64], _) = match letter.to_ascii_lowercase() {
-                'm' => (&[0], None),
-                't' => (&[0, 1], Some("A")),
-                'n' => (&[0, 2], Some("B")),
-                'b' => (&[0, 2], None),
-                'e' => (&[], None),
-                _ => return None,
-            };
-            let of_all = |&start| {
-                (0..5).map(move |seat| Stream {
-                    seat: Seat(seat),
-                    start: StartId(start),
-                })
-            };
-            Some(Testimony {
-                seat: Seat(seat),
-                provenance: match letter {
-                    'e' => Provenance::New,
-                    'A'..='Z' => Provenance::Copy,
-                    _ => Provenance::Unknown,
-                },
-                is_damaged: false,
-                starts: starts.iter().flat_map(of_all).collect(),
-                deleted: deleted.map(String::from).into_iter().collect(),
-            })
-        };
-        (0..).zip(letters.chars()).filter_map(disk).collect()
+impl<'a> Tombstone<'a> {
+    fn new(job: &str, disks: &'a [Testimony]) -> Self {
+        let (holders, mut others): (Vec<_>, Vec<_>) =
+            disks.iter().partition(|it| it.deleted.contains(job));
+        others.retain(|it| it.provenance != Provenance::New);
+        let is_widespread = disks.len() - others.len() > TOLERATED;
+        let whole = others.iter().filter(|it| it.is_whole()).count();
+        Self {
+            may_have_been_saved: disks.len() - whole > TOLERATED,
+            holders,
+            others,
+            is_widespread,
+        }
     }
 
-    fn deleted(letters: &str) -> String {
-        deleted_jobs(&disks(letters)).into_iter().cloned().collect()
-    }
-
-    #[test]
-    fn two_folders_of_any_kind_bring_no_tombstone_and_undo_none() {
-        for first in "mMtTe-".chars() {
-            for second in "mMtTe-".chars() {
-                let letters = format!("nnn{first}{second}");
-                assert!(are_enough(&disks(&letters), 5), "{letters}");
-                assert_eq!(deleted(&letters), "B", "{letters}");
+    fn is_foreign(&self) -> bool {
+        if self.others.is_empty() {
+            return false;
+        }
+        let (mut own, mut foreign) = (Strays::Many, Vec::new());
+        for (current, strays) in self.explanations() {
+            let is_contradicted =
+                |holder: &&Testimony| current.iter().any(|it| self.contradicts(it, holder));
+            if current.iter().any(|it| self.is_on(it)) {
+                own = own.min(strays);
+            } else if self.holders.iter().all(is_contradicted) {
+                foreign.push(strays);
             }
         }
+        foreign.iter().any(|&strays| strays <= own) || self.follows_a_whole_backup()
     }
 
-    #[test]
-    fn one_original_bears_out_a_tombstone_and_denies_one() {
-        for letters in ["nbb--", "nbbMM", "nnTTT", "NNNee", "NNeee"] {
-            assert_eq!(deleted(letters), "B", "{letters}");
-        }
-        for letters in ["MMMTT", "mmmtt", "nbbmm"] {
-            assert_eq!(deleted(letters), "", "{letters}");
+    /// A `disk` that has merely missed the deletion contradicts nobody, and only an original can
+    /// contradict many.
+    fn contradicts(&self, disk: &Testimony, holder: &Testimony) -> bool {
+        (!self.is_widespread || disk.provenance == Provenance::Original)
+            && (self.supersedes(disk, holder) || self.supersedes(holder, disk))
+    }
+
+    /// Each set of disks that can be the current ones, with what that makes of the rest.
+    fn explanations(&self) -> impl Iterator<Item = (Vec<&'a Testimony>, Strays)> {
+        let disks = [&self.holders[..], &self.others].concat();
+        (1..1_u32 << disks.len()).filter_map(move |set| {
+            let pick = |bit| (0..disks.len()).filter(move |at| set >> at & 1 == bit);
+            let [strays, current] = [0, 1].map(|bit| Vec::from_iter(pick(bit).map(|at| disks[at])));
+            let is_superseded =
+                |old: &&Testimony| current.iter().any(|it| self.supersedes(it, old));
+            (!current.iter().any(is_superseded)).then(|| (current, self.rank(&strays)))
+        })
+    }
+
+    fn rank(&self, strays: &[&Testimony]) -> Strays {
+        let looks_original = |it: &&Testimony| match it.provenance {
+            Provenance::Original => true,
+            // It has run with whatever it holds, but may lack what it once had.
+            Provenance::Stale => self.is_on(it),
+            Provenance::Copy | Provenance::New => false,
+        };
+        match (strays.len(), strays.iter().any(looks_original)) {
+            (..=TOLERATED, false) => Strays::FewCopies,
+            (SAVED_COPIES, false) => Strays::ThreeCopies,
+            (..=TOLERATED, true) => Strays::FewWithAnOriginal,
+            _ => Strays::Many,
         }
     }
 
-    #[test]
-    fn silent_empty_and_old_disks_all_count_as_lost() {
-        for letters in ["nnn--", "NNN--", "nnne-", "neeee", "eeeee", "nn-", "n"] {
-            assert!(are_enough(&disks(letters), letters.len()), "{letters}");
+    /// Whether the cluster has gone back to before the deletion, and the holders have missed that.
+    /// Copies that were made in turn need not contradict them. But more are older than the deletion
+    /// than can have been restored singly, or than can have missed it.
+    fn follows_a_whole_backup(&self) -> bool {
+        let (mut restored, mut missed) = (0, 0);
+        for other in &self.others {
+            if self.holders.iter().any(|it| self.supersedes(other, it)) {
+                continue;
+            } else if other.provenance != Provenance::Original {
+                restored += 1;
+            } else if let [holder] = self.holders[..] {
+                missed += usize::from(other.is_whole() && !self.supersedes(holder, other));
+            }
         }
-        for letters in ["nn---", "nne--", "nnM--", "nnm--", "nnee-", "eeee-", "ne-"] {
-            assert!(!are_enough(&disks(letters), letters.len()), "{letters}");
-        }
+        restored.max(missed) > TOLERATED
+    }
+
+    /// Whether `disk` has seen a start that `old` has missed. Damage excuses that, but not in the
+    /// holders of a tombstone that too few disks can have had.
+    fn supersedes(&self, disk: &Testimony, old: &Testimony) -> bool {
+        (old.is_whole() || (self.is_on(old) && !self.may_have_been_saved))
+            && disk.starts.iter().any(|start| old.has_missed(start))
+    }
+
+    fn is_on(&self, disk: &Testimony) -> bool {
+        self.holders.iter().any(|it| it.seat == disk.seat)
     }
 }

@@ -4,11 +4,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
+use anyhow::anyhow;
 use regraft_control::{FolderId, JobRegister, Profile, State};
 use regraft_node::{Cluster, Import, NodeName};
-use regraft_store::{ClusterTag, Wire};
+use regraft_store::{ClusterTag, Seat, Wire};
 
-use crate::catalogue::Listing;
+use crate::catalogue::{Job, Listing, unknown_entry};
 use crate::first_state::{Folders, first_state};
 use crate::folder::{Holdings, OldFolder};
 
@@ -20,17 +21,35 @@ pub struct Upgrade {
     groups: OnceLock<Vec<(PathBuf, Listing)>>,
 }
 
+/// For this release's first start. The founder checks all folders' entries, but by then they say that they are this release's.
+fn check_entries(folder: &OldFolder) -> Result<(), String> {
+    if folder.path.join("member").exists() {
+        return Ok(());
+    }
+    let (catalogue, copies) = (folder.catalogue(), folder.job_entries().unwrap_or_default());
+    let deleted = catalogue.testimony(Seat(0)).deleted;
+    let jobs = Job::all_of(&catalogue.notes.iter().chain(&copies).collect())?;
+    let unreadable = jobs
+        .iter()
+        .find(|it| it.1.is_unreadable && !deleted.contains(it.0));
+    unreadable.map_or(Ok(()), |it| Err(unknown_entry(Some(it.0))))
+}
+
 impl Upgrade {
-    /// For the node of `cluster` whose folder is `data`.
-    pub fn new(cluster: &Cluster, data: &Path) -> Self {
-        Self {
-            folder: OldFolder {
-                path: data.into(),
-                cluster: ClusterTag::of(cluster.id()),
-            },
+    /// For the `node` of `cluster` whose folder is `data`. It writes nothing, and fails if the folder has an entry
+    /// that the import does not know.
+    pub fn new(cluster: &Cluster, node: &NodeName, data: &Path) -> anyhow::Result<Self> {
+        let folder = OldFolder {
+            path: data.into(),
+            node: node.to_string(),
+            cluster: ClusterTag::of(cluster.id()),
+        };
+        check_entries(&folder).map_err(|cause| anyhow!("{}: {cause}", data.display()))?;
+        Ok(Self {
+            folder,
             cluster: cluster.clone(),
             groups: OnceLock::new(),
-        }
+        })
     }
 
     /// All that is known of a node that does not answer. It says the rest if it comes back.
@@ -82,11 +101,15 @@ impl Import for Upgrade {
         groups.into_iter().map(|it| it.1.job).collect()
     }
 
+    fn bring_back(&self) -> io::Result<()> {
+        self.folder.bring_back()
+    }
+
     fn tidy(&self, jobs: &JobRegister) {
         let groups = self.groups.get_or_init(|| {
             self.folder.retire_catalogue();
             self.folder.groups().unwrap_or_default()
         });
-        self.folder.remove_deleted(groups, jobs);
+        self.folder.remove_purged(groups, jobs);
     }
 }

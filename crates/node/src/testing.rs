@@ -41,18 +41,25 @@ pub async fn found(client: &Client, id: GroupId, purpose: Purpose) -> GroupSpec 
     founded.expect("the group is placed")
 }
 
-/// Deletes `job`, and has it purged as a full disk would.
+/// Deletes and [purges](purge_job) `job`.
 pub async fn delete_job(client: &Client, job: &str) {
-    let (job, _) = client.control().job(job).await.expect("it exists");
+    let (key, _) = client.control().job(job).await.expect("it exists");
+    apply(client, Command::Delete(key.into())).await;
+    purge_job(client, job).await;
+}
+
+/// Has the deleted `job` purged, as a full disk would.
+pub async fn purge_job(client: &Client, job: &str) {
+    let Ok(regraft_control::Fate::Hidden(job)) = client.control().fate(job).await else {
+        panic!("{job} is not hidden");
+    };
     let overview = client.control().overview().await.expect("control answers");
-    let purge = Command::Purge(job.into(), Some(overview.nodes[0].0));
-    let outcomes = client
-        .control()
-        .propose(vec![Command::Delete(job.into()), purge])
-        .await;
-    for outcome in outcomes.expect("control answers") {
-        outcome.expect("it is purged");
-    }
+    apply(client, Command::Purge(job, Some(overview.nodes[0].0))).await;
+}
+
+async fn apply(client: &Client, command: Command) {
+    let outcomes = client.control().propose(vec![command]).await;
+    (outcomes.expect("control answers").remove(0)).expect("it is applied");
 }
 
 #[cfg(test)]

@@ -433,6 +433,11 @@ impl Following {
         side_by_side(Vec::from_iter(regions.iter().map(count))).await
     }
 
+    /// Says that its first group began with so much two-qubit `gain` from an earlier result.
+    pub fn note_carried(&self, gain: i64) {
+        self.account.lock().carried = gain;
+    }
+
     /// Completes the `report` of its result with all that has been counted.
     pub fn settle(&self, report: &mut CircuitReport) -> Vec<WorkerReport> {
         self.account

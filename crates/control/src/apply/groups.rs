@@ -86,6 +86,7 @@ impl State {
             former: BTreeMap::new(),
             survivors: Vec::new(),
             unheard: Vec::new(),
+            is_partial: false,
             changed: 0,
         };
         nodes

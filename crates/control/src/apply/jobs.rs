@@ -62,6 +62,7 @@ impl State {
             submitted_ms: self.now_ms(),
             stopped_ms: None,
             finished_ms: names.is_empty().then_some(self.now_ms()),
+            skipped_ms: 0,
             circuits: names
                 .into_iter()
                 .map(|name| Circuit {
@@ -98,8 +99,8 @@ impl State {
             .jobs
             .values_mut()
             .filter(|it| it.finished_ms.is_some());
-        for keep_ms in finished.flat_map(|it| &mut it.submission.keep_ms) {
-            *keep_ms = keep_ms.saturating_add(skipped_ms);
+        for job in finished {
+            job.skipped_ms = job.skipped_ms.saturating_add(skipped_ms);
         }
         for deletion in self.tables.deleted.values_mut().map(|it| &mut it.deletion) {
             deletion.purge_ms = deletion.purge_ms.saturating_add(skipped_ms);

@@ -55,6 +55,8 @@ impl Host {
             let slot = Slot {
                 summary: file
                     .summary
+                    // A bare group is retired only while it is hidden, so it may have grown since.
+                    .filter(|_| file.tenure.kind != Kind::Bare)
                     .filter(|it| self.libraries().keep_for(id, &it.library)),
                 ..Slot::new(file.tenure, Source::Disk)
             };

@@ -103,13 +103,14 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
     let member = args.member(cluster)?;
     let listed = member.threads.unwrap_or(cores) * usize::from(member.search);
     let threads = args.threads.map_or(listed, usize::from);
+    let import = Arc::new(Upgrade::new(cluster, &member.name, &args.data)?);
     let host = Host::start_with(
         cluster,
         &args.data,
         Startup {
             member,
             threads,
-            import: Some(Arc::new(Upgrade::new(cluster, &args.data))),
+            import: Some(import),
         },
     )?;
     follow_spare_memory(&host);

@@ -166,3 +166,16 @@ fn a_job_of_0_2_0_needs_no_files() {
         );
     }
 }
+
+/// The job had no `--coupling`, and its input is `cx q[0],q[1]; swap q[0],q[1]; cx q[1],q[2];`.
+#[test]
+fn a_swap_in_a_job_of_0_2_0_with_no_map_does_not_make_its_pair_two_way() {
+    let job = "2027-01-09T005406-7d8c792827dafc5c8fb999ec";
+    let stored = Stored::by(["d82d189-no-map", job]);
+    stored.fetch("", 0);
+    let result = stored.result("one-way.qasm").unwrap();
+    assert!(
+        !result.contains("cx q[1],q[0]"),
+        "a gate goes against its pair"
+    );
+}

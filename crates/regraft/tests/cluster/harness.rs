@@ -229,6 +229,16 @@ impl Cluster {
         std::fs::remove_dir_all(self.path(node)).unwrap();
     }
 
+    /// Has the deleted `job` purged, as a full disk would.
+    pub fn purge(&self, job: &str) {
+        let file = regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap();
+        let purge = async {
+            regraft_node::testing::purge_job(&regraft_node::Client::connect(&file).unwrap(), job)
+                .await
+        };
+        tokio::runtime::Runtime::new().unwrap().block_on(purge);
+    }
+
     /// A new group whose circuit is `body` on two qubits.
     pub fn create(&self, body: &str) -> Group<'_> {
         let file = self.path("circuit.qasm");

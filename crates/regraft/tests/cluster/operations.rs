@@ -41,12 +41,13 @@ fn status_shows_nodes_and_circuits() {
 }
 
 #[test]
-fn a_deleted_job_leaves_every_node_even_one_that_was_down() {
+fn a_purged_job_leaves_every_node_even_one_that_was_down() {
     let cluster = Cluster::new(5);
     let (doomed, kept) = (cluster.create_pairs(1), cluster.create_pairs(1));
     assert!(doomed.folder("node4").exists());
     cluster.kill("node4");
     succeed(&mut cluster.command(&["cluster", "delete", doomed.field("job")]));
+    cluster.purge(doomed.field("job"));
     cluster.up(5);
     for node in doomed.replicas() {
         eventually("the folder is removed", || !doomed.folder(node).exists());

@@ -12,10 +12,12 @@ mod growing;
 mod local;
 mod logging;
 mod losses;
+mod nightly;
 mod readiness;
 mod retiring;
 mod slurm;
 mod strangers;
+mod undeleting;
 mod vanishing;
 
 use std::path::Path;

@@ -1,14 +1,22 @@
 //! Whole clusters that earlier releases wrote, started on this one. `upgrade/make-fixture` says what is in them.
 
+mod kinds;
+mod set_aside;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, Node, eventually, exchange, regraft, strings, succeed};
+
+const CATALOGUE: &str = "data/groups/00000000000000000000000000000000";
+/// The option for `tar` after which the files look as if the nodes had written them.
+const AS_ORIGINALS: &str = "--touch";
 
 /// The folder of a stopped cluster, with keys and ports of its own.
 struct Old {
@@ -25,9 +33,8 @@ fn names_in(folder: &Path) -> Vec<String> {
 }
 
 impl Old {
-    /// Its files get new times, and so look as if its nodes had written them.
     fn unpack(fixture: &str) -> Self {
-        Self::unpack_with(fixture, "--touch")
+        Self::unpack_with(fixture, AS_ORIGINALS)
     }
 
     fn unpack_with(fixture: &str, option: &str) -> Self {
@@ -66,7 +73,37 @@ impl Old {
                 .insert(name.clone(), old.read(&format!("jobs/{name}")));
         }
         old.jobs.remove("deleted");
+        if option == AS_ORIGINALS {
+            old.catalogue().iter().for_each(|it| old.renew_identity(it));
+        }
         old
+    }
+
+    /// Has the catalogue's log of `node` pass for the very file that 0.3.0 has run on.
+    fn renew_identity(&self, node: &str) {
+        let folder = fs::canonicalize(self.cluster.path(node).join(CATALOGUE)).unwrap();
+        let (log, file) = (folder.join("log"), folder.join("identity"));
+        if let Ok(noted) = fs::read_to_string(&file) {
+            let found = log.metadata().unwrap();
+            let born = found
+                .created()
+                .ok()
+                .and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+            let (inode, born_ns) = (found.ino(), born.unwrap_or_default().as_nanos());
+            let mark = if noted.ends_with("stale\n") {
+                "stale\n"
+            } else {
+                ""
+            };
+            fs::write(
+                file,
+                format!(
+                    "regraft identity 1\n{}\n{inode} {born_ns}\n{mark}",
+                    log.display()
+                ),
+            )
+            .unwrap();
+        }
     }
 
     fn repairing_soon(self) -> Self {
@@ -176,6 +213,8 @@ impl Old {
             (true, "") => "--inputs inputs --coupling auto".into(),
             (true, _) => format!("--inputs inputs {coupling}"),
         };
+        let terms =
+            fs::read_to_string(self.cluster.path(&format!("terms/{job}"))).unwrap_or_default();
         let output = self
             .command(&format!("fetch {id} --out out --force --json {files}"))
             .output()
@@ -203,9 +242,19 @@ impl Old {
                 "{job}: {new}"
             );
             assert_eq!(new["stale"], old["stale"], "{job}: {output:?}");
+            // The records of the later releases say more. A job that was cut short may be weighed further.
+            if old["after"].is_object() && !["killed", "rivals"].contains(&job) {
+                for field in ["/after/two_qubit", "/after/gates", "/carried"] {
+                    assert_eq!(
+                        new.pointer(field),
+                        old.pointer(field),
+                        "{job}: {field} of {new}"
+                    );
+                }
+            }
             let name = old["name"].as_str().unwrap().trim_end_matches(".qasm");
             let verify = format!(
-                "verify inputs/{name}.qasm out/{name}.qasm out/{name}.proof {rules} {coupling}"
+                "verify inputs/{name}.qasm out/{name}.qasm out/{name}.proof {rules} {coupling} {terms}"
             );
             succeed(
                 regraft()
@@ -218,6 +267,17 @@ impl Old {
     fn check_all(&self) {
         assert_eq!(self.listed_jobs(), self.jobs.values().cloned().collect());
         self.jobs.keys().for_each(|job| self.check(job, job));
+    }
+
+    fn expect_deleted(&self, job: &str) {
+        let id = self.read(&format!("jobs/{job}"));
+        let output = self.command(&format!("jobs {id}")).output().unwrap();
+        crate::jobs::submitted::expect(&output, 2, &format!("job {id} was deleted"));
+    }
+
+    fn purge(&self, job: &str) {
+        succeed(&mut self.command(&format!("cluster delete {}", self.jobs[job])));
+        self.cluster.purge(&self.jobs[job]);
     }
 
     /// The nodes that have a folder for the group of `job`.
@@ -251,12 +311,22 @@ fn upgrades_whole(fixture: &str) {
         (&json!(0), &json!(false))
     );
 
-    succeed(&mut old.command(&format!("cluster delete {}", old.jobs["killed"])));
+    old.purge("killed");
     old.jobs.remove("killed");
     eventually("its folders are gone", || old.holders("killed") == 0);
     assert!(old.cluster.down().status.success());
     old.cluster.up(7);
     old.check_all();
+}
+
+#[test]
+fn a_cluster_of_0_3_0_keeps_all_of_its_jobs() {
+    upgrades_whole("night-bfebd4b7");
+}
+
+#[test]
+fn a_cluster_of_the_fourth_release_keeps_all_of_its_jobs() {
+    upgrades_whole("night-a729cc34");
 }
 
 #[test]
@@ -306,8 +376,16 @@ fn two_machines_miss_the_upgrade_and_come_back_after_the_repair() {
     assert_eq!(old.holders("deleted"), 1);
     old.start();
     eventually("what they no longer hold is gone", || {
-        (old.holders("deleted"), old.holders("killed")) == (0, 5)
+        old.holders("killed") == 5
     });
+    // Nothing shows it that the deletion was this history's, so it has its week.
+    old.expect_deleted("deleted");
+    assert_eq!(old.holders("deleted"), 1);
+    assert!(
+        old.status()["advice"]
+            .to_string()
+            .contains(&old.read("jobs/deleted"))
+    );
     old.check_all();
 }
 
@@ -322,17 +400,19 @@ fn two_machines_are_replaced_at_the_upgrade() {
 #[test]
 fn folders_from_another_history_delete_no_job_and_an_older_one_brings_none_back() {
     // The second keeps the files' times, as a whole restore does.
-    for (copies, option) in [
-        ("foreign", "--touch"),
+    let cases = [
+        ("foreign", AS_ORIGINALS),
         ("foreign", "--no-same-owner"),
-        ("older", "--touch"),
-    ] {
-        let mut old = Old::unpack_with("night-d82d189", option);
+        ("older", AS_ORIGINALS),
+    ];
+    let fixtures = ["night-d82d189", "night-bfebd4b7"].into_iter();
+    for (fixture, (copies, option)) in fixtures.flat_map(|it| cases.map(|case| (it, case))) {
+        let mut old = Old::unpack_with(fixture, option);
         old.restore(copies);
         old.start();
         assert_eq!(old.listed_jobs(), old.jobs.values().cloned().collect());
         old.check("finished", "finished");
-        eventually("the deleted job is gone", || old.holders("deleted") == 0);
+        old.expect_deleted("deleted");
     }
 }
 
@@ -407,7 +487,7 @@ fn dies_at(step: usize, blackout: bool, library: &Path) -> bool {
     old.nodes.clear();
     old.start();
     old.check_all();
-    eventually("the deleted job is gone", || old.holders("deleted") == 0);
+    old.expect_deleted("deleted");
     has_died
 }
 
@@ -425,33 +505,45 @@ fn build_killer(folder: &Path) -> PathBuf {
 }
 
 #[test]
-fn a_node_that_is_killed_while_it_removes_a_deleted_group_removes_the_rest() {
-    // The first is the import's to remove, and the second has been opened since.
-    for job in ["deleted", "killed"] {
+fn a_node_that_is_killed_while_it_removes_a_purged_group_removes_the_rest() {
+    // A copy on a node without a seat is the import's to remove, and any other has been opened since.
+    for has_seat in [false, true] {
         let mut old = Old::unpack("night-d82d189");
-        old.restore("older");
         let (library, group) = (
             build_killer(&old.cluster.path("")),
-            old.read(&format!("{job}.group")),
+            old.read("killed.group"),
         );
+        let groups = |old: &Old, node: &str| old.cluster.path(node).join("data/groups");
         let has_it = |old: &Old, node: &str| {
-            names_in(&old.cluster.path(node).join("data/groups"))
+            names_in(&groups(old, node))
                 .iter()
                 .any(|it| it.starts_with(&group))
         };
-        let name = old.names().into_iter().find(|it| has_it(&old, it)).unwrap();
-        if job == "killed" {
-            old.start();
-            old.nodes.remove(&name);
-            succeed(&mut old.command(&format!("cluster delete {}", old.jobs[job])));
+        let [name, holder] = [has_seat, true].map(|has| {
+            old.names()
+                .into_iter()
+                .find(|it| has_it(&old, it) == has)
+                .unwrap()
+        });
+        if !has_seat {
+            let from = groups(&old, &holder).join(&group);
+            succeed(
+                Command::new("cp")
+                    .arg("-a")
+                    .args([from, groups(&old, &name)]),
+            );
         }
+        old.start();
+        old.nodes.remove(&name);
+        succeed(&mut old.command(&format!("cluster delete {}", old.jobs["killed"])));
         let mut command = old.cluster.node_command(&name);
         let mut node = Node::spawn(
             command
                 .env("LD_PRELOAD", library)
                 .env("DIE_AT", "empty folder"),
         );
-        old.start_without(std::slice::from_ref(&name));
+        succeed(&mut old.command("status --wait 60s"));
+        old.cluster.purge(&old.jobs["killed"]);
         eventually("it dies", || node.0.try_wait().unwrap().is_some());
         assert!(has_it(&old, &name));
         old.start();

@@ -13,8 +13,10 @@ pub struct CatalogueLog {
     pub starts: Vec<Stream>,
     /// Its notes, with those of stranded entries.
     pub notes: Vec<Vec<u8>>,
-    /// Whether damage has taken a part from before its end.
-    pub is_damaged: bool,
+    /// How much of it is stepped over as damaged. That stays after a repair.
+    pub damaged_bytes: u64,
+    /// Whether its end is torn or damaged.
+    pub has_bad_end: bool,
 }
 
 impl CatalogueLog {
@@ -40,7 +42,8 @@ impl CatalogueLog {
         Ok(Self {
             starts: log.held().heads().map(|head| head.stream).collect(),
             notes,
-            is_damaged: file.has_lost_sectors() || log.harm.damaged_bytes > 0,
+            damaged_bytes: log.harm.damaged_bytes,
+            has_bad_end: log.harm.dropped_bytes > 0 || file.has_lost_sectors(),
         })
     }
 }

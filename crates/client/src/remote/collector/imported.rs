@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use regraft_import::{ImportedCircuit, Source};
-use regraft_owner::{CheckedCircuit, Following};
+use regraft_import::{ImportedCircuit, Source, Way};
+use regraft_owner::{CheckedCircuit, Following, Pair};
 use regraft_report::{Part, StopReason};
 use regraft_runtime::task::block_in_place;
 
@@ -12,6 +12,28 @@ use super::Collector;
 use crate::destination::Destination;
 
 impl Collector {
+    /// Checks all of `way`, and stages what it leads to.
+    async fn stage(
+        self: &Arc<Self>,
+        name: &str,
+        destination: &Arc<Destination>,
+        way: &Way,
+    ) -> anyhow::Result<(Arc<CheckedCircuit>, Following, Pair)> {
+        let resources = &self.resources;
+        let checked = Arc::new(block_in_place(|| {
+            CheckedCircuit::new(name.into(), destination.clone(), &resources.buffers)
+        }));
+        let following = Following::new(
+            self.client.clone(),
+            resources.capacity.clone(),
+            checked.clone(),
+        );
+        way.follow(&following).await?;
+        let staged = checked.clone();
+        let pair = self.on_a_core(move |_| staged.stage_last()).await?;
+        Ok((checked, following, pair))
+    }
+
     /// Does [`Collector::collect`] for the circuit `name`, whose ending has these `bytes`.
     pub async fn rebuild(
         self: &Arc<Self>,
@@ -24,25 +46,35 @@ impl Collector {
         let _slot = self.slots.acquire().await?;
         let _turn = self.turn(circuit.gates(), 0).await?;
         let way = circuit.best().await?;
-        let (original, has_syndromes) = circuit.original(&way, &self.imported, file).await?;
-        let destination = Arc::new(block_in_place(|| {
-            Destination::new(resources, name, original)
-        })?);
-        let checked = Arc::new(block_in_place(|| {
-            CheckedCircuit::new(name.into(), destination.clone(), &resources.buffers)
-        }));
-        let following = Following::new(
-            self.client.clone(),
-            resources.capacity.clone(),
-            checked.clone(),
-        );
-        way.follow(&following).await?;
+        let has_file = file.is_some();
+        let original = circuit.original(&way, &self.imported, file).await?;
+        let (mut warnings, destination) = block_in_place(|| {
+            let warnings = circuit.warnings(name, &original, has_file);
+            anyhow::Ok((
+                warnings,
+                Arc::new(Destination::new(resources, name, original)?),
+            ))
+        })?;
+        let (mut staged, mut is_stale) =
+            (self.stage(name, &destination, &way).await?, way.is_stale);
+        let cost = staged.2.figures.after.cost();
+        if let Some(earlier) = circuit.fetched_for_less(cost).await {
+            match async { self.stage(name, &destination, &earlier?).await }.await {
+                Ok(earlier) if earlier.2.figures.after.cost() < cost => staged = earlier,
+                // Some releases noted results for any coupling under the plain name.
+                Ok(_) => {}
+                Err(cause) => {
+                    warnings.push(format!("an earlier fetch of {name} was cheaper: {cause:#}"));
+                    is_stale = true;
+                }
+            }
+        }
 
-        let staged = checked.clone();
-        let pair = self.on_a_core(move |_| staged.stage_last()).await?;
+        let (checked, following, pair) = staged;
+        following.note_carried(circuit.carried());
         let own = pair.figures.clone();
         let kept = resources.publish(destination, pair).await?;
-        let mut circuit = checked.report(own, kept, StopReason::Fetched, way.is_stale);
+        let mut circuit = checked.report(own, kept, StopReason::Fetched, is_stale);
         let workers = following.settle(&mut circuit);
         (self
             .libraries
@@ -51,11 +83,8 @@ impl Collector {
             .fetch_add(1, Relaxed);
 
         let (before, after) = (circuit.before.non_clifford, circuit.after.non_clifford);
-        let mut warnings = Vec::from_iter(checked.warning());
-        if has_syndromes {
-            warnings.push(regraft_owner::Syndromes::warning(name));
-        }
-        if after.t > before.t || after.other_rotations > before.other_rotations {
+        warnings.extend(checked.warning());
+        if after.exceeds(before) {
             warnings.push(format!(
                 "{name}: its saved best has more T gates or other rotations than its input; optimise it again \
                  for a result that has not"

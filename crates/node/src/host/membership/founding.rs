@@ -75,6 +75,9 @@ pub trait Import: Send + Sync + 'static {
     /// The IDs of the jobs that have groups in the data folder which this release has not opened.
     fn jobs(&self) -> Vec<String>;
 
+    /// Puts the groups that were set aside where control's orders will look for them.
+    fn bring_back(&self) -> io::Result<()>;
+
     /// Removes what the data folder no longer needs, now that control has these `jobs`.
     fn tidy(&self, jobs: &JobRegister);
 }

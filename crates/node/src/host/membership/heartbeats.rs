@@ -126,7 +126,24 @@ impl Host {
         self.set_purged_jobs_aside(jobs, earlier).await
     }
 
+    /// Returns only once no group that an earlier release has set aside can be taken for lost.
+    async fn bring_back(&self) {
+        let Some(import) = self.0.membership.founding.import.clone() else {
+            return;
+        };
+        let outcome = spawn_blocking(move || import.bring_back()).await;
+        if let Err(cause) = outcome.unwrap_or_else(|it| Err(it.into())) {
+            self.stop(format!(
+                "cannot move its deleted jobs back from `deleted` in its data folder: {cause}"
+            ));
+            std::future::pending().await
+        }
+    }
+
     async fn take_orders(&self, orders: &Orders, joins: u64) {
+        if self.position().is_none() {
+            self.bring_back().await;
+        }
         if let (Some(network), Some(keeper)) = (self.network(), &self.0.membership.keeper) {
             network.learn_size(orders.members as usize);
             for peer in orders.assignment.peers.values() {

@@ -197,7 +197,7 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
     );
     doubts.retain(|job, _| !losses.contains_key(job));
     let doubts = doubts.into_iter().map(|(job, group)| {
-        format!("group {group} of job {} goes on without nodes that may hold more of it: start them, or `cluster remove` those that are gone for good", job.escape_debug())
+        format!("group {group} of job {} goes on without nodes that may hold more of it: start them, or `cluster remove` those that are gone for good. If none is away, fetch the job and delete it", job.escape_debug())
     });
     losses.into_iter().map(|(job, loss)| {
         format!("the cluster has lost part of job {}: {loss}; restore it, or fetch what is left and delete the job", job.escape_debug())

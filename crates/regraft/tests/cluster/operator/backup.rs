@@ -106,7 +106,14 @@ fn a_job_that_control_has_lost_is_named_and_can_be_read_and_deleted() {
     group.expect_contents(&NODES[1..], &saved);
     succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
     expect_success(wait(&cluster, "1m"));
-    assert!(NODES.iter().all(|node| !group.folder(node).exists()));
+    succeed(&mut cluster.command(&["cluster", "undelete", group.field("job")]));
+    expect_failure(wait(&cluster, "5s"), 1, &lost);
+    group.expect_contents(&NODES[1..], &saved);
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    cluster.purge(group.field("job"));
+    crate::harness::eventually("its folders are gone", || {
+        NODES.iter().all(|node| !group.folder(node).exists())
+    });
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use super::items;
 use crate::harness::{Cluster, Node, eventually, regraft};
 
 pub(super) const PROGRAM: &str = env!("CARGO_BIN_EXE_regraft");
@@ -12,35 +11,6 @@ pub(super) fn example(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("../../examples")
         .join(name)
-}
-
-#[test]
-fn the_nightly_unit_deletes_the_job_of_a_killed_client_and_no_other() {
-    let cluster = Cluster::new(3);
-    let other = cluster.create_pairs(1);
-    let unit = std::fs::read_to_string(example("systemd/regraft-nightly.service")).unwrap();
-    let unit = (unit.replace("/usr/local/bin/regraft", PROGRAM))
-        .replace("/etc/regraft/", "../")
-        .replace("/srv/circuits", "../adder.qasm")
-        .replace("--time 20m", "--time 10s")
-        .replace("--keep 30h", "--keep 1s");
-    std::fs::copy(example("adder.qasm"), cluster.path("adder.qasm")).unwrap();
-    std::fs::create_dir(cluster.path("state")).unwrap();
-    let command = |key| {
-        let line = unit.lines().find_map(|line| line.strip_prefix(key));
-        let mut shell = Command::new("sh");
-        shell.arg("-c").arg(format!("exec {}", line.unwrap()));
-        shell.current_dir(cluster.path("state"));
-        shell
-    };
-    let circuits = || items(&cluster.status()["circuits"]).to_vec();
-
-    let client = Node::spawn(&mut command("ExecStart="));
-    eventually("the night's job is there", || circuits().len() == 2);
-    drop(client);
-    eventually("it goes", || circuits().len() < 2);
-    let jobs = Vec::from_iter(circuits().iter().map(|it| it["job"].clone()));
-    assert_eq!(jobs, [other.field("job")]);
 }
 
 #[test]

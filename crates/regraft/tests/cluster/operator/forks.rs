@@ -58,12 +58,13 @@ fn folder(cluster: &Cluster, node: &str, name: &str) -> PathBuf {
     cluster.path(node).join(name)
 }
 
-/// Returns once every node's folder shows the deletion.
+/// Returns once the job is purged, and every node's folder shows that.
 fn delete(cluster: &Cluster, group: &Group) {
     let nodes = nodes(cluster);
     let member = |node: &String| std::fs::read(folder(cluster, node, "data/member")).unwrap();
     let before = Vec::from_iter(nodes.iter().map(member));
     succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    cluster.purge(group.field("job"));
     eventually("all have noted it", || {
         nodes
             .iter()
@@ -156,13 +157,20 @@ fn expect_refusal(cluster: &Cluster, restored: &[String], start: Start, source: 
     up(cluster);
 }
 
-/// Demands that `kept` is whole and the only job, and that no disk holds `deleted`.
+/// Demands that `kept` is whole and the only job, and that no disk holds `deleted` unless a copy has brought it,
+/// and `status` says that it is set aside.
 fn expect_only(cluster: &Cluster, kept: &Group, saved: &[Value], deleted: &Group) {
     assert_eq!(jobs(cluster), [kept.field("job")]);
     kept.expect_contents(&kept.replicas(), saved);
     eventually("the deleted job's folders are gone", || {
         (deleted.replicas().iter()).all(|node| !deleted.folder(node).exists())
+            || is_set_aside(cluster, deleted.field("job"))
     });
+}
+
+fn is_set_aside(cluster: &Cluster, job: &str) -> bool {
+    let names_it = |it: &&str| it.contains("`cluster undelete`") && it.contains(job);
+    strings(&cluster.status()["advice"]).iter().any(names_it)
 }
 
 /// Goes back from Tuesday, by when a job was deleted, to Monday, and deletes another. Then `act`s.
@@ -191,6 +199,15 @@ fn a_copy_from_before_a_whole_restore_is_refused() {
             expect_refusal(cluster, &nodes[..count], start, (cluster, "tuesday"))
         });
     }
+}
+
+#[test]
+fn such_copies_are_refused_on_every_node_two_at_a_time() {
+    after_a_whole_restore(7, |cluster, nodes| {
+        for pair in nodes.chunks(2) {
+            expect_refusal(cluster, pair, Start::Last, (cluster, "tuesday"));
+        }
+    });
 }
 
 #[test]
@@ -402,10 +419,28 @@ fn a_deletion_outlives_old_disks_on_one_or_two_of_three_nodes() {
 
 #[test]
 fn a_node_that_has_missed_a_whole_restore_deletes_no_job_again() {
+    miss_a_whole_restore(back_up);
+}
+
+#[test]
+fn a_node_that_has_missed_a_restore_from_copies_made_in_turn_deletes_no_job_again() {
+    miss_a_whole_restore(|cluster, name| {
+        for node in nodes(cluster) {
+            cluster.kill(&node);
+            copy(
+                &folder(cluster, &node, "data"),
+                &folder(cluster, &node, name),
+            );
+            up(cluster);
+        }
+    });
+}
+
+fn miss_a_whole_restore(back_up_as: fn(&Cluster, &str)) {
     let cluster = Cluster::new(6);
     let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
     delete(&cluster, &deleted);
-    back_up(&cluster, "monday");
+    back_up_as(&cluster, "monday");
     up(&cluster);
     delete(&cluster, &kept);
     back_up(&cluster, "tuesday");
@@ -423,65 +458,115 @@ fn a_node_that_has_missed_a_whole_restore_deletes_no_job_again() {
     expect_only(&cluster, &kept, &saved, &deleted);
 }
 
-/// Finishes a job, and stops the cluster with a copy of each folder in `apart`. `pass_for_it` has that copy delete
-/// the job, and starts the cluster so that no disk shows it. The job's result must still be there to put back.
-fn expect_job_to_be_set_aside(size: usize, pass_for_it: impl FnOnce(&Cluster, &str)) {
-    let cluster = Cluster::searching(size);
-    generate(&cluster, "a.qasm", "1k");
-    let job = Submitted::new(&cluster, &["--time=10m"]);
-    job.improves_on(i64::MAX);
-    expect_success(job.run("stop"));
-    expect_success(job.fetch("before"));
-    back_up(&cluster, "apart");
-
-    pass_for_it(&cluster, &job.id);
-    let nodes = nodes(&cluster);
-    let expect_no_job = || {
-        assert_eq!(jobs(&cluster), [""; 0]);
-        let is_empty = |it: &String| {
-            folder(&cluster, it, "data/groups")
-                .read_dir()
-                .unwrap()
-                .count()
-                == 0
-        };
-        eventually("the job's folders are gone", || nodes.iter().all(is_empty));
-        expect_failure(job.fetch("none"), 2, "deleted");
-    };
-    expect_no_job();
-    assert!(
-        cluster.status()["advice"]
-            .to_string()
-            .contains("`set-aside`")
-    );
-
+#[test]
+fn a_deletion_outlives_the_move_of_its_holders_folders() {
+    let cluster = Cluster::new(5);
+    let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
+    let (saved, nodes) = (kept.save(&kept.cancellations(0..2)), nodes(&cluster));
+    cluster.kill(&nodes[0]);
+    delete_in(&cluster, deleted.field("job"), true);
     expect_success(cluster.down());
     for node in &nodes[1..] {
-        copy(
-            &folder(&cluster, node, "data/set-aside/."),
-            &folder(&cluster, node, "data"),
-        );
+        let [data, moved] = ["data", "moved"].map(|name| folder(&cluster, node, name));
+        std::fs::rename(&data, &moved).unwrap();
+        std::os::unix::fs::symlink(moved, data).unwrap();
     }
-    let _running = Vec::from_iter(nodes.iter().map(|it| cluster.run(it)));
-    eventually("`status` names the job", || {
-        String::from_utf8_lossy(&wait(&cluster, "0s").stderr).contains("control has no record")
+    let mut running = vec![cluster.run(&nodes[0])];
+    eventually("it listens", || {
+        wait(&cluster, "0s").status.code() == Some(1)
     });
-    eventually("the job is fetched", || job.fetch("after").status.success());
-    let [before, after] = ["before", "after"].map(|it| submitted::contents(&cluster.path(it)));
-    assert!(before == after);
-    succeed(&mut cluster.command(&["cluster", "delete", &job.id]));
+    running.extend(nodes[1..].iter().map(|node| cluster.run(node)));
     expect_success(wait(&cluster, "1m"));
-    expect_no_job();
+    expect_only(&cluster, &kept, &saved, &deleted);
+}
+
+/// Deletes a job, and has `damage` done to each file of control's log on `count` of the stopped nodes.
+fn expect_deletion_to_outlive((size, count): (usize, usize), damage: fn(&mut Vec<u8>)) {
+    let cluster = Cluster::new(size);
+    let (kept, deleted) = (cluster.create_pairs(2), cluster.create_pairs(1));
+    let saved = kept.save(&kept.cancellations(0..2));
+    delete(&cluster, &deleted);
+    expect_success(cluster.down());
+    up(&cluster);
+    expect_success(cluster.down());
+    let nodes = nodes(&cluster);
+    for node in &nodes[..count] {
+        for (path, mut bytes) in contents(&folder(&cluster, node, "data/control")) {
+            damage(&mut bytes);
+            std::fs::write(path, bytes).unwrap();
+        }
+    }
+    let _running = Vec::from_iter(nodes.iter().map(|node| cluster.run(node)));
+    // It does nothing if control has found a leader by itself.
+    succeed(&mut cluster.command(&["cluster", "recover"]));
+    expect_success(wait(&cluster, "1m"));
+    expect_only(&cluster, &kept, &saved, &deleted);
+}
+
+#[test]
+fn a_deletion_outlives_damage_to_three_logs() {
+    expect_deletion_to_outlive((5, 3), |bytes| {
+        bytes.iter_mut().skip(100).for_each(|it| *it = 0x5a)
+    });
+}
+
+#[test]
+fn a_deletion_outlives_two_logs_of_four_that_are_cut_to_nothing() {
+    expect_deletion_to_outlive((4, 2), Vec::clear);
+}
+
+fn delete_in(cluster: &Cluster, job: &str, purges: bool) {
+    succeed(&mut cluster.command(&["cluster", "delete", job, "--timeout=1m"]));
+    if purges {
+        cluster.purge(job);
+    }
+}
+
+/// Finishes a job, and stops the cluster with a copy of each folder in `apart`. `pass_for_it` has that copy delete
+/// the job, and purge it or not, and starts the cluster so that no disk shows it. The result must still be had back.
+fn expect_job_to_be_set_aside(size: usize, pass_for_it: impl Fn(&Cluster, &str, bool)) {
+    for purges in [false, true] {
+        let cluster = Cluster::searching(size);
+        generate(&cluster, "a.qasm", "1k");
+        let job = Submitted::new(&cluster, &["--time=10m"]);
+        job.improves_on(i64::MAX);
+        expect_success(job.run("stop"));
+        expect_success(job.fetch("before"));
+        back_up(&cluster, "apart");
+
+        pass_for_it(&cluster, &job.id, purges);
+        let expect_no_job = || {
+            assert_eq!(jobs(&cluster), [""; 0]);
+            expect_failure(job.fetch("none"), 2, "deleted");
+        };
+        expect_no_job();
+        assert!(!purges || is_set_aside(&cluster, &job.id));
+
+        succeed(&mut cluster.command(&["cluster", "undelete", &job.id]));
+        eventually("the job is fetched", || job.fetch("after").status.success());
+        let [before, after] = ["before", "after"].map(|it| submitted::contents(&cluster.path(it)));
+        assert!(before == after);
+        if purges {
+            expect_failure(wait(&cluster, "0s"), 1, "control has no record");
+        }
+        delete_in(&cluster, &job.id, true);
+        expect_success(wait(&cluster, "1m"));
+        expect_no_job();
+        let is_empty = |it: &String| contents(&folder(&cluster, it, "data/groups")).is_empty();
+        eventually("the job's folders are gone", || {
+            nodes(&cluster).iter().all(is_empty)
+        });
+    }
 }
 
 /// The same disks are left if the cluster itself was recovered from one node's backup.
 #[test]
 fn a_recovered_copy_that_starts_first_loses_no_job() {
-    expect_job_to_be_set_aside(5, |cluster, job| {
+    expect_job_to_be_set_aside(5, |cluster, job, purges| {
         swap(cluster, &nodes(cluster)[..1]);
         let mut running = vec![cluster.run("node0")];
         succeed(&mut cluster.command(&["cluster", "recover"]));
-        succeed(&mut cluster.command(&["cluster", "delete", job]));
+        delete_in(cluster, job, purges);
         running.extend(nodes(cluster)[1..].iter().map(|it| cluster.run(it)));
         expect_success(wait(cluster, "1m"));
         drop(running);
@@ -492,11 +577,11 @@ fn a_recovered_copy_that_starts_first_loses_no_job() {
 /// The same disks are left if two of the cluster's three nodes are restored.
 #[test]
 fn nor_does_the_very_folder_of_a_copy_among_two_restored_backups() {
-    expect_job_to_be_set_aside(3, |cluster, job| {
+    expect_job_to_be_set_aside(3, |cluster, job, purges| {
         let nodes = nodes(cluster);
         swap(cluster, &nodes);
         up(cluster);
-        succeed(&mut cluster.command(&["cluster", "delete", job]));
+        delete_in(cluster, job, purges);
         expect_success(cluster.down());
         (nodes[1..].iter()).for_each(|node| restore(cluster, node, (cluster, "apart")));
         up(cluster);
@@ -508,12 +593,12 @@ fn nor_does_the_very_folder_of_a_copy_among_two_restored_backups() {
 fn a_node_sets_jobs_aside_if_it_has_run_on_another_folder_and_not_if_it_was_only_down() {
     let cluster = Cluster::new(3);
     let (missed, doubtful) = (cluster.create_pairs(1), cluster.create_pairs(2));
-    let (nodes, set_aside) = (nodes(&cluster), folder(&cluster, "node2", "data/set-aside"));
+    let nodes = nodes(&cluster);
     cluster.kill("node2");
-    succeed(&mut cluster.command(&["cluster", "delete", "--timeout=1m", missed.field("job")]));
+    delete_in(&cluster, missed.field("job"), true);
     up(&cluster);
     eventually("it is removed", || !missed.folder("node2").exists());
-    assert!(!set_aside.exists());
+    assert!(!is_set_aside(&cluster, missed.field("job")));
 
     back_up(&cluster, "apart");
     swap(&cluster, &nodes);
@@ -522,6 +607,6 @@ fn a_node_sets_jobs_aside_if_it_has_run_on_another_folder_and_not_if_it_was_only
     expect_success(cluster.down());
     swap(&cluster, &nodes[2..]);
     up(&cluster);
-    let id = doubtful.folder("node2").file_name().unwrap().to_owned();
-    assert!(set_aside.join("groups").join(id).join("log").exists());
+    assert!(is_set_aside(&cluster, doubtful.field("job")));
+    assert!(doubtful.folder("node2").join("log").exists());
 }

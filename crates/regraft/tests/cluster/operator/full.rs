@@ -92,6 +92,28 @@ fn a_node_that_has_used_up_its_reserve_removes_deleted_jobs_and_comes_back() {
 }
 
 #[test]
+fn a_disk_that_runs_short_purges_the_oldest_deleted_job_and_says_so() {
+    run(r#"
+        place node0 small
+        up 3
+        older=$(create in.qasm)
+        group=$(newest_group)
+        newer=$(create in.qasm)
+        ask cluster delete "$older"
+        ask cluster delete "$newer"
+        ask status --wait 1m
+        test -d "$group"
+
+        head -c 19M /dev/zero > "$group/filler"
+        until ask status | grep "node0 was short of room.*$older"; do sleep 0.1; done
+        while test -d "$group"; do sleep 0.1; done
+        ask cluster undelete "$older" 2>&1 | grep 'purged early, since the disk of node0'
+        ask cluster undelete "$newer"
+        ask status --wait 1m
+    "#);
+}
+
+#[test]
 fn a_node_with_no_inode_left_stays_up_and_comes_back_when_a_job_is_deleted() {
     run(r#"
         place node0 small

@@ -90,6 +90,52 @@ fn a_part_that_goes_from_every_node_is_waited_for() {
 }
 
 #[test]
+fn a_log_that_is_cut_within_a_frame_on_every_node_is_waited_for() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(10);
+    let saved = group.save(&group.cancellations(0..5));
+    group.expect_contents(&NODES, &saved);
+    let log = |node: &str| group.folder(node).join("log");
+    on_all(&cluster, log, |log, kept| {
+        copy(log, kept);
+        let bytes = fs::read(log).unwrap();
+        let end = bytes.iter().rposition(|&it| it != 0).unwrap();
+        fs::write(log, &bytes[..end / 2]).unwrap();
+    });
+    expect_all_to_say(&cluster, "no peer");
+    expect_no_save(&group);
+    expect_no_fresh_read(&group);
+
+    on_all(&cluster, log, put_back);
+    expect_success(wait(&cluster, "2m"));
+    group.expect_contents(&NODES, &saved);
+}
+
+/// Such logs are byte for byte what older copies would be, for which the newer ones may come back.
+#[test]
+#[should_panic(expected = "the group is silent")]
+fn known_issue_a_group_waits_for_last_entries_that_are_zeroed_on_every_node() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(2);
+    expect_success(wait(&cluster, "1m"));
+    let log = |node: &str| group.folder(node).join("log");
+    on_all(&cluster, log, copy);
+    group.expect_contents(&NODES, &group.save(&group.cancellations(0..1)));
+    on_all(&cluster, log, |log, earlier| {
+        let mut bytes = fs::read(earlier).unwrap();
+        bytes.resize(fs::metadata(log).unwrap().len() as usize, 0);
+        fs::write(log, bytes).unwrap();
+    });
+    let said = |node| fs::read_to_string(cluster.path(node).join("log")).unwrap();
+    eventually("every node has noticed", || {
+        wait(&cluster, "0s");
+        NODES.iter().all(|node| said(node).contains("has stopped"))
+    });
+    let outcome = group.store("save", &["--timeout=5s"], &group.cancellations(1..2));
+    assert_eq!(outcome[0]["status"], "saved", "the group is silent");
+}
+
+#[test]
 fn old_copies_in_the_place_of_all_data_folders_are_not_taken_for_whole() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(10);
