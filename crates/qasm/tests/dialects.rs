@@ -3,6 +3,7 @@
 mod common;
 
 use common::{assert_same_matrix, device_gates, read, read_in, written};
+use regraft_circuit::Angle;
 use regraft_circuit::codec::Reader;
 use regraft_qasm::{Basis, Frame, read_input};
 
@@ -147,8 +148,12 @@ fn a_quantinuum_result_does_not_rely_on_the_included_cp() {
         result(&source, &with_phase_gates(&["cp", "cu1"])),
         format!("{QUANTINUUM} {own} qreg q[2]; cp(pi/2) q[0],q[1];")
     );
-    let zero = format!("{QUANTINUUM} qreg q[2]; cp(0) q[0],q[1];");
-    assert!(result(&zero, &with_phase_gates(&["cp"])).contains(own));
+    let gates = with_phase_gates(&["cp"]);
+    let mut zero = read_in(&source, &gates).unwrap();
+    zero.circuit.gates[0].op.angle = Angle::from_turns(0);
+    assert!(written(&zero, &gates).contains(own));
+    let kept = format!("{QUANTINUUM} qreg q[2]; cp(0.0) q[0],q[1];");
+    assert_eq!(result(&kept, &gates), kept);
 }
 
 #[test]
@@ -248,7 +253,7 @@ fn result_with_no_include(source: &str) -> String {
 }
 
 #[test]
-fn a_kept_standard_gate_that_is_defined_from_u_needs_no_include() {
+fn a_kept_standard_gate_that_is_defined_from_u_keeps_its_definition() {
     let head = "OPENQASM 3.0; gate s a { U(0,0,pi/2) a; } gate rz(t) a { U(0,0,t) a; }
         gate f a { s a; } qubit q; bit c;";
     for body in [
@@ -360,13 +365,70 @@ fn known_issue_pennylane_cannot_read_the_result_of_a_cp_that_is_defined_from_u()
     assert!(text.ends_with("cp(1.0) q[0],q[1];"), "PennyLane has no U");
 }
 
-/// Braket's devices need `cnot`, so no spelling suits both.
 #[test]
-#[should_panic(expected = "PennyLane has no cnot")]
-fn known_issue_pennylane_cannot_read_the_result_of_brakets_export() {
+fn a_kept_standard_gate_that_is_defined_from_u_needs_no_include() {
+    let own = "gate s a { U(0,0,pi/2) a; } gate rz(t) a { U(0,0,t) a; } gate x a { U(pi,0,pi) a; }";
+    for (version, registers, condition) in [
+        ("3.0", "qubit[1] q; bit c;", "if (c)"),
+        ("2.0", "qreg q[1]; creg c[1];", "if(c==1)"),
+    ] {
+        for (gates, call) in [
+            (Basis::nam(), "s"),
+            (Basis::nam(), "rz(1)"),
+            (device_gates(), "x"),
+        ] {
+            let source = format!(
+                "OPENQASM {version}; {own} {registers} U(1,2,3) q[0]; {call} q[0]; {condition} {call} q[0];"
+            );
+            let unlowered = regraft_qasm::read_as_written(source.as_bytes(), &gates).unwrap();
+            for text in [result(&source, &gates), written(&unlowered, &gates)] {
+                let [input, again] = [&source, &text].map(|it| read_in(it, &gates).unwrap());
+                assert!(!text.contains("include"), "{text}");
+                assert!(input.frame.matches(&again.frame), "{text}");
+                assert!(input.frame.is_written_like(&again.frame), "{text}");
+                assert_eq!(input.circuit, again.circuit, "{text}");
+            }
+        }
+    }
+}
+
+/// Braket measures each qubit by itself, and PennyLane only whole registers.
+#[test]
+fn a_file_that_measures_a_whole_register_is_no_export_of_brakets() {
+    let source = "OPENQASM 3.0; bit[2] b; qubit[2] q; cy q[0], q[1]; b = measure q;";
+    assert!(!result(source, &Basis::nam()).contains("cnot"));
+}
+
+/// Braket's devices need `cnot` and may take no definition, so no spelling suits both.
+#[test]
+#[should_panic(expected = "PyZX has no cnot")]
+fn known_issue_pyzx_cannot_read_the_result_of_brakets_export() {
     let source = "OPENQASM 3.0; bit[2] b; qubit[2] q; cy q[0], q[1]; b[0] = measure q[0];";
     let text = result(source, &Basis::nam());
-    assert!(!text.contains("cnot"), "PennyLane has no cnot");
+    assert!(!text.contains("cnot"), "PyZX has no cnot");
+}
+
+/// Braket reads OpenQASM 2 that has only its own gates, and has no `qelib1.inc`.
+#[test]
+fn openqasm_2_in_brakets_gates_gets_no_include() {
+    let source = "OPENQASM 2.0; qreg q[3]; cy q[0],q[1]; U(0,0,0) q[2];";
+    let mut program = read(source).unwrap();
+    program.circuit.gates.retain(|it| it.arity() == 2);
+    assert_eq!(
+        written(&program, &Basis::nam()).replace('\n', " "),
+        "OPENQASM 2.0; gate cx qubit_0,qubit_1 { h qubit_1; cz qubit_0,qubit_1; h qubit_1; } \
+         gate id qubit_0 { rz(0.0) qubit_0; } qreg q[3]; id q[2]; cx q[0],q[1]; "
+    );
+    assert!(result(&format!("{source} sdg q[0];"), &Basis::nam()).contains("include"));
+}
+
+/// PennyLane has no `U`. It reads the input only because it prefers its own `cx` to the file's.
+#[test]
+#[should_panic(expected = "PennyLane has no U")]
+fn known_issue_pennylane_cannot_read_the_result_of_a_cx_that_is_defined_from_u() {
+    let source = "OPENQASM 3.0; gate cx a,b { ctrl @ U(pi,0,pi) a,b; } qubit[2] q; cx q[0],q[1];";
+    let text = result(source, &Basis::nam());
+    assert!(text.ends_with("cx q[0],q[1];"), "PennyLane has no U");
 }
 
 #[test]

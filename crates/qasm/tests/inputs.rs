@@ -128,7 +128,7 @@ fn a_conditioned_gate_outside_the_include_file_is_defined() {
     );
     assert_eq!(
         lowered("gate unused a { x a; } gate g(t) a { p(t/2) a; } if(c==0) g(1e-7) q;"),
-        "gate p(angle_0) qubit_0 { rz(angle_0) qubit_0; } \
+        "gate p(angle_0) qubit_0 { u1(angle_0) qubit_0; } \
          gate g(angle_0) qubit_0 { p(angle_0/2) qubit_0; } if(c==0) g(1.0e-7) q;"
     );
 }
@@ -294,6 +294,11 @@ fn spelling_does_not_change_the_result() {
     ] {
         assert_eq!(read(&variant).unwrap(), read(&clean).unwrap(), "{variant}");
     }
+    // Only a file that Braket cannot read gets its include back.
+    let bare = |text: &str| read(&text.replace("include \"qelib1.inc\";", "")).unwrap();
+    assert_eq!(bare(&clean).circuit, read(&clean).unwrap().circuit);
+    let not_brakets = format!("{clean}sdg q[3];");
+    assert_eq!(bare(&not_brakets), read(&not_brakets).unwrap());
     // With no `cx`, the file might be for a reader that refuses the include.
     let bare = read(&clean.replace("include \"qelib1.inc\";", "")).unwrap();
     assert_eq!(bare.circuit, read(&clean).unwrap().circuit);

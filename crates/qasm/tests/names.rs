@@ -119,7 +119,7 @@ fn names_that_no_result_can_have_are_refused_with_their_line() {
             INCLUDING,
             "def h_custom() { } gate h a { x a; } qubit q; box { h q; }",
         ),
-        (BARE, "qubit s; U(1,2,3) s;"),
+        (BARE, "qubit h; bit h_custom; U(1,2,3) h;"),
         (
             BARE,
             "const float a = 0.2; box { float a = 1.5; } ry(a) $0;",
@@ -159,6 +159,7 @@ fn a_value_may_have_the_name_of_a_gate() {
     for source in [
         format!("{BARE}qubit[2] h; bit[2] x; y h[0]; x[0] = measure h[0]; x h[1]; x = measure h;"),
         format!("{INCLUDING}input float t; qubit s; bit rz; rx(t) s; rz = measure s; t s;"),
+        format!("{BARE}qubit h; U(1,2,3) h;"),
         format!("{HEADER_2}qreg sx[2]; if(c==1) sx sx[1];"),
     ] {
         read(&source).unwrap();

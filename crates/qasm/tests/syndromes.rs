@@ -185,12 +185,12 @@ fn a_cat_state_needs_no_reset() {
             "h a; cx a,f; cx a,d[2]; cx f,d[2]; cx a,d[0]; cx f,d[1]; h a; h f; M a; M f; M d;",
             5,
         ),
-        // GHZ states and a rotated one, in which at most `a` measures a parity.
-        ("h a; cx a,f; cx a,d[0]; cx f,d[1]; M a; M f; M d;", 0),
         (
             "h a; cx a,f; cx a,d[0]; cx f,d[1]; h a; h f; h d; M a; M f; M d;",
-            2,
+            3,
         ),
+        // A GHZ state, and a rotated cat state in which only `a` measures a parity.
+        ("h a; cx a,f; cx a,d[0]; cx f,d[1]; M a; M f; M d;", 0),
         (
             "h a; cx a,f; t f; cx a,d[0]; cx f,d[1]; h a; h f; M a; M f;",
             2,
@@ -238,4 +238,61 @@ fn a_rotation_inside_a_routers_swap_goes_with_its_own_qubit() {
 fn rotations_that_add_up_to_a_clifford_gate_are_free() {
     let body = format!("reset a; h a; {} h a; M a;", "cu1(pi/4) a,d[0];".repeat(4));
     assert_eq!(held(&body).len(), 0);
+}
+
+#[test]
+fn a_cat_state_is_held_whole_however_it_is_used() {
+    for gates in [
+        "h k[0]; cx k[0],k[1]; cz k[0],e[0]; cz k[0],e[1]; cz k[1],e[2]; cz k[1],e[3]; h k;",
+        "h k[1]; cx k[1],k[2]; cx k[1],k[0]; cx k[2],k[3]; cz k,e;
+        cx k[0],k[3]; cx k[1],k[2]; cx k[1],k[0]; h k[1];",
+    ] {
+        let body = format!("qreg k[4]; qreg e[4]; creg ck[4]; {gates} measure k -> ck;");
+        let all = Basis::nam().cost_of(&read(&body).circuit).two_qubit;
+        assert_eq!(held(&body).len() as i64, all, "{gates}");
+    }
+}
+
+#[test]
+fn a_rotation_of_the_data_before_a_check_does_not_free_it() {
+    let check = "reset a; h a; cx a[0],d; cz a[0],d; h a; M a;";
+    for before in ["rx(0.3) d;", "ry(0.3) d;", "cx d[0],d[1]; rx(0.3) d[0];"] {
+        assert_eq!(held(&format!("{before} {check}")).len(), 6, "{before}");
+    }
+}
+
+#[test]
+fn a_subroutine_may_reset_prepare_or_measure_in_any_basis() {
+    let check = "cz q[0],q[2]; cz q[0],q[1]; cz q[0],q[3]; cz q[0],q[1];";
+    for (before, after) in [
+        ("h q;", "c[0] = mx(q[0]); c[1] = mx(q[1]);"),
+        (
+            "plus(q[0]); plus(q[1]);",
+            "h q; c[0] = measure q[0]; c[1] = measure q[1];",
+        ),
+        (
+            "h q;",
+            "h q; c[1] = measure q[1]; clear(q[1]); c[0] = measure q[0];",
+        ),
+    ] {
+        let text = format!(
+            "OPENQASM 3.0; include \"stdgates.inc\";
+            def mx(qubit r) -> bit {{ bit b; h r; measure r -> b; h r; return b; }}
+            def plus(qubit r) {{ h r; }}
+            def clear(qubit r) {{ reset r; }}
+            qubit[4] q; bit[2] c; {before} {check} {after}"
+        );
+        let program = read_qasm(text.as_bytes(), &Basis::nam()).unwrap();
+        let held = program.syndrome_extraction(&Basis::nam());
+        assert_eq!(held.len(), 4, "{before} {after}");
+    }
+}
+
+#[test]
+fn a_routed_code_is_held_whole() {
+    let round = "cx d[0],a; cx d[1],a; M a; reset a;";
+    let moves = "swap d[1],d[2]; swap d[2],f; swap d[0],d[1];";
+    assert_eq!(held(&format!("{round} {moves} {round}")).len(), 13);
+    let once = "cx d[0],a; swap a,d[2]; cx d[1],d[2]; swap d[2],f; M f;";
+    assert_eq!(held(once).len(), 8);
 }

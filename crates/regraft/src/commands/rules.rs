@@ -35,7 +35,7 @@ enum Action {
         #[arg(long)]
         out: Option<PathBuf>,
     },
-    /// Write an edition of a library with the fewest added rules that the whole search needs
+    /// Write an edition of a library that adds the rules which the whole search needs
     Complete {
         /// A library file, or the name of a built-in library
         library: PathBuf,

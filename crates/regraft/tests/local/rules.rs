@@ -359,3 +359,19 @@ fn a_long_file_gets_the_library_of_all_its_gates_whatever_it_begins_with() {
         assert_eq!(desk.report("out")["circuits"][0]["library"], library);
     }
 }
+
+#[test]
+fn a_device_with_rx_and_cz_gets_those_and_only_quarter_turns_about_x() {
+    let desk = Desk::new();
+    let body = "rx(pi/2) q[0]; rz(0.3) q[0]; rx(pi) q[1];".to_owned() + &"cz q[0],q[1];".repeat(3);
+    desk.write("a.qasm", &format!("{HEADER}{body}"));
+    desk.succeed("optimize a.qasm --out out --tries 10k --rules auto");
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof");
+    let result = desk.read("out/a.qasm");
+    let gates = result.lines().skip_while(|it| !it.starts_with("qreg"));
+    let gates = Vec::from_iter(gates.filter(|it| !it.contains("reg ")));
+    let count = |head| gates.iter().filter(|it| it.starts_with(head)).count();
+    let native = count("rz(") + count("rx(pi/2) ") + count("rx(pi) ");
+    assert_eq!((count("cz "), native), (1, gates.len() - 1), "{result}");
+    assert!(gates.len() <= 6, "{result}");
+}
