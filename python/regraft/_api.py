@@ -1,14 +1,15 @@
 """Optimises and verifies OpenQASM files."""
 
 import os
+import re
 import warnings
 from collections.abc import Iterable, Iterator, Set
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import Literal, TypedDict, Unpack
 
-from regraft._program import RegraftError, StrPath, run
+from regraft._program import NOTHING_CARRIED, WARNED, RegraftError, StrPath, run
 from regraft._results import Report, Verification
 
 Coupling = StrPath | Iterable[tuple[int, int]] | None
@@ -99,12 +100,20 @@ def optimize(
 
 
 def optimize_listed(
-    inputs: StrPath | Iterable[StrPath], out: StrPath, options: Options, job_list: Path | None
+    inputs: StrPath | Iterable[StrPath],
+    out: StrPath,
+    options: Options,
+    job_list: Path | None,
+    *,
+    is_turned_later: bool = False,
 ) -> Report:
-    """As `optimize`. A cluster job's ID is added to `job_list` before the job begins."""
+    """As `optimize`. A cluster job's ID is added to `job_list` before the job begins. A result that
+    `is_turned_later` to the map's directions may go against them with no warning."""
     check_names(options)
     with as_flags(options) as flags:
-        answer = run("optimize", as_paths(inputs), {**flags, "out": out, "job-list": job_list})
+        flags |= {"out": out, "job-list": job_list}
+        warned = (NOTHING_CARRIED,) if is_turned_later else WARNED
+        answer = run("optimize", as_paths(inputs), flags, warned=warned)
     return judged(Report.from_json(answer, Path(out)), stacklevel=4)
 
 
@@ -158,6 +167,19 @@ def verify(
     if not verdict["valid"]:
         raise InvalidProofError(verdict["error"])
     return Verification.from_json(verdict)
+
+
+def listed_pairs(coupling: Coupling) -> set[tuple[int, int]]:
+    """Each control that a map lists, with its target. A bad file is for the program to refuse."""
+    if coupling is None or coupling in ("auto", "input", "all"):
+        return set()
+    if not isinstance(coupling, str | os.PathLike):
+        return {(a, b) for a, b in coupling}
+    with suppress(OSError, ValueError):
+        text = re.sub("#.*", "", Path(coupling).read_text(encoding="utf-8"))
+        numbers = [*map(int, re.findall(r"\d+", text))]
+        return set(zip(numbers[::2], numbers[1::2], strict=True))
+    return set()
 
 
 def verify_batch(

@@ -1,8 +1,9 @@
 """Carries a compiler's circuit to the program and back, as OpenQASM 3.
 
 Gates go by name. Any other operation stays here, and is sent as a `delay` on its wires whose length
-is its number, so that nothing crosses it and the very same object comes back. If there is a map,
-the delay shares a `box` with a `cx` on each pair that the operation couples. Classical wires are
+is its number, so that nothing crosses it and the very same object comes back. The delay shares
+a `box` with a `cx` on each pair that the operation couples. If qubits are to be placed, it follows
+a boxed `x` on each that it has a gate on, since a delay alone only waits. Classical wires are
 sent as spare qubits, or with a free layout as bits in a condition, since they need no site.
 Parameters go as inputs called `s0`, `s1`, and so on. The delay for a measurement or a reset follows
 a real one, by which the program orders measurements and finds syndrome extraction.
@@ -22,7 +23,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass
 from fractions import Fraction
 from functools import cache, lru_cache
-from itertools import permutations
+from itertools import chain, permutations
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 from typing import Any, Generic, TypeVar
@@ -34,6 +35,9 @@ from regraft._results import CircuitReport, Layout
 Angle = Any
 """A float, or one of the compiler's own expressions."""
 
+Linear = tuple[float, list[tuple[float, Angle]]]
+"""A constant plus multiples of expressions."""
+
 Gate = TypeVar("Gate")
 Operation = TypeVar("Operation")
 Result = TypeVar("Result")
@@ -42,6 +46,8 @@ PASS_SECONDS = 10.0
 
 # Without the include, a file whose gates all have Braket's names is answered in Braket's dialect.
 _HEADER = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
+_MARK = "box { x"
+_STAND_INS = ("m[", "reset ", _MARK)
 _DELAY = re.compile(r"delay\[(\d+)dt\] ?([^;]*;)")
 _DECIMAL = re.compile(r"-?[\d.]+(?:e-?\d+)?")
 _TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
@@ -85,11 +91,14 @@ def names_a_library(options: Options) -> bool:
     return options.get("rules") not in (None, "auto")
 
 
-def _optimize_once(source: Path, out: Path, options: Options) -> CircuitReport:
+def _optimize_once(
+    source: Path, out: Path, options: Options, *, is_turned_later: bool
+) -> CircuitReport:
     """Optimises a pass's circuit. Its job on a cluster is of no use afterwards, and is deleted."""
     cluster, listed = options.get("cluster"), source.with_name("job")
     try:
-        report = optimize_listed(source, out, options, None if cluster is None else listed)
+        job_list = None if cluster is None else listed
+        report = optimize_listed(source, out, options, job_list, is_turned_later=is_turned_later)
     finally:
         if cluster is not None and listed.exists():
             for job in listed.read_text(encoding="utf-8").split():
@@ -119,16 +128,19 @@ def collector_paused() -> Iterator[None]:
 
 @dataclass(frozen=True)
 class Builder(Generic[Gate, Operation, Result]):
-    """How a compiler adds angles, makes a gate from its name and angles, places it, puts a kept
+    """How a compiler writes a sum, makes a gate from its name and angles, places it, puts a kept
     operation on other qubits, and makes a circuit."""
 
-    total: Callable[[list[Angle]], Angle]
+    angles: Callable[[Linear], list[Angle]]
+    """One or more that add up to the sum. Each gets a rotation of its own."""
     gate: Callable[[str, list[Angle]], Gate]
     place: Callable[[Gate, tuple[Any, ...]], Operation]
     move: Callable[[Operation, dict[Any, Any]], Operation]
     qubits: Callable[[Layout], Sequence[Hashable]]
     """Those of a result that has a layout."""
     circuit: Callable[[Iterator[Operation], Layout | None], Result]
+    own: Callable[[], Iterable[Operation]]
+    """The operations of the circuit that is optimised."""
 
 
 class Exchange(Generic[Operation]):
@@ -150,6 +162,7 @@ class Exchange(Generic[Operation]):
         self._expressions: list[Angle] = []
         self._kept: list[Operation] = []
         self._is_free = options.get("layout") == "free"
+        self.needs_all_gates = self.has_map or self._is_free
         # With a free layout: the qubits of each kept operation, and the classical wires.
         self._kept_on: list[list[Hashable]] = []
         self._bits: dict[Hashable, str] = {}
@@ -183,11 +196,12 @@ class Exchange(Generic[Operation]):
         operation: Operation,
         wires: Iterable[Hashable],
         gates: Iterable[Sequence[Hashable]] = (),
+        acted_on: Iterable[Hashable] = (),
     ) -> str:
         """The line for an operation that must stay as it is, in its place on each of `wires`.
 
-        `gates` has the qubits of the gates in it, and is read only if there is a map to hold them
-        to. A gate on three qubits or more needs all their pairs.
+        `gates` has the qubits of the gates in it, and is read only if pairs matter. On a map, a
+        gate on three qubits or more needs all their pairs, and the qubits in `acted_on` need sites.
         """
         # A statement needs a wire, so operations that have none share a spare one.
         wires, head = [*wires] or [()], ""
@@ -200,10 +214,14 @@ class Exchange(Generic[Operation]):
         names = [self._wires.setdefault(wire, f"q[{len(self._wires)}]") for wire in wires]
         self._kept.append(operation)
         line = f"delay[{len(self._kept) - 1}dt] {','.join(names)};"
-        gates = gates if self.has_map or self._is_free else ()
+        if not self.needs_all_gates:
+            is_open = self._options.get("coupling") == "all"
+            gates = () if is_open else (on for on in gates if len(on) == 2)
         pairs = (pair for on in gates for pair in ([on] if len(on) == 2 else permutations(on, 2)))
         inside = "".join(dict.fromkeys(f" cx{self.operands(pair).rstrip()}" for pair in pairs))
-        return f"{head or 'box'} {{ {line}{inside} }}\n" if head or inside else f"{line}\n"
+        line = f"{head or 'box'} {{ {line}{inside} }}\n" if head or inside else f"{line}\n"
+        acted_on = dict.fromkeys(acted_on) if self.has_map and self._is_free else ()
+        return "".join(f"{_MARK} {self._wires[qubit]}; }}\n" for qubit in acted_on) + line
 
     def measure(self, qubit: Hashable) -> str:
         """The line that goes before that of a kept operation which measures `qubit`."""
@@ -215,21 +233,30 @@ class Exchange(Generic[Operation]):
         return f"reset {self._wires[qubit]};\n"
 
     def run(
-        self, lines: Iterable[str], builder: Builder[Gate, Operation, Result]
-    ) -> tuple[Result | None, list[Angle], CircuitReport]:
+        self,
+        lines: Iterable[str],
+        builder: Builder[Gate, Operation, Result],
+        *,
+        is_turned_later: bool = False,
+    ) -> tuple[Result | None, Linear, CircuitReport]:
         """Optimises the circuit of `lines`, and builds the result while its proof is checked.
 
-        Returns the result, the terms to add to its global phase, and the report. There is no
-        result if the circuit is best left as it is.
+        Returns the result, what to add to its global phase, and the report. There is no
+        result if the circuit is best left as it is. See `optimize_listed` for `is_turned_later`.
         """
         options = self._options
         with _work_folder(options.get("proofs")) as folder, ThreadPoolExecutor(1) as checker:
             source = Path(folder, "circuit.qasm")
             with collector_paused():
                 source.write_text(self._text(lines), encoding="utf-8")
-            report = _optimize_once(source, Path(folder, "out"), _for_the_program(options))
+            report = _optimize_once(
+                source,
+                Path(folder, "out"),
+                _for_the_program(options),
+                is_turned_later=is_turned_later,
+            )
             if report.unchanged and not names_a_library(options):
-                return None, [], report
+                return self._as_it_is(report.layout, builder), (0.0, []), report
             verdict = checker.submit(
                 verify,
                 source,
@@ -244,7 +271,17 @@ class Exchange(Generic[Operation]):
                 result = builder.circuit(self._read(report, builder), report.layout)
             if (phase := verdict.result().global_phase) is None:
                 raise RegraftError("the global phase of the result is not known")
-            return result, self._terms(phase), report
+            return result, self._linear(phase), report
+
+    def _as_it_is(
+        self, layout: Layout | None, builder: Builder[Gate, Operation, Result]
+    ) -> Result | None:
+        """The circuit's own operations on the qubits of a `layout` that needs no swap."""
+        if layout is None:
+            return None
+        qubits = builder.qubits(layout)
+        sites = {old: qubits[new] for old, new in zip(self._qubits, layout.initial, strict=False)}
+        return builder.circuit((builder.move(it, sites) for it in builder.own()), layout)
 
     def _text(self, lines: Iterable[str]) -> str:
         # The lines come first, since making them names the symbols and the spare wires.
@@ -261,42 +298,47 @@ class Exchange(Generic[Operation]):
         wires = {f"q[{index}]": qubit for index, qubit in enumerate(sites)}
 
         @cache
-        def gate(text: str) -> Gate:
+        def gates(text: str) -> list[Gate]:
             name, _, angle = text.partition("(")
-            return builder.gate(name, [builder.total(self._terms(angle[:-1]))] if angle else [])
+            if not angle:
+                return [builder.gate(name, [])]
+            return [builder.gate(name, [it]) for it in builder.angles(self._linear(angle[:-1]))]
 
         @cache
         def qubits(text: str) -> tuple[Hashable, ...]:
             return tuple(map(wires.__getitem__, text[:-1].split(",")))
 
         @cache
-        def operation(line: str) -> Operation:
+        def operations(line: str) -> list[Operation]:
             if delay := _DELAY.search(line):
                 kept = self._kept[number := int(delay[1])]
                 if report.layout is None or not (old := self._kept_on[number]):
-                    return kept
-                return builder.move(kept, dict(zip(old, qubits(delay[2]), strict=True)))
+                    return [kept]
+                new = qubits(delay[2])
+                # A barrier has lost the idle qubits that the map has no room for, which come last.
+                new += tuple(sites[len(sites) - len(old) + len(new) :])
+                return [builder.move(kept, dict(zip(old, new, strict=True)))]
             head, _, operands = line.rpartition(" ")
-            return builder.place(gate(head), qubits(operands))
+            return [builder.place(gate, qubits(operands)) for gate in gates(head)]
 
         _, _, statements = report.output.read_text(encoding="utf-8").partition("] q;\n")
-        lines = statements.splitlines()
-        return (operation(line) for line in lines if not line.startswith(("m[", "reset ")))
+        lines = (line for line in statements.splitlines() if not line.startswith(_STAND_INS))
+        return chain.from_iterable(map(operations, lines))
 
-    def _terms(self, text: str) -> list[Angle]:
-        """The one or more terms of a sum that the program wrote, such as `3*pi/4-s0/2+0.1`."""
+    def _linear(self, text: str) -> Linear:
+        """A sum that the program wrote, such as `3*pi/4-s0/2+0.1`."""
         if _DECIMAL.fullmatch(text):
-            return [float(text) / math.pi if self._in_half_turns else float(text)]
+            return float(text) / math.pi if self._in_half_turns else float(text), []
         constant, parts = 0.0, []
         for term in _TERM.findall(text):
             factor, name = _split_term(term)
             if name == "pi":
                 constant += factor if self._in_half_turns else factor * math.pi
             elif name:
-                parts.append(self._expressions[int(name[1:])] * factor)
+                parts.append((factor, self._expressions[int(name[1:])]))
             else:
                 constant += factor / math.pi if self._in_half_turns else factor
-        return [*parts, constant] if constant or not parts else parts
+        return constant, parts
 
 
 def _number(value: float) -> str:

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Unpack
 
 from regraft._api import JobOptions, as_flags, as_paths, check_names, judged
-from regraft._program import StrPath, delete_job, run, submit_job
+from regraft._program import WARNED, StrPath, delete_job, run, submit_job
 from regraft._results import JobStatus, Report
 
 
@@ -38,10 +38,12 @@ class Job:
         """Checks its results, or its best so far, and writes them into `out`. With `force` they
         replace whatever is there. It raises and warns as `optimize` does."""
         flags = {"cluster": self.cluster, "out": out, "force": force}
-        return judged(Report.from_json(run("fetch", [self.id], flags), Path(out)), stacklevel=3)
+        answer = run("fetch", [self.id], flags, warned=WARNED)
+        return judged(Report.from_json(answer, Path(out)), stacklevel=3)
 
     def delete(self) -> None:
-        """Deletes it and its results from the cluster, for good."""
+        """Deletes it and its results from the cluster. For seven days,
+        `regraft cluster undelete` brings it back."""
         delete_job(self.id, self.cluster)
 
 

@@ -1,12 +1,15 @@
 """Finds and runs the `regraft` program that the wheel carries."""
 
+import inspect
 import json
 import os
 import re
 import subprocess
+import traceback
 import warnings
 from collections.abc import Mapping, Sequence
 from importlib import metadata
+from itertools import takewhile
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +18,10 @@ Json = dict[str, Any]
 
 # With these exit codes the program has printed its JSON; 1 means that the JSON holds bad news.
 _ANSWERED = (0, 1)
+
+NOTHING_CARRIED = "nothing is carried"
+WARNED = (NOTHING_CARRIED, "the map is taken")
+"""How the messages begin which say that a job is not what was asked for."""
 
 
 class RegraftError(Exception):
@@ -38,15 +45,17 @@ def run(
     flags: Mapping[str, object],
     timeout: float | None = None,
     codes: Sequence[int] = _ANSWERED,
+    warned: Sequence[str] = (),
 ) -> Json:
-    """Runs a command with `--json` and returns what it prints. Flags that are None are left out."""
-    answer: Json = json.loads(_call([command, "--json"], paths, flags, codes, timeout))
+    """Runs a command with `--json` and returns what it prints. Flags that are None are left out.
+    Its messages that begin with one of `warned` become warnings."""
+    answer: Json = json.loads(_call([command, "--json"], paths, flags, codes, timeout, warned))
     return answer
 
 
 def submit_job(paths: Sequence[StrPath], flags: Mapping[str, object]) -> str:
     """Submits a job, and returns its ID."""
-    return _call(["submit"], paths, flags, _ANSWERED).strip()
+    return _call(["submit"], paths, flags, _ANSWERED, warned=WARNED).strip()
 
 
 def delete_job(job: str, cluster: StrPath) -> None:
@@ -65,6 +74,7 @@ def _call(
     flags: Mapping[str, object],
     codes: Sequence[int],
     timeout: float | None = None,
+    warned: Sequence[str] = (),
 ) -> str:
     """What a command prints, if it ends with one of `codes`."""
     given = {name: value for name, value in flags.items() if value is not None}
@@ -92,6 +102,14 @@ def _call(
     if process.returncode not in codes or (process.returncode and not printed):
         cause = complaint.strip().removeprefix("error: ")
         raise RegraftError(cause or f"the program ended with status {process.returncode}")
-    for message in re.findall("nothing is carried .*", complaint):
-        warnings.warn(message, RuntimeWarning, stacklevel=5)
+    for beginning in warned:
+        for message in re.findall(f"{beginning} .*", complaint):
+            warnings.warn(message, RuntimeWarning, stacklevel=_levels_to_the_caller())
     return printed
+
+
+def _levels_to_the_caller() -> int:
+    """The `stacklevel` of the first frame outside this package."""
+    package = Path(__file__).parent
+    frames = traceback.walk_stack(inspect.currentframe())
+    return len([*takewhile(lambda it: Path(it[0].f_code.co_filename).parent == package, frames)])

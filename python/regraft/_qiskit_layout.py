@@ -27,10 +27,10 @@ def moved(layout: Layout | None, places: Sequence[int]) -> Layout:
     return Layout((*(places[it] for it in initial), *rest), (*(places[it] for it in final), *rest))
 
 
-def record(layout: Layout, old: Sequence[Qubit], new: Sequence[Qubit], into: PropertySet) -> None:
-    """Notes that a circuit on the `old` qubits has moved onto the `new`, after whatever earlier
+def record(layout: Layout, dag: DAGCircuit, new: Sequence[Qubit], into: PropertySet) -> None:
+    """Notes that `dag` has moved onto the `new` qubits, after whatever earlier
     passes have noted."""
-    known = into["layout"]
+    old, known = dag.qubits, into["layout"]
     virtuals = [*old] if known is None else [known[site] for site in range(len(old))]
     indices = dict(into["original_qubit_indices"] or zip(virtuals, count()))
     taken = {getattr(qubit._register, "name", None) for qubit in virtuals}
@@ -44,6 +44,9 @@ def record(layout: Layout, old: Sequence[Qubit], new: Sequence[Qubit], into: Pro
         into["num_input_qubits"] = len(old)
     into["original_qubit_indices"] = indices | dict(zip(ancillas, count(len(indices))))
     into["layout"] = QiskitLayout(dict(zip([*virtuals, *ancillas], layout.initial, strict=True)))
+    registers = dag.qregs.values() if known is None else known.get_registers()
+    for register in filter(len, [*registers, ancillas]):
+        into["layout"].add_register(register)
     into["final_layout"] = QiskitLayout(
         {new[start]: layout.final[end] for start, end in zip(layout.initial, ends, strict=True)}
     )

@@ -6,15 +6,14 @@ to QPY that it cannot load. But p(a) is exp(ia/2) rz(a), so the rotations can ho
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from functools import reduce
 from itertools import compress
 from math import isclose
-from operator import add
 
-from qiskit.circuit import ParameterExpression, QuantumCircuit
+from qiskit.circuit import QuantumCircuit
 from qiskit.circuit.library import GlobalPhaseGate, PhaseGate
 
-from regraft._exchange import Angle
+from regraft._exchange import Angle, Linear
+from regraft._qiskit_angles import as_linear, scaled, total
 
 _Terms = list[tuple[float, Angle]]
 _Sum = dict[Angle, float]
@@ -31,41 +30,41 @@ _QPY_BYTES_PER_CHARACTER = 4
 
 
 def add_phase(
-    circuit: QuantumCircuit, terms: list[Angle], parameters: set[Angle], *, may_use_p: bool
+    circuit: QuantumCircuit,
+    linear: Linear,
+    parameters: set[Angle],
+    *,
+    may_use_p: bool = False,
+    may_use_phase_gates: bool = False,
 ) -> None:
-    """Multiplies `circuit` by exp(i·sum(terms)), and lets all of `parameters` be bound in it."""
-    constant = 0.0
+    """Multiplies `circuit` by exp(i·linear), and lets all of `parameters` be bound in it."""
+    constant, terms = linear
     phase: _Sum = {}
-    for term in terms:
-        number, parts = as_linear(term) if isinstance(term, ParameterExpression) else (term, [])
-        constant += number
-        _shift(phase, parts, 1)
+    _shift(phase, terms, 1)
     if may_use_p and len(phase) > _HARMLESS_TERMS:
         gained, phase = _moved_into_rotations(circuit, phase)
         constant -= gained
     phase |= dict.fromkeys(parameters.difference(circuit.parameters, phase), 0.0)
-    held = [*getattr(circuit.global_phase, "parameters", ()), *phase]
+    earlier = circuit.global_phase
+    held = [*getattr(earlier, "parameters", ()), *phase]
     size = sum(_QPY_TERM_BYTES + _QPY_BYTES_PER_CHARACTER * len(str(each)) for each in held)
-    if size >= _QPY_PHASE_BYTES:
+    if may_use_phase_gates and size >= _QPY_PHASE_BYTES:
+        # They go first, so that final measurements stay final.
+        steps = circuit.data.copy()
+        circuit.clear()
         for group in _grouped(phase):
             circuit.append(GlobalPhaseGate(group))
+        for step in steps:
+            circuit._append(step)
         phase = {}
-    circuit.global_phase = total([circuit.global_phase, *_grouped(phase), constant])
+    if (phase or constant) and not all(atom.is_symbol() for _, atom in as_linear(earlier)[1]):
+        earlier = _enclosed(earlier, 1)
+    circuit.global_phase = total([earlier, *_grouped(phase), constant])
 
 
-def as_linear(angle: ParameterExpression) -> tuple[float, _Terms]:
-    """The constant and the terms of `angle`. One that is not linear is a single term."""
-    parameters = sorted(angle.parameters, key=lambda parameter: parameter.name)
-    try:
-        terms = [(float(angle.gradient(parameter)), parameter) for parameter in parameters]
-        return float(angle.bind(dict.fromkeys(parameters, 0))), terms
-    except (TypeError, RuntimeError, ZeroDivisionError):
-        return 0.0, [(1.0, angle)]
-
-
-def total(terms: list[Angle]) -> Angle:
-    """Adds one term at a time. Qiskit takes minutes to add two sums of a hundred terms."""
-    return reduce(add, terms)
+def _enclosed(atom: Angle, factor: float) -> Angle:
+    """The product up to whole turns, in a form that Qiskit does not open when it adds."""
+    return scaled(atom, factor / 2).tan().arctan() * 2
 
 
 def _shift(phase: _Sum, terms: _Terms, times: float) -> None:
@@ -119,9 +118,12 @@ def _grouped(phase: _Sum) -> Iterator[Angle]:
         if atom.is_symbol() and not isclose(abs(factor), 1):
             by_factor[factor].append(atom)
         else:
-            yield atom * factor
+            yield atom * factor if atom.is_symbol() else _enclosed(atom, factor)
     for factor, parameters in by_factor.items():
         # Qiskit's own order, which it is slow to restore: by name, and a vector's by index.
         parameters.sort(key=lambda it: (it.name.partition("[")[0], len(it.name), it.name))
-        for start in range(0, len(parameters), _GROUP_PARAMETERS):
-            yield total(parameters[start : start + _GROUP_PARAMETERS]) * factor
+        size = _GROUP_PARAMETERS if factor else len(parameters)
+        for start in range(0, len(parameters), size):
+            group = total(parameters[start : start + size])
+            # A product with zero does not survive QPY in Qiskit 2.3. A power is never expanded.
+            yield group * factor if factor else group**0 - 1

@@ -3,94 +3,139 @@
 An operation with an error of 1 marks its pair or qubit as dead.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
-from functools import cache
+from collections.abc import Container, Iterator, Sequence
+from itertools import combinations, permutations
+from math import pi
+from typing import NamedTuple
 
-from qiskit import transpile
-from qiskit.circuit import (
-    CircuitInstruction,
-    ControlFlowOp,
-    Gate,
-    Instruction,
-    Operation,
-    QuantumCircuit,
-    Qubit,
-)
-from qiskit.converters import circuit_to_dag
-from qiskit.transpiler import CouplingMap, Target, TranspilerError
-from qiskit.transpiler.passes import GateDirection, VF2PostLayout
+from qiskit.circuit import CircuitInstruction, ParameterExpression, QuantumCircuit, Qubit
+from qiskit.transpiler import Target
 
 from regraft._exchange import PassOptions
 from regraft._program import RegraftError
+from regraft._qiskit_fit import Fitter, OffTargetError, Sites, dead_sites
+from regraft._qiskit_splice import JUMPS, has_blocks
 
-# The built-in libraries for devices, the best first. Each is named by its gates.
-_LIBRARIES = (
-    "rz-sx-x-rx-cz-rzz",
-    "rz-sx-x-cz-rzz",
-    "rz-sx-x-cz",
-    "rz-sx-x-ecr",
-    "rz-sx-x-cx",
-    "rz-rx-rzz",
-    "rz-rx-rxx",
-    "rz-rx-cz",
-)
 _ROTATIONS = ("rzz", "rxx")
 _ENTANGLERS = ("cz", "ecr", "cx", *_ROTATIONS)
-# The steps that the search for qubits of lower error may take, which is a fraction of a second.
-_MATCHING_STEPS = 1_000_000
+_IDLE = ("barrier", "delay", *JUMPS)
 
 
-def has_rx_as_r(target: Target) -> bool:
-    """Whether the target runs `rx` only as a case of `r`."""
-    return "r" in target and "rx" not in target
+def library(target: Target) -> str | None:
+    """The rule library that is in the target's gates on most pairs, if any is."""
 
+    def on_most_pairs(*names: str) -> str | None:
+        gates = (name for name in names if _has_every_angle(target, name))
+        return max(gates, key=lambda name: len(_pairs_of(target, name)), default=None)
 
-def _library(target: Target) -> str | None:
-    """The best one whose gates the target has, with all its two-qubit gates on the same pairs."""
-    for library in _LIBRARIES:
-        gates = library.split("-")
-        if all(it in target or (it == "rx" and has_rx_as_r(target)) for it in gates):
-            first, *others = (_coupling(target, [it]) for it in _ENTANGLERS if it in gates)
-            if all(it == "all" or (first != "all" and set(first) <= set(it)) for it in others):
-                return library
+    if all(name in target for name in ("rz", "sx", "x")):
+        if not _two_qubit_gates(target):
+            return "rz-sx-x-cz"
+        if (gate := on_most_pairs("cz", "ecr", "cx")) == "cz" and _has_rzz_beside_cz(target):
+            return "rz-sx-x-rx-cz-rzz" if _has_every_angle(target, "rx") else "rz-sx-x-cz-rzz"
+        if gate is not None:
+            return f"rz-sx-x-{gate}"
+    if "rz" in target and any(_has_every_angle(target, name) for name in ("rx", "r")):
+        gate = on_most_pairs(*_ROTATIONS, "cz")
+        return gate and f"rz-rx-{gate}"
     return None
 
 
-def entangler(target: Target) -> str | None:
-    """The first two-qubit gate of the rule library that is in the target's gates, if one is."""
-    gates = (_library(target) or "").split("-")
-    return next((name for name in _ENTANGLERS if name in gates), None)
+def _has_every_angle(target: Target, name: str) -> bool:
+    """Whether the target has that gate at each angle which a library gives it."""
+    if name not in target:
+        return False
+    angles = target.operation_from_name(name).params
+    ends = (0.0, pi / 2) if name in _ROTATIONS else (-2 * pi, 2 * pi)
+    return all(isinstance(it, ParameterExpression) for it in angles) and all(
+        target.instruction_supported(name, parameters=[end] * len(angles)) for end in ends
+    )
 
 
-def options_for(target: Target, given: PassOptions) -> PassOptions:
-    """The `given` options, with the target's library and map as defaults."""
-    given = given.copy()
-    if given.get("rules") is None:
-        given.pop("rules", None)
-    if given.get("coupling") in (None, "auto"):
-        given.pop("coupling", None)
-    if gate := entangler(target):
-        return PassOptions(rules=_library(target), coupling=_coupling(target, [gate])) | given
-    if given.get("rules") is None:
-        raise RegraftError(
-            "the target needs rz, sx, x and one of cz, ecr and cx, or else rz, rx or r, and one of "
-            "cz, rzz and rxx; for any other, give `rules`"
-        )
-    gates = [name for name in target if target.operation_from_name(name).num_qubits == 2]
-    return PassOptions(coupling=_coupling(target, gates)) | given
+def _pairs_of(target: Target, name: str) -> set[frozenset[int]]:
+    """The only one is empty if the gate is on all pairs."""
+    return {frozenset(on or ()) for on in target[name]}
 
 
-def check_fit(
-    target: Target, qubits: Sequence[Qubit], steps: Iterable[CircuitInstruction], *, is_free: bool
-) -> None:
-    """Refuses a circuit that is too wide, or whose `steps` cannot all be on live qubits."""
+def _has_rzz_beside_cz(target: Target) -> bool:
+    """Whether each live pair with `cz` also has `rzz`."""
+    return _has_every_angle(target, "rzz") and (
+        None in target["rzz"]
+        or _pairs_of(target, "cz") - dead_sites(target) <= _pairs_of(target, "rzz")
+    )
+
+
+class Attempt(NamedTuple):
+    """One way to put a circuit to the program."""
+
+    options: PassOptions
+    aside: Container[Qubit] = ()
+    """The qubits that it should take for idle."""
+    places: Sequence[int] = ()
+    """The target's qubit for each of the map's, if they differ."""
+
+
+def attempts(target: Target, circuit: QuantumCircuit, given: PassOptions) -> Iterator[Attempt]:
+    """Each is for when those before give nothing that runs: the program knows a device only as
+    pairs of qubits that are all alike."""
+    plain = [*_options(target, circuit, given)]
+    yield from map(Attempt, plain)
+    if given.get("coupling") is not None or not (lone := _lone_qubits(circuit)):
+        return
+    for options in plain:
+        if options.get("layout") == "free" and isinstance(pairs := options.get("coupling"), list):
+            # A map ends at its highest pair, so that must have the target's last qubit.
+            places, highest = [*range(target.num_qubits)], max(map(max, pairs))
+            places[highest], places[-1] = places[-1], highest
+            wide = [(places[a], places[b]) for a, b in pairs]
+            yield Attempt({**options, "coupling": wide}, lone, places)
+
+
+def _lone_qubits(circuit: QuantumCircuit) -> set[Qubit]:
+    """Those that are used, and never with another. They can be on a qubit that is in no pair."""
+    used = [step.qubits for step in circuit.data if step.name not in _IDLE]
+    return {on[0] for on in used if len(on) == 1} - {it for on in used if len(on) > 1 for it in on}
+
+
+def _options(target: Target, circuit: QuantumCircuit, given: PassOptions) -> Iterator[PassOptions]:
+    """The `given` options with the target's as defaults."""
+    options = PassOptions(rules=library(target)) | given
+    pairs = _live_pairs(target)
+    if given.get("coupling") is not None or pairs is None:
+        yield options
+        return
+    if given.get("layout") == "free":
+        able = _able_pairs(target, circuit, pairs)
+        if able and able != pairs:
+            yield {**options, "coupling": able}
+        if pairs:
+            yield {**options, "coupling": pairs}
+        # The router may bring control flow onto a pair the wrong way, and then refuses it.
+        if pairs != (two_way := sorted({*pairs, *((b, a) for a, b in pairs)})):
+            yield {**options, "coupling": two_way}
+    if given.get("layout") != "free" or not pairs or is_placed(target, circuit):
+        yield {**options, "coupling": pairs or "input", "layout": "keep"}
+
+
+def is_placed(target: Target, circuit: QuantumCircuit) -> bool:
+    """Whether `circuit` acts only on the target's live qubits and pairs."""
+    pairs, dead = _live_pairs(target), _dead_qubits(target)
+    sites = {on for _, on in _actions(circuit)}
+    joined = {frozenset(pair) for on in sites for pair in combinations(on, 2)}
+    return all(map(dead.isdisjoint, sites)) and (
+        pairs is None or joined <= {*map(frozenset, pairs)}
+    )
+
+
+def check_fit(target: Target, circuit: QuantumCircuit, *, is_free: bool) -> None:
+    """Refuses a circuit that is too wide, or that cannot be on live qubits alone."""
     if not target.num_qubits:
         return
-    if (width := len(qubits)) > target.num_qubits:
+    if (width := circuit.num_qubits) > target.num_qubits:
         raise RegraftError(f"the circuit has {width} qubits, and the target {target.num_qubits}")
     if not (dead := _dead_qubits(target)):
         return
-    used = _used(qubits, steps)
+    used = _used(circuit)
     if len(used) > (live := target.num_qubits - len(dead)):
         raise RegraftError(
             f"the circuit uses {len(used)} qubits, and the target has {live} that are not dead"
@@ -106,137 +151,71 @@ def off_dead_qubits(target: Target, circuit: QuantumCircuit) -> list[int] | None
     """A new place for each qubit, if `circuit` uses one that is dead. The map has no pair on such a
     qubit, so it can change places with any that is idle."""
     dead = _dead_qubits(target)
-    used = _used(circuit.qubits, circuit.data) if dead else set()
+    used = _used(circuit) if dead else set()
     if not (stranded := sorted(used & dead)):
         return None
     places = [*range(target.num_qubits)]
     idle = sorted(set(places) - used - dead)
     if len(idle) < len(stranded):
-        raise RegraftError(f"no idle qubit is left to stand in for the dead qubit {stranded[-1]}")
+        raise OffTargetError(f"no idle qubit is left to stand in for the dead qubit {stranded[-1]}")
     for old, new in zip(stranded, idle, strict=False):
         places[old], places[new] = new, old
     return places
 
 
-def onto_better_qubits(target: Target, circuit: QuantumCircuit) -> list[int] | None:
-    """A new place for each qubit, if the same operations have a lower error on other live ones."""
-    if target.build_coupling_map() is None:
-        return None
-    live = _without_dead(target)
-    pairs = {on for on in live.qargs or () if on and len(on) == 2}
-    # Gates that have yet to be translated are judged by the mean errors of their qubits.
-    is_strict = entangler(target) is not None or any(on[::-1] not in pairs for on in pairs)
-    search = VF2PostLayout(live, seed=-1, call_limit=_MATCHING_STEPS, strict_direction=is_strict)
-    search.run(circuit_to_dag(circuit, copy_operations=False))
-    if (layout := search.property_set["post_layout"]) is None:
-        return None
-    found = {circuit.find_bit(it).index: site for it, site in layout.get_virtual_bits().items()}
-    idle = iter(sorted(set(range(target.num_qubits)) - set(found.values())))
-    return [found[it] if it in found else next(idle) for it in range(target.num_qubits)]
+def _used(circuit: QuantumCircuit) -> set[int]:
+    return {site for _, on in _actions(circuit) for site in on}
 
 
-def _without_dead(target: Target) -> Target:
-    live, qubits = Target(num_qubits=target.num_qubits), _dead_qubits(target)
-    gate = entangler(target)
-    for name in target:
-        operation = target.operation_from_name(name)
-        if isinstance(operation, type):
-            live.add_instruction(operation, name=name)
-            continue
-        dead = _dead(target, name) | _dead(target, gate or name)
-        sites = (on for on in target[name] if on not in dead and qubits.isdisjoint(on or ()))
-        if properties := {on: target[name][on] for on in sites}:
-            live.add_instruction(operation, properties, name=name)
-    return live
-
-
-def _used(qubits: Sequence[Qubit], steps: Iterable[CircuitInstruction]) -> set[int]:
-    """The indices of the `qubits` on which `steps` do more than wait."""
-    used = set(_acted_on(steps))
-    return {index for index, qubit in enumerate(qubits) if qubit in used}
-
-
-def with_native_blocks(
-    operation: Operation, target: Target, sites: Sequence[int] = ()
-) -> Operation:
-    """`operation`, with the blocks of its control flow, if it has any, in the target's gates. Given
-    the `sites` of its qubits, those gates also go the way their pairs do."""
-    if not isinstance(operation, ControlFlowOp) or not (gate := entangler(target)):
-        return operation
-    return operation.replace_blocks([_native(it, target, gate, sites) for it in operation.blocks])
-
-
-def turn_blocks(circuit: QuantumCircuit, target: Target) -> None:
-    """Turns the gates in control flow, which the program cannot touch, the way their pairs go."""
-    for index, step in enumerate(circuit.data if circuit.has_control_flow_op() else ()):
-        if step.is_control_flow() and len(step.qubits) > 1:
-            sites = [circuit.find_bit(qubit).index for qubit in step.qubits]
-            turned = with_native_blocks(step.operation, target, sites)
-            circuit.data[index] = step.replace(operation=turned)
-
-
-def _native(
-    block: QuantumCircuit, target: Target, gate: str, sites: Sequence[int]
-) -> QuantumCircuit:
-    result = block.copy_empty_like()
-    basis = (*(name for name in ("rz", "sx", "x", "rx", "r") if name in target), gate)
-    for step in block.data:
-        operation = step.operation
-        on = tuple(sites[block.find_bit(qubit).index] for qubit in step.qubits) if sites else ()
-        is_gate = isinstance(operation, Gate) or not isinstance(operation, Instruction)
-        pairs = target.get(step.name, ())
-        is_against = on not in pairs and on[::-1] in pairs
-        if is_against and step.name in _ROTATIONS:
-            result._append(step.replace(qubits=step.qubits[::-1]))
-        elif is_against and step.name == gate:
-            result.compose(_turned(gate, basis), step.qubits, inplace=True)
-        elif step.name not in target and (is_gate or operation.definition):
-            result.compose(_translated(step, basis), step.qubits, step.clbits, inplace=True)
-        else:
-            result._append(step.replace(operation=with_native_blocks(operation, target, on)))
-    return result
-
-
-def _translated(step: CircuitInstruction, basis: Sequence[str]) -> QuantumCircuit:
-    alone = QuantumCircuit([*step.qubits], [*step.clbits])
-    alone._append(step)
-    try:
-        return transpile(
-            alone, basis_gates=[*basis], optimization_level=0, qubits_initially_zero=False
-        )
-    except TranspilerError as error:
-        raise RegraftError(f"`{step.name}` cannot be written in the target's gates") from error
-
-
-@cache
-def _turned(gate: str, basis: tuple[str, ...]) -> QuantumCircuit:
-    """`gate` on qubits 0 and 1, made from the same on 1 and 0."""
-    pair = QuantumCircuit(2)
-    getattr(pair, gate)(0, 1)
-    turned = GateDirection(CouplingMap([(1, 0)]))(pair)
-    return _translated(CircuitInstruction(turned.to_gate(), pair.qubits), basis)
-
-
-def _acted_on(steps: Iterable[CircuitInstruction]) -> Iterator[Qubit]:
-    for step in steps:
-        if step.is_control_flow():
+def _actions(
+    circuit: QuantumCircuit, sites: Sequence[int] = ()
+) -> Iterator[tuple[CircuitInstruction, Sites]]:
+    """Each instruction that does more than wait, in control flow too, and where it is."""
+    places = dict(zip(circuit.qubits, sites or range(circuit.num_qubits), strict=True))
+    for step in circuit.data:
+        on = tuple(map(places.__getitem__, step.qubits))
+        if has_blocks(step):
             for block in step.operation.blocks:
-                yield from (step.qubits[index] for index in _used(block.qubits, block.data))
-        elif step.name not in ("barrier", "delay", "break_loop", "continue_loop"):
-            yield from step.qubits
+                yield from _actions(block, on)
+        elif on and step.name not in _IDLE:
+            yield step, on
 
 
-def _coupling(target: Target, gates: Sequence[str]) -> str | list[tuple[int, int]]:
-    if any(None in target[gate] for gate in gates):
-        return "all"
-    dead = _dead_qubits(target)
-    pairs = {on for gate in gates for on in target[gate].keys() - _dead(target, gate)}
-    return sorted(filter(dead.isdisjoint, pairs))
+def _two_qubit_gates(target: Target) -> list[str]:
+    return [name for name in target if target.operation_from_name(name).num_qubits == 2]
+
+
+def _live_pairs(target: Target) -> list[tuple[int, int]] | None:
+    """Each in the orders of its best gate. There is no list if the target allows any pair."""
+    gates = _two_qubit_gates(target)
+    dead = dead_sites(target)
+    is_complete = any(None in target[gate] for gate in gates)
+    if is_complete and all(len(on) == 1 for on in dead):
+        return None
+    best = next((name for name in (library(target) or "").split("-") if name in _ENTANGLERS), None)
+    pairs: set[tuple[int, int]] = set()
+    for gate in sorted(gates, key=lambda name: (name != best, name not in _ENTANGLERS, name)):
+        listed = permutations(range(target.num_qubits), 2) if None in target[gate] else target[gate]
+        pairs |= {(a, b) for a, b in listed if (b, a) not in pairs}
+    live = (on for on in pairs if dead.isdisjoint(map(frozenset, (on, on[:1], on[1:]))))
+    return sorted(filter(Fitter(target).couples, live))
+
+
+def _able_pairs(
+    target: Target, circuit: QuantumCircuit, pairs: list[tuple[int, int]]
+) -> list[tuple[int, int]]:
+    """Those of `pairs` that have every operation of `circuit` which no others can stand for."""
+    needs = {(step.name, len(on)) for step, on in _actions(circuit) if not step.is_standard_gate()}
+    return [
+        pair
+        for pair in pairs
+        if all(
+            target.instruction_supported(name, on)
+            for name, width in needs
+            for on in combinations(pair, width)
+        )
+    ]
 
 
 def _dead_qubits(target: Target) -> set[int]:
-    return {on[0] for name in target for on in _dead(target, name) if len(on) == 1}
-
-
-def _dead(target: Target, name: str) -> set[tuple[int, ...]]:
-    return {on for on, it in target[name].items() if on and it and (it.error or 0) >= 1}
+    return {site for on in dead_sites(target) if len(on) == 1 for site in on}

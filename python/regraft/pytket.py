@@ -6,7 +6,7 @@ from contextlib import suppress
 from fractions import Fraction
 from functools import cache, partial
 from itertools import chain, pairwise, starmap
-from typing import Unpack, cast
+from typing import Unpack
 
 from pytket.circuit import (  # type: ignore[attr-defined]
     BarrierOp,
@@ -16,7 +16,7 @@ from pytket.circuit import (  # type: ignore[attr-defined]
     OpType,
     UnitID,
 )
-from pytket.passes import BasePass, CustomPass, CustomPassMap
+from pytket.passes import BasePass, CustomPass
 from pytket.unit_id import Node, Qubit, UnitType
 from sympy import Add, Expr
 
@@ -25,17 +25,19 @@ from regraft._exchange import (
     Angle,
     Builder,
     Exchange,
+    Linear,
     PassOptions,
     collector_paused,
     names_a_library,
     pass_options,
 )
+from regraft._pytket_maps import can_rename, renaming_pass
+from regraft._pytket_spares import Names
 from regraft._results import Layout
 
 __all__ = ["RegraftPass", "optimize"]
 
 _Command = tuple[Op, Sequence[UnitID], str | None]
-_Names = dict[UnitID, UnitID]
 
 # For each gate, walking the graph takes as long as so many steps of pytket's own listing.
 _GRAPH_STEPS = 20
@@ -98,12 +100,15 @@ def RegraftPass(**options: Unpack[PassOptions]) -> BasePass:
     if settled.get("layout") != "free":
         return CustomPass(lambda circuit: _optimize(circuit, settled)[0], label="regraft")
 
-    def with_maps(circuit: Circuit) -> tuple[Circuit, tuple[_Names, _Names]]:
-        result, layout = _optimize(circuit, settled)
+    def with_names(circuit: Circuit) -> tuple[Circuit, Names]:
+        result, layout = _optimize(circuit.copy(), settled)
         names = _new_names(circuit, result, layout)
-        return result, (names, names)
+        if can_rename(names):
+            return result, names
+        result, _ = _optimize(circuit, {**settled, "layout": "keep"})
+        return result, _new_names(circuit, result, None)
 
-    return CustomPassMap(with_maps, label="regraft")
+    return renaming_pass(with_names)
 
 
 def optimize(circuit: Circuit, **options: Unpack[PassOptions]) -> Circuit:
@@ -113,7 +118,7 @@ def optimize(circuit: Circuit, **options: Unpack[PassOptions]) -> Circuit:
     return circuit.copy() if result is circuit else result
 
 
-def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> _Names:
+def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Names:
     """For each qubit of `circuit`, that of its `result` on which it starts."""
     sites = result.qubits
     starts = sites if layout is None else [sites[site] for site in layout.initial]
@@ -127,7 +132,7 @@ def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout |
     exchange: Exchange[_Command]
     exchange = Exchange(circuit.qubits, options, in_half_turns=True, definitions=_DEFINITIONS)
     with collector_paused():
-        lines, own_phase = _lines(circuit, options, exchange)
+        lines, rebased = _lines(circuit, options, exchange)
 
     def sites(layout: Layout | None) -> list[Qubit]:
         if layout is None or not exchange.has_map:
@@ -137,17 +142,31 @@ def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout |
     def rebuild(commands: Iterable[_Command], layout: Layout | None) -> Circuit:
         return _rebuild(circuit, commands, sites(layout), layout)
 
-    builder = Builder(_total, _make_gate, _place, _move, sites, rebuild)
+    builder = Builder(
+        lambda linear: [_total(linear)],
+        _make_gate,
+        _place,
+        _move,
+        sites,
+        rebuild,
+        lambda: ((it.op, it.args, it.opgroup) for it in circuit.get_commands()),
+    )
     result, phase, report = exchange.run(lines, builder)
     if result is None:
         return circuit, None
-    return result.add_phase(_total([own_phase, *phase])), report.layout
+    # The program saw only the rebased circuit, and so could not compare with what was written.
+    is_no_gain = report.layout is None and report.after.two_qubit >= report.before.two_qubit
+    is_unjudged = rebased is not None and is_no_gain and not names_a_library(options)
+    if is_unjudged and (result.n_gates > circuit.n_gates or result.depth() > circuit.depth()):
+        return circuit, None
+    own_phase = (circuit if rebased is None else rebased).phase
+    return result.add_phase(own_phase + _total(phase)), report.layout
 
 
 def _lines(
     circuit: Circuit, options: PassOptions, exchange: Exchange[_Command]
-) -> tuple[Iterator[str], Angle]:
-    """The lines of `circuit` by the quickest way, and the global phase that goes with them."""
+) -> tuple[Iterator[str], Circuit | None]:
+    """The lines of `circuit` by the quickest way, and its rebased copy if they are of one."""
     gates, width = set(_NAMES), circuit.n_qubits + circuit.n_bits
     most_steps, meanings = math.inf, None
     if width >= _GRAPH_STEPS and _pytket_graph.is_listable(circuit, gates):
@@ -160,10 +179,11 @@ def _lines(
         elif not any(map(circuit.n_gates_of_type, hidden)):
             most_steps = _GRAPH_STEPS * _REBASE_FACTOR
     if (commands := _commands(circuit, most_steps)) is not None:
-        return _lines_of_commands(commands, exchange), circuit.phase
-    if meanings is None:
-        circuit, meanings = _pytket_graph.describe(circuit, _WITHOUT_ANGLES)
-    return _lines_of_graph(circuit, meanings, exchange), circuit.phase
+        return _lines_of_commands(commands, exchange), None
+    if meanings is not None:
+        return _lines_of_graph(circuit, meanings, exchange), None
+    rebased, meanings = _pytket_graph.describe(circuit, _WITHOUT_ANGLES)
+    return _lines_of_graph(rebased, meanings, exchange), rebased
 
 
 def _commands(circuit: Circuit, most_steps: float) -> list[_Command] | None:
@@ -200,7 +220,9 @@ def _lines_of_commands(commands: Iterable[_Command], exchange: Exchange[_Command
 
 
 def _keep(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID], group: str | None) -> str:
-    line = exchange.keep((op, units, group), units, _coupled(op, units))
+    is_gate = op.type not in (OpType.Barrier, OpType.Measure, OpType.Reset)
+    acted_on = (unit for unit in units if is_gate and unit.type == UnitType.qubit)
+    line = exchange.keep((op, units, group), units, _coupled(op, units), acted_on)
     return "".join(_effects(exchange, op, units)) + line
 
 
@@ -295,8 +317,9 @@ def _signed(half_turns: float) -> float:
     return math.copysign(4 - (opposite if is_dyadic else Fraction(repr(opposite))), signed)
 
 
-def _total(terms: list[Angle]) -> Angle:
-    return terms[0] if len(terms) == 1 else Add(*terms)
+def _total(linear: Linear) -> Angle:
+    constant, terms = linear
+    return Add(*(atom * factor for factor, atom in terms), constant or 0) if terms else constant
 
 
 def _make_gate(name: str, angles: list[Angle]) -> Op:
@@ -307,7 +330,7 @@ def _place(op: Op, qubits: tuple[UnitID, ...]) -> _Command:
     return op, qubits, None
 
 
-def _move(command: _Command, sites: _Names) -> _Command:
+def _move(command: _Command, sites: dict[UnitID, UnitID]) -> _Command:
     op, units, group = command
     return op, [sites.get(unit, unit) for unit in units], group
 
@@ -343,7 +366,7 @@ def _without_commands(circuit: Circuit, qubits: list[Qubit]) -> Circuit:
 def _copy_boundary(circuit: Circuit, result: Circuit, layout: Layout | None) -> None:
     """Copies what pytket keeps outside the commands: how each wire starts, and where it ends."""
     names, sites = _new_names(circuit, result, layout), result.qubits
-    moves: _Names = {
+    moves = {
         names[start]: names[end] for start, end in circuit.implicit_qubit_permutation().items()
     }
     if layout is not None:
@@ -351,11 +374,9 @@ def _copy_boundary(circuit: Circuit, result: Circuit, layout: Layout | None) -> 
         moves = {sites[end]: moves.get(home, home) for end, home in homes}
     if any(start != end for start, end in moves.items()):
         swaps = _without_commands(circuit, sites).to_dict()
-        swaps["implicit_permutation"] = [
-            [cast(Qubit, it).to_list() for it in move] for move in moves.items()
-        ]
+        swaps["implicit_permutation"] = [[it.to_list() for it in move] for move in moves.items()]
         result.append(Circuit.from_dict(swaps))
     for qubit in circuit.created_qubits:
-        result.qubit_create(cast(Qubit, names[qubit]))
+        result.qubit_create(names[qubit])
     for qubit in circuit.discarded_qubits:
-        result.qubit_discard(cast(Qubit, names[qubit]))
+        result.qubit_discard(names[qubit])

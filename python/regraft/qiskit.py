@@ -1,29 +1,22 @@
 """A transpiler pass for Qiskit."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import suppress
-from functools import cache
-from itertools import chain
-from typing import Literal, Unpack
+from copy import copy
+from dataclasses import replace
+from typing import Any, Literal, Unpack
 
 from qiskit.circuit import (
-    AnnotatedOperation,
-    BreakLoopOp,
     CircuitInstruction,
-    ContinueLoopOp,
-    ControlFlowOp,
     Gate,
-    InverseModifier,
-    Operation,
     ParameterExpression,
-    PowerModifier,
     QuantumCircuit,
     Qubit,
 )
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.converters import circuit_to_dag
 from qiskit.dagcircuit import DAGCircuit, DAGOpNode
-from qiskit.exceptions import QiskitError
+from qiskit.passmanager import PassManagerState
 from qiskit.transpiler import (
     PassManager,
     PassManagerConfig,
@@ -35,36 +28,24 @@ from qiskit.transpiler import (
 from qiskit.transpiler.passes import Optimize1qGatesDecomposition
 from qiskit.transpiler.preset_passmanagers.plugin import (
     PassManagerStagePlugin,
-    PassManagerStagePluginManager,
 )
 
+from regraft._api import CircuitsFailedError, listed_pairs
 from regraft._exchange import Angle, Builder, Exchange, PassOptions, names_a_library, pass_options
 from regraft._program import RegraftError
+from regraft._qiskit_angles import angles
+from regraft._qiskit_errors import onto_better_qubits
+from regraft._qiskit_fit import Fitter, OffTargetError
 from regraft._qiskit_layout import blank_like, moved, record
-from regraft._qiskit_phase import add_phase, as_linear, total
-from regraft._qiskit_target import (
-    check_fit,
-    entangler,
-    has_rx_as_r,
-    off_dead_qubits,
-    onto_better_qubits,
-    options_for,
-    turn_blocks,
-    with_native_blocks,
-)
+from regraft._qiskit_lines import lines_of
+from regraft._qiskit_open import opened
+from regraft._qiskit_phase import add_phase
+from regraft._qiskit_target import attempts, check_fit, is_placed, library, off_dead_qubits
+from regraft._results import CircuitReport
 
 __all__ = ["RegraftPass", "RegraftPlugin"]
 
-_SAME_NAME = (
-    "id h x y z s sdg t tdg sx sxdg p r rx ry rz u u1 u2 u3 cx cy cz ch cs csdg csx cp crx cry crz "
-    "cu cu1 cu3 dcx ecr iswap swap rxx ryy rzx rzz ccx ccz cswap rccx"
-)
-_NAMES = {name: name for name in _SAME_NAME.split()} | {
-    "c3sx": "c3sqrtx",
-    "global_phase": "gphase",
-    "mcx": "c3x",
-    "rcccx": "rc3x",
-}
+_LAYOUT_KEYS = ("layout", "final_layout", "original_qubit_indices", "num_input_qubits")
 _STANDARD = get_standard_gate_name_mapping()
 
 
@@ -87,21 +68,38 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
     def __init__(self, target: Target | None = None, **options: Unpack[PassOptions]) -> None:
         super().__init__()
         self._target = target
-        self._options = pass_options(options if target is None else options_for(target, options))
+        self._options = pass_options(options)
+        if target is None:
+            return
+        # These leave the choice to the target.
+        if options.get("coupling") in (None, "auto"):
+            self._options.pop("coupling", None)
+        if options.get("rules") is None:
+            self._options.pop("rules", None)
+            if library(target) is None:
+                raise RegraftError(
+                    "the target needs rz, sx, x and one of cz, ecr and cx, or else rz, rx or r, "
+                    "and one of cz, rzz and rxx; for any other, give `rules`"
+                )
 
     def __call__(
-        self, circuit: QuantumCircuit, property_set: PropertySet | None = None
+        self, circuit: QuantumCircuit, property_set: dict[str, Any] | None = None
     ) -> QuantumCircuit:
         """Runs the pass alone. Unlike a pass manager, this keeps a layout that `circuit` has, and
         the order of its measurements."""
-        properties = PropertySet() if property_set is None else property_set
+        # The layout is the circuit's own: a given set may still hold that of another.
+        properties = PropertySet()
         if circuit.layout is not None:
             circuit.layout.write_into_property_set(properties)
         self.property_set = properties
         # A new graph lists its nodes as the circuit did. Turning it back would sort them by qubit.
         dag = circuit_to_dag(circuit)
         earlier = properties["layout"]
-        result = self._optimize(dag, dag.op_nodes)
+        result = self._optimize(dag, dag.op_nodes(), properties)
+        if property_set is not None:
+            for key in _LAYOUT_KEYS:
+                property_set.pop(key, None)
+            property_set.update(properties)
         if result is None:
             return circuit.copy()
         # Qiskit has no other way to give a circuit its layout.
@@ -111,53 +109,40 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
             result._layout = TranspileLayout.from_property_set(blank, properties)
         return result
 
+    def execute(
+        self,
+        passmanager_ir: DAGCircuit,
+        state: PassManagerState,
+        callback: Callable[..., None] | None = None,
+    ) -> tuple[DAGCircuit, PassManagerState]:
+        # Qiskit hands `run` its properties in an attribute, which other threads would overwrite.
+        self.property_set = state.property_set
+        dag, state = TransformationPass.execute(copy(self), passmanager_ir, state, callback)
+        return dag, state
+
     def run(self, dag: DAGCircuit) -> DAGCircuit:
-        result = self._optimize(dag, dag.topological_op_nodes)
+        result = self._optimize(dag, dag.topological_op_nodes(), self.property_set)
         return dag if result is None else circuit_to_dag(result, copy_operations=False)
 
     def _optimize(
-        self, dag: DAGCircuit, nodes: Callable[[], Iterable[DAGOpNode]]
+        self, dag: DAGCircuit, nodes: Iterable[DAGOpNode], properties: PropertySet
     ) -> QuantumCircuit | None:
         """The result for `dag`, whose `nodes` are in a causal order. There is none if `dag` is best
         left as it is."""
         options = self._options.copy()
-        if self.property_set["layout"] is not None and options.get("coupling") in (None, "auto"):
-            options["coupling"] = "input"
-        is_free = options.get("layout") == "free"
-        if self._target is not None:
-            check_fit(self._target, dag.qubits, _instructions(nodes), is_free=is_free)
-        exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
-        parameters: set[ParameterExpression] = set()
-        builder = Builder(
-            total,
-            _make_with_r if self._target and has_rx_as_r(self._target) else _make_gate,
-            CircuitInstruction,
-            lambda kept, sites: kept.replace(qubits=[sites[qubit] for qubit in kept.qubits]),
-            lambda layout: blank_like(dag, layout).qubits,
-            lambda instructions, layout: _rebuild(blank_like(dag, layout), instructions),
-        )
-        lines = _lines(dag, nodes(), exchange, parameters, self._target)
-        result, phase, report = exchange.run(lines, builder)
-        self.property_set["regraft"] = report
-        if result is not None:
-            may_use_p = not names_a_library(options) and report.library == "h-x-rz-cx"
-            add_phase(result, phase, parameters, may_use_p=may_use_p)
-        layout = report.layout
-        if self._target is not None:
-            if result is None:
-                result = _rebuild(blank_like(dag, None), _instructions(nodes))
-            for find_places in (off_dead_qubits, onto_better_qubits) if is_free else ():
-                turn_blocks(result, self._target)
-                if not (places := find_places(self._target, result)):
-                    continue
-                layout = moved(layout, places)
-                blank = blank_like(dag, layout)
-                blank.global_phase = result.global_phase
-                sites = {old: blank.qubits[places[n]] for n, old in enumerate(result.qubits)}
-                result = _rebuild(blank, (builder.move(step, sites) for step in result.data))
-            turn_blocks(result, self._target)
-        if result is not None and layout is not None:
-            record(layout, dag.qubits, result.qubits, self.property_set)
+        if self._target is None:
+            is_routed = properties["layout"] is not None
+            if is_routed and options.get("coupling") in (None, "auto"):
+                options["coupling"] = "input"
+            result, report = _optimized(dag, nodes, options)
+        else:
+            circuit = _rebuild(blank_like(dag, None), _steps(nodes))
+            result, report = _for_target(circuit, self._target, options)
+            if options.get("layout") == "free" and "coupling" not in options:
+                result, report = _with_lower_error(result, self._target, report)
+        properties["regraft"] = report
+        if result is not None and report.layout is not None:
+            record(report.layout, dag, result.qubits, properties)
         return result
 
 
@@ -173,161 +158,141 @@ class RegraftPlugin(PassManagerStagePlugin):  # type: ignore[misc]
         options = PassOptions(layout=layout, seed=config.seed_transpiler)
         # Without a basis, the transpiler's target is empty, and so has no pairs either.
         if not config.target:
-            pairs = "all" if config.coupling_map is None else config.coupling_map.get_edges()
+            pairs = "auto" if config.coupling_map is None else config.coupling_map.get_edges()
             options["coupling"] = pairs
             return PassManager([RegraftPass(**options)])
-        if entangler(config.target):
+        if library(config.target):
             return PassManager([RegraftPass(config.target, **options)])
         options["rules"] = "auto"
-        translation = PassManagerStagePluginManager().get_passmanager_stage(
-            "translation", config.translation_method or "default", config, optimization_level
-        )
         merge = Optimize1qGatesDecomposition(target=config.target)
-        return PassManager(
-            [RegraftPass(config.target, **options), translation.to_flow_controller(), merge]
-        )
+        return PassManager([RegraftPass(config.target, **options), merge])
 
 
-def _instructions(nodes: Callable[[], Iterable[DAGOpNode]]) -> Iterator[CircuitInstruction]:
-    """Costs nothing unless it is read."""
-    for node in nodes():
-        yield CircuitInstruction(node.op, node.qargs, node.cargs)
-
-
-def _lines(
+def _optimized(
     dag: DAGCircuit,
     nodes: Iterable[DAGOpNode],
-    exchange: Exchange[CircuitInstruction],
-    parameters: set[ParameterExpression],
-    target: Target | None,
-) -> Iterator[str]:
-    """The circuit on its way out. The parameters of its gates are added to `parameters`. A gate
-    that would stay, though the `target` lacks it, goes as its definition."""
-    # Each node makes new objects for its qubits, and comparing them is slower than hashing them.
-    names = {hash(qubit): exchange.name(qubit) for qubit in dag.qubits}
-    if len(names) < dag.num_qubits():
-        raise RegraftError("two qubits of the circuit have the same hash")
-
-    def text(angle: Angle) -> str:
-        if not isinstance(angle, ParameterExpression):
-            return exchange.linear(float(angle), [])
-        return exchange.linear(*as_linear(angle))
-
-    def noted(angle: Angle) -> Angle:
-        """An expression that has folded to a number still has parameters, and may have no hash."""
-        if isinstance(angle, ParameterExpression):
-            parameters.update(angle.parameters)
-            with suppress(TypeError):
-                return float(angle)
-        return angle
-
-    @cache
-    def head(name: str, *angles: Angle) -> str:
-        return exchange.gate(_NAMES[name], [*map(text, angles)]) if name in _NAMES else ""
-
-    for node in nodes:
-        if node.is_standard_gate() and (gate := head(node.name, *map(noted, node.params))):
-            match node.qargs:
-                case (a,):
-                    yield f"{gate} {names[hash(a)]};\n"
-                case (a, b):
-                    yield f"{gate} {names[hash(a)]},{names[hash(b)]};\n"
-                case qubits:
-                    yield gate + exchange.operands(qubits)
-        elif target and node.name not in target and (gates := _unfolded(node.op, node.qargs)):
-            for name, angles, qubits in gates:
-                yield head(name, *map(noted, angles)) + exchange.operands(qubits)
-        else:
-            yield from _effects(exchange, node.op, node.qargs)
-            # The edges include the bits and variables that a condition reads.
-            wires = [wire for _, _, wire in dag.edges(node)]
-            operation = with_native_blocks(node.op, target) if target else node.op
-            kept = CircuitInstruction(operation, node.qargs, node.cargs)
-            yield exchange.keep(kept, wires, _coupled(operation, node.qargs))
+    options: PassOptions,
+    aside: Container[Qubit] = (),
+    *,
+    has_target: bool = False,
+) -> tuple[QuantumCircuit | None, CircuitReport]:
+    """What the program makes of `dag`. There is no result if it is best left as it is."""
+    exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
+    parameters: set[ParameterExpression] = set()
+    nodes = list(nodes)
+    builder = Builder(
+        angles,
+        _make_gate,
+        CircuitInstruction,
+        _move,
+        lambda layout: blank_like(dag, layout).qubits,
+        lambda instructions, layout: _rebuild(blank_like(dag, layout), instructions),
+        lambda: _steps(nodes),
+    )
+    directions = listed_pairs(options.get("coupling")) if has_target else None
+    lines = lines_of(dag, nodes, exchange, parameters, directions, aside)
+    result, phase, report = exchange.run(lines, builder, is_turned_later=has_target)
+    if result is not None:
+        may_use_p = not has_target and not names_a_library(options)
+        add_phase(
+            result, phase, parameters, may_use_p=may_use_p, may_use_phase_gates=not has_target
+        )
+    return result, report
 
 
-def _unfolded(
-    operation: Operation, qubits: Sequence[Qubit]
-) -> list[tuple[str, Sequence[Angle], Sequence[Qubit]]]:
-    """The standard gates that a gate is made of, with its phase. There are none if any part of it
-    cannot be opened."""
-    if CircuitInstruction(operation).is_standard_gate() and operation.name in _NAMES:
-        return [(operation.name, operation.params, qubits)]
-    if not isinstance(operation, Gate) or not (parts := _parts(operation)):
-        return []
-    outer = dict(zip(parts[0].qubits, qubits, strict=True))
-    inner = [_unfolded(it.operation, [*map(outer.get, it.qubits)]) for it in parts[0].data]
-    return [("global_phase", [parts[0].global_phase], ()), *chain(*inner)] if all(inner) else []
+def _for_target(
+    circuit: QuantumCircuit, target: Target, given: PassOptions
+) -> tuple[QuantumCircuit, CircuitReport]:
+    """The better of what the program makes of `circuit` and the circuit itself, as `target` runs
+    them. The report's layout is the result's."""
+    circuit, fitter = opened(circuit, target), Fitter(target, listed_pairs(given.get("coupling")))
+    check_fit(target, circuit, is_free=given.get("layout") == "free")
+    dag = circuit_to_dag(circuit, copy_operations=False)
+    best, report, errors = None, None, list[RegraftError]()
+    for options, aside, places in attempts(target, circuit, given):
+        try:
+            result, report = _optimized(dag, dag.op_nodes(), options, aside, has_target=True)
+            result, report = _moved_to(places, circuit if result is None else result, report)
+            result, report = _moved_to(off_dead_qubits(target, result), result, report)
+            best = fitter.fitted(result)
+            break
+        except OffTargetError as error:
+            errors.append(error)
+        except CircuitsFailedError as error:
+            if not error.report.failures:
+                raise
+            errors.append(error)
+    if report is None:
+        raise errors[-1]
+    for placed, plain in (
+        () if names_a_library(given) else _unrouted(circuit, target, given, report)
+    ):
+        with suppress(OffTargetError):
+            same = fitter.fitted(placed)
+            if best is None or _cost(same) < _cost(best):
+                has_more = best is not None and _cost(same)[0] < _cost(best)[0]
+                why = "more_two_qubit_gates" if has_more else "larger_or_deeper"
+                why = "off_target" if best is None else why
+                return same, replace(plain, unchanged=why)
+    if best is None:
+        raise errors[-1]
+    return best, report
 
 
-def _effects(
-    exchange: Exchange[CircuitInstruction], operation: Operation, qubits: Sequence[Qubit]
-) -> Iterator[str]:
-    """A line for each measurement and reset in `operation`. A device may have its own, such as
-    `measure_2`."""
-    if isinstance(operation, Gate | BreakLoopOp | ContinueLoopOp):
-        return
-    if operation.name.partition("_")[0] == "reset":
-        yield from map(exchange.reset, qubits)
-    elif operation.num_clbits or isinstance(operation, ControlFlowOp):
-        if not (parts := _parts(operation)):
-            yield from map(exchange.measure, qubits)
-        for part in parts:
-            outer = dict(zip(part.qubits, qubits, strict=True))
-            for inner in part.data:
-                yield from _effects(exchange, inner.operation, [outer[it] for it in inner.qubits])
+def _with_lower_error(
+    circuit: QuantumCircuit, target: Target, report: CircuitReport
+) -> tuple[QuantumCircuit, CircuitReport]:
+    """`circuit` on better qubits, if there are any on which `target` runs it at no more cost."""
+    if places := onto_better_qubits(target, circuit):
+        placed, its_report = _moved_to(places, circuit, report)
+        with suppress(OffTargetError):
+            placed = Fitter(target).fitted(placed)
+            if is_placed(target, placed) and _cost(placed) <= _cost(circuit):
+                return placed, its_report
+    return circuit, report
 
 
-def _coupled(operation: Operation, qubits: Sequence[Qubit]) -> Iterator[Sequence[Qubit]]:
-    """The qubits of each gate in `operation` that has two, or has more and cannot be opened."""
-    is_jump = isinstance(operation, BreakLoopOp | ContinueLoopOp)
-    if len(qubits) < 2 or is_jump or getattr(operation, "_directive", False):
-        return
-    if isinstance(operation, AnnotatedOperation) and all(map(_repeats, operation.modifiers)):
-        yield from _coupled(operation.base_op, qubits)
-        return
-    parts = _parts(operation)
-    gates = (gate for part in parts for gate in _coupled_in(part, qubits))
-    if not parts:
-        yield qubits
-    elif len(qubits) > 2 or not isinstance(operation, Gate):
-        yield from gates
-    elif any(gates):
-        # A device may run the gate itself, whichever way its definition goes.
-        yield qubits
+def _unrouted(
+    circuit: QuantumCircuit, target: Target, given: PassOptions, report: CircuitReport
+) -> Iterator[tuple[QuantumCircuit, CircuitReport]]:
+    """`circuit` where it is, and where the program's result starts, if it needs no swap there."""
+    plain = replace(report, after=report.before, layout=None)
+    starts = [()] if report.layout is None else [(), report.layout.initial]
+    for places in starts if given.get("coupling") is None or report.layout is None else ():
+        placed, its_report = _moved_to(places, circuit, plain)
+        if is_placed(target, placed):
+            yield placed, its_report
 
 
-def _coupled_in(part: QuantumCircuit, qubits: Sequence[Qubit]) -> Iterator[Sequence[Qubit]]:
-    outer = dict(zip(part.qubits, qubits, strict=True))
-    for inner in part.data:
-        yield from _coupled(inner.operation, [outer[qubit] for qubit in inner.qubits])
+def _cost(circuit: QuantumCircuit) -> tuple[int, int]:
+    """Two-qubit instructions, with a wider gate as six like `ccx`, and then all instructions."""
+    wider = (len(step.qubits) > 2 for step in circuit.data if step.is_standard_gate())
+    return circuit.num_nonlocal_gates() + 5 * sum(wider), len(circuit.data)
 
 
-def _repeats(modifier: object) -> bool:
-    """Whether `modifier` only runs a gate or its inverse a whole number of times."""
-    if isinstance(modifier, PowerModifier):
-        return isinstance(modifier.power, int | float) and modifier.power % 1 == 0
-    return isinstance(modifier, InverseModifier)
+def _moved_to(
+    places: Sequence[int] | None, circuit: QuantumCircuit, report: CircuitReport
+) -> tuple[QuantumCircuit, CircuitReport]:
+    if not places:
+        return circuit, report
+    layout = moved(report.layout, places)
+    blank = blank_like(circuit_to_dag(circuit.copy_empty_like()), layout)
+    sites = {old: blank.qubits[places[n]] for n, old in enumerate(circuit.qubits)}
+    steps = (_move(step, sites) for step in circuit.data)
+    return _rebuild(blank, steps), replace(report, layout=layout)
 
 
-def _parts(operation: Operation) -> Sequence[QuantumCircuit]:
-    """The circuits that `operation` is made of. There are none if it cannot be opened."""
-    if isinstance(operation, ControlFlowOp):
-        return [*operation.blocks]
-    # Some gates have no definition until their parameters are bound.
-    with suppress(QiskitError, TypeError):
-        if (definition := getattr(operation, "definition", None)) is not None:
-            return [definition]
-    return []
+def _steps(nodes: Iterable[DAGOpNode]) -> Iterable[CircuitInstruction]:
+    return (CircuitInstruction(node.op, node.qargs, node.cargs) for node in nodes)
+
+
+def _move(step: CircuitInstruction, sites: dict[Qubit, Qubit]) -> CircuitInstruction:
+    return step.replace(qubits=[sites[qubit] for qubit in step.qubits])
 
 
 def _make_gate(name: str, angles: list[Angle]) -> Gate:
     gate = _STANDARD[name]
     return gate.base_class(*angles) if angles else gate
-
-
-def _make_with_r(name: str, angles: list[Angle]) -> Gate:
-    return _make_gate("r", [*angles, 0.0]) if name == "rx" else _make_gate(name, angles)
 
 
 def _rebuild(

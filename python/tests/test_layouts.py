@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import qiskit
 from pytket import Circuit, OpType
 from pytket.architecture import Architecture
 from pytket.predicates import CompilationUnit, ConnectivityPredicate
@@ -92,16 +93,22 @@ def test_qiskit_gets_the_layout_of_an_unrouted_circuit(seed: int) -> None:
         assert_equal_through_its_layout(*(it.assign_parameters([0.3]) for it in (result, circuit)))
 
 
-@pytest.mark.parametrize("level", [0, 3])
+# Qiskit 2.3 routes the last circuit otherwise, and leaves a better layout to be found.
+@pytest.mark.parametrize(
+    ("level", "seed", "moves"),
+    [(0, 5, True), (3, 2, True), (3, 5, qiskit.__version__.startswith("2.3."))],
+)
 @pytest.mark.parametrize("coupling", [GRID.get_edges(), None], ids=["map", "own"])
-def test_a_new_layout_follows_the_transpilers(level: int, coupling: list[tuple[int, int]]) -> None:
-    circuit, free = tangle(5), RegraftPass(tries=5 * TRIES, coupling=coupling, layout="free")
+def test_a_new_layout_follows_the_transpilers(
+    level: int, seed: int, moves: bool, coupling: list[tuple[int, int]]
+) -> None:
+    circuit, free = tangle(seed), RegraftPass(tries=5 * TRIES, coupling=coupling, layout="free")
     device = {"coupling_map": GRID, "basis_gates": ["rz", "sx", "x", "cz"], "seed_transpiler": 1}
     manager = generate_preset_pass_manager(level, **device)
     manager.post_optimization = PassManager([free])
     alone = free(transpile(circuit, optimization_level=level, **device))
     for result in (alone, manager.run(circuit)):
-        assert free.property_set["regraft"].layout is not None
+        assert (free.property_set["regraft"].layout is not None) == moves
         assert_on_the_grid(result)
         assert_equal_through_its_layout(result, circuit)
 

@@ -8,6 +8,7 @@ import pennylane as qml
 import pytest
 import pyzx
 from braket.circuits import Circuit as BraketCircuit
+from command_line import known_issue, promise
 from pytket.circuit import Circuit
 from pytket.qasm.qasm import circuit_to_qasm_str
 from qiskit import qasm2, qasm3
@@ -18,6 +19,7 @@ from test_files import HEADER, LIBRARIES, optimized
 
 BARE = "OPENQASM 3.0;\nqubit[4] q;\n"
 BARE_2 = "OPENQASM 2.0;\nqreg q[4];\n"
+PAIR_2 = "OPENQASM 2.0;\nqreg q[2];\n"
 DEVICE = "OPENQASM 3.0;\n"
 INCLUDED = 'OPENQASM 3.0;\ninclude "stdgates.inc";\nqubit[4] q;\n'
 BRAKET = "braket-circuit braket-simulator"
@@ -31,6 +33,8 @@ CASES = {
     "standard names that cancel": ("pennylane pyzx", BARE + "h q[0];" + "cx q[0],q[1];" * 2),
     "standard names that are lowered": ("pennylane pyzx", BARE + "h q[0]; sdg q[0];"),
     "shared names": (f"pennylane pyzx {BRAKET}", BARE + "h q[0]; cy q[0],q[1]; z q[3]; z q[3];"),
+    "ecr in version 2": (f"pytket {BRAKET}", PAIR_2 + "x q[1];" + "ecr q[0],q[1];" * 3),
+    "iswap in version 2": (BRAKET, PAIR_2 + "iswap q[0],q[1]; rx(0.1) q[0];"),
     "shared modifiers": (f"pennylane {BRAKET}", BARE + "ctrl @ x q[0],q[2]; inv @ t q[2];"),
     "two controls": (f"pennylane {BRAKET}", BARE + "ctrl @ ctrl @ h q[0],q[1],q[2];"),
     "e": (f"pennylane {BRAKET}", BARE + "rx(exp(1.0)) q[0];"),
@@ -118,3 +122,21 @@ def test_each_reader_of_an_export_reads_its_result(
 ) -> None:
     readers, export = EXPORTS[tool]
     check(readers, export(), tmp_path, rules)
+
+
+def controlled_own_gate(name: str) -> str:
+    return BARE + f"gate {name}(t) a {{ U(0,0,t) a; }} ctrl @ {name}(0.7) q[0],q[1];"
+
+
+def test_a_control_on_an_own_rz_goes_by_its_body(tmp_path: Path) -> None:
+    """Qiskit goes by the name, and so is asked about an input with another."""
+    result = optimized(controlled_own_gate("rz"), tmp_path, None)
+    found = verdicts(controlled_own_gate("turn"), result)
+    assert found == dict.fromkeys(["qiskit-3", *BRAKET.split(), *found], "same")
+
+
+@known_issue
+def test_known_issue_qiskit_refuses_the_result_of_bare_swaps(tmp_path: Path) -> None:
+    source = PAIR_2 + "swap q[0],q[1];"
+    verdict = verdicts(source, optimized(source, tmp_path, None))["qiskit-2"]
+    promise(verdict == "same", verdict)

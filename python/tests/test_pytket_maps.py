@@ -1,0 +1,107 @@
+"""A free layout composes with what other passes put in a `CompilationUnit`'s maps."""
+
+import random
+
+import numpy as np
+import pytest
+from pytket import Circuit
+from pytket.architecture import Architecture, SquareGrid
+from pytket.passes import (
+    BasePass,
+    CustomPass,
+    DefaultMappingPass,
+    RenameQubitsPass,
+    RoutingPass,
+    SequencePass,
+)
+from pytket.predicates import CompilationUnit
+from pytket.unit_id import Qubit, UnitID
+
+from regraft.pytket import RegraftPass
+
+LINE = [(n, n + 1) for n in range(5)]
+
+
+def knot(seed: int) -> Circuit:
+    circuit, rng = Circuit(4, 1), random.Random(seed)
+    for _ in range(9):
+        a, b = rng.sample(range(4), 2)
+        circuit.Ry(rng.random(), a).Rx(rng.random(), b).CX(a, b)
+    return circuit
+
+
+def free(coupling: list[tuple[int, int]] | None) -> BasePass:
+    return RegraftPass(coupling=coupling, layout="free", tries=20_000, threads=1)
+
+
+def assert_equal_through_maps(unit: CompilationUnit, circuit: Circuit) -> None:
+    """Spare qubits start and end at zero."""
+    qubits: list[UnitID] = [*unit.circuit.qubits]
+    axes: list[int] = []
+    for offset, names in ((0, unit.final_map), (len(qubits), unit.initial_map)):
+        own = [qubits.index(names[qubit]) for qubit in circuit.qubits]
+        axes += [offset + n for n in [*own, *sorted(set(range(len(qubits))) - set(own))]]
+    matrix = unit.circuit.get_unitary()
+    moved = matrix.reshape([2] * len(axes)).transpose(axes).reshape(matrix.shape)
+    step = 2 ** (len(qubits) - circuit.n_qubits)
+    assert np.allclose(moved[::step, ::step], circuit.get_unitary())
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("coupling", [LINE, None], ids=["map", "own"])
+@pytest.mark.parametrize("earlier", ["line", "grid", "renamed", "regraft"])
+def test_maps_include_those_of_earlier_passes(
+    earlier: str, coupling: list[tuple[int, int]] | None, is_nested: bool
+) -> None:
+    first = {
+        "line": RoutingPass(Architecture([(7, 1), (1, 4), (4, 2)])),
+        "grid": DefaultMappingPass(SquareGrid(1, 4)),
+        "renamed": RenameQubitsPass({Qubit(0): Qubit("z", 3), Qubit(2): Qubit("a", 1)}),
+        "regraft": free(LINE[:3]),
+    }[earlier]
+    passes = [first, free(coupling)]
+    for seed in range(2):
+        unit = CompilationUnit(knot(seed))
+        for each in [SequencePass(passes)] if is_nested else passes:
+            each.apply(unit)
+        assert_equal_through_maps(unit, knot(seed))
+        assert set(unit.circuit.bits) <= set(unit.final_map)
+
+
+def assert_all_units_are_mapped(unit: CompilationUnit) -> None:
+    units = {*unit.circuit.qubits, *unit.circuit.bits}
+    assert set(unit.initial_map.values()) == set(unit.final_map.values()) == units
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("circuit", [knot(0), Circuit(2), Circuit(1).H(0)], ids=["4", "2", "1"])
+def test_a_mapping_pass_can_follow_on_a_wider_device(circuit: Circuit, is_nested: bool) -> None:
+    unit = CompilationUnit(circuit)
+    for each in (free(LINE[:4]), free(LINE), DefaultMappingPass(Architecture(LINE))):
+        (SequencePass([each]) if is_nested else each).apply(unit)
+        assert_all_units_are_mapped(unit)
+
+
+def test_many_spare_nodes_are_entered() -> None:
+    wide = RegraftPass(coupling=[(n, n + 1) for n in range(70)], layout="free", tries=100)
+    SequencePass([wide]).apply(unit := CompilationUnit(knot(0)))
+    assert unit.circuit.n_qubits == 71
+    assert_all_units_are_mapped(unit)
+
+
+def test_a_free_layout_asks_and_promises_no_predicate() -> None:
+    assert free(LINE).get_preconditions() == free(LINE).get_postconditions() == []
+
+
+@pytest.mark.parametrize("name", ["a", "z"])
+def test_an_earlier_pass_may_leave_a_qubit_out_of_the_maps(name: str) -> None:
+    def widen(circuit: Circuit) -> Circuit:
+        circuit.add_qubit(Qubit(name, 0))
+        return circuit
+
+    SequencePass([CustomPass(widen), free(LINE)]).apply(unit := CompilationUnit(knot(0)))
+    assert_equal_through_maps(unit, knot(0))
+
+
+def test_a_pass_that_changes_nothing_says_so() -> None:
+    assert not free(None).apply(Circuit(2).CX(0, 1))
