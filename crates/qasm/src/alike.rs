@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use crate::keywords::TYPES;
 use crate::lexer::{Cursor, Token};
+use crate::words::is_among;
 
 /// A declaration, and the gates that it calls which are defined before it.
 type Placed<'a> = (&'a str, Vec<&'a str>);
@@ -24,6 +26,22 @@ pub(crate) fn after_annotations(declaration: &str) -> Cursor<'_> {
 pub(crate) fn defined_gate(declaration: &str) -> Option<&str> {
     let mut cursor = after_annotations(declaration);
     matches!(cursor.take(), "gate" | "opaque").then(|| cursor.take())
+}
+
+/// Whether `text` declares bits, a constant or a variable, which a program with no `output` returns.
+pub(crate) fn declares_a_value(text: &str) -> bool {
+    let word = after_annotations(text).text();
+    word == "const" || is_among(TYPES, word)
+}
+
+/// The name of the bits that `text`, which is OpenQASM 3, declares.
+pub(crate) fn declared_bits(text: &str) -> Option<&str> {
+    let mut cursor = text
+        .starts_with(['b', '@'])
+        .then(|| after_annotations(text))?;
+    cursor.accept_word("bit").then_some(())?;
+    cursor.plain_index();
+    Some(cursor.text())
 }
 
 /// The names in `text` that stand where a gate is called: first in a statement, or after a modifier.

@@ -11,9 +11,13 @@ pub enum Era {
     /// - A standard gate is that on whatever pairs the file defines it.
     /// - A file whose names Braket resolves in its own way is a standard one.
     First,
-    /// Up to `a729cc34`. Quantinuum's `cp` and its like are lowered, and a file with no version line is
-    /// OpenQASM 2 if it can be, whatever it includes. A file is still read so if it cannot be routed with
-    /// those calls as they are.
+    /// Up to `a729cc34`, and for the last two points up to `bfebd4b7`. No file is touched by both kinds.
+    ///
+    /// - Quantinuum's `cp` and its like are lowered. A file is still read so if it cannot be routed with
+    ///   those calls as they are.
+    /// - A file with no version line is OpenQASM 2 if it can be, whatever it includes.
+    /// - Qibo's `cu3` is lowered.
+    /// - All constants and bits are declared at the top.
     Second,
     /// This release.
     #[default]

@@ -57,6 +57,7 @@ impl Fences {
             self.named_by_phases.extend(statement.gates);
             return Ok(());
         }
+        let operands = statement.operands.len();
         let wires = distinct_wires(std::mem::take(&mut statement.operands));
         let Some(&first) = wires.first() else {
             return Ok(());
@@ -83,7 +84,9 @@ impl Fences {
             Some(_) => {}
         }
         if is_barrier {
-            *self.barriers.entry(number).or_insert(true) &= !statement.gates.is_empty();
+            // No call can name a qubit twice.
+            let fits_a_gate = !statement.gates.is_empty() && operands == wires.len();
+            *self.barriers.entry(number).or_insert(true) &= fits_a_gate;
         }
         // One text may call different gates, if the file defines one in between.
         for gate in statement.gates {

@@ -22,7 +22,7 @@ pub(crate) enum Role {
     /// A parameter of the circuit, or a constant with an exact value.
     Number(Value),
     Variable,
-    /// A variable whose declaration a result has at its top.
+    /// A variable whose declaration a result has at its top, or else at no later place than its uses.
     Hoisted {
         is_constant: bool,
     },

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 
 use crate::definition::{Body, Definition, Origin, Wording};
 use crate::dialect::{Dialect, Preamble};
+use crate::scope::BRAKET_STANDARD_NAMES;
 use crate::version::Version;
 
 type Gate = Arc<Definition>;
@@ -43,6 +44,7 @@ impl<'a> Needed<'a> {
             && written.name == target.name
             && (self.dialect == Dialect::Braket
                 || preamble == Preamble::BuiltIn
+                || preamble == Preamble::Shared && !BRAKET_STANDARD_NAMES.contains(&&*target.name)
                 || !target.is_included(self.version)
                     && (alias.hides_a_phase || alias.has_disputed_phase))
         {

@@ -13,6 +13,7 @@ mod preamble;
 pub(crate) mod reading;
 mod statements;
 mod used;
+mod values;
 
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ use rustc_hash::FxHashSet;
 
 use self::lowered::Lowered;
 use self::used::UsedQubits;
+use self::values::Values;
 use crate::basis::Basis;
 use crate::definition::Definition;
 use crate::dialect::Dialect;
@@ -107,6 +109,7 @@ struct Reader<'a> {
     namespace: Namespace<'a>,
     declarations: Vec<String>,
     split: Split,
+    values: Values<'a>,
     /// Indexed by a hash of the head.
     recent: Vec<Recent<'a>>,
     /// Whether calls stay as they are written.
@@ -166,6 +169,7 @@ impl<'a> Reader<'a> {
             namespace: Namespace::default(),
             declarations: Vec::new(),
             split: Split::default(),
+            values: Values::default(),
             recent: vec![empty; slots.min(MAX_SLOTS)],
             keeps_calls: false,
             calls_expanded: 0,

@@ -47,6 +47,24 @@ pub(crate) struct Register {
 }
 
 impl Register {
+    pub fn is_qubit_array(&self) -> bool {
+        (self.holds, self.form) == (Holds::Qubits, Form::Array)
+    }
+
+    /// The statement that declares it, without its semicolon.
+    pub fn declaration(&self, version: Version) -> String {
+        let Register { name, size, .. } = self;
+        let (old, new) = match self.holds {
+            Holds::Qubits => ("qreg", "qubit"),
+            Holds::Bits => ("creg", "bit"),
+        };
+        match (self.form, version) {
+            (_, Version::Two) => format!("{old} {name}[{size}]"),
+            (Form::Array, _) => format!("{new}[{size}] {name}"),
+            _ => format!("{new} {name}"),
+        }
+    }
+
     /// The name of the wire at `index`.
     pub fn wire_name(&self, index: u32) -> impl Display {
         fmt::from_fn(move |f| match self.form {
@@ -148,6 +166,11 @@ impl<'a> Registers<'a> {
             .push(self.count(holds) | if holds == Holds::Bits { CLASSICAL } else { 0 });
         self.totals[holds as usize] += register.size;
         self.list.push(register);
+    }
+
+    /// The one that has been declared as `name`.
+    pub fn register(&self, name: &str) -> &Register {
+        &self.list[self.by_name[name] as usize]
     }
 
     pub fn count(&self, holds: Holds) -> u32 {

@@ -17,7 +17,7 @@ use self::idle::IdleCalls;
 use self::preamble::{needs_own_name, preamble, spelling};
 use self::rejoin::Body;
 use crate::basis::Basis;
-use crate::dialect::Preamble;
+use crate::dialect::{Dialect, Preamble, QIBO_SIGNATURE};
 use crate::frame::Frame;
 use crate::registers::{Form, Holds, Register};
 use crate::version::Version;
@@ -148,6 +148,9 @@ impl Writer<'_> {
         let version = self.frame.version;
         let number = if version == Version::Two { 2 } else { 3 };
         let minor = self.frame.findings.minor_version;
+        if self.frame.manner.dialect == Dialect::Qibo {
+            writeln!(self.text, "{QIBO_SIGNATURE}, and optimised by regraft")?;
+        }
         writeln!(self.text, "OPENQASM {number}.{minor};")?;
         let manner = &self.frame.manner;
         let idle = IdleCalls::new(self.frame, circuit);

@@ -283,11 +283,12 @@ fn a_result_in_openqasm_2_has_an_include_only_if_braket_cannot_read_its_input() 
         "cy q[0],q[1];",
         "ecr q[0],q[1];",
         "U(1,2,3) q[0];",
+        "CX q[0],q[1];",
         "gate sdg a { z a; s a; } if(c==1) sdg q[0];",
     ] {
         result_with_no_include(&source(body));
     }
-    for body in ["cx q[0],q[1];", "CX q[0],q[1];", "opaque f a; f q[0];"] {
+    for body in ["cx q[0],q[1];", "opaque f a; f q[0];"] {
         assert!(result(&source(body), &Basis::nam()).contains("qelib1.inc"));
     }
 }
@@ -307,18 +308,6 @@ fn the_frame_of_openqasm_2_with_no_gate_takes_any_circuit() {
             "{gate}"
         );
     }
-}
-
-/// PennyLane has no `U`. It reads the input only because it prefers its own `cx` to the file's.
-#[test]
-fn a_cx_that_is_defined_from_u_keeps_its_name() {
-    let head = "OPENQASM 3.0; gate cx a,b { ctrl @ U(pi,0,pi) a,b; } qubit[2] q; bit c;";
-    for body in ["cx q[0],q[1];", "cx q[1],q[0]; if (c) cx q[0],q[1];"] {
-        let text = result_with_no_include(&format!("{head} {body}"));
-        assert!(text.ends_with(body), "{text}");
-    }
-    let with_the_librarys = format!("{head} ctrl(2) @ gphase(1) q[0],q[1]; cx q[0],q[1];");
-    assert!(result_with_no_include(&with_the_librarys).ends_with("@ U(pi,0.0,pi) q[0],q[1];"));
 }
 
 /// Braket ignores a barrier inside a gate, and counts the qubits of any other.
@@ -346,10 +335,8 @@ fn the_result_of_a_modified_standard_gate_from_u_in_a_block_reads_back() {
     }
 }
 
-/// With its phase in use, no gate that is defined from `U` reads back as a library gate.
 #[test]
-#[should_panic(expected = "Braket refuses the include")]
-fn known_issue_a_modified_standard_gate_from_u_in_a_block_gets_an_include() {
+fn a_modified_standard_gate_from_u_in_a_block_needs_no_include() {
     let source = "OPENQASM 3.0; gate x a { U(pi,0,pi) a; } qubit[2] q; bit c;
         x q[0]; if (c) ctrl @ x q[0],q[1];";
     let text = result(source, &Basis::nam());

@@ -37,6 +37,12 @@ impl Frame {
         heads.any(|it| self.manner.dialect.misreads(it))
     }
 
+    /// Whether the maker's own include says what those calls mean, so that they are lowered rightly in
+    /// [`Era::Second`](crate::Era::Second).
+    pub fn can_lower_misread_calls(&self) -> bool {
+        self.manner.dialect.is_quantinuums() && self.has_misread_calls()
+    }
+
     /// What those cost in `circuit`. Each is one gate, with the two-qubit cost that it has in `gate_set`.
     pub fn cost_of_misread_calls(&self, circuit: &impl Gates, gate_set: &Basis) -> Cost {
         let cost = |statement: &String| {

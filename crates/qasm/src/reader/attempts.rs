@@ -5,6 +5,7 @@ use regraft_circuit::{FileBytes, Releaser};
 
 use super::meter::CallMeter;
 use super::reading::{Purpose, Reading};
+use super::values::is_any_needed_first;
 use super::{Aliasing, Reader};
 use crate::basis::Basis;
 use crate::era::Era;
@@ -50,6 +51,7 @@ pub(crate) fn read_packing(
         let mut registers = Registers::default();
         let mut aliasing = Aliasing::WithRenamed;
         let (mut may_be_brakets, mut nameless) = (true, Vec::new());
+        let mut hoists_constants = false;
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
@@ -58,6 +60,7 @@ pub(crate) fn read_packing(
             (reader.registers, reader.aliasing) = (registers, aliasing);
             reader.integers = Integers::new(may_be_brakets);
             reader.nameless.clone_from(&nameless);
+            reader.values.hoists_constants = hoists_constants;
             reader.limit_long_angles(most_long_angle_bytes);
             reader.keeps_calls = purpose == Purpose::AsWritten;
             reader.lowered.meter = (purpose == Purpose::Extent).then(CallMeter::default);
@@ -71,6 +74,7 @@ pub(crate) fn read_packing(
                 (registers, may_be_brakets) = (Registers::default(), false);
             } else if reader.registers.is_complete || !has_missed_a_register {
                 let stricter = reader.stricter_aliasing();
+                let placed = std::mem::take(&mut reader.values.placed_constants);
                 match (reader.finish(&cursor, minor_version), stricter) {
                     // Such a gate cannot stand for a standard one under a modifier, but it can be kept.
                     (Err(_), Some(stricter)) => {
@@ -78,6 +82,9 @@ pub(crate) fn read_packing(
                     }
                     (Ok(it), _) if nameless.is_empty() && !it.nameless.is_empty() => {
                         (registers, nameless) = (Registers::default(), it.nameless)
+                    }
+                    (Ok(it), _) if is_any_needed_first(&placed, &it.program.frame) => {
+                        (registers, hoists_constants) = (Registers::default(), true)
                     }
                     (reading, _) => return reading,
                 }

@@ -78,7 +78,8 @@ impl Reader<'_> {
             // Braket and pytket keep gates apart from values, and so does any reader of a file that
             // has such a clash itself.
             let is_tolerated = || {
-                dialect != Dialect::Standard
+                dialect == Dialect::Braket
+                    || dialect.is_quantinuums()
                     || has_include && is_in_include(name)
                     || self.scope.defines(name)
                     || gate_can_yield(name)

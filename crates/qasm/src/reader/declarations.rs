@@ -6,7 +6,7 @@ use regraft_circuit::real::{Atom, Real};
 
 use super::{Aliasing, Reader};
 use crate::definition::{Body, Definition, OWN_SUFFIX, Wording};
-use crate::dialect::Dialect;
+use crate::dialect::{Dialect, QIBO_SIGNATURE};
 use crate::equivalence::phase_over;
 use crate::era::Era;
 use crate::error::Result;
@@ -44,9 +44,16 @@ impl<'a> Reader<'a> {
                 "including {quoted} is not supported: put its definitions in this file"
             ))
         })?;
-        self.has_include = true;
-        if matches!(self.dialect, Dialect::Standard | Dialect::Braket) {
-            self.dialect = dialect;
+        let is_first = !std::mem::replace(&mut self.has_include, true);
+        let is_qibos = is_first
+            && (dialect, cursor.version, cursor.era)
+                == (Dialect::Standard, Version::Two, Era::Current)
+            && (cursor.taken_since(0).lines())
+                .any(|it| it.trim_start().starts_with(QIBO_SIGNATURE));
+        if matches!(self.dialect, Dialect::Standard | Dialect::Braket)
+            || self.dialect == Dialect::Qibo && dialect.is_quantinuums()
+        {
+            self.dialect = if is_qibos { Dialect::Qibo } else { dialect };
             self.scope.move_inside(dialect.gates());
             self.forget_recent_calls();
         }
@@ -204,17 +211,26 @@ impl<'a> Reader<'a> {
         self.has_bits_named_as_a_gate |= holds == Holds::Bits && self.scope.get(name).is_some();
         self.forget_calls_with(name);
         self.has_hidden_register |= self.namespace.has_been_local(name);
-        if cursor.peek() == Token::Assign && keyword == "bit" {
-            self.split.initialised.insert(name.to_owned());
-            *cursor = at_name;
-        } else {
-            cursor.end_statement()?;
+        let has_value = cursor.peek() == Token::Assign && keyword == "bit";
+        match has_value {
+            true => *cursor = at_name,
+            false => cursor.end_statement()?,
         }
+        self.registers.declare(cursor, name, holds, size)?;
+        if holds == Holds::Bits && cursor.version == Version::Three {
+            if self.places_bits(cursor) {
+                return self.place_bits(cursor, (name, has_value), annotations);
+            }
+            self.note_plain_bits(name, annotations);
+        }
+        self.split
+            .initialised
+            .extend(has_value.then(|| name.to_owned()));
         if !annotations.is_empty() {
             self.annotations
                 .push((name.to_owned(), annotations.to_owned()));
         }
-        self.registers.declare(cursor, name, holds, size)
+        Ok(())
     }
 
     /// Reads `[n]` if it is next.
@@ -281,18 +297,27 @@ impl<'a> Reader<'a> {
             .then_some((name, value))
     }
 
-    /// Copies a declaration to the top of the result, unless it depends on something that is not there.
+    /// Copies a declaration to the top of the result, unless it depends on something that is not there, or
+    /// must keep its place among the [values](super::values).
     fn hoist(&mut self, cursor: &mut Cursor<'a>, annotations: &str) -> Result<()> {
         let is_constant = cursor.text() == "const";
         let mut copy = self.copy(cursor)?;
-        if copy.needs_its_place {
-            copy.statement.prepend(annotations);
+        let is_placed = is_constant && self.places_a_constant(cursor);
+        if let Some(name) = copy.declared.filter(|_| !copy.needs_its_place) {
+            self.namespace.refine(name, Role::Hoisted { is_constant });
+            self.values
+                .placed_constants
+                .extend(is_placed.then_some(name));
+        }
+        copy.statement.prepend(annotations);
+        if copy.needs_its_place || is_placed {
+            self.values.note(&copy.statement);
             return self.push_fence(cursor, copy.statement);
         }
-        if let Some(name) = copy.declared {
-            self.namespace.refine(name, Role::Hoisted { is_constant });
+        if is_constant {
+            self.hoist_bits(cursor);
         }
-        (self.declarations).push(format!("{annotations}{}", copy.statement.text));
+        self.declarations.push(copy.statement.text);
         Ok(())
     }
 

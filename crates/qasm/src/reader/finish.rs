@@ -16,8 +16,10 @@ use crate::fences::Fences;
 use crate::formals::{Formals, Spelt};
 use crate::frame::{Findings, Frame, Manner, Program, Texts};
 use crate::lexer::{Cursor, Token};
+use crate::registers::Register;
 use crate::split::Split;
 use crate::version::Version;
+use crate::words::words;
 
 impl Reader<'_> {
     pub(super) fn finish(mut self, cursor: &Cursor, minor_version: u8) -> Result<Reading> {
@@ -73,9 +75,17 @@ impl Reader<'_> {
         }
         own_declarations.append(&mut fences.phases);
         let relies_on_its_own = |name| dialect.misreads(name) && self.scope.defines(name);
+        // PennyLane would misread their definitions, and the include that stops it would clash.
+        let leaves_library_undefined = version == Version::Three
+            && self.registers.list.iter().any(Register::is_qubit_array)
+            && self.would_clash_with_the_include(version);
+        let is_of_the_library = |gate: &Definition| {
+            gate.standard().is_some() && self.gate_set.kind(&gate.name).is_some()
+        };
         let unwritten =
             (own.iter().zip(self.declarations.len() as u32..)).filter(|(gate, _)| match preamble {
                 Preamble::BuiltIn => gate.standard().is_some(),
+                Preamble::Bare => leaves_library_undefined && is_of_the_library(gate),
                 _ => dialect.knows(gate) && !relies_on_its_own(&gate.name),
             });
         let unwritten = unwritten.map(|(_, position)| position).collect();
@@ -98,6 +108,11 @@ impl Reader<'_> {
             declarations: own_declarations,
             statements,
         };
+        let all_words =
+            || (texts.declarations.iter().chain(&texts.statements)).flat_map(|it| words(it));
+        if dialect == Dialect::Qibo && !all_words().any(|it| dialect.misreads(it)) {
+            dialect = Dialect::Standard;
+        }
         let standard_texts = Texts {
             declarations: declarations(&standard, Wording::Standard, Formals::default())?,
             statements: standard_statements,

@@ -11,7 +11,7 @@ use crate::fences::Fences;
 use crate::needed::Needed;
 use crate::registers::{Form, Holds};
 use crate::standard::STANDARD;
-use crate::version::Version;
+use crate::version::{Version, is_included};
 
 impl Reader<'_> {
     pub(super) fn final_dialect(&self, fences: &Fences) -> Dialect {
@@ -49,10 +49,36 @@ impl Reader<'_> {
             return Ok((Preamble::BuiltIn, definitions));
         }
         let definitions = self.definitions(fences, version, (dialect, Preamble::Usual))?;
-        Ok((
-            self.other_preamble(&definitions[0], dialect, version),
-            definitions,
-        ))
+        let preamble = match self.other_preamble(&definitions[0], dialect, version) {
+            Preamble::Usual
+                if dialect == Dialect::Standard && self.would_clash_with_the_include(version) =>
+            {
+                Preamble::Bare
+            }
+            Preamble::Shared if dialect == Dialect::Standard => {
+                // With no include, a fence needs the file's own definition of a gate that Braket lacks.
+                let shared = self.definitions(fences, version, (dialect, Preamble::Shared));
+                match shared
+                    .ok()
+                    .filter(|it| self.other_preamble(&it[0], dialect, version) == Preamble::Shared)
+                {
+                    Some(shared) => return Ok((Preamble::Shared, shared)),
+                    None => Preamble::Usual,
+                }
+            }
+            preamble => preamble,
+        };
+        Ok((preamble, definitions))
+    }
+
+    /// Whether the file calls standard gates with no include, and has a name that the include declares.
+    pub(super) fn would_clash_with_the_include(&self, version: Version) -> bool {
+        !self.has_include
+            && self.scope.needs_outer_gates(version)
+            && self
+                .namespace
+                .globals()
+                .any(|(name, ..)| is_included(name, version))
     }
 
     /// The [definitions](Self::definitions) for [`Preamble::BuiltIn`], if a result can have that.
@@ -100,8 +126,11 @@ impl Reader<'_> {
         }
         let is_for_a_device = self.registers.has_hardware_qubits();
         let brakets = Dialect::Braket;
-        let hides_a_gate = (kept.iter())
-            .any(|gate| !brakets.knows(gate) && brakets.gates().get(&gate.name).is_some());
+        let is_taken = |name: &str| match version {
+            Version::Two => brakets.gates().defines(name),
+            Version::Three => brakets.gates().get(name).is_some(),
+        };
+        let hides_a_gate = (kept.iter()).any(|gate| !brakets.knows(gate) && is_taken(&gate.name));
         let can_be_shared = |kind| {
             let name = self.gate_set.name(kind);
             brakets.gates().defines(name) || Preamble::Shared.body(name, version).is_some()

@@ -6,7 +6,6 @@ use rustc_hash::FxBuildHasher;
 
 use super::Reader;
 use super::lowered::Lowered;
-use crate::dialect::Dialect;
 use crate::error::Result;
 use crate::lexer::{Cursor, Token, same_text};
 use crate::registers::{Operand, rounds};
@@ -24,8 +23,7 @@ impl<'a> Reader<'a> {
         let Err(error) = self.flat_statement(cursor) else {
             return Ok(());
         };
-        let has_classical_code =
-            cursor.version == Version::Three || self.dialect != Dialect::Standard;
+        let has_classical_code = cursor.version == Version::Three || self.dialect.is_quantinuums();
         if !(cursor.was_not_flat() && has_classical_code) {
             return Err(cursor.locate(error));
         }
@@ -132,6 +130,7 @@ impl<'a> Reader<'a> {
     /// Copies a statement, and makes it a fence.
     pub fn keep_verbatim(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         let copy = self.copy(cursor)?;
+        self.values.note(&copy.statement);
         self.push_fence(cursor, copy.statement)
     }
 

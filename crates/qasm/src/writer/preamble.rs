@@ -10,9 +10,9 @@ use crate::definition::OWN_SUFFIX;
 use crate::dialect::{Dialect, Preamble};
 use crate::formals::Formals;
 use crate::frame::Frame;
-use crate::registers::{Form, Holds};
+use crate::registers::Register;
 use crate::standard::standard_signature;
-use crate::version::is_included;
+use crate::version::{Version, is_included};
 use crate::words::words;
 
 /// A maker's [spelling](Dialect::spelling) of `p` is read as `u1`, and that of `cp` as `cu1`.
@@ -27,13 +27,21 @@ pub(super) fn needs_own_name(frame: &Frame, gate_set: &Basis, gate: &Gate) -> bo
         && (gate.op.angle.is_zero() || gate_set.routes().has(twin))
 }
 
+/// PennyLane runs a gate that it lacks on the wrong wires, if that is defined and is called with an index.
+fn is_misplaced_if_defined(frame: &Frame, name: &str) -> bool {
+    frame.version == Version::Three
+        && !is_included(name, frame.version)
+        && frame.registers.iter().any(Register::is_qubit_array)
+}
+
 /// How a result writes the standard gate `name`.
 pub(super) fn spelling(frame: &Frame, name: &str) -> String {
     let (manner, usual) = (&frame.manner, frame.manner.dialect.spelling(name));
     let is_a_value =
         || !defines(frame, name) && global_texts(frame).flat_map(words).any(|it| it == name);
     match manner.preamble {
-        Preamble::Shared => name.into(),
+        // Braket has its own name for such a gate, which PennyLane refuses.
+        Preamble::Shared if !is_misplaced_if_defined(frame, name) => name.into(),
         Preamble::BuiltIn if is_included(name, frame.version) && is_a_value() => {
             [name, OWN_SUFFIX].concat()
         }
@@ -127,12 +135,11 @@ pub(super) fn preamble(
     };
     let is_respelt = |name: &&str| Dialect::Braket.spelling(name) != *name;
     let mut text = String::new();
-    // PennyLane would run a defined gate on the wrong wires if it is called with an index. It refuses an include.
+    // PennyLane refuses an include.
     let misleads_pennylane = || {
-        frame
-            .holding(Holds::Qubits)
-            .any(|it| it.form == Form::Array)
-            && !all_names().iter().all(|it| is_included(it, frame.version))
+        all_names()
+            .iter()
+            .any(|it| is_misplaced_if_defined(frame, it) && defines(frame, it))
     };
     let preamble = match frame.manner.preamble {
         Preamble::Bare if misleads_pennylane() => Preamble::Usual,
@@ -163,7 +170,7 @@ pub(super) fn preamble(
             let in_definitions = written_declarations(frame).any(calls_cx).then_some("cx");
             all_names()
                 .into_iter()
-                .filter(is_respelt)
+                .filter(|name| is_respelt(name) && spelling(frame, name) == *name)
                 .chain(in_definitions)
                 .collect()
         }

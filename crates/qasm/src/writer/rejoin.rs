@@ -9,10 +9,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::preamble::new_name;
 use super::wholes::Wholes;
+use crate::alike::{declared_bits, declares_a_value};
 use crate::formals::Formals;
 use crate::frame::Frame;
 use crate::lexer::{Cursor, Token};
-use crate::registers::{Form, Holds, Register};
+use crate::registers::{Holds, Register};
 use crate::version::Version;
 use crate::words::words;
 
@@ -23,7 +24,7 @@ pub(super) struct Body<'a> {
     pub statements: Cow<'a, [String]>,
     /// The lines that define the gates which only these statements call.
     pub definitions: String,
-    /// The names of the registers that these statements declare.
+    /// The names of the registers that these statements or the frame's declarations declare.
     pub declared: FxHashSet<&'a str>,
     version: Version,
     /// By register.
@@ -36,7 +37,14 @@ impl<'a> Body<'a> {
             gates: None,
             statements: Cow::from(&frame.texts.statements),
             definitions: String::new(),
-            declared: FxHashSet::default(),
+            declared: (frame
+                .texts
+                .declarations
+                .iter()
+                .chain(&frame.texts.statements))
+            .filter(|_| frame.version == Version::Three)
+            .filter_map(|it| declared_bits(it))
+            .collect(),
             version: frame.version,
             annotations: (frame.manner.annotations.iter())
                 .map(|it| (&it.0, &it.1))
@@ -64,17 +72,8 @@ impl<'a> Body<'a> {
 
     /// That of `register`, with its annotations and without its semicolon.
     pub fn declaration(&self, register: &Register) -> String {
-        let Register { name, size, .. } = register;
-        let lines = self.annotations.get(name).map_or("", |it| it);
-        let (old, new) = match register.holds {
-            Holds::Qubits => ("qreg", "qubit"),
-            Holds::Bits => ("creg", "bit"),
-        };
-        match (register.form, self.version) {
-            (_, Version::Two) => format!("{lines}{old} {name}[{size}]"),
-            (Form::Array, _) => format!("{lines}{new}[{size}] {name}"),
-            _ => format!("{lines}{new} {name}"),
-        }
+        let lines = self.annotations.get(&register.name).map_or("", |it| it);
+        format!("{lines}{}", register.declaration(self.version))
     }
 
     /// A gate that is written as `text`.
@@ -84,16 +83,23 @@ impl<'a> Body<'a> {
     }
 
     /// Declares bits where they get their first value. Registers keep their order, so the bits that are
-    /// declared next follow there, and none may have been named yet.
+    /// declared next follow there, and none may have been named yet, nor any other value declared.
     fn join_initialisers(&mut self, frame: &'a Frame, circuit: &impl Gates) -> SlicedCircuit {
-        let bits = Vec::from_iter(frame.holding(Holds::Bits));
+        let bits = Vec::from_iter(
+            frame
+                .holding(Holds::Bits)
+                .filter(|it| !self.declared.contains(&*it.name)),
+        );
         let is_initialised = |it: &Register| frame.manner.split.initialised.contains(&it.name);
         let mut unseen = FxHashSet::from_iter(bits.iter().map(|it| &*it.name));
-        let (mut first_uses, mut position) = (FxHashMap::default(), 0);
+        let (mut first_uses, mut position, mut earliest) = (FxHashMap::default(), 0, usize::MAX);
         circuit.each_gate(|gate| {
             if let Some(number) = statement_at(&gate.op)
                 && let Some(text) = self.statements.get(number)
             {
+                if earliest == usize::MAX && declares_a_value(text) {
+                    earliest = position;
+                }
                 first_uses.extend(
                     words(text).filter_map(|it| Some((unseen.take(it)?, (position, number)))),
                 );
@@ -101,7 +107,7 @@ impl<'a> Body<'a> {
             position += 1;
         });
         let mut replaced = Vec::new();
-        let (mut waiting, mut earliest) = (Vec::new(), usize::MAX);
+        let mut waiting = Vec::new();
         for &register in bits.iter().rev() {
             let first = first_uses.get(&*register.name).copied();
             let assignment = first
