@@ -6,7 +6,8 @@ a `box` with a `cx` on each pair that the operation couples. If qubits are to be
 a boxed `x` on each that it has a gate on, since a delay alone only waits. Classical wires are
 sent as spare qubits, or with a free layout as bits in a condition, since they need no site.
 Parameters go as inputs called `s0`, `s1`, and so on. The delay for a measurement or a reset follows
-a real one, by which the program orders measurements and finds syndrome extraction.
+a real one, by which the program orders measurements and finds syndrome extraction. It takes what
+is in a `box` to have gates of its own, so each of these is boxed if its operation has gates.
 
 A long circuit repeats its lines, and their two halves even more. So each distinct gate, list of
 wires and line is converted once, in both directions, and the rest are looked up.
@@ -47,7 +48,7 @@ PASS_SECONDS = 10.0
 # Without the include, a file whose gates all have Braket's names is answered in Braket's dialect.
 _HEADER = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
 _MARK = "box { x"
-_STAND_INS = ("m[", "reset ", _MARK)
+_STAND_INS = ("m[", "reset ", "box { m[", "box { reset ", _MARK)
 _DELAY = re.compile(r"delay\[(\d+)dt\] ?([^;]*;)")
 _DECIMAL = re.compile(r"-?[\d.]+(?:e-?\d+)?")
 _TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
@@ -219,18 +220,21 @@ class Exchange(Generic[Operation]):
             gates = () if is_open else (on for on in gates if len(on) == 2)
         pairs = (pair for on in gates for pair in ([on] if len(on) == 2 else permutations(on, 2)))
         inside = "".join(dict.fromkeys(f" cx{self.operands(pair).rstrip()}" for pair in pairs))
-        line = f"{head or 'box'} {{ {line}{inside} }}\n" if head or inside else f"{line}\n"
-        acted_on = dict.fromkeys(acted_on) if self.has_map and self._is_free else ()
-        return "".join(f"{_MARK} {self._wires[qubit]}; }}\n" for qubit in acted_on) + line
+        acted_on = dict.fromkeys(acted_on)
+        is_boxed = head or inside or acted_on
+        line = f"{head or 'box'} {{ {line}{inside} }}\n" if is_boxed else f"{line}\n"
+        marked = acted_on if self.has_map and self._is_free else ()
+        return "".join(f"{_MARK} {self._wires[qubit]}; }}\n" for qubit in marked) + line
 
-    def measure(self, qubit: Hashable) -> str:
-        """The line that goes before that of a kept operation which measures `qubit`."""
+    def measure(self, qubit: Hashable, *, is_inside: bool) -> str:
+        """The line that goes before that of a kept operation which measures `qubit`. One that
+        `is_inside` a larger operation may be in any basis."""
         name = self._wires[qubit]
-        return f"m{name[1:]} = measure {name};\n"
+        return _line(f"m{name[1:]} = measure {name};", is_boxed=is_inside)
 
-    def reset(self, qubit: Hashable) -> str:
-        """The line that goes before that of a kept operation which resets `qubit`."""
-        return f"reset {self._wires[qubit]};\n"
+    def reset(self, qubit: Hashable, *, is_inside: bool) -> str:
+        """The same for a reset."""
+        return _line(f"reset {self._wires[qubit]};", is_boxed=is_inside)
 
     def run(
         self,
@@ -339,6 +343,10 @@ class Exchange(Generic[Operation]):
             else:
                 constant += factor / math.pi if self._in_half_turns else factor
         return constant, parts
+
+
+def _line(statement: str, *, is_boxed: bool) -> str:
+    return f"box {{ {statement} }}\n" if is_boxed else f"{statement}\n"
 
 
 def _number(value: float) -> str:

@@ -226,18 +226,20 @@ def _keep(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID], group: 
     return "".join(_effects(exchange, op, units)) + line
 
 
-def _effects(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID]) -> Iterator[str]:
+def _effects(
+    exchange: Exchange[_Command], op: Op, units: Sequence[UnitID], *, is_inside: bool = False
+) -> Iterator[str]:
     """A line for each measurement and reset in `op`."""
     while isinstance(op, Conditional):
         op = op.op
     qubits = [unit for unit in units if unit.type == UnitType.qubit]
     if op.type == OpType.Measure:
-        yield exchange.measure(qubits[0])
+        yield exchange.measure(qubits[0], is_inside=is_inside)
     elif op.type == OpType.Reset:
-        yield exchange.reset(qubits[0])
+        yield exchange.reset(qubits[0], is_inside=is_inside)
     elif op.type == OpType.CircBox and (box := _opened(op)) is not None:
         for inner, on in _placed(box, qubits):
-            yield from _effects(exchange, inner, on)
+            yield from _effects(exchange, inner, on, is_inside=True)
 
 
 def _placed(box: Circuit, qubits: Sequence[UnitID]) -> Iterator[tuple[Op, list[UnitID]]]:

@@ -76,12 +76,11 @@ def test_known_issue_pennylane_refuses_a_librarys_ecr(tmp_path: Path) -> None:
     promise(verdict == "same", verdict)
 
 
-@known_issue
-def test_known_issue_an_added_include_redeclares_a_name(tmp_path: Path) -> None:
+def test_no_added_include_redeclares_a_name(tmp_path: Path) -> None:
     (file := tmp_path / "a.qasm").write_text("OPENQASM 3.0; qubit[2] q; bit[2] s; cx q[0],q[1];")
     (done,) = regraft.optimize(file, tmp_path / "out", tries=500, rules="rz-sx-x-ecr").circuits
     text = done.output.read_text()
-    promise("stdgates.inc" not in text or "bit[2] s;" not in text, text)
+    assert "stdgates.inc" not in text or "bit[2] s;" not in text, text
 
 
 @pytest.mark.xfail(strict=True, raises=NotImplementedError, reason="it measures no indexed qubit")
