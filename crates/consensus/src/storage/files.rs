@@ -32,6 +32,19 @@ pub struct Files {
     /// The current one first.
     files: [Box<dyn File>; 2],
     generation: u64,
+    /// Where the scrub goes on in the current one.
+    scrubbed: u64,
+}
+
+/// What a look at the current file has found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Finding {
+    /// The part that it covered is sound, and more is left.
+    More,
+    /// So was the last part.
+    Sound,
+    /// The file no longer holds what was written, and must be written anew.
+    Spoilt,
 }
 
 /// What one file was found to hold.
@@ -66,6 +79,7 @@ impl Files {
                 node,
                 files,
                 generation,
+                scrubbed: 0,
             },
             current.log,
         ))
@@ -74,9 +88,10 @@ impl Files {
     /// Replaces all by `records`, in one step.
     pub fn rewrite(&mut self, records: &[Record]) -> io::Result<()> {
         self.files.reverse();
-        self.generation = self.generation.saturating_add(1);
+        (self.generation, self.scrubbed) = (self.generation.saturating_add(1), 0);
         let [new, old] = &mut self.files;
         new.clear()?;
+        let _is_gone_now = new.inspect()?;
         new.append_frame(&header(self.node, self.generation))?;
         payloads(BASE, records).try_for_each(|payload| new.append_frame(&payload))?;
         new.sync()?;
@@ -90,6 +105,36 @@ impl Files {
         let file = &mut *self.files[0];
         batches(records)
             .try_for_each(|payload| file.append_frame(&payload).and_then(|()| file.sync()))
+    }
+
+    /// Whether something else has written to the current file. It fails if that is gone.
+    pub fn is_overwritten(&mut self) -> io::Result<bool> {
+        self.files[0].inspect()
+    }
+
+    /// Checks about `bytes` more of the current file, and mends the device if that differs from the cache.
+    pub fn scrub(&mut self, bytes: u64) -> io::Result<Finding> {
+        let start = std::mem::take(&mut self.scrubbed);
+        // A file that has been moved away may come back, and is missed only by the next write.
+        match self.is_overwritten() {
+            Ok(true) => return Ok(Finding::Spoilt),
+            Ok(false) => {}
+            Err(_) => return Ok(Finding::Sound),
+        }
+        let (file, mut end) = (&mut *self.files[0], start);
+        while end < file.size().min(start + bytes) {
+            if file.read_frame(&mut end)?.is_none() {
+                return Ok(Finding::Spoilt);
+            }
+        }
+        let mut frames = vec![0; (end - start) as usize];
+        file.read(start, &mut frames)?;
+        file.mend(start, &frames)?;
+        if end == file.size() {
+            return Ok(Finding::Sound);
+        }
+        self.scrubbed = end;
+        Ok(Finding::More)
     }
 }
 

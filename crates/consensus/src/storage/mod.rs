@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
+use regraft_runtime::time::Instant;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 pub use files::Files;
+use files::Finding;
 pub use log::{Condition, Entry, Log, Payload, Record};
 pub use snapshot::{Assembly, CHUNK_BYTES, Chunk, Head, Snapshot};
 
@@ -24,6 +26,10 @@ use crate::protocol::Epoch;
 
 /// How long a record that nobody waits for may wait for another to share its sync.
 const LINGER: Duration = Duration::from_millis(200);
+/// How much of the file the scrub checks at a time, the pause after that, and the rest after a whole pass.
+const SLICE_BYTES: u64 = 64 << 10;
+const SLICE_PAUSE: Duration = Duration::from_millis(200);
+const SCRUB_REST: Duration = Duration::from_secs(10);
 
 type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -42,7 +48,8 @@ struct State {
     /// Whether the next write is of the whole log. That of each start is, so nothing is ever appended to
     /// a torn or damaged file.
     must_rewrite: bool,
-    has_new_snapshot: bool,
+    /// Whether the whole log must be written even with no new record: it has a new snapshot, or its file is spoilt.
+    is_outdated: bool,
     waiters: Vec<Waiter>,
     failure: Option<String>,
 }
@@ -53,7 +60,7 @@ impl Storage {
             log,
             unwritten: Vec::new(),
             must_rewrite: true,
-            has_new_snapshot: false,
+            is_outdated: false,
             waiters: Vec::new(),
             failure: None,
         };
@@ -81,7 +88,7 @@ impl Storage {
     /// Takes `snapshot`, and has the disk give up the entries that it stands for.
     pub fn install(&self, snapshot: Snapshot) -> io::Result<()> {
         self.change(|state| {
-            state.has_new_snapshot |= state.log.install(snapshot)?;
+            state.is_outdated |= state.log.install(snapshot)?;
             Ok(())
         })
     }
@@ -132,10 +139,20 @@ impl Storage {
         outcome.await.map_err(io::Error::other)?
     }
 
-    /// Writes the changes to `files` until something fails.
+    /// Writes the changes to `files`, and scrubs those, until something fails.
     pub async fn keep_writing(&self, mut files: Files) -> io::Error {
+        let mut scrub_at = Instant::now() + SCRUB_REST;
         let error = loop {
-            self.has_work.notified().await;
+            let has_work = timeout_at(scrub_at, self.has_work.notified()).await.is_ok();
+            if Instant::now() >= scrub_at {
+                match self.scrub(files).await {
+                    Ok((returned, rest)) => (files, scrub_at) = (returned, Instant::now() + rest),
+                    Err(error) => break error,
+                }
+            }
+            if !has_work {
+                continue;
+            }
             if self.state.lock().is_unhurried() {
                 _ = timeout(LINGER, self.has_waiter.notified()).await;
             }
@@ -152,6 +169,29 @@ impl Storage {
         error
     }
 
+    /// Checks a slice of the file, unless this start has yet to write it. Also returns when the next is due.
+    async fn scrub(&self, mut files: Files) -> io::Result<(Files, Duration)> {
+        if self.state.lock().must_rewrite {
+            return Ok((files, SCRUB_REST));
+        }
+        let scrub = move || files.scrub(SLICE_BYTES).map(|it| (files, it));
+        let (files, finding) = spawn_blocking(scrub).await??;
+        if finding == Finding::Spoilt {
+            self.note_spoilt();
+        }
+        Ok(match finding {
+            Finding::More => (files, SLICE_PAUSE),
+            Finding::Sound | Finding::Spoilt => (files, SCRUB_REST),
+        })
+    }
+
+    /// All of the log is in memory, so its file needs no peer to be made good.
+    fn note_spoilt(&self) {
+        tracing::warn!("control's log has been damaged or overwritten, and is written anew");
+        self.state.lock().is_outdated = true;
+        self.has_work.notify_one();
+    }
+
     async fn write_batch(&self, mut files: Files) -> io::Result<Files> {
         let (batch, served) = {
             let mut state = self.state.lock();
@@ -166,7 +206,17 @@ impl Storage {
             } else {
                 Files::append
             };
-            files = spawn_blocking(move || write(&mut files, &records).map(|()| files)).await??;
+            let write = move || {
+                write(&mut files, &records)?;
+                files.is_overwritten().map(|it| (files, it))
+            };
+            let is_overwritten;
+            (files, is_overwritten) = spawn_blocking(write).await??;
+            if is_overwritten {
+                self.note_spoilt();
+                self.has_waiter.notify_one();
+                return Ok(files);
+            }
         }
         let served = Vec::from_iter(self.state.lock().waiters.drain(..served));
         served.into_iter().for_each(|done| done(Ok(())));
@@ -182,11 +232,11 @@ impl State {
     /// The records to write, if any, and whether they are the whole log.
     fn take_batch(&mut self) -> Option<(Vec<Record>, bool)> {
         let records = std::mem::take(&mut self.unwritten);
-        let is_new = std::mem::take(&mut self.has_new_snapshot);
-        if records.is_empty() && !is_new {
+        let is_outdated = std::mem::take(&mut self.is_outdated);
+        if records.is_empty() && !is_outdated {
             return None;
         }
-        let is_all = std::mem::take(&mut self.must_rewrite) || is_new;
+        let is_all = std::mem::take(&mut self.must_rewrite) || is_outdated;
         Some((if is_all { self.log.records() } else { records }, is_all))
     }
 }

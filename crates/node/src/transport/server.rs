@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use regraft_runtime::net::{TcpListener, TcpStream};
+use regraft_runtime::simulator::unless_simulated;
 use regraft_runtime::task::{JoinSet, spawn};
 use regraft_runtime::time::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -95,7 +96,8 @@ pub(crate) async fn accept_all<F>(
 where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
-    let files = getrlimit(RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+    let limits = unless_simulated(|| getrlimit(RLIMIT_NOFILE).ok());
+    let files = limits.map_or(u64::MAX, |(soft, _)| soft);
     let room = Arc::new(Semaphore::new((files / 4).clamp(1, MAX_STRANGERS) as usize));
     let mut strangers = VecDeque::<(Weak<_>, AbortHandle)>::new();
     let mut connections = JoinSet::new();
