@@ -25,6 +25,18 @@ pub struct Profile {
     pub threads: u32,
 }
 
+impl Profile {
+    pub(crate) fn host(&self) -> &str {
+        let host = self.address.rsplit_once(':').unwrap_or_default().0;
+        host.trim_matches(['[', ']']).trim_end_matches('.')
+    }
+
+    /// Whether its machine is known by more than its host.
+    pub(crate) fn names_machine(&self) -> bool {
+        !self.machine.eq_ignore_ascii_case(self.host())
+    }
+}
+
 /// What the leader last made of a node's heartbeats. No safety rests on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {

@@ -24,7 +24,34 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn join(&mut self, profile: Profile, starts: u64) -> Checked<Applied> {
+    pub(super) fn join(&mut self, mut profile: Profile, starts: u64) -> Checked<Applied> {
+        let is_near = |it: &&Profile| it.name != profile.name && it.host() == profile.host();
+        let mut near = self.nodes().values().map(|it| &it.profile).filter(is_near);
+        if let Some(named) = near.find(|it| it.names_machine() && !profile.names_machine()) {
+            profile.machine.clone_from(&named.machine);
+        }
+        let applied = self.admit(profile.clone(), starts)?;
+        self.share_machine_name(&profile)?;
+        Ok(applied)
+    }
+
+    /// Keeps a host from counting as one machine under its address, and as another under the name in `named`.
+    fn share_machine_name(&mut self, named: &Profile) -> Checked {
+        let lacks_it = |it: &Profile| {
+            named.names_machine() && !it.names_machine() && it.host() == named.host()
+        };
+        let unnamed = self.nodes().iter().filter(|(_, it)| lacks_it(&it.profile));
+        for id in Vec::from_iter(unnamed.map(|(&id, _)| id)) {
+            self.edit_node(id, |node| node.profile.machine.clone_from(&named.machine))?;
+            for group in self.index.load(id).groups.clone() {
+                // That tells its holders.
+                self.edit_group(group, |_| ());
+            }
+        }
+        Ok(())
+    }
+
+    fn admit(&mut self, profile: Profile, starts: u64) -> Checked<Applied> {
         require_short([&profile.name, &profile.address, &profile.machine])?;
         require_short(&profile.zone)?;
         let next = starts.saturating_add(1);

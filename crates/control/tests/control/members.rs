@@ -265,3 +265,21 @@ fn voters_get_no_seat_or_circuit_if_the_cluster_can_do_without_them() {
         assert_eq!(seats(&fleet) == first_seats, is_spared);
     }
 }
+
+#[test]
+fn nodes_that_join_on_one_host_are_one_machine_though_only_one_names_it() {
+    for machines in [["host", "box"], ["box", "host"]] {
+        let mut fleet = Fleet::new(3, 0);
+        for (number, machine) in (7..).zip(machines) {
+            let profile = Profile {
+                address: format!("Host:{number}"),
+                machine: machine.into(),
+                ..profile(number, 0)
+            };
+            fleet.run(Command::Join(profile, 0)).unwrap();
+        }
+        let joined = fleet.state.nodes().values().skip(3);
+        let counted = Vec::from_iter(joined.map(|it| it.profile.machine.as_str()));
+        assert_eq!(counted, ["box"; 2]);
+    }
+}

@@ -129,3 +129,20 @@ fn groups_share_few_copysets_and_still_spread_seats_and_stewards() {
             .all(|it| (7..=13).contains(it))
     );
 }
+
+#[test]
+fn only_nodes_that_store_and_are_up_get_seats_while_there_are_enough() {
+    let profiles = (0..8).map(|it| Profile {
+        stores: it != 0,
+        ..profile(it, 0)
+    });
+    let mut fleet = Fleet::of(profiles, false);
+    fleet.silent.insert(NodeId(1));
+    fleet.wait(10_000);
+    fleet.night(&[MIB; 100]);
+    assert!(fleet.state.groups().len() >= 100);
+    for group in fleet.state.groups().values() {
+        let nodes = BTreeSet::from_iter(group.nodes());
+        assert!(nodes.len() == 5 && nodes.first() > Some(&NodeId(1)));
+    }
+}
