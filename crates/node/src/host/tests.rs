@@ -32,13 +32,18 @@ fn cluster_of(count: usize, dir: &Path) -> Cluster {
     Cluster::init(dir, hosts).unwrap()
 }
 
-async fn until(condition: impl Fn() -> bool) {
-    let wait = async {
+#[track_caller]
+fn until(condition: impl Fn() -> bool) -> impl Future<Output = ()> {
+    let place = std::panic::Location::caller();
+    let wait = async move {
         while !condition() {
             sleep(Duration::from_millis(10)).await;
         }
     };
-    timeout(Duration::from_secs(30), wait).await.unwrap();
+    async move {
+        let outcome = timeout(Duration::from_secs(30), wait).await;
+        assert!(outcome.is_ok(), "never happened: {place}");
+    }
 }
 
 async fn digest(host: &Host, group: GroupId) -> Digest {

@@ -17,6 +17,30 @@ fn nodes_where(cluster: &Cluster, test: impl Fn(&Value) -> bool) -> BTreeSet<Str
 
 #[test]
 fn a_job_of_several_rounds_outlives_the_replacement_or_removal_of_every_node() {
+    renew_every_node(["--time=40s", "--regions=2"], 4, |cluster| {
+        eventually("the second round begins", || {
+            cluster.status()["circuits"][0]["round"].as_u64() >= Some(2)
+        });
+    });
+}
+
+#[test]
+fn a_job_whose_circuit_has_moved_outlives_the_replacement_or_removal_of_every_node() {
+    renew_every_node(["--time=10m", "--regions=1"], 2, |cluster| {
+        let circuit = cluster.await_regions(1);
+        let doomed = &strings(&circuit["replicas"])[..3];
+        cluster.kill_all(doomed);
+        eventually("it moves", || {
+            let circuit = cluster.status()["circuits"][0].take();
+            let holders = circuit["replicas"].as_array();
+            holders.is_some_and(|it| !doomed.iter().any(|node| it.contains(&json!(node))))
+        });
+        cluster.up(8);
+    });
+}
+
+/// Submits a job with these `options`, stops it after its `course`, and then lets no node keep its disk.
+fn renew_every_node(options: [&str; 2], least_groups: usize, course: fn(&Cluster)) {
     let cluster = Cluster::searching(8);
     let input = cluster.path("in.qasm");
     succeed(
@@ -24,16 +48,9 @@ fn a_job_of_several_rounds_outlives_the_replacement_or_removal_of_every_node() {
             .args(["generate", "--gates", "60000", "--out"])
             .arg(&input),
     );
-    let job = succeed(
-        cluster
-            .command(&["submit", "--time=40s", "--regions=2"])
-            .arg(&input),
-    )
-    .stdout;
+    let job = succeed(cluster.command(&["submit"]).args(options).arg(&input)).stdout;
     let job = str::from_utf8(&job).unwrap().trim();
-    eventually("the second round begins", || {
-        cluster.status()["circuits"][0]["round"].as_u64() >= Some(2)
-    });
+    course(&cluster);
     let _added = ["a", "b", "c", "d"].map(|name| join(&cluster, name, &[]));
     succeed(&mut cluster.command(&["cluster", "remove", "node0"]));
     succeed(&mut cluster.command(&["stop", job]));
@@ -55,7 +72,7 @@ fn a_job_of_several_rounds_outlives_the_replacement_or_removal_of_every_node() {
     expect_success(wait(&cluster, "1m"));
     let circuit = cluster.status()["circuits"][0].take();
     let groups = items(&circuit["groups"]);
-    assert!(groups.len() >= 4);
+    assert!(groups.len() >= least_groups);
     let holders = nodes_where(&cluster, |row| !items(&row["jobs"]).is_empty());
     assert!(
         groups
