@@ -5,28 +5,28 @@
 //! circuit and the new, takes the old proof's place; the circuit is replaced; the new proof takes the
 //! bridge's place.
 
+mod replacing;
+
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, bail, ensure};
 use regraft_check::{MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, proof_count};
-use regraft_circuit::{Cost, NonClifford};
+use regraft_circuit::Cost;
 use regraft_files::{self as files, Lock, Staged, Synced};
 use regraft_owner::{Figures, Original, Pair, Target};
-use regraft_report::Counts;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 
 use crate::deadline::{Deadline, GLANCE, GRACE, Task};
 use crate::earlier::{self, Earlier};
+use crate::headroom::Headroom;
 use crate::in_the_way::{head, in_the_way};
 use crate::resources::{Examiner, Resources};
 use crate::seal;
 use crate::stamp::Stamp;
-
-/// A pair of fewer bytes is verified in a moment.
-const SMALL_PAIR_BYTES: u64 = 64 << 10;
+use crate::uncarried::Uncarried;
 
 /// What is left to do for a result.
 pub(crate) enum Prepared {
@@ -42,10 +42,12 @@ type Stamps = [Option<Stamp>; 2];
 /// The look into one state of the two files. It runs apart, so that it can be given up.
 struct Examination {
     stamps: Stamps,
-    /// The circuit's counts, which are known long before the verdict.
-    claimed: OnceLock<Counts>,
+    /// The circuit's [least cost](earlier::least_cost), which is known long before the verdict.
+    claimed: OnceLock<Cost>,
     is_begun: AtomicBool,
     verdict: OnceLock<Result<Earlier, String>>,
+    /// Whether the circuit has no seal, and yet is known to have nothing of a user's in it.
+    is_plain: AtomicBool,
     /// Whether this run wrote the files.
     is_own: bool,
 }
@@ -67,6 +69,10 @@ struct Bridge {
 pub(crate) struct Destination {
     deadline: Arc<Deadline>,
     examiner: Arc<Examiner>,
+    headroom: Arc<Headroom>,
+    uncarried: Arc<Uncarried>,
+    /// The name of its files within the output folder, without an ending.
+    pub stem: String,
     pub circuit: PathBuf,
     pub proof: PathBuf,
     pub original: Arc<Original>,
@@ -91,6 +97,9 @@ impl Destination {
         let destination = Self {
             deadline: resources.deadline.clone(),
             examiner: resources.examiner.clone(),
+            headroom: resources.headroom.clone(),
+            uncarried: resources.uncarried.clone(),
+            stem: stem.into(),
             circuit: resources.out.path().join(name),
             proof: resources.out.path().join(format!("{stem}.proof")),
             original: original.into(),
@@ -102,6 +111,7 @@ impl Destination {
         };
         files::create_folder(destination.circuit.parent().unwrap_or(resources.out.path()))
             .with_context(|| files::cannot_write(&destination.circuit))?;
+        resources.uncarried.look_beside(stem);
         destination.holds_pair()?;
         Ok(destination)
     }
@@ -139,10 +149,15 @@ impl Destination {
 
     fn carry_out(&self, examination: &Examination) {
         let look = || match self.holds_pair()? {
+            true if self.is_of_another_input() => Ok(Earlier::OfAnotherInput),
             true => earlier::examine(&self.original, self.paths(), &examination.claimed),
-            false => Ok(Earlier::Replaceable),
+            false => Ok(Earlier::Nothing),
         };
-        let verdict = regraft_runtime::thread::catch_panic(look);
+        let weigh = |earlier: &Earlier| {
+            self.weigh_namesakes(earlier);
+            (examination.is_plain).store(self.is_plain(earlier), Relaxed);
+        };
+        let verdict = regraft_runtime::thread::catch_panic(|| look().inspect(weigh));
         let verdict =
             verdict.unwrap_or_else(|_| Ok(Earlier::Unproved("cannot be verified".into())));
         let _only_once = (examination.verdict).set(verdict.map_err(|error| format!("{error:#}")));
@@ -178,72 +193,6 @@ impl Destination {
     /// Goes by `verdict` for as long as the files stay as they were.
     pub fn recall(&self, verdict: Option<Verdict>) {
         *self.examination.lock() = verdict.map(|it| it.0);
-    }
-
-    /// What the files hold, as far as there is time to find out, if a result of cost `own` is to
-    /// replace them. Fails rather than let it replace one that may be cheaper.
-    fn judge(
-        self: &Arc<Self>,
-        examination: &Arc<Examination>,
-        own: Cost,
-    ) -> anyhow::Result<Earlier> {
-        if examination.verdict.get().is_none() && !self.holds_pair()? {
-            return Ok(Earlier::Replaceable);
-        }
-        let is_open = examination.verdict.get().is_none();
-        let vouched = is_open.then(|| seal::vouched(&self.original, self.paths()));
-        let vouched = vouched.flatten().map(Box::new);
-        // An untouched result that is no cheaper is replaced whatever the verdict.
-        if let Some(figures) = vouched.clone().filter(|it| it.after.cost() >= own) {
-            return Ok(Earlier::Valid(figures, None));
-        }
-        let wait = |task| {
-            let mut pause = GLANCE / 100;
-            while examination.verdict.get().is_none() {
-                self.deadline.cause(task).map_or(Ok(()), Err)?;
-                if !examination.is_begun.swap(true, Relaxed) {
-                    let (this, examination) = (self.clone(), examination.clone());
-                    self.examiner.spawn(move || this.carry_out(&examination));
-                }
-                regraft_runtime::thread::sleep(pause);
-                pause = (2 * pause).min(GLANCE);
-            }
-            Ok::<_, &str>(())
-        };
-        if let Err(cause) = wait(Task::Wait) {
-            if let Some(figures) = vouched {
-                return Ok(Earlier::Valid(figures, None));
-            }
-            let bytes: u64 = examination.stamps.iter().flatten().map(|it| it.bytes).sum();
-            if bytes > SMALL_PAIR_BYTES || wait(Task::SmallWait).is_err() {
-                // The examination may be far back in its queue.
-                let count = || earlier::count(&self.original, &self.circuit);
-                let claimed = examination.claimed.get().copied().or_else(count);
-                ensure!(
-                    claimed.is_some_and(|claimed| claimed.cost() >= own),
-                    "{cause} before the earlier {} was verified; it may be cheaper, so it stays",
-                    self.circuit.display()
-                );
-                return Ok(Earlier::Unproved(format!("was not verified ({cause})")));
-            }
-        }
-        let verdict = examination.verdict.get().expect("it was waited for");
-        if let Ok(Earlier::Unjudged(reason)) = verdict {
-            if let Some(figures) = seal::vouched(&self.original, self.paths()) {
-                return Ok(Earlier::Valid(Box::new(figures), None));
-            }
-            ensure!(
-                (examination.claimed.get()).is_none_or(|claimed| claimed.cost() >= own),
-                "the earlier {} {reason}; it is cheaper, so it stays. Give another --out, or \
-                 --force to replace it",
-                self.circuit.display()
-            );
-        }
-        verdict.clone().map_err(|cause| {
-            // The next attempt looks again.
-            *self.examination.lock() = None;
-            anyhow::Error::msg(cause)
-        })
     }
 
     fn lock(&self) -> anyhow::Result<Lock> {
@@ -289,33 +238,13 @@ impl Destination {
         }))
     }
 
-    /// Whether an `earlier` result has more rotations of some kind than the input, and a `new` one has not.
-    fn alone_adds_rotations(&self, earlier: &Counts, new: &Counts) -> bool {
-        let exceeds = |counts: &Counts, limit: NonClifford| {
-            let own = counts.non_clifford;
-            own.t > limit.t || own.other_rotations > limit.other_rotations
-        };
-        exceeds(earlier, new.non_clifford) && {
-            let gates = self.original.checker.library().gate_set();
-            let input = NonClifford::of(&self.original.sliced(), gates);
-            exceeds(earlier, input) && !exceeds(new, input)
-        }
-    }
-
-    /// Keeps copies of the earlier pair, and says that `reason` holds for it.
-    fn set_aside(&self, reason: &str) -> anyhow::Result<()> {
-        let [circuit, proof] = files::set_aside(self.paths(), "unproved")?;
-        let [was, circuit, proof] = [&self.circuit, &circuit, &proof].map(|it| it.display());
-        tracing::warn!("the earlier {was} {reason}; it is kept as {circuit} and {proof}");
-        Ok(())
-    }
-
     /// Gives `pair` its names, durably. If a cheaper result stays instead, returns its figures.
     pub fn publish(self: &Arc<Self>, pair: Pair) -> anyhow::Result<Option<Figures>> {
         let figures = Box::new(Figures {
             is_checkpoint: true,
             ..pair.figures.clone()
         });
+        let gain = figures.gain;
         let published = self.prepare(pair).and_then(|prepared| match prepared {
             Prepared::Kept(earlier) => Ok(Some(earlier)),
             Prepared::New(files, _lock) => {
@@ -330,7 +259,7 @@ impl Destination {
             }
         });
         self.is_due.store(false, Relaxed);
-        published
+        published.inspect(|_| self.uncarried.note_result(&self.stem, gain))
     }
 
     /// All of [`Destination::publish`] but the naming. Only one call may be under way.
@@ -352,49 +281,8 @@ impl Destination {
         };
         // If a step fails, the next attempt starts from what it finds.
         let begun = self.bridge.lock().take();
-        match &earlier {
-            Earlier::Valid(figures, _)
-            | Earlier::InOtherWords(figures)
-            | Earlier::OfAnEarlierRelease(figures)
-                if !examination.is_own
-                    && figures.after.cost() < own
-                    && self.alone_adds_rotations(&figures.after, &pair.figures.after) =>
-            {
-                self.set_aside("is cheaper, but has more T gates or rotations than its input")?;
-            }
-            Earlier::Valid(figures, _) => {
-                // A checkpoint may be spelt in fewer gates than what follows it. The clock must not
-                // decide the bytes of a run of tries, so there it stays only for what it replaced.
-                let (there, mut replaced) = (figures.after.cost(), self.replaced.lock());
-                if !examination.is_own {
-                    *replaced = Some(replaced.map_or(there, |least| least.min(there)));
-                }
-                let is_timed = self.deadline.time().is_some();
-                if there < own && (is_timed || replaced.is_some_and(|least| least < own)) {
-                    return Ok(Prepared::Kept(Figures::clone(figures)));
-                }
-            }
-            Earlier::InOtherWords(figures) | Earlier::OfAnEarlierRelease(figures)
-                if figures.after.cost() < own =>
-            {
-                let file = earlier::reworded(&self.original, &self.circuit);
-                let name = self.circuit.display();
-                let cause = || format!("the earlier {name} is cheaper, and cannot be written anew");
-                Synced::new(vec![file.with_context(cause)?])?.name()?;
-                let _costs_at_most_a_copy = seal::put(&self.proof, &self.circuit);
-                return Ok(Prepared::Kept(Figures::clone(figures)));
-            }
-            Earlier::InOtherWords(..) => {
-                self.set_aside("is written in another dialect, or with other definitions")?;
-            }
-            Earlier::OfUseIfCheaper(_)
-                if (examination.claimed.get()).is_some_and(|there| there.cost() >= own) => {}
-            Earlier::Unproved(reason)
-            | Earlier::Unjudged(reason)
-            | Earlier::OfUseIfCheaper(reason) => {
-                self.set_aside(reason)?;
-            }
-            Earlier::Replaceable | Earlier::OfAnEarlierRelease(_) => {}
+        if let Some(kept) = self.make_way(&examination, &earlier, &pair)? {
+            return Ok(Prepared::Kept(kept));
         }
         let fits = |it: &Bridge| it.stamps == examination.stamps && it.may_lead_to(&pair.proof);
         let bridge = match begun.filter(fits) {
@@ -441,6 +329,7 @@ impl Examination {
             claimed: OnceLock::new(),
             is_begun: AtomicBool::new(false),
             verdict: OnceLock::new(),
+            is_plain: AtomicBool::new(false),
             is_own: false,
         }
     }

@@ -4,24 +4,31 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{LayoutTerms, Lowered, ProofError, Summary, Verified, judge, unlisted_qubits};
-use regraft_circuit::{Angle, FileBytes, Gates, SlicedCircuit};
+use regraft_check::{
+    Checker, Layout, LayoutTerms, Lowered, ProofError, Summary, Verified, edition_for, ids_of,
+    judge, lowering_for, placed_by, proofs_in, unlisted_qubits,
+};
+use regraft_circuit::{Angle, Circuit, Cost, FileBytes, Gates, SlicedCircuit};
 use regraft_diff::root_id;
-use regraft_files::{self as files, Staged};
+use regraft_files::Staged;
 use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{Figures, Original, stage_checked};
 use regraft_qasm::{Basis, Program, QasmError, read_qasm_with_phase, read_sliced};
 use regraft_report::Counts;
 use regraft_rules::Library;
+use regraft_runtime::collections::HashMap;
 
-use crate::seal;
+use crate::in_the_way::head;
+use crate::seal::{self, Seal};
+use crate::source::Source;
 
 /// What the two names hold.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) enum Earlier {
-    /// Nothing that is worth keeping.
-    #[default]
-    Replaceable,
+    /// No pair, or one that `--force` replaces.
+    Nothing,
+    /// The untouched result of another input.
+    OfAnotherInput,
     /// A result for this input that verifies. If its file is a bridge, also the offset and the length
     /// of the proof that holds.
     Valid(Box<Figures>, Option<(u64, u64)>),
@@ -33,9 +40,12 @@ pub(crate) enum Earlier {
     Unproved(String),
     /// A pair on which there is no verdict, for this reason. It may well be valid.
     Unjudged(String),
-    /// A pair that may be right for other pairs of qubits, by another library, or by an earlier reading.
+    /// A pair of regraft's own that may be right for other pairs of qubits, by another library, or by an earlier reading.
     OfUseIfCheaper(String),
 }
+
+/// A circuit of any size, with all else that its file holds.
+type Sliced = Program<SlicedCircuit>;
 
 /// The bytes of the file at `path`, of which few are in memory if they are many.
 pub(crate) fn bytes_of(path: &Path) -> anyhow::Result<FileBytes> {
@@ -44,43 +54,78 @@ pub(crate) fn bytes_of(path: &Path) -> anyhow::Result<FileBytes> {
 }
 
 /// A `text` of any size in these `gates`, and its phase.
-pub(crate) fn read_program(
-    text: &[u8],
-    gates: &Basis,
-) -> Result<(Program<SlicedCircuit>, Angle), QasmError> {
+pub(crate) fn read_program(text: &[u8], gates: &Basis) -> Result<(Sliced, Angle), QasmError> {
     read_sliced(text, gates, MAX_WHOLE_GATES).map(|it| (it.program, it.phase))
 }
 
-/// The counts of an earlier `circuit`, if it can be read.
-pub(crate) fn count(original: &Original, circuit: &Path) -> Option<Counts> {
-    let library = original.checker.library();
-    let gates = library.result_gates();
-    let (program, _) = read_program(&bytes_of(circuit).ok()?, gates).ok()?;
-    Some(Counts::of(&program.circuit, gates))
+/// The least that the circuit of an earlier pair may be said to cost, if it can be read.
+pub(crate) fn least_cost(original: &Original, [circuit, proof]: [&Path; 2]) -> Option<Cost> {
+    Some(least_cost_of(
+        &read_result(original, circuit)?,
+        original,
+        proof,
+    ))
 }
 
-/// Gives the verdict of `verify` on a pair. `claimed` gets the circuit's counts as soon as it is read.
+fn read_result(original: &Original, circuit: &Path) -> Option<Sliced> {
+    let gates = original.checker.library().result_gates();
+    Some(read_program(&bytes_of(circuit).ok()?, gates).ok()?.0)
+}
+
+/// Whether a `result` may have in gates some calls that this run keeps as fences.
+fn may_have_lowered_more(result: &Sliced, original: &Original) -> bool {
+    !(original.given().frame.kept_calls()).is_subset(&result.frame.kept_calls())
+}
+
+/// Another library, or a device, may have one gate for what this run's library lowers to several.
+fn least_cost_of(result: &Sliced, original: &Original, proof: &Path) -> Cost {
+    // This run's costs leave those calls out, so none of them shows that it is as cheap.
+    if may_have_lowered_more(result, original) {
+        return Cost::new(i64::MIN, 0);
+    }
+    let library = original.checker.library();
+    let lowered = library.result_gates().cost_of(&result.circuit);
+    let lowered = lowered.min(seal::reported_cost(proof).unwrap_or(lowered));
+    let ids = head(proof).ok().and_then(|head| ids_of(&head));
+    if ids.is_some_and(|(its, _)| [library.id(), library.listed_id()].contains(&its)) {
+        return lowered;
+    }
+    let written = result.frame.written();
+    let written = Cost::new(
+        (written.two_qubit + written.wider) as i64,
+        written.gates as i64,
+    );
+    lowered.min(written)
+}
+
+/// Whether a `circuit` and the `source` beside it show without being verified that they are [`Earlier::OfAnotherInput`].
+pub(crate) fn is_of_another_input(original: &Original, circuit: &Path, source: &Source) -> bool {
+    let proof = &source.path;
+    let is_other = || {
+        source.ids.is_some_and(|(library, input)| {
+            library == original.checker.library().id() && input != original.given().root_id()
+        }) && source.outline().is_ok_and(|it| !it.has_layout)
+    };
+    seal::reported_cost(proof).is_some()
+        && is_other()
+        && seal::check(proof, circuit) == Seal::Intact
+        && (original.given().frame.kept_calls().is_empty()
+            || read_result(original, circuit)
+                .is_some_and(|it| !may_have_lowered_more(&it, original)))
+}
+
+/// Gives the verdict of `verify` on a pair, and holds it to all that a new result would keep to. `claimed`
+/// gets the circuit's [least cost](least_cost) as soon as it is read.
 pub(crate) fn examine(
     original: &Original,
-    [circuit, proof]: [&Path; 2],
-    claimed: &OnceLock<Counts>,
+    pair @ [circuit, proof]: [&Path; 2],
+    claimed: &OnceLock<Cost>,
 ) -> anyhow::Result<Earlier> {
-    let (text, file) = (bytes_of(circuit)?, bytes_of(proof)?);
-    let (mut is_against_the_input, mut is_off_the_device) = (false, false);
-    let (mut keeps_syndromes, mut is_no_result) = (true, false);
+    let (text, file, mut result) = (bytes_of(circuit)?, bytes_of(proof)?, None);
     let read_output = |gates: &Basis| {
         let output = read_program(&text, gates)?;
-        claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
-        let against = original.directions().first_against(&output.0.circuit);
-        is_against_the_input = against.is_some();
-        is_off_the_device = original.is_layout_free && uses_other_qubits(&output.0, original);
-        // An input that was returned in its own gates is written again if that is still best.
-        let is_unlowered =
-            output.0.frame.written().gates < gates.cost_of(&output.0.circuit).gates as u64;
-        is_no_result = is_unlowered || original.objection_to(&output.0.circuit)?.is_some();
-        let held = &original.held;
-        keeps_syndromes =
-            held.is_empty() || held.are_kept_in(&output.0.circuit, &original.sliced());
+        claimed.get_or_init(|| least_cost_of(&output.0, original, proof));
+        result = Some(output.0.clone());
         Ok(output)
     };
     let read_input = |lowering: &Library| {
@@ -88,8 +133,8 @@ pub(crate) fn examine(
             program: lowered(original.given(), lowering)?,
             phase: Angle::ZERO,
             coupling: original.coupling.clone(),
-            // Its kept statements are the input's, which has been held to the map.
-            is_on_a_map: false,
+            // Unless the input had to be placed, its kept statements have been held to the map.
+            is_on_a_map: original.placement.is_some() && original.is_on_a_map != Some(false),
             layout: match original.is_layout_free {
                 true => LayoutTerms::Free(original.coupling.clone()),
                 false => LayoutTerms::Kept,
@@ -97,27 +142,18 @@ pub(crate) fn examine(
         })
     };
     let verdict = judge(&library_of(original), &file, read_input, read_output);
+    let gates = original.checker.library().result_gates();
+    let after = result.as_ref().map(|it| Counts::of(&it.circuit, gates));
+    if let (Ok(Ok(accepted)), Some(result)) = (&verdict, result.as_ref().zip(after))
+        && let Some(objection) = objection(original, result, &accepted.verified)?
+    {
+        return Ok(objection);
+    }
     Ok(match verdict {
-        Ok(Ok(_))
-            if !original.allows_depth(|| claimed.get().map_or(0, |it| it.two_qubit_depth)) =>
-        {
-            Earlier::OfUseIfCheaper("is deeper than --max-depth allows".into())
-        }
-        Ok(Ok(it)) if is_no_result && !is_baseline_in_pieces(original, &it.verified) => {
-            Earlier::OfUseIfCheaper("is worse than its input as that is written".into())
-        }
-        Ok(Ok(_)) if is_against_the_input => {
-            Earlier::Unproved("has a gate in a direction that the device may lack".into())
-        }
-        Ok(Ok(_)) if is_off_the_device => Earlier::OfUseIfCheaper(
-            "is cheaper, but uses qubits that this job does not have".into(),
-        ),
-        Ok(Ok(_)) if !keeps_syndromes => Earlier::OfUseIfCheaper(
-            "is cheaper, but has changed the gates that extract syndromes".into(),
-        ),
         Ok(Ok(it))
             if (original.placement.is_some() || it.verified.layout.is_some())
-                && (!it.is_written_alike || it.is_of_an_earlier_release) =>
+                && (!it.is_written_alike || it.is_of_an_earlier_release)
+                && (it.proof.len() < file.len() || reworded(original, pair).is_err()) =>
         {
             Earlier::OfUseIfCheaper(
                 "is cheaper, but is not written as a new result would be".into(),
@@ -126,8 +162,8 @@ pub(crate) fn examine(
         Ok(Ok(accepted)) => {
             let (verified, part) = (accepted.verified, accepted.proof);
             let figures = Figures {
-                after: *claimed.get().expect("the circuit was read"),
-                gain: Default::default(),
+                after: after.expect("it was read"),
+                gain: Cost::default(),
                 new_qubit_pairs: verified.new_pairs,
                 layout: verified.layout,
                 unchanged: None,
@@ -151,20 +187,31 @@ pub(crate) fn examine(
             }
         }
         Ok(Err(refused)) => match refused.error {
-            error @ (ProofError::Coupling(..) | ProofError::Direction(..)) => {
-                Earlier::OfUseIfCheaper(format!(
-                    "is cheaper, but does not keep to the pairs that --coupling allows ({error})"
-                ))
+            // Such a verdict may come before the circuit is compared with the proof.
+            error if seal::check(proof, circuit) != Seal::Intact => {
+                Earlier::Unproved(format!("does not verify ({error})"))
             }
+            error @ (ProofError::Coupling(..)
+            | ProofError::Direction(..)
+            | ProofError::UnlistedQubit(_)) => Earlier::OfUseIfCheaper(format!(
+                "is cheaper, but does not keep to the pairs that --coupling allows ({error})"
+            )),
             ProofError::FreeLayout => {
                 Earlier::OfUseIfCheaper("is cheaper, but was made with --layout free".into())
             }
-            _ if refused.is_for_another_input && seal::holds(proof, circuit) => {
+            error
+                if refused.is_for_another_input
+                    || error == ProofError::Frame && seal::reported_cost(proof).is_some() =>
+            {
                 match refused.is_of_another_library {
+                    _ if result.is_some_and(|it| may_have_lowered_more(&it, original)) => {
+                        let reason = "may be cheaper, since it lacks calls that this run keeps";
+                        Earlier::OfUseIfCheaper(reason.into())
+                    }
                     true => Earlier::OfUseIfCheaper(
                         "is cheaper, but was made with another rule library".into(),
                     ),
-                    false if seal::has_voucher(proof) => Earlier::Replaceable,
+                    false if seal::reported_cost(proof).is_some() => Earlier::OfAnotherInput,
                     false => Earlier::OfUseIfCheaper(
                         "is cheaper, and may be of this input as an earlier release read it".into(),
                     ),
@@ -176,11 +223,85 @@ pub(crate) fn examine(
     })
 }
 
+/// Why a `result` with these `counts` will not do for this run, though it is `verified`.
+fn objection(
+    original: &Original,
+    (result, counts): (&Sliced, Counts),
+    verified: &Verified,
+) -> anyhow::Result<Option<Earlier>> {
+    let layout = verified.layout.as_ref();
+    let (input, gates) = (original.given(), original.checker.library().result_gates());
+    let directions = match (layout, &original.coupling) {
+        (Some(_), Some(pairs)) if original.is_on_a_map == Some(true) => pairs.directions(),
+        _ => original.directions(),
+    };
+    // An input that was returned in its own gates is written again if that is still best.
+    let is_unlowered = result.frame.written().gates < gates.cost_of(&result.circuit).gates as u64;
+    let keeps_held = || match layout {
+        Some(layout) => {
+            (input.held).are_kept_in(&unplaced(&result.circuit, layout), &input.sliced())
+        }
+        None => input.held.are_kept_in(&result.circuit, &input.sliced()),
+    };
+    let reason = if !original.allows_depth(|| counts.two_qubit_depth) {
+        "is deeper than --max-depth allows"
+    } else if is_unlowered && layout.is_some() {
+        "is cheaper, but has the input's own gates on another route"
+    } else if (is_unlowered || original.objection_to(&result.circuit)?.is_some())
+        && !is_baseline_in_pieces(original, verified)
+    {
+        "is worse than its input as that is written"
+    } else if directions.first_against(&result.circuit).is_some() {
+        let reason = "has a gate in a direction that the device may lack";
+        return Ok(Some(Earlier::Unproved(reason.into())));
+    } else if original.is_layout_free && uses_other_qubits(result, original) {
+        "is cheaper, but uses qubits that this job does not have"
+    } else if layout.is_some_and(|it| !has_a_layout_for(original, result, it)) {
+        "is cheaper, but was placed for another --coupling"
+    } else if !input.held.is_empty() && !keeps_held() {
+        "is cheaper, but has changed the gates that extract syndromes"
+    } else {
+        return Ok(None);
+    };
+    Ok(Some(Earlier::OfUseIfCheaper(reason.into())))
+}
+
 /// Whether a `verified` result is just a huge `original` in the library's gates. That is spelt piece by piece, which
 /// leaves a few more one-qubit gates at the seams than one pass would.
 fn is_baseline_in_pieces(original: &Original, verified: &Verified) -> bool {
     let is_only_spelt = verified.diffs == 0 && verified.steps > 0;
     original.is_huge() && is_only_spelt && verified.after.two_qubit <= verified.before.two_qubit
+}
+
+/// A `result` with each qubit numbered as the one of the input that its `layout` starts there.
+fn unplaced(result: &SlicedCircuit, layout: &Layout) -> Circuit {
+    let sites = layout.initial.iter().copied().zip(0..);
+    let (qubits, mut result) = (
+        HashMap::<u32, u32>::from_iter(sites),
+        result.whole().into_owned(),
+    );
+    for wire in result.gates.iter_mut().flat_map(|gate| &mut gate.wires) {
+        *wire = *qubits.get(wire).unwrap_or(wire);
+    }
+    result
+}
+
+/// Whether a `result` has registers, and its `layout` a start, that placing `original` could give.
+fn has_a_layout_for(original: &Original, result: &Sliced, layout: &Layout) -> bool {
+    let has_qubits_of = |other: &Original| {
+        let (ours, theirs) = (&result.frame, &other.frame);
+        ours.qubits() == theirs.qubits()
+            && (0..ours.qubits()).all(|qubit| ours.wire_name(qubit) == theirs.wire_name(qubit))
+    };
+    match &original.coupling {
+        None => has_qubits_of(original.given()) && layout.initial.is_sorted(),
+        // This run has kept the input's registers, and need not have.
+        Some(map) if original.is_on_a_map == Some(true) && original.placement.is_none() => map
+            .pairs()
+            .iter()
+            .all(|&(_, end)| end < result.frame.qubits()),
+        Some(_) => has_qubits_of(original),
+    }
 }
 
 /// Whether a `result` has qubits that neither `original` nor its pairs have, as one for another map may.
@@ -190,18 +311,46 @@ fn uses_other_qubits(result: &Program<impl Gates>, original: &Original) -> bool 
     };
     let ends = map.pairs().into_iter().map(|(_, it)| it.saturating_add(1));
     result.frame.qubits() > ends.fold(original.frame.qubits(), u32::max)
-        || !unlisted_qubits(result, map).is_subset(&unlisted_qubits(&sliced(original), map))
+        || !unlisted_qubits(result, map)
+            .is_subset(&unlisted_qubits(&original.sliced_program(), map))
 }
 
-/// The gates of the result at `path`, written as a new result would be. Its proof serves both files.
-pub(crate) fn reworded(original: &Original, path: &Path) -> anyhow::Result<Staged> {
+/// The gates of the result at `path`, written as a new result would be. Its `proof` serves both files.
+pub(crate) fn reworded(original: &Original, [path, proof]: [&Path; 2]) -> anyhow::Result<Staged> {
     ensure!(!original.is_huge(), "it is too large");
-    let library = original.checker.library();
-    let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let (library, text) = (original.checker.library(), bytes_of(path)?);
     let (result, _) = read_qasm_with_phase(&text, library.result_gates())?;
+    let placed = (original.is_layout_free).then(|| as_placed_by(original, proof));
+    let placed = placed.transpose()?.flatten();
     let mut file = Staged::new(path);
-    stage_checked(&mut file, original, &result.circuit)?;
+    stage_checked(
+        &mut file,
+        placed.as_ref().unwrap_or(original.given()),
+        &result.circuit,
+    )?;
     Ok(file)
+}
+
+/// The input of `original` in the layout of the proof at `path`, if that has one and is no bridge.
+fn as_placed_by(original: &Original, path: &Path) -> anyhow::Result<Option<Original>> {
+    let proof = bytes_of(path)?;
+    if proofs_in(&proof).nth(1).is_some() {
+        return Ok(None);
+    }
+    let edition = edition_for(library_of(original).listed(), &proof);
+    let input = lowered(original.given(), &lowering_for(&edition, &proof))?;
+    let Some(placed) = placed_by(&Checker::new(edition), &input, &proof)? else {
+        return Ok(None);
+    };
+    ensure!(
+        !uses_other_qubits(&placed.program, original),
+        "it would act on a qubit that is in no pair"
+    );
+    Ok(Some(Original::new(
+        placed.program,
+        original.checker.clone(),
+        None,
+    )))
 }
 
 /// The library that `verify` would be given. A fetched job may have had an earlier edition of a
@@ -214,15 +363,10 @@ pub(crate) fn library_of(original: &Original) -> Arc<Library> {
     later.unwrap_or_else(|| own.clone())
 }
 
-fn sliced(original: &Original) -> Program<SlicedCircuit> {
-    let (circuit, frame) = (original.sliced(), original.frame.clone());
-    Program { circuit, frame }
-}
-
 /// The input in the gates of `lowering`. Unless those are the job's, its file is read again.
-fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program<SlicedCircuit>> {
+fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Sliced> {
     let own = original.checker.library();
-    let program = sliced(original);
+    let program = original.sliced_program();
     if own.is_lowered_for_search() == lowering.is_lowered_for_search() {
         return Ok(program);
     }

@@ -16,7 +16,6 @@ use regraft_rules::Library;
 use regraft_runtime::collections::{HashMap, HashSet};
 
 pub use self::listing::files_under;
-pub(crate) use self::listing::result_name;
 use crate::manifest::{Manifests, Overrides};
 
 /// One OpenQASM file.
@@ -130,6 +129,11 @@ impl InputFile {
     /// What becomes of it, in a job whose options say `recipe`.
     pub fn recipe(&self, recipe: &Recipe) -> Recipe {
         self.overrides.clone().apply_to(recipe.clone())
+    }
+
+    /// The name of its result, without the ending.
+    pub fn stem(&self) -> &str {
+        self.name.strip_suffix(".qasm").unwrap_or(&self.name)
     }
 
     /// About the file's size.

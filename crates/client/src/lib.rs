@@ -22,10 +22,12 @@ mod readers;
 pub mod remote;
 mod resources;
 mod seal;
+mod source;
 mod sources;
 mod stamp;
 mod standing;
 mod subject;
+mod uncarried;
 
 // Only a run in one process has these, and that is never simulated.
 #[allow(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -43,7 +45,7 @@ mod timetable;
 
 pub use inputs::{files_under, result_names};
 pub use journal::Salvage;
-pub use optimize::optimize;
+pub use optimize::{link_folders, optimize};
 pub use options::Options;
 pub use regraft_import::needs_its_files;
 pub use regraft_owner::{CouplingChoice, LayoutChoice, Limit, MaxDepth, Recipe, Syndromes};

@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use regraft_job::CheckedPage;
 use regraft_job::pace::{TRIES_PER_MS, race_tries};
 use regraft_job::protocol::{Experience, Grant, LeaseAsk, LeaseName, Offer, Progress, Tally};
-use regraft_owner::carrying::{batches_of, experience_after};
+use regraft_owner::carrying::{batches_of, experience_after, refused};
 use regraft_owner::{Account, Counters};
 use regraft_report::{CircuitReport, StopReason};
 use regraft_search::{Budget, Memory, Searcher, TileSearch, repeats};
@@ -79,6 +79,7 @@ async fn run_one(
     tries: u64,
 ) -> anyhow::Result<Finished> {
     let ((subject, _room), session) = (read_in_turn(session, input, place).await?, session.clone());
+    session.carry_to(&subject).await;
     // On a thread of the pool, so that the job takes no more cores than it was given.
     let work = move || rayon::scope(|_| see_through(&session, &libraries, subject, tries));
     spawn_blocking(work).await?
@@ -133,22 +134,26 @@ fn see_through(
             earnings,
         });
     }
-    let (group, batches) = subject.pack([0; 16]);
-    let mut bench = Bench {
-        replica: Replica::in_memory(group, libraries.clone()),
-        steward: Steward::new(session.options.recipe.seed),
-        spent: 0,
+    let cold = || {
+        let (group, batches) = subject.pack([0; 16]);
+        let mut bench = Bench {
+            replica: Replica::in_memory(group, libraries.clone()),
+            steward: Steward::new(session.options.recipe.seed),
+            spent: 0,
+        };
+        bench.save(batches).map(|()| bench)
     };
-    bench.save(batches)?;
-    let mut account = Account::default();
+    let (mut bench, mut account, mut experience) = (cold()?, Account::default(), None);
     account.has_carried_layout = subject.original().has_carried_layout();
-    let mut experience = None;
     if let Some(carried) = subject.take_start() {
-        experience = experience_after(&carried, tries);
-        let gain = carried.gain.two_qubit;
-        bench.save(batches_of(&carried))?;
-        account.carried = gain;
-        session.standing.removed.fetch_add(gain, Relaxed);
+        if let Err(cause) = bench.save(batches_of(&carried)) {
+            tracing::warn!("{}", refused(&subject.name, cause));
+            bench = cold()?;
+        } else {
+            experience = experience_after(&carried, tries);
+            account.carried = carried.gain.two_qubit;
+            session.standing.removed.fetch_add(account.carried, Relaxed);
+        }
     }
     session.standing.workers.fetch_add(1, Relaxed);
     let stopped = bench.search(session, &subject, tries, experience);

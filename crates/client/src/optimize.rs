@@ -1,8 +1,10 @@
 //! Runs a job from its inputs to its report.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use regraft_files::create_folder;
 use regraft_job::learned::Learned;
 use regraft_owner::Limit;
 use regraft_report::Report;
@@ -12,8 +14,20 @@ use crate::deadline::{Deadline, Task};
 use crate::inputs::InputFile;
 use crate::options::Options;
 use crate::session::Session;
+use crate::sources::Marks;
 use crate::standing::Standing;
 use crate::{huge, lockstep, outcome, own_reports, timed};
+
+/// Leaves word in `out` that it goes on `from` another folder, so that a later run finds that folder's gain even
+/// if this one never begins. Call it before anything that may fail.
+pub fn link_folders(out: &Path, from: &Path) {
+    if from.is_dir()
+        && out.canonicalize().ok() != from.canonicalize().ok()
+        && create_folder(out).is_ok()
+    {
+        Marks::begin(out, Some(from));
+    }
+}
 
 /// Runs a job to its end, and writes its results and reports. Needs a multi-threaded runtime.
 ///
@@ -41,6 +55,7 @@ pub(crate) async fn run_batch(
         .iter_mut()
         .for_each(|it| it.gates = gates.unwrap_or(it.gates));
     let report = see_through(&session, inputs).await;
+    session.sources.close();
     session.resources.out.sweep();
     report
 }
@@ -57,6 +72,7 @@ async fn see_through(session: &Arc<Session>, mut inputs: Vec<InputFile>) -> anyh
     };
     session.standing.expect(inputs.len());
     let huge = huge::take_huge(&mut inputs, session).await;
+    huge.iter().for_each(|it| session.sources.forgo(it.stem()));
     let share = 1.0 - huge::share(&huge, &inputs);
     let (mut report, mut outcomes) = match limit {
         Limit::Tries(tries) => (

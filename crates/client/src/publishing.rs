@@ -71,6 +71,16 @@ impl Resources {
         destination: Arc<Destination>,
         pair: Pair,
     ) -> anyhow::Result<Option<Figures>> {
+        let (stem, gain) = (destination.stem.clone(), pair.figures.gain);
+        let published = self.name_in_turn(destination, pair).await;
+        published.inspect(|_| self.uncarried.note_result(&stem, gain))
+    }
+
+    async fn name_in_turn(
+        &self,
+        destination: Arc<Destination>,
+        pair: Pair,
+    ) -> anyhow::Result<Option<Figures>> {
         let _room = self.locks.acquire().await?;
         let turns = match SPARES_THREADS.load(Relaxed) {
             true => self.syncs_at_once.div_ceil(SPARING_SYNCS),

@@ -17,7 +17,9 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit, oneshot};
 use crate::checkpoints::Budget;
 use crate::deadline::{Deadline, Task};
 use crate::headroom::Headroom;
+use crate::inputs::InputFile;
 use crate::own_reports;
+use crate::uncarried::Uncarried;
 
 /// How much of all ledgers' entries stays in memory.
 const LEDGER_BYTES: usize = 256 << 20;
@@ -48,6 +50,7 @@ pub(crate) struct Resources {
     pub out: Arc<Folder>,
     /// Whether to replace whatever is there.
     pub force: bool,
+    pub uncarried: Arc<Uncarried>,
     pub deadline: Arc<Deadline>,
     pub checkpoints: Arc<Budget>,
     pub headroom: Arc<Headroom>,
@@ -139,6 +142,7 @@ impl Resources {
         Ok(Self {
             out: Folder::new(out),
             force,
+            uncarried: Arc::new(Uncarried::new(out)),
             checkpoints: Budget::new(cores),
             deadline,
             examiner: Arc::new(Examiner {
@@ -160,6 +164,13 @@ impl Resources {
             },
             headroom,
         })
+    }
+
+    /// Notes that `input` has failed. Unless that may be for lack of time, no earlier proof waits for its claims.
+    pub fn note_failed(&self, input: &InputFile) {
+        if self.deadline.cause(Task::Wait).is_none() {
+            self.uncarried.note_failed(input.stem());
+        }
     }
 
     /// Whether results wait for their turn at the disk.

@@ -1,7 +1,8 @@
 //! Tells a result from a file that has taken its place, when its input is no longer at hand.
 //!
 //! A proof does not name its result. So the proof file carries the result's hash, in an extended
-//! attribute. A seal that is missing shows nothing, and the circuit must then be taken for the user's.
+//! attribute. A seal that is missing shows nothing, and the circuit must then be taken for the user's,
+//! unless its text shows otherwise.
 //!
 //! A second attribute says that the pair was checked, for a run that has no time to verify it again.
 
@@ -10,10 +11,11 @@ use std::io;
 use std::path::Path;
 
 use regraft_check::Summary;
-use regraft_circuit::NonClifford;
+use regraft_circuit::{Cost, NonClifford};
 use regraft_owner::{Figures, Original};
 use regraft_report::Counts;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
+use serde::de::IgnoredAny;
 
 /// Its value is the BLAKE3 hash of the circuit's file.
 const ATTRIBUTE: &str = "user.regraft.result.1";
@@ -40,11 +42,23 @@ pub(crate) fn put(proof: &Path, circuit: &Path) -> io::Result<()> {
     )?)
 }
 
-/// Whether `circuit` is known to hold the very bytes that were written with `proof`.
-pub(crate) fn holds(proof: &Path, circuit: &Path) -> bool {
+/// What a proof's seal says of the circuit beside it.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Seal {
+    /// It holds the very bytes that were written with the proof.
+    Intact,
+    /// It holds others.
+    Broken,
+    Missing,
+}
+
+pub(crate) fn check(proof: &Path, circuit: &Path) -> Seal {
     let mut sealed = [0; blake3::OUT_LEN];
-    getxattr(proof, ATTRIBUTE, &mut sealed[..]) == Ok(blake3::OUT_LEN)
-        && hash(circuit).is_ok_and(|hash| hash == sealed)
+    match getxattr(proof, ATTRIBUTE, &mut sealed[..]) {
+        Ok(blake3::OUT_LEN) if hash(circuit).is_ok_and(|hash| hash == sealed) => Seal::Intact,
+        Ok(_) => Seal::Broken,
+        Err(_) => Seal::Missing,
+    }
 }
 
 /// The hash of all that a pair's verdict rests on, and of `figures`.
@@ -80,19 +94,30 @@ pub(crate) fn vouch(original: &Original, pair: [&Path; 2], figures: &Figures) ->
     Ok(setxattr(pair[1], VOUCHER, &value, XattrFlags::empty())?)
 }
 
-/// Whether `proof` was vouched for, for any input. Releases up to `e74ece1` did not do that.
-pub(crate) fn has_voucher(proof: &Path) -> bool {
-    getxattr(proof, VOUCHER, &mut [0; 512][..]).is_ok()
+/// The hash and the text of the numbers in the voucher of `proof`.
+fn voucher(proof: &Path) -> Option<([u8; 32], Vec<u8>)> {
+    let mut value = [0; 512];
+    let length = getxattr(proof, VOUCHER, &mut value[..]).ok()?;
+    let (hash, numbers) = value[..length].split_first_chunk()?;
+    Some((*hash, numbers.into()))
+}
+
+/// What the result of `proof` cost in the run that vouched for it. Releases up to `e74ece1` did not do that.
+pub(crate) fn reported_cost(proof: &Path) -> Option<Cost> {
+    // Its other numbers differ between releases.
+    let ([two_qubit, gates], ..): ([i64; 2], IgnoredAny, IgnoredAny, IgnoredAny) =
+        serde_json::from_slice(&voucher(proof)?.1).ok()?;
+    Some(Cost::new(two_qubit, gates))
 }
 
 /// The figures of `pair`, if it was [vouched](vouch) for and nothing has changed since.
 pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> {
-    let mut value = [0; 512];
-    let length = getxattr(pair[1], VOUCHER, &mut value[..]).ok()?;
-    let (hash, numbers) = value[..length].split_first_chunk()?;
-    (case(original, pair, numbers).ok()? == *hash).then_some(())?;
+    // Its results have either of two layouts, and a voucher does not say which.
+    (!original.baseline.is_routed()).then_some(())?;
+    let (hash, numbers) = voucher(pair[1])?;
+    (case(original, pair, &numbers).ok()? == hash).then_some(())?;
     let ([two_qubit, gates], non_clifford, [depth, two_qubit_depth, new_qubit_pairs], proof): Numbers =
-        serde_json::from_slice(numbers).ok()?;
+        serde_json::from_slice(&numbers).ok()?;
     let [bytes, diffs, rewrites, steps] = proof;
     Some(Figures {
         after: Counts {
@@ -102,7 +127,7 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
             two_qubit_depth,
             non_clifford,
         },
-        gain: Default::default(),
+        gain: Cost::default(),
         new_qubit_pairs,
         layout: original.layout(),
         unchanged: None,

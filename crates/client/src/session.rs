@@ -15,11 +15,11 @@ use regraft_rules::RulesChoice;
 use crate::deadline::{Deadline, Task};
 use crate::inputs::{self, InputFile};
 use crate::intake::{self, Intake};
-use crate::memory::{self, Memory};
+use crate::memory::{self, Crowded, Memory};
 use crate::options::Options;
 use crate::readers::Readers;
 use crate::resources::Resources;
-use crate::sources::Sources;
+use crate::sources::{Marks, Sources};
 use crate::standing::Standing;
 use crate::subject::Subject;
 
@@ -32,7 +32,7 @@ pub(crate) struct Session {
     pub libraries: JobLibraries,
     /// The file of `--rewrites`, until it is saved.
     pub learned: parking_lot::Mutex<Option<Learned>>,
-    pub sources: Sources,
+    pub sources: Arc<Sources>,
     /// What bounds the circuits that a timed batch holds at once.
     pub memory: Option<Memory>,
     /// A lone input has none.
@@ -52,6 +52,7 @@ impl Session {
         time: Option<Duration>,
     ) -> anyhow::Result<(Arc<Self>, Vec<InputFile>)> {
         let inputs = inputs::list(&options.inputs, &options.out)?;
+        let marks = Marks::begin(&options.out, options.from.as_deref());
         let libraries = JobLibraries::default();
         if let RulesChoice::Named(library) = &options.recipe.rules {
             libraries.get(library);
@@ -73,12 +74,13 @@ impl Session {
             keeps_steps,
             options.force,
         )?;
+        let resources = Arc::new(resources);
         let session = Self {
             memory,
             intake,
             turn: Default::default(),
-            resources: Arc::new(resources),
-            sources: Sources::open(&options),
+            sources: Sources::open(&options, &inputs, marks, resources.clone()).into(),
+            resources,
             options,
             libraries,
             learned: learned.into(),
@@ -121,6 +123,28 @@ impl Session {
         readers: &Readers,
         most_gates: usize,
     ) -> anyhow::Result<(Subject, Duration)> {
+        let read = self.try_read(input.clone(), readers, most_gates).await;
+        read.inspect_err(|error| {
+            if !error.is::<intake::Outgrown>() && !error.is::<Crowded>() {
+                self.resources.note_failed(&input);
+            }
+        })
+    }
+
+    /// Finds the diffs that `subject` starts from.
+    pub async fn carry_to(&self, subject: &Subject) {
+        let start = (self.sources)
+            .carry_to(subject.destination.clone(), &self.standing)
+            .await;
+        *subject.start.lock() = start;
+    }
+
+    async fn try_read(
+        self: &Arc<Self>,
+        input: InputFile,
+        readers: &Readers,
+        most_gates: usize,
+    ) -> anyhow::Result<(Subject, Duration)> {
         let (deadline, task) = (&self.resources.deadline, Task::reading(input.gates));
         let (session, file) = (self.clone(), input.clone());
         let (text, _room, fitting) = match &self.intake {
@@ -147,8 +171,6 @@ impl Session {
         {
             self.standing.halt(fault);
         }
-        let start = self.carry_to(subject.destination.clone()).await;
-        *subject.start.lock() = start;
         Ok((subject, took))
     }
 
@@ -175,8 +197,9 @@ impl Session {
             lower(text, recipe, &self.libraries, read).with_context(|| path.to_string())?;
         lowered.input.source = Some(input.path.clone());
         if recipe.layout == LayoutChoice::Free {
-            lowered.earlier =
-                (self.sources).proof_for_layout(&self.options, &input.name, &lowered.input);
+            lowered.earlier = (self.sources)
+                .proof_for_layout(input.stem(), &lowered.input)
+                .unwrap_or(None);
         }
         let (job_library, took) = (lowered.library.clone(), lowered.took);
         self.check_rewrites(&job_library);

@@ -1,55 +1,51 @@
-//! The earlier results that a job may go on from, and the choice among them for each input.
+//! The earlier results that a run with an output folder may go on from, and what is left of them at its end.
 
-use std::fs::File;
-use std::io::{Read, Seek};
+mod listing;
+mod unfinished;
+
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
-use regraft_carry::{Carried, Sketch};
-use regraft_check::{given_input_of, ids_of, proof_count, proofs_in};
-use regraft_diff::{DiffId, root_id};
-use regraft_files as files;
-use regraft_owner::carrying::{place_proof, worthwhile};
-use regraft_owner::earlier::{Candidate, likest, none_is_like};
+use anyhow::{Context, anyhow};
+use regraft_carry::Carried;
+use regraft_owner::carrying::{Claim, OUT_OF_TIME, Weighed};
+use regraft_owner::earlier::{alike, for_layout, none_is_like, to_try};
 use regraft_owner::{Limit, Original};
-use regraft_rules::LibraryId;
-use regraft_runtime::sync::Mutex;
+use regraft_runtime::collections::HashSet;
 use regraft_runtime::task::spawn_blocking;
 use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+pub(crate) use self::listing::{is_folder, proofs_in_folder};
+pub(crate) use self::unfinished::Marks;
+use self::unfinished::{Entry, Mark};
 use crate::destination::Destination;
-use crate::inputs::files_under;
+use crate::inputs::InputFile;
 use crate::options::Options;
-use crate::session::Session;
+use crate::resources::Resources;
+use crate::source::Source;
+use crate::standing::Standing;
+use crate::uncarried::Uncarried;
 
-/// Enough for the IDs at the start of a proof.
-const HEAD_BYTES: u64 = 64;
 /// Of so many files that the process may open, one can be spared for a proof.
 const FILE_LIMIT_PER_PROOF: u64 = 8;
-pub(crate) const OUT_OF_TIME: &str = "the time for carrying ran out";
 
-/// See the module.
+/// The proofs of `--from`, and the output folder's own.
 pub(crate) struct Sources {
-    /// The proofs in the folder of `--from`, in order of name.
-    proofs: Vec<Source>,
+    resources: Arc<Resources>,
+    /// The folder of `--from`, if it has proofs.
+    folder: Option<PathBuf>,
+    marks: Marks,
+    pub proofs: Arc<[Source]>,
+    /// What a mark would call each of those.
+    entries: Vec<Entry>,
     /// Whether a proof of the same input in the output folder is a source.
-    resumes: bool,
-}
-
-/// One proof file. Unless it is kept open it may be replaced at any time, so what is known of it is a hint.
-struct Source {
-    path: PathBuf,
-    /// Where the proof of a result of the same name goes.
-    namesake: Option<PathBuf>,
-    /// Keeps the proof readable after a result has taken its name.
-    file: Option<Mutex<File>>,
-    /// Its library and its input, unless it is no proof.
-    ids: Option<(LibraryId, DiffId)>,
-    sketch: OnceLock<Option<Sketch>>,
+    pub resumes: bool,
+    /// For so many circuits at once.
+    pub turns: Semaphore,
 }
 
 /// Raises the limit of open files by `count`, as far as it may be. Returns how many proofs may be kept open.
@@ -68,196 +64,184 @@ pub(crate) fn warn(path: &Path, cause: impl std::fmt::Display) {
     tracing::warn!("nothing is carried from {}: {cause}", path.display());
 }
 
-impl Source {
-    /// `None` unless `path` is a regular file.
-    fn at(path: PathBuf) -> Option<Self> {
-        let mut source = path.is_file().then(|| Self {
-            path,
-            namesake: None,
-            file: None,
-            ids: None,
-            sketch: OnceLock::new(),
-        })?;
-        let ids = || {
-            let mut head = Vec::new();
-            File::open(&source.path)?
-                .take(HEAD_BYTES)
-                .read_to_end(&mut head)?;
-            match proof_count(&head) {
-                0 | 1 => Ok(ids_of(&head)),
-                _ => source.with_proof(|proof| Ok(ids_of(proof))),
-            }
-        };
-        source.ids = ids().unwrap_or(None);
-        Some(source)
-    }
-
-    /// Shows `read` the latest proof in the file.
-    fn with_proof<T>(&self, read: impl FnOnce(&[u8]) -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let mut bytes = Vec::new();
-        match self.file.as_ref().map(Mutex::lock) {
-            Some(mut file) => {
-                file.rewind()?;
-                file.read_to_end(&mut bytes)?;
-            }
-            None => bytes = files::read(&self.path)?,
-        }
-        read(proofs_in(&bytes).next().unwrap_or_default())
-    }
-
-    fn is_of(&self, original: &Original) -> bool {
-        self.ids.is_some_and(
-            |(library, input)| match library == original.checker.library().id() {
-                true => input == original.root_id(),
-                false => input == root_id(&original.circuit(), library),
-            },
-        )
-    }
-}
-
-impl Candidate for Source {
-    fn ids(&self) -> Option<(LibraryId, DiffId)> {
-        self.ids
-    }
-
-    fn sketch(&self) -> Option<&Sketch> {
-        let read = |proof: &[u8]| {
-            let input = given_input_of(proof)?;
-            Ok(Sketch::of(&input.context(
-                "it holds no copy of its input, so it serves only that very input",
-            )?))
-        };
-        let sketch = || {
-            self.with_proof(read)
-                .inspect_err(|it| warn(&self.path, it))
-                .ok()
-        };
-        self.sketch.get_or_init(sketch).as_ref()
-    }
-}
-
-/// The proof files in `folder`, in order of name.
-pub(crate) fn proof_paths(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
-    let mut paths = files_under(folder, None)?;
-    paths.retain(|path| path.extension().is_some_and(|it| it == "proof") && path.is_file());
-    ensure!(!paths.is_empty(), "it holds no proofs");
-    Ok(paths)
-}
-
-/// The proofs in `folder`. They are kept open if that is `out`, where results will replace them.
-fn list(folder: &Path, out: &Path) -> anyhow::Result<Vec<Source>> {
-    let paths = proof_paths(folder)?;
-    let mut sources = Vec::from_iter(paths.into_iter().filter_map(Source::at));
-    for source in &mut sources {
-        source.namesake = Some(out.join(source.path.strip_prefix(folder)?));
-    }
-    if folder.canonicalize().ok() == out.canonicalize().ok() {
-        let most = allow_more_files(sources.len());
-        for source in sources.iter_mut().take(most) {
-            source.file = File::open(&source.path).ok().map(Mutex::new);
-        }
-    }
-    Ok(sources)
-}
-
 impl Sources {
     /// Lists the folder of `--from`, and warns if nothing can come of it.
-    pub fn open(options: &Options) -> Self {
-        let listed = |folder: &Path| {
-            list(folder, &options.out)
-                .inspect_err(|it| warn(folder, it))
-                .ok()
+    pub fn open(
+        options: &Options,
+        inputs: &[InputFile],
+        marks: Marks,
+        resources: Arc<Resources>,
+    ) -> Self {
+        let folder = options.from.as_deref().filter(|_| marks.is_begun);
+        let list = |folder: &Path| {
+            let listed = listing::of((folder, &marks.of_from), inputs, &resources.headroom);
+            listed.inspect_err(|cause| warn(folder, cause)).ok()
         };
+        let (mut proofs, entries): (Vec<_>, Vec<_>) =
+            folder.and_then(list).into_iter().flatten().unzip();
+        // Results will take the names of these.
+        let (out, uncarried) = (
+            resources.out.path().canonicalize().ok(),
+            &resources.uncarried,
+        );
+        let in_out = proofs
+            .iter_mut()
+            .zip(&entries)
+            .filter(|(_, it)| Some(&it.folder) == out.as_ref());
+        let replaceable = Vec::from_iter(in_out.map(|it| it.0));
+        replaceable
+            .iter()
+            .for_each(|it| uncarried.look_beside(&it.stem));
+        let most = allow_more_files(replaceable.len());
+        replaceable
+            .into_iter()
+            .take(most)
+            .for_each(Source::keep_open);
+        uncarried.expect(
+            inputs.iter().map(InputFile::stem),
+            proofs.iter().map(|it| it.stamp),
+        );
         Self {
-            proofs: options.from.as_deref().and_then(listed).unwrap_or_default(),
+            folder: folder.filter(|_| !proofs.is_empty()).map(Into::into),
+            resources,
+            marks,
+            proofs: proofs.into(),
+            entries,
             resumes: !options.force && matches!(options.limit, Limit::Time(_)),
+            turns: Semaphore::new(options.threads),
         }
     }
 
-    /// The earlier proof whose layout `input` may take, if that is free. Its result has this `name`.
+    pub fn uncarried(&self) -> &Uncarried {
+        &self.resources.uncarried
+    }
+
+    /// Removes what is no longer needed of earlier runs, once the results are written.
+    pub fn close(&self) {
+        let Resources {
+            uncarried,
+            out,
+            headroom,
+            ..
+        } = &*self.resources;
+        uncarried.settle();
+        if !self.marks.is_begun {
+            return;
+        }
+        let real_out = out.path().canonicalize().ok();
+        let marked =
+            BTreeSet::from_iter(listing::marked(&self.marks.of_out, headroom).map(|it| it.1));
+        let mut left = &marked - &self.entries.iter().cloned().collect();
+        for (source, entry) in self.proofs.iter().zip(&self.entries) {
+            // The next run finds the folder's own proofs by itself, unless one waits for another name.
+            let is_found = Some(&entry.folder) == real_out.as_ref() && !marked.contains(entry);
+            if uncarried.is_owed(source.stamp, &source.stem, is_found) && !source.is_bare() {
+                left.insert(entry.clone());
+            }
+        }
+        Mark(left).write(out.path());
+    }
+
+    /// Notes that the input `stem` goes on from no proof, since it is huge.
+    pub fn forgo(&self, stem: &str) {
+        let uncarried = &self.resources.uncarried;
+        for source in self.proofs.iter().filter(|it| it.stem == stem) {
+            uncarried.claim(stem, source.stamp, source.claim_unplaced());
+        }
+        uncarried.note_matched(stem);
+    }
+
+    /// The proof that the output folder has for the input `stem`, if that may be a source.
+    fn own(&self, stem: &str) -> Option<Source> {
+        let path = self.resources.out.path().join(format!("{stem}.proof"));
+        Source::at(&path, stem, &self.resources.headroom).filter(|it| self.resumes && !it.is_bare())
+    }
+
+    /// The earlier proof whose layout `input` may take, if that is free. It fails if that cannot be found out.
     pub fn proof_for_layout(
         &self,
-        options: &Options,
-        name: &str,
+        stem: &str,
         input: &Original,
-    ) -> Option<Vec<u8>> {
-        let own = options.out.join(name).with_extension("proof");
-        let is_namesake = |it: &Source| it.namesake.as_ref() == Some(&own);
-        let read = |source: &Source| source.with_proof(|it| Ok(it.to_vec())).ok();
-        match likest(input, &self.proofs, is_namesake, || true) {
-            Some(source) => read(source),
-            None => read(&self.resumes.then(|| Source::at(own))??),
-        }
+    ) -> anyhow::Result<Option<Vec<u8>>> {
+        let own = self.own(stem);
+        let source = for_layout(input, stem, &self.proofs)?.or(own.as_ref());
+        source.map(|it| it.with_proof(<[u8]>::to_vec)).transpose()
     }
 
     /// Whether there is any proof to look into for `target`.
-    fn may_serve(&self, target: &Destination) -> bool {
-        !self.proofs.is_empty() || self.resumes && target.proof.exists()
+    pub fn may_serve(&self, target: &Destination) -> bool {
+        self.folder.is_some() || self.resumes && target.proof.exists()
     }
 
     /// The best start for `target`, or why that is its input. Work ends soon after it `is_wanted` no more.
-    fn carry(&self, target: &Destination, is_wanted: impl Fn() -> bool) -> anyhow::Result<Carried> {
-        let original = &target.original;
-        let own = self.resumes.then(|| Source::at(target.proof.clone()));
-        let own = own.flatten().filter(|it| it.is_of(original));
-        let is_own = |other: &Source| {
-            let real = |it: &Source| it.path.canonicalize().ok();
-            own.as_ref().is_some_and(|own| real(own) == real(other))
+    /// `None` if there is no `--from`, and no result to go on from either.
+    pub fn carry(
+        &self,
+        target: &Destination,
+        is_wanted: impl Fn() -> bool,
+    ) -> anyhow::Result<Option<Carried>> {
+        let (original, stem, uncarried) =
+            (&*target.original, &*target.stem, &self.resources.uncarried);
+        let own = self
+            .own(stem)
+            .filter(|it| it.ids.is_some_and(|it| original.is_input_of(it)));
+        let alike = alike(original, stem, &self.proofs, &is_wanted);
+        let others = to_try(alike.as_deref().unwrap_or_default(), stem, &self.proofs);
+        let mut seen = HashSet::default();
+        let sources = Vec::from_iter(own.iter().chain(others).filter(|it| seen.insert(it.stamp)));
+        (sources.iter()).for_each(|it| uncarried.claim(stem, it.stamp, Claim::Unknown));
+        if alike.is_ok() {
+            uncarried.note_matched(stem);
+        }
+        let weigh = |source: &Source| {
+            let weighed = source.carry_to(original, &is_wanted);
+            uncarried.claim(stem, source.stamp, weighed.claim);
+            weighed
         };
-        let is_namesake = |it: &Source| it.namesake.as_ref() == Some(&target.proof);
-        let likest = likest(original, &self.proofs, is_namesake, &is_wanted);
-        let from = |source: &Source| {
-            let placed = source.with_proof(|proof| place_proof(original, proof, &is_wanted));
-            // With `--from`, the circuit's own warning gives the cause.
-            if let (Err(cause), []) = (&placed, &self.proofs[..]) {
-                warn(&source.path, cause);
-            }
-            let path = source.path.display().to_string();
-            worthwhile(placed.with_context(|| path.clone())?, &path)
-        };
-        let best = (own.iter().chain(likest.filter(|it| !is_own(it))))
-            .map(from)
-            .max_by_key(|it| it.as_ref().ok().map(|it| it.gain));
-        ensure!(matches!(best, Some(Ok(_))) || is_wanted(), OUT_OF_TIME);
-        let name = target.circuit.file_name().unwrap_or_default();
-        best.with_context(|| none_is_like(original, &name.to_string_lossy()))?
+        let best = sources.into_iter().map(weigh).reduce(Weighed::or);
+        let is_any_alike = self.folder.is_none() || alike.as_ref().is_ok_and(|it| !it.is_empty());
+        match best.and_then(|it| it.outcome(is_any_alike)) {
+            None if self.folder.is_some() => alike.and(Err(none_is_like(original, stem))),
+            outcome => outcome.transpose(),
+        }
     }
-}
 
-impl Session {
-    /// The best start for `target`, as far as that is known in a third of the time that is left.
-    pub async fn carry_to(self: &Arc<Self>, target: Arc<Destination>) -> Option<Carried> {
-        if !self.sources.may_serve(&target) {
+    /// The best start for `target`, as far as that is known in a third of the time that is left. The wait
+    /// for a turn counts and holds up no reading, so a whole batch has no more than that.
+    pub async fn carry_to(
+        self: &Arc<Self>,
+        target: Arc<Destination>,
+        standing: &Arc<Standing>,
+    ) -> Option<Carried> {
+        if !self.may_serve(&target) {
             return None;
         }
-        let name = target
-            .circuit
-            .strip_prefix(&self.options.out)
-            .ok()?
-            .to_owned();
-        let has_layout = target.original.has_carried_layout();
-        let (session, began) = (self.clone(), self.standing.elapsed());
+        let (stem, has_layout) = (target.stem.clone(), target.original.has_carried_layout());
+        let (this, job, began) = (self.clone(), standing.clone(), standing.elapsed());
         let left =
             (self.resources.deadline.time()).map_or(Duration::MAX, |it| it.saturating_sub(began));
-        let carry = spawn_blocking(move || {
-            let standing = &session.standing;
-            let is_wanted =
-                || standing.elapsed() - began < left / 3 && !standing.interrupted.load(Relaxed);
-            session.sources.carry(&target, is_wanted)
-        });
-        // A file may stall, and what has been placed has yet to be checked.
-        let carried = tokio::select! {
-            carried = timeout(left / 2, carry) => carried.map_or_else(|_| Err(anyhow!(OUT_OF_TIME)), |it| it?),
-            () = self.standing.interruption() => return None,
+        let carry = move || {
+            this.carry(&target, || {
+                job.elapsed() - began < left / 3 && !job.is_interrupted()
+            })
         };
-        // A folder without proofs has had its warning.
-        let folder = self.sources.proofs.first().and(self.options.from.as_ref());
-        if let (Err(cause), Some(folder)) = (&carried, folder)
-            && !has_layout
-            && !self.standing.interrupted.load(Relaxed)
-        {
-            warn(folder, format!("{} starts cold: {cause:#}", name.display()));
+        let in_turn = async {
+            let _turn = timeout(left / 3, self.turns.acquire())
+                .await
+                .ok()
+                .context(OUT_OF_TIME)?;
+            spawn_blocking(carry).await?
+        };
+        // A file may stall, and what has been placed has yet to be checked.
+        let start = tokio::select! {
+            biased;
+            () = standing.interruption() => Err(anyhow!("the job was interrupted")),
+            start = timeout(left / 2, in_turn) => start.unwrap_or_else(|_| Err(anyhow!(OUT_OF_TIME))),
+        };
+        if let (Err(cause), false) = (&start, has_layout) {
+            let folder = self.folder.as_deref().unwrap_or(self.resources.out.path());
+            warn(folder, format!("{stem}.qasm starts cold: {cause:#}"));
         }
-        carried.ok()
+        start.ok().flatten()
     }
 }

@@ -291,6 +291,7 @@ impl Job {
             );
             let (is_cut, spelling) = (demand.pays(), Spelling::of(subject.original()));
             (self.timetable).note_read(guessed, gates, took, Writing { is_cut, spelling });
+            self.session.carry_to(&subject).await;
             self.see_through(subject.into(), rank, demand).await
         };
         let finished = finished.await;

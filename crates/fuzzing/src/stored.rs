@@ -13,7 +13,9 @@ pub fn stored_seeds() -> Vec<Vec<u8>> {
     let mut blobs: Vec<Vec<u8>> =
         postcard::from_bytes(include_bytes!("../../job/testdata/stored-1")).expect("a valid seed");
     let proof = EarlierProof {
-        name: "a.qasm".into(),
+        role: regraft_owner::earlier::Role::Current,
+        has_diffs: true,
+        stem: "a.qasm".into(),
         fingerprint: Fingerprint::decode(&[&[0; 33][..], &[1, 1, 7, 7]].concat())
             .expect("a valid seed"),
         proof: ResultManifest::decode(&blobs[2])

@@ -7,6 +7,7 @@ use regraft_check::{Checker, Draft};
 use regraft_circuit::{Circuit, Coupling, Directions, Gates as _, Held, SlicedCircuit};
 use regraft_diff::{DepthBound, DiffId, root_id};
 use regraft_qasm::{Frame, Program};
+use regraft_rules::LibraryId;
 use regraft_runtime::sync::Mutex;
 use regraft_store::Root;
 
@@ -140,6 +141,19 @@ impl Original {
     pub fn root_id(&self) -> DiffId {
         let hash = || root_id(&self.sliced(), self.checker.library().id());
         *self.root_id.get_or_init(hash)
+    }
+
+    /// Whether it is what a proof with these IDs of its `library` and its `input` starts from.
+    pub fn is_input_of(&self, (library, input): (LibraryId, DiffId)) -> bool {
+        input == self.root_id_in(library)
+    }
+
+    /// What a proof by any `library` would call the input.
+    pub(crate) fn root_id_in(&self, library: LibraryId) -> DiffId {
+        match library == self.checker.library().id() {
+            true => self.root_id(),
+            false => root_id(&self.sliced(), library),
+        }
     }
 
     /// The directions that its result must not have. There are none unless it keeps to some pairs.

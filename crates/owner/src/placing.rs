@@ -18,7 +18,7 @@ pub use self::room::Room;
 use self::search::Search;
 use self::unplaced::Fit;
 pub(crate) use self::unplaced::Unplaced;
-use crate::carrying::{place_proof, worthwhile};
+use crate::carrying::{Claim, Weighed, weigh};
 use crate::libraries::JobLibrary;
 use crate::lowering::Lowered;
 use crate::original::Original;
@@ -186,8 +186,9 @@ impl Placing<'_> {
 
     /// The two-qubit gates that `original` has once `proof` is carried to it.
     fn count_after(&self, proof: &[u8], original: &Original) -> anyhow::Result<i64> {
-        let carried = worthwhile(place_proof(original, proof, self.patience())?, self.name);
-        let count = original.counts()?.two_qubit - carried.map_or(0, |it| it.gain.two_qubit);
+        let Weighed { claim, start } = weigh(original, (proof, self.name), self.patience());
+        anyhow::ensure!(claim != Claim::Unusable, "it cannot be read");
+        let count = original.counts()?.two_qubit - start.map_or(0, |it| it.gain.two_qubit);
         Ok(count.min(original.written_two_qubit()?))
     }
 

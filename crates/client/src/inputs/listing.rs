@@ -62,7 +62,7 @@ pub fn files_under(root: &Path, skipped: Option<&Path>) -> io::Result<Vec<PathBu
 }
 
 /// The name of the result of the file at a `relative` path. Each byte that is not UTF-8 is `%FF` or the like.
-pub(crate) fn result_name(relative: &Path) -> String {
+fn result_name(relative: &Path) -> String {
     let mut name = String::new();
     for chunk in relative
         .with_extension("qasm")

@@ -14,19 +14,19 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::TryStreamExt;
-use regraft_circuit::FileBytes;
+use regraft_circuit::{Cost, FileBytes};
 use regraft_files::Staged;
 use regraft_job::learned::Earnings;
 use regraft_job::stored::{File, FileGroup, InputManifest, ResultManifest, attachment};
 use regraft_node::{Client, Error};
+use regraft_owner::earlier::Gain;
 use regraft_owner::{ChosenLayout, CouplingChoice, JobLibraries, Pair, Recipe, Target};
 use regraft_report::Part;
 use regraft_rules::Library;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::block_in_place;
 use regraft_runtime::task::spawn_blocking;
-use regraft_store::Wire;
-use regraft_store::{BlobId, Libraries};
+use regraft_store::{BlobId, Libraries, Wire};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::sleep;
 
@@ -42,6 +42,7 @@ use crate::inputs::InputFile;
 use crate::memory::{Turn, Turns};
 use crate::resources::Resources;
 use crate::seal;
+use crate::sources::Sources;
 
 /// How many results are on their way at once. Most of them wait for the network or the disk.
 const UNDER_WAY: usize = 64;
@@ -75,6 +76,8 @@ pub(super) struct Downloaded<'a> {
     staged: Option<(Staged, Staged)>,
     earnings: Option<Vec<u8>>,
     layout: Option<ChosenLayout>,
+    /// What its diffs remove by its owner's word, if that was needed and could be had.
+    gain: Cost,
     metered: Metered<'a>,
     _slot: SemaphorePermit<'a>,
 }
@@ -95,6 +98,8 @@ pub(super) struct Collector {
     pub patience: Mutex<Option<Duration>>,
     /// What the rewrites of all results have earned, if that is wanted.
     pub earnings: Option<Mutex<Earnings>>,
+    /// The proofs of `--from`, in a client that has submitted the job.
+    pub sources: Option<Arc<Sources>>,
     /// A lone circuit endangers no other, so it is tried whatever its size.
     is_lone: bool,
     slots: Semaphore,
@@ -121,6 +126,7 @@ impl Collector {
             imported: Libraries::default(),
             patience: Mutex::default(),
             earnings: None,
+            sources: None,
             is_lone: circuits == 1,
             slots: Semaphore::new(UNDER_WAY),
             transfers: Transfers::default(),
@@ -294,7 +300,20 @@ impl Collector {
             let own = (self.earnings.as_ref()).and(result.attachments.get(attachment::EARNINGS))?;
             self.patiently(group.attached(own)).await.ok()
         };
-        let (staged, earnings) = tokio::join!(self.download_pair(group, &result, &paths), earnings);
+        let gain = async {
+            let is_needed = paths[1].exists()
+                || self
+                    .sources
+                    .as_ref()
+                    .is_some_and(|it| !it.proofs.is_empty());
+            let stored = result
+                .attachments
+                .get(attachment::GAIN)
+                .filter(|_| is_needed)?;
+            Gain::from_bytes(&self.patiently(group.attached(stored)).await.ok()?).ok()
+        };
+        let (staged, earnings, gain) =
+            tokio::join!(self.download_pair(group, &result, &paths), earnings, gain);
         let mut layout = None;
         if let Some(file) = result.attachments.get(attachment::LAYOUT) {
             layout = Some(ChosenLayout::from_bytes(
@@ -309,6 +328,7 @@ impl Collector {
             proof_bytes: result.proof.bytes,
             staged: staged?,
             earnings,
+            gain: gain.map_or(Cost::ZERO, |it| it.0),
             metered,
             _slot: slot,
         })
@@ -374,9 +394,17 @@ impl Collector {
             let library = this.libraries.get(original.checker.library());
             library.circuits.fetch_add(1, Relaxed);
             let destination = Destination::new(&this.resources, &name, original)?;
+            if let Some(sources) = this
+                .sources
+                .as_ref()
+                .filter(|_| destination.original.is_huge())
+            {
+                sources.forgo(&destination.stem);
+            }
             Ok((Arc::new(destination), report, figures))
         });
-        let (destination, mut report, figures) = checking.await?;
+        let (destination, mut report, mut figures) = checking.await?;
+        figures.gain = files.gain;
 
         let mut kept = None;
         if let Some((circuit, proof)) = staged {
@@ -387,6 +415,8 @@ impl Collector {
                 figures: figures.clone(),
             };
             kept = self.resources.publish(destination.clone(), pair).await?;
+        } else {
+            (self.resources.uncarried).note_result(&destination.stem, figures.gain);
         }
         metered.end(check_s(gates, figures.proof.steps));
         if let Some((all, bytes)) = self.earnings.as_ref().zip(files.earnings) {

@@ -1,17 +1,21 @@
 //! Offers earlier proofs to a job's owners, which choose among them. One that the cluster holds already is
-//! only named, and not sent.
+//! only named, and not sent. What the owners find decides which pairs [may go](crate::uncarried).
 
 use std::fs::File;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use regraft_check::proofs_in;
+use regraft_check::ProofError;
 use regraft_control::{JobKey, Stored};
 use regraft_job::stored::{Attachment, FileGroup, Writer, attachment};
 use regraft_node::Client;
-use regraft_owner::earlier::{EarlierProof, EarlierProofs, Fingerprint};
+use regraft_owner::carrying::OUT_OF_TIME;
+use regraft_owner::earlier::{Candidate, Claims, EarlierProof, EarlierProofs, Fingerprint, Role};
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
@@ -23,10 +27,12 @@ use super::control::{find, summaries};
 use super::groups::{self, Memo};
 use super::survey::files_of;
 use crate::deadline::GRACE;
-use crate::inputs::result_name;
+use crate::inputs::InputFile;
 use crate::memory::Room;
 use crate::seal;
-use crate::sources::{OUT_OF_TIME, proof_paths, warn};
+use crate::source::Source;
+use crate::sources::{Sources, is_folder, proofs_in_folder, warn};
+use crate::stamp::Stamp;
 
 /// Finding and sending proofs gets one part in so many of the job's time.
 const PARTS_OF_TIME: u32 = 3;
@@ -49,6 +55,12 @@ pub(super) struct Earlier {
     pub resumes: Option<PathBuf>,
     /// What the cluster holds of the job that filled that folder.
     held: OnceCell<ByHash>,
+    /// What a client with an output folder has listed of `--from`.
+    pub sources: Option<Arc<Sources>>,
+    /// The files that each proof was offered from, by its hash.
+    offered: Mutex<HashMap<[u8; 32], Vec<Stamp>>>,
+    /// Whether owners can compare their inputs with every proof of the folder.
+    is_complete: AtomicBool,
 }
 
 impl Earlier {
@@ -58,6 +70,24 @@ impl Earlier {
             job,
             resumes: None,
             held: OnceCell::new(),
+            sources: None,
+            offered: Mutex::default(),
+            is_complete: AtomicBool::new(false),
+        }
+    }
+
+    /// Takes over the claims that the owner of `input` has left in the `note` of its first round.
+    pub fn note_claims(&self, input: &InputFile, note: &[u8]) {
+        let Some((sources, claims)) = self.sources.as_ref().zip(Claims::in_note(note)) else {
+            return;
+        };
+        let (uncarried, offered) = (sources.uncarried(), self.offered.lock());
+        for (hash, claim) in claims.by_hash {
+            let stamps = offered.get(&hash).into_iter().flatten();
+            stamps.for_each(|&stamp| uncarried.claim(input.stem(), stamp, claim));
+        }
+        if claims.is_matched && self.is_complete.load(Relaxed) {
+            uncarried.note_matched(input.stem());
         }
     }
 
@@ -88,19 +118,16 @@ impl Earlier {
     }
 
     /// The encoded list of the proofs that `--from` stands for. It warns of all that cannot be had.
-    pub async fn list(&self, batch: &super::Batch) -> Option<Vec<u8>> {
+    pub async fn list(&self, batch: &super::Batch, inputs: &[InputFile]) -> Option<Vec<u8>> {
         let (from, proofs) = (batch.from.as_deref()?, Mutex::default());
         let gather = async {
-            match from
-                .to_str()
-                .filter(|it| !from.exists() && !it.contains('/'))
-            {
+            match from.to_str().filter(|_| !is_folder(from)) {
                 Some("latest") => {
                     self.of_job(&self.latest(&batch.terms.name).await?, &proofs)
                         .await
                 }
                 Some(id) => self.of_job(id, &proofs).await.context("it is no folder"),
-                None => self.of_folder(from, &proofs).await,
+                None => self.of_folder((from, inputs), &proofs).await,
             }
         };
         let gathered = timeout(batch.time / PARTS_OF_TIME, gather).await;
@@ -108,7 +135,9 @@ impl Earlier {
             warn(from, format!("{cause:#}"));
         }
         let (source, mut proofs) = (from.display().to_string(), proofs.into_inner());
-        proofs.sort_by(|a: &EarlierProof, b| a.name.cmp(&b.name));
+        proofs.sort_by(|a: &EarlierProof, b| {
+            (&a.stem, a.proof.file.hash).cmp(&(&b.stem, b.proof.file.hash))
+        });
         (!proofs.is_empty()).then(|| EarlierProofs { source, proofs }.encode())
     }
 
@@ -148,7 +177,9 @@ impl Earlier {
             };
             let fingerprint = Fingerprint::decode(&fingerprint)?;
             proofs.lock().push(EarlierProof {
-                name,
+                stem: name.strip_suffix(".qasm").unwrap_or(&name).into(),
+                role: Role::Other,
+                has_diffs: true,
                 fingerprint,
                 proof,
             });
@@ -181,61 +212,146 @@ impl Earlier {
 
     async fn of_folder(
         &self,
-        folder: &Path,
+        (folder, inputs): (&Path, &[InputFile]),
         proofs: &Mutex<Vec<EarlierProof>>,
     ) -> anyhow::Result<()> {
-        let (paths, held) = (proof_paths(folder)?, self.held_of(folder).await);
-        let sizes = Vec::from_iter(
-            paths
-                .iter()
-                .map(|it| it.metadata().map_or(0, |it| it.len())),
-        );
-        let (runs, groups) = (groups::runs(sizes.iter().copied()), Memo::default());
-        let room = Room::new(READING_BYTES);
-        let offer = async |place: usize| {
-            ensure!(
-                sizes[place] <= MAX_PROOF_BYTES,
-                "it is too long to be carried"
-            );
-            let _turn = room.take(MEMORY_PER_PROOF * sizes[place]).await;
-            let name = result_name(paths[place].strip_prefix(folder)?);
-            let path = paths[place].clone();
-            if !held.is_empty()
-                && let Some(held) =
-                    held.get(spawn_blocking(move || seal::hash(&path)).await??.as_bytes())
-            {
-                return Ok(EarlierProof {
-                    name,
-                    ..held.clone()
-                });
+        let (path, inputs) = (folder.to_owned(), inputs.to_vec());
+        let sources = match &self.sources {
+            Some(sources) => sources.proofs.clone(),
+            None => spawn_blocking(move || proofs_in_folder(&path, &inputs)).await??,
+        };
+        let offering = Offering {
+            earlier: self,
+            held: Arc::new(self.held_of(folder).await),
+            runs: groups::runs(sources.iter().map(|it| it.stamp.bytes)),
+            groups: Memo::default(),
+            room: Room::new(READING_BYTES),
+            sources,
+        };
+        let keep = async |(place, source): (usize, &Source)| match offering.offer(place).await {
+            Ok(Offer::Made(proof, is_sketched)) => {
+                self.offered
+                    .lock()
+                    .entry(proof.proof.file.hash)
+                    .or_default()
+                    .push(source.stamp);
+                proofs.lock().push(*proof);
+                is_sketched
             }
-            let path = paths[place].clone();
-            let read = move || {
-                let bytes = regraft_files::read(&path)?;
-                let fingerprint =
-                    Fingerprint::of_proof(proofs_in(&bytes).next().unwrap_or_default())?;
-                anyhow::Ok((bytes, fingerprint))
-            };
-            let ((bytes, fingerprint), run) =
-                (spawn_blocking(read).await??, groups::run_of(&runs, place));
-            let all_bytes = sizes[runs[run].clone()].iter().sum();
-            let found =
-                FileGroup::found(&self.client, self.job, format!("proofs {run}"), all_bytes);
-            let group = groups.get(run, found).await?;
-            let mut writer = group.writer();
-            let (file, elsewhere) = (writer.add(&bytes).await?, Some(group.id()));
-            writer.save().await?;
-            anyhow::Ok(EarlierProof {
-                name,
+            Ok(Offer::Withheld) => {
+                if let Some(sources) = &self.sources {
+                    (sources.uncarried()).claim(
+                        &source.stem,
+                        source.stamp,
+                        source.claim_unplaced(),
+                    );
+                }
+                true
+            }
+            Err(cause) => {
+                warn(&source.path, format!("{cause:#}"));
+                false
+            }
+        };
+        let outcomes = join_all(offering.sources.iter().enumerate().map(keep)).await;
+        self.is_complete
+            .store(outcomes.into_iter().all(|it| it), Relaxed);
+        Ok(())
+    }
+}
+
+/// What has become of one proof of a folder.
+enum Offer {
+    /// The cluster has it. Unless there was the memory to sketch it, only its name and its very input lead to it.
+    Made(Box<EarlierProof>, bool),
+    /// No owner could use it.
+    Withheld,
+}
+
+/// The proofs of a folder, on their way to the cluster.
+struct Offering<'a> {
+    earlier: &'a Earlier,
+    sources: Arc<[Source]>,
+    held: Arc<ByHash>,
+    runs: Vec<Range<usize>>,
+    groups: Memo<usize, FileGroup>,
+    room: Room,
+}
+
+impl Offering<'_> {
+    /// Does `work` with the proof at `place`, on a thread that may block.
+    async fn with<T: Send + 'static>(
+        &self,
+        place: usize,
+        work: impl FnOnce(&Source) -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let sources = self.sources.clone();
+        Ok(spawn_blocking(move || work(&sources[place])).await?)
+    }
+
+    async fn offer(&self, place: usize) -> anyhow::Result<Offer> {
+        let source = &self.sources[place];
+        let _turn = self.room.take(MEMORY_PER_PROOF * source.stamp.bytes).await;
+        let bytes = Arc::new(self.with(place, Source::read).await??);
+        let ids = self
+            .with(place, |it| {
+                it.outline()
+                    .and_then(|_| it.ids.context(ProofError::NotAProof))
+            })
+            .await?;
+        let is_too_long = source.stamp.bytes > MAX_PROOF_BYTES;
+        let ids = match ids {
+            _ if source.is_bare() => return Ok(Offer::Withheld),
+            Ok(ids) if !is_too_long => ids,
+            unusable => {
+                warn(
+                    &source.path,
+                    unusable.map_or_else(
+                        |it| it.to_string(),
+                        |_| "it is too long to be carried".into(),
+                    ),
+                );
+                return Ok(Offer::Withheld);
+            }
+        };
+        let made = |fingerprint, proof| {
+            let (stem, role, has_diffs) = (source.stem.clone(), source.role, source.has_diffs());
+            Box::new(EarlierProof {
+                stem,
+                role,
+                has_diffs,
                 fingerprint,
-                proof: Attachment { elsewhere, file },
+                proof,
             })
         };
-        let keep = async |place: usize| match offer(place).await {
-            Ok(proof) => proofs.lock().push(proof),
-            Err(cause) => warn(&paths[place], format!("{cause:#}")),
-        };
-        join_all((0..paths.len()).map(keep)).await;
-        Ok(())
+        let (held, file) = (self.held.clone(), bytes.clone());
+        if !held.is_empty()
+            && let Some(held) =
+                spawn_blocking(move || held.get(blake3::hash(&file).as_bytes()).cloned()).await?
+        {
+            return Ok(Offer::Made(made(held.fingerprint, held.proof), true));
+        }
+        let sketch = self
+            .with(place, |it| it.sketch(u64::MAX).map(Option::<&_>::cloned))
+            .await?;
+        let (is_sketched, fingerprint) = (
+            sketch.is_ok(),
+            Fingerprint::new(ids, sketch.unwrap_or(None)),
+        );
+
+        let (Earlier { client, job, .. }, run) = (self.earlier, groups::run_of(&self.runs, place));
+        let all_bytes = self.sources[self.runs[run].clone()]
+            .iter()
+            .map(|it| it.stamp.bytes)
+            .sum();
+        let found = FileGroup::found(client, *job, format!("proofs {run}"), all_bytes);
+        let group = self.groups.get(run, found).await?;
+        let mut writer = group.writer();
+        let (file, elsewhere) = (writer.add(&bytes).await?, Some(group.id()));
+        writer.save().await?;
+        Ok(Offer::Made(
+            made(fingerprint, Attachment { elsewhere, file }),
+            is_sketched,
+        ))
     }
 }

@@ -105,6 +105,7 @@ pub async fn fetch(
         }));
     }
     let report = fetch.collector.report(id, outcomes, None).await;
+    fetch.collector.resources.uncarried.settle();
     fetch.collector.resources.out.sweep();
     Ok(Report {
         is_unfinished,

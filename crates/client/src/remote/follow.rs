@@ -265,6 +265,12 @@ impl<'a> Following<'a> {
             let gates = first.map_or(self.upload.inputs[place].gates, |it| it.gates.max(0) as u64);
             let steps = circuit.best.as_ref().map_or(0, |it| it.steps);
             schedule.note(place, now_s, (gates, steps), cost.map(|it| it.two_qubit));
+            if let (Some(round), []) = (
+                circuit.rounds.first(),
+                &progress.borrow().circuit.rounds[..],
+            ) {
+                (self.upload.earlier).note_claims(&self.upload.inputs[place], &round.note);
+            }
             let rounds = circuit
                 .rounds
                 .iter()

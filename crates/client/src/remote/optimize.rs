@@ -16,7 +16,7 @@ use regraft_node::Client;
 use regraft_owner::Limit;
 use regraft_report::{Report, StopReason};
 use regraft_runtime::sync::Mutex;
-use regraft_runtime::task::spawn_blocking;
+use regraft_runtime::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
 use super::collector::Collector;
@@ -28,6 +28,7 @@ use crate::inputs;
 use crate::options::Options;
 use crate::outcome::failure;
 use crate::resources::Resources;
+use crate::sources::{Marks, Sources, is_folder};
 use crate::standing::Standing;
 
 /// How long a cluster has to show that it is there, and the share of a short job's time that it may have.
@@ -54,6 +55,7 @@ pub async fn optimize(
     let open = move || {
         let (out, rules) = (&options.out, &options.recipe.rules);
         let inputs = inputs::list(&options.inputs, out)?;
+        let marks = Marks::begin(out, options.from.as_deref().filter(|it| is_folder(it)));
         let learned = (options.rewrites.as_deref()).map(|path| Learned::load(path, rules));
         let learned = learned.transpose()?.map(|it| (it.encoded(), it));
         let resources = Resources::within(
@@ -64,9 +66,19 @@ pub async fn optimize(
             false,
             options.force,
         )?;
-        Ok((options, inputs, learned.unzip(), Arc::new(resources)))
+        let resources = Arc::new(resources);
+        let mut sources = Sources::open(&options, &inputs, marks, resources.clone());
+        // A stand-in need not: a cheaper result of the same input stays.
+        sources.resumes = false;
+        Ok((
+            options,
+            inputs,
+            learned.unzip(),
+            resources,
+            Arc::new(sources),
+        ))
     };
-    let (options, inputs, (rewrites, learned), resources) =
+    let (options, inputs, (rewrites, learned), resources, sources) =
         deadline.run(Task::SmallWait, "the job began", open).await?;
     let time = time
         - learned
@@ -76,6 +88,7 @@ pub async fn optimize(
 
     let mut collector = Collector::new(client, resources.clone(), inputs.len(), options.threads);
     collector.earnings = learned.as_ref().map(|_| Default::default());
+    collector.sources = Some(sources.clone());
     let collector = Arc::new(collector);
     for library in inputs::attached_libraries(&inputs, &options.recipe) {
         collector.know(&library).await;
@@ -109,6 +122,7 @@ pub async fn optimize(
     let submitted_s = standing.elapsed().as_secs_f64();
     standing.job.get_or_init(|| upload.id.clone());
     (upload.client, upload.rewrites) = (client.clone(), rewrites);
+    upload.earlier.sources = Some(sources.clone());
     upload.earlier.resumes = (!options.force && !is_from_out).then_some(options.out);
 
     let checking = learned.map(|it| check_rewrites(it, &upload, (&collector, &standing), time));
@@ -124,6 +138,7 @@ pub async fn optimize(
         let part = Box::pin(run.circuit(place)).await;
         standing.finished.fetch_add(1, Relaxed);
         run.following.schedule.lock().note_written(place);
+        let part = part.inspect_err(|_| resources.note_failed(&upload.inputs[place]));
         let mut part = part.map_err(|error| failure(&upload.inputs[place].name, &error))?;
         part.timeline
             .iter_mut()
@@ -145,6 +160,7 @@ pub async fn optimize(
         Ok(report)
     };
     let report = concluded.await;
+    block_in_place(|| sources.close());
     resources.out.sweep();
     report
 }

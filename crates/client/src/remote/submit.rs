@@ -408,7 +408,7 @@ impl Upload {
 
     /// No check needs these, so one copy serves the whole job.
     async fn save_common(&self) -> anyhow::Result<Attachments> {
-        let earlier = self.earlier.list(&self.batch).await;
+        let earlier = self.earlier.list(&self.batch, &self.inputs).await;
         let files = [
             (attachment::EARLIER, &earlier),
             (attachment::REWRITES, &self.rewrites),

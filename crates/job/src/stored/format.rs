@@ -20,7 +20,7 @@ pub mod attachment {
     pub const REWRITES: &str = "rewrites";
     /// Of an input: a proof to go on from, if it is of that very input.
     pub const RESUME: &str = "resume";
-    /// Of an input: a list of earlier proofs, to go on from the one whose input is most like it.
+    /// Of an input: a list of earlier proofs, to go on from the one that has most for it.
     pub const EARLIER: &str = "earlier";
     /// Of a result: what its rewrites have [earned](crate::learned::Earnings).
     pub const EARNINGS: &str = "earnings";
@@ -28,6 +28,8 @@ pub mod attachment {
     pub const LAYOUT: &str = "layout";
     /// Of a result: what tells a later job whether an input is like its own.
     pub const FINGERPRINT: &str = "fingerprint";
+    /// Of a result: what its diffs remove, in the search's gates.
+    pub const GAIN: &str = "gain";
 }
 
 /// A file: its pieces in order, each one zstd frame in one blob.

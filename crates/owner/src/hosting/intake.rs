@@ -1,17 +1,18 @@
 //! From a circuit's stored files to what its search starts from.
 
+mod carrying;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
-use regraft_carry::Carried;
-use regraft_check::{ids_of, proofs_in};
+use anyhow::anyhow;
+use regraft_check::proofs_in;
 use regraft_control::{Brief, Round};
-use regraft_diff::{Rewrite, root_id};
+use regraft_diff::Rewrite;
 use regraft_job::learned;
-use regraft_job::stored::{Attachment, File, FileGroup, InputManifest, SavedResult, attachment};
+use regraft_job::stored::{File, FileGroup, InputManifest, SavedResult, attachment};
 use regraft_layout::Overgrown;
 use regraft_qasm::{Basis, read_input_within};
 use regraft_rules::Library;
@@ -27,8 +28,7 @@ use tokio::time::timeout;
 use super::crashes::Marks;
 use super::results::blame_disk;
 use super::tenure::{FIRST_EPOCH, NodeFault, Tenure};
-use crate::carrying::{place_proof, worthwhile};
-use crate::earlier::{EarlierProofs, likest, none_is_like};
+use crate::earlier::{Claims, EarlierProofs};
 use crate::{
     ChosenLayout, JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe, Room,
     Start, lower,
@@ -65,6 +65,8 @@ pub(super) enum Handover {
         /// Whether the layout was carried too.
         has_carried_layout: bool,
         warnings: Vec<String>,
+        /// For the client, which hears of every round.
+        claims: Claims,
     },
 }
 
@@ -83,6 +85,14 @@ pub async fn stored_layout(
         return Ok(None);
     };
     Ok(Some(ChosenLayout::from_bytes(&files.read(&file).await?)?))
+}
+
+impl Claims {
+    /// Those in the `note` of a circuit's first round.
+    pub fn in_note(note: &[u8]) -> Option<Self> {
+        let Handover::V1 { claims, .. } = Handover::from_bytes(note).ok()?;
+        Some(claims)
+    }
 }
 
 /// What control and the store hold of one circuit.
@@ -224,7 +234,11 @@ impl Tenure {
             }
             None if recipe.layout == LayoutChoice::Free => {
                 let earlier = self.proof_for_layout(dossier, &lowered.input);
-                let earlier = timeout(self.time_left() / 4, earlier).await.ok().flatten();
+                let earlier = timeout(self.time_left() / 4, earlier)
+                    .await
+                    .ok()
+                    .and_then(Result::ok)
+                    .flatten();
                 lowered.earlier = earlier.and_then(|it| Some(proofs_in(&it).next()?.to_vec()));
                 let placers = (self.job.placers).get_or_init(|| Semaphore::new(self.node.cores));
                 let _turn = placers.acquire().await;
@@ -268,7 +282,7 @@ impl Tenure {
         recipe: &Recipe,
         original: &Original,
     ) -> anyhow::Result<Start> {
-        let carried = self.carry(dossier, original).await;
+        let (carried, claims) = self.carry(dossier, original).await;
         let mut layout = None;
         if let Some(chosen) = original.chosen_layout()?.map(|it| it.to_bytes()) {
             let save = || dossier.files.save(&chosen);
@@ -297,6 +311,7 @@ impl Tenure {
             carried: gain,
             has_carried_layout: original.has_carried_layout(),
             warnings,
+            claims,
         }
         .to_bytes();
         Ok(Start::New {
@@ -336,95 +351,5 @@ impl Tenure {
         Ok(block_in_place(|| {
             learned::usable_in(&bytes, &original.checker, || Instant::now() < until)
         }))
-    }
-
-    async fn earlier_proofs(
-        &self,
-        files: &FileGroup,
-        list: &Attachment,
-    ) -> anyhow::Result<&EarlierProofs> {
-        let read = async || anyhow::Ok(EarlierProofs::decode(&files.attached(list).await?)?);
-        self.job.earlier.get_or_try_init(read).await
-    }
-
-    /// The earlier proof whose layout `input` may take.
-    async fn proof_for_layout(
-        &self,
-        Dossier {
-            files, manifest, ..
-        }: &Dossier,
-        input: &Original,
-    ) -> Option<Vec<u8>> {
-        let mut file = manifest.attachments.get(attachment::RESUME);
-        if let Some(list) = manifest.attachments.get(attachment::EARLIER)
-            && let Ok(list) = self.earlier_proofs(files, list).await
-        {
-            let find = || likest(input, &list.proofs, |it| it.name == manifest.name, || true);
-            file = block_in_place(find).map(|it| &it.proof).or(file);
-        }
-        files.attached(file?).await.ok()
-    }
-
-    /// The best start from an earlier result, as far as that is known in a third of the time that is left.
-    async fn carry(
-        &self,
-        Dossier {
-            files, manifest, ..
-        }: &Dossier,
-        original: &Original,
-    ) -> Option<Carried> {
-        let (name, left, began) = (&manifest.name, self.time_left(), Instant::now());
-        let is_wanted = || began.elapsed() < left / 3 && !self.is_stopped.load(Relaxed);
-        let from = async |proof: Vec<u8>, source: String| {
-            let place = || {
-                place_proof(
-                    original,
-                    proofs_in(&proof).next().unwrap_or_default(),
-                    is_wanted,
-                )
-            };
-            worthwhile(
-                self.node
-                    .capacity
-                    .compute(usize::MAX, place)
-                    .await
-                    .context(source.clone())?,
-                &source,
-            )
-        };
-        let own = async |file: &Attachment| {
-            let proof = files.attached(file).await.ok()?;
-            let (library, input) = ids_of(proofs_in(&proof).next()?)?;
-            (input == block_in_place(|| root_id(&original.circuit(), library))).then_some(())?;
-            from(proof, name.clone()).await.ok()
-        };
-        let mut best = None;
-        if let Some(file) = manifest.attachments.get(attachment::RESUME) {
-            best = timeout(left / 2, own(file)).await.ok().flatten();
-        }
-        let Some(list) = manifest.attachments.get(attachment::EARLIER) else {
-            return best;
-        };
-        let mut source = String::from("the earlier job");
-        let other = async {
-            let list = self.earlier_proofs(files, list).await?;
-            source.clone_from(&list.source);
-            let found =
-                block_in_place(|| likest(original, &list.proofs, |it| it.name == *name, is_wanted));
-            let found = found.with_context(|| none_is_like(original, name))?;
-            from(files.attached(&found.proof).await?, found.name.clone()).await
-        };
-        match timeout(left / 2, other)
-            .await
-            .context("the time for carrying ran out")
-            .flatten()
-        {
-            Ok(other) => return best.into_iter().chain([other]).max_by_key(|it| it.gain),
-            Err(cause) if best.is_none() && !original.has_carried_layout() => self.warn(format!(
-                "nothing is carried from {source}: {name} starts cold: {cause:#}"
-            )),
-            Err(_) => {}
-        }
-        best
     }
 }

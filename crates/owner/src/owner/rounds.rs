@@ -13,17 +13,17 @@ use regraft_control::{Command, Pick, Refusal, Round, Terms};
 use regraft_diff::Rewrite;
 use regraft_job::pace::{TRIES_PER_MS, review_lap};
 use regraft_job::protocol::{Experience, Tally};
-use regraft_job::{CheckedPage, Plan, learned};
+use regraft_job::{Plan, learned};
 use regraft_node::{Error, GroupSpec};
 use regraft_runtime::task::{JoinSet, spawn};
 use regraft_runtime::time::Instant;
-use regraft_store::{Batch, Followed, Halt, Record, Wire};
+use regraft_store::{Batch, Halt, Record, Wire};
 use tokio::time::timeout;
 
 use super::founding::Unlisted;
 use super::{Owner, commit};
 use crate::blocking::{side_by_side, work_on};
-use crate::carrying::{batches_of, experience_after};
+use crate::carrying::{batches_of, experience_after, refused, take_batch};
 use crate::cut::Cut;
 use crate::following::COUNTS_PATIENCE;
 use crate::line::{Line, Region};
@@ -103,10 +103,7 @@ impl Owner {
                 // What has been checked of it stays the result, until the search has a cheaper one.
                 Err(cause) => {
                     let checked = &self.following.checked;
-                    let warning = format!(
-                        "nothing is carried from its earlier result: the search of {} starts cold: {cause}",
-                        checked.name
-                    );
+                    let warning = refused(&checked.name, cause);
                     tracing::warn!("{warning}");
                     self.following.account.lock().cold_start = Some(warning);
                     whole = Arc::new(work_on(checked.size(), || {
@@ -149,12 +146,7 @@ impl Owner {
         saving.spawn(timeout(patience, founding));
         for batch in batches {
             work_on(checked.size(), || {
-                let page = CheckedPage::new(
-                    &checked.original().checker,
-                    Followed { batch, next: None },
-                    || true,
-                )?;
-                checked.take(&whole.regions[0], page)
+                take_batch(checked, &whole.regions[0], batch)
             })?;
             // The cutoff may end this.
             tokio::task::yield_now().await;

@@ -172,6 +172,9 @@ fn load(
     builtin: Option<RulesChoice>,
     threads: usize,
 ) -> anyhow::Result<(Options, Option<Cluster>)> {
+    if let Some(from) = &args.recipe.from {
+        regraft_client::link_folders(&args.out, from);
+    }
     let cluster = args.cluster.as_deref().map(Cluster::load).transpose()?;
     let options = Options {
         inputs: args.inputs,

@@ -438,3 +438,107 @@ fn known_issue_an_edit_inside_a_large_rewrite_loses_most_of_the_carried_gain() {
         "one more gate loses most of the gain: {carried} of {gain} is carried"
     );
 }
+
+/// The gain of the circuit `old` with these `options`, and what is then carried to `new` with those.
+fn gain_and_carried(desk: &Desk, [old, new]: [&str; 2], options: [&str; 2]) -> (i64, i64) {
+    desk.write("a.qasm", &format!("{HEADER}{old}"));
+    desk.succeed(&format!(
+        "optimize a.qasm --out old --tries 300k {}",
+        options[0]
+    ));
+    desk.write("a.qasm", &format!("{HEADER}{new}"));
+    desk.succeed(&format!(
+        "optimize a.qasm --out new --tries 1 --from old {}",
+        options[1]
+    ));
+    let gain = gain(&desk.report("old")["circuits"][0]);
+    assert!(gain > 0);
+    (
+        gain,
+        desk.report("new")["totals"]["carried"].as_i64().unwrap(),
+    )
+}
+
+#[test]
+fn the_proof_of_its_own_name_is_tried_though_new_angles_make_it_look_unlike() {
+    let old = "cx q[0],q[1];\nrz(0.3) q[0];\ncx q[0],q[1];\nh q[0];\nbarrier q;\n".repeat(9);
+    let (gain, carried) =
+        gain_and_carried(&Desk::new(), [&old, &old.replace("0.3", "pi/4")], [""; 2]);
+    assert_eq!(carried, gain);
+}
+
+#[test]
+fn renumbered_blocks_of_one_shape_keep_their_gain() {
+    let block = |(a, b), angles: [f64; 2]| {
+        let term = |it| {
+            format!("cx q[{a}],q[{b}];\nrz({it}) q[{b}];\ncx q[{a}],q[{b}];\nrz(0.1) q[{a}];\n")
+        };
+        angles.map(term).concat()
+    };
+    let text = |one, other| {
+        (block(one, [0.3, -0.3]) + &block(other, [0.3, 0.4]) + "barrier q;\n").repeat(10)
+    };
+    // It differs from the first only in its angles, and is a renumbering all the same.
+    let reordered =
+        (block((0, 1), [0.3, 0.4]) + &block((2, 3), [0.3, -0.3]) + "barrier q;\n").repeat(10);
+    for later in [text((2, 3), (0, 1)), reordered] {
+        let texts = [&*text((0, 1), (2, 3)), &later];
+        let (gain, carried) = gain_and_carried(&Desk::new(), texts, [""; 2]);
+        assert_eq!(carried, gain, "renumbering loses gain");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the edition carries nothing")]
+fn known_issue_an_edition_that_lowers_its_input_otherwise_carries_nothing() {
+    let desk = Desk::new();
+    let gates = "gate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cz cost 1\ndefine cx = h 1; cz 0 1; h 1";
+    desk.write(
+        "base",
+        &format!("regraft-rules 1\n{gates}\ncz 0 1; cz 0 1 -> nothing\n"),
+    );
+    desk.succeed("rules complete base --out later");
+    let text = "cz q[0],q[1];\ncz q[0],q[1];\nh q[1];\n".repeat(9);
+    let (gain, carried) = gain_and_carried(&desk, [&text; 2], ["--rules base", "--rules later"]);
+    assert_eq!(carried, gain, "the edition carries nothing");
+}
+
+#[test]
+fn a_proof_under_an_old_name_does_not_hide_a_later_one() {
+    // The old name sorts first or last, and its proof is of the very input or of one with one more gate.
+    for (old_name, edit, other_takes_its_name) in
+        [("z", "", false), ("0", "", true), ("z", "x q[0];\n", true)]
+    {
+        let desk = Desk::new();
+        desk.succeed("generate --gates 3000 --qubits 12 --out x.qasm");
+        let text = desk.read("x.qasm");
+        let tonight = |files: &[(&str, &str)], tries: &str| {
+            let _first_night = fs::remove_dir_all(desk.path("in"));
+            (files.iter()).for_each(|(name, text)| desk.write(&format!("in/{name}.qasm"), text));
+            desk.succeed(&format!("optimize in --out out --from out --tries {tries}"));
+            desk.report("out")["circuits"][files.len() - 1].clone()
+        };
+        let first = gain(&tonight(&[(old_name, &text)], "30k"));
+        let second = gain(&tonight(&[("a", &(text.clone() + edit))], "2M"));
+        assert!(0 < first && first < second, "{first}, {second}");
+        let files = [("a", HEADER), ("b", &text)];
+        let third = tonight(&files[usize::from(!other_takes_its_name)..], "1");
+        assert_eq!(third["carried"], second, "{old_name}, {edit:?}");
+    }
+}
+
+#[test]
+fn a_later_short_run_does_not_hide_a_better_proof() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 3000 --qubits 12 --out a.qasm");
+    for name in ["trial.qasm", "b.qasm"] {
+        desk.write(name, &desk.read("a.qasm"));
+    }
+    let [best, trial] = ["a.qasm --tries 1M", "trial.qasm --tries 30k"].map(|words| {
+        desk.succeed(&format!("optimize {words} --out out"));
+        gain(&desk.report("out")["circuits"][0])
+    });
+    assert!(0 < trial && trial < best);
+    desk.succeed("optimize b.qasm --out next --from out --tries 1");
+    assert_eq!(desk.report("next")["circuits"][0]["carried"], best);
+}

@@ -5,7 +5,9 @@ mod earlier;
 mod export;
 mod pairs;
 mod readers;
+mod replacing;
 mod rewrites;
+mod uncarried;
 mod waits;
 
 use crate::harness::{Desk, HEADER};

@@ -60,6 +60,7 @@ impl Collector {
         part.circuit.fault = lack.map(|it| format!("a piece's best is out of reach: {it:#}"));
         recipe.coupling = wanted.coupling.clone().unwrap_or(recipe.coupling);
         let files = Downloaded {
+            gain: Default::default(),
             part,
             input,
             recipe,

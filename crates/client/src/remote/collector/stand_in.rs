@@ -1,9 +1,10 @@
 //! Stands in for an owner that gives no result: it has not begun, is dead, or cannot save.
 //!
-//! The client then follows the circuit's groups itself, as far as they answer. At worst the result is the input.
+//! The client then follows the circuit's groups itself, as far as they answer. If they give nothing, it carries what
+//! `--from` has. At worst the result is the input, and the pair that it replaces is [kept](crate::uncarried).
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -11,14 +12,16 @@ use futures_util::FutureExt;
 use futures_util::future::{join_all, select_ok};
 use regraft_control::{Best, Round, Seating};
 use regraft_node::{Client, GroupSpec};
+use regraft_owner::carrying::{batches_of, take_batch};
 use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{
     CheckedCircuit, ChosenLayout, Following, Limit, Placing, Recipe, Room, lower, read_whole,
 };
 use regraft_report::{Part, StopReason};
+use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::thread::Pool;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Collector;
 use crate::destination::{Destination, Verdict};
@@ -35,6 +38,8 @@ pub(in crate::remote) struct StandIn {
     checked: Arc<CheckedCircuit>,
     following: Following,
     destination: Arc<Destination>,
+    /// Another copy, with what this client has carried itself, and the two-qubit gain of that.
+    carried: OnceLock<(Arc<CheckedCircuit>, i64)>,
     is_answered: AtomicBool,
     /// Whether it has the layout that its groups have.
     can_follow: bool,
@@ -139,6 +144,7 @@ impl Collector {
                 following: Following::new(this.client.clone(), capacity, checked.clone()),
                 checked,
                 destination,
+                carried: OnceLock::new(),
                 is_answered: AtomicBool::new(false),
                 _room: (slot, turn),
             })
@@ -146,19 +152,67 @@ impl Collector {
         self.on_a_core(open).await
     }
 
+    /// Gives `stand_in` what `--from` has for it, unless its groups soon give gain. It may be dropped at any point.
+    pub(in crate::remote) async fn carry_to(self: &Arc<Self>, stand_in: &StandIn) {
+        let Some(sources) = self
+            .sources
+            .clone()
+            .filter(|it| it.may_serve(&stand_in.destination))
+        else {
+            return;
+        };
+        sleep(GREETING).await;
+        let (_turn, wish) = (sources.turns.acquire().await, Arc::new(()));
+        if stand_in.has_gained() {
+            return;
+        }
+        let (sources, resources, wished) = (
+            sources.clone(),
+            self.resources.clone(),
+            Arc::downgrade(&wish),
+        );
+        let (name, destination) = (stand_in.checked.name.clone(), stand_in.destination.clone());
+        let carry = move || {
+            let is_wanted = || wished.strong_count() > 0;
+            let carried = sources.carry(&destination, is_wanted).ok()??;
+            let checked = CheckedCircuit::new(name, destination, &resources.buffers);
+            for batch in batches_of(&carried) {
+                is_wanted()
+                    .then(|| take_batch(&checked, &checked.whole(), batch))?
+                    .ok()?;
+            }
+            Some((Arc::new(checked), carried.gain.two_qubit))
+        };
+        if let Ok(Some(carried)) = spawn_blocking(carry).await {
+            stand_in.carried.get_or_init(|| carried);
+        }
+    }
+
     /// Writes a stale result, in place of the pair that has had the `earlier` verdict.
     pub(in crate::remote) async fn write(
         self: &Arc<Self>,
         StandIn {
-            checked,
-            following,
+            mut checked,
+            mut following,
             destination,
+            carried,
             _room,
             ..
         }: StandIn,
         stopped: StopReason,
         earlier: Option<Verdict>,
     ) -> anyhow::Result<Part> {
+        if let Some((own, gain)) = carried
+            .into_inner()
+            .filter(|it| it.0.cost() < checked.cost())
+        {
+            following = Following::new(
+                self.client.clone(),
+                self.resources.capacity.clone(),
+                own.clone(),
+            );
+            (checked, following.account.lock().carried) = (own, gain);
+        }
         let library = self.libraries.get(checked.original().checker.library());
         library.circuits.fetch_add(1, Relaxed);
         let staged = checked.clone();

@@ -42,8 +42,15 @@ impl Race<'_> {
                 () = async { loop { sleep(RETRY).await; self.look(stand_in).await } } => {}
             }
         };
+        let carry = async {
+            if let Ok(stand_in) = &opened {
+                self.run.collector.carry_to(stand_in).await;
+            }
+            std::future::pending().await
+        };
         tokio::select! {
             biased;
+            () = Box::pin(carry) => {}
             () = Box::pin(self.give_up(opened.as_ref().ok())) => {}
             () = Box::pin(follow) => {}
         }

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::time::Duration;
 
 use anyhow::Context;
+use regraft_circuit::Cost;
 use regraft_files::Staged;
 use regraft_job::stored::{Attachments, ResultManifest, SavedResult, attachment};
 use regraft_report::{Part, Sample, StopReason};
@@ -12,7 +13,7 @@ use tokio::time::timeout;
 
 use super::Work;
 use crate::blocking::work_on;
-use crate::earlier::Fingerprint;
+use crate::earlier::{Fingerprint, Gain};
 use crate::following::COUNTS_PATIENCE;
 use crate::hosting::intake::Dossier;
 use crate::hosting::tenure::{NodeFault, Tenure};
@@ -155,6 +156,9 @@ impl Work {
                 attachment::FINGERPRINT,
                 Fingerprint::of(checked.original()).encode(),
             )];
+            if pair.figures.gain > Cost::ZERO {
+                more.push((attachment::GAIN, Gain(pair.figures.gain).to_bytes()));
+            }
             if is_last && pair.figures.unchanged.is_none() {
                 let picks = Picks::of(&checked.best_line());
                 more.push((Picks::ATTACHMENT, picks.to_bytes()));

@@ -119,8 +119,7 @@ fn an_earlier_releases_page_is_copied_once() {
 
 #[test]
 fn a_cheaper_result_of_the_input_as_an_earlier_release_read_it_is_copied() {
-    let cases =
-        std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/local/reading/read-otherwise");
+    let cases = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/local/reading/equal");
     for case in ["teleported", "teleported-without-braces"] {
         let desk = Desk::new();
         desk.write("out/a.qasm", "");
