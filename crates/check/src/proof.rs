@@ -140,6 +140,11 @@ pub enum ProofError {
         "only one of the two files defines `{0}`, and pytket takes it for another gate in the other"
     )]
     Misread(String),
+    /// The output calls a gate that the input's readers may not know.
+    #[error(
+        "the output calls `{0}` with no include or definition for it, which the input does not"
+    )]
+    Undefined(&'static str),
     /// Only one of the files acts on a qubit, and their readers leave out an idle one.
     #[error(
         "only one of the two files acts on qubit {0}, and Braket and PennyLane leave it out of the other"

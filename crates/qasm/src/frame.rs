@@ -6,10 +6,12 @@ mod effects;
 mod encoding;
 mod kept_calls;
 mod readers;
+mod undefined;
 
 use regraft_circuit::{Circuit, Cost, SlicedCircuit};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::undefined::Undefined;
 use crate::dialect::{Dialect, Preamble};
 use crate::pairs::Pairs;
 use crate::registers::{Form, Holds, Register};
@@ -54,6 +56,7 @@ pub struct Frame {
     pub(crate) written: WrittenCounts,
     pub(crate) manner: Manner,
     pub(crate) findings: Findings,
+    pub(crate) undefined: Undefined,
 }
 
 /// What a result has besides its registers and its library gates.

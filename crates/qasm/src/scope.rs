@@ -1,8 +1,8 @@
 //! Which gate each name stands for, and the reading of definitions.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU64};
 
 use regraft_circuit::real::{Atom, Real};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -24,6 +24,8 @@ pub(crate) struct Scope<'a> {
     gates: FxHashMap<&'a str, Arc<Definition>>,
     /// Each [`Use`] of outer gates so far, as a bit.
     uses: AtomicU8,
+    /// The standard gates among those, as bits at their positions.
+    undefined: [AtomicU64; 2],
 }
 
 /// What a call of a gate that a file does not define says about the file's readers.
@@ -72,6 +74,9 @@ impl<'a> Scope<'a> {
                 self.note(Use::NotCx, name != "CX");
                 self.note(Use::NotBrakets, !BRAKET_STANDARD_NAMES.contains(&name));
             }
+            if let Some(position) = gate.standard() {
+                self.note_undefined(1 << position);
+            }
             self.note(
                 Use::Makers,
                 gate.origin == Origin::Maker || matches!(name, "iswap" | "ecr"),
@@ -86,6 +91,27 @@ impl<'a> Scope<'a> {
         }
     }
 
+    fn note_undefined(&self, gates: u128) {
+        if gates & !self.undefined_gates() != 0 {
+            self.undefined[0].fetch_or(gates as u64, Relaxed);
+            self.undefined[1].fetch_or((gates >> 64) as u64, Relaxed);
+        }
+    }
+
+    /// The standard gates that the file calls and does not define, as bits at their positions.
+    pub fn undefined_gates(&self) -> u128 {
+        let [low, high] = self
+            .undefined
+            .each_ref()
+            .map(|it| u128::from(it.load(Relaxed)));
+        high << 64 | low
+    }
+
+    /// The gates of this scope itself, in no order.
+    pub fn definitions(&self) -> impl Iterator<Item = &Definition> {
+        self.gates.values().map(|it| &**it)
+    }
+
     #[inline]
     fn has(&self, kind: Use) -> bool {
         self.uses.load(Relaxed) >> kind as u8 & 1 == 1
@@ -94,6 +120,7 @@ impl<'a> Scope<'a> {
     /// Notes which outer gates another part of the file has called.
     pub fn join_uses(&self, part: &Scope) {
         self.uses.fetch_or(part.uses.load(Relaxed), Relaxed);
+        self.note_undefined(part.undefined_gates());
     }
 
     /// Whether the file needs the outer scope, and nothing beyond it.

@@ -1,10 +1,16 @@
 //! Two files with equal gates and kept statements can still be different programs to their readers.
 
 use regraft_circuit::Gates;
-use regraft_qasm::Program;
+use regraft_qasm::{Frame, Program};
 
 use super::ProofError;
 use super::sites::busy_qubits;
+
+/// Checks that the tools which read `input` know each gate that its `output` calls.
+pub(super) fn check_defined(input: &Frame, output: &Frame) -> Result<(), ProofError> {
+    let unknown = input.first_unknown_gate_of(output);
+    unknown.map_or(Ok(()), |name| Err(ProofError::Undefined(name)))
+}
 
 /// Checks that the tools which read `input` give the same meaning to an `output` whose frame matches.
 /// If its proof `is_early`, its edition does not count, since some releases always wrote 3.0.

@@ -13,7 +13,7 @@ use regraft_rules::Library;
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
 use super::format::ProofFile;
 use super::layout::placed_by;
-use super::readers::check_read_alike;
+use super::readers::{check_defined, check_read_alike};
 use super::sites::{check_fences, check_placed, unlisted_qubits};
 use super::spelling::spelt_cost;
 use super::verify::verify_placed;
@@ -121,6 +121,7 @@ fn examine<G: Gates>(
         Some(placed) => lead(checker, (&placed.program, output), terms)?,
     };
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
+    let read_alike = read_alike.and(check_defined(&input.program.frame, &output.frame));
     let flags = [
         start.has_phases_of(&output.frame),
         read_alike.is_ok() && start.is_written_like(&output.frame),

@@ -127,6 +127,7 @@ impl Frame {
             written,
             manner,
             findings,
+            undefined: Default::default(),
         };
         match frame.format() == format {
             true => Ok(frame),

@@ -14,7 +14,7 @@ use crate::era::Era;
 use crate::error::Result;
 use crate::fences::Fences;
 use crate::formals::{Formals, Spelt};
-use crate::frame::{Findings, Frame, Manner, Program, Texts};
+use crate::frame::{Findings, Frame, Manner, Program, Texts, Undefined};
 use crate::lexer::{Cursor, Token};
 use crate::registers::Register;
 use crate::split::Split;
@@ -150,6 +150,10 @@ impl Reader<'_> {
                 split: split.unwrap_or_default(),
             },
             findings,
+            undefined: Undefined::Known {
+                gates: self.scope.undefined_gates(),
+                has_include: self.has_include,
+            },
         };
         let circuit = Circuit { wires, gates };
         Ok(Reading {
