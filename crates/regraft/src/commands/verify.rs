@@ -114,11 +114,14 @@ fn print(verified: &Verified) -> std::io::Result<()> {
 fn caveats(valid: &Valid) -> impl Iterator<Item = &'static str> {
     let order =
         "the measurements are not in the input's order, which a proof before version 4 allows";
-    valid
-        .verified
-        .reorders_measurements
-        .then_some(order)
-        .into_iter()
+    let directions = "warning: the map is taken to have no directions, since the input has a gate \
+                      against the listed order; the result may have such gates too";
+    let all = [
+        (valid.verified.reorders_measurements, order),
+        (valid.drops_directions, directions),
+    ];
+    all.into_iter()
+        .filter_map(|(applies, text)| applies.then_some(text))
 }
 
 /// Says on standard error why a proof does not hold.
@@ -139,7 +142,7 @@ fn advised(error: &ProofError) -> String {
 fn as_json(valid: &Valid) -> serde_json::Value {
     let verified = &valid.verified;
     let phase = valid.has_phase.then_some(&verified.phase);
-    json!({
+    let mut json = json!({
         "valid": true,
         "before": verified.before,
         "after": verified.after,
@@ -150,5 +153,9 @@ fn as_json(valid: &Valid) -> serde_json::Value {
         "layout": verified.layout,
         "global_phase": phase.map(Angle::to_string),
         "global_phase_radians": phase.filter(|it| it.is_constant()).map(Angle::radians),
-    })
+    });
+    if valid.drops_directions {
+        json["directions_dropped"] = true.into();
+    }
+    json
 }

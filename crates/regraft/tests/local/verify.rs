@@ -1,5 +1,6 @@
 //! `regraft verify` and `regraft explain` on files.
 
+mod directions;
 mod readers;
 
 use std::fs;

@@ -22,6 +22,8 @@ pub struct Valid {
     pub verified: Verified,
     /// Whether its phase is the one between the files.
     pub has_phase: bool,
+    /// Whether it was held to none of a map's directions, since its input goes against one.
+    pub drops_directions: bool,
 }
 
 /// A file's bytes, of which few are in memory if they are many. The error names it.
@@ -154,6 +156,7 @@ fn verdict_by(
     {
         return Ok(Err(ProofError::Direction(a, b)));
     }
+    let drops_directions = matches!((coupling, required), (CouplingChoice::Fixed(map), Some(it)) if it.directions() != map.directions());
     let on = |pairs: &_| lowering.directions_on(pairs, &program.circuit, &program.frame);
     let own = pairs.map(|it| on(&it.kept)).unwrap_or_default();
     let (directions, text) = match (coupling, layout, &accepted.verified.layout) {
@@ -192,6 +195,7 @@ fn verdict_by(
     Ok(Ok(Valid {
         verified: accepted.verified,
         has_phase: accepted.has_phase,
+        drops_directions,
     }))
 }
 
