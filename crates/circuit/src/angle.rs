@@ -11,7 +11,7 @@ use dashu_int::{IBig, UBig};
 use dashu_ratio::RBig;
 
 use crate::codec::{DecodeError, Reader, put_varint};
-use crate::real::{Notation, Rational, Real, RealSum, low_word, scatter};
+use crate::real::{Atom, Notation, Rational, Real, RealSum, low_word, scatter};
 
 /// An exact angle, modulo 2π: a rational multiple of π, plus a rational, plus rational multiples
 /// of symbols and of formulas such as `sqrt(2)`.
@@ -142,6 +142,12 @@ impl Angle {
     /// Whether the angle depends on no symbol.
     pub fn is_constant(&self) -> bool {
         (self.rest.as_ref()).is_none_or(|rest| rest.radians.is_constant())
+    }
+
+    /// Its symbols and formulas.
+    pub fn atoms(&self) -> impl Iterator<Item = &Atom> {
+        let terms = self.rest.iter().flat_map(|rest| rest.radians.terms());
+        terms.map(|(atom, _)| atom).filter(|it| **it != Atom::Pi)
     }
 
     /// Appends the angle's one encoding: a single byte for a multiple of π/32.

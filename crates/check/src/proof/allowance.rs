@@ -3,7 +3,9 @@
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use hashbrown::HashSet;
 use regraft_circuit::codec::Reader;
+use regraft_circuit::real::Atom;
 use regraft_circuit::{Circuit, Gates};
 
 use super::ProofError;
@@ -19,6 +21,8 @@ const WORK_AN_ITEM: u64 = 1 << 18;
 /// Each item also pays for so many sums of all the input's angles. The angles of an honest proof are
 /// made of those.
 const SUMS_AN_ITEM: u64 = 16;
+/// The most that those sums add. They would else grow with the square of the input.
+const MAX_SUMS_WORK: u64 = 1 << 36;
 /// How much work a thread does before it tells the others.
 const UNSETTLED_WORK: u64 = 1 << 20;
 /// Memory that is paid ahead, so that threads seldom meet.
@@ -39,10 +43,8 @@ pub(super) fn angle_bytes(circuit: &Circuit) -> usize {
 }
 
 /// The [work](regraft_circuit::Angle::work) of going through the angles of `circuit` once.
-pub(super) fn work_of(circuit: &impl Gates) -> u64 {
-    let mut work = 0;
-    circuit.each_gate(|it| work += it.op.angle.work());
-    work
+pub(super) fn work_of(circuit: &Circuit) -> u64 {
+    circuit.gates.iter().map(|it| it.op.angle.work()).sum()
 }
 
 /// Decodes a circuit, and takes the memory of each angle from `room` before it reads the next.
@@ -60,17 +62,29 @@ pub(super) struct Allowance {
     pub all_bytes: usize,
     bytes: AtomicUsize,
     work: AtomicU64,
+    /// The symbols and formulas of the input.
+    atoms: HashSet<Atom>,
+    /// What is left of `work` without the sums of the input's angles, for rewrites that have other atoms.
+    foreign_work: AtomicU64,
 }
 
 impl Allowance {
     pub fn new(proof_bytes: usize, input: &impl Gates) -> Self {
         let all_bytes = allowed_bytes(proof_bytes, input.size());
         let items = (proof_bytes + input.size()) as u64;
-        let each = (SUMS_AN_ITEM.saturating_mul(work_of(input))).saturating_add(WORK_AN_ITEM);
+        let (mut sum_work, mut atoms) = (0_u64, HashSet::new());
+        input.each_gate(|gate| {
+            sum_work += gate.op.angle.work();
+            (gate.op.angle.atoms()).for_each(|it| _ = atoms.get_or_insert_with(it, Atom::clone));
+        });
+        let plain = FREE_WORK + WORK_AN_ITEM * items;
+        let sums = sum_work.saturating_mul(SUMS_AN_ITEM * items);
         Self {
             all_bytes,
             bytes: all_bytes.into(),
-            work: items.saturating_mul(each).saturating_add(FREE_WORK).into(),
+            work: (plain + sums.min(MAX_SUMS_WORK)).into(),
+            atoms,
+            foreign_work: plain.into(),
         }
     }
 
@@ -99,24 +113,37 @@ impl Allowance {
     }
 
     pub fn spend_work(&self, work: u64) -> Result<(), TooMuchWork> {
-        if work > 0 {
-            let spent = (self.work).try_update(Relaxed, Relaxed, |left| left.checked_sub(work));
-            spent.map_err(|_| TooMuchWork)?;
-        }
-        Ok(())
+        take(&self.work, work)
     }
 
-    pub fn meter(&self) -> Meter<'_> {
+    /// Whether `circuit` has a symbol or a formula that the input lacks. No step makes a new one.
+    pub fn is_foreign(&self, circuit: &Circuit) -> bool {
+        let mut atoms = circuit.gates.iter().flat_map(|it| it.op.angle.atoms());
+        atoms.any(|it| !self.atoms.contains(it))
+    }
+
+    /// For work on circuits that are [foreign](Self::is_foreign), or on others.
+    pub fn meter(&self, is_foreign: bool) -> Meter<'_> {
         Meter {
             allowance: self,
+            is_foreign,
             unsettled: 0,
         }
     }
 }
 
+fn take(left: &AtomicU64, work: u64) -> Result<(), TooMuchWork> {
+    if work > 0 {
+        let spent = left.try_update(Relaxed, Relaxed, |left| left.checked_sub(work));
+        spent.map_err(|_| TooMuchWork)?;
+    }
+    Ok(())
+}
+
 /// Gathers one thread's small expenses.
 pub(super) struct Meter<'a> {
     allowance: &'a Allowance,
+    is_foreign: bool,
     unsettled: u64,
 }
 
@@ -131,7 +158,28 @@ impl Meter<'_> {
     }
 
     pub fn settle(&mut self) -> Result<(), TooMuchWork> {
-        self.allowance
-            .spend_work(std::mem::take(&mut self.unsettled))
+        let work = std::mem::take(&mut self.unsettled);
+        take(
+            &self.allowance.foreign_work,
+            work * u64::from(self.is_foreign),
+        )?;
+        self.allowance.spend_work(work)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_circuit::{Gate, Kind, Op};
+
+    use super::*;
+
+    #[test]
+    fn no_angles_of_an_input_add_more_than_their_cap() {
+        let sum = Vec::from_iter((0..5000).map(|symbol| format!("t{symbol}"))).join("+");
+        let op = Op::new(Kind(2), regraft_qasm::read_angle(&sum).unwrap());
+        let allowance = Allowance::new(20_000, &Circuit::from_iter(vec![Gate::one(op, 0); 100]));
+        assert_eq!(allowance.spend_work(MAX_SUMS_WORK), Ok(()));
+        // Ten more seconds. With no cap, these angles would allow nine hours.
+        assert_eq!(allowance.spend_work(10_000_000_000), Err(TooMuchWork));
     }
 }

@@ -8,7 +8,7 @@ use regraft_circuit::codec::DecodeError;
 use regraft_rules::Phase;
 
 use super::ProofError;
-use super::allowance::{Allowance, angle_bytes, work_of};
+use super::allowance::{Allowance, Meter, angle_bytes, work_of};
 use super::format::{ProofFile, RewriteBlock, total};
 use super::verify::Tally;
 use crate::checker::Checker;
@@ -107,10 +107,12 @@ impl<'a> Rewrites<'a> {
     }
 
     fn prove(&self, block: &RewriteBlock) -> Result<Proved, ProofError> {
-        let (mut proved, mut meter) = (Proved::default(), self.allowance.meter());
+        let mut proved = Proved::default();
+        let mut meters = [false, true].map(|is_foreign| self.allowance.meter(is_foreign));
         let (library, room) = (self.checker.library(), self.allowance.all_bytes);
         block.for_each(library, self.file, room, |number, stated| {
             let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
+            let meter = &mut meters[usize::from(self.allowance.is_foreign(before))];
             meter.spend(work_of(before) + work_of(after))?;
             let replayed = self.checker.replay(before, after, stated.steps, |step| {
                 meter.spend(step.work())?;
@@ -135,7 +137,7 @@ impl<'a> Rewrites<'a> {
             proved.steps += stated.steps.len() as u64;
             Ok(())
         })?;
-        meter.settle()?;
+        meters.iter_mut().try_for_each(Meter::settle)?;
         proved.sides.shrink_to_fit();
         Ok(proved)
     }

@@ -188,7 +188,7 @@ pub(super) fn replay(
         .ok_or(ProofError::Output(Difference::Cycle))?;
     *graph = Replay::new(&ordered, 0);
     let (mut phase, mut last_old) = (AngleSum::default(), 0_i64);
-    let (mut paid_bytes, mut meter) = (graph.memory_bytes(), allowance.meter());
+    let (mut paid_bytes, mut meter) = (graph.memory_bytes(), allowance.meter(false));
     for block in blocks {
         let columns = block.unpack()?;
         let [mut rules, mut anchors] = columns.each_ref().map(|column| Reader::new(column));

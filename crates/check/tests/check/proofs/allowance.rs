@@ -136,11 +136,9 @@ fn the_angles_of_a_layouts_circuit_count_against_the_limit() {
 
 /// The time follows the number of steps, and these are refused for an input with no long angle.
 #[test]
-#[should_panic(expected = "an unrelated angle lifts the limit")]
-fn known_issue_long_angles_in_the_input_lift_the_limit_on_work() {
+fn long_angles_in_the_input_lift_the_limit_on_work_only_for_their_own_symbols() {
     let sum = Vec::from_iter((0..5000).map(|symbol| format!("t{symbol}"))).join("+");
     let mut input = rotations(1, 1);
     input.gates[0].op.angle = read_angle(&sum).unwrap();
-    let refusal = refusal(&negations(&input, 500));
-    assert!(refusal.is_some(), "an unrelated angle lifts the limit");
+    assert_eq!(refusal(&negations(&input, 500)), Some(OVERWORKED));
 }
