@@ -5,8 +5,9 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use regraft_check::{
-    Assembly, Checker, Chosen, Difference, Draft, History, Ledger, Numbered, ProofError, Spliced,
-    as_part, compare, compare_regions, explain, verify_circuits, write_proof,
+    Assembly, Checker, Chosen, Difference, Draft, History, Ledger, Numbered, Outline, ProofError,
+    Spliced, TooMuchWork, as_part, compare, compare_regions, explain, prove_steps, verify_circuits,
+    write_proof,
 };
 use regraft_circuit::simulate::phase_between;
 use regraft_circuit::{Circuit, Cut, Gates, Miscut, Ports, SlicedCircuit};
@@ -15,7 +16,7 @@ use regraft_extract::plan_cut;
 use regraft_qasm::read_qasm;
 
 use crate::random::{random_circuit, random_history};
-use crate::setting::{CANCEL_H, CHECKER, circuit, gate_set, ledger, on_root, selection};
+use crate::setting::{CANCEL_H, CHECKER, circuit, gate_set, ledger, on_root, selection, step};
 
 /// Random diffs on `region`.
 fn search(rng: &mut StdRng, region: &Circuit) -> (Ledger, Chosen) {
@@ -269,4 +270,95 @@ fn each_region_can_be_spelt_by_itself_with_the_lemmas_of_all() {
             .diffs
             .is_empty()
     );
+}
+
+/// Two `h` that cancel in the second of two regions, and a proof of that by a draft.
+fn drafted(prepare: impl FnOnce(&mut Draft, &mut Vec<u8>)) -> ([Circuit; 2], Vec<u8>) {
+    let (input, library) = (Arc::new(circuit(2, "cx 0 1; h 1; h 1")), CHECKER.library());
+    let mut draft = Draft::new(library.clone(), root_id(&input, library.id()));
+    let (mut spliced, mut proof) = (Spliced::new(&input, gate_set()), Vec::new());
+    prepare(&mut draft, &mut proof);
+    let regions = ["cx 0 1", "h 1; h 1"].map(|it| Arc::new(circuit(2, it)));
+    let row = Numbered::recut(&[Numbered::input(input.clone())], regions.into()).unwrap();
+    let mut ledger = ledger(Circuit::clone(row[1].circuit()));
+    let (placed, mut chosen) = (on_root(&ledger, CANCEL_H, &[0, 1]), Chosen::new(&ledger));
+    ledger.add_placed(&placed).unwrap();
+    (chosen.apply(&ledger, &selection(&chosen, &[], &[&placed]))).unwrap();
+    (draft.place((&row[1], &ledger, &chosen), &mut spliced, &mut proof)).unwrap();
+    draft.end(spliced, &mut proof).unwrap();
+    ([Circuit::clone(&input), circuit(2, "cx 0 1")], proof)
+}
+
+const VERSION_AT: usize = b"regraft proof\n".len();
+
+#[test]
+fn only_a_proof_of_version_6_has_cuts_and_parts() {
+    let ([input, output], cut) = drafted(|draft, _| draft.allow_cuts());
+    let holds_as = |proof: &[u8], version| {
+        let mut proof = proof.to_vec();
+        proof[VERSION_AT] = version;
+        verify_circuits(&CHECKER, &input, &output, &proof, None).is_ok()
+    };
+    assert_eq!(cut[VERSION_AT], 6);
+    assert_eq!(
+        [4, 5, 6, 7].map(|it| holds_as(&cut, it)),
+        [false, false, true, false]
+    );
+    assert!(Outline::of(&cut).unwrap().has_diffs);
+
+    let too_late = |draft: &mut Draft, proof: &mut Vec<u8>| {
+        draft.flush(proof).unwrap();
+        draft.allow_cuts();
+    };
+    for (_, flat) in [drafted(|_, _| {}), drafted(too_late)] {
+        assert_eq!(flat[VERSION_AT], 5);
+        assert!(holds_as(&flat, 5));
+    }
+    let mut unchanged = Vec::new();
+    (Assembly::new(CHECKER.library().clone(), &input).end(&mut unchanged)).unwrap();
+    assert_eq!(unchanged[VERSION_AT], 5);
+}
+
+#[test]
+fn a_diff_of_a_cut_proof_is_not_explained_if_a_later_part_is_false() {
+    let (input, region) = (circuit(1, "h 0; h 0; x 0; x 0"), circuit(1, "h 0; h 0"));
+    let mut ledger = ledger(region.clone());
+    let (placed, mut chosen) = (on_root(&ledger, CANCEL_H, &[0, 1]), Chosen::new(&ledger));
+    ledger.add_placed(&placed).unwrap();
+    (chosen.apply(&ledger, &selection(&chosen, &[], &[&placed]))).unwrap();
+    let mut by_a_diff = Vec::new();
+    write_proof(&ledger, &chosen, &mut by_a_diff).unwrap();
+    let by_a_step = prove_steps(&CHECKER, &region, &[step(CANCEL_H, 0)]).unwrap();
+    let explained = |proofs: &[&[u8]]| {
+        let (mut assembly, mut proof) =
+            (Assembly::new(CHECKER.library().clone(), &input), Vec::new());
+        (assembly.cut(0..1, &Cut::between(&[&region, &region]), &mut proof)).unwrap();
+        for (place, own) in proofs.iter().enumerate() {
+            (assembly.append(place, &as_part(&region, own).unwrap(), &mut proof)).unwrap();
+        }
+        assembly.end(&mut proof).unwrap();
+        explain(&CHECKER, &input, &proof, 0, |wire| wire.to_string())
+    };
+    assert!(explained(&[&by_a_diff]).is_ok());
+    for later in [&by_a_diff, &by_a_step] {
+        let refusal = explained(&[&by_a_diff, later]);
+        assert!(
+            matches!(refusal, Err(ProofError::Change { number: 2, .. })),
+            "{refusal:?}"
+        );
+    }
+}
+
+#[test]
+fn regions_cannot_be_cut_anew_without_end() {
+    let input = circuit(1, &"h 0;".repeat(20_000));
+    let joined = |times| {
+        let (mut assembly, mut proof) =
+            (Assembly::new(CHECKER.library().clone(), &input), Vec::new());
+        (0..times).for_each(|_| assembly.cut(0..1, &Cut::default(), &mut proof).unwrap());
+        assembly.end(&mut proof).unwrap();
+        verify_circuits(&CHECKER, &input, &input, &proof, None).err()
+    };
+    assert_eq!(joined(1000), None);
+    assert_eq!(joined(3000), Some(TooMuchWork.into()));
 }
