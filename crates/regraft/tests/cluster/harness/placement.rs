@@ -23,7 +23,7 @@ impl Cluster {
     pub fn await_regions(&self, regions: usize) -> Value {
         let mut circuit = Value::Null;
         eventually("its groups are listed", || {
-            circuit = self.status()["circuits"][0].take();
+            circuit = self.status()["circuits"][0].clone();
             let is_sent = |it: &Value| it["input_cost"].is_object();
             let listed = circuit["regions"].as_array();
             is_sent(&circuit)
