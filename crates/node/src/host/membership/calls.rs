@@ -91,6 +91,8 @@ fn is_for_clients(command: &Command) -> bool {
             | Stop(..)
             | Due(..)
             | Delete(..)
+            | SetAside(..)
+            | Undelete(..)
             | Finish(Fence { epoch: 0, .. }, _)
             | Drain(..)
             | Remove(..)
