@@ -160,7 +160,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [A folder that ran apart while its cluster stood still](running-apart.md)
 - [Ten nights on a thousand machines](tenfold-on-machines.md)
 - [The night on 400 machines, under every kind of fault](night-under-faults.md)
-- [Deletions that may be another history's](setting-aside.md)
+- [Deletions that may be another history's](setting-folders-aside.md)
 
 ## Running a job
 

@@ -55,7 +55,7 @@ It costs two more syncs at a founding.
 
 ## The limit
 
-If two thirds of the listed nodes are wiped while every other member is down or cut off, no message tells that from a first start. They found anew, and the two histories refuse each other's folders.
+If two thirds of the listed nodes were wiped while every other member was down or cut off, no message told that from a first start. A [token](founding-token.md) now does.
 A pledge is a lease, so it also assumes that no founder stands still for 3 s between renewing its pledges and writing the first entry.
 
 `operator::founding` has the tests with real processes. Faults strike from the first moment in every seed of the simulation.

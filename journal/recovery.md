@@ -47,4 +47,4 @@ A copy gets keys of its own, though. So a folder lists the keys that it has run 
 The catalogue saved on all three, and so went on from any one. The log commits on two, and its gate waits if two are empty. But the manual promises that any two disks may be lost.
 
 Letting the gate pass once all three are heard is wrong. An old copy from the time of three voters, beside two empty disks, would begin again next to a cluster that has since grown. So the third recovers as an operator would, and only
-when every node that it can learn of has answered for 2 s that it has no log. What was decided while that third was behind is lost, as it is for an operator.
+when every node that it can learn of has answered for 2 s that it has no log. What was decided while that third was behind was lost, until control [confirmed on three disks](bugs/control-confirmed-on-two-disks.md).

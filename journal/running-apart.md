@@ -42,5 +42,5 @@ Serving files takes no peer, and no write either: a replica of its own reads the
 
 - Three voters of five that go back together, while the others are stopped, now wait for an operator, as three empty ones do. The two later folders are the ones that are refused.
 - With three voters, two restored copies beside one original catch up from it. That is the manual's restore of two nodes, and no disk tells it from a copy's very folder among two backups.
-- A recovered copy that starts while no majority of the originals runs is taken for a recovery of this cluster. In this case and the last, the jobs that it has deleted are [set aside](setting-aside.md).
+- A recovered copy that starts while no majority of the originals runs is taken for a recovery of this cluster. In this case and the last, the jobs that it has deleted are [set aside](setting-folders-aside.md).
 - A foreign node that has no vote, and reaches its groups' peers but no voter, opens its replicas.

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::ReadPolicy;
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use regraft_runtime::task::{spawn, spawn_blocking};
+use regraft_runtime::time::Instant;
 use regraft_store::Disk;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -158,6 +160,32 @@ impl<M: StateMachine> Consensus<M> {
             .and_then(Result::ok)
             .and_then(|_| self.view.borrow().as_ref().map(look));
         seen.ok_or_else(|| self.refusal())
+    }
+
+    /// Returns once `count` voters have answered, the leader included. Only the leader can ask.
+    pub async fn hear_voters(&self, count: usize) -> Result<(), Error> {
+        let (running, began) = (self.leading()?, Instant::now());
+        let asked = running.raft.trigger().heartbeat().await;
+        asked.map_err(|_| self.refusal())?;
+        self.until(|it| it.voters_heard(began.elapsed()) >= count)
+            .await
+    }
+
+    /// Returns once `count` voters have synced the entry `index`. Only the leader can tell.
+    pub async fn await_copies(&self, index: u64, count: usize) -> Result<(), Error> {
+        self.until(|it| it.voters_holding(index) >= count).await
+    }
+
+    async fn until(&self, holds: impl Fn(&Running) -> bool) -> Result<(), Error> {
+        let running = self.leading()?;
+        let mut metrics = running.raft.metrics();
+        let wait = async {
+            while !holds(&running) {
+                metrics.changed().await.map_err(|_| self.refusal())?;
+            }
+            Ok(())
+        };
+        (timeout(REQUEST_TIMEOUT, wait).await).unwrap_or(Err(Error::Unknown))
     }
 
     /// Whether `stamp` is part of the cluster's history. Only the leader can tell.

@@ -10,6 +10,7 @@ use crate::leader::{Waiting, Work, next_voters};
 use crate::log::Log;
 use crate::machine::split_contact;
 use crate::message::{Answer, Beat, Error, Orders, Overview, Position, Recency, Request};
+use crate::promises::{await_disks, is_promise};
 use crate::term::Term;
 
 /// A leader at work.
@@ -24,6 +25,12 @@ impl Leader<'_> {
     pub async fn answer(&self, request: Request, bytes: usize) -> Result<Answer, Error> {
         let log = self.log;
         Ok(match request {
+            Request::Propose(commands) if commands.iter().any(is_promise) => {
+                await_disks(log).await?;
+                let outcomes = self.enqueue(Work::Propose(commands), bytes).await?;
+                self.term.promised.await_copies(log).await?;
+                outcomes
+            }
             Request::Propose(commands) => self.enqueue(Work::Propose(commands), bytes).await?,
             Request::Place(groups) => {
                 let time_ms = log.glance(|state, _| {
@@ -62,16 +69,16 @@ impl Leader<'_> {
                     Fate::Hidden(_) | Fate::Purged(_) => Err(Refusal::Deleted),
                     Fate::Forgotten(_) | Fate::Unknown => Err(Refusal::NoSuchJob),
                 };
-                log.read(find).await??
+                self.read_jobs(find).await??
             }
-            Request::Fate(id) => Answer::Fate(log.read(|state| state.fate(&id)).await?),
+            Request::Fate(id) => Answer::Fate(self.read_jobs(|state| state.fate(&id)).await?),
             Request::Jobs => {
                 let threads = self.term.threads();
                 let list = |state: &State| {
                     let summary = |key| state.summary(key, threads.get(&key).copied().unwrap_or(0));
                     Result::from_iter(state.jobs().keys().copied().map(summary))
                 };
-                Answer::Jobs(log.read(list).await??)
+                Answer::Jobs(self.read_jobs(list).await??)
             }
             Request::Watch(job, since) => self.watch(job, since).await?,
             Request::Circuit(id) => Answer::Brief(log.read(|state| state.brief(id)).await??.into()),
@@ -116,6 +123,13 @@ impl Leader<'_> {
             .await
             .map(Answer::Outcomes)
             .map_err(|_| Error::NoLeader)
+    }
+
+    /// Looks at a state whose [promises](crate::promises) the loss of two disks cannot undo.
+    async fn read_jobs<T>(&self, look: impl FnOnce(&State) -> T) -> Result<T, Error> {
+        let seen = self.log.read(look).await?;
+        self.term.promised.await_copies(self.log).await?;
+        Ok(seen)
     }
 
     /// Returns once this node's state shows what `holds`.
@@ -218,8 +232,7 @@ impl Leader<'_> {
         .await;
         let threads = self.term.threads().get(&job).copied().unwrap_or(0);
         let news = self
-            .log
-            .read(|state| state.news(job, threads, since))
+            .read_jobs(|state| state.news(job, threads, since))
             .await??;
         Ok(Answer::News(news.into()))
     }

@@ -21,6 +21,7 @@ use crate::link::Link;
 use crate::log::Log;
 use crate::machine::{peer_of, split_contact};
 use crate::pace::Pace;
+use crate::promises::is_promise;
 use crate::term::Term;
 
 /// The pause before a leader whose proposal has failed tries again.
@@ -154,6 +155,10 @@ async fn lead(
         };
         let outcomes = match batch.commands.is_empty() && !is_tick_due {
             true => Vec::new(),
+            false if batch.has_promise => {
+                let proposal = propose(term.now_ms(), batch.commands);
+                term.promised.make(log, proposal).await?
+            }
             false => propose(term.now_ms(), batch.commands).await?,
         };
         let follow_up = |state: &State, _| {
@@ -204,6 +209,8 @@ type Caller = (Vec<Option<Refusal>>, oneshot::Sender<Vec<Outcome>>);
 struct Batch {
     commands: Vec<Command>,
     callers: Vec<Caller>,
+    /// Whether a caller has asked for a [promise](crate::promises).
+    has_promise: bool,
 }
 
 impl Batch {
@@ -231,6 +238,7 @@ impl Batch {
                 .map(|it| it.map(|command| batch.commands.push(command)).err());
             batch.callers.push((refusals.collect(), outcomes));
         }
+        batch.has_promise = batch.commands.iter().any(is_promise);
         batch
     }
 }

@@ -21,6 +21,7 @@ mod machine;
 mod member;
 mod message;
 mod pace;
+mod promises;
 mod search;
 mod stalls;
 mod term;

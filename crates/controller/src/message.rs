@@ -187,7 +187,7 @@ pub enum Answer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// The request may have had its effect all the same.
-    #[error("control has no leader within reach")]
+    #[error("control has no leader within reach, or too few voters to confirm anything")]
     NoLeader,
     /// The node has acted on decisions that a restore or a recovery has undone, or on another cluster's.
     #[error("its data folder is from another history of the cluster")]

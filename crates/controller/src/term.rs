@@ -13,6 +13,7 @@ use crate::leader::Waiting;
 use crate::link_tests::LinkTests;
 use crate::message::Activity;
 use crate::pace::Pace;
+use crate::promises::Promised;
 use crate::stalls::Stalls;
 
 /// What a node has said of its workers counts until it is so late.
@@ -27,6 +28,7 @@ pub(crate) struct Term {
     pub pace: Mutex<Pace>,
     pub links: watch::Sender<LinkTests>,
     pub stalls: Mutex<Stalls>,
+    pub promised: Promised,
     pub queue: mpsc::Sender<Waiting>,
     /// With the time from which each node is late.
     activity: Mutex<BTreeMap<NodeId, (Instant, Activity)>>,
@@ -49,6 +51,7 @@ impl Term {
             pace: Mutex::new(pace),
             links: watch::Sender::default(),
             stalls: Mutex::default(),
+            promised: Promised::default(),
             queue,
             activity: Mutex::default(),
             held: Mutex::default(),

@@ -92,6 +92,10 @@ pub struct ControlStatus {
     pub has_read_log: bool,
     /// How far its own copy of the log is committed, if it has one.
     pub committed: Option<regraft_consensus::Stamp>,
+    /// Whether its folder has an earlier release's jobs, which no control has taken over.
+    pub awaits_import: bool,
+    /// The IDs of the jobs in its own copy of the log, while it knows of no leader.
+    pub jobs: std::collections::BTreeSet<String>,
     /// How the cluster's groups stand, if it leads.
     pub health: Option<regraft_control::Health>,
 }

@@ -103,6 +103,27 @@ impl Running {
             .collect()
     }
 
+    /// How many voters have synced the entry `index`, as far as this leader knows.
+    pub fn voters_holding(&self, index: u64) -> usize {
+        let metrics = self.metrics();
+        let has = |id: &NodeId| {
+            let matched = metrics.replication.as_ref().and_then(|it| *it.get(id)?);
+            matched.is_some_and(|it| it.index() >= index)
+        };
+        metrics.membership_config.voter_ids().filter(has).count()
+    }
+
+    /// How many voters have answered a call that this leader made within the last `time`. It is one itself.
+    pub fn voters_heard(&self, time: Duration) -> usize {
+        let metrics = self.metrics();
+        let is_heard = |id: &NodeId| {
+            let called = metrics.heartbeat.as_ref().and_then(|it| *it.get(id)?);
+            *id == metrics.id || called.is_some_and(|it| it.elapsed() <= time)
+        };
+        let voters = metrics.membership_config.voter_ids();
+        voters.filter(is_heard).count()
+    }
+
     pub fn want(&self, voters: Members) {
         *self.wanted.lock() = Some((self.metrics().vote.leader_id.into(), voters));
     }

@@ -124,6 +124,15 @@ impl Client {
             .map(drop)
     }
 
+    /// Has `node` found the cluster once two thirds of the listed nodes run, if this client's keys have the
+    /// founding token. It does nothing otherwise.
+    pub async fn vouch_for_first_start(&self, node: &NodeName) -> Result<(), Error> {
+        if self.cluster().is_some_and(|it| it.has_founding_token()) {
+            self.ask_member(node, Ask::Found(Consent::Vouched)).await?;
+        }
+        Ok(())
+    }
+
     /// Has control go on from the log of `node` without a majority, or anew if no node has a log.
     pub async fn recover_control(&self, node: &NodeName) -> Result<(), Error> {
         self.ask_member(node, Ask::Recover).await.map(drop)

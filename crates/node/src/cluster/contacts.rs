@@ -26,8 +26,14 @@ impl Cluster {
         listed.chain(self.hints().lines().map(Into::into)).collect()
     }
 
-    /// Notes the voters of `overview` for later processes.
+    /// Whether the cluster was last seen with voters that the file does not list.
+    pub(crate) fn has_unlisted_voters(&self) -> bool {
+        !self.hints().is_empty()
+    }
+
+    /// Notes for later processes that the cluster exists, and the voters of `overview`.
     pub fn remember(&self, overview: &Overview) {
+        self.spend_founding_token();
         let listed = Vec::from_iter(self.members().iter().map(Member::contact));
         let unlisted = overview
             .voters

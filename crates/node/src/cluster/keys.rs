@@ -85,7 +85,7 @@ pub(crate) fn generate_with(dir: &Path, new_key: NewKey) -> Result<(), ClusterEr
         let path = dir.join(name);
         write_private(&path, text.as_bytes()).map_err(|e| ClusterError::at(&path, e))?;
     }
-    Ok(())
+    super::token::issue(dir).map_err(|e| ClusterError::at(dir, e))
 }
 
 fn key_files(new_key: NewKey) -> Result<Vec<(&'static str, String)>, rcgen::Error> {

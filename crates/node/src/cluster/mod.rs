@@ -5,6 +5,7 @@ mod address;
 mod contacts;
 mod hosts;
 pub(crate) mod keys;
+mod token;
 
 #[cfg(test)]
 mod tests;

@@ -131,6 +131,7 @@ impl Host {
             keeper.teach(network);
             self.spawn(self.clone().vote(network.clone()));
             self.spawn(self.clone().stand_for_founder(network.clone()));
+            self.spawn(self.clone().spend_token(network.clone()));
             self.spawn(self.clone().outlive_two_of_three());
             self.spawn(self.clone().knock(network.clone()));
             self.spawn(self.clone().follow_own_entry(network.clone()));

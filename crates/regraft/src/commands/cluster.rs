@@ -3,7 +3,7 @@
 mod init;
 mod leaving;
 mod local;
-mod recover;
+pub mod recover;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -78,6 +78,9 @@ enum Action {
         /// If control has a leader, let it admit data folders that it has refused as another history's
         #[arg(long)]
         readmit: bool,
+        /// Say what it would drop, and change nothing
+        #[arg(long, conflicts_with = "readmit")]
+        dry_run: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -170,8 +173,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             target.run(async |client| leaving::remove(&client, &name).await)?;
             writeln!(Stdout, "removed {name}")?;
         }
-        Action::Recover { readmit, target } => {
-            let outcome = target.run(async |client| recover::recover(&client, readmit).await)?;
+        Action::Recover {
+            readmit,
+            dry_run,
+            target,
+        } => {
+            let outcome =
+                target.run(async |client| recover::recover(&client, readmit, dry_run).await)?;
             writeln!(Stdout, "{outcome}")?;
         }
         Action::Delete { job, target } => target.run(async |client| delete(&client, &job).await)?,

@@ -27,6 +27,8 @@ use crate::outlet::Stdout;
 
 /// The time given to `--wait` ran out.
 const EXIT_NOT_READY: u8 = 1;
+/// Nodes that have the founding token go on without the silent ones sooner.
+const FOUNDING_PATIENCE: Duration = Duration::from_secs(10);
 const SURVEY_GAP: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -125,9 +127,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn report_when_ready(client: &Client, wait: Option<Duration>) -> anyhow::Result<Report> {
     let began = Instant::now();
     loop {
-        let report = Report::of(&Survey::take(client, wait.is_some()).await?);
+        let survey = Survey::take(client, wait.is_some()).await?;
+        let report = Report::of(&survey);
         if wait.is_none_or(|wait| began.elapsed() >= wait) || report.shortcomings().is_empty() {
             return Ok(report);
+        }
+        // The first that runs is the candidate to which the others have pledged themselves.
+        let first = survey.nodes.iter().find(|it| it.samples.is_ok());
+        if let Some(first) = first.filter(|_| began.elapsed() >= FOUNDING_PATIENCE) {
+            let _not_yet = client.vouch_for_first_start(&first.name).await;
         }
         tokio::time::sleep(SURVEY_GAP).await;
     }

@@ -2,6 +2,7 @@
 
 mod kinds;
 mod set_aside;
+mod undone;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

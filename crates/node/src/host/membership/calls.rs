@@ -48,6 +48,8 @@ pub(crate) enum Told {
         recoveries: u32,
         /// Whether its folder is an earlier release's.
         is_earlier: bool,
+        /// Whether its keys have their founding token.
+        has_token: bool,
         /// The voters of each founding that it has agreed to.
         foundings: Vec<Founders>,
     },

@@ -5,7 +5,8 @@
 //! 1. The listed nodes stand as candidates, one after another. A candidate asks *all* listed nodes.
 //! 2. One that has been a member, or has heard of one, ends the founding for good.
 //! 3. Any other pledges itself to one candidate at a time.
-//! 4. With the pledges of all, or after a wait of two thirds, the candidate has each store who is to vote.
+//! 4. With the pledges of all, the candidate has each store who is to vote. After a wait two thirds will do,
+//!    if all of them have the keys' founding token, which is gone once a cluster has been founded.
 //! 5. The first voter writes the first state. The cluster exists once that log has had a leader.
 //!
 //! An attempt that is cut short after 4 may have left a log on a silent node. So the next needs the pledges of
@@ -92,6 +93,8 @@ pub(crate) struct Candidate(Option<usize>, NodeName);
 pub(crate) enum Consent {
     All,
     TwoThirds,
+    /// The same, at the word of a client that has the founding token. The nodes' copies may lack it.
+    Vouched,
     /// Those that answer, even if they have been members of a cluster whose log is lost. It takes the pledges
     /// of a candidate that waits for more, which then fails to renew them.
     Forced,
@@ -101,9 +104,9 @@ impl Consent {
     /// The `earlier` folders of a cluster that is being upgraded have not been wiped, so a majority will do.
     fn needed(self, listed: usize, earlier: usize) -> usize {
         match self {
-            Self::TwoThirds if earlier > listed / 2 => earlier,
+            Self::TwoThirds | Self::Vouched if earlier > listed / 2 => earlier,
             Self::All => listed,
-            Self::TwoThirds => (listed - listed / 3).max(SAVED_COPIES).min(listed),
+            Self::TwoThirds | Self::Vouched => (listed - listed / 3).max(SAVED_COPIES).min(listed),
             Self::Forced => 1,
         }
     }
@@ -124,6 +127,8 @@ enum Setback {
     Rival,
     /// Whether two thirds have pledged, and those that have not.
     Silent(bool, Vec<NodeName>),
+    /// Those that have pledged may have been wiped, and these others may hold the cluster.
+    MayExist(String),
     Other(String),
 }
 
@@ -133,16 +138,21 @@ impl std::fmt::Display for Setback {
             Self::Founded => f.write_str("the cluster has been founded already"),
             Self::Rival => f.write_str("another node is founding the cluster"),
             Self::Silent(_, nodes) => {
-                let some = Vec::from_iter(nodes.iter().take(8).map(NodeName::as_str)).join(", ");
-                write!(
-                    f,
-                    "the cluster is not founded yet: {} listed nodes do not answer, such as {some}",
-                    nodes.len()
-                )
+                write!(f, "the cluster is not founded yet: start {}", silent(nodes))
             }
+            Self::MayExist(others) => write!(
+                f,
+                "the cluster is not founded yet, or else only its wiped nodes run: start {others}"
+            ),
             Self::Other(cause) => write!(f, "the cluster is not founded yet: {cause}"),
         }
     }
+}
+
+fn silent(nodes: &[NodeName]) -> String {
+    let some = Vec::from_iter(nodes.iter().take(8).map(NodeName::as_str)).join(", ");
+    let count = nodes.len();
+    format!("the {count} listed nodes that do not answer, such as {some}")
 }
 
 fn other(cause: impl ToString) -> Setback {
@@ -207,6 +217,7 @@ impl<'a> Assembly<'a> {
         let (mut profiles, mut recoveries, mut silent, mut has_rival) =
             (Vec::new(), 0, Vec::new(), false);
         let (mut earlier, mut has_begun, mut attempts) = (0, false, BTreeSet::new());
+        let mut have_tokens = true;
         for (answer, node) in join_all(calls).await.into_iter().zip(self.lines.keys()) {
             match answer {
                 Ok(Ok(Told::Founded(contacts))) => {
@@ -217,8 +228,10 @@ impl<'a> Assembly<'a> {
                     profile,
                     recoveries: count,
                     is_earlier,
+                    has_token,
                     foundings,
                 })) => {
+                    have_tokens &= has_token;
                     attempts.extend(foundings);
                     earlier += usize::from(is_earlier);
                     profiles.push(profile);
@@ -238,12 +251,19 @@ impl<'a> Assembly<'a> {
                 .count()
                 <= voters.len()
         };
+        // An earlier release's folder has not been wiped, and that release had no token.
+        let is_first =
+            matches!(consent, Consent::Vouched | Consent::Forced) || have_tokens || earlier > 0;
         if has_rival {
             Err(Setback::Rival)
         } else if has_begun {
             Err(other("its first voters have yet to elect a leader"))
         } else if consent != Consent::Forced && attempts.iter().any(may_go_on) {
             Err(Setback::Silent(false, silent))
+        } else if !is_first && !silent.is_empty() {
+            Err(Setback::MayExist(self::silent(&silent)))
+        } else if !is_first && self.network.cluster().has_unlisted_voters() {
+            Err(Setback::MayExist("the nodes in `last-voters`".into()))
         } else if suffices(consent) {
             Ok((profiles, recoveries))
         } else {
@@ -370,6 +390,10 @@ impl Host {
         position.is_some() || controller.is_founded() || !controller.link().learnt().is_empty()
     }
 
+    pub(super) fn awaits_import(&self) -> bool {
+        (self.0.data.as_ref()).is_some_and(|it| it.has_log(GroupId::CATALOGUE))
+    }
+
     /// The other candidate that it is pledged to, if any, as against `candidate`.
     fn rival_of(pledge: &Option<(Candidate, Instant)>, candidate: &Candidate) -> Option<Candidate> {
         let (holder, at) = pledge.as_ref()?;
@@ -418,7 +442,8 @@ impl Host {
         Ok(Told::Pledged {
             profile: self.profile(),
             recoveries: keeper.position().map_or(0, |it| it.0.recoveries),
-            is_earlier: (self.0.data.as_ref()).is_some_and(|it| it.has_log(GroupId::CATALOGUE)),
+            is_earlier: self.awaits_import(),
+            has_token: (self.network()).is_some_and(|it| it.cluster().has_founding_token()),
             foundings: keeper.foundings(),
         })
     }
@@ -483,7 +508,7 @@ impl Host {
                     assembly.lines.clear();
                     pause = PLEDGE_LIFE + TURN * place as u32;
                 }
-                Err(Setback::Silent(false, _)) => enough_since = None,
+                Err(Setback::Silent(false, _) | Setback::MayExist(_)) => enough_since = None,
                 Err(_) => _ = enough_since.get_or_insert_with(Instant::now),
             }
             show(outcome.err()?.to_string());
@@ -492,6 +517,14 @@ impl Host {
             show(NO_LEADER.into());
         }
         None
+    }
+
+    /// Removes the founding token once the node knows that the cluster exists.
+    pub(super) async fn spend_token(self, network: Arc<Network>) {
+        while !self.knows_of_cluster(&*self.started_controller().await) {
+            sleep(ASKING_GAP).await;
+        }
+        let _stopped = spawn_blocking(move || network.cluster().spend_founding_token()).await;
     }
 
     /// While this node votes and the cluster file does not list it, tells some listed nodes of the cluster.

@@ -79,7 +79,7 @@ impl Host {
 
     /// Three voters cannot pass the gate with two empty disks, and yet a cluster is to bear the loss of any
     /// two. So the third recovers by itself, once every node that it can learn of has shown that no
-    /// other log is left to wait for.
+    /// other log is left to wait for. Its own has all that control has confirmed, which was on three disks.
     pub(super) async fn outlive_two_of_three(self) {
         let (client, mut alone_since) = (self.client().with_patience(LAST_LOG_WAIT), None);
         loop {
@@ -97,7 +97,9 @@ impl Host {
                 {
                     is_alone = is_alone
                         && client.status(node).await.is_ok_and(|it| {
-                            it.control.has_read_log && it.control.committed.is_none()
+                            it.control.has_read_log
+                                && it.control.committed.is_none()
+                                && !it.control.awaits_import
                         });
                 }
             }
@@ -150,11 +152,21 @@ impl Host {
     pub(in crate::host) fn control_status(&self) -> ControlStatus {
         let mut status = ControlStatus {
             obstacle: self.0.membership.obstacle.lock().clone(),
+            awaits_import: self.awaits_import(),
             ..ControlStatus::default()
         };
         if let Some(controller) = self.controller() {
             status.log = controller.status().borrow().clone();
             (status.committed, status.has_read_log) = (controller.committed(), true);
+            if status.log.leader.is_none() {
+                let ids = |it: &State| {
+                    it.jobs()
+                        .values()
+                        .map(|it| it.submission.id.clone())
+                        .collect()
+                };
+                status.jobs = controller.glance(ids).unwrap_or_default();
+            }
             match status.log.role {
                 Role::Leader => status.health = controller.glance(State::health),
                 Role::Foreign => status.obstacle = Some(OUTNUMBERED.into()),

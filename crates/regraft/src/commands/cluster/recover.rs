@@ -1,13 +1,16 @@
 //! `regraft cluster recover`.
 
+pub mod choice;
+
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
-use regraft_consensus::Role;
 use regraft_control::Command;
-use regraft_node::Client;
+use regraft_node::{Client, ControlStatus};
 
+use self::choice::{choose, missing_voters};
 use super::leaving::{overview, propose};
 
 /// Longer than an election.
@@ -16,9 +19,9 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Has control go on without its majority. Returns what to tell the user.
-pub async fn recover(client: &Client, readmits: bool) -> anyhow::Result<String> {
+pub async fn recover(client: &Client, readmits: bool, is_dry: bool) -> anyhow::Result<String> {
     let Ok(standing) = overview(&client.with_patience(LEADER_PATIENCE)).await else {
-        return force(client).await;
+        return force(client, is_dry).await;
     };
     if !readmits {
         return Ok(
@@ -32,17 +35,22 @@ pub async fn recover(client: &Client, readmits: bool) -> anyhow::Result<String> 
     )
 }
 
-async fn force(client: &Client) -> anyhow::Result<String> {
+async fn force(client: &Client, is_dry: bool) -> anyhow::Result<String> {
     let nodes = client.possible_nodes().await;
-    let statuses = join_all(nodes.keys().map(|node| client.status(node))).await;
-    let answers = nodes
-        .keys()
-        .zip(statuses)
-        .filter_map(|(node, it)| Some((node, it.ok()?.control)));
-    let sound = answers.filter(|(_, it)| it.log.role != Role::Foreign);
-    let (node, latest) = sound
-        .max_by_key(|(_, it)| it.committed)
-        .context("no node answered")?;
+    let asking = join_all(nodes.keys().map(|node| client.status(node)));
+    let (statuses, groups) = tokio::join!(asking, client.census(None));
+    let answers = nodes.keys().zip(&statuses);
+    let answers = answers.filter_map(|(node, it)| Some((node, &it.as_ref().ok()?.control)));
+    let held = BTreeSet::from_iter(groups.into_iter().map(|it| it.job_id));
+    let (node, latest) = choose(&Vec::from_iter(answers))
+        .map_err(|hazard| anyhow!("nothing was changed: {hazard}"))?;
+    let losses = losses(latest, held);
+    if is_dry {
+        return Ok(match latest.committed {
+            Some(_) => format!("control would go on from the log of {node}{losses}"),
+            None => format!("control would begin anew with the nodes that answer{losses}"),
+        });
+    }
     let patient = client.with_patience(RECOVERY_PATIENCE.max(client.patience()));
     if let Err(refusal) = patient.recover_control(node).await {
         let elected = overview(client).await.map_err(|_| refusal);
@@ -51,10 +59,25 @@ async fn force(client: &Client) -> anyhow::Result<String> {
     }
     overview(&patient).await?;
     Ok(match latest.committed {
-        Some(_) => format!(
-            "control goes on from the log of {node}. What only the missing voters had decided is lost"
+        Some(_) => format!("control goes on from the log of {node}{losses}"),
+        None => format!(
+            "control has begun anew with the nodes that answer, since none of them had its log{losses}"
         ),
-        None => "control has begun anew with the nodes that answer, since none of them had its log"
-            .into(),
     })
+}
+
+/// Lines on what control drops if it goes on from `latest`, while nodes hold parts of the jobs `held`.
+fn losses(latest: &ControlStatus, mut held: BTreeSet<String>) -> String {
+    let mut lines = String::new();
+    let voters = Vec::from_iter(missing_voters(latest)).join(", ");
+    if !voters.is_empty() {
+        lines += &format!("\nit drops what only these voters had decided: {voters}");
+    }
+    // Those of an earlier release are imported.
+    held.retain(|id| !latest.jobs.contains(id) && !latest.awaits_import);
+    if !held.is_empty() {
+        let ids = Vec::from_iter(held.iter().map(|it| it.escape_debug().to_string())).join(", ");
+        lines += &format!("\nit does not list these jobs, whose files stay on the nodes: {ids}");
+    }
+    lines
 }

@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use regraft_consensus::Peer;
 use regraft_control::{Health, Kind, Seated, Seating, Stage};
+use regraft_controller::{Overview, split_contact};
 use regraft_node::GroupStatus;
 use regraft_store::{MAX_REPLICAS, SAVED_COPIES, quorum};
 use serde::Serialize;
 
 use super::Report;
 use super::survey::Survey;
+use crate::commands::cluster::recover::choice::choose;
 
 /// One thing to know or do.
 #[derive(Serialize)]
@@ -73,18 +76,30 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
 
 fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
     let missing = report.control.missing_voters.join(", ");
+    let answers = survey.nodes.iter();
+    let answers =
+        answers.filter_map(|it| Some((&it.name, &it.samples.as_ref().ok()?.after.control)));
+    let answers = Vec::from_iter(answers);
+    let voters_up = |it: &Overview| {
+        let is_up = |voter: &&Peer| survey.samples(split_contact(&voter.address).0).is_some();
+        it.voters.iter().filter(is_up).count()
+    };
     Some(pressing(match &survey.overview {
+        Some(overview) if voters_up(overview) < SAVED_COPIES && !survey.cluster.allows_few_hosts() => format!(
+            "fewer than {SAVED_COPIES} of control's voters run, so no job can begin, finish or be deleted: start or add a node"
+        ),
         Some(overview) if overview.are_voters_settled => return None,
         Some(_) => "control is changing its voters".into(),
         None if report.nodes.iter().all(|it| it.load.is_none()) => return None,
+        None if let Err(hazard) = choose(&answers) => format!("control has no majority: {hazard}"),
         None if report.control.voters.is_empty() => {
-            "no node that answers has control's log. A new cluster begins once two thirds of its listed nodes \
-             run. If the others will never start, run `cluster recover`".into()
+            "no node that answers has control's log. Start the others with their data. If they are new or lost \
+             for good, and will never start, run `cluster recover`".into()
         }
         None if missing.is_empty() => "control has no leader, though its voters answer: mend the links between them".into(),
         None => format!(
             "control has no majority, so no job can begin or finish, and nothing is repaired. Start {missing} with \
-             their data, or if that is lost for good run `cluster recover`"
+             their data, or if that is lost for good run `cluster recover`. With --dry-run it says what it would drop"
         ),
     }))
 }

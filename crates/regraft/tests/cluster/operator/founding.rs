@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use super::{expect_failure, expect_success, init, items, jobs, join, states, wait};
-use crate::harness::{Cluster, Node, eventually, regraft, succeed};
+use crate::harness::{Cluster, Group, Node, eventually, regraft, succeed};
 
 /// Longer than the nodes that run take to found a cluster without the others.
 const FOUNDING_TIME: Duration = Duration::from_secs(12);
@@ -59,6 +59,27 @@ fn the_first_two_of_seven_machines_need_not_start_and_may_join_later() {
 }
 
 #[test]
+fn nodes_without_the_token_begin_without_one_machine_once_a_client_that_has_it_waits() {
+    let cluster = listed(5);
+    std::fs::create_dir(cluster.path("client")).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    copy.args(["-a", "cluster.toml", "keys", "client"]);
+    succeed(copy.current_dir(cluster.path("")));
+    std::fs::remove_file(cluster.path("keys/founding-token")).unwrap();
+    let _nodes = run(&cluster, 1..5);
+    sleep(FOUNDING_TIME);
+    expect_failure(wait(&cluster, "0s"), 1, "not founded yet");
+
+    let mut status = regraft();
+    status.args(["status", "--wait=10m", "--cluster"]);
+    let _client = Node::spawn(status.arg(cluster.path("client/cluster.toml")));
+    await_leader(&cluster);
+    eventually("its token is spent", || {
+        !cluster.path("client/keys/founding-token").exists()
+    });
+}
+
+#[test]
 fn half_of_the_machines_found_nothing_until_the_operator_gives_the_rest_up() {
     for edits_hosts in [false, true] {
         let cluster = listed(6);
@@ -75,8 +96,8 @@ fn half_of_the_machines_found_nothing_until_the_operator_gives_the_rest_up() {
 }
 
 #[test]
-fn wiped_nodes_found_nothing_while_a_member_answers_or_too_many_are_silent() {
-    for (wiped, is_rest_up) in [(4, true), (3, false)] {
+fn wiped_nodes_found_nothing_whether_a_member_answers_or_is_silent() {
+    for (wiped, is_rest_up) in [(4, true), (3, false), (4, false)] {
         let cluster = Cluster::new(5);
         let group = cluster.create_pairs(1);
         let saved = group.save(&group.cancellations(0..1));
@@ -137,7 +158,7 @@ fn one_of_three_nodes_goes_on_with_no_operator_when_both_others_have_empty_disks
     }
 }
 
-/// No message tells those four from a first start, in which the fifth machine is late.
+/// The operator wrongly gives the fifth machine up.
 #[test]
 fn a_second_cluster_that_wiped_nodes_have_founded_takes_nothing_from_the_first() {
     let cluster = Cluster::new(5);
@@ -152,6 +173,7 @@ fn a_second_cluster_that_wiped_nodes_have_founded_takes_nothing_from_the_first()
     let wipe = |it| std::fs::remove_dir_all(cluster.path(&format!("node{it}"))).unwrap();
     (0..4).for_each(wipe);
     let second = run(&cluster, 0..4);
+    succeed(&mut cluster.command(&["cluster", "recover"]));
     await_leader(&cluster);
     let refusal = cluster.node_command("node4").output().unwrap();
     expect_failure(refusal, 2, "from another history");
@@ -164,4 +186,50 @@ fn a_second_cluster_that_wiped_nodes_have_founded_takes_nothing_from_the_first()
     expect_success(wait(&cluster, "1m"));
     assert_eq!(jobs(&cluster), [group.field("job")]);
     group.expect_contents(&group.replicas(), &saved);
+}
+
+#[test]
+fn wiped_nodes_found_nothing_while_the_unlisted_voters_are_silent() {
+    let cluster = Cluster::new(3);
+    let group = cluster.create_pairs(1);
+    let heirs = ["a", "b"].map(|name| join(&cluster, name, &[]));
+    eventually("all vote", || {
+        items(&cluster.status()["control"]["voters"]).len() == 5
+    });
+    drop(heirs);
+    (0..3).for_each(|it| cluster.destroy(&format!("node{it}")));
+    let _wiped = run(&cluster, 0..3);
+    sleep(FOUNDING_TIME);
+    assert!(cluster.status()["control"]["leader"].is_null());
+
+    let _heirs = ["a", "b"].map(|name| join(&cluster, name, &[]));
+    eventually("a recovery would go on from their log", || {
+        let mut dry = cluster.command(&["cluster", "recover", "--dry-run"]);
+        (dry.output().unwrap().stdout).starts_with(b"control would go on")
+    });
+    assert!(cluster.status()["control"]["leader"].is_null());
+    succeed(&mut cluster.command(&["cluster", "recover"]));
+    assert_eq!(jobs(&cluster), [group.field("job")]);
+}
+
+#[test]
+fn two_of_three_nodes_confirm_nothing_that_the_third_would_undo() {
+    let cluster = Cluster::new(3);
+    let [kept, doomed] = [1, 2].map(|pairs| cluster.create_pairs(pairs));
+    let delete = |group: &Group| {
+        let words = ["cluster", "delete", group.field("job"), "--timeout=10s"];
+        cluster.command(&words).output().unwrap()
+    };
+    expect_success(delete(&doomed));
+    cluster.kill("node1");
+    await_leader(&cluster);
+    expect_failure(delete(&kept), 2, "too few voters");
+    expect_failure(wait(&cluster, "0s"), 1, "fewer than 3 of control's voters");
+    assert_eq!(jobs(&cluster), [kept.field("job")]);
+
+    cluster.destroy("node0");
+    cluster.destroy("node2");
+    let _nodes = run(&cluster, 0..3);
+    expect_success(wait(&cluster, "1m"));
+    assert_eq!(jobs(&cluster), [kept.field("job")]);
 }

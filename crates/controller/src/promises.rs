@@ -1,0 +1,68 @@
+//! What control tells a user is on three disks first, as a diff is.
+//!
+//! A majority of four or more voters is three disks. Three voters commit on two, which keeps control going
+//! while one is dead, so that it can be replaced. But no *promise* is confirmed or shown meanwhile.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use regraft_control::Command;
+use regraft_store::{SAVED_COPIES, quorum};
+
+use crate::log::Log;
+use crate::message::Error;
+
+/// Whether a user relies on `command`. Nodes repeat the others, or make them good after a recovery.
+pub(crate) fn is_promise(command: &Command) -> bool {
+    use Command::*;
+    matches!(
+        command,
+        Submit(..) | Upload(..) | Stop(..) | Finish(..) | Delete(..) | Undelete(..)
+    )
+}
+
+/// How many voters there are, and how many of them must have a promise.
+fn voters_and_copies(log: &Log) -> Result<(usize, usize), Error> {
+    let voters = log.status().borrow().voters.len();
+    let allows_few = log.glance(|state, _| state.settings().allows_few_hosts)?;
+    Ok(match allows_few {
+        true => (voters, voters.min(SAVED_COPIES)),
+        false => (voters, SAVED_COPIES),
+    })
+}
+
+/// Returns once enough voters have answered for a promise. One that is made without them would hold up
+/// every read of the jobs until they are back.
+pub(crate) async fn await_disks(log: &Log) -> Result<(), Error> {
+    let (voters, copies) = voters_and_copies(log)?;
+    match log.consensus().filter(|_| quorum(voters) < copies) {
+        Some(log) => log.hear_voters(copies).await.map_err(|_| Error::NoLeader),
+        None => Ok(()),
+    }
+}
+
+/// The index of the last entry that may hold a promise of one leader, or 0.
+#[derive(Default)]
+pub(crate) struct Promised(AtomicU64);
+
+impl Promised {
+    /// Runs a `proposal` that holds one. A reader may see it before this returns.
+    pub async fn make<T>(&self, log: &Log, proposal: impl Future<Output = Option<T>>) -> Option<T> {
+        self.0.store(u64::MAX, SeqCst);
+        let outcome = proposal.await?;
+        (self.0).store(log.glance(|_, stamp| stamp.index()).ok()?, SeqCst);
+        Some(outcome)
+    }
+
+    /// Returns once all that the state shows are on enough disks.
+    pub async fn await_copies(&self, log: &Log) -> Result<(), Error> {
+        let applied = log.glance(|_, stamp| stamp.index())?;
+        let index = self.0.load(SeqCst).min(applied);
+        match log.consensus().filter(|_| index > 0) {
+            Some(voters) => {
+                let copies = voters.await_copies(index, voters_and_copies(log)?.1);
+                copies.await.map_err(|_| Error::NoLeader)
+            }
+            None => Ok(()),
+        }
+    }
+}
