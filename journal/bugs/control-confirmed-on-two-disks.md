@@ -13,7 +13,10 @@
 | **Commit on two, and confirm on three** | Taken. |
 
 **Fix.** `controller/src/promises.rs`. A command that a user relies on is answered once three voters have synced it, and no read of the jobs shows it sooner. Joins, seats and the like still need only a majority.
-With `--allow-few-hosts` all voters will do, if they are fewer.
+The voters no longer shrink below three by themselves, unless the cluster has `--allow-few-hosts`.
+
+A first version demanded three disks always. That failed five tests in which an operator recovers one or two nodes and then deletes a job, which is how a full disk is cleared. So where fewer than three
+machines could vote, all of them will do.
 
 Waiting only afterwards would be safe, but one `cluster delete` would then hold up `jobs` and `status` until the dead node was back. So a leader of under four voters first hears from three. That costs such a cluster one more round trip
 for each of those commands. Larger ones pay nothing: their majority is three.

@@ -21,7 +21,7 @@ use crate::link::Link;
 use crate::log::Log;
 use crate::machine::{peer_of, split_contact};
 use crate::pace::Pace;
-use crate::promises::is_promise;
+use crate::promises::{is_promise, may_shrink};
 use crate::term::Term;
 
 /// The pause before a leader whose proposal has failed tries again.
@@ -260,10 +260,11 @@ pub(crate) fn next_voters(state: &State, current: &[Peer], term: &Term) -> Vec<P
     if members.len() < current.len() && now_ms < state.settings().repair_after_ms {
         return Vec::new();
     }
-    wanted_voters_avoiding(state, &members, voter_count, now_ms, |it| {
+    let wanted = wanted_voters_avoiding(state, &members, voter_count, now_ms, |it| {
         stalls.has_stalled(&it.profile.name)
-    })
-    .into_iter()
-    .map(peer)
-    .collect()
+    });
+    match may_shrink(state, current.len(), wanted.len()) {
+        true => wanted.into_iter().map(peer).collect(),
+        false => current.to_vec(),
+    }
 }

@@ -5,7 +5,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use regraft_control::Command;
+use regraft_consensus::voter_count;
+use regraft_control::{Command, State, wanted_voters};
 use regraft_store::{SAVED_COPIES, quorum};
 
 use crate::log::Log;
@@ -20,14 +21,20 @@ pub(crate) fn is_promise(command: &Command) -> bool {
     )
 }
 
-/// How many voters there are, and how many of them must have a promise.
+/// Whether a cluster may go from so many voters to so many. Only an operator's recovery leaves fewer than
+/// a promise needs.
+pub(crate) fn may_shrink(state: &State, from: usize, to: usize) -> bool {
+    to >= from.min(SAVED_COPIES) || state.settings().allows_few_hosts
+}
+
+/// How many voters there are, and how many must have a promise. That is three, unless fewer could vote.
 fn voters_and_copies(log: &Log) -> Result<(usize, usize), Error> {
     let voters = log.status().borrow().voters.len();
-    let allows_few = log.glance(|state, _| state.settings().allows_few_hosts)?;
-    Ok(match allows_few {
-        true => (voters, voters.min(SAVED_COPIES)),
-        false => (voters, SAVED_COPIES),
-    })
+    let candidates = match voters < SAVED_COPIES {
+        true => log.glance(|state, _| wanted_voters(state, &[].into(), voter_count, 0).len())?,
+        false => voters,
+    };
+    Ok((voters, candidates.max(voters).min(SAVED_COPIES)))
 }
 
 /// Returns once enough voters have answered for a promise. One that is made without them would hold up

@@ -85,7 +85,7 @@ fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
         it.voters.iter().filter(is_up).count()
     };
     Some(pressing(match &survey.overview {
-        Some(overview) if voters_up(overview) < SAVED_COPIES && !survey.cluster.allows_few_hosts() => format!(
+        Some(overview) if voters_up(overview) < SAVED_COPIES.min(overview.voters.len()) => format!(
             "fewer than {SAVED_COPIES} of control's voters run, so no job can begin, finish or be deleted: start or add a node"
         ),
         Some(overview) if overview.are_voters_settled => return None,
