@@ -73,8 +73,9 @@ pub fn lower<G: Into<SlicedCircuit>>(
         || vocabulary.device_gates().is_some();
     let max_depth = (recipe.max_depth).settled(input.coupling.is_some() && is_for_a_device);
     input.depth = max_depth.limit(&input)?;
-    let may_be_read_again =
-        recipe.layout == LayoutChoice::Free && input.frame.can_lower_misread_calls() && !input.is_huge();
+    let may_be_read_again = recipe.layout == LayoutChoice::Free
+        && input.frame.can_lower_misread_calls()
+        && !input.is_huge();
     Ok(Lowered {
         earlier: None,
         text_with_kept_calls: may_be_read_again.then(|| text.to_vec()),
