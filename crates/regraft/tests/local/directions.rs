@@ -356,8 +356,7 @@ fn a_small_library_that_defines_cx_in_reverse_keeps_the_directions_or_refuses() 
 }
 
 #[test]
-#[should_panic(expected = "valid, with no word of the directions")]
-fn known_issue_verify_drops_a_maps_directions_in_silence() {
+fn verify_does_not_drop_a_maps_directions_in_silence() {
     let desk = Desk::new();
     desk.write("a.qasm", "OPENQASM 2.0; qreg q[2]; cx q[1],q[0];");
     desk.write("map", "0 1");
