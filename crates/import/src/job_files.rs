@@ -53,6 +53,14 @@ impl Source {
         Self { path, pairs }
     }
 
+    /// The map that the user has given, if any.
+    pub fn map(&self) -> Option<Arc<Coupling>> {
+        match &self.pairs {
+            Pairs::Given(CouplingChoice::Fixed(map)) => Some(map.clone()),
+            _ => None,
+        }
+    }
+
     /// The input as the file has it. Fails unless it has the gates and the pairs of the `stored` one.
     pub(crate) fn check(&self, stored: Original) -> anyhow::Result<Original> {
         let (text, program, vocabulary) = self.read_as(&stored)?;

@@ -67,6 +67,17 @@ impl Original {
         map.directions().clone().and(self.directions()) == *self.directions()
     }
 
+    /// What the user of the circuit `name` must be told if it keeps its layout, and does not [suit](Self::suits) `map`.
+    pub fn warning_on(&self, map: &Coupling, name: &str) -> Option<String> {
+        (!self.suits(map)).then(|| {
+            format!(
+                "the map is taken to have no directions for {name}, which has a gate against the listed \
+                 order. For a one-way device give --layout free, which turns such gates; for any \
+                 other list each pair in both orders"
+            )
+        })
+    }
+
     /// For an input that goes against the directions of `map`, but whose results must keep to them. So it
     /// cannot stand in for one as it is written.
     pub fn turned_to(self, map: &Arc<Coupling>) -> Self {

@@ -91,13 +91,7 @@ impl Lowered {
     /// What its user must be told of the circuit `name`, before any search.
     pub fn warning(&self, name: &str, recipe: &Recipe) -> Option<String> {
         let map = recipe.coupling.map()?;
-        (recipe.layout == LayoutChoice::Keep && !self.input.suits(map)).then(|| {
-            format!(
-                "the map is taken to have no directions for {name}, which has a gate against the listed \
-                 order. For a one-way device give --layout free, which turns such gates; for any \
-                 other list each pair in both orders"
-            )
-        })
+        (self.input.warning_on(map, name)).filter(|_| recipe.layout == LayoutChoice::Keep)
     }
 
     /// Reads its `text` again, with the calls that were kept for a reader's sake lowered as their include

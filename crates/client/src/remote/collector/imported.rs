@@ -46,10 +46,12 @@ impl Collector {
         let _slot = self.slots.acquire().await?;
         let _turn = self.turn(circuit.gates(), 0).await?;
         let way = circuit.best().await?;
-        let has_file = file.is_some();
+        let (has_file, map) = (file.is_some(), file.as_ref().and_then(Source::map));
         let original = circuit.original(&way, &self.imported, file).await?;
         let (mut warnings, destination) = block_in_place(|| {
-            let warnings = circuit.warnings(name, &original, has_file);
+            let mut warnings = circuit.warnings(name, &original, has_file);
+            let map = map.filter(|_| !original.is_layout_free);
+            warnings.extend(map.and_then(|map| original.warning_on(&map, name)));
             anyhow::Ok((
                 warnings,
                 Arc::new(Destination::new(resources, name, original)?),

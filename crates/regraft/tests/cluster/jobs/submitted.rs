@@ -138,6 +138,17 @@ impl<'a> Submitted<'a> {
 }
 
 #[test]
+fn fetch_says_that_a_job_has_dropped_the_directions_of_its_map() {
+    let cluster = Cluster::searching(3);
+    write(&cluster, "a.qasm", PAIR);
+    fs::write(cluster.path("map"), "1 0").unwrap();
+    let map = format!("--coupling={}", cluster.path("map").display());
+    let job = Submitted::new(&cluster, &[&map]);
+    expect(&job.run("wait"), 0, "");
+    expect(&job.fetch("out"), 0, "taken to have no directions");
+}
+
+#[test]
 fn a_job_finishes_with_no_client_and_every_fetch_gives_the_same_bytes() {
     let cluster = Cluster::searching(5);
     generate(&cluster, "a.qasm", "5k");
