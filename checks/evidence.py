@@ -126,6 +126,12 @@ class Evidence:
     def is_final(self, read: Json) -> bool:
         return read["kind"] == "graph" and not read["stale"] and self.is_owned(read.get("job", ""))
 
+    def is_hidden(self, deletion: Json, event: Json) -> bool:
+        """Whether an event came after a deletion, and before anyone asked for that job back."""
+        asked = (each["start"] for each in self("undeleting", job=deletion["job"]))
+        until = min((start for start in asked if start > deletion["end"]), default=math.inf)
+        return bool(deletion["end"] < event["start"] and event["end"] < until)
+
     def holders(self, circuit: str) -> set[str]:
         """Every node that was ever seen to have one of its seats."""
         later = (seats.get(self._ids[circuit], ()) for _, seats in self._seats)

@@ -153,7 +153,7 @@ def at_ctrl_c(trial: Trial) -> None:
 
 
 def control_lost(trial: Trial) -> None:
-    """A cut job is ended by Ctrl-C, read without most voters, and deleted in a watch."""
+    """A cut job is ended by Ctrl-C, read without most voters, and deleted and had back in a watch."""
     cluster = trial.cluster(ROOMY + [SEARCHES] * 2)
     job = _start(trial, cluster, "job", 1_200, CUT, gates=8_000)
     group = job.groups[0]
@@ -168,8 +168,9 @@ def control_lost(trial: Trial) -> None:
     cluster.start(*dead)
     _conclude(trial, cluster, job)
     job.delete()
-    trial.record.wait("the groups are removed", lambda: not cluster.group_folders())
+    job.wait_until_hidden()
     time.sleep(3)
+    job.undelete()
 
 
 def control_behind(trial: Trial) -> None:

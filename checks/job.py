@@ -291,6 +291,24 @@ class Job:
         program.must("cluster", "delete", str(self.id()), "--cluster", program.cluster_file)
         self._record.add("deleted", job=self.name, id=self.id())
 
+    def wait_until_hidden(self) -> None:
+        """Until neither `jobs` nor `status` lists it. Its folders stay for seven days."""
+
+        def is_hidden() -> bool:
+            jobs, circuits = self._client.jobs(), self._client.status()["circuits"]
+            listed = [each["id"] for each in jobs or ()] + [each["job"] for each in circuits]
+            return jobs is not None and self.id() not in listed
+
+        self._record.wait("the job is hidden", is_hidden)
+
+    def undelete(self) -> None:
+        """Has it back, and fetches it. The judge then demands the bytes that it had."""
+        self._record.add("undeleting", job=self.name)
+        words = ("cluster", "undelete", str(self.id()))
+        cluster = ("--cluster", self._client.program.cluster_file)
+        self._client.answer(f"undelete {self.name}", *words, *cluster, possible=True)
+        self.fetch()
+
     def try_to_delete(self) -> None:
         """Records the deletion only if it is confirmed."""
         reply = self._client.program.ask("cluster", "delete", str(self.id()), "--timeout", "3s")

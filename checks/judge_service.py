@@ -86,7 +86,7 @@ def a_bad_input_fails_with_its_line(record: Evidence) -> Iterator[Finding]:
 
 
 def an_accepted_job_stays_listed(record: Evidence) -> Iterator[Finding]:
-    """Exactly once, until it is deleted or its `--keep` has passed. And then never again."""
+    """Exactly once, until it is deleted or its `--keep` has passed. Then not, until it is had back."""
     for job in record("submitted"):
         name = job["job"]
         until = min((each["start"] for each in record("deleting", job=name)), default=math.inf)
@@ -99,7 +99,7 @@ def an_accepted_job_stays_listed(record: Evidence) -> Iterator[Finding]:
                 yield Violation("jobs", f"{name} is listed {len(ids)} times", listing)
     for deleted, listing in itertools.product(record("deleted"), record("jobs")):
         is_listed = any(each["id"] == deleted["id"] for each in listing["jobs"])
-        if is_listed and listing["start"] > deleted["end"]:
+        if is_listed and record.is_hidden(deleted, listing):
             yield Violation("deletion", f"{deleted['job']} is listed again", listing)
 
 

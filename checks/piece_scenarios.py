@@ -119,7 +119,8 @@ def ended(trial: Trial) -> None:
         jobs.append(stopped)
     for each in jobs:
         each.delete()
-    trial.record.wait("the groups are removed", lambda: not cluster.group_folders())
+        each.wait_until_hidden()
+    timed.undelete()
     cluster.client.jobs()
     cluster.client.wait_until_whole()
 

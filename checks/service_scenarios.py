@@ -170,15 +170,15 @@ def kept_for_a_time(trial: Trial) -> None:
     cluster = trial.cluster([STORES] * 5 + [SEARCHES])
     client = cluster.client
     kept = [finished_job(trial, client, "kept"), finished_job(trial, client, "day", "--keep", "1d")]
-    folders = cluster.group_folders()
     brief = finished_job(trial, client, "brief", "--keep", "20s")
     client.repeat(client.jobs, 0.5)
     cluster.restart()
     client.wait_until_whole()
     brief.fetch()
-    trial.record.wait("its groups are removed", lambda: cluster.group_folders() <= folders)
+    brief.wait_until_hidden()
     trial.record.add("deleted", job=brief.name, id=brief.id())
     client.status()
+    brief.undelete()
     conclude(trial, *kept)
 
 

@@ -45,6 +45,8 @@ def service_events() -> list[Json]:
         event("jobs", 30, "listed", jobs=[{"id": "7", "name": "j"}]),
         event("deleted", 35, job="j", id="7"),
         event("jobs", 36, "expired", jobs=[]),
+        event("undeleting", 37, "undeleting", job="j"),
+        event("jobs", 38, "had back", jobs=[{"id": "7", "name": "j"}]),
     ]
 
 
@@ -86,6 +88,7 @@ DOCTORINGS = [
     Doctoring("listed", "jobs", [LISTED, LISTED | {"id": "8"}], "jobs: j is listed 2 times"),
     Doctoring("last", "keep_seconds", None, "jobs: j is listed 0 times (jobs x at 36"),
     Doctoring("expired", "jobs", [LISTED], "deletion: j is listed again"),
+    Doctoring("undeleting", "job", "another", "deletion: j is listed again"),
     Doctoring("first", "share", 0.5, "priority: the urgent job had most of the threads after 6.5"),
     Doctoring("result", "report.circuits.carried", 0, "carried: x has carried 0 of 2"),
     Doctoring("result", "batch.valid", [], "4: verify says"),
