@@ -13,11 +13,10 @@ from qiskit.transpiler import Target
 
 from regraft._exchange import PassOptions
 from regraft._program import RegraftError
-from regraft._qiskit_fit import Fitter, OffTargetError, Sites, dead_sites
+from regraft._qiskit_fit import ROTATIONS, Fitter, OffTargetError, Sites, dead_sites
 from regraft._qiskit_splice import JUMPS, has_blocks
 
-_ROTATIONS = ("rzz", "rxx")
-_ENTANGLERS = ("cz", "ecr", "cx", *_ROTATIONS)
+_ENTANGLERS = ("cz", "ecr", "cx", *ROTATIONS)
 _IDLE = ("barrier", "delay", *JUMPS)
 
 
@@ -36,7 +35,7 @@ def library(target: Target) -> str | None:
         if gate is not None:
             return f"rz-sx-x-{gate}"
     if "rz" in target and any(_has_every_angle(target, name) for name in ("rx", "r")):
-        gate = on_most_pairs(*_ROTATIONS, "cz")
+        gate = on_most_pairs(*ROTATIONS, "cz")
         return gate and f"rz-rx-{gate}"
     return None
 
@@ -46,7 +45,7 @@ def _has_every_angle(target: Target, name: str) -> bool:
     if name not in target:
         return False
     angles = target.operation_from_name(name).params
-    ends = (0.0, pi / 2) if name in _ROTATIONS else (-2 * pi, 2 * pi)
+    ends = (0.0, pi / 2) if name in ROTATIONS else (-2 * pi, 2 * pi)
     return all(isinstance(it, ParameterExpression) for it in angles) and all(
         target.instruction_supported(name, parameters=[end] * len(angles)) for end in ends
     )

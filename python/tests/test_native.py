@@ -6,7 +6,8 @@ from types import ModuleType
 
 import pytest
 from qiskit import QuantumCircuit, qasm2, qasm3, transpile
-from qiskit.circuit import Parameter
+from qiskit.circuit import Gate, IfElseOp, Parameter
+from qiskit.circuit.library import CZGate, RXGate, RXXGate, RZGate, RZZGate, SXGate, XGate
 from qiskit.circuit.random import random_circuit
 from qiskit.quantum_info import Operator
 from qiskit.transpiler import CouplingMap, Target
@@ -14,6 +15,7 @@ from qiskit.transpiler import CouplingMap, Target
 import regraft
 from regraft.qiskit import RegraftPass
 
+ANY = Parameter("any")
 BASES = pytest.mark.parametrize(
     ("basis", "library"),
     [
@@ -30,7 +32,8 @@ def assert_runs_on(target: Target, circuit: QuantumCircuit) -> None:
     for step in circuit.data:
         on = tuple(circuit.find_bit(qubit).index for qubit in step.qubits)
         assert target.instruction_supported(step.name, on), step
-        assert step.name not in ("rzz", "rxx") or 0 < step.params[0] <= math.pi / 2 + 1e-12
+        if step.name in ("rzz", "rxx") and not step.is_parameterized():
+            assert 0 < step.params[0] <= math.pi / 2 + 1e-12
 
 
 @BASES
@@ -53,7 +56,53 @@ def test_a_target_that_lacks_rzz_on_a_pair_gets_only_cz() -> None:
     circuit.rzz(Parameter("a"), 0, 1)
     target.add_instruction(circuit.data[0].operation, {(0, 1): None, (1, 0): None})
     circuit.cp(0.3, 1, 2)
-    assert_runs_on(target, RegraftPass(target, tries=10_000)(circuit))
+    optimizer = RegraftPass(target, tries=10_000)
+    assert_runs_on(target, optimizer(circuit))
+    assert optimizer.property_set["regraft"].library == "rz-sx-x-cz"
+
+
+def pair_target(*gates: Gate, bounded: str = "") -> Target:
+    """The gate that is `bounded` takes angles from 0 to pi/2."""
+    target = Target(num_qubits=2)
+    for gate in gates:
+        sites = [(0,), (1,)] if gate.num_qubits == 1 else [(0, 1)]
+        bounds = [(0, math.pi / 2)] if gate.name == bounded else None
+        target.add_instruction(gate, dict.fromkeys(sites), angle_bounds=bounds)
+    return target
+
+
+def test_a_rotation_at_one_angle_calls_for_no_library() -> None:
+    target = pair_target(RZGate(ANY), RXGate(ANY), RXXGate(math.pi / 2))
+    with pytest.raises(regraft.RegraftError, match="the target needs"):
+        RegraftPass(target)
+
+
+def test_a_target_with_only_a_bounded_rotation_gets_it_in_range() -> None:
+    target, circuit = (
+        pair_target(RZGate(ANY), RXGate(ANY), RZZGate(ANY), bounded="rzz"),
+        QuantumCircuit(2),
+    )
+    circuit.rzz(-0.4, 1, 0)
+    circuit.h(0)
+    circuit.cx(0, 1)
+    result = RegraftPass(target, tries=10_000)(circuit)
+    assert_runs_on(target, result)
+    assert Operator(result) == Operator(circuit)
+
+
+def test_an_rzz_in_a_branch_is_held_to_its_range_too() -> None:
+    target = pair_target(RZGate(ANY), SXGate(), XGate(), CZGate(), RZZGate(ANY), bounded="rzz")
+    target.add_instruction(IfElseOp, name="if_else")
+    circuit, branch = QuantumCircuit(2, 1), QuantumCircuit(2)
+    branch.rzz(-0.4, 0, 1)
+    circuit.if_test((0, 1), branch, [0, 1], [])
+    circuit.rzz(-0.4, 0, 1)
+    result = RegraftPass(target, tries=10_000)(circuit)
+    (block,) = result.get_instructions("if_else")[0].operation.blocks
+    assert result.count_ops()["rzz"] == 1
+    assert Operator(block) == Operator(branch)
+    for each in result, block:
+        assert_runs_on(target, each)
 
 
 def test_unbound_angles_merge() -> None:

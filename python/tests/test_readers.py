@@ -59,11 +59,6 @@ CASES = {
         f"qiskit-2-strict pytket pyzx cirq {BRAKET}",
         BARE_2 + "U(0.1,0.2,0.3) q[0]; U(0,0,0) q[2];",
     ),
-    "cx from U": (
-        f"qiskit-3 pennylane {BRAKET}",
-        BARE + "gate cx a,b { ctrl @ U(pi,0,pi) a,b; } gate h a { U(pi/2,0,pi) a; }"
-        "gate cz a,b { h b; cx a,b; h b; } h q[0]; cx q[0],q[1]; cz q[1],q[2];",
-    ),
     "a kept standard gate from U": (
         f"qiskit-3 pennylane {BRAKET}",
         BARE + "gate s a { U(0,0,pi/2) a; } s q[1]; for int i in [0:2] { s q[0]; }",
@@ -122,6 +117,24 @@ def test_each_reader_of_an_export_reads_its_result(
 ) -> None:
     readers, export = EXPORTS[tool]
     check(readers, export(), tmp_path, rules)
+
+
+CX_FROM_U = BARE + (
+    "gate cx a,b { ctrl @ U(pi,0,pi) a,b; } gate h a { U(pi/2,0,pi) a; }"
+    "gate cz a,b { h b; cx a,b; h b; } h q[0]; cx q[0],q[1]; cz q[1],q[2];"
+)
+
+
+@known_issue
+@LIBRARIES
+def test_known_issue_pennylane_refuses_the_result_of_a_cx_from_u(
+    tmp_path: Path, rules: str | None
+) -> None:
+    found = verdicts(CX_FROM_U, optimized(CX_FROM_U, tmp_path, rules))
+    verdict = found.pop("pennylane")
+    assert found == dict.fromkeys(["qiskit-3", *BRAKET.split(), *found], "same")
+    assert verdict == "same" or verdict.startswith("refused")
+    promise(verdict == "same", verdict)
 
 
 def controlled_own_gate(name: str) -> str:

@@ -76,7 +76,8 @@ impl Vocabulary {
     /// If the file is in a device's gates, their names with `-` between them.
     ///
     /// One that has `sx` and no other two-qubit gate than `rzz` is taken for a `cz` device's. Algorithms
-    /// are written in `cx` and any rotations, so beside that only `sx` shows a device.
+    /// are written in `cx` and any rotations, so beside that only `sx` shows a device. One that has
+    /// `rx` and no `sx` may be for a device that lacks it.
     pub fn device_gates(&self) -> Option<&'static str> {
         let has = |names| self.standard & set_of(names) != 0;
         let rest = self.standard & !set_of(NO_GATES) & !set_of(DEVICE_ROTATIONS);
@@ -86,6 +87,7 @@ impl Vocabulary {
         let is_quantinuums = has_only("rzz s cz") && has("s") && has("r");
         if has_only("cz rzz") && has("cz sx") {
             Some(match (has("rzz"), has("rx")) {
+                (true, true) if !has("sx sxdg") => "rz-rx-rzz",
                 (true, true) => "rz-sx-x-rx-cz-rzz",
                 (true, false) => "rz-sx-x-cz-rzz",
                 (false, true) if !has("sx sxdg") => "rz-rx-cz",

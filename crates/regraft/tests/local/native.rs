@@ -59,7 +59,13 @@ fn assert_equal(input: &str, result: &str) {
 fn a_devices_gates_choose_its_library_and_two_rotations_become_one() {
     for (pair, turn, more, library) in [
         ("rzz", "sx", "", "rz-sx-x-cz-rzz"),
-        ("rzz", "rx(0.7)", "cz q[2],q[3];", "rz-sx-x-rx-cz-rzz"),
+        (
+            "rzz",
+            "rx(0.7)",
+            "cz q[2],q[3]; sx q[3];",
+            "rz-sx-x-rx-cz-rzz",
+        ),
+        ("rzz", "rx(0.7)", "cz q[2],q[3];", "rz-rx-rzz"),
         ("rzz", "rx(0.7)", "", "rz-rx-rzz"),
         ("rzz", "h", "ryy(0.1) q[2],q[3];", "rz-rx-rzz"),
         ("rxx", "r(0.7,0.2)", "", "rz-rx-rxx"),

@@ -49,7 +49,7 @@ fn released_proofs_of_equal_circuits_verify() {
     }
 }
 
-/// Release a729cc34 wrote these.
+/// Release a729cc34 wrote these, and bfebd4b7 the one with its values at the top.
 #[test]
 fn released_results_of_quantinuum_files_and_of_those_with_no_version_verify() {
     for (case, verdict) in verdicts_on_released("second-era") {
