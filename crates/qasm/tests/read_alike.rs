@@ -265,14 +265,17 @@ fn result_with(entangler: &str, source: &str) -> String {
     text
 }
 
-/// PennyLane would run such a definition on new wires. It refuses an include, and a gate that it lacks.
+/// PennyLane would run such a definition on new wires. It refuses an include, and `U`.
 #[test]
-fn a_result_with_no_include_defines_no_gate_that_pennylane_lacks() {
+fn pennylane_is_kept_from_the_definition_of_a_gate_that_it_lacks() {
     for entangler in ["rzz", "rxx", "ecr"] {
         for body in ["cx q[0],q[1];", "cy q[0],q[1];", "bit s; cx q[0],q[1];"] {
             let text = result_with(entangler, &format!("{BARE} {body}"));
             assert!(
-                text.contains("include") || !text.contains(&format!("gate {entangler}")),
+                text.contains("include")
+                    || (text.lines())
+                        .all(|it| !it.starts_with(&format!("gate {entangler}"))
+                            || it.contains("{ U(")),
                 "{text}"
             );
         }

@@ -75,7 +75,7 @@ impl Reader<'_> {
         }
         own_declarations.append(&mut fences.phases);
         let relies_on_its_own = |name| dialect.misreads(name) && self.scope.defines(name);
-        // PennyLane would misread their definitions, and the include that stops it would clash.
+        // PennyLane would misread their usual definitions, and the include that stops it would clash.
         let leaves_library_undefined = version == Version::Three
             && self.registers.list.iter().any(Register::is_qubit_array)
             && self.would_clash_with_the_include(version);

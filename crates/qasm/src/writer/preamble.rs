@@ -40,8 +40,7 @@ pub(super) fn spelling(frame: &Frame, name: &str) -> String {
     let is_a_value =
         || !defines(frame, name) && global_texts(frame).flat_map(words).any(|it| it == name);
     match manner.preamble {
-        // Braket has its own name for such a gate, which PennyLane refuses.
-        Preamble::Shared if !is_misplaced_if_defined(frame, name) => name.into(),
+        Preamble::Shared => name.into(),
         Preamble::BuiltIn if is_included(name, frame.version) && is_a_value() => {
             [name, OWN_SUFFIX].concat()
         }
@@ -157,20 +156,26 @@ pub(super) fn preamble(
             }
         }
         Preamble::Bare => {
+            // The frame leaves these out if the include would clash.
+            let lacking = (gate_set.kinds().map(|it| gate_set.name(it))).filter(|it| {
+                is_misplaced_if_defined(frame, it)
+                    && !defines(frame, it)
+                    && preamble.body(it, frame.version).is_some()
+            });
+            let (lacking, brakets) = (BTreeSet::from_iter(lacking), Dialect::Braket.gates());
             // With no name that Braket lacks, the result would be read as Braket's.
-            let brakets = Dialect::Braket.gates();
-            if all_names().iter().all(|name| brakets.defines(name)) {
+            if (all_names().iter()).all(|name| brakets.defines(name) || lacking.contains(name)) {
                 let name = new_name(frame, "standard_names");
                 text = definition(frame, &name, (0, 1), "id #a;");
             }
-            BTreeSet::new()
+            lacking
         }
         Preamble::Shared => {
             let calls_cx = |text| defined_gate(text).is_some() && words(text).any(|it| it == "cx");
             let in_definitions = written_declarations(frame).any(calls_cx).then_some("cx");
             all_names()
                 .into_iter()
-                .filter(|name| is_respelt(name) && spelling(frame, name) == *name)
+                .filter(is_respelt)
                 .chain(in_definitions)
                 .collect()
         }
@@ -180,6 +185,10 @@ pub(super) fn preamble(
     for name in defined.into_iter().filter(|name| !defines(frame, name)) {
         let signature = standard_signature(name).expect("a library's gates are standard");
         let body = match frame.manner.preamble.body(name, frame.version) {
+            // PennyLane refuses `U`, and the other readers of such a file do not.
+            Some(body) if preamble != Preamble::BuiltIn && is_misplaced_if_defined(frame, name) => {
+                format!("U(0,0,0) #a; {body}")
+            }
             Some(body) => body.to_owned(),
             None => format!("{}{};", dialect.spelling(name), operands(signature)),
         };
