@@ -327,6 +327,25 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn an_input_in_rzz_keeps_time_back_to_be_written_as_it_is() {
+        use regraft_owner::{JobLibraries, Recipe, lower, read_whole};
+
+        let text = &b"OPENQASM 2.0; qreg q[2]; rzz(0.3) q[0],q[1]; cx q[0],q[1];"[..];
+        let lowered = lower(
+            text,
+            &Recipe::default(),
+            &JobLibraries::default(),
+            read_whole,
+        );
+        let (started, time) = (Instant::now(), Duration::from_secs(60));
+        let table = Timetable::new(started, time, &[input(1_000_000)], 4, false);
+        let (is_cut, spelling) = (false, Spelling::of(&lowered.unwrap().input));
+        let took = Duration::from_millis(700);
+        table.note_read(1_000_000, 3_000_000, took, Writing { is_cut, spelling });
+        assert!(started + time - table.moments().cutoff > Duration::from_secs(8));
+    }
+
+    #[test]
     fn only_a_result_in_other_gates_than_its_input_has_much_more_time_to_be_written() {
         let (started, time) = (Instant::now(), Duration::from_secs(60));
         let kept_s = |spellings: [Spelling; 2]| {

@@ -1,7 +1,7 @@
 //! A circuit as a router sees it, and the way back from a route to its gates.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use regraft_check::{Move, Proved, busy_qubits, prove_steps};
 use regraft_circuit::{Circuit, Gate};
 use regraft_qasm::{Program, Relocation};
-use regraft_route::{self as route, Legs, Qubit, Site, Task, Trip, swaps_between};
+use regraft_route::{self as route, Interaction, Legs, Qubit, Site, Task, Trip, swaps_between};
 use regraft_rules::Step;
 use regraft_search::Memory;
 
@@ -47,6 +47,13 @@ pub(crate) struct Itinerary<'a> {
 
 fn cut_out(circuit: &Circuit, gates: Range<usize>) -> Circuit {
     circuit.gates[gates].iter().cloned().collect()
+}
+
+/// Swaps whichever qubits are on two sites.
+fn swap(site_of: &mut [Site], [a, b]: [Site; 2]) {
+    for site in site_of.iter_mut().filter(|it| [a, b].contains(it)) {
+        *site = a + b - *site;
+    }
 }
 
 /// The control and the target of a gate, or of the gates in a statement of `file`.
@@ -175,6 +182,45 @@ impl<'a> Itinerary<'a> {
         Some(swaps_between(&chip.grid.device, [&from, &to], rng))
     }
 
+    fn interactions(&self) -> impl Iterator<Item = &Interaction> {
+        self.stretches.iter().flat_map(|it| &it.task.interactions)
+    }
+
+    /// How many fewer two-qubit gates its circuit would have with each gadget as one `rzz`.
+    pub fn open_gadgets(&self) -> i64 {
+        self.interactions().filter(|it| it.is_rzz).count() as i64 - self.expansion.0.len() as i64
+    }
+
+    /// The numbers of the `interactions` in the order of `trip`, and whether each is written as one `rzz`. A gadget
+    /// is, unless it is bridged or the next swap merges with it.
+    fn order_of(&self, trip: &Trip, interactions: &[&Interaction]) -> Vec<(usize, bool)> {
+        let (mut order, mut site_of) = (Vec::<(usize, bool)>::new(), trip.start.clone());
+        // By site, the place in that order of its last interaction, unless a swap has followed.
+        let mut last = BTreeMap::<Site, usize>::new();
+        for &next in &trip.moves {
+            match next {
+                route::Move::Swap(a, b) => {
+                    if let [Some(at), Some(other)] = [a, b].map(|it| last.remove(&it))
+                        && at == other
+                    {
+                        order[at].1 = false;
+                    }
+                    swap(&mut site_of, [a, b]);
+                }
+                route::Move::Interact(number) | route::Move::Bridge(number, _) => {
+                    let own = interactions[number as usize];
+                    let sites = own.qubits.map(|it| site_of[self.place(it.into())]);
+                    last.extend(sites.map(|it| (it, order.len())));
+                    order.push((
+                        number as usize,
+                        own.is_rzz && matches!(next, route::Move::Interact(_)),
+                    ));
+                }
+            }
+        }
+        order
+    }
+
     /// The circuit in the order of `trip`, and that trip's swaps and bridges.
     pub fn along(
         &self,
@@ -182,19 +228,15 @@ impl<'a> Itinerary<'a> {
         request: &Request,
         chip: &Chip,
     ) -> anyhow::Result<(Proved, Vec<(u32, Move)>)> {
-        let order = Vec::from_iter(trip.moves.iter().filter_map(|next| match *next {
-            route::Move::Interact(number) | route::Move::Bridge(number, _) => Some(number as usize),
-            route::Move::Swap(..) => None,
-        }));
+        let interactions = Vec::from_iter(self.interactions());
+        let order = self.order_of(trip, &interactions);
         let (proved, spans) = self.sorted(&order, request)?;
         let number = |site| chip.grid.number(site);
         let mut ending = Some(pairs_in_the_ending(request.input)?).filter(|&it| it > 0);
         // A swap comes straight after the interaction before it, with which it may merge.
         let (mut moves, mut spans, mut end) = (Vec::new(), spans.into_iter(), 0);
         let mut site_of = trip.start.clone();
-        let interactions =
-            Vec::from_iter(self.stretches.iter().flat_map(|it| &it.task.interactions));
-        let mut interactions = order.iter().map(|&number| interactions[number]);
+        let mut interactions = order.iter().map(|&(number, _)| interactions[number]);
         for &next in &trip.moves {
             // No gate may follow the first of the final measurements, so all swaps come before it.
             if let Some(count) = ending.take_if(|it| *it == spans.len())
@@ -205,9 +247,7 @@ impl<'a> Itinerary<'a> {
             }
             if let route::Move::Swap(a, b) = next {
                 moves.push((end, Move::Swap([a, b].map(number))));
-                for site in site_of.iter_mut().filter(|it| [a, b].contains(it)) {
-                    *site = a + b - *site;
-                }
+                swap(&mut site_of, [a, b]);
                 continue;
             }
             let span = spans.next().expect("each interaction has one");
@@ -231,7 +271,7 @@ impl<'a> Itinerary<'a> {
     /// The circuit with its interactions in that `order`, and where the gates of each now stand.
     fn sorted(
         &self,
-        order: &[usize],
+        order: &[(usize, bool)],
         request: &Request,
     ) -> anyhow::Result<(Proved, Vec<Range<u32>>)> {
         let (old, rules) = (&*self.expanded, request.checker.library().rules());
@@ -245,13 +285,16 @@ impl<'a> Itinerary<'a> {
             copied = gates.end;
             let (offset, first) = (circuit.gates.len() as u32, spans.len());
             let stretch = cut_out(old, gates.clone());
-            if let [only] = &task.interactions[..] {
+            if let [only] = &task.interactions[..]
+                && !order[first].1
+            {
                 let last = only.gadget.map_or(only.gate, |[_, second]| second);
                 spans.push(offset + only.gate..offset + last + 1);
                 circuit.gates.extend(stretch.gates);
                 continue;
             }
-            let order = (order[first..][..task.interactions.len()].iter()).map(|it| it - first);
+            let order =
+                (order[first..][..task.interactions.len()].iter()).map(|it| (it.0 - first, it.1));
             let sorted = request.memory.sorted((&stretch, task), order.clone());
             let (sorted, own_steps) = sorted.context("its route could not be proved")?;
             let made = numbered;
@@ -264,9 +307,9 @@ impl<'a> Itinerary<'a> {
             }
             let mut cnots = (offset..).zip(&sorted.gates).filter(|it| it.1.arity() == 2);
             let mut next = || cnots.next().expect("no CNOT has gone").0;
-            for number in order {
-                let start = next();
-                spans.push(start..task.interactions[number].gadget.map_or(start, |_| next()) + 1);
+            for (number, is_whole) in order {
+                let (start, gadget) = (next(), task.interactions[number].gadget);
+                spans.push(start..gadget.filter(|_| !is_whole).map_or(start, |_| next()) + 1);
             }
             circuit.gates.extend(sorted.gates);
         }

@@ -64,8 +64,8 @@ pub struct Plan {
     pub block: Vec<u8>,
     /// About how many gates the placed circuit has.
     pub gates: usize,
-    /// The cheapest form of the input that was met and that lies on the pairs with no qubit moved.
-    pub unmoved: Option<Circuit>,
+    /// The fewest two-qubit gates of any form of the input that was met and that lies on the pairs with no qubit moved.
+    pub unmoved: Option<i64>,
 }
 
 impl Request<'_> {
@@ -85,6 +85,34 @@ impl Request<'_> {
             initial: chip.layout(&itinerary, &start).ok()?,
             moves: Vec::new(),
         })
+    }
+
+    /// See [`Plan::unmoved`]. Where a route would write a gadget as one `rzz`, it counts as one.
+    fn unmoved(
+        &self,
+        rivals: &[rivals::Rival],
+        chip: Option<&Chip>,
+        prover: Option<&Memory>,
+    ) -> Option<i64> {
+        let (library, circuits) = (self.checker.library(), rivals.iter().map(|it| &it.circuit));
+        let lies_on_pairs = |circuit: &&Circuit| {
+            (self.grid).is_none_or(|it| Coupling::of_circuit(*circuit).pairs_beyond(&it.pairs) == 0)
+        };
+        let cheapest =
+            (circuits.filter(lies_on_pairs)).min_by_key(|it| library.gate_set().cost_of(*it))?;
+        let has_rzz = prover
+            .and_then(Memory::routing_kinds)
+            .is_some_and(|it| it.has_rzz);
+        let gadgets = chip.filter(|_| has_rzz).and_then(|chip| {
+            let (circuit, frame) = (cheapest.clone(), self.input.frame.clone());
+            Some(
+                Itinerary::new(&Program { circuit, frame }, prover, chip)
+                    .ok()?
+                    .open_gadgets(),
+            )
+        });
+        let written = library.written(cheapest, &Default::default());
+        Some(library.gate_set().cost_of(&written).two_qubit - gadgets.unwrap_or(0))
     }
 
     /// The cheapest placement that the `allowance` finds. It may overrun that for its first.
@@ -109,18 +137,14 @@ impl Request<'_> {
         };
         let unrouted = anyhow::Result::<Vec<_>>::from_par_iter(rivals.par_iter().map(unswap))?;
         let (unrouted, wires_of): (Vec<_>, Vec<_>) = unrouted.into_iter().unzip();
-        let lies_on_pairs = |circuit: &&Circuit| {
-            let mut own = Coupling::of_circuit(circuit).pairs().into_iter();
-            (self.grid).is_none_or(|it| own.all(|(a, b)| it.pairs.allows(a, b)))
-        };
+        let unmoved = self.unmoved(&rivals, chip.as_ref(), prover);
         let pack = |winner: usize, second: Proved, routing: Routing| {
             let gates = second.circuit.gates.len() + 3 * routing.moves.len();
             let circuits = [rivals[winner].proved()?, second];
-            let unmoved = rivals.iter().map(|it| &it.circuit).filter(lies_on_pairs);
             Ok(Plan {
                 block: pack_layout(circuits, &wires_of[winner], &routing)?,
                 gates,
-                unmoved: unmoved.min_by_key(|it| gate_set.cost_of(it)).cloned(),
+                unmoved,
             })
         };
         let as_it_is = |winner: usize| Proved {

@@ -28,7 +28,7 @@ use regraft_qasm::{
 };
 use regraft_report::{Counts, Unchanged};
 
-pub(crate) use self::staging::{refuse_direction, stage_baseline};
+pub(crate) use self::staging::{refuse_direction, stage_baseline, stage_copy};
 use crate::device::Form;
 use crate::huge::MAX_WHOLE_GATES;
 use crate::original::Original;
@@ -366,6 +366,9 @@ impl Original {
         let is_worse = if cost > before.cost() && !self.is_folded() {
             true
         } else if has_t && NonClifford::of(result, gates).t < before.non_clifford.t {
+            if self.deepens_only_for_gain && result.depths()[1] > before.two_qubit_depth {
+                return Ok(Some(Unchanged::TooDeep));
+            }
             false
         } else {
             // The count alone mostly decides, and saves reading the file again.

@@ -34,6 +34,8 @@ pub struct Original {
     pub is_on_a_map: Option<bool>,
     /// How deep its result may be.
     pub depth: Option<DepthBound>,
+    /// Whether a result that removes no two-qubit gate must be no deeper in those, even if it removes T gates.
+    pub deepens_only_for_gain: bool,
     /// The gates that the search must leave.
     pub held: Held,
     /// What its result must be no worse than.
@@ -68,6 +70,7 @@ impl Original {
             coupling,
             is_on_a_map: None,
             depth: None,
+            deepens_only_for_gain: false,
             held: Held::default(),
             size: circuit.size(),
             is_piece: false,

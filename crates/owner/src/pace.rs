@@ -41,10 +41,15 @@ pub enum Spelling {
     OrAsWritten,
 }
 
+/// Whether `input` has so many of a device's own gates that it may well be written instead of its result.
+pub(crate) fn may_well_stay(input: &Original) -> bool {
+    input.surplus() as usize * GATES_A_SURE_GAIN > input.size
+}
+
 impl Spelling {
     /// That of the results of `input`.
     pub fn of(input: &Original) -> Self {
-        let may_stay = input.surplus() as usize * GATES_A_SURE_GAIN > input.size;
+        let may_stay = may_well_stay(input);
         match input.checker.library().is_lowered_for_search() {
             false if may_stay => Self::OrAsWritten,
             false => Self::None,
@@ -68,4 +73,37 @@ pub(crate) fn writing_s(input: &Original, took: Duration) -> f64 {
     let (gates, (per_gate, per_second)) = (input.size as f64, Spelling::of(input).factors());
     let read_s = took.as_secs_f64().min(MOST_READ_S_ON_A_NODE * gates);
     (per_gate * WRITE_S_PER_GATE * gates).max(per_second * WRITE_PER_READ * read_s)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{JobLibraries, Recipe, lower, read_whole};
+
+    fn lowered(gates: &str) -> Original {
+        let text = format!("OPENQASM 2.0; qreg q[2]; {gates}").into_bytes();
+        let lowered = lower(
+            text,
+            &Recipe::default(),
+            &JobLibraries::default(),
+            read_whole,
+        );
+        lowered.unwrap().input
+    }
+
+    #[test]
+    fn one_rzz_among_many_gates_keeps_no_time_back() {
+        for (count, may_stay) in [(1, false), (100, true)] {
+            let gates = "cx q[0],q[1];".repeat(2_000) + &"rzz(0.3) q[0],q[1];".repeat(count);
+            let spelling = Spelling::of(&lowered(&gates));
+            assert_eq!(matches!(spelling, Spelling::OrAsWritten), may_stay);
+        }
+    }
+
+    #[test]
+    fn a_node_keeps_time_back_to_write_an_input_as_it_is() {
+        let [own, plain] = ["rzz(0.3) q[0],q[1];", "cx q[0],q[1]; t q[1]; cx q[0],q[1];"]
+            .map(|it| writing_s(&lowered(&format!("{it} cx q[1],q[0];")), Duration::ZERO));
+        assert!(own > 3.9 * plain);
+    }
 }

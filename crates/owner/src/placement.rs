@@ -86,7 +86,7 @@ impl Original {
     }
 
     /// What [`Lowered::place_as`](crate::Lowered::place_as) makes it from, if it has been placed.
-    pub(crate) fn chosen_layout(&self) -> anyhow::Result<Option<ChosenLayout>> {
+    pub fn chosen_layout(&self) -> anyhow::Result<Option<ChosenLayout>> {
         let own_route = match self.baseline.route() {
             Some(block) => (self.text().transpose()?).map(|it| [it.to_vec(), block.into()]),
             None => None,

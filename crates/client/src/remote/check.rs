@@ -173,3 +173,6 @@ fn is_baseline(
     };
     Ok(verified.diffs == 0 && has_own_gates && is_it)
 }
+
+#[cfg(test)]
+mod tests;

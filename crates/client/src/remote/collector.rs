@@ -384,12 +384,21 @@ impl Collector {
         let _turn = self
             .turn_to_check((gates, files.proof_bytes), &recipe)
             .await?;
+        let (stored, is_given) = (files.input.text.hash, wanted.file.is_some());
         let (path, text) = self.text(wanted, files.input).await?;
         let (name, mut report) = (wanted.name.clone(), part.circuit);
         let checking = self.on_a_core(move |this| {
             let pair = pair.each_ref().map(PathBuf::as_path);
             let terms = (&recipe, &this.libraries);
-            let (original, figures) = check((&path, text), terms, (pair, layout), &report)?;
+            let is_another = is_given && blake3::hash(&text) != stored;
+            let checked = check((&path, text), terms, (pair, layout), &report);
+            let (original, figures) = checked.map_err(|cause| match is_another {
+                true => cause.context(format!(
+                    "the job does not hold the circuit in {}",
+                    path.display()
+                )),
+                false => cause,
+            })?;
             original.describe(figures.clone(), &mut report)?;
             let library = this.libraries.get(original.checker.library());
             library.circuits.fetch_add(1, Relaxed);

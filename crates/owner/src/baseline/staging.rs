@@ -1,18 +1,25 @@
 //! Writes a baseline in place of a result.
 
+use std::path::Path;
+
+use anyhow::Context;
 use regraft_check::{Draft, Spliced};
 use regraft_circuit::{Circuit, Coupling, FileBytes, Gates};
 use regraft_diff::root_id;
 use regraft_files::Staged;
-use regraft_qasm::{read_as_written, read_qasm};
+use regraft_qasm::{Program, read_as_written, read_qasm};
 use regraft_report::{Counts, Unchanged};
 
 use super::{Source, placed};
-use crate::device::Form;
 use crate::original::Original;
+use crate::pace::may_well_stay;
 use crate::pair::{Figures, Pair};
 use crate::readback::{stage_checked, stage_unlowered};
 use crate::target::Target;
+
+/// Writing an input anew in its own gates takes several times as long as writing a result. So one with more gates is
+/// copied, unless that time has been kept back. See `journal/bugs/unchanged-result-overran.md`.
+const MOST_REWRITTEN_GATES: usize = 50_000;
 
 /// Stages the baseline of the input of `target` as its result, for this `reason`, with a proof of no diffs.
 pub(crate) fn stage_baseline(target: &dyn Target, reason: Unchanged) -> anyhow::Result<Pair> {
@@ -48,31 +55,27 @@ fn stage_source(target: &dyn Target, source: &Source) -> anyhow::Result<Option<P
     let library = original.checker.library().listed();
     let (text, gates) = (source.text()?, library.gate_set());
     let measure = || source.is_as_written.then(|| original.extent());
-    let (declared, extent) = rayon::join(|| read_qasm(&text, gates), measure);
+    let is_copied =
+        source.is_as_written && original.size > MOST_REWRITTEN_GATES && !may_well_stay(original);
+    let read = || match is_copied && !original.checker.library().is_lowered_for_search() {
+        true => Ok(original.program()),
+        false => read_qasm(&text, gates),
+    };
+    let (declared, extent) = rayon::join(read, measure);
     let (declared, _the_report_needs_it) = (declared?, extent.transpose()?);
     let input = &declared.circuit;
     if !source.is_as_written && original.directions().first_against(input).is_some() {
         return Ok(None);
     }
-    let written = source.is_as_written.then(|| read_as_written(&text, gates));
-    drop(text);
-    let mut file = Staged::new(target.circuit_path());
-    let staged = match written.transpose() {
-        Ok(written) => stage_unlowered(&mut file, original, written, &declared, gates)?,
-        Err(cause) => Err(cause.into()),
+    let anew = match is_copied {
+        true => None,
+        false => write_anew(target, text, &declared)?,
     };
-    if let Err(cause) = staged {
-        // Two of its gates may have one name, or stand for standard ones only in the file's own words.
-        let path = target.circuit_path().display();
-        tracing::debug!("{path} cannot be written anew: {cause:#}");
-        if !source.is_as_written {
-            return Ok(None);
-        }
-        original.check_device(&declared, Form::AsWritten)?;
-        let text = source.text()?;
-        file = Staged::new(target.circuit_path());
-        file.append(|out| Ok(FileBytes::windows(&text).try_for_each(|it| out.write_all(it))?))?;
-    }
+    let file = match anew {
+        Some(file) => file,
+        None if source.is_as_written => stage_copy(original, &declared, target.circuit_path())?,
+        None => return Ok(None),
+    };
     let draft = original.with_layout(Draft::new(library.clone(), root_id(input, library.id())));
     let mut proof = Staged::new(target.proof_path());
     let summary = proof.append(|out| Ok(draft.end(Spliced::new(input, gates), out)?))?;
@@ -81,6 +84,41 @@ fn stage_source(target: &dyn Target, source: &Source) -> anyhow::Result<Option<P
         proof,
         figures: Figures::new(Counts::of(input, gates), 0, summary),
     }))
+}
+
+/// Writes the baseline that has this `text` and these `declared` gates, with the definitions that a strict reader
+/// needs. Gives `None` if two of its gates have one name, or stand for standard ones only in the file's own words.
+fn write_anew(
+    target: &dyn Target,
+    text: FileBytes,
+    declared: &Program,
+) -> anyhow::Result<Option<Staged>> {
+    let (original, path) = (target.original(), target.circuit_path());
+    let gates = original.checker.library().result_gates();
+    let written = (original.baseline.is_as_written()).then(|| read_as_written(&text, gates));
+    drop(text);
+    let mut file = Staged::new(path);
+    let staged = match written.transpose() {
+        Ok(written) => stage_unlowered(&mut file, original, written, declared, gates)?,
+        Err(cause) => Err(cause.into()),
+    };
+    let note = |cause: &_| tracing::debug!("{} cannot be written anew: {cause:#}", path.display());
+    Ok(staged.inspect_err(note).ok().map(|()| file))
+}
+
+/// Stages for `path` the very text of the baseline of `original`, which reads as these `declared` gates.
+pub(crate) fn stage_copy(
+    original: &Original,
+    declared: &Program<impl Gates>,
+    path: &Path,
+) -> anyhow::Result<Staged> {
+    original.check_device(declared, original.baseline.form())?;
+    let (text, mut file) = (
+        original.text().context("its file was not kept")??,
+        Staged::new(path),
+    );
+    file.append(|out| Ok(FileBytes::windows(&text).try_for_each(|it| out.write_all(it))?))?;
+    Ok(file)
 }
 
 fn stage_lowered(target: &dyn Target) -> anyhow::Result<Pair> {

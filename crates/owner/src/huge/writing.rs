@@ -15,7 +15,7 @@ use regraft_qasm::{read_sliced, write_qasm};
 use regraft_report::{Counts, Part, Unchanged};
 
 use super::Row;
-use crate::baseline::refuse_direction;
+use crate::baseline::{refuse_direction, stage_copy};
 use crate::readback::WOULD_NOT_VERIFY;
 use crate::{Figures, Form, Original};
 
@@ -156,9 +156,8 @@ fn stage_source(original: &Original, path: &Path) -> anyhow::Result<Option<Writt
     if form == Form::Lowered && original.directions().first_against(input).is_some() {
         return Ok(None);
     }
-    original.check_device(&read, form)?;
-    let (mut circuit, mut proof) = (Staged::new(path), Vec::new());
-    circuit.append(|out| Ok(FileBytes::windows(&text).try_for_each(|it| out.write_all(it))?))?;
+    drop(text);
+    let (circuit, mut proof) = (stage_copy(original, &read, path)?, Vec::new());
     Assembly::new(library.clone(), input).end(&mut proof)?;
     let summary = Summary {
         bytes: proof.len() as u64,

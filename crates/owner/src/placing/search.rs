@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use regraft_layout::{Allowance, Grid, Overgrown, Request};
-use regraft_report::Counts;
 use regraft_runtime::cpu::tries_in;
 use regraft_runtime::time::Instant;
 use regraft_search::Memory;
@@ -92,8 +91,7 @@ impl Search<'_> {
         let (planned, mut unmoved) = (Instant::now(), None);
         let make = |block, gates| room.make(gates, || unplaced.placed(block, !holds_gates));
         let routed = plan.and_then(|plan| {
-            let count = |it| Counts::of_input(&it, checker.library(), input.directions()).two_qubit;
-            unmoved = plan.unmoved.map(|it| count(it.into()));
+            unmoved = plan.unmoved;
             make(plan.block, plan.gates)
         });
         let renamed = |turns_gates| {

@@ -25,7 +25,9 @@ fn each_circuit_keeps_its_own_terms_through_regions_a_fetch_and_the_next_job() {
         let file = inputs.join(folder).join("a.qasm");
         succeed(regraft().arg("generate").args(shape).arg("--out").arg(file));
     }
-    let line = String::from_iter((0..12).map(|it| format!("{it} {}\n", it + 1)));
+    // The circuit lies on a line in the order of its qubits, and would not be moved on that.
+    let line =
+        String::from_iter((0..12).map(|it| format!("{} {}\n", 5 * it % 13, 5 * (it + 1) % 13)));
     let rules = format!(
         "{}h 0; h 0; h 0; h 0; h 0; h 0 -> nothing\n",
         Library::builtin().listed().text()

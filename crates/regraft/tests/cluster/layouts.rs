@@ -69,7 +69,7 @@ fn fetch_holds_placed_and_unchanged_circuits_to_their_files() {
     write("other", "placed.qasm", &format!("x q[0]; {code}"));
     write("other", "unchanged.qasm", &native.replace("c==1", "c==0"));
     fs::write(path("map"), "0 1\n1 2\n2 3\n").unwrap();
-    fs::write(path("ring"), "0 1\n1 2\n2 3\n3 0\n").unwrap();
+    fs::write(path("crossed"), "0 2\n0 3\n1 3\n").unwrap();
     let mut job = cluster.command(&["optimize", &path("given"), "--out", &path("out")]);
     job.args("--json --time 10s --layout free --syndromes free --coupling".split(' '));
     let report: Value = serde_json::from_slice(&succeed(job.arg(path("map"))).stdout).unwrap();
@@ -85,17 +85,16 @@ fn fetch_holds_placed_and_unchanged_circuits_to_their_files() {
     let (said, results) = fetch("given", "map");
     assert!(results.iter().all(Option::is_some), "{said}");
 
-    let (said, [placed, unchanged]) = fetch("other", "map");
-    assert!(placed.is_none() && said.contains("does not hold"), "{said}");
-    assert!(unchanged.unwrap().contains("c==0"));
+    let (said, results) = fetch("other", "map");
+    assert_eq!(results, [None, None], "{said}");
+    assert_eq!(said.matches("does not hold").count(), 2, "{said}");
 
-    let (said, results) = fetch("given", "ring");
+    let (said, results) = fetch("given", "crossed");
     assert_eq!(results, [None, None], "{said}");
 }
 
-/// Up to `a729cc34` such a file was stored as it is today with a line that says version 2.
 #[test]
-fn fetch_takes_a_placed_file_that_was_read_as_another_version() {
+fn fetch_takes_a_placed_file_with_no_version_and_refuses_another_frame() {
     let cluster = Cluster::searching(5);
     let text = "include \"stdgates.inc\"; qreg q[3]; \
                 cx q[0],q[1]; t q[1]; cx q[1],q[2]; h q[2]; cx q[2],q[0];";
@@ -105,14 +104,14 @@ fn fetch_takes_a_placed_file_that_was_read_as_another_version() {
         command.current_dir(cluster.path(""));
         command
     };
-    write("a.qasm", &format!("OPENQASM 2.0; {text}"));
+    write("a.qasm", text);
     write("map", "0 1\n1 0\n1 2\n2 1\n");
     let job = "optimize a.qasm --out out --json --time 10s --layout free --coupling map";
     let report: Value = serde_json::from_slice(&succeed(&mut command(job)).stdout).unwrap();
     let job = report["job"].as_str().unwrap();
     let fetch = |out: &str| command(&format!("fetch {job} --out {out} --inputs a.qasm"));
 
-    write("a.qasm", text);
+    write("a.qasm", &format!("// The same.\n{text}"));
     succeed(&mut fetch("fetched"));
     let verify = "verify a.qasm fetched/a.qasm fetched/a.proof --layout free --coupling map";
     succeed(

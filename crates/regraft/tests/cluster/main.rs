@@ -24,3 +24,4 @@ mod scheduling;
 mod store;
 mod unsearched;
 mod upgrade;
+mod ways_out;

@@ -356,9 +356,18 @@ fn a_free_layout_is_carried_with_all_its_gain_to_new_angles_and_renumbered_qubit
     for coupling in ["map", "all", "input"] {
         let desk = Desk::new();
         desk.succeed("generate --out a.qasm --family pauli --gates 600 --qubits 12");
+        // It lies on the line, and is moved only for a gain, such as these swaps give.
+        let swap = |a: u32| {
+            format!(
+                "cx q[{a}],q[{b}];\ncx q[{b}],q[{a}];\ncx q[{a}],q[{b}];\n",
+                b = a + 1
+            )
+        };
+        let text = desk.read("a.qasm") + &String::from_iter((0..11).map(swap));
+        desk.write("a.qasm", &text);
         desk.write("map", &line_map(1));
         let (old, _) = free_night(&desk, "old", coupling, "--tries 100k --seed 1");
-        let text = desk.read("a.qasm");
+        assert!(old["layout"].is_object(), "{coupling}");
         let turned = text.replace("(0.", "(0.0").replace("(-0.", "(-0.0");
         assert_ne!(turned, text);
         for text in [shuffled(&turned), turned, text] {

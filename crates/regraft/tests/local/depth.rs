@@ -153,3 +153,33 @@ fn a_factor_below_one_is_refused() {
         assert!(stderr(&run).contains("a factor of 1 or more"));
     }
 }
+
+/// Its T gates merge if its `cz` are put in a row.
+const DEEPER_FOR_FEWER_T: &str = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[11];
+    cz q[9],q[7]; cz q[8],q[10]; cz q[4],q[6]; cz q[3],q[1]; h q[1]; h q[3]; cz q[0],q[8]; cz q[10],q[4];
+    cz q[9],q[5]; h q[10]; h q[4]; t q[8]; tdg q[1]; t q[0]; t q[5]; h q[10]; tdg q[7]; tdg q[9]; h q[2];
+    t q[2]; t q[9]; h q[9]; cz q[6],q[9]; cz q[2],q[0]; cz q[5],q[8]; cz q[10],q[3]; cz q[1],q[4]; t q[2];
+    tdg q[6]; tdg q[4]; t q[3]; t q[0]; h q[8]; t q[9]; tdg q[6]; tdg q[3]; h q[4]; h q[5]; h q[7]; h q[7]; h q[3];";
+
+#[test]
+fn a_result_that_removes_no_two_qubit_gate_is_deeper_only_if_that_was_allowed() {
+    let desk = desk_with(DEEPER_FOR_FEWER_T);
+    let (free, _) = optimize(&desk, "out", "--tries 200k --max-depth none");
+    let [before, after] = both(&free, "two_qubit_depth");
+    assert!(
+        both(&free, "two_qubit") == [12, 12] && after > before,
+        "{free}"
+    );
+
+    for out in ["new", "out"] {
+        let (report, said) = optimize(&desk, out, "--tries 200k");
+        assert_eq!(both(&report, "two_qubit_depth"), [before; 2]);
+        assert!(
+            report["unchanged"] == "too_deep" && said.contains("--max-depth"),
+            "{said}"
+        );
+    }
+
+    let (bounded, _) = optimize(&desk, "bounded", "--tries 200k --max-depth 1");
+    assert!(both(&bounded, "two_qubit_depth")[1] <= before);
+}

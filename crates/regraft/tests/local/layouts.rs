@@ -302,16 +302,3 @@ fn a_placed_result_with_a_proof_of_version_4_still_verifies() {
     fs::write(desk.path("b.proof"), proof).unwrap();
     desk.succeed(&format!("verify a.qasm b.qasm b.proof {FREE}"));
 }
-
-#[test]
-fn a_whole_register_that_is_measured_into_an_output_follows_its_qubits() {
-    let desk = desk_with("");
-    desk.write(
-        "a.qasm",
-        "OPENQASM 3.0;\ninclude \"stdgates.inc\";\nqubit[3] q;\noutput bit[3] c;\n\
-         h q[0];\ncx q[0],q[2];\nt q[2];\nc = measure q;\n",
-    );
-    let ends = sites(&optimize(&desk, "--tries 1k", FREE), "final");
-    let lines = (0..3).map(|bit| format!("c[{bit}] = measure q[{}];\n", ends[bit]));
-    assert!(desk.read("out/a.qasm").ends_with(&String::from_iter(lines)));
-}

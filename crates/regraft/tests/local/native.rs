@@ -274,3 +274,21 @@ fn a_users_library_with_rzz_is_told_what_it_lacks_and_can_be_completed() {
     desk.write("wide.rules", "regraft-rules 1\ngate rzz cost 1 within pi\n");
     assert!(check("wide.rules").contains("line 2: the only range is"));
 }
+
+#[test]
+fn a_free_layout_opens_only_the_rzz_that_merge_with_a_swap_even_with_no_search() {
+    let path =
+        "rzz(0.3) q[0],q[2]; rx(0.2) q[2]; rzz(0.4) q[2],q[1]; rx(0.5) q[1]; rzz(0.6) q[1],q[3];"
+            .repeat(3);
+    for (more, most) in [("", 9), ("rx(0.1) q; rzz(0.7) q[0],q[1];", 13)] {
+        let desk = Desk::new();
+        desk.write("a.qasm", &format!("{TWO}{path}{more}"));
+        desk.write("map", "0 1\n1 2\n2 3\n");
+        desk.succeed("optimize a.qasm --out out --tries 0 --layout free --coupling map");
+        desk.succeed("verify a.qasm out/a.qasm out/a.proof --layout free --coupling map");
+        let report = &desk.report("out")["circuits"][0];
+        assert_eq!(report["library"], "rz-rx-rzz");
+        assert_eq!(report["layout"]["two_qubit"], report["after"]["two_qubit"]);
+        assert!(two_qubit(report)[1] <= most, "{report}");
+    }
+}

@@ -204,3 +204,21 @@ fn an_earlier_result_that_is_worse_than_its_input_is_not_kept() {
     assert_eq!(desk.read("out/a.qasm.unproved-1"), lowered);
     assert!(!desk.path("out/a.qasm.unproved-2").exists());
 }
+
+/// Writing it anew would read it three more times, after the search, for which no time is kept back.
+#[test]
+fn a_large_input_that_gains_nothing_is_copied() {
+    let layer = |at| {
+        format!("cx q[0],q[1]; u3(0.{at}1,0.{at}3,0.{at}7) q[0]; u3(0.{at}7,0.{at}1,0.{at}3) q[1];")
+    };
+    for (layers, is_copied) in [(10, false), (6_000, true)] {
+        let text = format!(
+            "{TWO}// Mine.\n{}",
+            String::from_iter((0..layers).map(layer))
+        );
+        let (result, report, _) = optimise(&Desk::new(), &text, "");
+        assert_eq!(report["unchanged"], "larger_or_deeper");
+        assert_eq!(report["after"]["depth"], 2 * layers);
+        assert_eq!(result == text, is_copied);
+    }
+}

@@ -53,6 +53,11 @@ impl RzzRules {
         })
     }
 
+    /// The rule that undoes [`RzzRules::expand`].
+    pub(crate) fn contract(&self) -> RuleIx {
+        self.contractions[0].0
+    }
+
     /// The rule that writes the gate in the fewest CNOTs, if it is an `rzz`.
     fn expansion(&self, tile: &Tokened, node: Node) -> Option<RuleIx> {
         let op = Some(tile.graph.op(node)).filter(|it| it.kind == self.kind)?;

@@ -36,11 +36,12 @@ impl Memory {
     }
 
     /// The `circuit` of a `task` with its interactions in the `order` of some route, and the steps that
-    /// lead there. The gates of each interaction stand together.
+    /// lead there. The gates of each interaction stand together. Those that the order calls whole are gadgets, and
+    /// each becomes one `rzz`.
     pub fn sorted(
         &self,
         (circuit, task): (&Circuit, &Task),
-        order: impl Iterator<Item = usize>,
+        order: impl Iterator<Item = (usize, bool)>,
     ) -> Option<(Circuit, Vec<Step>)> {
         let mut prover = Prover::new(&self.library, self.routing_rules.as_ref()?, circuit);
         prover.find_heads(0);
@@ -49,12 +50,24 @@ impl Memory {
                 prover.gadgets.extend(ends.map(|slot| (slot, ends)));
             }
         }
-        for first in order.map(|number| Slot(task.interactions[number].gate)) {
+        let mut whole = Vec::new();
+        for (number, is_whole) in order {
+            let first = Slot(task.interactions[number].gate);
             prover.reach(first)?;
+            whole.extend(is_whole.then_some((prover.emitted.len(), first)));
             prover.interact(first)?;
         }
         (0..circuit.wires).try_for_each(|wire| prover.emit_locals(wire))?;
-        let sorted = prover.wiring.to_circuit(prover.emitted.into_iter())?;
+        let mut sorted = prover.wiring.to_circuit(prover.emitted.into_iter())?;
+        let mut is_kept = vec![true; sorted.gates.len()];
+        for (at, first) in whole {
+            let (rzz, anchor) = (self.pass_rules.rzz.as_ref()?, prover.wiring[first].number);
+            prover.wiring.recorder.record(rzz.contract(), anchor, 1);
+            sorted.gates[at].op = Op::new(rzz.kind, sorted.gates[at + 1].op.angle.clone());
+            is_kept[at + 1..at + 3].fill(false);
+        }
+        let mut is_kept = is_kept.into_iter();
+        sorted.gates.retain(|_| is_kept.next() == Some(true));
         Some((sorted, prover.wiring.recorder.finish().ok()?))
     }
 }
