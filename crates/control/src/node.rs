@@ -85,7 +85,7 @@ impl Node {
     }
 
     /// Whether it may be given one more.
-    pub(crate) fn takes_seats(&self) -> bool {
+    pub fn takes_seats(&self) -> bool {
         self.keeps_seats() && self.condition == Condition::Up
     }
 

@@ -13,6 +13,7 @@ pub mod learned;
 pub mod link;
 pub mod pace;
 pub mod panics;
+pub mod patience;
 mod plan;
 pub mod protocol;
 pub mod stored;

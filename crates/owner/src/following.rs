@@ -439,6 +439,17 @@ impl Following {
         self.account.lock().carried = gain;
     }
 
+    /// Whether two-qubit gain was carried into it.
+    pub fn has_carried(&self) -> bool {
+        self.account.lock().carried > 0
+    }
+
+    /// Whether more two-qubit gates have gone from its checked best than were carried.
+    pub fn has_found_gain(&self) -> bool {
+        let removed = (self.checked.input_cost - self.checked.cost()).two_qubit;
+        removed > self.account.lock().carried
+    }
+
     /// Completes the `report` of its result with all that has been counted.
     pub fn settle(&self, report: &mut CircuitReport) -> Vec<WorkerReport> {
         self.account

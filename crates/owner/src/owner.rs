@@ -108,7 +108,10 @@ pub struct Searched {
     is_open: bool,
     /// Whether it has all that its regions had saved when they were halted.
     is_complete: bool,
+    /// Whether a worker has come.
     is_searched: bool,
+    /// Whether more two-qubit gates have gone than were carried.
+    has_found_gain: bool,
     /// What last went wrong on the way to the store.
     symptom: Option<String>,
     /// The failure of a steward or a worker.
@@ -126,7 +129,9 @@ impl Searched {
     /// [`had_time`](is_ample), it is a fault even if nothing shows which.
     pub fn explain(&self, report: &mut CircuitReport, had_time: bool) {
         let is_sound = self.is_searched && self.failure.is_none() && self.symptom.is_none();
-        if report.stopped != StopReason::Deadline || report.diffs.chosen > 0 || is_sound {
+        // Carried diffs show no search.
+        let has_gained = self.has_found_gain || self.is_searched && report.diffs.chosen > 0;
+        if report.stopped != StopReason::Deadline || has_gained || is_sound {
             return;
         }
         let unexplained = match (self.is_open, self.has_lost_first_pass) {
@@ -252,7 +257,10 @@ impl Owner {
 
     /// How it has gone so far.
     pub fn searched(&self) -> Searched {
-        self.searched.lock().clone()
+        Searched {
+            has_found_gain: self.following.has_found_gain(),
+            ..self.searched.lock().clone()
+        }
     }
 
     /// Takes the last counts for the report, as far as that can be done in `time`.
@@ -477,5 +485,18 @@ impl Owner {
     fn job_ms(&self, moment: Instant) -> u64 {
         self.cluster_ms(moment)
             .saturating_sub(self.mandate.submitted_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_job_with_time_for_all_of_its_circuits_has_ample_time() {
+        let is_ample =
+            |seconds, circuits, gates| is_ample(Duration::from_secs(seconds), circuits, gates);
+        assert!(is_ample(5, 1, 10) && is_ample(600, 300, 3_000_000));
+        assert!(!is_ample(1, 1, 10) && !is_ample(15, 700, 21_000) && !is_ample(20, 1, 2_000_000));
     }
 }

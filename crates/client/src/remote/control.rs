@@ -43,9 +43,8 @@ pub(super) fn explained(error: Error, id: &str) -> anyhow::Error {
             "there is no job {id}: it was deleted, or never submitted; `regraft jobs` lists the jobs"
         ),
         Error::Refused(Refusal::Deleted) => anyhow!("job {id} was deleted"),
-        Error::NoLeader => {
-            anyhow!("cannot reach the cluster: {error}; `regraft status` shows which nodes answer")
-        }
+        Error::NoLeader => anyhow!(error)
+            .context("cannot reach the cluster (`regraft status` shows which nodes answer)"),
         other => other.into(),
     }
 }

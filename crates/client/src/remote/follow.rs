@@ -1,11 +1,11 @@
 //! Follows a job for `optimize`: shows its progress, sets each circuit's deadline, and tells the work on
 //! each circuit when that has finished or can be waited for no longer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use regraft_control::{Circuit, Command, JobNews, Kind, Seating};
+use regraft_control::{Circuit, Command, JobNews, Kind, Seated, Seating};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 use regraft_store::GroupId;
@@ -58,6 +58,8 @@ pub(super) struct Progress {
     pub urgency: Urgency,
     /// When control first told of its input.
     pub uploaded_at: Option<Instant>,
+    /// When it last told of a better best.
+    pub gained_at: Option<Instant>,
 }
 
 impl Progress {
@@ -80,6 +82,8 @@ struct Heard {
     /// When a circuit last finished, or the job was interrupted.
     finish_at: Instant,
     round_trip: Option<Duration>,
+    /// When a circuit was last sent, opened or found better, in the command's time.
+    advanced: Duration,
 }
 
 /// See the module.
@@ -87,14 +91,14 @@ pub(super) struct Following<'a> {
     upload: &'a Upload,
     collector: &'a Collector,
     standing: &'a Standing,
-    time: Duration,
+    pub time: Duration,
     pub circuits: Vec<watch::Sender<Progress>>,
     pub schedule: Mutex<Schedule>,
     heard: Mutex<Heard>,
     /// Where each circuit's regions are, since control may be gone when that is needed.
     groups: Mutex<Vec<BTreeMap<GroupId, Seating>>>,
     /// Those that control has yet to be asked for.
-    unlocated: Mutex<Vec<GroupId>>,
+    unlocated: Mutex<BTreeSet<GroupId>>,
     is_stopping: AtomicBool,
 }
 
@@ -138,6 +142,7 @@ impl<'a> Following<'a> {
                 at: now,
                 finish_at: now,
                 round_trip: None,
+                advanced: standing.elapsed(),
             }),
             groups: Mutex::new(vec![BTreeMap::new(); count]),
             unlocated: Mutex::default(),
@@ -160,6 +165,32 @@ impl<'a> Following<'a> {
         self.groups.lock()[place].values().cloned().collect()
     }
 
+    /// The seats of the regions that the circuit at `place` was last in.
+    pub fn last_seats(&self, place: usize) -> Vec<Vec<Seated>> {
+        let regions = self.circuits[place].borrow().circuit.regions.clone();
+        let groups = &self.groups.lock()[place];
+        let seats = regions.iter().filter_map(|it| groups.get(it));
+        seats.map(|it| it.seats.clone()).collect()
+    }
+
+    /// Asks control anew where the regions of the running circuits are, since their seats may have moved.
+    pub fn relocate(&self) {
+        let all = self.circuits.iter().map(|it| it.borrow());
+        let running = all.filter(|it| it.circuit.ending.is_none());
+        let regions = Vec::from_iter(running.flat_map(|it| it.circuit.regions.clone()));
+        self.unlocated.lock().extend(regions);
+    }
+
+    /// When a circuit was last sent, opened or found better, in the command's time.
+    pub fn advanced(&self) -> Duration {
+        self.heard.lock().advanced
+    }
+
+    /// The least that a question to control has taken.
+    pub fn round_trip(&self) -> Duration {
+        self.heard.lock().round_trip.unwrap_or_default()
+    }
+
     fn note_groups(&self, seatings: impl IntoIterator<Item = Seating>) {
         let mut groups = self.groups.lock();
         for seating in seatings {
@@ -176,7 +207,7 @@ impl<'a> Following<'a> {
         let (client, mut counted) = (&self.upload.client, None::<Instant>);
         loop {
             sleep(self.tick()).await;
-            let new = std::mem::take(&mut *self.unlocated.lock());
+            let new = Vec::from_iter(std::mem::take(&mut *self.unlocated.lock()));
             if !new.is_empty() {
                 match timeout(SILENCE, client.control().locate(&new)).await {
                     Ok(Ok(found)) => {
@@ -279,6 +310,12 @@ impl<'a> Following<'a> {
             progress.send_if_modified(|it| {
                 let has_ended = it.circuit.ending.is_none() && circuit.ending.is_some();
                 it.uploaded_at = it.uploaded_at.or(circuit.input.map(|_| heard.at));
+                let has_gained = circuit.best != it.circuit.best;
+                it.gained_at = has_gained.then_some(heard.at).or(it.gained_at);
+                let stage = |it: &Circuit| (it.input.is_some(), it.first_cost().is_some());
+                if has_gained || stage(&circuit) != stage(&it.circuit) {
+                    heard.advanced = self.standing.elapsed();
+                }
                 it.circuit = circuit;
                 if has_ended {
                     heard.finish_at = heard.at;

@@ -1,6 +1,8 @@
 //! Submits a job, and has its checked results on disk by its time.
 
 mod arrival;
+mod blame;
+mod inquest;
 mod unfinished;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,8 +19,10 @@ use regraft_owner::Limit;
 use regraft_report::{Report, StopReason};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::{block_in_place, spawn_blocking};
+use regraft_runtime::time::Instant;
 use tokio::time::sleep;
 
+use self::inquest::Inquest;
 use super::collector::Collector;
 use super::follow::{Following, last_check_s};
 use super::submit::{Batch, JobTerms, Upload};
@@ -117,7 +121,8 @@ pub async fn optimize(
     let begin = Upload::begin(&hasty, batch, inputs, &standing);
     let mut upload = deadline
         .within(Task::SmallWait, "the job began", begin)
-        .await?;
+        .await
+        .map_err(|it| blame::for_greeting(client, it, (left, time)))?;
     standing.expect(upload.inputs.len());
     let submitted_s = standing.elapsed().as_secs_f64();
     standing.job.get_or_init(|| upload.id.clone());
@@ -130,6 +135,9 @@ pub async fn optimize(
         following: Following::new(&upload, &collector, &standing, time),
         verdicts: upload.inputs.iter().map(|_| OnceLock::new()).collect(),
         troubles: upload.inputs.iter().map(|_| Mutex::default()).collect(),
+        inquest: Inquest::default(),
+        middle: OnceLock::new(),
+        submitted_s,
         upload: &upload,
         collector: &collector,
         standing: &standing,
@@ -140,15 +148,17 @@ pub async fn optimize(
         run.following.schedule.lock().note_written(place);
         let part = part.inspect_err(|_| resources.note_failed(&upload.inputs[place]));
         let mut part = part.map_err(|error| failure(&upload.inputs[place].name, &error))?;
+        run.blame_lasting_fault(place, &mut part);
         part.timeline
             .iter_mut()
             .for_each(|it| it.seconds += submitted_s);
         Ok(part)
     });
-    let outcomes = tokio::select! {
+    let mut outcomes = tokio::select! {
         outcomes = join_all(each) => outcomes,
-        _ = async { tokio::join!(run.following.run(), run.look_ahead()) } => unreachable!("following goes on for ever"),
+        _ = async { tokio::join!(run.following.run(), run.look_ahead(), run.watch_nodes()) } => unreachable!("following goes on for ever"),
     };
+    run.blame_standstill(&mut outcomes);
     let concluded = async {
         let report = collector
             .report(&upload.id, outcomes, Some(standing.elapsed().as_secs_f64()))
@@ -195,6 +205,11 @@ struct Run<'a> {
     verdicts: Vec<OnceLock<Verdict>>,
     /// The last error that the cluster has given for each circuit.
     troubles: Vec<Mutex<Option<anyhow::Error>>>,
+    inquest: Inquest,
+    /// When that began.
+    middle: OnceLock<Instant>,
+    /// When control accepted the job, in seconds of the command.
+    submitted_s: f64,
 }
 
 impl Run<'_> {
@@ -222,19 +237,21 @@ impl Run<'_> {
                 Some(Error::Refused(Refusal::Finished | Refusal::NoSuchJob))
             ) || error.downcast_ref() == Some(&regraft_node::Error::Deleted)
         };
-        for attempt in 0.. {
-            match self.upload.send(place, attempt).await {
+        let mut attempt = self.upload.first_attempt();
+        for failures in 0.. {
+            match self.upload.send(place, &mut attempt).await {
                 Err(error) if self.upload.may_retry(place, &error) => {
                     tracing::warn!(
                         "{}: {error:#}; trying again",
                         self.upload.inputs[place].name
                     );
                     self.note_trouble(place, Some(error));
+                    self.upload.try_again(&mut attempt).await;
                 }
                 Err(error) if !is_too_late(&error) => return Err(error),
                 _ => break,
             }
-            sleep(RETRY * (1 << attempt.min(5))).await;
+            sleep(RETRY * (1 << failures.min(5))).await;
         }
         self.note_trouble(place, None);
         Ok(())

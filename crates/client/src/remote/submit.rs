@@ -1,5 +1,8 @@
 //! Begins a job and uploads its inputs, as they are and in a few MiB of memory.
 
+mod attempt;
+mod repeated;
+
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
@@ -27,7 +30,8 @@ use regraft_runtime::task::spawn_blocking;
 use regraft_store::BlobId;
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::control::{answer, explained, propose};
+use self::attempt::{Attempt, may_be_slowness};
+use super::control::{answer, explained, find, propose};
 use super::earlier::Earlier;
 use super::gate_count::GateCount;
 use super::groups::{self, Memo, Transfers};
@@ -49,7 +53,7 @@ const READERS: usize = 16;
 const AHEAD: (usize, usize) = (32, 32);
 /// Likewise for the transfers themselves, which there wait for round trips more than for any one disk.
 const WIDTH: (usize, usize) = (250, 4);
-/// How many groups `submit` tries for one input.
+/// How often `submit` may fail to send one input, other than for a slow link.
 const ATTEMPTS: u32 = 2;
 
 /// What a job is to the cluster and to those who share it.
@@ -102,13 +106,18 @@ pub async fn submit(
     let deadlines = upload.make_up_for(standing.elapsed());
     let send = async |place: usize| {
         let attempts = async {
-            for attempt in 1..ATTEMPTS {
-                match upload.send(place, attempt - 1).await {
-                    Err(error) if upload.may_retry(place, &error) => {}
+            let (mut attempt, mut failures) = (upload.first_attempt(), 0);
+            loop {
+                let error = match upload.send(place, &mut attempt).await {
+                    Err(error) if upload.may_retry(place, &error) => error,
                     outcome => return outcome,
+                };
+                let was_slow = upload.try_again(&mut attempt).await && may_be_slowness(&error);
+                failures += u32::from(!was_slow);
+                if failures == ATTEMPTS {
+                    return Err(error);
                 }
             }
-            upload.send(place, ATTEMPTS - 1).await
         };
         let error = deadline
             .within(Task::SmallWait, "it was sent", attempts)
@@ -167,6 +176,8 @@ pub(super) struct Upload {
     pub earlier: Earlier,
     /// The file of rewrites to start from.
     pub rewrites: Option<Vec<u8>>,
+    /// The inputs that an earlier submission under the same ID has sent, by their places.
+    sent_before: Vec<Option<Input>>,
     runs: Vec<Range<usize>>,
     /// By its run and attempt, each group.
     groups: Memo<(usize, u32), Result<Founded, regraft_node::Error>>,
@@ -220,7 +231,13 @@ impl Upload {
         let Applied::Job(key) = applied.map_err(|it| explained(it, &id))? else {
             bail!(regraft_node::Error::wrong_answer());
         };
+        let mut sent_before = vec![None; inputs.len()];
+        if batch.terms.id.is_some() {
+            let (_, job) = find(client, &id).await?;
+            sent_before = job.circuits.iter().map(|it| it.input).collect();
+        }
         Ok(Self {
+            sent_before,
             client: client.clone(),
             id,
             key,
@@ -266,10 +283,14 @@ impl Upload {
         CircuitId { job, place }
     }
 
-    /// Saves one input and hands it to control. Each `attempt` to save it is in another group.
-    pub async fn send(&self, place: usize, attempt: u32) -> anyhow::Result<()> {
+    /// Saves one input and hands it to control, unless that has it already.
+    pub async fn send(&self, place: usize, attempt: &mut Attempt) -> anyhow::Result<()> {
         let _turn = self.ahead.turn(self.inputs[place].bytes()).await;
-        let (_, input) = match self.saved[place].get() {
+        attempt.begin(&self.client);
+        if let Some(&Some(first)) = self.sent_before.get(place) {
+            return Box::pin(self.compare_file(place, first)).await;
+        }
+        let (group, input) = match self.saved[place].get() {
             Some(saved) => saved,
             None => {
                 let saved = Box::pin(self.save(place, attempt)).await?;
@@ -278,10 +299,7 @@ impl Upload {
         };
         match propose(&self.client, Command::Upload(self.circuit(place), *input)).await {
             Err(Error::Refused(Refusal::Superseded)) => {
-                bail!(
-                    "job {} has another input of that name, or other options",
-                    self.id
-                )
+                Box::pin(self.compare_saved(place, (group, *input))).await
             }
             applied => applied.map(drop).context("it could not be sent"),
         }
@@ -297,10 +315,12 @@ impl Upload {
         may_pass(error) && (self.saved[place].get().is_some() || self.inputs[place].path.is_file())
     }
 
-    /// Tells control that an input will not come, so that the job need not wait for it.
+    /// Tells control that an input will not come, so that the job need not wait for it. Under a given ID it may yet
+    /// come, once the trouble has passed.
     pub async fn fail(&self, place: usize, error: &anyhow::Error) -> Failure {
         let failure = failure(&self.inputs[place].name, error);
-        if error.downcast_ref() != Some(&Error::NoLeader) {
+        let may_come = self.batch.terms.id.is_some() && may_pass(error);
+        if !may_come && error.downcast_ref() != Some(&Error::NoLeader) {
             let reason = &failure.error[..failure.error.floor_char_boundary(MAX_REASON_BYTES)];
             let (circuit, epoch) = (self.circuit(place), 0);
             let finish = Command::Finish(Fence { circuit, epoch }, Ending::Failed(reason.into()));
@@ -309,7 +329,11 @@ impl Upload {
         failure
     }
 
-    async fn save(&self, place: usize, attempt: u32) -> anyhow::Result<(FileGroup, Input)> {
+    async fn save(
+        &self,
+        place: usize,
+        attempt: &mut Attempt,
+    ) -> anyhow::Result<(FileGroup, Input)> {
         let (input, run) = (&self.inputs[place], groups::run_of(&self.runs, place));
         let path = input.path.display().to_string();
         let too_long = || {
@@ -323,22 +347,26 @@ impl Upload {
             true => error.context(format!("cannot read {path}")),
             false => error.context("it could not be saved"),
         };
+        let client = self.client.with_patience(attempt.patience.time());
         // A group that has failed is not tried again for each of its inputs in turn.
         let founding = async {
-            match self.found(run, attempt).await {
+            match self.found(&client, (run, attempt.number)).await {
                 Ok(founded) => Ok(Ok(founded)),
                 Err(error) => error.downcast().map(Err),
             }
         };
-        let founded = self.groups.get((run, attempt), founding).await?;
+        let founded = self.groups.get((run, attempt.number), founding).await?;
         let (group, mut attachments, libraries) = founded.map_err(|it| explain(it.into()))?;
+        attempt.group = Some(group.spec().clone());
         let recipe = self.recipe(place);
         if let Some(library) = recipe.attached_library() {
             attachments.insert(attachment::LIBRARY.into(), libraries[&library.id()].clone());
         }
 
         let _turn = self.transfers.turn(input.bytes()).await;
-        let (mut writer, count) = (group.writer(), Arc::<Mutex<GateCount>>::default());
+        attempt.begin(&client);
+        let mut writer = group.with_patience(client.patience()).writer();
+        let count = Arc::<Mutex<GateCount>>::default();
         // A pipe may wait for its writer, and so takes no turn.
         let reader = self.readers.acquire_many((input.gates > 0).into()).await?;
         let source = input.path.clone();
@@ -372,19 +400,23 @@ impl Upload {
         };
         let files = writer.input(place as u32, &manifest);
         writer.save().await.map_err(explain)?;
+        let group = group.with_patience(self.client.patience());
         Ok((group, Input { files, owner_bytes }))
     }
 
-    async fn found(&self, run: usize, attempt: u32) -> anyhow::Result<Founded> {
+    async fn found(
+        &self,
+        client: &Client,
+        (run, attempt): (usize, u32),
+    ) -> anyhow::Result<Founded> {
         let attachments = self
             .common
-            .get_or_try_init(|| self.save_common())
+            .get_or_try_init(|| self.save_common(client))
             .await?
             .clone();
         let (places, name) = (self.runs[run].clone(), format!("files {run}.{attempt}"));
         let bytes: u64 = places.clone().map(|it| self.inputs[it].bytes()).sum();
-        let group =
-            FileGroup::found(&self.client, self.key, name, STORED_PER_INPUT * bytes).await?;
+        let group = FileGroup::found(client, self.key, name, STORED_PER_INPUT * bytes).await?;
         let mut writer = group.writer();
         let mut libraries = HashMap::default();
         for library in inputs::attached_libraries(&self.inputs[places.clone()], &self.batch.recipe)
@@ -407,7 +439,7 @@ impl Upload {
     }
 
     /// No check needs these, so one copy serves the whole job.
-    async fn save_common(&self) -> anyhow::Result<Attachments> {
+    async fn save_common(&self, client: &Client) -> anyhow::Result<Attachments> {
         let earlier = self.earlier.list(&self.batch, &self.inputs).await;
         let files = [
             (attachment::EARLIER, &earlier),
@@ -416,8 +448,7 @@ impl Upload {
         let mut attachments = Attachments::new();
         for (name, bytes) in files {
             let Some(bytes) = bytes else { continue };
-            let group =
-                FileGroup::found(&self.client, self.key, name.into(), bytes.len() as u64).await?;
+            let group = FileGroup::found(client, self.key, name.into(), bytes.len() as u64).await?;
             let mut writer = group.writer();
             let (file, elsewhere) = (writer.add(bytes).await?, Some(group.id()));
             writer.save().await?;

@@ -64,6 +64,16 @@ impl FileGroup {
         self.spec.id
     }
 
+    /// Its seats, as they were when it was found.
+    pub fn spec(&self) -> &GroupSpec {
+        &self.spec
+    }
+
+    /// The same, whose requests have so much `patience`.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self::new(&self.client.with_patience(patience), self.spec.clone())
+    }
+
     /// Its nodes that this process cannot reach.
     pub fn absent(&self) -> Vec<regraft_node::NodeName> {
         self.client.absent(&self.spec)

@@ -126,6 +126,14 @@ impl Client {
         (self.shared.network.as_ref()).is_some_and(|network| network.traffic.is_downloading())
     }
 
+    /// How many bytes this process has sent to nodes.
+    pub fn sent_bytes(&self) -> u64 {
+        let traffic = self.shared.network.as_ref().map(|it| &it.traffic);
+        traffic.map_or(0, |it| {
+            it.sent_bytes.load(std::sync::atomic::Ordering::Relaxed)
+        })
+    }
+
     /// The same client, whose answers [`Client::is_being_answered`] tells from those of this one.
     /// Its patience with a node does not end while one of them is arriving.
     pub fn apart(&self) -> Self {

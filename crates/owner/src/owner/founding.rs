@@ -6,6 +6,7 @@ use std::time::Duration;
 use regraft_circuit::Circuit;
 use regraft_control::{Command, Fence, NewGroup, Purpose};
 use regraft_diff::DepthBound;
+use regraft_job::patience::{Patience, has_other_nodes};
 use regraft_node::{Error, GroupSpec, replica_bytes};
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
@@ -17,7 +18,7 @@ use super::{Owner, RETRY, Searched, commit};
 use crate::blocking::work_on;
 use crate::following::Following;
 
-/// A new group that takes longer has a slow replica, and another is tried.
+/// What a first attempt has for each request. A group that takes longer has a slow replica, or the link is slow.
 const FOUNDING: Duration = Duration::from_secs(10);
 /// The pause between two attempts doubles up to this, since each packs the root anew.
 const LONGEST_RETRY: Duration = Duration::from_secs(2);
@@ -44,6 +45,25 @@ impl Drop for Unlisted {
             );
             // The room comes back when the circuit finishes, at the latest.
             runtime.spawn(async move { timeout(FOUNDING, commit(&client, command)).await });
+        }
+    }
+}
+
+/// One group that a region is being saved in.
+struct Attempt {
+    /// Decides its ID.
+    salt: [u8; 16],
+    unlisted: Option<Unlisted>,
+    /// Its seats, once it is placed.
+    spec: Option<GroupSpec>,
+}
+
+impl Attempt {
+    fn new() -> Self {
+        Self {
+            salt: random(),
+            unlisted: None,
+            spec: None,
         }
     }
 }
@@ -76,12 +96,22 @@ impl Founder {
         root: (Arc<Circuit>, Option<DepthBound>),
         more: Vec<Batch>,
     ) -> Result<(GroupSpec, Unlisted), Error> {
-        let mut pause = RETRY;
+        let (mut pause, mut patience) = (RETRY, Patience::new(FOUNDING));
+        let mut attempt = Attempt::new();
         loop {
-            let cause = match self.attempt(&name, &root, &more).await {
-                Err(cause) if !cause.is_permanent() => cause,
-                outcome => return outcome,
+            let outcome = self.attempt((&name, &root, &more), &mut attempt, &mut patience);
+            let cause = match outcome.await {
+                Ok(spec) => return Ok((spec, attempt.unlisted.expect("it is placed"))),
+                Err(cause) if cause.is_permanent() => return Err(cause),
+                Err(cause) => cause,
             };
+            let is_kept = match patience.fail().and(attempt.spec.as_ref()) {
+                Some(slow) => !has_other_nodes(&self.following.client, slow).await,
+                None => false,
+            };
+            if !is_kept {
+                attempt = Attempt::new();
+            }
             if pause == RETRY {
                 tracing::warn!(%cause, "cannot save {name} yet");
             }
@@ -93,10 +123,10 @@ impl Founder {
 
     async fn attempt(
         &self,
-        name: &str,
-        (root, depth): &(Arc<Circuit>, Option<DepthBound>),
-        more: &[Batch],
-    ) -> Result<(GroupSpec, Unlisted), Error> {
+        (name, (root, depth), more): (&str, &(Arc<Circuit>, Option<DepthBound>), &[Batch]),
+        attempt: &mut Attempt,
+        patience: &mut Patience,
+    ) -> Result<GroupSpec, Error> {
         let Following {
             capacity, checked, ..
         } = &self.following;
@@ -109,17 +139,17 @@ impl Founder {
         };
         let ((id, batches), bytes) = work_on(root.gates.len(), || {
             (
-                input.pack_within(depth.as_ref(), random()),
+                input.pack_within(depth.as_ref(), attempt.salt),
                 replica_bytes(root),
             )
         });
         if let Some(local) = &self.local {
             local.lend(root, &batches);
         }
-        let unlisted = Unlisted {
+        attempt.unlisted.get_or_insert_with(|| Unlisted {
             founder: self.clone(),
             group: Some(id),
-        };
+        });
         let group = NewGroup {
             id,
             job: self.fence.circuit.job,
@@ -127,12 +157,14 @@ impl Founder {
             purpose: Purpose::Region(self.fence),
             bytes,
         };
-        let client = self.following.client_with(FOUNDING);
-        let spec = client.found(group).await?;
-        client.save_input(&spec, batches).await?;
+        patience.begin();
+        let client = self.following.client_with(patience.time());
+        let spec = attempt.spec.insert(client.found(group).await?);
+        client.save_input(spec, batches).await?;
+        let client = client.with_patience(patience.time().max(self.following.client.patience()));
         for batch in more {
-            self.following.client.save(&spec, batch.clone()).await?;
+            client.save(spec, batch.clone()).await?;
         }
-        Ok((spec, unlisted))
+        Ok(spec.clone())
     }
 }

@@ -77,6 +77,11 @@ impl StandIn {
         self.checked.cost() < self.checked.input_cost
     }
 
+    /// Whether it has any gain but what was carried.
+    pub fn has_found_gain(&self) -> bool {
+        self.following.has_found_gain() || self.has_gained() && !self.following.has_carried()
+    }
+
     /// Whether any replica of its groups has answered.
     pub fn is_answered(&self) -> bool {
         self.is_answered.load(Relaxed)

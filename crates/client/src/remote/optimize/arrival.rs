@@ -18,6 +18,7 @@ use regraft_report::{Part, StopReason};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::unfinished::with_fault;
 use super::{RETRY, Run};
 use crate::deadline::GRACE;
 use crate::remote::collector::{Downloaded, Wanted};
@@ -58,7 +59,7 @@ impl Run<'_> {
                 return Err(error);
             }
             Some(arrival) = race.arrival() => Ok(arrival?),
-            stand_in = race.stand_in() => Err(stand_in?),
+            stand_in = race.stand_in() => Err(stand_in.map_err(|it| with_fault(it, self.fault(place).as_deref()))?),
         };
         match winner {
             Ok(arrival) => Box::pin(race.write(arrival)).await,

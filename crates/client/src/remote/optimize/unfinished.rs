@@ -23,6 +23,14 @@ const AMPLE_START: Duration = Duration::from_secs(1);
 /// counted since a client that gets no core has no chance.
 const LOOKING_TURNS: u32 = 20;
 
+/// The `error` of an input that has no result, and the `fault` that has kept it from being searched.
+pub(super) fn with_fault(error: anyhow::Error, fault: Option<&str>) -> anyhow::Error {
+    match fault {
+        Some(fault) => anyhow!("{error:#}; its fault: {fault}"),
+        None => error,
+    }
+}
+
 impl Race<'_> {
     /// What can be had without the owner, once the cluster's result can be waited for no longer.
     pub(super) async fn stand_in(&self) -> anyhow::Result<StandIn> {
@@ -174,13 +182,15 @@ impl Race<'_> {
     pub(super) async fn write_stand_in(&self, stand_in: StandIn) -> anyhow::Result<Part> {
         let Self { run, place, .. } = *self;
         let (fault, earlier) = (run.fault(place), run.verdicts[place].get().cloned());
-        let mut part = (run.collector.write(stand_in, run.stop_reason(), earlier)).await?;
+        let has_found_gain = stand_in.has_found_gain();
+        let written = (run.collector.write(stand_in, run.stop_reason(), earlier)).await;
+        let mut part = written.map_err(|it| with_fault(it, fault.as_deref()))?;
         let files = run.upload.saved[place].get().map(|it| &it.0);
         part.circuit.stale = files.is_some();
         // Nodes that all answer, but not each other, save nothing. An early gain must not hide that.
         let is_parted =
             run.following.is_long_gone() && files.is_some_and(|it| it.absent().is_empty());
-        if fault.is_some() && (part.circuit.diffs.chosen == 0 || is_parted) {
+        if fault.is_some() && (!has_found_gain || is_parted) {
             (part.circuit.fault, part.circuit.stopped) = (fault, StopReason::Fault);
         }
         Ok(part)
@@ -189,7 +199,7 @@ impl Race<'_> {
 
 impl Run<'_> {
     /// Why a circuit has no result from the cluster, unless that is mere lack of time.
-    fn fault(&self, place: usize) -> Option<String> {
+    pub(super) fn fault(&self, place: usize) -> Option<String> {
         let trouble = self.troubles[place].lock().take();
         let (Upload { id, inputs, .. }, progress) =
             (self.upload, self.following.circuits[place].borrow());

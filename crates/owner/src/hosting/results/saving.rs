@@ -6,8 +6,10 @@ use std::time::Duration;
 use anyhow::Context;
 use regraft_circuit::Cost;
 use regraft_files::Staged;
-use regraft_job::stored::{Attachments, ResultManifest, SavedResult, attachment};
+use regraft_job::patience::Patience;
+use regraft_job::stored::{Attachments, FileGroup, ResultManifest, SavedResult, attachment};
 use regraft_report::{Part, Sample, StopReason};
+use regraft_runtime::sync::Mutex;
 use regraft_store::Wire;
 use tokio::time::timeout;
 
@@ -181,7 +183,7 @@ impl Work {
         let open = |file: &Staged| {
             File::open(file.part().expect("it is written")).context(NodeFault::Disk)
         };
-        let save = || async {
+        let save = async |files: FileGroup| {
             let (mut writer, mut attachments) = (files.writer(), Attachments::new());
             for (name, bytes) in &more {
                 attachments.insert((*name).into(), writer.add(bytes).await?.into());
@@ -200,8 +202,17 @@ impl Work {
                 files,
             })
         };
+        let patience = Mutex::new(Patience::new(self.following.client.patience()));
+        let attempt = || async {
+            let mut own = *patience.lock();
+            own.begin();
+            let saved = save(files.with_patience(own.time())).await;
+            own.fail();
+            *patience.lock() = own;
+            saved
+        };
         tenure
-            .insist(save)
+            .insist(attempt)
             .await
             .context("its result could not be saved")
     }
