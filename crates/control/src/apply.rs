@@ -82,6 +82,7 @@ impl State {
                 generation,
                 to,
             } => self.reseat(group, seat, generation, to),
+            Command::Attest(group, cost) => self.attest(group, cost),
             Command::Widen(group, node) => self.widen(group, node),
             Command::Report {
                 group,

@@ -143,6 +143,10 @@ pub enum Command {
     SetAside(JobFence, String),
     /// Brings a hidden job back. It is then kept until it is deleted again, whatever its `keep_ms` was.
     Undelete(JobFence),
+
+    /// Records that a bare group has saved its input, and a selection of this cost. Its
+    /// [mark](crate::Job::attested) only falls.
+    Attest(GroupId, Option<Cost>),
 }
 
 /// What a command that is accepted returns.

@@ -71,7 +71,9 @@ impl State {
     ) {
         let (job, now_ms) = (self.import_id(&submission.id), self.now_ms());
         self.count_job(Change::Add, job, &circuits);
+        let bare = groups.iter().filter(|it| it.kind == Kind::Bare);
         let entry = Job {
+            attested: bare.map(|it| (it.id, None)).collect(),
             submission,
             submitted_ms: now_ms,
             stopped_ms: None,

@@ -1,5 +1,7 @@
 //! A job and its circuits.
 
+use std::collections::BTreeMap;
+
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_store::{BlobId, GroupId};
@@ -39,6 +41,9 @@ pub struct Job {
     pub skipped_ms: u64,
     /// In the order in which the client listed them, and then the pieces of those that are [split](Split).
     pub circuits: Vec<Circuit>,
+    /// Each [bare](crate::Kind::Bare) group whose input was confirmed, with the least cost that a fresh read has
+    /// shown, if any had a selection. A group that has less has gone back.
+    pub attested: BTreeMap<GroupId, Option<Cost>>,
 }
 
 impl Job {

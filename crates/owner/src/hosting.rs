@@ -18,7 +18,7 @@ use std::time::Duration;
 use regraft_check::Spill;
 use regraft_control::{CircuitId, JobKey, Profile};
 use regraft_controller::Orders;
-use regraft_job::stored::{ReportRequest, ResultRequest};
+use regraft_job::stored::{AcceptedRequest, ReportRequest, ResultRequest};
 use regraft_node::{Bytes, Client, Host};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::{AbortHandle, Handle};
@@ -213,6 +213,10 @@ impl Owners {
             let work = owner(circuit).and_then(|it| it.work());
             let is_reported = work.is_some_and(|it| it.hasten_report(cost));
             return Some(ReportRequest::reply(is_reported));
+        }
+        if let Some(AcceptedRequest(circuit)) = AcceptedRequest::in_call(call) {
+            let work = owner(circuit).and_then(|it| it.work());
+            return Some(AcceptedRequest::reply(work.and_then(|it| it.accepted())));
         }
         let ResultRequest(circuit) = ResultRequest::in_call(call)?;
         Some(ResultRequest::reply(match owner(circuit) {

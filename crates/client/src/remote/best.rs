@@ -3,17 +3,21 @@
 //! A circuit's regions may save gain that its owner never gets: it comes after a cut or after the last look, its
 //! replicas fall silent, or there is no time to check it. So what the replicas hold only decides whether a read is fresh.
 //! What is shown is what the owner has reported to control, which never gets worse and binds the final result.
+//! Without control that is taken [from its copies](notes). A bare group has no owner, and is held to [a mark](marks).
 //!
 //! ```text
 //! replicas ── have saved a cost ──▶ reader ── asks for it ──▶ owner ── checks, reports ──▶ control ──▶ reader
 //! ```
+
+mod marks;
+mod notes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use regraft_circuit::Cost;
-use regraft_control::{Circuit, CircuitId, Ending, Kind, Region, Seating, Stored};
+use regraft_control::{Circuit, CircuitId, Ending, JobKey, Kind, Region, Seating, Stored};
 use regraft_controller::Recency;
 use regraft_diff::Rank;
 use regraft_import::ImportedCircuit;
@@ -98,7 +102,10 @@ async fn in_time<T>(
 }
 
 async fn final_picks(client: &Client, result: Stored) -> anyhow::Result<Picks> {
-    let group = FileGroup::locate(client, result.group).await?;
+    picks_of(&FileGroup::locate(client, result.group).await?, result).await
+}
+
+async fn picks_of(group: &FileGroup, result: Stored) -> anyhow::Result<Picks> {
     let manifest = group.result(result.manifest).await?;
     match manifest.attachments.get(Picks::ATTACHMENT) {
         Some(picks) => Ok(Picks::from_bytes(&group.attached(picks).await?)?),
@@ -178,6 +185,8 @@ impl Reading {
 pub struct BestReader {
     client: Client,
     group: Option<GroupSpec>,
+    /// What a replica has told of that.
+    seating: Option<Seating>,
     /// Unknown until a replica has told what the group is.
     circuit: Option<Option<(String, u32)>>,
     /// Control's last word.
@@ -201,6 +210,7 @@ impl BestReader {
         Self {
             client: client.clone(),
             group,
+            seating: None,
             circuit,
             decided: None,
             final_picks: None,
@@ -216,7 +226,7 @@ impl BestReader {
         let (mut reading, silence) = self.read_saved().await;
         let ending = self.decided.as_ref().map(|it| it.1.ending.clone());
         match ending {
-            None => {}
+            None => reading = self.undecided(reading, silence.is_none()).await,
             Some(Some(Ending::Imported(bytes))) => self.add_imported(&bytes, &mut reading).await,
             Some(_) => {
                 let is_fresh = !reading.is_stale
@@ -230,6 +240,34 @@ impl BestReader {
             false => self.shown = reading,
         }
         (self.shown.clone(), silence)
+    }
+
+    /// What to show of a group that has `saved` this, if control has no circuit of it or has not told of that.
+    async fn undecided(&mut self, mut saved: Reading, is_answered: bool) -> Reading {
+        let client = &self
+            .client
+            .with_patience(self.patience.min(CONTROL_PATIENCE));
+        if is_answered {
+            let _it_may_be_a_circuits = self.identify(client).await;
+        }
+        let binding = match (&self.seating, &self.circuit) {
+            (Some(seating), _) if seating.kind == Kind::Bare => {
+                saved.is_stale = saved.is_stale || !marks::uphold(client, seating, &saved).await;
+                return saved;
+            }
+            // A region is no result, and an imported circuit has no other record than its groups.
+            (Some(_), Some(None)) => return saved,
+            (Some(seating), _) if seating.job == JobKey::imported(&seating.job_id) => return saved,
+            (Some(_), Some(Some((job, place)))) => {
+                let found = notes::binding_pick(client, job, *place);
+                timeout(2 * CONTROL_PATIENCE, found).await.ok().flatten()
+            }
+            _ => None,
+        };
+        Reading {
+            is_stale: true,
+            ..Reading::of_group(binding)
+        }
     }
 
     /// The best that the replicas have.
@@ -359,15 +397,22 @@ impl BestReader {
             && picks.any(|(seen, &pick)| better(seen, pick) != seen)
     }
 
-    /// Only the own group of a job's circuit needs control.
-    async fn ask_control(&mut self) -> Result<(), Error> {
-        let client = &self.client.with_patience(self.patience);
+    /// Finds out what the named group is, unless that is known.
+    async fn identify(&mut self, client: &Client) -> Result<(), Error> {
         if let (None, Some(group)) = (&self.circuit, &self.group) {
             let seating = client.seating(group).await?;
             // A list that leaves nodes out would make a majority of the rest.
             self.group = Some(GroupSpec::of(&seating).ok_or_else(Error::wrong_answer)?);
             self.circuit = Some(circuit_of(&seating));
+            self.seating = Some(seating);
         }
+        Ok(())
+    }
+
+    /// Only the own group of a job's circuit needs control.
+    async fn ask_control(&mut self) -> Result<(), Error> {
+        let client = &self.client.with_patience(self.patience);
+        self.identify(client).await?;
         let Some(Some((id, place))) = self.circuit.clone() else {
             return Ok(());
         };

@@ -32,6 +32,7 @@ const LAST_TRIPS: f64 = 7.0;
 const MOST_LAST_SHARE: f64 = 0.5;
 /// Control has news at least once a second. After this long without, it is taken to be out of reach.
 const SILENCE: Duration = Duration::from_secs(3);
+const MOST_VOTERS: usize = 9;
 /// After this long it is no mere election. The nodes are then asked for their groups as often.
 const ABSENCE: Duration = Duration::from_secs(10);
 /// However near the end, downloads may stand still for this long, and for so many round trips.
@@ -326,6 +327,12 @@ impl<'a> Following<'a> {
         }
     }
 
+    /// Whether so many nodes are down that control's silence may be no mere election.
+    fn lacks_majority(&self) -> bool {
+        let client = &self.upload.client;
+        2 * client.unreached().len() >= client.cluster_size().min(MOST_VOTERS)
+    }
+
     /// Gives each circuit its urgency, and returns the commands for new deadlines.
     fn plan(&self) -> impl Iterator<Item = Command> {
         let (now_s, now_ms) = (
@@ -350,7 +357,9 @@ impl<'a> Following<'a> {
         let least = match is_stopping.then(|| heard.finish_at.elapsed()) {
             _ if self.standing.fault.get().is_some() => Urgency::Over,
             Some(waited) if waited >= STOPPING.1 => Urgency::Over,
-            Some(_) if silence >= SILENCE => Urgency::Overdue,
+            Some(_) if silence >= 2 * SILENCE || silence >= SILENCE && self.lacks_majority() => {
+                Urgency::Overdue
+            }
             Some(waited) if waited >= STOPPING.0 => Urgency::Late,
             _ => Urgency::Far,
         };

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use regraft_circuit::Cost;
 use regraft_store::planted::Bug;
 use regraft_store::{GroupId, MAX_REPLICAS, Seat};
 
@@ -37,6 +38,15 @@ impl State {
         holder
             .filter(|it| it.generation == generation)
             .ok_or(Refusal::Superseded)
+    }
+
+    pub(super) fn attest(&mut self, id: GroupId, cost: Option<Cost>) -> Checked {
+        let &Group { job, kind, .. } = self.group(id)?;
+        require_valid(kind == Kind::Bare, "only a bare group has a mark")?;
+        let job = self.tables.jobs.get_mut(&job).ok_or(Refusal::NoSuchJob)?;
+        let mark = job.attested.entry(id).or_default();
+        *mark = mark.iter().chain(&cost).min().copied();
+        Ok(())
     }
 
     pub(super) fn place(&mut self, new: NewGroup, nodes: &[NodeId]) -> Checked {

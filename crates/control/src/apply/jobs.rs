@@ -60,6 +60,7 @@ impl State {
         let job = Job {
             submission,
             submitted_ms: self.now_ms(),
+            attested: Default::default(),
             stopped_ms: None,
             finished_ms: names.is_empty().then_some(self.now_ms()),
             skipped_ms: 0,

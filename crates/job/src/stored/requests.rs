@@ -2,7 +2,7 @@
 
 use anyhow::anyhow;
 use regraft_circuit::Cost;
-use regraft_control::CircuitId;
+use regraft_control::{Best, CircuitId};
 use regraft_node::{Bytes, Client, Error};
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
@@ -70,5 +70,36 @@ impl ReportRequest {
     pub async fn send(self, client: &Client, owner: &OwnerAddress) -> bool {
         let reply = call(client, owner, [Self::PREFIX, &self.to_bytes()]).await;
         reply.is_ok_and(|it| it == Self::reply(true))
+    }
+}
+
+/// Asks the owner of a circuit for the last best that control has accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptedRequest(pub CircuitId);
+
+#[derive(Serialize, Deserialize)]
+struct AcceptedReply(Option<Best>);
+
+impl Wire for AcceptedRequest {}
+impl Wire for AcceptedReply {}
+
+impl AcceptedRequest {
+    /// No other call to a node's service starts so.
+    const PREFIX: &[u8] = b"\xffaccepted";
+
+    /// The request in a `call` to a node's service, if it is one.
+    pub fn in_call(call: &[u8]) -> Option<Self> {
+        Self::from_bytes(call.strip_prefix(Self::PREFIX)?).ok()
+    }
+
+    /// The answer to that call, which comes at once.
+    pub fn reply(best: Option<Best>) -> Bytes {
+        AcceptedReply(best).to_bytes().into()
+    }
+
+    /// Asks `owner`, once.
+    pub async fn send(self, client: &Client, owner: &OwnerAddress) -> Option<Best> {
+        let reply = call(client, owner, [Self::PREFIX, &self.to_bytes()]).await;
+        AcceptedReply::from_bytes(&reply.ok()?).ok()?.0
     }
 }

@@ -6,6 +6,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use regraft_circuit::Cost;
 use regraft_control::{Applied, Command, NewGroup, Purpose, Refusal, Seating, Submission};
 use regraft_controller::Error as ControlError;
 use regraft_runtime::collections::HashMap;
@@ -138,6 +139,14 @@ impl Client {
             bytes,
         })
         .await
+    }
+
+    /// Has control [record](Command::Attest) that the bare `group` has its input, and a selection of this `cost`.
+    pub async fn attest(&self, group: GroupId, cost: Option<Cost>) -> Result<(), Error> {
+        let proposed = self.control().propose(vec![Command::Attest(group, cost)]);
+        let outcomes = timeout(self.patience, proposed).await;
+        let outcome = outcomes.unwrap_or(Err(ControlError::NoLeader))?.remove(0);
+        Ok(outcome.map(drop).map_err(ControlError::from)?)
     }
 
     /// Asks control where `group` is. One of which that knows nothing is [`Error::Deleted`].

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use regraft_circuit::Cost;
-use regraft_control::{Ending, Fence};
+use regraft_control::{Best, Ending, Fence};
 use regraft_job::Demand;
 use regraft_job::stored::{SavedResult, attachment};
 use regraft_report::StopReason;
@@ -54,6 +54,8 @@ pub(super) struct Work {
     lack: Mutex<Option<String>>,
     /// The searched cost of the last graph on which control has had its word.
     reported_at: Mutex<Option<Cost>>,
+    /// The last best that control has accepted.
+    accepted: Mutex<Option<Best>>,
     /// Is notified again and again while a reader waits for a report.
     report_wanted: Notify,
     /// Whether a group on the way to its best has no replica left, so that no successor could follow it.
@@ -127,6 +129,7 @@ impl Work {
         };
         let owner = Owner::new(following.clone(), mandate);
         Ok(Self {
+            accepted: Mutex::new(brief.circuit.best.clone()),
             dossier,
             recipe,
             staging,

@@ -26,6 +26,8 @@ use crate::owner::{Moments, RETRY, commit};
 pub(super) const FIRST_EPOCH: u32 = 2;
 /// What a circuit whose deadline has passed still gets for its last diffs.
 const GRACE_MS: u64 = 1_500;
+/// What one that is stopped gets at most, since its steward may have to be replaced. Without a fault it ends at once.
+const STOPPING_MS: u64 = 7_000;
 /// What is out of reach for this long, and past the deadline, counts as lost. An ending is for good, so
 /// machines have time to start again.
 const LOST_AFTER: Duration = Duration::from_secs(600);
@@ -125,6 +127,14 @@ impl Tenure {
         self.is_stopped.store(true, Relaxed);
     }
 
+    /// What it gets for its last diffs once its deadline has come.
+    fn grace_ms(&self) -> u64 {
+        match self.is_interrupted.load(Relaxed) {
+            true => STOPPING_MS,
+            false => GRACE_MS,
+        }
+    }
+
     /// Tells whether the deadline has moved.
     pub fn set_deadline(&self, ownership: Ownership) -> bool {
         self.is_interrupted.store(ownership.is_interrupted, Relaxed);
@@ -136,7 +146,7 @@ impl Tenure {
         let is_stop = due_ms <= now_ms + RETRY.as_millis() as u64;
         self.is_stopped.fetch_or(is_stop, Relaxed);
         let least_ms = if is_stop {
-            GRACE_MS
+            self.grace_ms()
         } else {
             (due_ms - now_ms) / 3
         };
@@ -153,7 +163,7 @@ impl Tenure {
         load.since_ms = now_ms;
         load.least_cutoff_ms = now_ms
             + if is_resumed && half_ms == 0 {
-                GRACE_MS
+                self.grace_ms()
             } else {
                 half_ms
             };

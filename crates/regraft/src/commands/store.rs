@@ -234,6 +234,7 @@ fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()>
             .found_unowned((&job, &name), id, Purpose::Bare, bytes)
             .await?;
         client.save_input(&spec, batches).await?;
+        client.attest(id, None).await?;
         Ok(spec)
     })?;
     let names: Vec<_> = spec.replicas.iter().map(NodeName::as_str).collect();

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use regraft_circuit::Cost;
-use regraft_control::Command;
+use regraft_control::{Best, Command};
 use regraft_runtime::time::Instant;
 use tokio::time::sleep;
 
@@ -74,6 +74,11 @@ impl Work {
         is_reported
     }
 
+    /// The last best that control has accepted. No final result is worse.
+    pub fn accepted(&self) -> Option<Best> {
+        self.accepted.lock().clone()
+    }
+
     async fn unless_hastened<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
@@ -119,7 +124,8 @@ impl Work {
                     sleep(self.report_gap()).await;
                 }
                 if let Some(best) = best {
-                    commit(client, Command::Improve(tenure.fence, best)).await?;
+                    commit(client, Command::Improve(tenure.fence, best.clone())).await?;
+                    *self.accepted.lock() = Some(best);
                 }
                 *self.reported_at.lock() = Some(appraised);
                 anyhow::Ok(())

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use regraft_circuit::Cost;
 use regraft_consensus::Peer;
 use regraft_control::{Health, Kind, Seated, Seating, Stage};
 use regraft_controller::{Overview, split_contact};
 use regraft_node::GroupStatus;
-use regraft_store::{MAX_REPLICAS, SAVED_COPIES, quorum};
+use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 use serde::Serialize;
 
 use super::Report;
@@ -168,6 +169,16 @@ fn is_unused(survey: &Survey, group: &regraft_control::Seating) -> bool {
     group.kind == Kind::Files && is_for_inputs && survey.jobs.as_ref().is_some_and(has_none)
 }
 
+/// Whether all replicas of a bare `group` have caught up, and are dearer than its `mark`.
+fn has_gone_back(survey: &Survey, group: &Seating, mark: Cost) -> bool {
+    let mut replicas = group
+        .seats
+        .iter()
+        .filter_map(|it| survey.serving(group, it));
+    survey.caught_up(group) == group.seats.len()
+        && replicas.all(|it| it.cost().is_some_and(|cost| cost > mark))
+}
+
 /// One line for each job that has lost a part, or may have.
 fn losses(survey: &Survey) -> impl Iterator<Item = String> {
     let (mut losses, mut doubts) = (BTreeMap::new(), BTreeMap::new());
@@ -177,11 +188,13 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
             format!("no replica has the result of {}", circuit.escape_debug()),
         );
     }
+    let marks = survey.jobs.iter().flatten().flat_map(|it| &it.attested);
+    let marks = BTreeMap::from_iter(marks.map(|(&group, &cost)| (group, cost)));
     for group in survey.groups.values() {
         let is_empty = |it: &GroupStatus| match group.kind {
             Kind::Files => it.version == 0 && group.stage != Stage::Placed,
             Kind::Region(_) => it.input_cost.is_none() && group.stage != Stage::Placed,
-            Kind::Bare => it.input_cost.is_none(),
+            Kind::Bare => it.input_cost.is_none() && marks.contains_key(&group.group),
         };
         // Five new disks never catch up.
         let is_blank = |seat: &regraft_control::Seated| {
@@ -199,6 +212,16 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
             losses.insert(
                 &group.job_id,
                 format!("no replica has anything of group {}", group.group),
+            );
+        } else if (marks.get(&group.group).copied().flatten())
+            .is_some_and(|mark| has_gone_back(survey, group, mark))
+        {
+            losses.insert(
+                &group.job_id,
+                format!(
+                    "no replica of group {} has a best that was read",
+                    group.group
+                ),
             );
         } else if group.may_lack_saved {
             doubts.insert(&group.job_id, group.group);
@@ -253,7 +276,7 @@ fn steps(survey: &Survey) -> impl Iterator<Item = Advice> {
             .filter(|it| serving(it).is_some_and(|it| it.cannot_save));
         let cut_off = Vec::from_iter(cut_off.map(|it| Step::MendLinks(&it.name)));
         let mut repairs = spreading(survey, group);
-        if repairs.is_empty() && !is_stuck && ready.len() - cut_off.len() < quorum(seats.len()) {
+        if repairs.is_empty() && !is_stuck {
             repairs = cut_off;
         }
         let is_harmed = is_stuck || !repairs.is_empty();
@@ -290,9 +313,8 @@ fn spreading<'a>(survey: &Survey, group: &'a Seating) -> Vec<Step<'a>> {
 fn line(step: Step, victims: &str, is_stuck: bool) -> Advice {
     let too_few = format!("saves wait in {victims}, on fewer than {SAVED_COPIES} machines");
     match step {
-        // Nodes are moved one at a time, with a wait between.
-        Step::Move(name) => remark(format!("move {name} to a machine of its own: {too_few}")),
-        Step::AllowFewHosts => remark(format!(
+        Step::Move(name) => pressing(format!("move {name} to a machine of its own: {too_few}")),
+        Step::AllowFewHosts => pressing(format!(
             "add machines, or run `cluster init` with --allow-few-hosts: {too_few}"
         )),
         Step::MendLinks(name) => pressing(format!(

@@ -34,7 +34,8 @@ pub struct Samples {
 }
 
 impl Samples {
-    pub async fn take(client: &Client, node: &NodeName, is_thorough: bool) -> Result<Self, Error> {
+    /// Takes the first sample, which stands for both until [`Samples::finish`], and lets the gap pass.
+    pub async fn begin(client: &Client, node: &NodeName, is_thorough: bool) -> Result<Self, Error> {
         let mut before = client.status(node).await;
         if is_thorough && matches!(before, Err(Error::Unreachable { .. })) {
             // It may have been started a moment ago.
@@ -44,10 +45,13 @@ impl Samples {
         let (before, gap) = (before?, tokio::time::sleep(SAMPLE_GAP));
         let trial = OptionFuture::from(is_thorough.then(|| client.try_links(node)));
         tokio::join!(trial, gap).0.transpose()?;
-        Ok(Self {
-            before,
-            after: client.status(node).await?,
-        })
+        let after = before.clone();
+        Ok(Self { before, after })
+    }
+
+    pub async fn finish(self, client: &Client, node: &NodeName) -> Result<Self, Error> {
+        let after = client.status(node).await?;
+        Ok(Self { after, ..self })
     }
 
     /// How fast a figure grew; zero if a sample lacks it or the node restarted between the two.

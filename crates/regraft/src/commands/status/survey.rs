@@ -1,6 +1,7 @@
 //! What control and the nodes say at about one moment.
 //!
 //! Control takes seconds to call a node down. So whatever the nodes can show for themselves is taken from them.
+//! They answer only for what control has said before their last samples, and still says after them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,6 +32,15 @@ pub struct Sighting {
     pub samples: Result<Samples, Error>,
 }
 
+impl Sighting {
+    async fn finish(mut self, client: &Client) -> Self {
+        if let Ok(begun) = self.samples {
+            self.samples = begun.finish(client, &self.name).await;
+        }
+        self
+    }
+}
+
 /// See the module.
 pub struct Survey {
     pub cluster: Arc<Cluster>,
@@ -59,7 +69,7 @@ impl Survey {
         .await;
         let overview = overview.ok().and_then(Result::ok);
         let sight = async |(name, address, member): (NodeName, _, _)| Sighting {
-            samples: Samples::take(client, &name, is_thorough).await,
+            samples: Samples::begin(client, &name, is_thorough).await,
             name,
             address,
             member,
@@ -81,7 +91,11 @@ impl Survey {
             }
             (None, client.census(None).await)
         };
-        let (nodes, (jobs, groups)) = tokio::join!(sampling, reading);
+        let (nodes, (mut jobs, mut groups)) = tokio::join!(sampling, reading);
+        let mut nodes = join_all(nodes.into_iter().map(|it| it.finish(client))).await;
+        if let Some(jobs) = &mut jobs {
+            drop_deleted(client, (jobs, &mut groups), &mut nodes).await;
+        }
         let mut survey = Self {
             cluster,
             overview,
@@ -226,6 +240,24 @@ async fn roll(
     all.into_iter()
         .map(|(name, (address, member))| (name, address, member))
         .collect()
+}
+
+/// Leaves out the `jobs` that have been deleted since they were read, and their `groups`.
+async fn drop_deleted(
+    client: &Client,
+    (jobs, groups): (&mut Vec<Job>, &mut Vec<Seating>),
+    nodes: &mut [Sighting],
+) {
+    let Ok(Ok(kept)) = timeout(client.patience(), client.control().jobs()).await else {
+        return;
+    };
+    let kept = BTreeSet::from_iter(kept.into_iter().map(|it| it.submission.id));
+    jobs.retain(|it| kept.contains(&it.submission.id));
+    let deleted = groups.extract_if(.., |it| !kept.contains(&it.job_id));
+    let deleted = BTreeSet::from_iter(deleted.map(|it| it.group));
+    for samples in nodes.iter_mut().flat_map(|it| &mut it.samples) {
+        samples.after.groups.retain(|it| !deleted.contains(&it.id));
+    }
 }
 
 /// Every job and its groups. One that is deleted meanwhile is left out.
