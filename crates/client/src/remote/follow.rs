@@ -42,7 +42,7 @@ const LEAST_PATIENCE: (Duration, u32) = (Duration::from_millis(120), 2);
 const PAUSE_PER_RESULT: Duration = Duration::from_millis(20);
 /// After an interruption, a circuit is late once none has finished for the first of these, and over after
 /// the second.
-const STOPPING: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(10));
+const STOPPING: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(9));
 /// Without control, groups may lack their majorities too, and are then slow to follow. So a stand-in begins
 /// this long before its circuit is due, but at most one part in so many of the time.
 const SILENT_LEAD: (Duration, u32) = (Duration::from_secs(6), 3);

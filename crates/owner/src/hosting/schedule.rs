@@ -13,6 +13,7 @@ use std::cmp::Reverse;
 
 use regraft_job::pace::review_lap;
 
+use super::tenure::GRACE_MS;
 use crate::pace::slack_ms;
 
 /// For the last diffs to be saved, chosen and checked: this, and one part in so many of the job's time up to a bound.
@@ -73,11 +74,9 @@ pub(super) fn times(loads: &[Load], cores: usize) -> Vec<[u64; 3]> {
             (review_lap(load.region_gates).as_millis() as u64).min(load.job_ms / REVIEW_PART);
         let ending_ms = (settling_ms + review_ms).min(cutoff_ms.saturating_sub(load.since_ms) / 2);
         let search_end_ms = (cutoff_ms - ending_ms).min(load.due_ms);
-        times[place] = [
-            search_end_ms,
-            search_end_ms + (cutoff_ms - search_end_ms) * 3 / 5,
-            cutoff_ms,
-        ];
+        // The further time of a stopped circuit is for its steward, and not for its workers.
+        let closing_ms = (cutoff_ms - search_end_ms).min(ending_ms.max(GRACE_MS));
+        times[place] = [search_end_ms, search_end_ms + closing_ms * 3 / 5, cutoff_ms];
     }
     times
 }

@@ -25,7 +25,7 @@ use crate::owner::{Moments, RETRY, commit};
 /// A circuit's epoch rises with its upload, and with its first owner.
 pub(super) const FIRST_EPOCH: u32 = 2;
 /// What a circuit whose deadline has passed still gets for its last diffs.
-const GRACE_MS: u64 = 1_500;
+pub(super) const GRACE_MS: u64 = 1_500;
 /// What one that is stopped gets at most, since its steward may have to be replaced. Without a fault it ends at once.
 const STOPPING_MS: u64 = 7_000;
 /// What is out of reach for this long, and past the deadline, counts as lost. An ending is for good, so

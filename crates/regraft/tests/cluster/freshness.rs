@@ -1,7 +1,8 @@
 //! What is called fresh, and what ends a job.
 
-mod distance;
+pub mod distance;
 mod ending;
+mod records;
 mod spelling;
 
 use std::io::{BufRead, BufReader};
@@ -122,6 +123,64 @@ fn a_job_with_no_fault_ends_fresh_and_no_later_selection_changes_its_result() {
     }
 }
 
+/// Kills most voters of eight nodes, but at most two of the `spared`.
+fn kill_control(cluster: &Cluster, spared: &[&str]) {
+    let (mut voters, _) = cluster.voters_and_others();
+    voters.sort_by_key(|it| spared.contains(&it.as_str()));
+    cluster.kill_all(&voters[..4]);
+}
+
+#[test]
+fn without_control_a_final_result_is_fetched_and_its_reads_are_stale_until_that_is_back() {
+    let cluster = Cluster::searching(8);
+    let run = exhaust(&cluster);
+    let circuit = cluster.status()["circuits"][0].take();
+    let (id, replicas) = (
+        circuit["group"].as_str().unwrap(),
+        strings(&circuit["replicas"]),
+    );
+    let named = format!("{id}@{}", replicas.join(","));
+    let marks = |turn: usize, timeout: &str| {
+        let fetch = ["fetch", run["job"].as_str().unwrap(), timeout];
+        let fetched = report(&cluster, &fetch, &format!("fetched{turn}"))["circuits"][0].take();
+        assert_eq!(fetched["after"], run["circuits"][0]["after"]);
+        let files = [
+            "a.qasm".into(),
+            format!("{turn}.qasm"),
+            format!("{turn}.proof"),
+        ];
+        let mut export = cluster.command(&["store", "export", id, timeout]);
+        let exported = exchange(export.args(files.map(|it| cluster.path(&it))), &[]).remove(0);
+        let lines = [exported, best(&cluster, id), best(&cluster, &named)];
+        assert!(
+            lines.iter().all(|it| it["cost"]["two_qubit"] == 1),
+            "{lines:?}"
+        );
+        let [exported, best, named] = lines;
+        [fetched, exported, best, named].map(|it| it["stale"] == true)
+    };
+    kill_control(&cluster, &replicas);
+    assert_eq!(marks(0, "--timeout=4s"), [false, false, true, true]);
+    cluster.up(8);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    assert_eq!(marks(1, "--timeout=30s"), [false; 4]);
+}
+
+/// Only control knows whether its seats have moved, and what has been read before.
+#[test]
+fn a_stored_group_is_stale_without_control() {
+    let cluster = Cluster::new(8);
+    let group = cluster.create_pairs(1);
+    group.save(&group.cancellations(0..1));
+    assert_eq!(group.best()["stale"], false);
+    kill_control(&cluster, &group.replicas());
+    let best = group.best();
+    assert!(
+        best["stale"] == true && best["cost"]["gates"] == 0,
+        "{best}"
+    );
+}
+
 #[test]
 fn a_list_that_leaves_nodes_out_makes_no_majority_of_the_rest() {
     let cluster = Cluster::new(5);
@@ -165,6 +224,25 @@ fn ctrl_c_ends_the_wait_for_a_cluster_that_is_down() {
     eventually("it has begun", || cluster.path("out").exists());
     kill(Pid::from_raw(client.0.id() as i32), SIGINT).unwrap();
     assert_eq!(client.0.wait().unwrap().code(), Some(130));
+}
+
+#[test]
+fn a_circuit_that_ctrl_c_keeps_from_being_sent_is_not_stale() {
+    // Control goes on, but nothing can be saved.
+    let cluster = Cluster::new(3);
+    cluster.kill("node0");
+    let input = cluster.path("a.qasm");
+    std::fs::write(&input, PAIRS).unwrap();
+    let mut command = cluster.command(&["optimize", "--time=10m"]);
+    command.arg(&input).arg("--out").arg(cluster.path("out"));
+    let mut client = Node::spawn(command.stderr(Stdio::piped()));
+    let mut said = BufReader::new(client.0.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().starts_with("job ")));
+    kill(Pid::from_raw(client.0.id() as i32), SIGINT).unwrap();
+    assert_eq!(client.0.wait().unwrap().code(), Some(130));
+    let report = std::fs::read(cluster.path("out/report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    assert_eq!(report["circuits"][0]["stale"], false, "{report}");
 }
 
 #[test]

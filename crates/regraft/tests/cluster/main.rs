@@ -21,6 +21,7 @@ mod region_faults;
 mod regions;
 mod reports;
 mod scheduling;
+mod slow_links;
 mod store;
 mod unsearched;
 mod upgrade;

@@ -3,6 +3,7 @@
 mod backup;
 mod blackouts;
 mod control;
+mod creating;
 mod damage;
 mod examples;
 mod forks;

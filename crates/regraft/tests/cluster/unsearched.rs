@@ -1,5 +1,7 @@
 //! A fault that keeps a circuit from being searched never looks like success.
 
+mod lasting;
+mod slow_answers;
 mod stewards;
 mod wardens;
 
@@ -46,6 +48,35 @@ fn a_cluster_with_no_search_thread_is_a_fault() {
     let cluster = Cluster::new(5);
     let output = optimize(&cluster, "4s").output().unwrap();
     expect_fault(&output, "no node that answers has a search thread");
+}
+
+/// A built-in library loads at once, so such a time may run out at any step.
+#[test]
+fn a_time_that_is_too_short_for_any_search_is_not_blamed_on_the_cluster() {
+    let cluster = Cluster::searching(1);
+    for time in ["1ms", "5ms", "25ms"] {
+        let output = optimize(&cluster, time).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.success() || said.contains("--time ran out"),
+            "{time}: {said}"
+        );
+    }
+}
+
+#[test]
+fn a_silent_cluster_is_blamed_only_if_it_had_the_time_to_answer() {
+    let cluster = Cluster::new(1);
+    cluster.signal("node0", nix::sys::signal::SIGSTOP);
+    let outputs = ["300ms", "4s"].map(|time| optimize(&cluster, time).output().unwrap());
+    cluster.signal("node0", nix::sys::signal::SIGCONT);
+    for (output, cause) in outputs
+        .iter()
+        .zip(["--time ran out", "cannot reach the cluster"])
+    {
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains(cause), "{said}");
+    }
 }
 
 #[test]
@@ -154,7 +185,7 @@ fn nodes_that_die_before_any_search_are_named() {
     eventually("the circuit is saved", || {
         cluster.status()["circuits"][0]["input_cost"].is_object()
     });
-    (0..5).for_each(|node| cluster.kill(&format!("node{node}")));
+    cluster.kill_all(&cluster.voters_and_others().0);
     expect_fault(&client.wait_with_output().unwrap(), "cannot reach node");
 }
 
@@ -177,6 +208,15 @@ impl Service for Starved {
 
 /// Does `work` while the last node has such a thread.
 fn with_starved_node<T>(cluster: &Cluster, work: impl FnOnce(&regraft_node::Cluster) -> T) -> T {
+    with_service(cluster, Arc::new(Starved), work)
+}
+
+/// Does `work` while the last node runs in this process, with this `service`.
+fn with_service<T>(
+    cluster: &Cluster,
+    service: Arc<dyn Service>,
+    work: impl FnOnce(&regraft_node::Cluster) -> T,
+) -> T {
     let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
     let member = file.members().last().unwrap();
     let (name, startup) = (
@@ -191,7 +231,7 @@ fn with_starved_node<T>(cluster: &Cluster, work: impl FnOnce(&regraft_node::Clus
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _within = runtime.enter();
     let host = Host::start_with(&file, &cluster.path(&format!("{name}/data")), startup).unwrap();
-    host.set_service(Arc::new(Starved));
+    host.set_service(service);
     succeed(&mut cluster.command(&["status", "--wait=60s"]));
     let outcome = work(&file);
     host.shut_down();
@@ -205,6 +245,48 @@ fn a_circuit_that_had_ample_time_and_no_search_is_a_fault() {
     expect_fault(&output, "though the job had the time");
 }
 
+/// Its 100 circuits would need 21 s.
+#[test]
+fn a_short_batch_that_stands_still_is_a_fault() {
+    let cluster = Cluster::new(1);
+    let mut batch = optimize(&cluster, "20s");
+    for copy in (1..100).map(|number| cluster.path(&format!("a{number}.qasm"))) {
+        std::fs::copy(cluster.path("a.qasm"), &copy).unwrap();
+        batch.arg(copy);
+    }
+    let output = with_starved_node(&cluster, |_| batch.output().unwrap());
+    expect_fault(&output, "though the job had the time");
+}
+
+#[test]
+fn carried_gain_does_not_hide_that_nothing_searches() {
+    let cluster = Cluster::new(3);
+    let blocks = "h q[0];\ncx q[0],q[1];\ncx q[0],q[1];\nbarrier q;\n".repeat(20);
+    let text = format!("OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[2];\n{blocks}");
+    std::fs::write(cluster.path("a.qasm"), text).unwrap();
+    let night = ["optimize", "a.qasm", "--out=out", "--json", "--threads=2"];
+    succeed(
+        regraft()
+            .args(night)
+            .arg("--tries=2M")
+            .current_dir(cluster.path("")),
+    );
+    for regions in ["--regions=1", "--regions=3"] {
+        let mut command = cluster.command(&night);
+        command.args(["--from=out", "--time=6s", regions]);
+        let output = command.current_dir(cluster.path("")).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        let result = &serde_json::from_slice::<Value>(&output.stdout).unwrap()["circuits"][0];
+        assert_eq!(result["fault"], "no node that answers has a search thread");
+        assert!(
+            result["carried"] == 40 && result["gain"]["saved"] == 0,
+            "{result}"
+        );
+        let files = ["verify", "a.qasm", "out/a.qasm", "out/a.proof"];
+        succeed(regraft().args(files).current_dir(cluster.path("")));
+    }
+}
+
 #[test]
 fn nodes_that_die_before_any_search_are_named_though_the_circuit_has_moved() {
     let cluster = Cluster::new(8);
@@ -214,7 +296,7 @@ fn nodes_that_die_before_any_search_are_named_though_the_circuit_has_moved() {
             cluster.status()["circuits"][0]["input_cost"].is_object()
         });
         let dead = three_holders(&cluster);
-        dead.iter().for_each(|name| cluster.kill(name));
+        cluster.kill_all(&dead);
         await_move(&cluster, &dead);
         client.wait_with_output().unwrap()
     });

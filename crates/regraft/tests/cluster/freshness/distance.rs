@@ -47,13 +47,13 @@ fn distant_port(port: u16, delay: Duration) -> u16 {
     own
 }
 
-#[test]
-fn a_short_job_ends_fresh_though_its_client_is_far_away() {
-    let (cluster, far) = (Cluster::searching(5), tempfile::tempdir().unwrap());
+/// A folder with the keys and a `cluster.toml` by which each node has this `delay` each way.
+pub fn far_from(cluster: &Cluster, delay: Duration) -> tempfile::TempDir {
+    let far = tempfile::tempdir().unwrap();
     let file = cluster.path("cluster.toml");
     let mut text = std::fs::read_to_string(&file).unwrap();
     for member in regraft_node::Cluster::load(&file).unwrap().members() {
-        let port = distant_port(member.port, Duration::from_millis(100));
+        let port = distant_port(member.port, delay);
         text = text.replace(
             &format!("port = {}\n", member.port),
             &format!("port = {port}\n"),
@@ -67,6 +67,13 @@ fn a_short_job_ends_fresh_though_its_client_is_far_away() {
             .arg(cluster.path("keys"))
             .arg(far.path()),
     );
+    far
+}
+
+#[test]
+fn a_short_job_ends_fresh_though_its_client_is_far_away() {
+    let cluster = Cluster::searching(5);
+    let far = far_from(&cluster, Duration::from_millis(100));
     let run = |args: &str| succeed(regraft().current_dir(&far).args(args.split(' '))).stdout;
     run("generate --gates 5000 --shape non-repeating --out a.qasm");
     let report = run("optimize a.qasm --cluster cluster.toml --time 12s --out out --json");

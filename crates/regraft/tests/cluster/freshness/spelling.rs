@@ -1,67 +1,208 @@
 //! Results that are searched in other gates than they are written in.
 
-use regraft_diff::root_id;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use std::process::Stdio;
+
+use regraft_circuit::Cost;
+use regraft_control::Ending;
+use regraft_diff::{DiffId, root_id};
+use regraft_job::stored::{FileGroup, Note, SavedResult};
 use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use serde_json::{Value, json};
 
 use super::report;
-use crate::harness::{Cluster, Node, eventually, exchange, succeed};
+use crate::harness::{Cluster, Node, eventually, exchange, strings};
 
-/// Fetches into `early`, saves a gain that is spelt in more gates, and fetches the final result into `folder`.
-/// Returns the cost of each result.
-fn fetched_around_a_gain(folder: &str) -> [[i64; 2]; 2] {
-    let (cluster, rules) = (Cluster::new(3), "--rules=rz-sx-x-ecr");
-    let text = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; \
-        cx q[2],q[3]; h q[3]; cx q[2],q[3]; x q[0]; cx q[0],q[1]; x q[0];";
-    let input = cluster.path("a.qasm");
-    std::fs::write(&input, text).unwrap();
-    let mut optimize = cluster.command(&["optimize", rules, "--time=10m", "--threads=2"]);
-    let _client = Node::spawn(
-        optimize
-            .args(["--coupling=all", "--out"])
-            .args([cluster.path("out"), input]),
-    );
-    let mut circuit = Value::Null;
-    eventually("the circuit is sent", || {
-        circuit = cluster.status()["circuits"][0].clone();
-        !circuit["input_cost"].is_null()
-    });
-    let [group, job] = ["group", "job"].map(|it| circuit[it].as_str().unwrap());
-    let library = Library::named("rz-sx-x-ecr")
-        .unwrap()
-        .listed()
-        .with_lemmas();
-    let lowered = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
-    let root = root_id(&lowered.circuit, library.id());
-    let gate = |index: u32| json!(format!("{root}:{index}"));
-    let save = |rule: &str, consumes: &[Value]| {
-        let mut command = cluster.command(&["store", "save", group, rules, "--timeout=1m"]);
+const ECR: &str = "rz-sx-x-ecr";
+const TEXT: &str = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; \
+    cx q[2],q[3]; h q[3]; cx q[2],q[3]; x q[0]; cx q[0],q[1]; x q[0];";
+
+fn cost(counts: &Value) -> [i64; 2] {
+    ["two_qubit", "gates"].map(|it| counts[it].as_i64().unwrap())
+}
+
+/// A circuit on a cluster with no workers.
+struct Stored {
+    client: Node,
+    cluster: Cluster,
+    group: String,
+    job: String,
+    root: DiffId,
+    rules: &'static str,
+    is_running: bool,
+}
+
+impl Stored {
+    /// By an `optimize` with these options that keeps running.
+    fn new(text: &str, rules: &'static str, coupling: &str) -> Self {
+        Self::on(Cluster::new(3), text, rules, coupling)
+    }
+
+    fn on(cluster: Cluster, text: &str, rules: &'static str, coupling: &str) -> Self {
+        let input = cluster.path("a.qasm");
+        std::fs::write(&input, text).unwrap();
+        let mut optimize =
+            cluster.command(&["optimize", "--rules", rules, "--time=10m", "--threads=2"]);
+        optimize.args(["--coupling", coupling, "--out"]);
+        let client = Node::spawn(optimize.arg(cluster.path("out")).arg(&input));
+        let mut circuit = Value::Null;
+        eventually("the circuit is sent", || {
+            circuit = cluster.status()["circuits"][0].clone();
+            !circuit["input_cost"].is_null()
+        });
+        let [group, job] = ["group", "job"].map(|it| circuit[it].as_str().unwrap().to_owned());
+        let library = match rules {
+            ECR => Library::named(ECR).unwrap().listed().with_lemmas().into(),
+            _ => Library::builtin(),
+        };
+        let lowered = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+        let root = root_id(&lowered.circuit, library.id());
+        Self {
+            client,
+            cluster,
+            group,
+            job,
+            root,
+            rules,
+            is_running: true,
+        }
+    }
+
+    fn gate(&self, index: u32) -> Value {
+        json!(format!("{}:{index}", self.root))
+    }
+
+    fn save(&self, rule: &str, consumes: &[Value]) -> Value {
+        let mut command = self.cluster.command(&[
+            "store",
+            "save",
+            &self.group,
+            "--rules",
+            self.rules,
+            "--timeout=1m",
+        ]);
         let saved =
             exchange(&mut command, &[json!({"rule": rule, "consumes": consumes})]).remove(0);
         assert_eq!(saved["status"], "saved", "{saved}");
         saved
-    };
-    let fetch_at = |folder, is_last: bool| {
+    }
+
+    fn await_best(&self, gates: i64) {
+        assert_eq!(self.await_fresh()["cost"]["gates"], gates);
+    }
+
+    fn await_fresh(&self) -> Value {
+        let mut best = Value::Null;
         eventually("the owner has checked every diff", || {
-            let best = exchange(&mut cluster.command(&["store", "best", group]), &[]);
-            best[0]["stale"] == false && best[0]["cost"]["gates"] == 8
+            let mut read = self.cluster.command(&["store", "best", &self.group]);
+            best = exchange(&mut read, &[]).remove(0);
+            best["stale"] == false
         });
-        if is_last {
-            succeed(&mut cluster.command(&["stop", job]));
-            succeed(&mut cluster.command(&["wait", job]));
-        }
-        let fetched = &report(&cluster, &["fetch", job, "--timeout=1m"], folder)["circuits"][0];
-        assert_eq!(fetched["stale"], !is_last);
-        ["two_qubit", "gates"].map(|it| fetched["after"][it].as_i64().unwrap())
-    };
-    let merge = "cx 0 1; h 1; cx 0 1 -> rz(-pi/2) 1; cx 0 1; rz(pi/2) 0; rz(pi/2) 1; h 1";
-    save(merge, &[0, 1, 2].map(gate));
-    let earlier = fetch_at("early", false);
-    let moved = save("x 0; cx 0 1 -> cx 0 1; x 0; x 1", &[3, 4].map(gate));
-    save("x 0; x 0 -> nothing", &[moved["made"][1].clone(), gate(5)]);
-    // That leaves seven gates, which no result will have and no read shows.
-    [earlier, fetch_at(folder, true)]
+        best
+    }
+
+    fn save_first_gain(&self) {
+        let merge = "cx 0 1; h 1; cx 0 1 -> rz(-pi/2) 1; cx 0 1; rz(pi/2) 0; rz(pi/2) 1; h 1";
+        self.save(merge, &[0, 1, 2].map(|at| self.gate(at)));
+        self.await_best(8);
+    }
+
+    fn save_gain_that_is_spelt_dearer(&self) {
+        let moved = self.save(
+            "x 0; cx 0 1 -> cx 0 1; x 0; x 1",
+            &[self.gate(3), self.gate(4)],
+        );
+        self.save(
+            "x 0; x 0 -> nothing",
+            &[moved["made"][1].clone(), self.gate(5)],
+        );
+        // That leaves seven gates, which no result will have and no read shows.
+        self.await_best(8);
+    }
+
+    fn fetch(&self, options: &[&str], folder: &str) -> [i64; 2] {
+        let args = [&["fetch", &self.job, "--timeout=1m"], options].concat();
+        let fetched = &report(&self.cluster, &args, folder)["circuits"][0];
+        assert_eq!(fetched["stale"], self.is_running);
+        cost(&fetched["after"])
+    }
+
+    fn export(&self, stem: &str) -> [i64; 2] {
+        let files = ["a.qasm", &format!("{stem}.qasm"), &format!("{stem}.proof")];
+        let mut command = self
+            .cluster
+            .command(&["store", "export", &self.group, "--timeout=1m"]);
+        let line = exchange(command.args(files.map(|it| self.cluster.path(it))), &[]).remove(0);
+        assert_eq!(line["stale"], self.is_running);
+        cost(&line["cost"])
+    }
+
+    /// Interrupts the job, and returns the cost of its result.
+    fn end(&mut self) -> [i64; 2] {
+        let client = &mut self.client.0;
+        kill(Pid::from_raw(client.id() as i32), Signal::SIGINT).unwrap();
+        client.wait().unwrap();
+        self.is_running = false;
+        let report = std::fs::read(self.cluster.path("out/report.json")).unwrap();
+        let circuit = &serde_json::from_slice::<Value>(&report).unwrap()["circuits"][0];
+        assert_eq!(circuit["stale"], false, "a read has made the job stale");
+        cost(&circuit["after"])
+    }
+}
+
+/// Fetches into `early`, saves a gain that is spelt in more gates, and fetches the final result into `folder`.
+/// Returns the cost of each result.
+fn fetched_around_a_gain(folder: &str) -> [[i64; 2]; 2] {
+    let mut stored = Stored::new(TEXT, ECR, "all");
+    stored.save_first_gain();
+    let earlier = stored.fetch(&[], "early");
+    stored.save_gain_that_is_spelt_dearer();
+    stored.end();
+    [earlier, stored.fetch(&[], folder)]
+}
+
+#[test]
+fn a_later_export_is_no_dearer_once_it_is_spelt() {
+    let stored = Stored::new(TEXT, ECR, "all");
+    stored.save_first_gain();
+    let earlier = stored.export("early");
+    stored.save_gain_that_is_spelt_dearer();
+    assert_eq!(stored.export("late"), earlier);
+    assert_eq!(stored.fetch(&[], "fetched"), earlier);
+}
+
+#[test]
+fn a_job_ends_with_the_cheapest_result_that_was_fetched() {
+    let mut stored = Stored::new(TEXT, ECR, "all");
+    stored.save_first_gain();
+    let earlier = stored.fetch(&[], "early");
+    stored.save_gain_that_is_spelt_dearer();
+    assert_eq!(stored.end(), earlier);
+    assert_eq!(stored.export("late"), earlier);
+}
+
+#[test]
+fn a_fetch_for_another_coupling_makes_no_other_result_stale() {
+    let text = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; \
+        h q[0]; h q[1]; cx q[0],q[1]; h q[0]; h q[1];";
+    let mut stored = Stored::new(text, "h-x-rz-cx", "input");
+    let gates = [0, 1, 2, 3, 4].map(|at| stored.gate(at));
+    let turned = stored.save("h 0; h 1; cx 0 1; h 0 -> cx 1 0; h 1", &gates[..4]);
+    stored.save(
+        "h 0; h 0 -> nothing",
+        &[turned["made"][1].clone(), gates[4].clone()],
+    );
+    stored.await_fresh();
+    let input = stored.cluster.path("a.qasm");
+    let on_any_pairs = stored.fetch(
+        &["--coupling=all", "--inputs", input.to_str().unwrap()],
+        "all",
+    );
+    let turned = stored.fetch(&[], "plain");
+    assert_eq!(on_any_pairs, turned);
+    assert_eq!(stored.end(), turned);
 }
 
 #[test]
@@ -109,4 +250,49 @@ fn fetch_writes_a_mixed_batch_in_each_circuits_own_gates() {
             assert_eq!(Vec::from_iter(pairs), [*gate], "{text}");
         }
     }
+}
+
+#[test]
+fn a_note_that_comes_after_a_final_result_does_not_beat_it() {
+    let mut stored = Stored::new(TEXT, ECR, "all");
+    stored.save_first_gain();
+    let last = stored.end();
+    let file = regraft_node::Cluster::load(&stored.cluster.path("cluster.toml")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = regraft_node::Client::connect(&file).unwrap();
+        let (_, job) = client.control().job(&stored.job).await.unwrap();
+        assert!(matches!(job.circuits[0].ending, Some(Ending::Final(..))));
+        // As an owner does that was deposed and wakes. Its files are no result, so a fetch that took them would fail.
+        let late = SavedResult {
+            cost: Cost::new(last[0], last[1] - 1),
+            is_last: true,
+            files: job.circuits[0].input.unwrap().files,
+        };
+        let group = FileGroup::locate(&client, late.files.group).await.unwrap();
+        group.save_note(&Note::Result(0, late)).await.unwrap();
+    });
+    assert_eq!(stored.fetch(&[], "later"), last);
+}
+
+#[test]
+fn an_export_that_begins_in_an_outage_is_no_dearer_or_else_stale() {
+    let mut stored = Stored::on(Cluster::new(5), TEXT, ECR, "all");
+    stored.save_first_gain();
+    let earlier = stored.fetch(&[], "early");
+    stored.save_gain_that_is_spelt_dearer();
+    stored.end();
+    let cluster = &stored.cluster;
+    // A group that is named with its nodes is not looked up first.
+    let nodes = strings(&cluster.status()["circuits"][0]["replicas"]).join(",");
+    let group = format!("{}@{nodes}", stored.group);
+    assert!(cluster.down().status.success());
+    let mut export = cluster.command(&["store", "export", &group, "--timeout=1m"]);
+    export.args(["a.qasm", "b.qasm", "b.proof"].map(|it| cluster.path(it)));
+    let export = export.stdout(Stdio::piped()).spawn().unwrap();
+    cluster.up(5);
+    let line: Value = serde_json::from_slice(&export.wait_with_output().unwrap().stdout).unwrap();
+    assert!(
+        line["stale"] == true || cost(&line["cost"]) == earlier,
+        "{line}"
+    );
 }

@@ -78,8 +78,21 @@ fn client_near_its_limit(cluster: &Cluster, left_mib: u64) -> Node {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_client_near_its_limit_lets_the_job_go_on_and_writes_every_result() {
+    expect_every_result(40);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_client_with_31_mib_left_does_not_fill_them_with_threads() {
+    expect_every_result(31);
+}
+
+fn expect_every_result(left_mib: u64) {
     let cluster = Cluster::searching(1);
-    let (mut client, out) = (client_near_its_limit(&cluster, 40), cluster.path("out"));
+    let (mut client, out) = (
+        client_near_its_limit(&cluster, left_mib),
+        cluster.path("out"),
+    );
     std::thread::sleep(std::time::Duration::from_secs(5));
     assert!(client.0.try_wait().unwrap().is_none());
     let job = cluster.status()["circuits"][0]["job"].take();
@@ -376,4 +389,45 @@ fn an_idle_node_gets_no_new_huge_pages() {
         let status = std::fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
         !status.contains("THP_enabled:\t1")
     });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn carried_gain_that_the_nodes_had_no_room_for_is_in_every_later_fetch() {
+    let cluster = capped(1, 0, "-d 614400");
+    let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
+    // Its regions fit, but not the one group that carried diffs need.
+    write_circuit(&input, 200);
+    succeed(
+        regraft()
+            .args(["optimize", "--tries=1M", "--out"])
+            .args([&out, &input]),
+    );
+    let mut job = super::Job::of_input(&cluster, &["--time=10m", "--regions=8"]);
+    let circuit = cluster.await_regions(8);
+    job.interrupt();
+    let (written, fetched) = (job.verified(), job.fetch(&circuit, "1m"));
+    assert!(
+        written["after"]["gates"].as_u64() < Some(200_000),
+        "{written}"
+    );
+    assert_eq!(fetched["after"], written["after"], "{written} {fetched}");
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_client_that_is_killed_while_it_sends_holds_no_room() {
+    let cluster = capped(3, 0, "-v 1000000");
+    let (file, pipe) = (cluster.path("large.qasm"), cluster.path("pipe.qasm"));
+    // One fits, and two do not.
+    write_circuit(&file, 600);
+    succeed(Command::new("mkfifo").arg(&pipe));
+    let mut command = cluster.command(&["optimize", "--time=1h", "--threads=2"]);
+    let client = Node::spawn(command.arg(&pipe).arg("--out").arg(cluster.path("out")));
+    let mut unended = std::fs::File::options().write(true).open(pipe).unwrap();
+    std::io::copy(&mut std::fs::File::open(&file).unwrap(), &mut unended).unwrap();
+    drop(client);
+    let created = exchange(cluster.command(&["store", "create"]).arg(&file), &[]).remove(0);
+    assert!(created["group"].is_string(), "{created}");
 }

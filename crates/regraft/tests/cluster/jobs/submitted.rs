@@ -504,3 +504,36 @@ fn optimize_takes_a_library_rewrites_and_its_own_earlier_result_to_the_cluster()
     );
     assert_eq!(fetched["circuits"][0]["library"], fetched["library"]);
 }
+
+#[test]
+fn a_repeated_submission_is_the_same_by_its_texts_and_options_alone() {
+    let cluster = Cluster::new(3);
+    write(&cluster, "a.qasm", PAIR);
+    // Nothing can be saved until it is back.
+    cluster.kill("node2");
+    let options = ["--time=10m", "--id=monday", "--timeout=1s"];
+    eventually("the job begins without its input", || {
+        assert!(
+            !submit(&cluster, &options)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+        let jobs = cluster.command(&["jobs", "monday"]).output().unwrap();
+        jobs.status.success()
+    });
+    cluster.up(3);
+    let options = ["--time=10m", "--id=monday"];
+    let job = Submitted::new(&cluster, &options);
+    assert_eq!(job.status()["circuits"]["uploaded"], 1);
+
+    // Another path gives it another manifest.
+    let mut again = cluster.command(&["submit", "in"]);
+    succeed(again.args(options).current_dir(cluster.path("")));
+    let refused = "has another input of that name, or other options";
+    expect(&again.arg("--seed=1").output().unwrap(), 1, refused);
+    write(&cluster, "a.qasm", &PAIR.replace("cx", "cz"));
+    expect(&submit(&cluster, &options).output().unwrap(), 1, refused);
+    assert_eq!(job.status()["circuits"]["failed"], 0);
+}

@@ -354,3 +354,54 @@ fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
         if grep damaged said; then exit 1; fi
     "#);
 }
+
+/// Three nodes, one of which takes no new group, and a circuit for which 6 s are not ample.
+const ONE_FULL_OF_THREE: &str = r#"
+    place node0 small
+    "$0" cluster up --nodes 3 --threads 1 --dir D
+    # Its log of control can still grow, but a new group gets no inode.
+    (mkdir small/filler && cd small/filler && touch $(seq 1000) 2> /dev/null) || true
+    rm small/filler/1
+    fill small/more && truncate -s -512K small/more
+    "$0" generate --gates 100k --out large.qasm
+"#;
+
+/// It has too few gates for a late result to be given up.
+#[test]
+fn a_circuit_that_one_full_disk_of_three_keeps_out_is_written_with_that_fault() {
+    run(&format!(
+        r#"{ONE_FULL_OF_THREE}
+        "$0" generate --gates 90k --out smaller.qasm
+        code=0
+        ask optimize smaller.qasm --time 6s --out out || code=$?
+        test $code -eq 1
+        grep '"fault": ".*no space' out/report.json
+    "#
+    ));
+}
+
+/// On a busy machine the bare result is given up, and the fault is that of a failure.
+#[test]
+fn a_short_batch_that_one_full_disk_of_three_keeps_out_names_it() {
+    run(&format!(
+        r#"{ONE_FULL_OF_THREE}
+        code=0
+        ask optimize large.qasm --time 6s --out out || code=$?
+        test $code -eq 1
+        grep -E '("fault": "|before it was written; its fault: ).*no space' out/report.json
+    "#
+    ));
+}
+
+#[test]
+fn an_input_whose_result_is_not_written_names_its_fault_too() {
+    run(&format!(
+        r#"{ONE_FULL_OF_THREE}
+        mkdir out && mount -t tmpfs -o size=512k out out
+        code=0
+        ask optimize large.qasm --time 6s --out out || code=$?
+        test $code -eq 1
+        grep '"error": ".*; its fault: .*node0.*no space' out/report.json
+    "#
+    ));
+}
