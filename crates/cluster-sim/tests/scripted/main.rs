@@ -2,6 +2,7 @@
 
 mod cuts;
 mod deadlines;
+mod interruptions;
 mod losses;
 mod owners;
 mod reads;

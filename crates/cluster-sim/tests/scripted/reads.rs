@@ -3,7 +3,7 @@
 use anyhow::Result;
 use regraft_circuit::Circuit;
 use regraft_client::remote::{self, BestReader, Named, Reading};
-use regraft_control::Purpose;
+use regraft_control::{CircuitId, Fence, NewGroup, Purpose};
 use regraft_owner::Recipe;
 use regraft_store::Input;
 use tokio::time::sleep;
@@ -118,6 +118,84 @@ fn a_read_is_fresh_at_once_though_the_owner_of_a_long_job_seldom_looks() {
         }
         let shown = read(&script).await;
         assert!(!shown.is_stale && shown.cost.unwrap() <= seen.unwrap().cost);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_read_without_control_does_not_beat_the_final_result() {
+    run(1, 9, async |script| {
+        gain_unseen_by_the_owner(&script, 1).await?;
+        let region = script.until(|it| !it.rounds.is_empty()).await.regions[0];
+        let (group, spared) = (
+            script.client.locate(region).await?,
+            [script.replicas(region).await?, vec![script.owner().await?]].concat(),
+        );
+        let saved = script.client.read_best(&group, None).await?.rank.unwrap();
+        let away = script.most_voters(&spared);
+        let without_control = async || {
+            script.set_paused(&away, true);
+            let shown = script.best(&group).await;
+            script.set_paused(&away, false);
+            shown
+        };
+        let running = without_control().await?;
+        remote::stop(&script.client, JOB).await?;
+        let result = script.fetch().await?.circuits.remove(0);
+        let [before, after] = [result.before, result.after].map(|it| it.cost());
+        assert!(saved.cost < after, "the result has all that was saved");
+        for shown in [running, without_control().await?] {
+            assert!(shown.is_stale && after <= shown.cost.unwrap_or(before));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_read_without_control_shows_what_control_has_accepted() {
+    run(1, 9, async |script| {
+        script.submit(200.0).await?;
+        let circuit = script.gained().await;
+        let (region, owner) = (circuit.regions[0], script.owner().await?);
+        let group = script.client.locate(region).await?;
+        sleep(seconds(1.0)).await;
+        let spared = [script.replicas(region).await?, vec![owner]].concat();
+        script.set_paused(&script.most_voters(&spared), true);
+        let shown = script.best(&group).await?;
+        assert!(shown.is_stale && shown.cost.unwrap() <= circuit.cost().unwrap());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_group_that_no_round_has_opened_is_not_taken_for_its_circuit() {
+    run(1, 5, async |script| {
+        script.submit(200.0).await?;
+        let (circuit, owner) = (script.gained().await, script.nodes_client());
+        let job = script.client.control().job(JOB).await?.0;
+        let input = Input {
+            library: regraft_job::builtin::checker().library(),
+            circuit: &Circuit::new(2),
+            frame: &[],
+            coupling: None,
+        };
+        // As an attempt that was given up, and is saved late.
+        let (id, batches) = input.pack([0; 16]);
+        let fence = Fence {
+            circuit: CircuitId { job, place: 0 },
+            epoch: circuit.epoch,
+        };
+        let attempt = NewGroup {
+            id,
+            job,
+            name: circuit.name.clone(),
+            purpose: Purpose::Region(fence),
+            bytes: 1,
+        };
+        let attempt = owner.found(attempt).await?;
+        owner.save_input(&attempt, batches).await?;
+        let shown = script.best(&attempt).await?;
+        assert!(shown.cost.unwrap() <= circuit.cost().unwrap());
         Ok(())
     });
 }

@@ -45,7 +45,7 @@ pub fn seconds(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds)
 }
 
-fn standing() -> Arc<Standing> {
+pub fn standing() -> Arc<Standing> {
     Standing::new(Instant::now()).into()
 }
 
@@ -275,6 +275,16 @@ impl Script {
 
     /// Runs `optimize` on one circuit.
     pub async fn optimize(&self, time_s: f64, regions: u32) -> Result<Report> {
+        self.optimize_with(standing(), time_s, regions).await
+    }
+
+    /// The same, which its `standing` may interrupt.
+    pub async fn optimize_with(
+        &self,
+        standing: Arc<Standing>,
+        time_s: f64,
+        regions: u32,
+    ) -> Result<Report> {
         let (input, terms) = self.job()?;
         let options = Options {
             inputs: vec![input],
@@ -289,7 +299,7 @@ impl Script {
             rewrites: None,
             force: false,
         };
-        remote::optimize(&self.client, (options, terms), standing()).await
+        remote::optimize(&self.client, (options, terms), standing).await
     }
 
     /// Waits for the job, and fetches it.
