@@ -499,4 +499,14 @@ mod tests {
         assert!(is_ample(5, 1, 10) && is_ample(600, 300, 3_000_000));
         assert!(!is_ample(1, 1, 10) && !is_ample(15, 700, 21_000) && !is_ample(20, 1, 2_000_000));
     }
+
+    #[test]
+    fn time_is_not_ample_for_a_file_that_expands_a_far_cluster_or_lemmas() {
+        let is_ample = |gates, round_trip_ms, is_spelt| {
+            let overhead = crate::pace::overhead(Duration::from_millis(round_trip_ms), is_spelt);
+            is_ample(Duration::from_secs(3).saturating_sub(overhead), 1, gates)
+        };
+        assert!(is_ample(10, 0, false) && !is_ample(2_000_000, 0, false));
+        assert!(!is_ample(10, 150, false) && !is_ample(10, 0, true));
+    }
 }

@@ -26,6 +26,15 @@ pub fn slack_ms(job_ms: u64) -> u64 {
     200 + (job_ms / 25).min(1_500)
 }
 
+/// What a job takes besides its circuits' turns: the `round_trip`s of its start, its first turn and its end, and
+/// the loading of lemmas if its results are spelt.
+pub fn overhead(round_trip: Duration, is_spelt: bool) -> Duration {
+    const JOB_TRIPS: u32 = 40;
+    const LEMMAS_TIME: Duration = Duration::from_secs(2);
+
+    JOB_TRIPS * round_trip + LEMMAS_TIME * u32::from(is_spelt)
+}
+
 /// How a result gets into its library's gates.
 #[derive(Clone, Copy, Default)]
 pub enum Spelling {

@@ -48,6 +48,7 @@ pub async fn export(
     let (job, place) = match named {
         Named::Cut(job, place) => (job, place),
         Named::Group(group) => {
+            let group = client.true_seats(&group).await?;
             let seating = client.seating(&group).await?;
             match seating.kind {
                 Kind::Bare => return export_bare(client, &group, reader, folder).await,

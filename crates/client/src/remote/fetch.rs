@@ -167,8 +167,9 @@ pub(super) async fn best_so_far(
     {
         let Some(owner) = &notes.owner else { break };
         answer = ResultRequest(circuit).send(client, owner).await;
-        if answer.is_ok() {
-            return answer;
+        if let Ok(now) = answer {
+            // More gain may be spelt in more gates.
+            return Ok(notes.best.filter(|it| it.cost < now.cost).unwrap_or(now));
         }
         asked = notes.owner.clone();
         let mut all = Notes::from_iter(group.notes().await.unwrap_or_default());

@@ -19,7 +19,7 @@ use regraft_controller::Error;
 use regraft_job::stored::{
     Attachment, Attachments, FileGroup, InputManifest, Note, Serves, attachment,
 };
-use regraft_node::Client;
+use regraft_node::{Client, GroupSpec};
 use regraft_owner::Recipe;
 use regraft_owner::huge::owner_bytes;
 use regraft_report::Failure;
@@ -176,6 +176,8 @@ pub(super) struct Upload {
     pub earlier: Earlier,
     /// The file of rewrites to start from.
     pub rewrites: Option<Vec<u8>>,
+    /// The group that was last founded for each run.
+    tried: Vec<Mutex<Option<GroupSpec>>>,
     /// The inputs that an earlier submission under the same ID has sent, by their places.
     sent_before: Vec<Option<Input>>,
     runs: Vec<Range<usize>>,
@@ -237,6 +239,7 @@ impl Upload {
             sent_before = job.circuits.iter().map(|it| it.input).collect();
         }
         Ok(Self {
+            tried: inputs.iter().map(|_| Mutex::default()).collect(),
             sent_before,
             client: client.clone(),
             id,
@@ -303,6 +306,12 @@ impl Upload {
             }
             applied => applied.map(drop).context("it could not be sent"),
         }
+    }
+
+    /// The seats of the group that the input at `place` was last sent to.
+    pub fn tried(&self, place: usize) -> Option<GroupSpec> {
+        let tried = self.tried[groups::run_of(&self.runs, place)].lock();
+        tried.as_ref().map(|it| self.client.current(it))
     }
 
     /// The manifest that the input at `place` was saved with.
@@ -417,6 +426,7 @@ impl Upload {
         let (places, name) = (self.runs[run].clone(), format!("files {run}.{attempt}"));
         let bytes: u64 = places.clone().map(|it| self.inputs[it].bytes()).sum();
         let group = FileGroup::found(client, self.key, name, STORED_PER_INPUT * bytes).await?;
+        *self.tried[run].lock() = Some(group.spec().clone());
         let mut writer = group.writer();
         let mut libraries = HashMap::default();
         for library in inputs::attached_libraries(&self.inputs[places.clone()], &self.batch.recipe)

@@ -50,6 +50,8 @@ pub(super) struct Work {
     following: Following,
     owner: Owner,
     staging_ms: u64,
+    /// What it has taken to carry an earlier result over.
+    carrying: Mutex<Duration>,
     /// Why the reported best is not checked, while it is not.
     lack: Mutex<Option<String>>,
     /// The searched cost of the last graph on which control has had its word.
@@ -136,6 +138,7 @@ impl Work {
             following,
             owner,
             staging_ms,
+            carrying: Mutex::default(),
             lack: Mutex::default(),
             reported_at: Mutex::default(),
             report_wanted: Notify::new(),

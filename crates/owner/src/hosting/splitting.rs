@@ -126,7 +126,8 @@ impl Splitting {
             at_once: at_once.max(1),
             cores,
             reading_ms: began.elapsed().as_millis() as u64,
-            writing_ms: writing_ms + tenure.latency().as_millis() as u64,
+            writing_ms: writing_ms
+                + crate::pace::overhead(tenure.round_trip(), false).as_millis() as u64,
         };
         let timetable = Timetable::new(needs, tenure.now_ms(), tenure.due_ms());
         tracing::info!(name, lowered = ?lowered.took, ?timetable, "a huge circuit is cut");

@@ -108,11 +108,9 @@ impl Tenure {
         Duration::from_millis(self.due_ms().saturating_sub(self.now_ms()))
     }
 
-    /// What the network takes of a job's time, in its start, its first turn and its end.
-    pub fn latency(&self) -> Duration {
-        const SAVES: u64 = 20;
-
-        Duration::from_millis(SAVES * self.load.lock().save_ms)
+    /// A small save takes two.
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_millis(self.load.lock().save_ms) / 2
     }
 
     pub fn warn(&self, warning: String) {

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use regraft_control::Seated;
 use regraft_controller::Error;
 use regraft_node::Client;
 use regraft_owner::is_ample;
+use regraft_owner::pace::overhead;
 use regraft_report::{Failure, Part, StopReason};
 use regraft_runtime::time::Instant;
 use tokio::time::sleep;
@@ -20,9 +22,6 @@ const MIDDLE: f64 = 0.45;
 /// How often a fault is asked after, for as long as it lasts.
 const SURVEYS_PER_TIME: u32 = 40;
 const LEAST_SURVEY_GAP: Duration = Duration::from_millis(500);
-/// What a job takes besides its circuits' turns: so many round trips, and its lemmas if results are spelt.
-const JOB_TRIPS: u32 = 40;
-const LEMMAS_TIME: Duration = Duration::from_secs(2);
 
 /// What to say of an `error` in beginning a job of this `time`, for which so much was `left`. Silence is the
 /// cluster's fault only if it had the time to answer.
@@ -36,6 +35,12 @@ pub(super) fn for_greeting(
         true => anyhow::anyhow!(NO_TIME_TO_BEGIN),
         false => error,
     }
+}
+
+/// Whether a job in which no circuit was sent, opened or first searched for so long has not lacked `time`. That
+/// must be half of it, and ample for the `gates` of its largest circuit.
+fn is_standstill(still: Duration, (time, overhead): (Duration, Duration), gates: u64) -> bool {
+    still >= time / 2 && is_ample(still.saturating_sub(overhead), 1, gates)
 }
 
 fn blame(part: &mut Part, fault: String) {
@@ -54,13 +59,29 @@ impl Run<'_> {
         }
     }
 
-    /// What has kept the circuit at `place` from being searched, ever since the middle. A result that is final, or
-    /// has gained since, shows that there was no such fault.
-    pub(super) fn lasting_fault(&self, place: usize, is_stale: bool) -> Option<String> {
+    /// What has kept the circuit at `place` from saving ever since the middle: in its regions, or if it has none yet
+    /// in the group that its input went to.
+    pub(super) fn lasting_loss(&self, place: usize) -> Option<String> {
+        let mut groups = self.following.last_seats(place);
+        let seat = |node: &regraft_node::NodeName| Seated {
+            name: node.to_string(),
+            address: String::new(),
+            machine: node.to_string(),
+            generation: 0,
+            is_serving: true,
+        };
+        let files = self.upload.tried(place).filter(|_| groups.is_empty());
+        groups.extend(files.map(|it| it.replicas.iter().map(seat).collect()));
+        self.inquest.loss(&groups)
+    }
+
+    /// What has kept it from being searched since then. A result that is final, or has gained since, shows that
+    /// there was no such fault.
+    fn lasting_fault(&self, place: usize, is_stale: bool) -> Option<String> {
         let groups = self.following.last_seats(place);
         let gained_at = self.following.circuits[place].borrow().gained_at;
         let is_idle = !groups.is_empty() && gained_at < self.middle.get().copied();
-        (self.inquest.loss(&groups).filter(|_| is_stale))
+        (self.lasting_loss(place).filter(|_| is_stale))
             .or_else(|| self.inquest.lack_of_workers(&groups).filter(|_| is_idle))
     }
 
@@ -73,8 +94,7 @@ impl Run<'_> {
         }
     }
 
-    /// A job in which no circuit was sent, opened or first searched for half of its time has not lacked time, if
-    /// that stretch is ample for its largest circuit. The circuits that had no search then have a fault.
+    /// Gives each circuit that had no search a fault, if the job [has stood still](is_standstill) up to its end.
     pub(super) fn blame_standstill(&self, outcomes: &mut [Result<Part, Failure>]) {
         let parts = || outcomes.iter().flatten();
         let first_turn = |part: &Part| {
@@ -89,13 +109,15 @@ impl Run<'_> {
         let time = self.following.time;
         let still = Duration::try_from_secs_f64(ended_s.min(time.as_secs_f64()) - advanced_s);
         let library = self.collector.libraries.commonest();
-        let overhead = JOB_TRIPS * self.following.round_trip()
-            + LEMMAS_TIME * u32::from(library.is_some_and(|it| it.is_lowered_for_search()));
+        let is_spelt = library.is_some_and(|it| it.is_lowered_for_search());
+        let overhead = overhead(self.following.round_trip(), is_spelt);
         let gates = parts().map(|it| it.circuit.before.gates.max(0) as u64);
         let gates = (gates.chain(self.upload.inputs.iter().map(|it| it.gates))).max();
-        if !still.is_ok_and(|it| {
-            it >= time / 2 && is_ample(it.saturating_sub(overhead), 1, gates.unwrap_or(0))
-        }) {
+        if !is_standstill(
+            still.unwrap_or_default(),
+            (time, overhead),
+            gates.unwrap_or(0),
+        ) {
             return;
         }
         for part in outcomes.iter_mut().flatten() {
@@ -105,5 +127,19 @@ impl Run<'_> {
                 blame(part, fault.into());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_advance_or_the_turn_of_a_large_circuit_is_no_standstill() {
+        let job = (Duration::from_secs(20), Duration::ZERO);
+        let is_standstill =
+            |still_s, gates| is_standstill(Duration::from_secs(still_s), job, gates);
+        assert!(is_standstill(18, 100));
+        assert!(!is_standstill(9, 100) && !is_standstill(19, 500_000));
     }
 }

@@ -226,6 +226,8 @@ impl Run<'_> {
             return Some(format!("its result did not arrive in time{cause}; {later}"));
         } else if let Some(trouble) = trouble.filter(|_| !progress.is_uploaded()) {
             return Some(format!("{trouble:#}"));
+        } else if let Some(loss) = self.lasting_loss(place) {
+            return (self.stop_reason() == StopReason::Deadline).then_some(loss);
         }
         let is_late =
             self.stop_reason() == StopReason::Deadline && self.standing.elapsed() >= AMPLE_TIME;

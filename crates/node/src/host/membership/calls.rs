@@ -89,6 +89,7 @@ fn is_for_clients(command: &Command) -> bool {
     matches!(
         command,
         Submit(..)
+            | Attest(..)
             | Upload(..)
             | Stop(..)
             | Due(..)

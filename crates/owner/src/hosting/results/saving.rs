@@ -20,10 +20,8 @@ use crate::following::COUNTS_PATIENCE;
 use crate::hosting::intake::Dossier;
 use crate::hosting::tenure::{NodeFault, Tenure};
 use crate::owner::RETRY;
+use crate::pace::overhead;
 use crate::{Following, Pair, Picks, is_ample};
-
-/// What a node takes to load the lemmas of a library whose results are spelt.
-const LEMMAS_TIME: Duration = Duration::from_secs(2);
 
 impl Work {
     /// Saves the checked best as a result that is not final, unless that is saved already.
@@ -58,10 +56,9 @@ impl Work {
         let (checked, brief) = (&self.following.checked, &self.dossier.brief);
         let mut circuit = checked.report(pair.figures.clone(), None, stopped, is_stale);
         let workers = self.following.settle(&mut circuit);
-        let lemmas =
-            LEMMAS_TIME * u32::from(checked.original().checker.library().is_lowered_for_search());
+        let is_spelt = checked.original().checker.library().is_lowered_for_search();
         let time = Duration::from_millis(tenure.due_ms().saturating_sub(brief.submitted_ms))
-            .saturating_sub(lemmas + tenure.latency());
+            .saturating_sub(overhead(tenure.round_trip(), is_spelt) + *self.carrying.lock());
         let had_time = is_ample(
             time,
             brief.job_circuits as usize,

@@ -30,9 +30,11 @@ impl Work {
         ) = (&self.dossier.brief.circuit, &self.following);
         let start = match circuit.rounds.last().zip(self.dossier.handover()?) {
             None => {
-                tenure
-                    .first_start(&self.dossier, &self.recipe, checked.original())
-                    .await?
+                let began = Instant::now();
+                let start = tenure.first_start(&self.dossier, &self.recipe, checked.original());
+                let start = start.await?;
+                *self.carrying.lock() = began.elapsed();
+                start
             }
             Some((
                 last,
