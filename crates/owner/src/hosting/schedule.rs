@@ -75,7 +75,10 @@ pub(super) fn times(loads: &[Load], cores: usize) -> Vec<[u64; 3]> {
         let ending_ms = (settling_ms + review_ms).min(cutoff_ms.saturating_sub(load.since_ms) / 2);
         let search_end_ms = (cutoff_ms - ending_ms).min(load.due_ms);
         // The further time of a stopped circuit is for its steward, and not for its workers.
-        let closing_ms = (cutoff_ms - search_end_ms).min(ending_ms.max(GRACE_MS));
+        let closing_ms = match search_end_ms <= load.since_ms {
+            true => GRACE_MS.min(cutoff_ms - search_end_ms),
+            false => cutoff_ms - search_end_ms,
+        };
         times[place] = [search_end_ms, search_end_ms + closing_ms * 3 / 5, cutoff_ms];
     }
     times
@@ -100,6 +103,20 @@ mod tests {
     fn a_usual_circuit_of_a_two_minute_night_is_searched_until_115_s() {
         let [search_end_ms, _, cutoff_ms] = times(&[load(400, 120_000)], 1)[0];
         assert!(search_end_ms >= 115_000 && cutoff_ms + 400 < 119_000);
+    }
+
+    #[test]
+    fn a_stopped_circuit_has_time_for_the_review_of_a_large_group() {
+        let stopped = Load {
+            due_ms: 60_000,
+            since_ms: 60_000,
+            least_cutoff_ms: 60_000 + super::super::tenure::STOPPING_MS,
+            region_gates: 2_000_000,
+            ..load(400, 1_200_000)
+        };
+        let [search_end_ms, settled_ms, cutoff_ms] = times(&[stopped], 1)[0];
+        assert_eq!(search_end_ms, 60_000);
+        assert!(cutoff_ms - settled_ms >= 5_000 && cutoff_ms <= 69_500);
     }
 
     #[test]

@@ -27,7 +27,7 @@ pub(super) const FIRST_EPOCH: u32 = 2;
 /// What a circuit whose deadline has passed still gets for its last diffs.
 pub(super) const GRACE_MS: u64 = 1_500;
 /// What one that is stopped gets at most, since its steward may have to be replaced. Without a fault it ends at once.
-const STOPPING_MS: u64 = 7_000;
+pub(super) const STOPPING_MS: u64 = 7_000;
 /// What is out of reach for this long, and past the deadline, counts as lost. An ending is for good, so
 /// machines have time to start again.
 const LOST_AFTER: Duration = Duration::from_secs(600);

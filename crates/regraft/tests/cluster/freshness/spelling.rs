@@ -13,7 +13,7 @@ use regraft_rules::Library;
 use serde_json::{Value, json};
 
 use super::report;
-use crate::harness::{Cluster, Node, eventually, exchange, strings};
+use crate::harness::{Cluster, Node, eventually, exchange, strings, succeed};
 
 const ECR: &str = "rz-sx-x-ecr";
 const TEXT: &str = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; \
@@ -295,4 +295,32 @@ fn an_export_that_begins_in_an_outage_is_no_dearer_or_else_stale() {
         line["stale"] == true || cost(&line["cost"]) == earlier,
         "{line}"
     );
+}
+
+#[test]
+fn fetches_that_race_a_jobs_end_never_beat_its_final_result() {
+    let stored = &Stored::new(TEXT, ECR, "all");
+    stored.save_first_gain();
+    // Goes on until it has the final result, and returns that with the cost of each.
+    let fetch_all = |reader: usize| {
+        let (mut costs, mut folder) = (Vec::new(), String::new());
+        eventually("a fetch is final", || {
+            folder = format!("{reader}-{}", costs.len());
+            let fetched = report(&stored.cluster, &["fetch", &stored.job], &folder);
+            costs.push(cost(&fetched["circuits"][0]["after"]));
+            fetched["circuits"][0]["stale"] == false
+        });
+        let files = ["a.qasm", "a.proof"].map(|it| stored.cluster.path(&folder).join(it));
+        (files.map(|it| std::fs::read(it).unwrap()), costs)
+    };
+    let all = std::thread::scope(|scope| {
+        let readers = [0, 1, 2].map(|reader| scope.spawn(move || fetch_all(reader)));
+        stored.save_gain_that_is_spelt_dearer();
+        succeed(&mut stored.cluster.command(&["stop", &stored.job]));
+        readers.map(|it| it.join().unwrap())
+    });
+    for (files, costs) in &all {
+        assert_eq!(*files, all[0].0);
+        assert!(costs.iter().rev().is_sorted(), "{costs:?}");
+    }
 }

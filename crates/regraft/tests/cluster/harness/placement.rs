@@ -54,9 +54,11 @@ fn control_on_eight_machines_outlives_most_replicas_of_a_circuit() {
     let cluster = Cluster::new(8);
     let (voters, others) = cluster.voters_and_others();
     assert_eq!((voters.len(), others.len()), (7, 1));
-    let mut optimize = cluster.command(&["optimize", "--time=10m", "--out"]);
+    let mut optimize = cluster.command(&["optimize", "--time=10m"]);
     crate::jobs::submitted::generate(&cluster, "a.qasm", "1000");
-    optimize.args([cluster.path("out"), cluster.path("in")]);
+    optimize
+        .arg("--out")
+        .args([cluster.path("out"), cluster.path("in")]);
     optimize.stdout(std::process::Stdio::piped());
     let client = super::Node::spawn(optimize.stderr(std::process::Stdio::piped()));
     let circuit = cluster.await_regions(1);

@@ -100,3 +100,13 @@ fn many_circuits_that_wait_for_memory_cause_little_traffic() {
     });
     assert!(rate < 1e6, "{rate} bytes a second");
 }
+
+#[test]
+#[should_panic(expected = "its room is never given back")]
+fn known_issue_a_create_that_never_ends_keeps_its_room() {
+    let cluster = Cluster::new(1);
+    // As many a `store create` does that is killed before it has sent its input.
+    claim_all_but(&cluster, 0);
+    let created = cluster.create_pairs(1_000).created;
+    assert!(created["group"].is_string(), "its room is never given back");
+}
