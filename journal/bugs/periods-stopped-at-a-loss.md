@@ -20,3 +20,6 @@ This was found in the search for [that older fault](../one-ring.md#one-ring). Ea
 
 The stage gained in over half of them. So the fault seems gone, but **its cause is not known**. An engaged tile has since kept its lease, and the pace is judged better.
 The guess that instalments [outgrew the extractor's pool](../interludes.md#faults-of-periods) was wrong: in 384 runs they took at most 63% of it.
+
+**A lead, by reading only.** `Proof::advance` still gives up at a loss in three ways: an instalment leaves its wires, its proof fails, or two rotations merge in a landing. Nothing takes the placed instalments back then.
+That would explain a stage that ends at a loss, but not one whose net gain is missing from the result. No run was made.

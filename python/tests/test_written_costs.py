@@ -102,7 +102,7 @@ def test_a_free_layout_leaves_no_wide_gate_beside_rzz() -> None:
 
 
 @known_issue
-def test_known_issue_a_rerun_sets_aside_a_cheaper_route_of_rzz() -> None:
+def test_a_rerun_keeps_a_cheaper_route_of_rzz() -> None:
     random = Random(1)
     pairs = [random.sample(range(12), 2) for _ in range(30)]
     gates = [f"rzz(0.3) q[{a}],q[{b}]; rx(0.2) q[{a}]; rx(0.4) q[{b}];" * 8 for a, b in pairs]

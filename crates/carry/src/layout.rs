@@ -61,6 +61,16 @@ pub fn carry_layout(
     pack_layout([first, made], &wire_of, &routing).ok()
 }
 
+/// Whether `proof` has a layout, and `input` differs from its own in no more than [`carry_layout`] allows.
+pub fn may_take_layout(proof: &[u8], input: &Circuit) -> bool {
+    let earlier = layout_stages(proof)
+        .is_ok_and(|it| it.is_some())
+        .then(|| given_input_of(proof).ok()?);
+    earlier
+        .flatten()
+        .is_some_and(|it| Renumbering::between(&it, input).is_some())
+}
+
 fn unproved(circuit: Circuit) -> Proved {
     let proof = Vec::new();
     Proved { proof, circuit }

@@ -19,7 +19,7 @@ mod sketch;
 
 use std::borrow::Cow;
 
-pub use layout::carry_layout;
+pub use layout::{carry_layout, may_take_layout};
 use rayon::prelude::*;
 use regraft_check::{Checker, History, Invalid, ProofError, ids_of, input_of};
 use regraft_circuit::{Circuit, Cost, Coupling, Held, NonClifford};

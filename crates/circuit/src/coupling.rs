@@ -269,9 +269,15 @@ fn parse_list<'a>(
 
 fn parse_pair(text: &str) -> Option<[u32; 2]> {
     let words = text.split(|symbol: char| symbol.is_whitespace() || ",;".contains(symbol));
-    let mut numbers = (words.filter(|word| !word.is_empty())).map(|word| word.parse().ok());
+    let mut numbers = (words.filter(|word| !word.is_empty())).map(parse_qubit);
     let (a, b) = (numbers.next()??, numbers.next()??);
     (a != b && numbers.next().is_none()).then_some([a, b])
+}
+
+/// A qubit's number, which may be written as a float, as `numpy.savetxt` does.
+fn parse_qubit(word: &str) -> Option<u32> {
+    let number: f64 = word.parse().ok()?;
+    (number.is_sign_positive() && f64::from(number as u32) == number).then_some(number as u32)
 }
 
 impl FromIterator<(u32, u32)> for Coupling {

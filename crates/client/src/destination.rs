@@ -269,7 +269,7 @@ impl Destination {
             let _costs_at_most_a_copy = seal::put(proof, circuit)
                 .and_then(|()| seal::vouch(&self.original, [circuit, proof], &pair.figures));
         }
-        let own = pair.figures.after.cost();
+        let own = self.cost_of(&pair.figures)?;
         // The slow look is taken without the lock, so that other clients do not wait for it.
         let (examination, earlier, lock) = loop {
             let examination = self.examination();
@@ -281,7 +281,7 @@ impl Destination {
         };
         // If a step fails, the next attempt starts from what it finds.
         let begun = self.bridge.lock().take();
-        if let Some(kept) = self.make_way(&examination, &earlier, &pair)? {
+        if let Some(kept) = self.make_way(&examination, &earlier, (&pair, own))? {
             return Ok(Prepared::Kept(kept));
         }
         let fits = |it: &Bridge| it.stamps == examination.stamps && it.may_lead_to(&pair.proof);

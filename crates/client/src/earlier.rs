@@ -12,8 +12,10 @@ use regraft_circuit::{Angle, Circuit, Cost, FileBytes, Gates, SlicedCircuit};
 use regraft_diff::root_id;
 use regraft_files::Staged;
 use regraft_owner::huge::MAX_WHOLE_GATES;
-use regraft_owner::{Figures, Original, stage_checked};
-use regraft_qasm::{Basis, Program, QasmError, read_qasm_with_phase, read_sliced};
+use regraft_owner::{Baseline, Figures, Original, stage_checked};
+use regraft_qasm::{
+    Basis, Program, QasmError, read_qasm_with_phase, read_sliced, read_with_vocabulary,
+};
 use regraft_report::Counts;
 use regraft_rules::Library;
 use regraft_runtime::collections::HashMap;
@@ -144,10 +146,26 @@ pub(crate) fn examine(
     let verdict = judge(&library_of(original), &file, read_input, read_output);
     let gates = original.checker.library().result_gates();
     let after = result.as_ref().map(|it| Counts::of(&it.circuit, gates));
-    if let (Ok(Ok(accepted)), Some(result)) = (&verdict, result.as_ref().zip(after))
-        && let Some(objection) = objection(original, result, &accepted.verified)?
-    {
-        return Ok(objection);
+    let mut route = None;
+    if let (Ok(Ok(accepted)), Some((result, counts))) = (&verdict, result.as_ref().zip(after)) {
+        if accepted.verified.layout.is_some()
+            && accepted.is_written_alike
+            && !accepted.is_of_an_earlier_release
+        {
+            route = own_gates_on_a_route(original, &text);
+        }
+        let written = route
+            .as_ref()
+            .map(|it| it.baseline_counts(counts, result.frame.written()))
+            .transpose()?;
+        let is_own_route = written.is_some();
+        if let Some(objection) = objection(
+            original,
+            (result, written.unwrap_or(counts)),
+            (&accepted.verified, is_own_route),
+        )? {
+            return Ok(objection);
+        }
     }
     Ok(match verdict {
         Ok(Ok(it))
@@ -161,7 +179,7 @@ pub(crate) fn examine(
         }
         Ok(Ok(accepted)) => {
             let (verified, part) = (accepted.verified, accepted.proof);
-            let figures = Figures {
+            let mut figures = Figures {
                 after: after.expect("it was read"),
                 gain: Cost::default(),
                 new_qubit_pairs: verified.new_pairs,
@@ -176,6 +194,9 @@ pub(crate) fn examine(
                     ..Summary::default()
                 },
             };
+            if let Some((route, result)) = route.zip(result) {
+                figures = route.in_own_gates(figures, &result.frame)?;
+            }
             let offset = (part.as_ptr().addr() - file.as_ptr().addr()) as u64;
             let part = (offset > 0).then_some((offset, part.len() as u64));
             match accepted.is_written_alike {
@@ -223,11 +244,27 @@ pub(crate) fn examine(
     })
 }
 
-/// Why a `result` with these `counts` will not do for this run, though it is `verified`.
+/// A placed result with this `text` as an input of its own, if it has gates that count for less than they lower to, such
+/// as `rzz`, and this run may write those too.
+fn own_gates_on_a_route(original: &Original, text: &[u8]) -> Option<Original> {
+    (original.given().surplus() > 0).then_some(())?;
+    let (program, gates) =
+        read_with_vocabulary(text, original.checker.library().gate_set()).ok()?;
+    let mut route = Original::new(program, original.checker.clone(), None);
+    route.baseline = Baseline::new(&route, (text, &gates), false).ok()?;
+    let is_turned = original
+        .coupling
+        .as_ref()
+        .is_none_or(|it| !route.is_written_against(it.directions()));
+    (route.surplus() > 0 && route.frame.written().wider == 0 && is_turned).then_some(route)
+}
+
+/// Why a `result` with these `counts` will not do for this run, though it is `verified`. One that
+/// [`is_own_route`](own_gates_on_a_route) is held to its baseline only by its cost, when it meets its successor.
 fn objection(
     original: &Original,
     (result, counts): (&Sliced, Counts),
-    verified: &Verified,
+    (verified, is_own_route): (&Verified, bool),
 ) -> anyhow::Result<Option<Earlier>> {
     let layout = verified.layout.as_ref();
     let (input, gates) = (original.given(), original.checker.library().result_gates());
@@ -245,9 +282,10 @@ fn objection(
     };
     let reason = if !original.allows_depth(|| counts.two_qubit_depth) {
         "is deeper than --max-depth allows"
-    } else if is_unlowered && layout.is_some() {
+    } else if is_unlowered && layout.is_some() && !is_own_route {
         "is cheaper, but has the input's own gates on another route"
-    } else if (is_unlowered || original.objection_to(&result.circuit)?.is_some())
+    } else if !is_own_route
+        && (is_unlowered || original.objection_to(&result.circuit)?.is_some())
         && !is_baseline_in_pieces(original, verified)
     {
         "is worse than its input as that is written"

@@ -1,8 +1,8 @@
 //! Starts a circuit from what still holds of an earlier proof.
 
 use anyhow::{Context, anyhow};
-use regraft_carry::{Carried, CarryError, Input, Sketch, carry};
-use regraft_check::{History, Outline, given_input_of, input_of};
+use regraft_carry::{Carried, CarryError, Input, carry, may_take_layout};
+use regraft_check::{History, input_of};
 use regraft_circuit::Cost;
 use regraft_job::CheckedPage;
 use regraft_job::protocol::Experience;
@@ -157,9 +157,7 @@ pub fn weigh(
 fn with_its_layout(claim: Claim, original: &Original, proof: &[u8]) -> Claim {
     let owed = || {
         (original.is_layout_free && !original.has_carried_layout()).then_some(())?;
-        Outline::of(proof).ok().filter(|it| it.has_layout)?;
-        let earlier = Sketch::of(&given_input_of(proof).ok()??);
-        (earlier.likeness(&Sketch::of(&original.given().circuit())) >= 1.0).then_some(())?;
+        may_take_layout(proof, &original.given().circuit()).then_some(())?;
         let (library, placed) = (original.checker.library(), input_of(proof).ok()??);
         let (history, gates) = (
             History::read(library, &placed, proof).ok()?,

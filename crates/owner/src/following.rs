@@ -77,8 +77,7 @@ pub struct Following {
     pub(crate) capacity: Arc<Capacity>,
     pub(crate) checked: Arc<CheckedCircuit>,
     pub(crate) observer: Arc<dyn Observer>,
-    /// What has been counted for the report.
-    pub account: Arc<Mutex<Account>>,
+    pub(crate) account: Arc<Mutex<Account>>,
     /// Is notified again and again while a reader waits for more than is checked.
     pub(crate) wanted: Arc<Notify>,
     /// Groups for which control need not be asked.

@@ -389,6 +389,8 @@ fn a_coupling_map_may_be_lines_or_a_list() {
         "[[0, 1], [1, 0], [2, 1]]",
         "\u{feff}[\n  [\n    0,\n    1\n  ],\n  [1, 2]\n]\n",
         "(0, 1)\n(1, 2)",
+        "0.000000000000000000e+00 1.000000000000000000e+00\n1.000000000000000000e+00 2.000000000000000000e+00",
+        "[[0., 1.], [1.0, 2.0]]",
     ] {
         assert_eq!(Coupling::parse(text).unwrap().pairs(), [(0, 1), (1, 2)]);
     }
@@ -398,6 +400,9 @@ fn a_coupling_map_may_be_lines_or_a_list() {
         "[[0,1],\n2]",
         "[[0,1],\n[1,2]",
         "0,1\n1.5,2",
+        "0,1\n-1.0,2",
+        "0,1\nnan,2",
+        "0,1\n1e10,2",
     ] {
         assert_eq!(Coupling::parse(bad).unwrap_err().line, 2, "{bad}");
     }

@@ -35,14 +35,14 @@ const LARGE_PAIR_BYTES: u64 = 4 << 20;
 
 impl Destination {
     /// Applies the rule to the `earlier` pair, whose lock is held. Returns its figures if it stays, and
-    /// otherwise the `new` result may take its names.
+    /// otherwise the new `pair`, of cost `own`, may take its names.
     pub(super) fn make_way(
         &self,
         examination: &Examination,
         earlier: &Earlier,
-        pair: &Pair,
+        (pair, own): (&Pair, Cost),
     ) -> anyhow::Result<Option<Figures>> {
-        let (new, own) = (&pair.figures, pair.figures.after.cost());
+        let new = &pair.figures;
         let edit = || match seal::check(&self.proof, &self.circuit) {
             Seal::Intact => None,
             Seal::Broken => Some("has been edited"),
@@ -99,6 +99,19 @@ impl Destination {
             }
         }
         Ok(None)
+    }
+
+    /// What a result with these `figures` costs. One that has its input's `rzz` or the like is counted in those.
+    pub(super) fn cost_of(&self, figures: &Figures) -> anyhow::Result<Cost> {
+        let original = &self.original;
+        Ok(
+            match figures.unchanged.is_some() && original.surplus() > 0 {
+                true => original
+                    .baseline_counts(figures.after, original.frame.written())?
+                    .cost(),
+                false => figures.after.cost(),
+            },
+        )
     }
 
     fn source(&self, proof: &Path) -> Option<Source> {

@@ -12,7 +12,7 @@ use crate::manifest::{Manifests, Overrides};
 
 /// The endings of the files that a folder stands for.
 const ENDINGS: [&str; 4] = ["qasm", "qasm2", "qasm3", "openqasm"];
-/// A manifest of this name is read with its folder.
+/// A manifest of this name, in any case, is read with its folder.
 const MANIFEST: &str = "regraft.toml";
 
 fn has_ending(path: &Path, endings: &[&str]) -> bool {
@@ -88,14 +88,27 @@ fn normal(path: &Path) -> io::Result<PathBuf> {
     Ok(normal)
 }
 
-/// All its keys are [`normal`].
+/// What a file or folder is, by whichever links to folders it is reached. A link to a file is a file of its own.
+fn identity(path: &Path) -> io::Result<PathBuf> {
+    match path
+        .parent()
+        .zip(path.file_name())
+        .filter(|_| !path.is_dir())
+    {
+        Some((folder, name)) => Ok(Path::new(".").join(folder).canonicalize()?.join(name)),
+        None => path.canonicalize(),
+    }
+}
+
 struct Listing<'a> {
     manifests: &'a mut Manifests,
     out: &'a Path,
-    /// Each file's path as it was found, and the folder that its name starts from.
-    files: BTreeMap<PathBuf, (PathBuf, PathBuf)>,
-    /// By a file or a folder, what holds for it and where that is said.
+    /// By its [`identity`], each file's path as it was first found, and the name of its result.
+    files: BTreeMap<PathBuf, (PathBuf, String)>,
+    /// By the [`identity`] of a file or a folder, what holds for it and where that is said.
     overrides: BTreeMap<PathBuf, (Overrides, String)>,
+    /// For a file that an entry reaches through a link: how far below that entry it is, and the entry.
+    linked: BTreeMap<PathBuf, Vec<(usize, PathBuf)>>,
     read_manifests: BTreeSet<PathBuf>,
 }
 
@@ -110,6 +123,7 @@ pub(super) fn list(
         out,
         files: BTreeMap::new(),
         overrides: BTreeMap::new(),
+        linked: BTreeMap::new(),
         read_manifests: BTreeSet::new(),
     };
     let metadata = path.metadata();
@@ -119,78 +133,112 @@ pub(super) fn list(
     let base = normal(&path.join(if is_folder { "." } else { ".." }))?;
     match has_ending(path, &["toml"]) && !is_folder {
         true => listing.add_manifest(path, &base)?,
-        false => listing.add(path, &base)?,
+        false => drop(listing.add(path, &base)?),
     }
     ensure!(
         !listing.files.is_empty(),
         "{} holds no .qasm file",
         path.display()
     );
-    let input = |(key, (path, base)): (PathBuf, (PathBuf, PathBuf))| {
+    let input = |(key, (path, name)): (&PathBuf, &(PathBuf, String))| {
         let bytes = path.metadata().map_or(0, |it| it.len());
-        let said = key.ancestors().filter_map(|it| listing.overrides.get(it));
         Ok(InputFile {
-            overrides: said.fold(Overrides::default(), |all, it| all.or(it.0.clone())),
-            ..InputFile::new(path, result_name(key.strip_prefix(base)?), bytes)
+            overrides: listing.overrides_of(key, path)?,
+            ..InputFile::new(path.clone(), name.clone(), bytes)
         })
     };
-    listing.files.into_iter().map(input).collect()
+    listing.files.iter().map(input).collect()
 }
 
 impl Listing<'_> {
-    /// Adds a circuit, or all that a folder holds.
-    fn add(&mut self, path: &Path, base: &Path) -> anyhow::Result<()> {
-        if !path.is_dir() {
-            self.files
-                .entry(normal(path)?)
-                .or_insert((path.into(), base.into()));
+    /// Adds a circuit, or all that a folder holds. Returns the identity of each, and how far below `path` it is.
+    fn add(&mut self, path: &Path, base: &Path) -> anyhow::Result<Vec<(PathBuf, usize)>> {
+        let cannot_read = || format!("cannot read {}", path.display());
+        let (mut circuits, mut manifests) = (vec![path.to_owned()], Vec::new());
+        if path.is_dir() {
+            circuits = files_under(path, Some(self.out)).with_context(cannot_read)?;
+            let is_manifest = |it: &mut PathBuf| {
+                it.file_name()
+                    .is_some_and(|it| it.eq_ignore_ascii_case(MANIFEST))
+            };
+            manifests.extend(circuits.extract_if(.., is_manifest));
+            let holds_results = has_reports(path);
+            // A job that was killed has left no reports beside its results.
+            let is_result = |file: &Path| {
+                !holds_results
+                    && file.parent() != Some(path)
+                    && file.with_extension("proof").is_file()
+            };
+            circuits.retain(|it| has_ending(it, &ENDINGS) && !is_result(it));
+        }
+        let mut added = Vec::new();
+        for file in circuits {
+            let (key, name) = (
+                identity(&file).with_context(cannot_read)?,
+                result_name(normal(&file)?.strip_prefix(base)?),
+            );
+            added.push((key.clone(), file.strip_prefix(path)?.components().count()));
+            self.files.entry(key).or_insert((file, name));
+        }
+        // Last, so that a file is not named by a link that an entry takes to it.
+        (manifests.iter()).try_for_each(|it| self.add_manifest(it, base))?;
+        Ok(added)
+    }
+
+    fn add_manifest(&mut self, path: &Path, base: &Path) -> anyhow::Result<()> {
+        if !self.read_manifests.insert(identity(path)?) {
             return Ok(());
         }
-        let files = files_under(path, Some(self.out));
-        let holds_results = has_reports(path);
-        // A job that was killed has left no reports beside its results.
-        let is_result = |file: &Path| {
-            !holds_results && file.parent() != Some(path) && file.with_extension("proof").is_file()
-        };
-        for file in files.with_context(|| format!("cannot read {}", path.display()))? {
-            if file.ends_with(MANIFEST) {
-                self.add_manifest(&file, base)?;
-            } else if has_ending(&file, &ENDINGS) && !is_result(&file) {
-                self.add(&file, base)?;
+        for entry in self.manifests.read(path)? {
+            let (key, name) = (identity(&entry.path)?, entry.path.display());
+            let place = format!("{}: line {}", path.display(), entry.line);
+            if let Some((_, other)) =
+                (self.overrides).insert(key.clone(), (entry.overrides, place.clone()))
+            {
+                bail!("{place}: {name} has an entry already ({other})");
+            }
+            // What lies elsewhere is named as if it lay here.
+            let named = normal(&entry.path)?;
+            let base = named
+                .parent()
+                .filter(|_| !named.starts_with(base))
+                .unwrap_or(base);
+            let added = self.add(&entry.path, base)?;
+            let first = self.files.range(key.clone()..).next();
+            ensure!(
+                !added.is_empty() || first.is_some_and(|it| it.0.starts_with(&key)),
+                "{place}: {name} holds no .qasm file"
+            );
+            for (file, depth) in added.into_iter().filter(|it| !it.0.starts_with(&key)) {
+                self.linked
+                    .entry(file)
+                    .or_default()
+                    .push((depth, key.clone()));
             }
         }
         Ok(())
     }
 
-    fn add_manifest(&mut self, path: &Path, base: &Path) -> anyhow::Result<()> {
-        let folder = normal(&path.join(".."))?.canonicalize()?;
-        if !self
-            .read_manifests
-            .insert(folder.join(path.file_name().unwrap_or_default()))
+    /// What the entries above the file with this identity say of it, where the nearest wins. It was found at `path`.
+    fn overrides_of(&self, key: &Path, path: &Path) -> anyhow::Result<Overrides> {
+        let linked = self
+            .linked
+            .get(key)
+            .into_iter()
+            .flatten()
+            .map(|(depth, it)| (*depth, &**it));
+        let above = key.ancestors().enumerate().chain(linked);
+        let mut said =
+            Vec::from_iter(above.filter_map(|(depth, it)| Some((depth, self.overrides.get(it)?))));
+        said.sort_by_key(|it| it.0);
+        if let Some([(_, (_, one)), (_, (_, other))]) =
+            said.array_windows().find(|[a, b]| a.0 == b.0)
         {
-            return Ok(());
-        }
-        for entry in self.manifests.read(path)? {
-            let (key, name) = (normal(&entry.path)?, entry.path.display());
-            let place = format!("{}: line {}", path.display(), entry.line);
-            if let Some((_, other)) = self
-                .overrides
-                .insert(key.clone(), (entry.overrides, place.clone()))
-            {
-                bail!("{place}: {name} has an entry already ({other})");
-            }
-            // What lies elsewhere is named as if it lay here.
-            let base = key
-                .parent()
-                .filter(|_| !key.starts_with(base))
-                .unwrap_or(base);
-            self.add(&entry.path, base)?;
-            let first = self.files.range(key.clone()..).next();
-            ensure!(
-                first.is_some_and(|it| it.0.starts_with(&key)),
-                "{place}: {name} holds no .qasm file"
+            bail!(
+                "{other}: {} has an entry already, through a link ({one})",
+                path.display()
             );
         }
-        Ok(())
+        Ok((said.into_iter()).fold(Overrides::default(), |all, (_, it)| all.or(it.0.clone())))
     }
 }

@@ -30,8 +30,8 @@ use super::results::blame_disk;
 use super::tenure::{FIRST_EPOCH, NodeFault, Tenure};
 use crate::earlier::{Claims, EarlierProofs};
 use crate::{
-    ChosenLayout, JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe, Room,
-    Start, lower,
+    ChosenLayout, Following, JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe,
+    Room, Start, lower,
 };
 
 /// The least that an owner takes for each gate, by the time that it writes.
@@ -85,6 +85,24 @@ pub async fn stored_layout(
         return Ok(None);
     };
     Ok(Some(ChosenLayout::from_bytes(&files.read(&file).await?)?))
+}
+
+impl Following {
+    /// Takes note of what was carried into a circuit with these `rounds`, which is no gain of its search.
+    pub fn note_handover(&self, rounds: &[Round]) {
+        let first = rounds
+            .first()
+            .and_then(|it| Handover::from_bytes(&it.note).ok());
+        if let Some(Handover::V1 {
+            carried,
+            has_carried_layout,
+            ..
+        }) = first
+        {
+            let mut account = self.account.lock();
+            (account.carried, account.has_carried_layout) = (carried, has_carried_layout);
+        }
+    }
 }
 
 impl Claims {

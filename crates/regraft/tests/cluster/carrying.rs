@@ -1,5 +1,8 @@
 //! What is carried from an earlier result is saved like any other gain.
 
+mod faults;
+mod folder;
+
 use serde_json::Value;
 
 use crate::harness::{Cluster, regraft, succeed};

@@ -154,3 +154,68 @@ fn no_result_is_mirrored_onto_an_input() {
         assert!(stderr(&run).contains("is in the output folder"), "{out}");
     }
 }
+
+/// The library of each result of the batch `in` under this `manifest`, which has this `name`.
+fn libraries(desk: &Desk, name: &str, manifest: &str) -> Vec<(String, String)> {
+    desk.write(name, manifest);
+    desk.succeed("optimize in --out out --tries 0 --force");
+    desk.succeed("verify in out");
+    let library = |(name, it): (String, Value)| (name, it["library"].as_str().unwrap().into());
+    circuits(desk, "out").into_iter().map(library).collect()
+}
+
+fn entry(path: &str) -> String {
+    format!("[[input]]\npath = '{path}'\nrules = 'rz-sx-x-cz'\n")
+}
+
+#[test]
+fn a_manifest_is_read_whatever_the_case_of_its_name() {
+    for name in ["in/regraft.TOML", "in/Regraft.toml"] {
+        assert_eq!(
+            libraries(&desk(), name, &entry("a.qasm"))[0].1,
+            "rz-sx-x-cz"
+        );
+    }
+}
+
+#[test]
+fn an_entry_holds_for_its_files_by_whichever_link_they_are_reached() {
+    for path in [
+        "latest",
+        "latest/a.qasm",
+        "ibm/../latest/.",
+        "links",
+        "../in/other",
+    ] {
+        let desk = desk();
+        fs::create_dir(desk.path("in/links")).unwrap();
+        symlink("other", desk.path("in/latest")).unwrap();
+        symlink("../other", desk.path("in/links/newest")).unwrap();
+        let expected = NAMES.map(|it| {
+            (
+                it.into(),
+                ["h-x-rz-cx", "rz-sx-x-cz"][usize::from(it == NAMES[3])].into(),
+            )
+        });
+        assert_eq!(
+            libraries(&desk, "in/regraft.toml", &entry(path)),
+            expected,
+            "{path}"
+        );
+
+        desk.write("in/regraft.toml", &(entry("other") + &entry("latest")));
+        let refusal = stderr(&desk.run("optimize in --out out --tries 0"));
+        assert!(
+            refusal.contains("line 5: in/latest has an entry already"),
+            "{refusal}"
+        );
+    }
+}
+
+#[test]
+fn a_link_to_a_file_is_an_input_with_an_entry_of_its_own() {
+    let desk = desk();
+    symlink("a.qasm", desk.path("in/b.qasm")).unwrap();
+    let all = libraries(&desk, "in/regraft.toml", &entry("b.qasm"));
+    assert_eq!([&all[0].1, &all[1].1], ["h-x-rz-cx", "rz-sx-x-cz"]);
+}

@@ -113,6 +113,7 @@ impl StandIn {
         };
         join_all(known.iter().map(greet)).await;
         let following = self.following.clone().knowing(known);
+        following.note_handover(rounds);
         let follow = async {
             following.replay(rounds, best).await?;
             following.glance_at_all().await;
@@ -216,7 +217,8 @@ impl Collector {
                 self.resources.capacity.clone(),
                 own.clone(),
             );
-            (checked, following.account.lock().carried) = (own, gain);
+            following.note_carried(gain);
+            checked = own;
         }
         let library = self.libraries.get(checked.original().checker.library());
         library.circuits.fetch_add(1, Relaxed);

@@ -104,7 +104,8 @@ impl Work {
         );
         loop {
             self.unless_hastened(sleep(self.report_gap())).await;
-            if checked.cost() == appraised {
+            // What is carried is checked before the first round, without which it cannot be reported.
+            if checked.cost() == appraised || checked.line().rounds == 0 {
                 continue;
             }
             let turn = self.unless_hastened(tenure.node.appraiser.lock()).await;

@@ -22,12 +22,7 @@ const SHORTAGE: Duration = Duration::from_secs(3);
 impl Work {
     /// Has the circuit searched until its cutoff.
     pub(super) async fn search(self: &Arc<Self>, tenure: &Arc<Tenure>) -> anyhow::Result<()> {
-        let (
-            circuit,
-            Following {
-                checked, account, ..
-            },
-        ) = (&self.dossier.brief.circuit, &self.following);
+        let (circuit, Following { checked, .. }) = (&self.dossier.brief.circuit, &self.following);
         let start = match circuit.rounds.last().zip(self.dossier.handover()?) {
             None => {
                 let began = Instant::now();
@@ -36,17 +31,8 @@ impl Work {
                 *self.carrying.lock() = began.elapsed();
                 start
             }
-            Some((
-                last,
-                Handover::V1 {
-                    carried,
-                    has_carried_layout,
-                    warnings,
-                    ..
-                },
-            )) => {
-                account.lock().carried = carried;
-                account.lock().has_carried_layout = has_carried_layout;
+            Some((last, Handover::V1 { warnings, .. })) => {
+                self.following.note_handover(&circuit.rounds);
                 warnings.into_iter().for_each(|it| tenure.warn(it));
                 let notes = timeout(COUNTS_PATIENCE, self.dossier.files.notes());
                 let (has_caught_up, notes) = tokio::join!(self.catch_up(tenure), notes);
