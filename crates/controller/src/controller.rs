@@ -18,6 +18,7 @@ use crate::link::Link;
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::message::{Answer, Error, Position, Reply, Request};
+use crate::promises;
 use crate::term::Term;
 
 /// Leads to a controller of this process.
@@ -196,6 +197,7 @@ impl Controller {
             answer,
             addresses,
             now_ms,
+            machines: self.glance(promises::machines).unwrap_or(0),
         }
         .to_bytes()
     }

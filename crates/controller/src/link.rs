@@ -13,13 +13,14 @@ use regraft_control::{
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
-use regraft_store::{GroupId, Wire};
+use regraft_store::{GroupId, SAVED_COPIES, Wire};
 use tokio::time::{sleep, timeout};
 
 use crate::clock::Clock;
 use crate::machine::{peer_of, split_contact};
 use crate::message::{Answer, Beat, Error, Overview, Recency, Reply, Request};
 use crate::pace::Pace;
+use crate::promises::concerns_promises;
 use crate::search::{Poll, Search};
 
 /// How many addresses are kept besides the first ones. A change of nine voters for nine others has 18.
@@ -35,6 +36,8 @@ pub struct Link {
     clock: Mutex<Option<Clock>>,
     /// About how many nodes the cluster has.
     nodes: AtomicUsize,
+    /// See [`Link::expecting`].
+    least_machines: usize,
 }
 
 pub(crate) fn unexpected() -> Error {
@@ -59,7 +62,16 @@ impl Link {
             first: addresses,
             learnt: Mutex::new(Vec::new()),
             clock: Mutex::new(None),
+            least_machines: 0,
         }
+    }
+
+    /// The same, for a caller that knows the cluster to store on so many `machines`. It takes no word on jobs
+    /// from a leader that has heard of fewer than those, or than three: that may be one node's old disk, from
+    /// when it was the whole cluster.
+    pub fn expecting(mut self, machines: usize) -> Self {
+        self.least_machines = machines.min(SAVED_COPIES);
+        self
     }
 
     /// The contacts of the voters that it has heard of. A node keeps them for its next start.
@@ -174,7 +186,10 @@ impl Link {
             };
             open.retain(|it| *it != address);
             if let Some(Reply {
-                answer, addresses, ..
+                answer,
+                addresses,
+                machines,
+                ..
             }) = reply
             {
                 search.note_reply(&address, !addresses.is_empty());
@@ -183,7 +198,8 @@ impl Link {
                 if let Ok(Answer::Orders(orders)) = &answer {
                     self.nodes.store(orders.members as usize, Relaxed);
                 }
-                if !matches!(answer, Err(Error::NoLeader)) {
+                let is_outgrown = machines < self.least_machines && concerns_promises(request);
+                if !is_outgrown && !matches!(answer, Err(Error::NoLeader)) {
                     return answer;
                 }
             }

@@ -206,6 +206,8 @@ pub struct Reply {
     pub addresses: Vec<String>,
     /// The cluster's time, if it leads.
     pub now_ms: Option<u64>,
+    /// On how many machines its state has storing members, counted up to three.
+    pub machines: usize,
 }
 
 impl Wire for Request {}

@@ -3,6 +3,7 @@
 //! A majority of four or more voters is three disks. Three voters commit on two, which keeps control going
 //! while one is dead, so that it can be replaced. But no *promise* is confirmed or shown meanwhile.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use regraft_consensus::voter_count;
@@ -10,7 +11,7 @@ use regraft_control::{Command, State, wanted_voters};
 use regraft_store::{SAVED_COPIES, quorum};
 
 use crate::log::Log;
-use crate::message::Error;
+use crate::message::{Error, Request};
 
 /// Whether a user relies on `command`. Nodes repeat the others, or make them good after a recovery.
 pub(crate) fn is_promise(command: &Command) -> bool {
@@ -19,6 +20,23 @@ pub(crate) fn is_promise(command: &Command) -> bool {
         command,
         Submit(..) | Upload(..) | Stop(..) | Finish(..) | Delete(..) | Undelete(..)
     )
+}
+
+/// Whether the answer to `request` is, or shows, a promise.
+pub(crate) fn concerns_promises(request: &Request) -> bool {
+    match request {
+        Request::Propose(commands) => commands.iter().any(is_promise),
+        Request::Job(_) | Request::Jobs | Request::Fate(_) | Request::Watch(..) => true,
+        _ => false,
+    }
+}
+
+/// On how many machines there are storing members, running or not, up to as many as a promise needs.
+pub(crate) fn machines(state: &State) -> usize {
+    let mut machines = BTreeSet::new();
+    let storing = state.nodes().values().filter(|it| it.profile.stores);
+    let distinct = storing.filter(|it| machines.insert(&it.profile.machine));
+    distinct.take(SAVED_COPIES).count()
 }
 
 /// Whether a cluster may go from so many voters to so many. Only an operator's recovery leaves fewer than

@@ -76,6 +76,7 @@ pub fn call_seeds() -> Vec<Vec<u8>> {
     let (&key, job) = state.jobs().first_key_value().expect("it has jobs");
     let submit = Command::Submit(job.submission.clone(), vec!["a.qasm".into()]);
     let reply = Reply {
+        machines: 3,
         now_ms: Some(1),
         answer: Ok(Answer::Job(key, job.clone().into())),
         addresses: vec!["a:1".into()],

@@ -83,6 +83,7 @@ impl Network {
             traffic: dialer.traffic.clone(),
             runtime: dialer.runtime.clone(),
             control: regraft_controller::Link::new(Channel(lines.clone(), Ask::Leader), contacts)
+                .expecting(crate::storing_machines(cluster.members()))
                 .into(),
             lines,
             dialer,

@@ -44,7 +44,12 @@ async fn force(client: &Client, is_dry: bool) -> anyhow::Result<String> {
     let held = BTreeSet::from_iter(groups.into_iter().map(|it| it.job_id));
     let (node, latest) = choose(&Vec::from_iter(answers))
         .map_err(|hazard| anyhow!("nothing was changed: {hazard}"))?;
-    let losses = losses(latest, held);
+    let silent = nodes.keys().zip(&statuses).filter(|it| it.1.is_err());
+    let left_out = match latest.committed {
+        Some(_) => missing_voters(latest),
+        None => silent.map(|it| it.0.as_str()).collect(),
+    };
+    let losses = losses(latest, left_out, held);
     if is_dry {
         return Ok(match latest.committed {
             Some(_) => format!("control would go on from the log of {node}{losses}"),
@@ -66,12 +71,12 @@ async fn force(client: &Client, is_dry: bool) -> anyhow::Result<String> {
     })
 }
 
-/// Lines on what control drops if it goes on from `latest`, while nodes hold parts of the jobs `held`.
-fn losses(latest: &ControlStatus, mut held: BTreeSet<String>) -> String {
+/// Lines on what control drops if it goes on from `latest` without some nodes, while nodes hold parts of the jobs `held`.
+fn losses(latest: &ControlStatus, left_out: BTreeSet<&str>, mut held: BTreeSet<String>) -> String {
     let mut lines = String::new();
-    let voters = Vec::from_iter(missing_voters(latest)).join(", ");
+    let voters = Vec::from_iter(left_out).join(", ");
     if !voters.is_empty() {
-        lines += &format!("\nit drops what only these voters had decided: {voters}");
+        lines += &format!("\nit drops what only these nodes had decided: {voters}");
     }
     // Those of an earlier release are imported.
     held.retain(|id| !latest.jobs.contains(id) && !latest.awaits_import);

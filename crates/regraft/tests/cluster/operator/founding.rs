@@ -192,17 +192,22 @@ fn a_second_cluster_that_wiped_nodes_have_founded_takes_nothing_from_the_first()
 fn wiped_nodes_found_nothing_while_the_unlisted_voters_are_silent() {
     let cluster = Cluster::new(3);
     let group = cluster.create_pairs(1);
-    let heirs = ["a", "b"].map(|name| join(&cluster, name, &[]));
+    let heirs =
+        ["a", "b"].map(|name| (name, regraft_node::testing::reserved_address().to_string()));
+    let start = |(name, address): &(&str, String)| {
+        Node::spawn(cluster.node_command(name).args(["--address", address]))
+    };
+    let running = heirs.each_ref().map(start);
     eventually("all vote", || {
         items(&cluster.status()["control"]["voters"]).len() == 5
     });
-    drop(heirs);
+    drop(running);
     (0..3).for_each(|it| cluster.destroy(&format!("node{it}")));
     let _wiped = run(&cluster, 0..3);
     sleep(FOUNDING_TIME);
     assert!(cluster.status()["control"]["leader"].is_null());
 
-    let _heirs = ["a", "b"].map(|name| join(&cluster, name, &[]));
+    let _heirs = heirs.each_ref().map(start);
     eventually("a recovery would go on from their log", || {
         let mut dry = cluster.command(&["cluster", "recover", "--dry-run"]);
         (dry.output().unwrap().stdout).starts_with(b"control would go on")
