@@ -99,6 +99,16 @@ async fn a_replica_that_only_waits_for_its_peers_gives_up_its_turn_at_once() {
     until(|| started.load(SeqCst) == count).await;
 }
 
+/// Has `job` purged once `host` has seen it hidden. A node whose folder is a copy follows no other purge.
+async fn delete_in_sight(host: &Host, job: &str) {
+    let (client, control) = (host.client(), host.client().control().clone());
+    let (key, _) = control.job(job).await.unwrap();
+    let delete = regraft_control::Command::Delete(key.into());
+    control.propose(vec![delete]).await.unwrap();
+    until(|| host.0.slots.lock().hidden.contains_key(&key)).await;
+    crate::testing::purge_job(&client, job).await;
+}
+
 fn library_files(dir: &Path) -> usize {
     fs::read_dir(dir.join("data/libraries")).unwrap().count()
 }
@@ -142,7 +152,7 @@ async fn a_deletion_leaves_the_library_of_a_circuit_whose_log_is_away() {
 
     let host = restart(&host, [dir.path(), copy.path()], &[]);
     until(|| is_ready(&host, away) && is_ready(&host, id)).await;
-    delete_job(&host.client(), "other").await;
+    delete_in_sight(&host, "other").await;
     until(|| !copy.path().join(format!("data/groups/{id}")).exists()).await;
     host.prune_libraries().unwrap();
     for (name, bytes) in blobs {
@@ -150,6 +160,6 @@ async fn a_deletion_leaves_the_library_of_a_circuit_whose_log_is_away() {
         assert!(kept.unwrap() == bytes);
     }
 
-    delete_job(&host.client(), "job").await;
+    delete_in_sight(&host, "job").await;
     until(|| library_files(copy.path()) == 0).await;
 }
