@@ -39,7 +39,9 @@ impl Simulator for Seams {
     }
 
     fn wall_clock(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + BEGINNING + state::elapsed() + hardware().clock_lead
+        // What sets a world up runs on no machine, and has the true time.
+        let lead = Process::try_current().map_or_else(Default::default, |_| hardware().clock_lead);
+        SystemTime::UNIX_EPOCH + BEGINNING + state::elapsed() + lead
     }
 
     fn poll_turn(&self, context: &mut Context<'_>) -> Poll<()> {

@@ -157,6 +157,12 @@ fn rounds_go_on_after_a_restart_that_one_of_six_nodes_misses() {
     rounds_go_on_after_a_restart(6, |_| ());
 }
 
+#[test]
+#[should_panic(expected = "never happened: the second round")]
+fn known_issue_rounds_wait_after_a_restart_that_one_of_five_nodes_misses() {
+    rounds_go_on_after_a_restart(5, |_| ());
+}
+
 /// Two of the four disks may be old, so four of five voters cannot show that they have every decision.
 #[test]
 fn rounds_go_on_after_a_restart_that_one_of_five_nodes_misses_once_control_is_recovered() {
