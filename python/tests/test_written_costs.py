@@ -101,7 +101,6 @@ def test_a_free_layout_leaves_no_wide_gate_beside_rzz() -> None:
     assert "ccx" not in Path("out/a.qasm").read_text()
 
 
-@known_issue
 def test_a_rerun_keeps_a_cheaper_route_of_rzz() -> None:
     random = Random(1)
     pairs = [random.sample(range(12), 2) for _ in range(30)]

@@ -186,7 +186,8 @@ impl Race<'_> {
         let written = (run.collector.write(stand_in, run.stop_reason(), earlier)).await;
         let mut part = written.map_err(|it| with_fault(it, fault.as_deref()))?;
         let files = run.upload.saved[place].get().map(|it| &it.0);
-        part.circuit.stale = files.is_some();
+        // One that the user has kept from being sent has no better result anywhere, nor was it to have.
+        part.circuit.stale = files.is_some() || run.stop_reason() != StopReason::Interrupted;
         // Nodes that all answer, but not each other, save nothing. An early gain must not hide that.
         let is_parted =
             run.following.is_long_gone() && files.is_some_and(|it| it.absent().is_empty());
