@@ -1,17 +1,19 @@
-//! What a local run has finished, told as it goes to another process. That one writes the report if the run dies.
+//! What a run has finished, told as it goes to another process. That one writes the report if the run dies.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{anyhow, ensure};
+use regraft_owner::JobLibraries;
 use regraft_report::{CircuitReport, Failure, Report, WorkerReport};
 use regraft_runtime::collections::HashMap;
 
 use crate::outcome::{Finished, Outcome, conclude, failure};
 use crate::session::Session;
 use crate::stamp::Stamp;
+use crate::standing::Standing;
 use crate::{inputs, own_reports};
 
-/// One line of JSON: an input's name, the library's part of the report, and the outcome.
+/// One line of JSON: an input's name, the job's and the library's part of the report, and the outcome.
 type Entry = (
     String,
     Report,
@@ -22,20 +24,32 @@ impl Session {
     /// Tells the journal what has become of the input `name`.
     pub fn record(&self, name: &str, finished: anyhow::Result<Finished>) -> Outcome {
         let outcome = finished.map_err(|error| failure(name, &error));
-        if let Some(sink) = &self.standing.journal {
-            let mut head = Report::default();
-            (self.libraries.commonest()).inspect(|it| head.name_library(it));
-            let entry = (
-                name,
-                head,
-                outcome.as_ref().map(|it| (&it.report, &it.workers)),
-            );
-            let mut line = serde_json::to_vec(&entry).expect("all its keys are strings");
+        let entry = outcome.as_ref().map(|it| (&it.report, &it.workers[..]));
+        self.standing.record(name, &self.libraries, entry);
+        outcome
+    }
+}
+
+impl Standing {
+    /// Tells the journal the `outcome` of the input `name`, in a job with these `libraries`.
+    pub(crate) fn record(
+        &self,
+        name: &str,
+        libraries: &JobLibraries,
+        outcome: Result<(&CircuitReport, &[WorkerReport]), &Failure>,
+    ) {
+        if let Some(sink) = &self.journal {
+            let mut head = Report {
+                job: self.job().map(str::to_owned),
+                ..Report::default()
+            };
+            libraries.commonest().inspect(|it| head.name_library(it));
+            let mut line =
+                serde_json::to_vec(&(name, head, outcome)).expect("all its keys are strings");
             line.push(b'\n');
             let _the_run_does_not_need_it = sink.lock().write_all(&line);
         }
         tracing::debug!(name, "it has finished");
-        outcome
     }
 }
 

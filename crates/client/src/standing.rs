@@ -56,7 +56,7 @@ impl Standing {
         }
     }
 
-    /// Has a local run tell `journal` of each input that it finishes, for a [`Salvage`](crate::Salvage).
+    /// Has the run tell `journal` of each input that it finishes, for a [`Salvage`](crate::Salvage).
     pub fn recorded_in(self, journal: Option<impl Write + Send + 'static>) -> Self {
         Self {
             journal: journal.map(|it| Mutex::new(Box::new(it) as _)),

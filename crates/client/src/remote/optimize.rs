@@ -147,7 +147,11 @@ pub async fn optimize(
         standing.finished.fetch_add(1, Relaxed);
         run.following.schedule.lock().note_written(place);
         let part = part.inspect_err(|_| resources.note_failed(&upload.inputs[place]));
-        let mut part = part.map_err(|error| failure(&upload.inputs[place].name, &error))?;
+        let name = &upload.inputs[place].name;
+        let part = part.map_err(|error| failure(name, &error));
+        let entry = part.as_ref().map(|it| (&it.circuit, &it.workers[..]));
+        standing.record(name, &collector.libraries, entry);
+        let mut part = part?;
         run.blame_lasting_fault(place, &mut part);
         part.timeline
             .iter_mut()

@@ -65,8 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allocator::wait_when_refused(args.tries.is_none().then(|| Instant::now() + args.time));
     let salvage = Salvage::new(&args.inputs, &args.out, args.force);
     // SAFETY: no thread has been started yet.
-    let watch = || unsafe { Watcher::start(salvage, &args.out, args.json) };
-    let (_watcher, journal) = args.cluster.is_none().then(watch).flatten().unzip();
+    let (_watcher, journal) = unsafe { Watcher::start(salvage, &args.out, args.json) }.unzip();
     let standing = Standing::new(Instant::now()).listed_in(args.terms.job_list.clone());
     run_job(args, standing.recorded_in(journal).into()).inspect_err(|_| exhaustion::end_if_spent())
 }

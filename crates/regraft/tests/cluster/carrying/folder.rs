@@ -117,3 +117,36 @@ fn a_clusters_result_takes_the_place_of_an_edited_one_only_once_that_is_copied()
         assert_eq!(kept.unwrap(), edited);
     }
 }
+
+/// A file stands for the kernel's count of kills for memory.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_clusters_client_that_is_killed_for_memory_reports_its_job_and_what_it_has_written() {
+    use std::io::{BufRead, BufReader};
+    use std::process::Stdio;
+
+    let cluster = Cluster::searching(3);
+    fs::write(cluster.path("a.qasm"), circuit(20)).unwrap();
+    nix::unistd::mkfifo(&cluster.path("b.qasm"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    fs::write(cluster.path("vmstat"), "oom_kill 0\n").unwrap();
+    let script = "mount --bind vmstat /proc/vmstat; exec \"$0\" optimize a.qasm b.qasm --out out --cluster cluster.toml";
+    let mut command = Command::new("unshare");
+    command.args(["-Urm", "sh", "-ec", script, env!("CARGO_BIN_EXE_regraft")]);
+    command
+        .env("REGRAFT_LOG", "regraft_client::journal=debug")
+        .current_dir(cluster.path(""));
+    let mut client =
+        crate::harness::Node::spawn(command.stdout(Stdio::piped()).stderr(Stdio::piped()));
+    let mut log = BufReader::new(client.0.stderr.as_mut().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains("it has finished")));
+    fs::write(cluster.path("vmstat"), "oom_kill 1\n").unwrap();
+    client.0.kill().unwrap();
+    client.output();
+    assert_eq!(result(&cluster, "out")["after"]["two_qubit"], 0);
+    let report: serde_json::Value =
+        serde_json::from_slice(&fs::read(cluster.path("out/report.json")).unwrap()).unwrap();
+    assert!(
+        report["job"].is_string() && report["failures"][0]["name"] == "b.qasm",
+        "{report}"
+    );
+}

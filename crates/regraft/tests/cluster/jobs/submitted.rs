@@ -546,3 +546,16 @@ fn a_repeated_submission_is_the_same_by_its_texts_and_options_alone() {
     expect(&submit(&cluster, &options).output().unwrap(), 1, refused);
     assert_eq!(job.status()["circuits"]["failed"], 0);
 }
+
+#[test]
+fn a_thread_that_searches_several_regions_counts_once() {
+    let cluster = Cluster::searching(3);
+    generate(&cluster, "a.qasm", "30k");
+    let job = Submitted::new(&cluster, &["--time=10m", "--regions=6"]);
+    let (mut count, threads) = (i64::MAX, || job.status()["threads"].as_u64().unwrap());
+    eventually("every thread works for it", || threads() >= 3);
+    for _ in 0..3 {
+        count = job.improves_on(count);
+        assert!(threads() <= 3);
+    }
+}
