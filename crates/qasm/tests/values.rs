@@ -81,27 +81,34 @@ fn a_result_with_its_values_in_another_order_does_not_match() {
     }
 }
 
-const NEEDED_BY_A_GATE: &str = "int v0; const float[32] v1 = 0.1; gate g a { rx(v1) a; } g q[0];";
+const NEEDED_BY_A_GATE: &str = "const float[32] v2 = 0.1; gate g a { rx(v2) a; } g q[0];";
+
+fn result(body: &str) -> String {
+    written(
+        &read(&format!("{} {body}", HEADS[0])).unwrap(),
+        &Basis::nam(),
+    )
+}
 
 #[test]
-fn a_constant_that_a_kept_gate_needs_is_declared_before_it() {
-    let text = written(
-        &read(&format!("{} {NEEDED_BY_A_GATE}", HEADS[0])).unwrap(),
-        &Basis::nam(),
-    );
-    assert!(
-        text.find("const").unwrap() < text.find("gate g").unwrap(),
+fn a_constant_that_a_kept_gate_needs_takes_the_earlier_values_with_it() {
+    let text = result(&format!(
+        "bit v0; int v1 = 1; v1 += 1; {NEEDED_BY_A_GATE} bit v3; int v4 = v1; bit v5;"
+    ));
+    assert_eq!(
+        values(&text),
+        ["v0", "v1", "v2", "v3", "v4", "v5"],
         "{text}"
     );
+    assert!(text.find("const") < text.find("gate g") && text.find("+=") < text.find("v4"));
 }
 
 /// Gates are defined at the top of a result, and so is each constant that they need.
 #[test]
-#[should_panic(expected = "the constant comes first")]
-fn known_issue_a_constant_that_a_kept_gate_needs_moves_above_variables() {
-    let text = written(
-        &read(&format!("{} {NEEDED_BY_A_GATE}", HEADS[0])).unwrap(),
-        &Basis::nam(),
-    );
-    assert_eq!(values(&text), ["v0", "v1"], "the constant comes first");
+#[should_panic(expected = "the constant has moved")]
+fn known_issue_a_constant_that_a_kept_gate_needs_moves_above_a_computed_variable() {
+    let text = result(&format!(
+        "bit v0 = measure q[0]; bool v1 = v0; {NEEDED_BY_A_GATE}"
+    ));
+    assert_eq!(values(&text), ["v0", "v1", "v2"], "the constant has moved");
 }

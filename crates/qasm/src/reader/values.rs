@@ -23,13 +23,15 @@ use crate::frame::Frame;
 use crate::lexer::Cursor;
 use crate::registers::{Operand, VARIABLES};
 use crate::statement::Statement;
+use crate::verbatim::Copy;
 use crate::version::Version;
 use crate::words::words;
 
 /// Where the values so far are declared.
 #[derive(Default)]
 pub(super) struct Values<'a> {
-    /// Whether no constant may be a fence for the sake of its place.
+    /// Whether a definition needs a constant that would be a fence. Then all go to the top, and so do the
+    /// variables that can.
     pub hoists_constants: bool,
     /// The names of those that are.
     pub placed_constants: FxHashSet<&'a str>,
@@ -96,7 +98,18 @@ impl<'a> Reader<'a> {
         self.push_fence(cursor, statement)
     }
 
-    /// Declares the bits so far before the constant at `cursor`, which goes to the top.
+    /// Whether the statement of a `copy` declares a variable that goes to the top with the constants.
+    pub(super) fn hoists_a_variable(&self, copy: &Copy) -> bool {
+        self.values.hoists_constants
+            && !(self.values.has_a_fence || copy.needs_its_place)
+            && declares_a_value(&copy.statement.text)
+            && matches!(copy.statement.operands[..], [Operand::Wire(VARIABLES)])
+            && copy
+                .declared
+                .is_some_and(|it| !self.namespace.has_been_local(it))
+    }
+
+    /// Declares the bits so far before the value at `cursor`, which goes to the top.
     pub(super) fn hoist_bits(&mut self, cursor: &Cursor) {
         if cursor.era == Era::Current {
             let (names, texts): (FxHashSet<_>, Vec<_>) = self.values.plain_bits.drain(..).unzip();
