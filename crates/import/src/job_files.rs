@@ -148,7 +148,7 @@ impl Source {
 
     fn is_not_held(&self) -> String {
         format!(
-            "the job does not hold the circuit in {}: either that is another file, or the release \
+            "{}: the job does not hold this circuit: either it is another file, or the release \
              that stored it read it otherwise; optimise it again",
             self.path.display()
         )

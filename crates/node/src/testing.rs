@@ -9,7 +9,10 @@ use regraft_store::GroupId;
 use socket2::{Domain, Socket, Type};
 
 pub use self::bare_controller::BareController;
+use crate::client::Connections;
+use crate::cluster::Role;
 pub use crate::host::sample_seats_files;
+use crate::network::Network;
 use crate::{Client, GroupSpec};
 
 /// An address on this machine that a node can listen on, again and again, and that the system
@@ -54,7 +57,17 @@ pub async fn purge_job(client: &Client, job: &str) {
         panic!("{job} is not hidden");
     };
     let overview = client.control().overview().await.expect("control answers");
-    apply(client, Command::Purge(job, Some(overview.nodes[0].0))).await;
+    // No client's key may ask for that.
+    let as_node = client.cluster().map(|cluster| {
+        let network = Network::new(&cluster, Role::Node).expect("it has the nodes' key");
+        let control = network.control.clone();
+        Client::new(Connections::new(Some(network), control), None)
+    });
+    apply(
+        as_node.as_ref().unwrap_or(client),
+        Command::Purge(job, Some(overview.nodes[0].0)),
+    )
+    .await;
 }
 
 async fn apply(client: &Client, command: Command) {

@@ -242,7 +242,9 @@ impl Old {
                 new["after"]["two_qubit"].as_u64().unwrap() <= old["two_qubit"].as_u64().unwrap(),
                 "{job}: {new}"
             );
-            assert_eq!(new["stale"], old["stale"], "{job}: {output:?}");
+            // 0.3.0 doubts a result if it cannot prove a rival round, even a dearer one.
+            let is_stale = old["stale"] == true && job != "rivals";
+            assert_eq!(new["stale"], is_stale, "{job}: {output:?}");
             // The records of the later releases say more. A job that was cut short may be weighed further.
             if old["after"].is_object() && !["killed", "rivals"].contains(&job) {
                 for field in ["/after/two_qubit", "/after/gates", "/carried"] {

@@ -100,7 +100,6 @@ fn is_for_clients(command: &Command) -> bool {
             | Drain(..)
             | Remove(..)
             | Recover(..)
-            | Purge(..)
     )
 }
 

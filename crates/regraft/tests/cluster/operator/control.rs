@@ -407,6 +407,10 @@ fn the_clients_key_speaks_for_no_node() {
     for command in [
         Command::Join(profile, 0),
         Command::Mark(NodeId(0), regraft_control::Condition::Full),
+        Command::Purge(
+            regraft_control::JobKey::imported("job").into(),
+            Some(NodeId(0)),
+        ),
     ] {
         let outcome = probe.within(1, probe.0.control().propose(vec![command]));
         assert!(!matches!(outcome, Some(Ok(_))));

@@ -1,9 +1,8 @@
 //! The example units, run with a stand-in for systemd.
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
-use crate::harness::{Cluster, Node, eventually, regraft};
+use crate::harness::{Cluster, Node, regraft};
 
 pub(super) const PROGRAM: &str = env!("CARGO_BIN_EXE_regraft");
 

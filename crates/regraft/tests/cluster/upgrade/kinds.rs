@@ -92,7 +92,7 @@ fn the_nodes_copies_of_their_jobs_entries_stand_in_for_a_lost_catalogue() {
 }
 
 #[test]
-fn a_circuit_that_0_3_0_has_moved_keeps_its_final_result_with_or_without_its_old_group() {
+fn a_circuit_that_0_3_0_has_moved_keeps_its_result_with_or_without_its_old_group() {
     for is_wiped in [false, true] {
         let mut old = Old::unpack("move-bfebd4b7");
         for node in old.names().iter().filter(|_| is_wiped) {
