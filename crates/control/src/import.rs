@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use regraft_circuit::Cost;
 use regraft_store::GroupId;
 
 use crate::deletion::{RETENTION_MS, hash_of_id};
@@ -28,6 +29,8 @@ pub struct ImportedGroup {
     pub seats: Vec<(NodeId, bool)>,
     /// As in [`Group`].
     pub is_partial: bool,
+    /// As in [`Job`].
+    pub attested: Option<Option<Cost>>,
 }
 
 impl JobKey {
@@ -43,8 +46,13 @@ impl JobKey {
 }
 
 impl State {
-    /// Records that there was a job with this `id`. It counts as purged unless it is [kept](Self::import_job).
-    pub fn import_id(&mut self, id: &str) -> JobKey {
+    /// Records that there was a job with this `id`, of which nothing is left.
+    pub fn import_purge(&mut self, id: &str) {
+        self.import_id(id);
+        self.note_purge(id);
+    }
+
+    fn import_id(&mut self, id: &str) -> JobKey {
         let key = JobKey::imported(id);
         self.tables.submitted.insert(key.epoch, 1);
         self.tables.jobs_changed = self.tables.version.proposals;
@@ -71,9 +79,11 @@ impl State {
     ) {
         let (job, now_ms) = (self.import_id(&submission.id), self.now_ms());
         self.count_job(Change::Add, job, &circuits);
-        let bare = groups.iter().filter(|it| it.kind == Kind::Bare);
         let entry = Job {
-            attested: bare.map(|it| (it.id, None)).collect(),
+            attested: groups
+                .iter()
+                .filter_map(|it| Some((it.id, it.attested?)))
+                .collect(),
             submission,
             submitted_ms: now_ms,
             stopped_ms: None,
@@ -82,14 +92,15 @@ impl State {
             circuits,
         };
         self.tables.jobs.insert(job, entry);
-        let holder = |(node, has_log): (NodeId, bool)| Holder {
-            node,
-            generation: 0,
-            behind_since_ms: (!has_log).then_some(now_ms),
-            reported: (0, 0),
-            succeeds: false,
-        };
         for old in groups {
+            let holder = |(node, has_log): (NodeId, bool)| Holder {
+                node,
+                // Readers ask whether a group may lack something only once its generations have risen.
+                generation: u32::from(old.is_partial),
+                behind_since_ms: (!has_log).then_some(now_ms),
+                reported: (0, 0),
+                succeeds: false,
+            };
             let group = Group {
                 job,
                 name: old.name,

@@ -181,6 +181,8 @@ pub(crate) struct Job {
     /// Those of them that are regions, by their circuits' names.
     pub regions: BTreeMap<String, Vec<GroupId>>,
     pub is_announced: bool,
+    /// Whether `store create` has confirmed it, if its release has told.
+    pub is_created: Option<bool>,
     pub inputs: BTreeSet<String>,
     pub circuits: u32,
     pub gates: u64,
@@ -234,10 +236,12 @@ impl Job {
                         Err(_) => job.is_unreadable = true,
                     }
                 }
+                Note::Creation(job, is_done) => {
+                    *jobs.entry(job).or_default().is_created.get_or_insert(false) |= is_done
+                }
                 Note::Listing(_)
                 | Note::Tombstone(_)
                 | Note::Beginning(..)
-                | Note::Creation(..)
                 | Note::Undeletion(..) => {}
             }
         }

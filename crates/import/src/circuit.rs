@@ -219,6 +219,15 @@ impl Way {
         }
     }
 
+    /// The group that holds its end and the selection there, if that is one region.
+    pub fn only_end(&self) -> Option<(GroupId, Pick)> {
+        let holder = self.rounds.last()?.new.first()?.group;
+        let [(_, pick)] = self.ends[..] else {
+            return None;
+        };
+        Some((holder, pick))
+    }
+
     /// Has `following`, which is at the bare input, check all of it.
     pub async fn follow(&self, following: &Following) -> anyhow::Result<()> {
         following.replay(&self.rounds, None).await?;

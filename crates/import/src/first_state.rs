@@ -61,7 +61,11 @@ pub(crate) fn first_state(
     {
         return Err(unknown_entry(Some(id)));
     }
-    jobs.retain(|id, _| !matches!(deleted.get(id), Some(Deleted::Purged)));
+    // `store create` may have stopped before it listed its group.
+    jobs.retain(|id, job| {
+        !matches!(deleted.get(id), Some(Deleted::Purged))
+            && (job.is_announced || !job.groups.is_empty())
+    });
 
     let holders = jobs
         .values()
@@ -112,6 +116,8 @@ pub(crate) fn first_state(
                     .max()
                     .unwrap_or(0),
                 is_partial,
+                attested: (is_bare(id) && job.is_created != Some(false) && !name.contains('/'))
+                    .then(|| job.least.get(&spec.id).copied()),
                 seats: spec.replicas.iter().map(seat).collect(),
             }
         };
@@ -129,7 +135,7 @@ pub(crate) fn first_state(
     for (id, deleted) in deleted {
         match deleted {
             Deleted::Hidden(age_ms) => state.import_deletion(&id, age_ms),
-            Deleted::Purged => _ = state.import_id(&id),
+            Deleted::Purged => state.import_purge(&id),
         }
     }
     Ok(state)

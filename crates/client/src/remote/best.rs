@@ -9,6 +9,7 @@
 //! replicas ── have saved a cost ──▶ reader ── asks for it ──▶ owner ── checks, reports ──▶ control ──▶ reader
 //! ```
 
+mod imported;
 mod marks;
 mod notes;
 
@@ -20,7 +21,6 @@ use regraft_circuit::Cost;
 use regraft_control::{Circuit, CircuitId, Ending, JobKey, Kind, Region, Seating, Stored};
 use regraft_controller::Recency;
 use regraft_diff::Rank;
-use regraft_import::ImportedCircuit;
 use regraft_job::stored::{FileGroup, OwnerAddress, ReportRequest};
 use regraft_node::{Client, Error, GroupSpec};
 use regraft_owner::Picks;
@@ -118,6 +118,8 @@ async fn picks_of(group: &FileGroup, result: Stored) -> anyhow::Result<Picks> {
 pub struct Reading {
     /// That of the named group.
     pub rank: Option<Rank>,
+    /// The spare that holds that in its place, if it is an earlier release's.
+    pub spare: Option<GroupId>,
     /// None for a bare input.
     pub cost: Option<Cost>,
     /// Whether it may lack gain that was saved before the read.
@@ -223,7 +225,10 @@ impl BestReader {
 
     /// Also says why, if no replica has answered.
     pub async fn read(&mut self) -> (Reading, Option<Error>) {
-        let (mut reading, silence) = self.read_saved().await;
+        let (mut reading, mut silence) = self.read_saved().await;
+        if self.add_spares(&mut reading).await.is_some() {
+            silence = None;
+        }
         let ending = self.decided.as_ref().map(|it| it.1.ending.clone());
         match ending {
             None => reading = self.undecided(reading, silence.is_none()).await,
@@ -358,21 +363,6 @@ impl BestReader {
             });
         }
         Some(request.send(&self.client, self.owner.as_ref()?).await)
-    }
-
-    /// The best of an imported circuit that has been cut may lie in any round.
-    async fn add_imported(&self, ending: &[u8], reading: &mut Reading) {
-        if let Some(round) = &mut reading.round {
-            let client = self.client.with_patience(self.patience);
-            let best = async { ImportedCircuit::new(&client, ending)?.best().await }.await;
-            reading.is_stale |= best.as_ref().map_or(true, |it| it.is_stale);
-            if let Ok(best) = best
-                && reading.cost.is_none_or(|last| best.cost < last)
-            {
-                reading.cost = Some(best.cost);
-                round.regions.clear();
-            }
-        }
     }
 
     /// Whether control knows of a better selection than the replicas do, as after all their disks have gone back.

@@ -129,7 +129,7 @@ pub async fn undelete(client: &Client, id: &str) -> anyhow::Result<bool> {
         let job = match fate.map_err(|it| explained(it, id))? {
             Fate::Hidden(job) => job,
             Fate::Listed(_) | Fate::Forgotten(_) => return Ok(false),
-            Fate::Purged(None) => bail!("job {id} was purged, seven days after its deletion"),
+            Fate::Purged(None) => bail!("job {id} has been purged, so it cannot be had back"),
             Fate::Purged(Some(node)) => {
                 bail!("job {id} was purged early, since the disk of {node} was short of room")
             }

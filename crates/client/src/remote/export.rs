@@ -103,6 +103,10 @@ async fn export_bare(
 ) -> anyhow::Result<Exported> {
     let (mut reading, silence) = reader.read().await;
     silence.map_or(Ok(()), Err)?;
+    let group = &match reading.spare {
+        Some(spare) => client.locate(spare).await?,
+        None => group.clone(),
+    };
     let original = stored_original(client, group).await?;
     let unverified = Some(original.checker.library().clone());
     let circuit = folder.join("best.qasm");

@@ -147,10 +147,14 @@ impl State {
         }
         self.tables.deleted.remove(&key);
         self.tables.hidden_jobs.remove(&key);
-        self.tables.purged_ids.push(hash_of_id(&id));
+        self.note_purge(&id);
+        Ok(())
+    }
+
+    pub(crate) fn note_purge(&mut self, id: &str) {
+        self.tables.purged_ids.push(hash_of_id(id));
         keep_latest(&mut self.tables.purged_ids, MAX_PURGED_IDS);
         self.tables.jobs_changed = self.version().proposals;
-        Ok(())
     }
 
     /// Gives every hidden job a whole week, since a decision that is lost may have undeleted it.

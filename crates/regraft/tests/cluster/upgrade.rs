@@ -245,8 +245,9 @@ impl Old {
             // 0.3.0 doubts a result if it cannot prove a rival round, even a dearer one.
             let is_stale = old["stale"] == true && job != "rivals";
             assert_eq!(new["stale"], is_stale, "{job}: {output:?}");
-            // The records of the later releases say more. A job that was cut short may be weighed further.
-            if old["after"].is_object() && !["killed", "rivals"].contains(&job) {
+            // The records of the later releases say more. A job that was cut short may be weighed further,
+            // and a test saves more in the created one.
+            if old["after"].is_object() && !["killed", "rivals", "created"].contains(&job) {
                 for field in ["/after/two_qubit", "/after/gates", "/carried"] {
                     assert_eq!(
                         new.pointer(field),

@@ -116,6 +116,34 @@ fn a_circuit_that_0_3_0_has_moved_keeps_its_result_with_or_without_its_old_group
     }
 }
 
+#[test]
+fn a_stored_group_is_read_from_its_spare_if_that_is_ahead_or_is_all_that_is_left() {
+    for is_wiped in [false, true] {
+        let mut old = Old::unpack("spare-bfebd4b7");
+        let group = old.read("spared.group");
+        for node in old.names().iter().filter(|_| is_wiped) {
+            let _some_have_none =
+                fs::remove_dir_all(old.cluster.path(node).join("data/groups").join(&group));
+        }
+        old.start_without(&[]);
+        old.await_repair();
+        for line in [
+            format!("best {group}"),
+            format!("export {group} inputs/pairs.qasm a.qasm a.proof"),
+        ] {
+            let best = exchange(&mut old.command(&format!("store {line}")), &[]).remove(0);
+            assert_eq!(
+                (&best["cost"]["gates"], &best["stale"]),
+                (&json!(0), &json!(is_wiped)),
+                "{best}"
+            );
+        }
+        if !is_wiped {
+            old.check_all();
+        }
+    }
+}
+
 /// Gives the first announcement of `job` in the catalogue's `log` a kind of note that no release has.
 fn make_an_entry_unknown(log: &Path, job: &str) {
     let (mut bytes, mut frame) = (fs::read(log).unwrap(), 0);
