@@ -57,3 +57,20 @@ It was stopped there, while some node still came that far. The usual suite tries
 ## What is left
 
 Three replicas of five that have all restarted do not answer. So five machines that lose two at the upgrade need a fourth, as they did in 0.2.0.
+
+## 0.3.0
+
+That release has three more kinds of note and eight more announcements, which the import had skipped. An unknown one now stops it. Each node looks at its own folder before it writes anything there.
+
+| What | How |
+|---|---|
+| Tombstones | [That release's rule](whose-tombstone.md) replaces the one above, with its model. It keeps one deletion that the old rule dropped: on one disk, beside two that missed it and two old ones. An undeletion on a copy counts if no disk is an original, since all folders may have been moved. |
+| A log of zero bytes | It had counted as an original that lacks the tombstone. It is now a lost disk. |
+| `deleted/` | Its folders go back among the groups at a node's first orders, and the job is [hidden](hidden-jobs.md) with its date. |
+| `missed`, `lacking`, the marks in `inputs` | One or two such seats are behind. With three, the group may lack what it saved, for good. |
+| `Final`, `Written` | The way to the final selection needs only its records, so it is fresh without a majority of anything else. |
+| `jobs/` | Its notes join the catalogue's. All nodes of a job have the same file, so only 32 send it. |
+
+**Wrong guess:** that marking a group as one that may lack records makes its reads stale. Readers ask for that mark only once a generation has risen, so such a group begins at generation 1.
+
+One answer differs on purpose. 0.3.0 calls a result stale if it cannot prove a rival round. The import calls it fresh if every group of that round has answered, and the round is dearer.

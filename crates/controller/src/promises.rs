@@ -18,7 +18,7 @@ pub(crate) fn is_promise(command: &Command) -> bool {
     use Command::*;
     matches!(
         command,
-        Submit(..) | Upload(..) | Stop(..) | Finish(..) | Delete(..) | SetAside(..) | Undelete(..)
+        Submit(..) | Upload(..) | Stop(..) | Finish(..) | Delete(..) | Undelete(..)
     )
 }
 

@@ -190,8 +190,14 @@ fn a_node_that_has_hung_meanwhile_does_not_delete_the_job_again() {
         delete(&cluster, group.field("job"));
         expect_success(wait(&cluster, "2m"));
         cluster.signal(hung, SIGSTOP);
-        undelete(&cluster, group.field("job"));
-        cluster.signal(hung, SIGCONT);
+        std::thread::scope(|scope| {
+            let undeletion = scope.spawn(|| undelete(&cluster, group.field("job")));
+            // Of three nodes, all must have it before it is confirmed.
+            if nodes.len() > 3 {
+                undeletion.join().unwrap();
+            }
+            cluster.signal(hung, SIGCONT);
+        });
         let outcome = group.store("save", &["--node", hung], &group.cancellations(0..1));
         assert_eq!(outcome[0]["status"], "saved", "{outcome:?}");
         expect_whole(&cluster, &group, &saved);

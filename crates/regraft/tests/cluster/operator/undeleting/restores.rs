@@ -4,13 +4,13 @@ use super::*;
 use crate::operator::copy;
 
 /// Copies every data folder.
-fn back_up(cluster: &Cluster) {
+fn back_up(cluster: &Cluster, nodes: &[&str]) {
     expect_success(wait(cluster, "2m"));
     expect_success(cluster.down());
-    for folder in FIVE.map(|node| cluster.path(node)) {
+    for folder in nodes.iter().map(|node| cluster.path(node)) {
         copy(&folder.join("data"), &folder.join("backup"));
     }
-    cluster.up(5);
+    cluster.up(nodes.len());
 }
 
 /// Gives the stopped `node` its copy.
@@ -35,7 +35,7 @@ fn another_deletion_stands_that_only_two_disks_still_have() {
     let cluster = Cluster::new(5);
     let [wanted, other] = [2, 3].map(|pairs| cluster.create_pairs(pairs));
     delete(&cluster, wanted.field("job"));
-    back_up(&cluster);
+    back_up(&cluster, &FIVE);
     expect_success(wait(&cluster, "2m"));
     cluster.kill_all(&FIVE[3..]);
     delete(&cluster, other.field("job"));
@@ -51,7 +51,7 @@ fn a_job_is_whole_though_three_disks_were_restored_while_it_was_deleted() {
     for copies_have_it in [true, false] {
         let cluster = Cluster::new(5);
         let early = copies_have_it.then(|| cluster.create_pairs(2));
-        back_up(&cluster);
+        back_up(&cluster, &FIVE);
         let group = early.unwrap_or_else(|| cluster.create_pairs(2));
         expect_success(wait(&cluster, "2m"));
         cluster.kill_all(&FIVE[3..]);
@@ -69,7 +69,7 @@ fn copies_from_an_earlier_deletion_do_not_bring_a_job_back_older() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(2);
     delete(&cluster, group.field("job"));
-    back_up(&cluster);
+    back_up(&cluster, &FIVE);
     undelete(&cluster, group.field("job"));
     let saved = group.save(&group.cancellations(0..2));
     delete(&cluster, group.field("job"));
@@ -83,7 +83,7 @@ fn a_job_stays_back_when_an_absent_node_returns_beside_copies_that_have_it_delet
     let cluster = Cluster::new(5);
     let (group, [first, second, .., absent]) = (cluster.create_pairs(2), FIVE);
     delete(&cluster, group.field("job"));
-    back_up(&cluster);
+    back_up(&cluster, &FIVE);
     cluster.kill(absent);
     undelete(&cluster, group.field("job"));
     let saved = group.save(&group.cancellations(0..2));
@@ -100,11 +100,7 @@ fn a_node_that_hangs_through_a_whole_restore_loses_no_job() {
         let cluster = Cluster::new(nodes.len());
         let (group, (hung, others)) = (cluster.create_pairs(2), nodes.split_last().unwrap());
         let saved = group.save(&group.cancellations(0..2));
-        expect_success(cluster.down());
-        for folder in nodes.iter().map(|node| cluster.path(node)) {
-            copy(&folder.join("data"), &folder.join("backup"));
-        }
-        cluster.up(nodes.len());
+        back_up(&cluster, nodes);
         delete(&cluster, group.field("job"));
         expect_success(wait(&cluster, "2m"));
         // The others are restored while it cannot be stopped.
@@ -124,4 +120,68 @@ fn a_node_that_hangs_through_a_whole_restore_loses_no_job() {
         expect_success(try_undelete(&cluster, group.field("job")));
         expect_whole(&cluster, &group, &saved);
     }
+}
+
+/// They look like originals. Either some nodes are refused, and those folders go again, or the job is only hidden.
+#[test]
+fn the_very_folders_that_a_whole_restore_replaced_lose_no_job() {
+    for (nodes, count) in [(&NODES[..], 2), (&FIVE, 2), (&FIVE, 3)] {
+        let cluster = Cluster::new(nodes.len());
+        let (group, moved) = (cluster.create_pairs(2), &nodes[..count]);
+        let rename = |node: &str, from, to| {
+            fs::rename(cluster.path(node).join(from), cluster.path(node).join(to)).unwrap()
+        };
+        back_up(&cluster, nodes);
+        delete(&cluster, group.field("job"));
+        expect_success(cluster.down());
+        for node in nodes {
+            rename(node, "data", "replaced");
+            copy(
+                &cluster.path(node).join("backup"),
+                &cluster.path(node).join("data"),
+            );
+        }
+        cluster.up(nodes.len());
+        let saved = group.save(&group.cancellations(0..2));
+        group.expect_contents(nodes, &saved);
+        expect_success(cluster.down());
+
+        for node in moved {
+            rename(node, "data", "own");
+            rename(node, "replaced", "data");
+        }
+        let started = cluster.try_up(nodes.len());
+        if !started.status.success() {
+            expect_failure(started, 2, "from another history");
+            expect_success(cluster.down());
+            for node in moved {
+                rename(node, "data", "replaced");
+                rename(node, "own", "data");
+            }
+            cluster.up(nodes.len());
+        }
+        expect_success(try_undelete(&cluster, group.field("job")));
+        expect_whole(&cluster, &group, &saved);
+    }
+}
+
+/// The same disks are left by a restore of two nodes, after which deleted jobs must stay deleted.
+#[test]
+#[should_panic(expected = "the job stays deleted")]
+fn known_issue_a_whole_restore_of_three_nodes_that_misses_one_keeps_its_deletions() {
+    let cluster = Cluster::new(3);
+    let (group, [others @ .., hung]) = (cluster.create_pairs(1), NODES);
+    back_up(&cluster, &NODES);
+    delete(&cluster, group.field("job"));
+    cluster.signal(hung, SIGSTOP);
+    cluster.kill_all(&others);
+    others.iter().for_each(|node| put_back(&cluster, node));
+    let _running = others.map(|node| cluster.run(node));
+    cluster.signal(hung, SIGCONT);
+    expect_success(wait(&cluster, "1m"));
+    assert_eq!(
+        jobs(&cluster),
+        [group.field("job")],
+        "the job stays deleted"
+    );
 }
