@@ -18,7 +18,7 @@ These were weighed on paper. Only the chosen ones were built.
 | | Pause it, and go on later | Its groups' memory may be given away by then. |
 | | **Stop it, and retire its groups** | If it comes back, it is a job whose owners died after the deadline. |
 | What a node answers | "Deleted" | A node that has hung through an undeletion would say that of a live job. |
-| | **"Unknown", and the client asks control** | It costs a quarter of a second. |
+| | **"I take it for deleted", and the client asks control** | It costs a quarter of a second. |
 | A full disk | It drops its own copy | Repair would copy the job back, or every disk would drop it and control still offer it. |
 | | **It has the job purged everywhere** | A job is whole or gone, and control can say why. One small disk can end another's week. |
 | A purge that another history has made | Keep the logs in a second folder | A second way back, by hand. |

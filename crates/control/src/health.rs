@@ -62,7 +62,10 @@ impl State {
             let whole = machines.len().clamp(group.seats.len(), MAX_REPLICAS);
             if self.is_hidden(group.job) {
                 // What cannot be repaired is no longer anybody's concern.
-                let mut holders = group.seats.iter().filter(|it| self.node(it.node).is_ok());
+                let mut holders = group.seats.iter().filter(|it| {
+                    self.node(it.node)
+                        .is_ok_and(|it| group.bytes <= it.profile.memory_bytes)
+                });
                 let is_short = serving >= group.peers_needed()
                     && (holders.any(|it| !self.is_serving(it))
                         || serving < whole && self.has_heir(group));

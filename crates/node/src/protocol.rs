@@ -51,6 +51,9 @@ pub enum Error {
     /// Control has refused, or has no leader within reach.
     #[error(transparent)]
     Control(ControlError),
+    /// The last node that was asked has the group's job hidden. Only control knows whether it still is.
+    #[error("the node takes the job for deleted")]
+    Hidden,
 }
 
 impl From<ControlError> for Error {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use regraft_control::{Command, Deletion, Fate, JobFence, JobKey, JobRegister};
 use regraft_controller::Error as ControlError;
 use regraft_runtime::task::spawn_blocking;
-use regraft_store::{GroupId, Refusal};
+use regraft_store::GroupId;
 use tokio::time::sleep;
 
 use super::Host;
@@ -51,7 +51,7 @@ impl Host {
         match slots.groups.get(&group).filter(|it| slots.is_hidden(it)) {
             None => Ok(()),
             Some(_) if self.network().is_none() => Err(Error::Deleted),
-            Some(_) => Err(Refusal::Unknown.into()),
+            Some(_) => Err(Error::Hidden),
         }
     }
 

@@ -270,7 +270,7 @@ fn gates(path: &Path, library: &Library) -> anyhow::Result<()> {
 /// The line that says why the cluster did not carry out a request.
 fn failure(error: &Error) -> Value {
     use regraft_node::Error::{
-        Absent, Control, Deleted, Protocol, Refused, Stopped, TimedOut, Unreachable,
+        Absent, Control, Deleted, Hidden, Protocol, Refused, Stopped, TimedOut, Unreachable,
     };
     use regraft_store::Refusal;
 
@@ -284,6 +284,7 @@ fn failure(error: &Error) -> Value {
         | Unreachable { .. }
         | Stopped { .. }
         | Absent { .. }
+        | Hidden
         | TimedOut => "unknown",
         Refused(Refusal::Halted) => "ended",
         Deleted => "deleted",

@@ -588,16 +588,16 @@ fn nor_does_the_very_folder_of_a_copy_among_two_restored_backups() {
     });
 }
 
-/// No file shows that the third is not the one that has run meanwhile, as with a snapshot of a volume.
+/// No file shows that the last is not the one that has run meanwhile, as with a snapshot of a volume.
 #[test]
 fn a_node_sets_jobs_aside_if_it_has_run_on_another_folder_and_not_if_it_was_only_down() {
-    let cluster = Cluster::new(3);
+    let cluster = Cluster::new(4);
     let (missed, doubtful) = (cluster.create_pairs(1), cluster.create_pairs(2));
     let nodes = nodes(&cluster);
-    cluster.kill("node2");
+    cluster.kill("node3");
     delete_in(&cluster, missed.field("job"), true);
     up(&cluster);
-    eventually("it is removed", || !missed.folder("node2").exists());
+    eventually("it is removed", || !missed.folder("node3").exists());
     assert!(!is_set_aside(&cluster, missed.field("job")));
 
     back_up(&cluster, "apart");
@@ -605,8 +605,8 @@ fn a_node_sets_jobs_aside_if_it_has_run_on_another_folder_and_not_if_it_was_only
     up(&cluster);
     delete(&cluster, &doubtful);
     expect_success(cluster.down());
-    swap(&cluster, &nodes[2..]);
+    swap(&cluster, &nodes[3..]);
     up(&cluster);
     assert!(is_set_aside(&cluster, doubtful.field("job")));
-    assert!(doubtful.folder("node2").join("log").exists());
+    assert!(doubtful.folder("node3").join("log").exists());
 }

@@ -102,7 +102,10 @@ fn a_node_that_hangs_through_a_whole_restore_loses_no_job() {
         let saved = group.save(&group.cancellations(0..2));
         back_up(&cluster, nodes);
         delete(&cluster, group.field("job"));
-        expect_success(wait(&cluster, "2m"));
+        eventually("it has the deletion", || {
+            let digest = group.store("digest", &["--node", hung, "--timeout=1s"], &[]);
+            digest[0]["error"].to_string().contains("deleted")
+        });
         // The others are restored while it cannot be stopped.
         cluster.signal(hung, SIGSTOP);
         cluster.kill_all(others);
@@ -111,6 +114,12 @@ fn a_node_that_hangs_through_a_whole_restore_loses_no_job() {
         let options = ["--node", hung, "--timeout=3s"];
         let outcome = group.store("save", &options, &group.cancellations(0..1));
         assert_eq!(outcome[0]["status"], "unknown", "{outcome:?}");
+        assert!(
+            outcome[0]["error"]
+                .to_string()
+                .contains("takes the job for deleted"),
+            "{outcome:?}"
+        );
 
         if !cluster.try_up(nodes.len()).status.success() {
             cluster.await_exit(hung);
