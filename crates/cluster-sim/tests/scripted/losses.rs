@@ -1,9 +1,8 @@
 //! A best that was reported can be fetched, whatever has become of its owner and of the groups on its way.
 
 use anyhow::Result;
-use regraft_circuit::Cost;
 use regraft_client::remote;
-use regraft_control::{Circuit, CircuitId, Command, Ending, Fence};
+use regraft_control::{Circuit, CircuitId, Command, Ending, Fence, Seating};
 use regraft_generate::Family;
 use regraft_job::stored::{FileGroup, Notes};
 use regraft_owner::{CouplingChoice, LayoutChoice, Recipe};
@@ -61,11 +60,24 @@ async fn replace_owner(script: &Script) -> Result<()> {
 }
 
 /// Has the owner replaced, and expects the best that it has reported, at once and at the end.
-async fn expect_it_without_the_owner(script: &Script, reported: Cost) -> Result<()> {
+async fn expect_it_without_the_owner(script: &Script) -> Result<()> {
+    // The owner may hold the last copy of its files until those are repaired.
+    let files = [script.gained().await.input.unwrap().files.group];
+    let is_whole = |it: &Seating| it.seats.iter().all(|seat| seat.is_serving);
+    let locate = || script.client.control().locate(&files);
+    while !locate()
+        .await
+        .is_ok_and(|it| it.iter().flatten().all(is_whole))
+    {
+        sleep(seconds(0.5)).await;
+    }
+    let reported = script.gained().await.cost().unwrap();
     replace_owner(script).await?;
-    let early = script.fetch_now("early").await?.circuits.remove(0);
+    let early = script.fetch_now("early").await?;
     remote::stop(&script.client, JOB).await?;
-    for result in [early, script.fetch().await?.circuits.remove(0)] {
+    for report in [early, script.fetch().await?] {
+        assert!(report.failures.is_empty(), "{:?}", report.failures);
+        let result = &report.circuits[0];
         assert!(
             result.stale && result.after.cost() <= reported,
             "{result:?}"
@@ -92,8 +104,8 @@ fn what_a_circuit_gains_after_all_replicas_of_its_group_have_died_outlives_its_o
     run(3, 16, async |script| {
         script.submit_by(in_regions(1), 36_000.0).await?;
         lose(&script, script.gained().await.regions[0]).await?;
-        let reported = script.until(has_gained_in(2)).await.cost().unwrap();
-        expect_it_without_the_owner(&script, reported).await
+        script.until(has_gained_in(2)).await;
+        expect_it_without_the_owner(&script).await
     });
 }
 
@@ -108,7 +120,7 @@ fn a_cut_circuits_best_outlives_a_group_of_an_earlier_round_and_then_its_owner()
         while !files.notes().await.is_ok_and(has_copy) {
             sleep(seconds(0.5)).await;
         }
-        expect_it_without_the_owner(&script, script.gained().await.cost().unwrap()).await
+        expect_it_without_the_owner(&script).await
     });
 }
 

@@ -2,11 +2,19 @@
 
 use serde_json::Value;
 
-use super::healing::{QUICK_REPAIR, expect_on, healed, names};
+use super::healing::{QUICK_REPAIR, expect_on, healed};
 use crate::harness::{Cluster, Group, eventually, exchange, regraft, succeed};
 
 fn two_qubit(best: &Value) -> Option<i64> {
     best["cost"]["two_qubit"].as_i64()
+}
+
+/// A group of so many `pairs`, without all five of whose nodes control still has a majority.
+fn apart_from_control(cluster: &Cluster, pairs: usize) -> Group<'_> {
+    let (_, others) = cluster.voters_and_others();
+    let is_apart = |group: &Group| others.iter().any(|it| group.replicas().contains(&&**it));
+    let mut groups = std::iter::repeat_with(|| cluster.create_pairs(pairs));
+    groups.find(is_apart).unwrap()
 }
 
 /// Exports the best of `group`, verifies it, and returns its count.
@@ -64,8 +72,8 @@ fn deaths_in_turn_among_the_first_five_machines_stop_neither_control_nor_a_group
 
 #[test]
 fn replicas_that_can_never_catch_up_still_hand_on_what_they_hold() {
-    let cluster = Cluster::with_options(8, QUICK_REPAIR);
-    let group = cluster.create_pairs(2);
+    let cluster = Cluster::with_options(13, QUICK_REPAIR);
+    let group = apart_from_control(&cluster, 2);
     let (first, saved) = (group.replicas(), group.save(&group.cancellations(0..1)));
     assert_eq!(two_qubit(&group.best()), Some(2));
     group.expect_contents(&first, &saved);
@@ -109,15 +117,7 @@ fn gain_that_repair_has_copied_outlives_the_going_back_of_all_five_first_replica
 #[test]
 fn diffs_of_a_lost_majority_that_returns_evict_what_its_successor_has_chosen() {
     let cluster = Cluster::with_options(13, &["--repair-after", "8s"]);
-    // Control must keep its majority while all five are away.
-    let voters = names(&cluster.status()["control"]["voters"]);
-    let is_apart = |it: &Group| {
-        it.replicas()
-            .iter()
-            .any(|it| voters.iter().all(|voter| voter != it))
-    };
-    let mut groups = std::iter::repeat_with(|| cluster.create_pairs(2));
-    let group = groups.find(is_apart).unwrap();
+    let group = apart_from_control(&cluster, 2);
     let first = group.replicas();
     let (lost, left) = first.split_at(3);
     healed(&cluster, &group, &[]);

@@ -9,7 +9,7 @@ use crate::harness::{Cluster, Group, eventually, exchange, regraft, succeed};
 
 pub(super) const QUICK_REPAIR: &[&str] = &["--repair-after", "2s"];
 
-pub(super) fn names(list: &Value) -> Vec<String> {
+fn names(list: &Value) -> Vec<String> {
     serde_json::from_value(list.clone()).unwrap_or_default()
 }
 

@@ -54,12 +54,18 @@ fn a_paused_client_writes_what_its_circuit_has_gained_after_all_of_its_first_rep
 
 #[test]
 fn all_regions_that_three_deaths_have_struck_go_on_though_their_survivors_restart() {
-    let cluster = searching_with_quick_repair(8);
+    let cluster = searching_with_quick_repair(13);
     generate(&cluster, "a.qasm", "50k");
     let job = Submitted::new(&cluster, &["--time=10m", "--regions=8"]);
     let (count, circuit) = (job.improves_on(i64::MAX), in_round(&cluster, 1));
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
-    let first = strings(&circuit["regions"][0]["replicas"]);
+    // Control must keep its majority while all five are away.
+    let (_, others) = cluster.voters_and_others();
+    let regions = circuit["regions"].as_array().unwrap().iter();
+    let mut replicas = regions.map(|it| strings(&it["replicas"]));
+    let first = replicas
+        .find(|all| others.iter().any(|it| all.contains(&&**it)))
+        .unwrap();
     cluster.kill_all(&first);
     let start = |node: &&str| cluster.run(node);
     let _restarted = Vec::from_iter(first[3..].iter().map(start));
@@ -123,6 +129,7 @@ fn without_the_logs_of(round: usize) -> Value {
     let cluster = Cluster::searching(5);
     generate(&cluster, "a.qasm", "50k");
     let job = Submitted::new(&cluster, &["--time=60s", "--regions=2"]);
+    job.improves_on(i64::MAX);
     let first = in_round(&cluster, 1);
     let second = in_round(&cluster, 2);
     job.improves_on(best(&second));
