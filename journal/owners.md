@@ -12,7 +12,7 @@ groups do afterwards. That removed closures, deferrals, spares, moves, late gain
 | When old regions are halted | After the round is committed | Before the cut | A group's ID is the hash of its root, so room cannot be claimed before the cut. A cut that failed after a halt would leave the circuit unsearched. A diff that is saved during the cut is now left out, where it was refused. |
 | What is reported | The cost as written, found by spelling the graph | The selection's cost | A better selection can be written dearer, and `Finish` may not be worse than a report. Appraisals get a thirtieth of a core, so a reported count lags. |
 | Time kept for the end | Each node lines its owners up backwards from their deadlines | One reserve for the batch | That reserve stopped all search at about 100 s of 120. |
-| A circuit that kills nodes | Successors save a note before and after each large step, and three deaths within one fail it | Counting epochs | Nodes die for other reasons, and the result must then be final all the same. |
+| A circuit that kills nodes | Successors save a note before and after each large step, and three deaths within one fail it ([since replaced](bugs/reclaimed-owners-failed-a-circuit.md)) | Counting epochs | Nodes die for other reasons, and the result must then be final all the same. |
 | A successor that cannot reach the best | Stale once a majority shows the loss, or after ten minutes | Stale at the deadline | An ending is for good, and machines may only be starting. |
 
 These were chosen by reasoning. The other column was not built anew.

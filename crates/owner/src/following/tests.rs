@@ -1,4 +1,4 @@
-//! What the owners of many circuits do to spare the nodes and their own memory.
+//! A follower beside a store in memory.
 
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use futures_util::FutureExt;
 use regraft_check::Spill;
-use regraft_circuit::Cost;
+use regraft_circuit::Coupling;
 use regraft_control::Purpose;
-use regraft_diff::{GateId, Placed, Rewrite, Selection, Step, root_id};
+use regraft_diff::{GateId, Placed, Selection, Step, fold_steps, root_id};
 use regraft_files::Staged;
 use regraft_node::Host;
 use regraft_rules::{RuleIx, sample};
@@ -44,31 +44,43 @@ impl Target for Scratch {
 
 /// Four `cx`, of which the store has cancelled two.
 async fn following(host: &Host, folder: &Path) -> Following {
-    let (client, library) = (host.client(), sample::library("cx 0 1; cx 0 1 -> nothing"));
-    let text = format!("OPENQASM 2.0; qreg q[2]; {}", "cx q[0],q[1];".repeat(4));
+    let gates = "cx q[0],q[1];".repeat(4);
+    after_one_step((host, folder), "cx 0 1; cx 0 1 -> nothing", &gates).await
+}
+
+/// These `gates` on their own pairs, to whose first the store has applied the first of the `rules`.
+async fn after_one_step((host, folder): (&Host, &Path), rules: &str, gates: &str) -> Following {
+    let (client, library) = (host.client(), sample::library(rules));
+    let text = format!("OPENQASM 2.0; qreg q[2]; {gates}");
     let program = regraft_qasm::read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+    let pairs = Coupling::of_circuit(&program.circuit);
     let input = Input {
         library: &library,
         circuit: &program.circuit,
         frame: &[],
-        coupling: None,
+        coupling: Some(&pairs),
     };
     let (id, batches) = input.pack([0; 16]);
     let group = client.found_unowned(("job", "a"), id, Purpose::Bare, 1);
     let group = group.await.unwrap();
     client.save_input(&group, batches).await.unwrap();
     let (rule, diff) = (RuleIx(0), root_id(&program.circuit, library.id()));
-    let [before, after] = library.rules()[0].instance(&[]);
-    let rewrite = Rewrite::new(before, after, vec![Step { rule, anchor: 0 }]).unwrap();
-    let consumed = [0, 1].map(|index| GateId { diff, index });
-    let placed = Placed::new(rewrite.into(), consumed.into(), Vec::new());
-    let selection = Selection::adding(None, vec![placed.id], Cost::new(2, 2));
+    let wins = fold_steps(&library, &program.circuit, &[Step { rule, anchor: 0 }]);
+    let (win, gates) = (wins.unwrap().remove(0), library.gate_set());
+    let cost = gates.cost_of(&program.circuit) - win.rewrite.gain(gates);
+    let consumed = win.consumed.iter().map(|&index| GateId { diff, index });
+    let placed = Placed::new(win.rewrite.into(), consumed.collect(), Vec::new());
+    let selection = Selection::adding(None, vec![placed.id], cost);
     let batches = Batch::of_diffs(&[placed], |_| false).into_iter();
     for batch in batches.chain([Record::from(selection).into()]) {
         client.save(&group, batch).await.unwrap();
     }
 
-    let original = Original::new(program, regraft_check::Checker::new(library).into(), None);
+    let original = Original::new(
+        program,
+        regraft_check::Checker::new(library).into(),
+        Some(pairs),
+    );
     let buffers = Buffers {
         spill: Spill::new(1 << 20, tempfile::tempfile().unwrap()).into(),
         waiting_bytes: 1 << 20,
@@ -159,4 +171,23 @@ async fn the_gates_of_a_cut_circuit_are_kept_only_encoded() {
     };
     timeout(Duration::from_secs(60), is_put_away).await.unwrap();
     assert_eq!(checked.original().circuit(), input);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_saved_best_against_the_inputs_direction_is_turned_by_clifford_gates_or_else_is_forgone()
+{
+    let gain = "cx 0 1; rz(a) 1; cx 0 1; cx 0 1; cx 0 1 -> cx 1 0; rz(a) 0; cx 1 0\n";
+    let turn = "cx 0 1 -> h 0; h 1; cx 1 0; h 0; h 1\n";
+    let with_t = "cx 0 1 -> rz(pi/4) 0; rz(-pi/4) 0; h 0; h 1; cx 1 0; h 0; h 1\n";
+    for (turn, expected) in [(turn, (2, false)), (with_t, (4, true)), ("", (4, true))] {
+        let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+        let (rules, cx) = (format!("{gain}{turn}"), "cx q[0],q[1];");
+        let gates = format!("{cx} rz(0.3) q[1]; {cx} {cx} {cx}");
+        let following = after_one_step((&host, folder.path()), &rules, &gates).await;
+        let checked = &following.checked;
+        following.look(&checked.whole()).await.unwrap();
+        assert_eq!(checked.appraise().unwrap().is_none(), expected.1);
+        let after = checked.stage_last().unwrap().figures.after;
+        assert_eq!((after.two_qubit, checked.warning().is_some()), expected);
+    }
 }

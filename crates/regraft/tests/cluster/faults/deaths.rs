@@ -70,10 +70,8 @@ fn deaths_in_turn_among_the_first_five_machines_stop_neither_control_nor_a_group
     expect_on(&group, &healed(&cluster, &group, &first[..3]), &saved);
 }
 
-#[test]
-fn replicas_that_can_never_catch_up_still_hand_on_what_they_hold() {
-    let cluster = Cluster::with_options(13, QUICK_REPAIR);
-    let group = apart_from_control(&cluster, 2);
+/// Kills all five replicas of `group`, which has two pairs, and expects its best once two have started again.
+fn read_from_two_that_restart(cluster: &Cluster, group: &Group) {
     let (first, saved) = (group.replicas(), group.save(&group.cancellations(0..1)));
     assert_eq!(two_qubit(&group.best()), Some(2));
     group.expect_contents(&first, &saved);
@@ -85,6 +83,12 @@ fn replicas_that_can_never_catch_up_still_hand_on_what_they_hold() {
         assert_ne!(best["stale"], false);
         two_qubit(&best) == Some(2)
     });
+}
+
+#[test]
+fn replicas_that_can_never_catch_up_still_hand_on_what_they_hold() {
+    let cluster = Cluster::with_options(13, QUICK_REPAIR);
+    read_from_two_that_restart(&cluster, &apart_from_control(&cluster, 2));
 }
 
 #[test]
@@ -137,4 +141,12 @@ fn diffs_of_a_lost_majority_that_returns_evict_what_its_successor_has_chosen() {
     eventually("the outer pairs are chosen", || {
         two_qubit(&group.best()) == Some(0)
     });
+}
+
+#[test]
+#[should_panic(expected = "never happened: the saved best is read again")]
+fn known_issue_three_deaths_and_two_restarts_among_seven_voters_leave_a_group_unread() {
+    let cluster = Cluster::with_options(7, QUICK_REPAIR);
+    eventually("all vote", || cluster.voters_and_others().1.is_empty());
+    read_from_two_that_restart(&cluster, &cluster.create_pairs(2));
 }
