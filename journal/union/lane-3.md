@@ -19,11 +19,12 @@ The release's coordinators, followers of rounds, spares, keepers and records hav
 
 ## The missing lines
 
-Three in these crates are missing, all in `carry`, and each is there in other words. The rest are in files of the old design. Reading those, and porting their tests, found three promises that the new design lacked.
+Three in these crates are missing, all in `carry`, and each is there in other words. The rest are in files of the old design. Reading those, porting their tests and running their scripts found four promises that the new design lacked.
 
 | Promise | Outcome |
 |---|---|
 | The best outlives a whole group and then its follower | [Fixed](../bugs/a-lost-group-left-its-owner-the-only-holder.md) |
+| Five deaths 30 s apart lose nothing | [Fixed](../bugs/deaths-in-turn-outran-repair.md) |
 | The next round has every confirmed diff | [Open](../bugs/late-diffs-miss-the-next-round.md) |
 | Three deaths and two restarts at once stop no group on eight machines | Open: control waits |
 
@@ -39,6 +40,7 @@ Three in these crates are missing, all in `carry`, and each is there in other wo
 
 ## Upgrade steps
 
+- A group that loses two machines at once is copied after `--repair-after`, one minute by default, where it got a spare after about 20 s. Set that lower if machines are lost more often than they reboot.
 - `status` lists no spares, and has no `spare_of`. Go by each group's `replicas` and `ready_replicas`.
 - If a majority of control's voters die or restart at the same moment and several stay away, start those or run `cluster recover`. Until then no group is repaired.
 

@@ -29,6 +29,9 @@ const STUCK_AFTER_MS: u64 = 15 * 60_000;
 /// A searched region gets a successor once it has lacked a majority for this long. Workers find nothing
 /// that lasts meanwhile, so it does not wait for repair. Nor do the files of a running job, whose results go there.
 const SEARCH_SUCCEEDS_AFTER_MS: u64 = 15_000;
+/// Holders that go together are often cut off, and come back. One that is still down when another goes is no longer
+/// waited for, if one part in so many of the time for repair lies between the two.
+const IN_TURN_PART: u64 = 4;
 /// A copy has this long, and one more millisecond for so many bytes. One may never end if a node of its
 /// group has restarted or died.
 const COPY_PATIENCE: (u64, u64) = (20_000, 10_000);
@@ -120,9 +123,11 @@ pub(super) fn plan(
                 }
         })
     };
-    let is_lost = |holder: &Holder| is_dead(holder.node, repair_after_ms) || is_stuck(holder);
     let mut wants = Vec::new();
     for (&id, group) in state.groups() {
+        let is_dead =
+            |node, span_ms: u64| is_dead(node, span_ms.min(in_turn_ms(state, group, now_ms)));
+        let is_lost = |holder: &Holder| is_dead(holder.node, repair_after_ms) || is_stuck(holder);
         let serving = state.serving(group);
         let has_peers = serving >= group.peers_needed();
         if !has_peers && !is_being_succeeded(group, now_ms) {
@@ -130,7 +135,7 @@ pub(super) fn plan(
                 .jobs()
                 .get(&group.job)
                 .is_some_and(|it| it.finished_ms.is_none());
-            if has_lost_majority((group, is_running), (repair_after_ms, now_ms), &is_dead) {
+            if has_lost_majority((group, is_running), (repair_after_ms, now_ms), is_dead) {
                 wants.push((serving, Want::Successor, !group.is_searched(), id, 0));
             }
             continue;
@@ -161,6 +166,16 @@ pub(super) fn plan(
             _ => repairs.grant(id, seat, want, now_ms),
         })
         .collect()
+}
+
+/// A holder of `group` that has been down for this long went [well before](IN_TURN_PART) the last that did.
+fn in_turn_ms(state: &State, group: &Group, now_ms: u64) -> u64 {
+    let down_ms = |node| match state.nodes()[&node].condition {
+        Condition::Down { since_ms } => Some(now_ms.saturating_sub(since_ms)),
+        _ => None,
+    };
+    let gap_ms = state.settings().repair_after_ms / IN_TURN_PART;
+    (group.nodes().filter_map(down_ms).min()).map_or(u64::MAX, |it| it.saturating_add(gap_ms))
 }
 
 /// Whether a copy of `group` that began then should have ended.

@@ -29,6 +29,25 @@ fn sixteen_of_24_nodes_die_two_at_a_time_and_every_group_is_whole_again() {
 }
 
 #[test]
+fn a_group_keeps_its_majority_though_its_holders_die_in_turn_within_the_time_for_repair() {
+    for gap_ms in [20_000, 30_000, 45_000] {
+        let mut fleet = busy(12, 0, 1);
+        let group = *fleet.state.groups().keys().next().unwrap();
+        for node in fleet.nodes_of(group) {
+            fleet.silent.insert(node);
+            for _ in 0..gap_ms / STEP_MS {
+                fleet.wait(STEP_MS);
+                let seats = fleet.nodes_of(group).into_iter();
+                let dead = seats.filter(|it| fleet.silent.contains(it)).count();
+                assert!(dead <= 2, "{gap_ms} ms apart");
+            }
+        }
+        fleet.wait(SETTLED_MS);
+        assert_eq!(fleet.state.health(), Health::default());
+    }
+}
+
+#[test]
 fn a_short_partition_moves_nothing() {
     let mut fleet = busy(24, 3, 60);
     for _ in 0..3 {

@@ -79,7 +79,7 @@ async fn after_one_step((host, folder): (&Host, &Path), rules: &str, gates: &str
     let original = Original::new(
         program,
         regraft_check::Checker::new(library).into(),
-        Some(pairs),
+        Some(pairs.into()),
     );
     let buffers = Buffers {
         spill: Spill::new(1 << 20, tempfile::tempfile().unwrap()).into(),
