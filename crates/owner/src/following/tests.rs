@@ -185,6 +185,7 @@ async fn a_saved_best_against_the_inputs_direction_is_turned_by_clifford_gates_o
         let gates = format!("{cx} rz(0.3) q[1]; {cx} {cx} {cx}");
         let following = after_one_step((&host, folder.path()), &rules, &gates).await;
         let checked = &following.checked;
+        following.adopt(checked.line().uncut());
         following.look(&checked.whole()).await.unwrap();
         assert_eq!(checked.appraise().unwrap().is_none(), expected.1);
         let after = checked.stage_last().unwrap().figures.after;
