@@ -15,3 +15,7 @@
 **Limit.** Two deaths at once, and the other three within the minute, lose the group. A spare was made after about 20 s.
 
 **Test.** `a_group_keeps_its_majority_though_its_holders_die_in_turn_within_the_time_for_repair`.
+
+**A second bug.** The change drew other events in `nothing_goes_back_and_all_is_whole_once_the_faults_stop`. A removed node whose seats in a hidden job had moved stayed their former holder for a day,
+or for ever after a succession. It is now forgotten as soon as it has no seat.
+With 400 seeds, a succession was also refused if a removed node kept a seat for lack of another. That is accepted now.

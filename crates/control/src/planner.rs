@@ -190,12 +190,12 @@ impl Planner {
 
     fn forgotten_nodes(&self, state: &State, now_ms: u64) -> impl Iterator<Item = NodeId> {
         state.nodes().keys().copied().filter(move |&node| {
-            let mut groups = state
-                .index
-                .load(node)
-                .groups
-                .iter()
-                .map(|it| &state.groups()[it]);
+            let groups = state.index.load(node).groups.iter();
+            let mut groups = groups.map(|it| &state.groups()[it]);
+            // One that is removed was listed only for its seats, and will merge no log.
+            if state.nodes()[&node].is_removed {
+                return groups.all(|it| it.former.contains_key(&node));
+            }
             self.is_dead(state, node, FORGET_AFTER_MS, now_ms)
                 && groups.all(|it| it.former.contains_key(&node) && !it.unheard.contains(&node))
         })

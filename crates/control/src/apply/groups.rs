@@ -199,7 +199,7 @@ impl State {
             if !is_serving && !new.unheard.contains(&holder.node) {
                 new.unheard.push(holder.node);
             }
-            let is_back = self.node(node)?.is_up() && old.former.contains_key(&node);
+            let is_back = old.former.contains_key(&node) && self.node(node)?.is_up();
             if node != holder.node {
                 if !is_back {
                     self.newcomer(node, old, generation)?;
