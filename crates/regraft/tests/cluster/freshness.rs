@@ -228,9 +228,8 @@ fn ctrl_c_ends_the_wait_for_a_cluster_that_is_down() {
 
 #[test]
 fn a_circuit_that_ctrl_c_keeps_from_being_sent_is_not_stale() {
-    // Control goes on, but nothing can be saved.
     let cluster = Cluster::new(3);
-    cluster.kill("node0");
+    cluster.block_groups("node0");
     let input = cluster.path("a.qasm");
     std::fs::write(&input, PAIRS).unwrap();
     let mut command = cluster.command(&["optimize", "--time=10m"]);

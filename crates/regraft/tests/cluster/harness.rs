@@ -223,6 +223,14 @@ impl Cluster {
         self.hold_ports();
     }
 
+    /// Keeps a `node` that holds no group from taking any, while control goes on. Returns the file that is in the way.
+    pub fn block_groups(&self, node: &str) -> PathBuf {
+        let groups = self.path(node).join("data/groups");
+        let _may_not_exist_yet = std::fs::remove_dir(&groups);
+        std::fs::write(&groups, "in the way").unwrap();
+        groups
+    }
+
     /// Kills a node and loses its disk.
     pub fn destroy(&self, node: &str) {
         self.kill(node);

@@ -518,8 +518,7 @@ fn optimize_takes_a_library_rewrites_and_its_own_earlier_result_to_the_cluster()
 fn a_repeated_submission_is_the_same_by_its_texts_and_options_alone() {
     let cluster = Cluster::new(3);
     write(&cluster, "a.qasm", PAIR);
-    // Nothing can be saved until it is back.
-    cluster.kill("node2");
+    let obstacle = cluster.block_groups("node2");
     let options = ["--time=10m", "--id=monday", "--timeout=1s"];
     eventually("the job begins without its input", || {
         assert!(
@@ -532,6 +531,8 @@ fn a_repeated_submission_is_the_same_by_its_texts_and_options_alone() {
         let jobs = cluster.command(&["jobs", "monday"]).output().unwrap();
         jobs.status.success()
     });
+    cluster.kill("node2");
+    fs::remove_file(obstacle).unwrap();
     cluster.up(3);
     let options = ["--time=10m", "--id=monday"];
     let job = Submitted::new(&cluster, &options);
