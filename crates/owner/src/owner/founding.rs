@@ -8,20 +8,32 @@ use regraft_control::{Command, Fence, NewGroup, Purpose};
 use regraft_diff::DepthBound;
 use regraft_job::patience::{Patience, has_other_nodes};
 use regraft_node::{Error, GroupSpec, replica_bytes};
-use regraft_runtime::random::random;
+use regraft_runtime::random::{random, random_range};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::Handle;
+use regraft_runtime::time::Instant;
 use regraft_store::{Batch, GroupId, Input, Libraries};
 use tokio::time::{sleep, timeout};
 
 use super::{Owner, RETRY, Searched, commit};
-use crate::blocking::work_on;
+use crate::blocking::{side_by_side, work_on};
 use crate::following::Following;
 
 /// What a first attempt has for each request. A group that takes longer has a slow replica, or the link is slow.
 const FOUNDING: Duration = Duration::from_secs(10);
 /// The pause between two attempts doubles up to this, since each packs the root anew.
 const LONGEST_RETRY: Duration = Duration::from_secs(2);
+
+/// How long some regions keep their room while others have none. It doubles from the first of these to the second.
+const HOLDING: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(24));
+
+/// What a group is to hold.
+pub(super) struct NewRegion {
+    pub name: String,
+    pub root: (Arc<Circuit>, Option<DepthBound>),
+    /// What is saved after its root.
+    pub more: Vec<Batch>,
+}
 
 /// A group that no round lists yet. Dropping it gives its room back.
 pub(super) struct Unlisted {
@@ -89,17 +101,47 @@ impl Owner {
 }
 
 impl Founder {
-    /// Saves `root`, and `more` after it, for as long as trying again may help.
-    pub async fn found(
+    /// Saves all `regions`, and waits for room for so much `time`.
+    ///
+    /// Circuits that each kept room for some of their regions could wait for each other to the end. So one that
+    /// lacks room for some gives all of it back after a while, and pauses.
+    pub async fn found_all(
         self,
-        name: String,
-        root: (Arc<Circuit>, Option<DepthBound>),
-        more: Vec<Batch>,
+        regions: Vec<NewRegion>,
+        time: Duration,
+    ) -> Result<Vec<(GroupSpec, Unlisted)>, Error> {
+        let (began, mut turn) = (Instant::now(), HOLDING.0);
+        let regions = Vec::from_iter(regions.into_iter().map(Arc::new));
+        loop {
+            let left = time.saturating_sub(began.elapsed());
+            let waiting = if regions.len() > 1 {
+                left.min(turn)
+            } else {
+                left
+            };
+            let each = regions
+                .iter()
+                .map(|it| self.clone().found(it.clone(), waiting));
+            match Result::from_iter(side_by_side(Vec::from_iter(each)).await) {
+                Err(cause) if Error::lacks_memory(&cause) && began.elapsed() < time => {}
+                outcome => return outcome,
+            }
+            sleep(turn.mul_f64(random_range(0.1..1.0))).await;
+            turn = HOLDING.1.min(2 * turn);
+        }
+    }
+
+    /// Saves one for as long as trying again may help, or until it has been `waiting` so long for room.
+    async fn found(
+        self,
+        region: Arc<NewRegion>,
+        waiting: Duration,
     ) -> Result<(GroupSpec, Unlisted), Error> {
+        let (NewRegion { name, root, more }, began) = (&*region, Instant::now());
         let (mut pause, mut patience) = (RETRY, Patience::new(FOUNDING));
         let mut attempt = Attempt::new();
         loop {
-            let outcome = self.attempt((&name, &root, &more), &mut attempt, &mut patience);
+            let outcome = self.attempt((name, root, more), &mut attempt, &mut patience);
             let cause = match outcome.await {
                 Ok(spec) => return Ok((spec, attempt.unlisted.expect("it is placed"))),
                 Err(cause) if cause.is_permanent() => return Err(cause),
@@ -116,6 +158,9 @@ impl Founder {
                 tracing::warn!(%cause, "cannot save {name} yet");
             }
             self.searched.lock().symptom = Some(format!("it could not be saved: {cause}"));
+            if cause.lacks_memory() && began.elapsed() >= waiting {
+                return Err(cause);
+            }
             sleep(pause).await;
             pause = LONGEST_RETRY.min(2 * pause);
         }

@@ -20,7 +20,7 @@ use regraft_runtime::time::Instant;
 use regraft_store::{Batch, Halt, Record, Wire};
 use tokio::time::timeout;
 
-use super::founding::Unlisted;
+use super::founding::{NewRegion, Unlisted};
 use super::{Owner, commit};
 use crate::blocking::{side_by_side, work_on};
 use crate::carrying::{batches_of, experience_after, refused, take_batch};
@@ -117,7 +117,7 @@ impl Owner {
             None => whole.uncut(),
         };
         let founded = self
-            .found(&line, 0..line.regions.len(), rewrites)
+            .found(&line, 0..line.regions.len(), rewrites, Duration::MAX)
             .await
             .context(REFUSED)?;
         self.open(line, (0, founded), round(self.terms(plan)), has_rewrites)
@@ -137,12 +137,13 @@ impl Owner {
         self.following.account.lock().carried = carried.gain.two_qubit;
         drop(carried);
         let mut saving = JoinSet::new();
-        let founding = self.found(&whole.uncut(), 0..1, [&batches, rewrites].concat());
-        let patience = if self.mandate.demand.pays() {
-            OPENING
-        } else {
-            Duration::MAX
+        // The search of its regions must have time too.
+        let left = self.search_end().saturating_duration_since(Instant::now());
+        let (waiting, patience) = match self.mandate.demand.pays() {
+            true => (left / 3, OPENING),
+            false => (Duration::MAX, Duration::MAX),
         };
+        let founding = self.found(&whole.uncut(), 0..1, [&batches, rewrites].concat(), waiting);
         saving.spawn(timeout(patience, founding));
         for batch in batches {
             work_on(checked.size(), || {
@@ -188,7 +189,7 @@ impl Owner {
         );
         let patience = SAVING.0 + Duration::from_millis(SAVING.1 * plan.pause_ms);
         let (founded, tallies) = tokio::join!(
-            timeout(patience, self.found(&next, new, Vec::new())),
+            timeout(patience, self.found(&next, new, Vec::new(), Duration::MAX)),
             self.following.count(old, COUNTS_PATIENCE)
         );
         let founded = founded.context("new ones could not be saved in time")??;
@@ -238,12 +239,14 @@ impl Owner {
         capacity.compute(checked.size(), work).await
     }
 
-    /// Saves the regions of `line` at these `places`, the first with `more` after its root.
+    /// Saves the regions of `line` at these `places`, the first with `more` after its root. It is so long
+    /// `waiting` for room.
     fn found(
         &self,
         line: &Line,
         places: Range<usize>,
         mut more: Vec<Batch>,
+        waiting: Duration,
     ) -> impl Future<Output = Result<Founded, Error>> + use<> {
         let name = &self.following.checked.name;
         let all = Vec::from_iter(places.map(|place| {
@@ -252,13 +255,13 @@ impl Owner {
                 false => format!("{name}/{}.{place}", line.rounds),
             };
             let region = &line.regions[place];
-            self.founder().found(
+            NewRegion {
                 name,
-                (region.root.circuit().clone(), region.depth.clone()),
-                std::mem::take(&mut more),
-            )
+                root: (region.root.circuit().clone(), region.depth.clone()),
+                more: std::mem::take(&mut more),
+            }
         }));
-        async { side_by_side(all).await.into_iter().collect() }
+        self.founder().found_all(all, waiting)
     }
 
     /// The terms of a round that opens now.

@@ -396,7 +396,7 @@ fn an_idle_node_gets_no_new_huge_pages() {
 fn carried_gain_that_the_nodes_had_no_room_for_is_in_every_later_fetch() {
     let cluster = capped(1, 0, "-d 614400");
     let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
-    // Its regions fit, but not the one group that carried diffs need.
+    // Its owner fits, but not the group that carried diffs need.
     write_circuit(&input, 200);
     succeed(
         regraft()
@@ -404,7 +404,12 @@ fn carried_gain_that_the_nodes_had_no_room_for_is_in_every_later_fetch() {
             .args([&out, &input]),
     );
     let mut job = super::Job::of_input(&cluster, &["--time=10m", "--regions=8"]);
-    let circuit = cluster.await_regions(8);
+    eventually("that is refused", || {
+        let log = std::fs::read_to_string(cluster.path("node0/log")).unwrap();
+        log.contains("lacks the memory")
+    });
+    let listed = succeed(&mut cluster.command(&["jobs", "--json"]));
+    let circuit = serde_json::json!({"job": super::submitted::json(&listed)["jobs"][0]["id"]});
     job.interrupt();
     let (written, fetched) = (job.verified(), job.fetch(&circuit, "1m"));
     assert!(

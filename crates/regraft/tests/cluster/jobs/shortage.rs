@@ -8,6 +8,7 @@ use regraft_store::GroupId;
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
+use super::submitted::{Submitted, generate};
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
 
 /// Has control set aside the nodes' memory, but for so many `spare` bytes. Deleting the job `rest` frees it.
@@ -69,6 +70,30 @@ fn circuits_that_wait_for_claimed_memory_hold_up_none_that_fits() {
     let small = std::fs::read_to_string(out.join("small.qasm")).unwrap();
     assert!(!small.contains("cx"), "{said}");
     assert_eq!(output.status.code(), Some(1), "{said}");
+}
+
+#[test]
+fn a_cut_circuit_that_lacks_room_for_some_regions_gives_back_that_of_the_others() {
+    let cluster = Cluster::new(1);
+    generate(&cluster, "a.qasm", "200k");
+    let text_bytes = cluster.path("in/a.qasm").metadata().unwrap().len();
+    let owner = regraft_owner::huge::owner_bytes(text_bytes, 200_000, &Default::default());
+    claim_all_but(&cluster, owner + regraft_node::plain_replica_bytes(100_000));
+    let job = Submitted::new(&cluster, &["--time=10m", "--regions=8"]);
+    let (file, runtime) = (cluster.path("cluster.toml"), Runtime::new().unwrap());
+    let _within = runtime.enter();
+    let client = Client::connect(&regraft_node::Cluster::load(&file).unwrap()).unwrap();
+    let (key, _) = runtime.block_on(client.control().job(&job.id)).unwrap();
+    let holds_room = || {
+        let groups = runtime.block_on(client.control().groups(key)).unwrap();
+        groups
+            .iter()
+            .any(|it| it.kind != regraft_control::Kind::Files)
+    };
+    eventually("some regions have room", holds_room);
+    eventually("they give it back", || !holds_room());
+    succeed(&mut cluster.command(&["cluster", "delete", "rest"]));
+    cluster.await_regions(8);
 }
 
 #[test]
