@@ -156,3 +156,16 @@ fn an_owners_panic_fails_its_circuit_and_no_node() {
     });
     plant(None);
 }
+
+#[test]
+#[should_panic(expected = "nothing tells of the lost workers")]
+fn known_issue_a_submitted_job_whose_workers_die_after_its_first_gain_has_no_fault() {
+    run(1, 5, async |script| {
+        script.submit(60.0).await?;
+        script.gained().await;
+        script.set_paused(&[script.nodes], true);
+        let result = script.fetch().await?.circuits.remove(0);
+        assert!(result.fault.is_some(), "nothing tells of the lost workers");
+        Ok(())
+    });
+}

@@ -1,0 +1,62 @@
+# The thin client, `status` and the store's reads
+
+## What was ported
+
+| The release's fixes | Where they are now |
+|---|---|
+| Faults that last, full disks, cut-off workers | `client/src/remote/optimize/inquest.rs` is the release's survey of the nodes, without the catalogue. It stays in the client, since an owner that cannot save cannot tell of it. |
+| A standstill; a short `--time`; a failure that names its fault | `optimize/blame.rs` and `optimize/unfinished.rs`. The times of first turns come from the parts of the report, since control does not hear of them. |
+| Carried gain is no search | The owner's `Searched::explain`, and the stand-in |
+| Ctrl-C waits for a takeover | A stopped owner has up to 7 s, where it had 1.5 s. The client no longer takes an election for a dead cluster. |
+| Slow uploads | `job/src/patience.rs`, for inputs, regions and results. A slow group is kept if there is no other node. |
+| Bare groups that go back; unfinished creates | `Job::attested` in control, which `store create` and fresh reads set |
+| `status` | It reads control before its last samples and after them. `--wait` fails for any replica that cannot save, and for too few machines. |
+
+Notes of written results, closures, berths and claims are gone. Their promises are shown by the successors in `tests-7.tsv`.
+
+Three bugs have entries of their own: [a repeated `submit --id`](../bugs/repeated-submit-was-refused.md), [a stale best that beat the final result](../bugs/stale-best-beat-the-final-result.md),
+and [a best so far that got dearer](../bugs/best-so-far-got-dearer.md).
+
+A fourth showed while a test was ported. A cut circuit that lacked room for some regions kept that of the others, so two could wait for each other to the end. It now gives that back after 3 to 24 s, and pauses.
+
+## Tests that changed
+
+`optimize_writes_the_reported_best_in_time_though_most_nodes_have_died` demanded exit 0 for a majority that is lost early, and the release demands 1. It now demands a fault and exit 1 for a loss before 40% of the time, and neither after 50%.
+
+Tests that fetch a running job expect `stale`. `a_fetch_for_another_coupling_makes_no_other_result_stale` expects the stored result, where the release wrote a cheaper one for other pairs.
+The two tests of slow links use `submit` and the owner's log, since `Site` is gone. The test of a created group that goes back removes its folders, and leaves control's logs.
+
+With the program of `296f3b10`, 14 of the ported or new cluster tests were run, and all failed. The tests on the simulator's clock were not run without their fixes.
+
+## What failed
+
+- `Attest` hung as "control has no leader", since a client's key may propose only listed commands.
+- A first rule for lasting faults went by control's silence. That cannot tell when a group was lost, and misses one dead node of three.
+- A survey of the regions alone missed a full disk, because an input that is kept out has no region.
+
+## The missing lines
+
+Those of `reported.rs`, `berth.rs`, `claims.rs`, `claimant.rs`, `client/notes.rs` and the spares in `status` are of the old design. `fetch.rs` has its fixes in the owner, the check of a stored result and the import.
+Of `faults.rs`, the catalogue's part is gone.
+
+## Changelog
+
+- `store best` of a job's circuit never beats its final result, even as a stale read.
+- A final result is fetched and exported as fresh without a majority of control.
+- `submit --id` may be repeated from any folder and after any fault. It compares inputs by their hashes.
+- `status` names a group of `store create` that has gone back to before a fresh read.
+- A killed client holds no memory on the nodes.
+
+## Upgrade steps
+
+- `fetch` and `store export` of a running job are always `stale`. Use `stop` or `wait` first if a script needs a fresh one.
+- `fetch --coupling` checks a stored result against those pairs, and no longer writes another for them.
+- `status` has no `spare_of`, and its line on the catalogue is one on control.
+- `fetch` repeats the `fault` of a circuit that was never searched, and then exits with 1.
+
+## Open
+
+- A `store create` that is killed keeps its memory on the nodes until its job is deleted. The release freed it. `known_issue_a_create_that_never_ends_keeps_its_room`.
+- Only `optimize` names a fault that comes after a circuit's first gain, or a standstill. `wait` and `fetch` of a submitted job do not. `known_issue_a_submitted_job_whose_workers_die_after_its_first_gain_has_no_fault`.
+- `submit --id` does not compare `--from`. No test.
+- A `store best` without control shows no selection for a cut circuit, or for a running one whose owner is away. No test.
