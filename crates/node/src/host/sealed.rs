@@ -8,11 +8,12 @@ use std::io;
 use std::sync::Arc;
 
 use regraft_control::Kind;
+use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
 use regraft_store::{
     Config, Disk, File, GroupId, Limits, MemoryDisk, Output, Refusal, Replica, Request, Response,
-    Token,
+    StartId, Token,
 };
 
 use super::Host;
@@ -88,7 +89,7 @@ impl Host {
             is_counted: !tenure.is_behind,
             is_disk_new: false,
             holds_files: true,
-            start: self.0.start,
+            start: StartId(random()),
             libraries: Arc::default(),
             limits: Limits::default(),
         };

@@ -181,3 +181,21 @@ async fn a_shutdown_returns_only_once_the_replicas_have_closed() {
     host.shut_down();
     assert!(status.has_changed().is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_of_files_that_has_stopped_since_its_founding_still_serves_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let (host, bytes) = (start(dir.path()), b"a result".to_vec());
+    let spec = found(&host.client(), GroupId([1; 16]), Purpose::Files).await;
+    let record = regraft_store::Record::Blob(bytes.clone());
+    host.client().save(&spec, record.into()).await.unwrap();
+    // No replica is opened without the reserve.
+    let reserve = dir.path().join("data/reserve");
+    fs::remove_file(&reserve).unwrap();
+    fs::create_dir(&reserve).unwrap();
+    let group = host.group(spec.id).unwrap();
+    group.fail(crate::host::data::no_room().into());
+    until(|| host.status().stopped.contains_key(&spec.id)).await;
+    let id = regraft_store::BlobId::of(&bytes);
+    assert_eq!(host.client().blobs(&spec, &[id]).await.unwrap(), bytes);
+}
