@@ -11,7 +11,7 @@ use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 use serde::Serialize;
 
 use super::Report;
-use super::survey::Survey;
+use super::survey::{Sighting, Survey};
 use crate::commands::cluster::recover::choice::choose;
 
 /// One thing to know or do.
@@ -85,11 +85,15 @@ fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
         let is_up = |voter: &&Peer| survey.samples(split_contact(&voter.address).0).is_some();
         it.voters.iter().filter(is_up).count()
     };
+    // The overview is read first, so it cannot speak for a node that has joined since.
+    let is_new =
+        |it: &Sighting| it.member.is_none() && it.samples.as_ref().is_ok_and(|it| it.after.joined);
+    let is_settled = |it: &Overview| it.are_voters_settled && !survey.nodes.iter().any(is_new);
     Some(pressing(match &survey.overview {
         Some(overview) if voters_up(overview) < SAVED_COPIES.min(overview.voters.len()) => format!(
             "fewer than {SAVED_COPIES} of control's voters run, so no job can begin, finish or be deleted: start or add a node"
         ),
-        Some(overview) if overview.are_voters_settled => return None,
+        Some(overview) if is_settled(overview) => return None,
         Some(_) => "control is changing its voters".into(),
         None if report.nodes.iter().all(|it| it.load.is_none()) => return None,
         None if let Err(hazard) = choose(&answers) => format!("control has no majority: {hazard}"),
