@@ -161,7 +161,7 @@ pub(crate) enum Answer {
     /// Never [`Response::Refused`], which becomes an [`Error`].
     Store(Response),
     Service(Bytes),
-    Status(NodeStatus),
+    Status(Box<NodeStatus>),
     GroupStatus(GroupStatus),
     Seating(Seating),
     Done,

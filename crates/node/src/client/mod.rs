@@ -235,7 +235,7 @@ impl Client {
     /// What `node` says about itself.
     pub async fn status(&self, node: &NodeName) -> Result<NodeStatus, Error> {
         match self.call(node, Call::Status).await? {
-            Answer::Status(status) => Ok(status),
+            Answer::Status(status) => Ok(*status),
             _ => Err(Error::wrong_answer()),
         }
     }

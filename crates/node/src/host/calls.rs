@@ -52,7 +52,7 @@ impl Host {
                 Ok(Answer::Done)
             }
             Call::Membership(ask) => self.answer_member(ask).await.map(Answer::Membership),
-            Call::Status => Ok(Answer::Status(self.status())),
+            Call::Status => Ok(Answer::Status(self.status().into())),
         };
         outcome.map_err(|error| match self.0.stopped.borrow().clone() {
             Some(cause) => Error::Unreachable {
