@@ -153,7 +153,7 @@ def at_ctrl_c(trial: Trial) -> None:
 
 
 def control_lost(trial: Trial) -> None:
-    """A cut job is ended by Ctrl-C, read without most voters, and deleted and had back in a watch."""
+    """A watched, cut job gets Ctrl-C, is read without most voters, deleted, and had back."""
     cluster = trial.cluster(ROOMY + [SEARCHES] * 2)
     job = _start(trial, cluster, "job", 1_200, CUT, gates=8_000)
     group = job.groups[0]

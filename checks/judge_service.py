@@ -86,7 +86,7 @@ def a_bad_input_fails_with_its_line(record: Evidence) -> Iterator[Finding]:
 
 
 def an_accepted_job_stays_listed(record: Evidence) -> Iterator[Finding]:
-    """Exactly once, until it is deleted or its `--keep` has passed. Then not, until it is had back."""
+    """Exactly once, but not from its deletion or the end of its `--keep` until it is had back."""
     for job in record("submitted"):
         name = job["job"]
         until = min((each["start"] for each in record("deleting", job=name)), default=math.inf)
