@@ -44,6 +44,7 @@ fn groups(count: usize) -> String {
 
 pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
     let mut all = Vec::from_iter(on_control(survey, report));
+    all.extend(on_unheard(survey));
     all.extend(losses(survey).map(pressing));
     all.extend(steps(survey));
     all.extend(on_shortness(survey, report));
@@ -107,6 +108,26 @@ fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
              their data, or if that is lost for good run `cluster recover`. With --dry-run it says what it would drop"
         ),
     }))
+}
+
+/// Names the nodes that answer this client, and that control counts as down. They may hold no replica that would tell.
+fn on_unheard(survey: &Survey) -> Option<Advice> {
+    let is_unheard = |it: &&Sighting| {
+        it.samples.is_ok() && (it.member.iter()).any(|it| !it.is_up() && !it.is_removed)
+    };
+    let names = Vec::from_iter(
+        survey
+            .nodes
+            .iter()
+            .filter(is_unheard)
+            .map(|it| it.name.as_str()),
+    );
+    (!names.is_empty()).then(|| {
+        pressing(format!(
+            "mend the links between control and {}: it counts as down what this client can reach",
+            names.join(", ")
+        ))
+    })
 }
 
 /// The deletions that no user has asked for, and those that a full disk has made final.
