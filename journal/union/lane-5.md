@@ -7,7 +7,7 @@
 | `files`, `whole`, `compare`, `generate`, `store save` | The release's changes, as they were |
 | The watcher | The release's, also for a cluster's client |
 | Rewrites | The release's limit and lazy decoding. `encoded` sends the undecoded parts too. A cluster's client checks only the part of its usual library, since owners check what they use. |
-| Stalled and very large files | The release's `intake`, for local runs. An upload streams each file, and holds no turn for its size. |
+| Stalled and very large files | The release's `intake`, for local runs. An upload streams each file, so a stalled one holds no memory. |
 | The rule for replacing | The release's `destination/replacing.rs`, with the bound on depth, huge circuits and subfolders. Local runs, `optimize --cluster` and `fetch` share it. |
 | The choice among earlier proofs | The release's, in `owner/earlier.rs`, for local runs, owners and stand-ins alike |
 | `uncarried` and the marks | Inputs go by their paths. [Owners send their claims](../replacing-results.md#when-nodes-do-the-carrying). A stand-in carries by itself. |
@@ -47,6 +47,7 @@ The other lines are of the dropped code, have moved to `owner` with the lowering
 | Issue | Test |
 |---|---|
 | An input from a pipe has no result if its client is cut off before the input is saved. 0.3.0 wrote one. The earlier pair stays. | None |
+| Four large inputs that stall at once keep the others from being sent to a cluster. Found by reading. | None |
 | `--from latest` after a bad job has only that job's gain. | None |
 | A stand-in does not carry a free layout. The earlier pair is kept as a copy. | None |
 | A circuit that no group can hold whole is searched cold, so its nights do not add up. | None for the search; `a_circuit_that_no_group_can_hold_whole_is_fetched_with_its_carried_gain` |

@@ -212,9 +212,20 @@ fn a_circuit_that_no_group_can_hold_whole_is_fetched_with_its_carried_gain() {
     let _small = with_a_small_node(&cluster, "");
     let (_client, log, job) = tonight(&cluster, &["--time=10m", "--regions=4"]);
     std::thread::spawn(|| log.for_each(|line| eprintln!("{line}")));
-    eventually("it can be fetched", || is_fetched(&cluster, &job));
-    let left = result(&cluster, "fetched")["after"]["two_qubit"].take();
-    assert_eq!(left, 0, "the cluster lacks the carried gain");
+    // Until its owner has begun, its best so far is the input.
+    let left = || result(&cluster, "fetched")["after"]["two_qubit"].take();
+    eventually("the cluster has the carried gain", || {
+        is_fetched(&cluster, &job) && left() == 0
+    });
+    let ended = Submitted::named(&cluster, &job);
+    ended.run("stop");
+    eventually("the job finishes", || ended.status()["state"] == "finished");
+    is_fetched(&cluster, &job);
+    let last = result(&cluster, "fetched");
+    assert!(
+        last["after"]["two_qubit"] == 0 && last["stale"] == false,
+        "{last}"
+    );
 }
 
 #[test]
