@@ -35,6 +35,13 @@ All 113 were read. They are imports, signatures that became generic, `Budget` un
 
 Five releases and this build optimised 341 small files. On all 7,217 results of those releases, `verify` gave the exit code and the JSON of 0.3.0. All 3,099 of this build were valid.
 
+## What was run
+
+`python3 -m checks quick` held, and so did the nine ported scenarios, `three-dead`, `client-cut-off`, `kept-for-a-time`, `pieces-ended`, `catalogue-lost` and `wardens-lost`. The rest of `full` was not run under the stricter judge of exit codes.
+
+The new tests passed 20 times each, but for the three of Slurm, which ran 3 times, and `no_angles_of_an_input_add_more_than_their_cap`. Of the mended faults, the release's expected failures show the lost include,
+the unrelated angle and the silence of `verify`. The other new tests in Rust were not run without their fixes.
+
 ## Changelog
 
 - The proof of a circuit that is cut, or has over 300,000 gates, is of version 6. Every other is still of version 5.
