@@ -133,7 +133,8 @@ impl Client {
                     }
                 }
                 // What a replica says tells more than that another is down.
-                Err(Error::Unreachable { .. }) if matches!(*last.lock(), Error::Refused(_)) => {}
+                Err(Error::Unreachable { .. })
+                    if matches!(*last.lock(), Error::Refused(_) | Error::Hidden) => {}
                 Err(error @ Error::Refused(Refusal::Busy)) => {
                     *last.lock() = error;
                     backoff.pause().await;

@@ -215,6 +215,7 @@ impl Client {
             match answer {
                 Ok(seating) => told.push(seating),
                 Err(Error::Deleted) => return Err(Error::Deleted),
+                Err(_) if last == Error::Hidden => {}
                 Err(error) => last = error,
             }
         }
