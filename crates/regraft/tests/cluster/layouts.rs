@@ -5,8 +5,9 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, regraft, succeed};
-use crate::jobs::submitted::{Submitted, generate};
+use crate::harness::{Cluster, eventually, regraft, succeed};
+use crate::jobs::submitted::{Submitted, generate, json};
+use crate::regions::owners::next_owner;
 
 #[test]
 fn a_job_and_its_fetch_prove_the_same_layout() {
@@ -192,5 +193,44 @@ fn a_short_job_passes_circuits_that_wait_to_be_placed_and_a_stop_routes_those() 
             .arg("verify")
             .args([cluster.path("long"), out])
             .args(terms),
+    );
+}
+
+/// The search has a route of the lowered gates, and what is written another.
+#[test]
+fn a_successor_writes_the_route_in_own_gates_that_the_first_owner_found() {
+    let cluster = Cluster::new(5);
+    let [inputs, map, out] = ["in", "map", "out"].map(|it| cluster.path(it));
+    let chain = "iswap q[0],q[3]; t q[3]; iswap q[3],q[1]; t q[1]; iswap q[1],q[2]; h q;".repeat(7);
+    let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; {chain} iswap q[0],q[1];");
+    fs::create_dir(&inputs).unwrap();
+    fs::write(inputs.join("a.qasm"), text).unwrap();
+    fs::write(&map, "0 1\n1 0\n1 2\n2 1\n2 3\n3 2\n").unwrap();
+    let terms = ["--layout=free", "--coupling", map.to_str().unwrap()];
+    let job = Submitted::new(&cluster, &[&terms[..], &["--time=1h"]].concat());
+    eventually("its first round is recorded", || {
+        cluster.status()["circuits"][0]["group"].is_string()
+    });
+    let first = next_owner(&job, "");
+    cluster.destroy(&first);
+    next_owner(&job, &first);
+    job.run("stop");
+    eventually("the job finishes", || job.status()["state"] == "finished");
+
+    // With no search thread, the job has a fault.
+    let mut fetch = cluster.command(&["fetch", &job.id, "--json"]);
+    let circuit = json(&fetch.arg("--out").arg(&out).output().unwrap())["circuits"][0].take();
+    succeed(regraft().arg("verify").args([&inputs, &out]).args(terms));
+    let count = circuit["after"]["two_qubit"].as_u64().unwrap();
+    assert!(
+        (23..=25).contains(&count) && circuit["stale"] == false,
+        "{circuit}"
+    );
+    assert!(
+        fs::read_to_string(out.join("a.qasm"))
+            .unwrap()
+            .matches("iswap q[")
+            .count()
+            >= 21
     );
 }

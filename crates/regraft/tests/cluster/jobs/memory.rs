@@ -436,3 +436,43 @@ fn a_client_that_is_killed_while_it_sends_holds_no_room() {
     let created = exchange(cluster.command(&["store", "create"]).arg(&file), &[]).remove(0);
     assert!(created["group"].is_string(), "{created}");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_route_that_outgrows_its_node_fails_alone_and_the_node_stays_up() {
+    let cluster = capped(1, 1, "-d 800000");
+    let (inputs, map) = (cluster.path("in"), cluster.path("map"));
+    let mut dice = fastrand::Rng::with_seed(0);
+    let gate = |_| {
+        let (first, gap) = (dice.u32(..1_000), dice.u32(1..1_000));
+        format!("cx q[{first}],q[{}];", (first + gap) % 1_000)
+    };
+    let text = |gates: &str| format!("OPENQASM 2.0; qreg q[1000]; {gates}");
+    std::fs::create_dir(&inputs).unwrap();
+    std::fs::write(
+        inputs.join("large.qasm"),
+        text(&String::from_iter((0..30_000).map(gate))),
+    )
+    .unwrap();
+    std::fs::write(inputs.join("small.qasm"), text(&"cx q[0],q[1];".repeat(3))).unwrap();
+    let line = (1..1_000).map(|it| format!("{} {it}\n{it} {0}\n", it - 1));
+    std::fs::write(&map, String::from_iter(line)).unwrap();
+    let out = cluster.path("out");
+
+    let mut command = cluster.command(&["optimize", "--time=10m", "--layout=free"]);
+    command.arg("--coupling");
+    let output = command
+        .args([&map, &inputs])
+        .arg("--out")
+        .arg(&out)
+        .output()
+        .unwrap();
+    let report = report_in(&out);
+    let failure = &report["failures"][0];
+    assert!(
+        failure["error"].to_string().contains("once routed"),
+        "{output:?}"
+    );
+    assert!(failure["name"] == "large.qasm" && report["circuits"][0]["after"]["two_qubit"] == 1);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+}
