@@ -123,8 +123,7 @@ def test_rzz_that_are_only_moved_show_no_gain() -> None:
         assert [counts[it]["two_qubit"] for it in ["before", "layout", "after"]] == [2, 2, 2]
 
 
-@known_issue
-def test_known_issue_rzz_that_are_only_moved_are_expanded() -> None:
+def test_rzz_that_are_only_moved_are_not_expanded() -> None:
     write_circuit("a.qasm", 3, ["rzz(0.3) q[0],q[2]; rx(0.2) q[2]; rzz(0.4) q[2],q[1];"])
     write("line.map", ["1 0", "2 1"])
     run(f"optimize a.qasm --out out --tries 0 {FREE}")
