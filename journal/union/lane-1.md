@@ -71,7 +71,6 @@ The tests of the passes also pass on Qiskit 2.3.0 and pytket 2.8.0. The new Pyth
 | Bug | Test |
 |---|---|
 | A constant that a kept gate needs moves above a computed variable, so QDK returns those two in another order. Declare the constant first. | `known_issue_a_constant_that_a_kept_gate_needs_moves_above_a_computed_variable` |
-| A free layout expands each `rzz` of a library that has it. With no search the result has twice the input's, where the release only renamed its qubits. | `test_known_issue_rzz_that_are_only_moved_are_expanded` |
 | A result of an earlier release with its values reordered, or with Qibo's `cu3` lowered, still verifies. | `released_results_of_quantinuum_files_and_of_those_with_no_version_verify` has one that does |
 | Only read, and not seen: `lowered` in the client's `remote/check.rs` picks the era by misread calls alone. For an imported job with bits after variables, and a proof in other gates than the search's, it may pick today's and refuse the result. | None |
 | PennyLane refuses the result of a `cx` or `cp` that the file defines from `U`. | `known_issue_pennylane_cannot_read_the_result_of_a_cx_that_is_defined_from_u`, the same for `cp`, `test_known_issue_pennylane_refuses_the_result_of_a_cx_from_u` |

@@ -46,6 +46,8 @@ The release moves a routed circuit only for a gain. Two tests expected a layout 
 | `each_circuit_keeps_its_own_terms_through_regions_a_fetch_and_the_next_job` | Its line is numbered in another order. |
 | `a_free_layout_is_carried_with_all_its_gain_to_new_angles_and_renumbered_qubits` | Its circuit ends in swaps, and it now asserts that there is a layout. |
 
+`a_false_result_is_not_written` has a forgery that is off its pairs and is said to be unchanged. It is now refused for its pairs, which the client did not look at. The same forgery on all pairs keeps the old assertion.
+
 ## What was checked
 
 The lines that the release added and the union lacks were read. All are moved, reworded or listed above.

@@ -1,9 +1,10 @@
 //! Checks a result that a cluster has made, against the text of its input. Nothing of it is trusted.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{LayoutTerms, Lowered, Verified, judge, layout_block};
+use regraft_check::{LayoutTerms, Lowered, ProofError, Verified, judge, layout_block};
 use regraft_circuit::{Angle, FileBytes, SlicedCircuit};
 use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{
@@ -111,7 +112,7 @@ fn verify(
     input: FileBytes,
     [result, proof]: [&[u8]; 2],
 ) -> anyhow::Result<(Verified, Program<SlicedCircuit>)> {
-    let pairs = (original.coupling.as_ref()).map(|it| std::sync::Arc::new(it.undirected()));
+    let pairs = (original.coupling.as_ref()).map(|it| Arc::new(it.undirected()));
     let read_input = |lowering: &Library| {
         anyhow::Ok(Lowered {
             program: lowered(original.given(), &input, lowering)?,
@@ -133,7 +134,15 @@ fn verify(
         Err(refused) if refused.is_for_another_input => return Err(refusal("is of another input")),
         Err(refused) => Err(refused.error),
     };
-    let verified = verified.map_err(|it| refusal(&format!("does not verify ({it})")))?;
+    let verified = verified.map_err(|error| {
+        let what = match error {
+            ProofError::Coupling(..) | ProofError::UnlistedQubit(_) => {
+                ", since it does not keep to the pairs that --coupling allows"
+            }
+            _ => "",
+        };
+        refusal(&format!("does not verify{what} ({error})"))
+    })?;
     Ok((verified, read.expect("it was read")))
 }
 

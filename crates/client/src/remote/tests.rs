@@ -136,7 +136,7 @@ async fn a_false_result_is_not_written() {
         files.part.circuit.unchanged = Some(Unchanged::LargerOrDeeper);
     }
     use CouplingChoice::{All, Input};
-    let forgeries: [(_, fn(&mut Files), _); 7] = [
+    let forgeries: [(_, fn(&mut Files), _); 8] = [
         (All, |it| it.circuit.extend(b"x q[0];\n"), "does not verify"),
         (All, |it| it.proof.truncate(60), "does not verify"),
         (All, |it| it.circuit.extend(b"}"), "cannot be verified"),
@@ -144,6 +144,11 @@ async fn a_false_result_is_not_written() {
         (Input, unchanged, "does not verify"),
         (
             Input,
+            |it| (unchanged(it), it.part.circuit.proof.steps = 0).1,
+            "does not keep to the pairs",
+        ),
+        (
+            All,
             |it| (unchanged(it), it.part.circuit.proof.steps = 0).1,
             "is not the input",
         ),
