@@ -51,7 +51,9 @@ impl Destination {
                 (!is_own && !self.has_bytes_of(&pair.circuit)).then_some("may have been edited")
             }
         };
-        let may_be_cheaper = examination.claimed.get().is_none_or(|&there| there < own);
+        // One in the library's gates is of use to a device that lacks the input's own.
+        let lowered = own.max(new.after.cost());
+        let may_be_cheaper = (examination.claimed.get()).is_none_or(|&there| there < lowered);
         let reason_to_copy = match earlier {
             Earlier::Nothing => return Ok(None),
             Earlier::Valid(figures, _)
