@@ -31,6 +31,8 @@ I weighed placing the client's input by the proof's block instead. That block co
 
 **Depth of such a route.** It is refused if its depth, in its own gates, is over the bound. Raising the bound for it would have made the owner's bound differ from the client's.
 
+**An earlier result in another layout** is not held to the default bound. That bound is of this run's first route, so a rerun with another seed set a cheaper result aside as too deep.
+
 **Memory.** A route may take half of what its node has left, in one core's part or else alone. One that outgrows that on a crowded node moves to another. The release also took a batch's share before it built the circuit. That is dropped: the bound on gates already covers it.
 
 ## Dropped

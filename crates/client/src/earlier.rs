@@ -280,12 +280,13 @@ fn objection(
         }
         None => input.held.are_kept_in(&result.circuit, &input.sliced()),
     };
-    let reason = if !original.allows_depth(|| counts.two_qubit_depth) {
+    let reason = if !original.allows_depth(|| counts.two_qubit_depth) && !original.yields_to(layout)
+    {
         "is deeper than --max-depth allows"
     } else if is_unlowered && layout.is_some() && !is_own_route {
         "is cheaper, but has the input's own gates on another route"
     } else if !is_own_route
-        && (is_unlowered || original.objection_to(&result.circuit)?.is_some())
+        && (is_unlowered || original.how_worse(&result.circuit)?.is_some())
         && !is_baseline_in_pieces(original, verified)
     {
         "is worse than its input as that is written"

@@ -70,7 +70,7 @@ fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io
     case.extend(figures);
     case.extend((original.held.len() as u64).to_le_bytes());
     case.extend(original.baseline.terms());
-    case.push(original.deepens_only_for_gain.into());
+    case.push(original.has_default_depth.into());
     case.extend(original.depth.iter().flat_map(|it| it.limit.to_le_bytes()));
     if let Some(layout) = original.layout() {
         case.extend(original.given().root_id().0);

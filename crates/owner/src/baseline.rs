@@ -346,11 +346,16 @@ impl Original {
         if self.is_piece {
             return Ok(None);
         }
-        let (before, gates) = (self.counts()?, self.checker.library().result_gates());
-        let (cost, written) = (gates.cost_of(result), before.two_qubit - self.surplus());
         if !self.allows_depth(|| result.depths()[1]) {
             return Ok(Some(Unchanged::TooDeep));
         }
+        self.how_worse(result)
+    }
+
+    /// The same, apart from its bound on depth.
+    pub fn how_worse(&self, result: &impl Gates) -> anyhow::Result<Option<Unchanged>> {
+        let (before, gates) = (self.counts()?, self.checker.library().result_gates());
+        let (cost, written) = (gates.cost_of(result), before.two_qubit - self.surplus());
         // The search is bound by the rotations of the lowered input, which has those of the definitions too.
         if (self.baseline.source.as_ref()).is_some_and(|it| it.is_counted_unspelt)
             && NonClifford::of(result, gates).exceeds(before.non_clifford)
@@ -366,7 +371,7 @@ impl Original {
         let is_worse = if cost > before.cost() && !self.is_folded() {
             true
         } else if has_t && NonClifford::of(result, gates).t < before.non_clifford.t {
-            if self.deepens_only_for_gain && result.depths()[1] > before.two_qubit_depth {
+            if self.has_default_depth && result.depths()[1] > before.two_qubit_depth {
                 return Ok(Some(Unchanged::TooDeep));
             }
             false

@@ -2,6 +2,7 @@
 
 use std::str::FromStr;
 
+use regraft_check::Layout;
 use regraft_diff::DepthBound;
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,13 @@ impl Original {
             true => Some(0),
             false => Some(self.counts().ok()?.two_qubit_depth),
         }
+    }
+
+    /// Whether an earlier result in this `layout` is free of its bound. The default yields to another layout, whose
+    /// own bound was of its own first route.
+    pub fn yields_to(&self, layout: Option<&Layout>) -> bool {
+        let own = self.placement.as_ref().map(|it| &it.layout);
+        self.has_default_depth && layout.is_some() && layout != own
     }
 
     /// Whether a result may have this two-qubit `depth`.

@@ -84,7 +84,7 @@ impl Original {
         let mut turned = Self::new(self.sliced_program(), self.checker, Some(map.clone()));
         (turned.is_layout_free, turned.is_on_a_map) = (true, self.is_on_a_map);
         (turned.held, turned.source, turned.depth) = (self.held, self.source, self.depth);
-        turned.deepens_only_for_gain = self.deepens_only_for_gain;
+        turned.has_default_depth = self.has_default_depth;
         turned
     }
 }

@@ -132,7 +132,7 @@ fn with_its_terms(
     };
     let mut input = Original::new(program, shared.checker.clone(), pairs);
     (input.held, input.is_on_a_map) = (held, Some(map.is_some()));
-    input.deepens_only_for_gain = recipe.max_depth == MaxDepth::Auto;
+    input.has_default_depth = recipe.max_depth == MaxDepth::Auto;
     Ok((input, is_routed))
 }
 

@@ -34,8 +34,9 @@ pub struct Original {
     pub is_on_a_map: Option<bool>,
     /// How deep its result may be.
     pub depth: Option<DepthBound>,
-    /// Whether a result that removes no two-qubit gate must be no deeper in those, even if it removes T gates.
-    pub deepens_only_for_gain: bool,
+    /// Whether the user has left that to the default. A result that removes no two-qubit gate must then be no deeper
+    /// in those, even if it removes T gates.
+    pub has_default_depth: bool,
     /// The gates that the search must leave.
     pub held: Held,
     /// What its result must be no worse than.
@@ -70,7 +71,7 @@ impl Original {
             coupling,
             is_on_a_map: None,
             depth: None,
-            deepens_only_for_gain: false,
+            has_default_depth: false,
             held: Held::default(),
             size: circuit.size(),
             is_piece: false,

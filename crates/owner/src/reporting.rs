@@ -56,6 +56,9 @@ impl Original {
             false => given.counts()?,
         };
         [report.before, report.after] = given.with_misread_calls([before, after]);
+        if self.yields_to(figures.layout.as_ref()) && !self.allows_depth(|| after.two_qubit_depth) {
+            report.max_two_qubit_depth = None;
+        }
         report.layout = figures.layout;
         if let Some(layout) = &mut report.layout {
             layout.two_qubit += report.after.two_qubit - figures.after.two_qubit;

@@ -105,7 +105,7 @@ impl Unplaced {
         (placed.held, placed.placement) = (held.unwrap_or_default(), Some(placement));
         (placed.is_layout_free, placed.is_on_a_map) = (true, input.is_on_a_map);
         placed.source = input.source.clone();
-        placed.deepens_only_for_gain = input.deepens_only_for_gain;
+        placed.has_default_depth = input.has_default_depth;
         placed.keep_own_gates();
         self.bounded(placed)
     }
