@@ -57,6 +57,9 @@ Reading the fleet line beside them found that its warning on lost syndrome extra
 
 Two batches of 160 random circuits had random gates, fences, maps, libraries and bounds. Each ran locally and on three nodes. The client refused no result, all verified, and the counts of `verify` were the reports'.
 
+The new and changed Rust tests passed 17 runs in a row, and not 20, for lack of time. `each_circuit_keeps_its_own_terms_through_regions_a_fetch_and_the_next_job` and `a_route_that_outgrows_its_node_fails_alone_and_the_node_stays_up` had only single runs.
+The three new bugs were seen by hand before their fixes. The tests of the last check were not run with that check taken out, nor the ported tests against the fleet line.
+
 ## Changelog
 
 - A result is held to its bound on depth, as well as to its pairs, directions and live qubits, wherever it is written or fetched.
@@ -77,5 +80,7 @@ Two batches of 160 random circuits had random gates, fences, maps, libraries and
 |---|---|
 | Placing thousands of files on a large map overruns a time that is too short to route each once. | `test_known_issue_placing_many_circuits_overruns_the_time` |
 | Gates such as `iswap` are lowered if they need a swap and a qubit is measured early, or beside a lowered `rccx`. | `test_known_issue_rzz_beside_a_swap_and_an_early_measurement_are_doubled`, `test_known_issue_rzz_beside_a_lowered_rccx_are_doubled` |
+| No test gives an imported circuit a library with `rzz` or a manifest's map, since no release had those. It is staged by the same code as any other. | None |
+| A million `rzz` and `rx` in their own library took 18.9, 20.1 and 18.6 s for `--time 20s` on a loaded machine. They were not timed on a quiet one. | None |
 | An unchanged input of over 4 million gates has the depths of its lowered form in the report. | None |
 | A layout that only renames qubits is not carried by `--from`. It is found anew. | None |
