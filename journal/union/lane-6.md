@@ -35,6 +35,18 @@ Beyond the port, [finished results can be fetched from full disks](../bugs/full-
 
 They are the parts above, tests with successors, and lines that differ only in names. One line was a real loss: the test of rot also spoilt the catalogue's log, and control's had no scrub.
 
+## Faults that the ported tests found
+
+- A client's key could not propose `Undelete` or `SetAside`, and the command waited as if control had no leader.
+- `status --wait` passed with one voter of five, if four had joined after it asked control. It now wants an overview that has every node that has joined.
+- The first reader for stopped replicas used the node's start ID, and panicked on a log that the node had founded. Seed 11 of the simulation showed it.
+- A cluster of one that had grown could be founded again, or go on from its first node's old disk. Both were mended with the founding token and control's confirmations.
+
+## Runs
+
+Seeds 100 to 199 of `simulate_cluster` pass under a limit of 4,096 open files. The tests of damage, strangers, machines in `cluster init` and results on full disks fail with the fleet line's program.
+No other test was run without its fix.
+
 ## Changelog
 
 - Finished results can be fetched from nodes whose disks are full.
@@ -56,4 +68,5 @@ They are the parts above, tests with successors, and lines that differ only in n
 | A fifth new job waits while all extra workers of a node that is short of memory are in first passes. | `known_issue_a_fifth_new_job_waits_for_first_passes_on_a_node_short_of_memory` |
 | Four of five machines do not go on after a blackout. | `known_issue_rounds_wait_after_a_restart_that_one_of_five_nodes_misses` |
 | Any three deaths at once stop control on six machines. The release's catalogue bore half of those. | None |
+| No test shows the fault of a circuit whose memory comes free only during its job. | None |
 | On full disks the `store` commands, and results of earlier releases, wait for room. | None |
