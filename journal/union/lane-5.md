@@ -30,6 +30,13 @@ The release's vouchers have one number fewer. They still give a result's cost, a
 Reading them found one thing that had not been ported: the watcher for a cluster's client. The release's test found another: a result whose input was never sent was not stale.
 The other lines are of the dropped code, have moved to `owner` with the lowering, or differ in types and in how inputs are named.
 
+## What was run
+
+Every script for these fixes that holds on the release holds. One of them counts moves by `rounds`, and so exits with 1, though the search goes on.
+
+No new test was run 20 times; each has passed one to three times. `a_circuit_that_no_group_can_hold_whole_is_fetched_with_its_carried_gain` failed once, since it fetched before an owner had begun. It has not been run since it waits for that.
+The scripts for manifests and floats were seen to fail on the fleet line. The other new tests were not run without their fixes.
+
 ## Changelog
 
 - `--from` carries a free layout to new angles and renumbered qubits, and takes a job's ID or `latest`.
