@@ -125,6 +125,9 @@ fn a_saved_input_is_not_called_missing_on_the_word_of_replicas_that_are_cut_off(
     let (holders, behind) = nodes.split_at(3);
     holders.iter().for_each(|node| wiring.cut(node, behind));
     (holders.iter()).for_each(|node| cluster.await_cut(node, behind));
+    // They would else catch up over the connections that they open, and then rightly save.
+    (behind.iter()).for_each(|node| wiring.cut(node, &holders[1..]));
+    (behind.iter()).for_each(|node| cluster.await_cut(node, &holders[1..]));
     let group = cluster.create_pairs(1);
     let mut names = wiring.file.members().iter().map(|it| it.name.as_str());
     (wiring.nodes).retain(|_| !holders[1..].contains(&names.next().unwrap()));
