@@ -164,22 +164,25 @@ def test_fetch_keeps_placed_rzz_with_its_inputs_too(gate: str, needs_a_swap: boo
         run("cluster down --dir cluster")
 
 
-@ROTATIONS
-def test_the_passes_keep_rzz_that_need_no_swap(gate: str) -> None:
+@pytest.mark.parametrize(("gate", "scale"), [("ryy", 1), ("rzz", 20), ("rzz", 1)])
+def test_the_passes_keep_rzz_that_need_no_swap(gate: str, scale: int) -> None:
+    # The angle of an `rzz` is folded into its range, at the price of one-qubit gates.
+    is_folded = (gate, scale) == ("rzz", 1)
     line = [pair for at in range(8) for pair in [(at, at + 1), (at + 1, at)]]
     ours, theirs = QuantumCircuit(8), Circuit(8)
     for a, b in CHAIN:
-        # The angle of an `rzz` is folded into its range, at the price of other gates.
-        angle = (0.1 + a) / (20 if gate == "rzz" else 1)
+        angle = (0.1 + a) / scale
         getattr(ours, gate)(angle, a, b)
         getattr(theirs, f"{gate[1:].upper()}Phase")(angle, a, b)
     result = regraft.qiskit.RegraftPass(tries=5_000, coupling=line, layout="free")(ours)
-    assert result.count_ops() == {gate: 7}
-    assert all(tuple(result.find_bit(it).index for it in step.qubits) in line for step in result)
+    steps = [it for it in result if not is_folded or len(it.qubits) > 1]
+    assert [it.name for it in steps] == [gate] * 7
+    assert all(tuple(result.find_bit(it).index for it in step.qubits) in line for step in steps)
     assert Operator.from_circuit(result) == Operator(QuantumCircuit(9).compose(ours))
     regraft.pytket.RegraftPass(tries=5_000, coupling=line, layout="free").apply(theirs)
-    assert theirs.n_gates == 7
-    assert all(tuple(it.index[0] for it in step.qubits) in line for step in theirs.get_commands())
+    commands = [it for it in theirs.get_commands() if not is_folded or len(it.qubits) > 1]
+    assert len(commands) == 7
+    assert all(tuple(it.index[0] for it in step.qubits) in line for step in commands)
 
 
 RING = [*CHAIN * 3, (0, 4)]

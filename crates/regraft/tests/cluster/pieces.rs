@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually, succeed};
 use crate::jobs::submitted::{Submitted, expect, generate, json};
 use crate::regions::owners::{expect_final, next_owner};
 
@@ -79,4 +79,29 @@ fn a_circuit_in_pieces_has_a_best_so_far_to_fetch() {
         count(circuit, "after") < count(circuit, "before"),
         "it has no gain"
     );
+}
+
+#[test]
+fn a_purged_job_leaves_no_folder_of_its_pieces_or_regions_whenever_it_was_deleted() {
+    let cluster = Cluster::searching(5);
+    generate(&cluster, "a.qasm", "5k");
+    for split in ["--max-whole=4k", "--regions=2"] {
+        for (has_gained, has_ended) in [(false, false), (true, false), (true, true)] {
+            let job = Submitted::new(&cluster, &["--time=1h", split]);
+            if has_gained {
+                job.improves_on(i64::MAX);
+            }
+            if has_ended {
+                assert!(job.run("stop").status.success());
+            }
+            succeed(&mut cluster.command(&["cluster", "delete", &job.id]));
+            cluster.purge(&job.id);
+        }
+    }
+    for node in 0..5 {
+        let groups = cluster.path(&format!("node{node}/data/groups"));
+        eventually("every folder is removed", || {
+            groups.read_dir().unwrap().next().is_none()
+        });
+    }
 }

@@ -28,16 +28,18 @@ fn the_slurm_script_goes_on_without_a_machine_that_never_starts_and_cleans_up() 
 
 #[test]
 fn the_slurm_script_goes_on_without_a_machine_that_dies_in_its_second_start() {
-    // Each start fails, unless two thirds of its machines live. Two of four do, and then one of two.
-    let dir = tempfile::tempdir().unwrap();
-    let mut batch = slurm_script(dir.path(), 4, "10s");
-    let output = (batch.envs([("DIES_FIRST", "m2"), ("DIES_LATER", "m3")]))
-        .output()
-        .unwrap();
-    assert!(output.status.success(), "{output:?}");
-    let said = String::from_utf8(output.stderr).unwrap();
-    assert_eq!(said.matches("starting again").count(), 2, "{said}");
-    expect_only_a_result(dir.path());
+    // Each start fails, unless two thirds of its machines live. One machine is left, or a cluster of three.
+    for (count, first, later) in [(4, "m2", "m3"), (8, "m[23]", "m[45]")] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut batch = slurm_script(dir.path(), count, "10s");
+        let output = (batch.envs([("DIES_FIRST", first), ("DIES_LATER", later)]))
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(said.matches("starting again").count(), 2, "{said}");
+        expect_only_a_result(dir.path());
+    }
 }
 
 #[test]
@@ -99,8 +101,8 @@ fn expect_a_final_result_after(signals: &str) {
 }
 
 /// Runs `SIGNALS` once the job has begun. There `$PPID` is the script. With `WARN_AT_START`, that gets Slurm's
-/// early signal once three nodes have been started. The machine `DIES_FIRST` is dead like `m0`, and
-/// `DIES_LATER` is from the second start on.
+/// early signal once three nodes have been started. Machines that match `DIES_FIRST` are dead like `m0`,
+/// and those that match `DIES_LATER` are from the second start on.
 const REGRAFT: &str = r#"
 if [ "$1" = status ] && [ -n "$WARN_AT_START" ]; then
     until [ "$(wc -l <tasks)" = 3 ]; do sleep 0.1; done; kill -USR1 $PPID
@@ -109,7 +111,7 @@ if [ "$1 $3" = "optimize --cluster" ] && [ -n "$WARN_AT_CLIENT" ]; then
     kill -USR1 $PPID; exec sleep 600
 fi
 [ "$1 $3" != "optimize --time" ] || set -- "$@" --threads 1
-case "$1 $SLURMD_NODENAME $REGRAFT_DATA" in "node $DIES_FIRST "* | "node $DIES_LATER "*again) exit 1 ;; esac
+case "$1 $SLURMD_NODENAME $REGRAFT_DATA" in "node "$DIES_FIRST" "* | "node "$DIES_LATER" "*again) exit 1 ;; esac
 [ "$1" != node ] || set -- "$@" --threads 1
 if [ "$1" = optimize ] && [ -n "$SIGNALS" ]; then
     { until "$PROGRAM" status --cluster "$4" | grep -q adder; do sleep 0.1; done; eval "$SIGNALS"; } &
