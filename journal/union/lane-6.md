@@ -47,6 +47,9 @@ They are the parts above, tests with successors, and lines that differ only in n
 Seeds 100 to 199 of `simulate_cluster` pass under a limit of 4,096 open files. The tests of damage, strangers, machines in `cluster init` and results on full disks fail with the fleet line's program.
 No other test was run without its fix.
 
+Of the new and changed tests, 47 passed 13 times in a row on four cores, short of 20. These ran only once: `shown.rs`, the two new tests of control's state, the two that renew every node,
+`seeds_pass_under_a_low_limit_on_open_files` and `known_issue_rounds_wait_after_a_restart_that_one_of_five_nodes_misses`.
+
 ## Changelog
 
 - Finished results can be fetched from nodes whose disks are full.
