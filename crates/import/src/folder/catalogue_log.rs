@@ -122,3 +122,46 @@ impl OldFolder {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use regraft_store::{ClusterTag, StartId};
+
+    use super::*;
+    use crate::testimony::{are_enough, deleted_jobs};
+
+    #[test]
+    fn two_logs_of_four_that_hold_nothing_undo_no_deletion() {
+        let start = StartId(1);
+        let holder = |seat| Testimony {
+            seat: Seat(seat),
+            provenance: Provenance::Original,
+            is_damaged: false,
+            starts: (0..4)
+                .map(Seat)
+                .map(|seat| Stream { seat, start })
+                .collect(),
+            deleted: ["job".into()].into(),
+            undeleted: BTreeMap::new(),
+        };
+        for log in [None, Some(&[][..]), Some(&[0; 4096])] {
+            let dir = tempfile::tempdir().unwrap();
+            let catalogue = dir.path().join(FOLDER);
+            fs::create_dir_all(&catalogue).unwrap();
+            if let Some(bytes) = log {
+                let path = catalogue.join(LOG_FILE);
+                fs::write(&path, bytes).unwrap();
+                fs::write(catalogue.join("identity"), identity_of(&path).unwrap()).unwrap();
+            }
+            let folder = OldFolder {
+                path: dir.path().into(),
+                node: "node".into(),
+                cluster: ClusterTag::of("cluster"),
+            };
+            let emptied = |seat| folder.catalogue().testimony(Seat(seat));
+            let disks = [emptied(0), emptied(1), holder(2), holder(3)];
+            assert_eq!(deleted_jobs(&disks), holder(2).deleted);
+            assert!(!are_enough(&disks[..3], 4));
+        }
+    }
+}
