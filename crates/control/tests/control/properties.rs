@@ -246,6 +246,50 @@ fn nothing_goes_back_and_all_is_whole_once_the_faults_stop() {
     assert_eq!(accepted.len(), 23, "the seeds must try every command");
 }
 
+/// The commands that were sent before come again, in any order, while jobs are deleted and had back.
+#[test]
+fn no_late_command_changes_which_jobs_are_listed_hidden_or_purged() {
+    for seed in 0..20 {
+        let (mut fleet, mut rng) = (suffer(seed, 300), Rng::with_seed(seed));
+        let register = fleet.state.job_register();
+        let listed = fleet.state.jobs().keys();
+        let jobs = Vec::from_iter(listed.chain(register.hidden().keys()).copied());
+        for _ in 0..60 {
+            let job = fleet.state.job_fence(*rng.choice(&jobs).unwrap());
+            let node = one_of(&mut rng, fleet.live().into_iter());
+            let command = match rng.u32(..10) {
+                0 => Command::Purge(job, node),
+                1..5 => Command::Delete(job),
+                _ => Command::Undelete(job),
+            };
+            // One that has changed nothing could do so when it comes again, as if it were the first time.
+            let before = fleet.state.job_register();
+            let _or_refused = fleet.run(command);
+            if fleet.state.job_register() == before {
+                fleet.log.pop();
+            }
+            fleet.step();
+
+            let sent = fleet
+                .log
+                .iter()
+                .flat_map(|Proposal::V1 { commands, .. }| commands);
+            let sent = Vec::from_iter(sent.cloned());
+            let late = Vec::from_iter((0..50).filter_map(|_| rng.choice(&sent).cloned()));
+            let fates = |state: &State| {
+                let register = state.job_register();
+                let fate = |&it| (register.is_deleted(it), register.is_purged(it));
+                (Vec::from_iter(jobs.iter().map(fate)), state.jobs().len())
+            };
+            let mut state = fleet.state.clone();
+            let (now_ms, commands) = (fleet.now_ms, late);
+            state.apply(Proposal::V1 { now_ms, commands });
+            assert_eq!(fates(&state), fates(&fleet.state), "seed {seed}");
+            assert_eq!(State::from_bytes(&state.to_bytes()).unwrap(), state);
+        }
+    }
+}
+
 /// Only while the format is not released.
 #[test]
 #[ignore = "it writes the files in testdata"]
