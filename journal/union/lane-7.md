@@ -33,6 +33,8 @@ With the program of `296f3b10`, 14 of the ported or new cluster tests were run, 
 - `Attest` hung as "control has no leader", since a client's key may propose only listed commands.
 - A first rule for lasting faults went by control's silence. That cannot tell when a group was lost, and misses one dead node of three.
 - A survey of the regions alone missed a full disk, because an input that is kept out has no region.
+- A steward's quote was taken to show a worker, but carried diffs cause one too. The client's survey hid that, except in 2 of 11 loaded runs, in which the carried gain was reported after the middle.
+- With 31 MiB left, the client lost 84 of 100 results in 1 of 10 runs. It had 64 downloads under way, and lacked the release's bound on threads. It now has one for each 8 MiB that are spare.
 
 ## The missing lines
 
@@ -51,6 +53,7 @@ Of `faults.rs`, the catalogue's part is gone.
 
 - `fetch` and `store export` of a running job are always `stale`. Use `stop` or `wait` first if a script needs a fresh one.
 - `fetch --coupling` checks a stored result against those pairs, and no longer writes another for them.
+- `store save` of a selection for a job that has ended gives `saved`, where it gave `ended`. The result stays as it is.
 - `status` has no `spare_of`, and its line on the catalogue is one on control.
 - `fetch` repeats the `fault` of a circuit that was never searched, and then exits with 1.
 

@@ -108,7 +108,7 @@ pub struct Searched {
     is_open: bool,
     /// Whether it has all that its regions had saved when they were halted.
     is_complete: bool,
-    /// Whether a worker has come.
+    /// Whether a steward has told of any search.
     is_searched: bool,
     /// Whether more two-qubit gates have gone than were carried.
     has_found_gain: bool,

@@ -18,6 +18,7 @@ use regraft_circuit::{Cost, FileBytes};
 use regraft_files::Staged;
 use regraft_job::learned::Earnings;
 use regraft_job::stored::{File, FileGroup, InputManifest, ResultManifest, attachment};
+use regraft_node::memory_limit::Gauge;
 use regraft_node::{Client, Error};
 use regraft_owner::earlier::Gain;
 use regraft_owner::{ChosenLayout, CouplingChoice, JobLibraries, Pair, Recipe, Target};
@@ -46,6 +47,8 @@ use crate::sources::Sources;
 
 /// How many results are on their way at once. Most of them wait for the network or the disk.
 const UNDER_WAY: usize = 64;
+/// Each may start a few threads, whose stacks would fill the last of a small client's memory.
+const BYTES_PER_SLOT: u64 = 8 << 20;
 /// While it is checked, so many bytes of a proof take as much memory as a gate.
 const PROOF_BYTES_PER_GATE: u64 = 100;
 
@@ -103,6 +106,7 @@ pub(super) struct Collector {
     /// A lone circuit endangers no other, so it is tried whatever its size.
     is_lone: bool,
     slots: Semaphore,
+    gauge: Gauge,
     /// Apart from the slots, all of which may wait for a cluster that is gone.
     stand_ins: Arc<Semaphore>,
     transfers: Transfers,
@@ -129,6 +133,7 @@ impl Collector {
             sources: None,
             is_lone: circuits == 1,
             slots: Semaphore::new(UNDER_WAY),
+            gauge: Gauge::of_process(),
             transfers: Transfers::default(),
             turns: Turns::of_process(),
             cores: Arc::new(Semaphore::new(cores)),
@@ -272,9 +277,11 @@ impl Collector {
         outcome
     }
 
-    /// Waits until there may be another download.
+    /// Waits until there may be another download. There are fewer while memory is short.
     pub async fn slot(&self) -> SemaphorePermit<'_> {
-        self.slots.acquire().await.expect("it is never closed")
+        let fitting = (self.gauge.spare_bytes() / BYTES_PER_SLOT).clamp(2, UNDER_WAY as u64);
+        let slots = self.slots.acquire_many((UNDER_WAY as u64 / fitting) as u32);
+        slots.await.expect("it is never closed")
     }
 
     pub async fn download<'a>(

@@ -113,7 +113,8 @@ fn a_job_with_no_fault_ends_fresh_and_no_later_selection_changes_its_result() {
     let group = status["circuits"][0]["group"].as_str().unwrap();
     let last = best(&cluster, group);
     let late = json!({"added": [], "parent": last["selection"], "number": last["number"].as_u64().unwrap() + 1, "cost": last["cost"]});
-    exchange(&mut cluster.command(&["store", "save", group]), &[late]);
+    let answer = exchange(&mut cluster.command(&["store", "save", group]), &[late]).remove(0);
+    assert_eq!(answer["status"], "saved", "{answer}");
     assert_eq!(best(&cluster, group), last);
     report(&cluster, &["fetch", run["job"].as_str().unwrap()], "late");
     for name in ["a.qasm", "a.proof"] {

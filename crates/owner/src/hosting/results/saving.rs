@@ -69,7 +69,13 @@ impl Work {
         self.owner
             .searched()
             .explain(&mut circuit, had_time || lacks_workers);
-        if circuit.fault.is_some() && brief.threads == 0 {
+        // A steward takes carried diffs for a sign of search.
+        let is_only_carried = circuit.carried > 0
+            && circuit.stopped == StopReason::Deadline
+            && workers.is_empty()
+            && !self.following.has_found_gain();
+        if circuit.fault.is_some() && brief.threads == 0 || is_only_carried && lacks_workers {
+            circuit.stopped = StopReason::Fault;
             circuit.fault = Some("no node that answers has a search thread".into());
         }
         if let Some(lack) = self

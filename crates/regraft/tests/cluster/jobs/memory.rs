@@ -84,24 +84,35 @@ fn a_client_near_its_limit_lets_the_job_go_on_and_writes_every_result() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_client_with_31_mib_left_does_not_fill_them_with_threads() {
-    expect_every_result(31);
+    let grown = expect_every_result(31);
+    assert!(grown < 29 << 20, "it has grown by {grown} bytes");
 }
 
-fn expect_every_result(left_mib: u64) {
+/// Returns by how many bytes the client has grown at most.
+fn expect_every_result(left_mib: u64) -> u64 {
     let cluster = Cluster::searching(1);
     let (mut client, out) = (
         client_near_its_limit(&cluster, left_mib),
         cluster.path("out"),
     );
+    let before = mapped_bytes(&client).unwrap();
     std::thread::sleep(std::time::Duration::from_secs(5));
     assert!(client.0.try_wait().unwrap().is_none());
     let job = cluster.status()["circuits"][0]["job"].take();
-    succeed(&mut cluster.command(&["stop", job.as_str().unwrap()]));
+    let most = std::thread::scope(|scope| {
+        scope.spawn(|| succeed(&mut cluster.command(&["stop", job.as_str().unwrap()])));
+        let samples = std::iter::from_fn(|| {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+            mapped_bytes(&client)
+        });
+        samples.take(12_000).fold(before, u64::max)
+    });
     eventually("the client ends", || client.0.try_wait().unwrap().is_some());
     let report = report_in(&out);
     let circuits = report["circuits"].as_array().unwrap();
     assert_eq!(circuits.len(), 100, "{}", report["failures"]);
     assert!(client.0.wait().unwrap().success());
+    most - before
 }
 
 #[test]
@@ -432,6 +443,16 @@ fn a_client_that_is_killed_while_it_sends_holds_no_room() {
     let client = Node::spawn(command.arg(&pipe).arg("--out").arg(cluster.path("out")));
     let mut unended = std::fs::File::options().write(true).open(pipe).unwrap();
     std::io::copy(&mut std::fs::File::open(&file).unwrap(), &mut unended).unwrap();
+    let comment = |_| format!("// {:x}\n", rand::random::<u128>());
+    let comments = String::from_iter((0..200_000).map(comment));
+    std::io::Write::write_all(&mut unended, comments.as_bytes()).unwrap();
+    eventually("a part is stored", || {
+        let groups = cluster.path("node0/data/groups").read_dir().unwrap();
+        let mut logs = groups
+            .flatten()
+            .flat_map(|it| it.path().join("log").metadata());
+        logs.any(|it| it.len() > 200_000)
+    });
     drop(client);
     let created = exchange(cluster.command(&["store", "create"]).arg(&file), &[]).remove(0);
     assert!(created["group"].is_string(), "{created}");
