@@ -30,6 +30,14 @@ Three in these crates are missing, all in `carry`, and each is there in other wo
 
 [Deaths of owners](../bugs/reclaimed-owners-failed-a-circuit.md) no longer fail a circuit.
 
+## Checks
+
+- With 2M tries on 35 circuits of 20,084 two-qubit gates, the fleet line and the union both left 9,092 with one seed, and 9,067 with another. No timed run was compared.
+- With the fixes taken out, the tests in `regions::reclaimed` failed, and so did six in `losses`. The tests of depth's backlog and of deaths in turn in control were not run without theirs. The script of the second failed before it, and holds now.
+- `replicas_that_can_never_catch_up_still_hand_on_what_they_hold` has 13 machines where the release had 8. On 8 it depends on which node is no voter, so the known issue has 7.
+- `a_saved_input_is_not_called_missing_on_the_word_of_replicas_that_are_cut_off` failed in 2 of 20 runs, with a right save: its replicas had caught up over their own connections. They are now cut both ways, except from the leader.
+- Run 20 times: the owner's new tests, `faults::deaths` without its two longest, the star partition, and the best so far of pieces. Not run 20 times: `regions::moves`, `regions::reclaimed` and those two. The scripted simulations repeat exactly.
+
 ## Changelog
 
 - A group that loses its majority keeps its ID, and gets back all that its absent replicas had saved, even diffs that evict others. A move is no longer counted in `rounds`.
@@ -48,6 +56,7 @@ Three in these crates are missing, all in `carry`, and each is there in other wo
 
 - A diff that is saved during a cut is not in the next round: `known_issue_a_diff_that_is_confirmed_during_a_cut_is_not_in_the_next_round`.
 - Three deaths and two restarts at once among seven voters leave a group unread: `known_issue_three_deaths_and_two_restarts_among_seven_voters_leave_a_group_unread`.
+- A final result lacks the confirmed diffs that no steward has weighed by its cutoff. `a_job_whose_extractor_is_paused_at_its_end_is_final_all_the_same` shows the ending.
 - The fifth slow steward in a row stays for over 5 s: `known_issue_the_fifth_slow_steward_in_a_row_stays_for_over_5_s`.
 - The best of many rivals for spare T gates depends on their order: `known_issue_the_best_of_many_rivals_for_spare_t_gates_depends_on_their_order`.
 - A successor that finds a group of its way lost for good ends the circuit stale, and does not search on. `a_round_whose_parent_is_lost_does_not_count_and_the_result_is_stale` shows the ending.

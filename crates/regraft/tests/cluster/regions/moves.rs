@@ -1,6 +1,7 @@
 //! Jobs whose groups move to other machines, or are lost.
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use regraft_control::{Seated, Seating};
 use serde_json::Value;
 
 use super::owners::{expect_final, next_owner};
@@ -11,6 +12,20 @@ use crate::jobs::{Job, best};
 
 fn searching_with_quick_repair(nodes: usize) -> Cluster {
     Cluster::searching_with(nodes, &["--repair-after", "2s"])
+}
+
+/// As control has them, if it answers.
+#[tokio::main]
+async fn groups_of(cluster: &Cluster, job: &str) -> Vec<Seating> {
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let client = regraft_node::Client::connect(&file).unwrap();
+    let groups = async {
+        client
+            .control()
+            .groups(client.control().job(job).await?.0)
+            .await
+    };
+    groups.await.unwrap_or_default()
 }
 
 /// Waits until control and every group are whole without the `dead`.
@@ -91,13 +106,11 @@ fn a_finished_jobs_result_outlives_its_group() {
     expect_final(&job, &reported, "before");
     let first = strings(&first);
     first[..2].iter().for_each(|node| cluster.destroy(node));
-    for node in &first[..2] {
-        let mut remove = cluster.command(&["cluster", "remove", node]);
-        eventually("its replicas have moved", || {
-            remove.output().unwrap().status.success()
-        });
-    }
-    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    eventually("its files are whole again", || {
+        let all = groups_of(&cluster, &job.id);
+        let is_sound = |it: &Seated| it.is_serving && !first[..2].contains(&&*it.name);
+        !all.is_empty() && all.iter().all(|it| it.seats.iter().all(is_sound))
+    });
     first[2..].iter().for_each(|node| cluster.destroy(node));
     expect(&job.fetch("after"), 0, "");
     assert!(contents(&cluster.path("before")) == contents(&cluster.path("after")));
@@ -124,14 +137,15 @@ fn without_a_client_a_group_whose_replicas_cannot_catch_up_is_fetched() {
     });
 }
 
-/// Removes every log of the groups of one `round`, once the second has gained. Returns the circuit's report.
-fn without_the_logs_of(round: usize) -> Value {
+/// Removes every log of the groups of one `round`, once the second has gained. Returns the circuit's report,
+/// and a count that the first round had reached.
+fn without_the_logs_of(round: usize) -> (Value, i64) {
     let cluster = Cluster::searching(5);
     generate(&cluster, "a.qasm", "50k");
     let job = Submitted::new(&cluster, &["--time=60s", "--regions=2"]);
     job.improves_on(i64::MAX);
     let first = in_round(&cluster, 1);
-    let second = in_round(&cluster, 2);
+    let (reached, second) = (best(&first), in_round(&cluster, 2));
     job.improves_on(best(&second));
     next_owner(&job, "");
     assert_eq!(searched_groups(&cluster, &job.id).len(), 4);
@@ -150,19 +164,19 @@ fn without_the_logs_of(round: usize) -> Value {
         circuit["stale"] == true && circuit["fault"].is_string(),
         "{circuit}"
     );
-    circuit
+    (circuit, reached)
 }
 
 #[test]
 fn a_round_whose_roots_are_lost_gives_way_to_the_one_before_and_the_result_is_stale() {
-    let circuit = without_the_logs_of(2);
+    let (circuit, reached) = without_the_logs_of(2);
     let [before, after] = ["before", "after"].map(|it| circuit[it]["two_qubit"].as_i64().unwrap());
-    assert!(after < before, "{circuit}");
+    assert!(after < before && after <= reached, "{circuit}");
 }
 
 #[test]
 fn a_round_whose_parent_is_lost_does_not_count_and_the_result_is_stale() {
-    let circuit = without_the_logs_of(1);
+    let (circuit, _) = without_the_logs_of(1);
     assert_eq!(
         circuit["after"]["two_qubit"],
         circuit["before"]["two_qubit"]
