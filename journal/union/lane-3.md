@@ -63,3 +63,4 @@ Three in these crates are missing, all in `carry`, and each is there in other wo
 - If one piece fails after it has reported gain, its circuit ends stale without that gain. No test.
 - `optimize` writes nothing for a circuit that fails after a best was reported, and names `fetch`. No test.
 - `carry_layout` takes a lack of memory for a layout that does not fit. No test.
+- No test shows that a cut with room for only some regions gives that room back. One attempt, with room for a replica of the whole input, hung while it waited for one placed group and then none. Whether its set-up or the owner is at fault is not known.

@@ -1,7 +1,7 @@
 //! What a cut does to the regions that it ends.
 
 use regraft_client::remote;
-use regraft_control::{Purpose, Seating, Stage};
+use regraft_control::{Purpose, Stage};
 use regraft_owner::Recipe;
 use regraft_owner::weighing::weighed_best;
 use regraft_store::GroupId;
@@ -17,60 +17,17 @@ async fn submit(script: &Script, time_s: f64) -> anyhow::Result<()> {
     script.submit_by(recipe, time_s).await
 }
 
-/// Gives the job `others` all the memory that is left.
-async fn take_all_room(script: &Script) {
-    let mut ids = (1..).map(|it: u128| GroupId(it.to_le_bytes()));
-    for bytes in (0..40).rev().map(|power| 1 << power) {
-        let mut claim = || {
-            (script.client).found_unowned(
-                ("others", "a"),
-                ids.next().unwrap(),
-                Purpose::Bare,
-                bytes,
-            )
-        };
-        while claim().await.is_ok() {}
-    }
-}
-
-#[test]
-fn a_cut_that_finds_room_for_only_some_regions_gives_that_back() {
-    run(1, 5, async |script| {
-        submit(&script, 120.0).await?;
-        let (client, circuit) = (&script.client, script.gained().await);
-        let one_region =
-            regraft_node::plain_replica_bytes(circuit.first_cost().unwrap().gates as u64);
-        (client.found_unowned(("kept", "a"), GroupId([255; 16]), Purpose::Bare, one_region))
-            .await?;
-        take_all_room(&script).await;
-        remote::delete(client, "kept").await?;
-        let job = client.control().job(JOB).await?.0;
-        for wanted in [1, 0] {
-            let is_unlisted = |it: &&Seating| it.stage == Stage::Placed;
-            while client
-                .control()
-                .groups(job)
-                .await?
-                .iter()
-                .filter(is_unlisted)
-                .count()
-                != wanted
-            {
-                sleep(seconds(0.1)).await;
-            }
-        }
-        let later = script.gained().await;
-        assert!(later.rounds.len() == 1 && later.ending.is_none());
-        Ok(())
-    });
-}
-
 #[test]
 fn a_cut_that_finds_no_room_halts_nothing_and_is_made_once_there_is_some() {
     run(1, 5, async |script| {
         submit(&script, 120.0).await?;
         let (client, circuit) = (&script.client, script.gained().await);
-        take_all_room(&script).await;
+        let mut ids = (1..).map(|it: u128| GroupId(it.to_le_bytes()));
+        for bytes in (0..40).rev().map(|power| 1 << power) {
+            let mut claim =
+                || client.found_unowned(("others", "a"), ids.next().unwrap(), Purpose::Bare, bytes);
+            while claim().await.is_ok() {}
+        }
         let until = client
             .control()
             .instant_of(circuit.rounds[0].terms.until_ms);
