@@ -20,7 +20,10 @@ Its last step is `status --wait`. So that command now vouches for a first start 
 
 An earlier release's folder has plainly not been wiped, and that release made no token. So an upgrade needs none.
 
-**What is left.** Within 24 hours of `cluster init`, a copy of the keys that has never seen the cluster still has a good token. The clock only narrows that window, and grants nothing.
+A tester then founded a second cluster twice: with `status --wait` from a copy of the keys that had never seen the cluster, and with one backup from before the upgrade beside three wiped nodes.
+Both times the nodes' own keys had seen the cluster. A missing token could not say so, since it may never have been copied. So a node now also leaves a mark, and one mark overrules both shortcuts.
+
+**What is left.** Within 24 hours of `cluster init`, a copy of the keys that has never seen the cluster still has a good token, and nodes whose keys are read-only or fresh have no mark. The clock only narrows that window, and grants nothing.
 If all listed nodes are wiped while the only other members are silent and in no `last-voters`, nothing knows of them.
 
 **Tests.** `wiped_nodes_found_nothing_whether_a_member_answers_or_is_silent`, `wiped_nodes_found_nothing_while_the_unlisted_voters_are_silent` and

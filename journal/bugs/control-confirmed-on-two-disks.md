@@ -23,7 +23,7 @@ for each of those commands. Larger ones pay nothing: their majority is three.
 
 **The same mistake elsewhere.** A cluster grew from one node to five. That node's old backup still named it the only voter, so it led alone, and confirmed a new job to a client whose file listed five.
 No voter can tell that from its own disk. But the client can: it now takes no word on jobs from a leader that has never heard of as many machines as its file lists, up to three.
-See `a_node_restored_with_the_file_of_a_cluster_of_one_confirms_nothing_alone`.
+At first that covered only reads of jobs, and `store best` still called a live group deleted. Now it covers all but the list of members. See `a_node_restored_with_the_file_of_a_cluster_of_one_confirms_nothing_alone`.
 
 **What is left.** If the leader dies after committing such a command and before the third sync, the next leader may show it unconfirmed, on two disks.
 And if the third node was replaced as a voter while it was away, by one that no file lists and that is now silent as well, it recovers without that one's log. That takes three failed machines, and the silent folder stays untouched.

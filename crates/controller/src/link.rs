@@ -20,7 +20,6 @@ use crate::clock::Clock;
 use crate::machine::{peer_of, split_contact};
 use crate::message::{Answer, Beat, Error, Overview, Recency, Reply, Request};
 use crate::pace::Pace;
-use crate::promises::concerns_promises;
 use crate::search::{Poll, Search};
 
 /// How many addresses are kept besides the first ones. A change of nine voters for nine others has 18.
@@ -66,7 +65,7 @@ impl Link {
         }
     }
 
-    /// The same, for a caller that knows the cluster to store on so many `machines`. It takes no word on jobs
+    /// The same, for a client that knows the cluster to store on so many `machines`. It takes no word on jobs
     /// from a leader that has heard of fewer than those, or than three: that may be one node's old disk, from
     /// when it was the whole cluster.
     pub fn expecting(mut self, machines: usize) -> Self {
@@ -198,7 +197,8 @@ impl Link {
                 if let Ok(Answer::Orders(orders)) = &answer {
                     self.nodes.store(orders.members as usize, Relaxed);
                 }
-                let is_outgrown = machines < self.least_machines && concerns_promises(request);
+                let is_on_members = matches!(request, Request::Overview | Request::Find(_));
+                let is_outgrown = machines < self.least_machines && !is_on_members;
                 if !is_outgrown && !matches!(answer, Err(Error::NoLeader)) {
                     return answer;
                 }

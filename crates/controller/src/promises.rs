@@ -11,7 +11,7 @@ use regraft_control::{Command, State, wanted_voters};
 use regraft_store::{SAVED_COPIES, quorum};
 
 use crate::log::Log;
-use crate::message::{Error, Request};
+use crate::message::Error;
 
 /// Whether a user relies on `command`. Nodes repeat the others, or make them good after a recovery.
 pub(crate) fn is_promise(command: &Command) -> bool {
@@ -20,15 +20,6 @@ pub(crate) fn is_promise(command: &Command) -> bool {
         command,
         Submit(..) | Upload(..) | Stop(..) | Finish(..) | Delete(..) | Undelete(..)
     )
-}
-
-/// Whether the answer to `request` is, or shows, a promise.
-pub(crate) fn concerns_promises(request: &Request) -> bool {
-    match request {
-        Request::Propose(commands) => commands.iter().any(is_promise),
-        Request::Job(_) | Request::Jobs | Request::Fate(_) | Request::Watch(..) => true,
-        _ => false,
-    }
 }
 
 /// On how many machines there are storing members, running or not, up to as many as a promise needs.

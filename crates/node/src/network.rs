@@ -78,12 +78,17 @@ impl Network {
         });
         let lines = Lines::new(dialer.clone());
         let contacts = cluster.contacts();
+        // A node must be able to join a cluster that is smaller than its file says.
+        let machines = match role {
+            Role::Client => crate::storing_machines(cluster.members()),
+            Role::Node => 0,
+        };
         let network = Arc::new(Self {
             keys: dialer.keys.clone(),
             traffic: dialer.traffic.clone(),
             runtime: dialer.runtime.clone(),
             control: regraft_controller::Link::new(Channel(lines.clone(), Ask::Leader), contacts)
-                .expecting(crate::storing_machines(cluster.members()))
+                .expecting(machines)
                 .into(),
             lines,
             dialer,

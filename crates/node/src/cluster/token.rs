@@ -3,7 +3,8 @@
 //! An empty data folder cannot tell a first start from a wipe. So nodes found a cluster without some of the
 //! listed ones only if each has the token. It is made with the keys, and whoever sees the cluster removes it.
 //!
-//! A copy of the keys that was put away earlier still has it, so it also expires.
+//! A copy of the keys that was put away earlier still has it, so it also expires. And a node that sees
+//! the cluster leaves a mark beside its keys, which no other copy's token overrules.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -17,6 +18,8 @@ use super::{Cluster, write_private};
 
 /// It holds the time at which it expires, in seconds since 1970.
 const FILE_NAME: &str = "founding-token";
+/// It holds the ID of the cluster, since new keys may be copied into an old folder.
+const MARK_NAME: &str = "founded";
 const LIFE: Duration = Duration::from_secs(24 * 3600);
 
 fn now() -> Duration {
@@ -40,6 +43,20 @@ impl Cluster {
         let is_current = |end: u64| now().as_secs() < end;
         text.trim().parse().is_ok_and(is_current)
             && access(&self.keys_dir(), AccessFlags::W_OK).is_ok()
+    }
+
+    /// Whether a node has seen this cluster with this copy of the keys.
+    pub(crate) fn is_marked_as_founded(&self) -> bool {
+        std::fs::read_to_string(self.keys_dir().join(MARK_NAME)).is_ok_and(|it| it == self.id())
+    }
+
+    /// For a node that has learnt that the cluster exists.
+    pub(crate) fn mark_as_founded(&self) {
+        self.spend_founding_token();
+        if !self.is_marked_as_founded() {
+            let _may_be_read_only =
+                write_private(&self.keys_dir().join(MARK_NAME), self.id().as_bytes());
+        }
     }
 
     /// For whoever has learnt that the cluster exists.

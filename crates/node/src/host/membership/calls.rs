@@ -50,6 +50,8 @@ pub(crate) enum Told {
         is_earlier: bool,
         /// Whether its keys have their founding token.
         has_token: bool,
+        /// Whether they have a mark that the cluster was founded.
+        has_mark: bool,
         /// The voters of each founding that it has agreed to.
         foundings: Vec<Founders>,
     },

@@ -217,7 +217,7 @@ impl<'a> Assembly<'a> {
         let (mut profiles, mut recoveries, mut silent, mut has_rival) =
             (Vec::new(), 0, Vec::new(), false);
         let (mut earlier, mut has_begun, mut attempts) = (0, false, BTreeSet::new());
-        let mut have_tokens = true;
+        let (mut have_tokens, mut is_marked) = (true, false);
         for (answer, node) in join_all(calls).await.into_iter().zip(self.lines.keys()) {
             match answer {
                 Ok(Ok(Told::Founded(contacts))) => {
@@ -229,9 +229,11 @@ impl<'a> Assembly<'a> {
                     recoveries: count,
                     is_earlier,
                     has_token,
+                    has_mark,
                     foundings,
                 })) => {
                     have_tokens &= has_token;
+                    is_marked |= has_mark;
                     attempts.extend(foundings);
                     earlier += usize::from(is_earlier);
                     profiles.push(profile);
@@ -252,8 +254,8 @@ impl<'a> Assembly<'a> {
                 <= voters.len()
         };
         // An earlier release's folder has not been wiped, and that release had no token.
-        let is_first =
-            matches!(consent, Consent::Vouched | Consent::Forced) || have_tokens || earlier > 0;
+        let seems_first = consent == Consent::Vouched || have_tokens || earlier > 0;
+        let is_first = consent == Consent::Forced || (seems_first && !is_marked);
         if has_rival {
             Err(Setback::Rival)
         } else if has_begun {
@@ -444,6 +446,7 @@ impl Host {
             recoveries: keeper.position().map_or(0, |it| it.0.recoveries),
             is_earlier: self.awaits_import(),
             has_token: (self.network()).is_some_and(|it| it.cluster().has_founding_token()),
+            has_mark: (self.network()).is_some_and(|it| it.cluster().is_marked_as_founded()),
             foundings: keeper.foundings(),
         })
     }
@@ -524,7 +527,7 @@ impl Host {
         while !self.knows_of_cluster(&*self.started_controller().await) {
             sleep(ASKING_GAP).await;
         }
-        let _stopped = spawn_blocking(move || network.cluster().spend_founding_token()).await;
+        let _stopped = spawn_blocking(move || network.cluster().mark_as_founded()).await;
     }
 
     /// While this node votes and the cluster file does not list it, tells some listed nodes of the cluster.

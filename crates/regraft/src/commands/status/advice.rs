@@ -97,6 +97,9 @@ fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
         Some(overview) if is_settled(overview) => return None,
         Some(_) => "control is changing its voters".into(),
         None if report.nodes.iter().all(|it| it.load.is_none()) => return None,
+        None if survey.nodes.iter().flat_map(|it| &it.samples).any(|it| it.after.disk_fault.is_some()) => {
+            "control has no leader, and some nodes cannot write: mend their disks or make room first".into()
+        }
         None if let Err(hazard) = choose(&answers) => format!("control has no majority: {hazard}"),
         None if report.control.voters.is_empty() => {
             "no node that answers has control's log. Start the others with their data. If they are new or lost \

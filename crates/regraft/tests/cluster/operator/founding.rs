@@ -80,6 +80,28 @@ fn nodes_without_the_token_begin_without_one_machine_once_a_client_that_has_it_w
 }
 
 #[test]
+fn a_copy_of_the_keys_that_never_saw_the_cluster_has_no_wiped_nodes_found_another() {
+    let cluster = listed(5);
+    std::fs::create_dir(cluster.path("client")).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    copy.args(["-a", "cluster.toml", "keys", "client"]);
+    succeed(copy.current_dir(cluster.path("")));
+    let first = run(&cluster, 0..5);
+    expect_success(wait(&cluster, "1m"));
+    eventually("a node has marked its keys", || {
+        cluster.path("keys/founded").exists()
+    });
+    drop(first);
+    (0..4).for_each(|it| std::fs::remove_dir_all(cluster.path(&format!("node{it}"))).unwrap());
+
+    let _wiped = run(&cluster, 0..4);
+    let mut status = regraft();
+    status.args(["status", "--wait=25s", "--cluster"]);
+    let output = status.arg(cluster.path("client/cluster.toml")).output();
+    expect_failure(output.unwrap(), 1, "only its wiped nodes run");
+}
+
+#[test]
 fn half_of_the_machines_found_nothing_until_the_operator_gives_the_rest_up() {
     for edits_hosts in [false, true] {
         let cluster = listed(6);

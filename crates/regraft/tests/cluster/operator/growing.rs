@@ -222,7 +222,8 @@ fn a_node_restored_with_the_file_of_a_cluster_of_one_confirms_nothing_alone() {
     copy(&data, &backup);
     copy(&cluster.path("cluster.toml"), &own);
     cluster.up(5);
-    let job = cluster.create_pairs(1).field("job").to_owned();
+    let group = cluster.create_pairs(1);
+    let job = group.field("job").to_owned();
 
     expect_success(cluster.down());
     std::fs::remove_dir_all(&data).unwrap();
@@ -238,6 +239,8 @@ fn a_node_restored_with_the_file_of_a_cluster_of_one_confirms_nothing_alone() {
         let output = cluster.command(&words).arg("--timeout=2s").output();
         assert!(!output.unwrap().status.success(), "it confirms {words:?}");
     }
+    let best = group.store("best", &["--timeout=2s"], &[]);
+    assert_eq!(best[0]["status"], "unknown", "{best:?}");
 }
 
 #[test]
