@@ -36,6 +36,8 @@ repeated `Submit` no longer matched. A late `Configure` is left, since the leade
 ## Wrong guesses
 
 - "A retired group never changes, so a restored one may rest unread." A bare group is retired while it is hidden, and grows once it is back. Five restores in turn would have brought it back older. This was found by reading, while porting the test.
+- "A deletion that can be undone is harmless." A reviewer, a model, showed that after a whole restore which misses one node, a job stays hidden with no word, and would be purged unseen. My test had undeleted it blindly.
+  A restored node now doubts each deletion that it has not seen, so `status` names the job. A full disk may then not purge it, so deleting it again confirms it.
 - "The client's key may propose the new commands." It may propose only listed ones, and the refusal looked like a cluster with no leader. `Purge` has left that list.
 
 ## Cost

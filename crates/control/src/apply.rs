@@ -72,6 +72,7 @@ impl State {
             }
             Command::Purge(job, full) => self.purge(job, full),
             Command::SetAside(job, id) => self.set_aside(job, id),
+            Command::Doubt(job) => self.doubt(job),
             Command::Undelete(job) => self.undelete(job),
             Command::Recover(count) => self.recover(count),
             Command::Remove(node) => self.remove_node(node),

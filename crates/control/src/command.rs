@@ -103,7 +103,7 @@ pub enum Command {
     Stop(JobKey),
     /// Brings one circuit's deadline forward to this time.
     Due(CircuitId, u64),
-    /// Stops a job, and hides it for [a week](crate::RETENTION_MS).
+    /// Stops a job, and hides it for [a week](crate::RETENTION_MS). If it is hidden already, that is known to be wanted.
     Delete(JobFence),
 
     /// Deposes the owner of this epoch, if there is one, for this node.
@@ -141,6 +141,8 @@ pub enum Command {
     /// Hides a job with this ID that only nodes have: one that control has forgotten, or one whose purge may be
     /// another history's.
     SetAside(JobFence, String),
+    /// Says that a job's deletion may be another history's, so that it is named, and has a whole week.
+    Doubt(JobFence),
     /// Brings a hidden job back. It is then kept until it is deleted again, whatever its `keep_ms` was.
     Undelete(JobFence),
 

@@ -24,7 +24,7 @@ pub const RETENTION_MS: u64 = 7 * 24 * 3_600_000;
 pub struct JobFence {
     /// The job.
     pub job: JobKey,
-    /// How often it had been undeleted.
+    /// How often its deletion had been undone or doubted.
     pub undeletions: u32,
 }
 
@@ -96,6 +96,11 @@ impl JobRegister {
     /// The deleted jobs that can be had back.
     pub fn hidden(&self) -> &BTreeMap<JobKey, Deletion> {
         &self.hidden
+    }
+
+    /// Whether control has ever had `job`.
+    pub fn knows(&self, job: JobKey) -> bool {
+        self.kept.contains(&job) || self.is_deleted(job)
     }
 
     /// Whether `job` is hidden or purged.

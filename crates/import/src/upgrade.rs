@@ -1,12 +1,14 @@
 //! The import as a node runs it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use anyhow::anyhow;
-use regraft_control::{FolderId, JobRegister, Profile, State};
+use regraft_control::{FolderId, JobKey, JobRegister, Profile, State};
 use regraft_node::{Cluster, Import, NodeName};
+use regraft_runtime::sync::Mutex;
 use regraft_store::{ClusterTag, Seat, Wire};
 
 use crate::catalogue::{Job, Listing, unknown_entry};
@@ -19,6 +21,8 @@ pub struct Upgrade {
     folder: OldFolder,
     /// The old groups that the folder had when the node first heard from control.
     groups: OnceLock<Vec<(PathBuf, Listing)>>,
+    /// The IDs of those whose jobs control has never had.
+    unknown_jobs: Mutex<BTreeSet<String>>,
 }
 
 /// For this release's first start. The founder checks all folders' entries, but by then they say that they are this release's.
@@ -49,6 +53,7 @@ impl Upgrade {
             folder,
             cluster: cluster.clone(),
             groups: OnceLock::new(),
+            unknown_jobs: Mutex::default(),
         })
     }
 
@@ -101,6 +106,10 @@ impl Import for Upgrade {
         groups.into_iter().map(|it| it.1.job).collect()
     }
 
+    fn unknown_jobs(&self) -> Vec<String> {
+        self.unknown_jobs.lock().iter().cloned().collect()
+    }
+
     fn bring_back(&self) -> io::Result<()> {
         self.folder.bring_back()
     }
@@ -111,5 +120,10 @@ impl Import for Upgrade {
             self.folder.groups().unwrap_or_default()
         });
         self.folder.remove_purged(groups, jobs);
+        let ids = groups.iter().map(|it| &it.1.job);
+        *self.unknown_jobs.lock() = ids
+            .filter(|id| !jobs.knows(JobKey::imported(id)))
+            .cloned()
+            .collect();
     }
 }

@@ -108,9 +108,9 @@ pub async fn stop(client: &Client, id: &str) -> anyhow::Result<()> {
 pub async fn delete(client: &Client, id: &str) -> anyhow::Result<()> {
     let deleted = async {
         let command = match answer(client, client.control().fate(id)).await? {
-            Fate::Listed(job) => Command::Delete(job),
+            Fate::Listed(job) | Fate::Hidden(job) => Command::Delete(job),
             Fate::Forgotten(job) => Command::SetAside(job, id.into()),
-            Fate::Hidden(_) | Fate::Purged(_) => return Err(Refusal::Deleted.into()),
+            Fate::Purged(_) => return Err(Refusal::Deleted.into()),
             // A restore or a recovery may have made control forget a job that nodes still hold.
             Fate::Unknown => {
                 let group = client.census(Some(id)).await.pop();

@@ -57,7 +57,10 @@ impl State {
             return Ok(());
         }
         self.require_current(fence)?;
-        if self.is_hidden(key) {
+        if let Some(hidden) = self.tables.deleted.get_mut(&key).filter(|it| it.is_hidden) {
+            if !std::mem::replace(&mut hidden.deletion.is_requested, true) {
+                self.tables.jobs_changed = self.version().proposals;
+            }
             return Ok(());
         }
         self.stop(key)?;
@@ -97,7 +100,24 @@ impl State {
             )?;
             self.tables.purged.insert(job);
         }
-        self.note_deletion(job, id, !is_purged);
+        match is_purged {
+            true => self.note_doubt(job, id),
+            false => self.note_deletion(job, id, true),
+        }
+        Ok(())
+    }
+
+    /// Begins the week of a job that no user is known to have deleted. Only a newer command can say that one has.
+    fn note_doubt(&mut self, job: JobKey, id: String) {
+        self.note_deletion(job, id, false);
+        let entry = self.tables.deleted.entry(job);
+        entry.and_modify(|it| it.deletion.undeletions = it.deletion.undeletions.saturating_add(1));
+    }
+
+    pub(super) fn doubt(&mut self, fence: JobFence) -> Checked {
+        self.require_current(fence)?;
+        require(self.is_hidden(fence.job), Refusal::Superseded)?;
+        self.note_doubt(fence.job, self.id_of(fence.job).clone());
         Ok(())
     }
 
@@ -161,7 +181,7 @@ impl State {
     pub(super) fn doubt_deletions(&mut self) {
         let hidden = Vec::from_iter(self.hidden().map(|(job, it)| (job, it.id.clone())));
         for (job, id) in hidden {
-            self.note_deletion(job, id, false);
+            self.note_doubt(job, id);
         }
     }
 }

@@ -259,3 +259,21 @@ fn no_late_command_for_a_node_meets_its_replacement_or_brings_it_back() {
     let again = fleet.run(Command::Join(replacement, 2));
     assert_eq!(again, Ok(Applied::Node(NodeId(6), 3)));
 }
+
+#[test]
+fn a_doubted_deletion_is_named_and_has_its_whole_week_until_a_user_repeats_it() {
+    let (mut fleet, job, _) = finished(5, None);
+    let (first, doubt) = (delete(&mut fleet, job), Command::Doubt(job.into()));
+    pass(&mut fleet, RETENTION_MS / 2);
+    fleet.run(doubt.clone()).unwrap();
+    assert_eq!(fleet.run(first), Err(Refusal::Superseded));
+    pass(&mut fleet, RETENTION_MS - 10_000);
+    assert_eq!(fleet.state.health().set_aside, ["night"]);
+    let purge = Command::Purge(fleet.state.job_fence(job), Some(NodeId(0)));
+    assert!(fleet.run(purge.clone()).is_err());
+
+    delete(&mut fleet, job);
+    assert_eq!(fleet.run(doubt), Err(Refusal::Superseded));
+    assert_eq!(fleet.state.health(), Health::default());
+    fleet.run(purge).unwrap();
+}

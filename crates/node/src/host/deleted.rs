@@ -3,7 +3,7 @@
 //! It keeps the replicas of a hidden job running, so that they are repaired, but shows them to no client. It asks
 //! for an early purge only if its disk is short of room.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use regraft_control::{Command, Deletion, Fate, JobFence, JobKey, JobRegister};
@@ -96,9 +96,9 @@ impl Host {
         }
     }
 
-    /// Has control hide the jobs of this folder that it calls purged, and that the node has never seen hidden. Tells
-    /// whether there were any. It is for a folder that cannot tell the cluster from a copy that has run apart.
-    pub(super) async fn set_purged_jobs_aside(
+    /// Has control name, and keep for a week, the jobs of this folder that it calls deleted, and that the node has never
+    /// seen hidden. Tells whether there were any. It is for a folder that cannot tell the cluster from another history.
+    pub(super) async fn doubt_deletions(
         &self,
         jobs: &JobRegister,
         earlier: Vec<String>,
@@ -106,10 +106,22 @@ impl Host {
         let commands = {
             let slots = self.0.slots.lock();
             let held = (slots.groups.values()).map(|it| (it.tenure.job, it.tenure.job_id.clone()));
+            let mut held = BTreeMap::from_iter(held);
+            // The import has judged the deletions of the others.
             let earlier = earlier.into_iter().map(|id| (JobKey::imported(&id), id));
-            let mut held = BTreeSet::from_iter(held.chain(earlier));
-            held.retain(|(job, _)| jobs.is_purged(*job) && !slots.hidden.contains_key(job));
-            Vec::from_iter((held.into_iter()).map(|(job, id)| Command::SetAside(job.into(), id)))
+            held.extend(earlier.filter(|it| jobs.is_purged(it.0)));
+            held.retain(|job, _| !slots.hidden.contains_key(job));
+            let command = |(job, id): (JobKey, String)| match jobs.hidden().get(&job) {
+                Some(&Deletion {
+                    undeletions,
+                    is_requested,
+                    ..
+                }) => is_requested.then_some(Command::Doubt(JobFence { job, undeletions })),
+                None => jobs
+                    .is_purged(job)
+                    .then(|| Command::SetAside(job.into(), id)),
+            };
+            Vec::from_iter(held.into_iter().filter_map(command))
         };
         for commands in commands.chunks(100) {
             self.client().control().propose(commands.into()).await?;

@@ -157,6 +157,12 @@ impl Host {
         self.controller()?.glance(look)
     }
 
+    /// See [`Import::unknown_jobs`].
+    pub(super) fn unimported_jobs(&self) -> Vec<String> {
+        let import = self.0.membership.founding.import.as_ref();
+        import.map_or_else(Vec::new, |it| it.unknown_jobs())
+    }
+
     fn controller(&self) -> Option<Arc<Controller>> {
         self.0.membership.controller.borrow().clone()
     }

@@ -76,6 +76,9 @@ pub trait Import: Send + Sync + 'static {
     /// The IDs of the jobs that have groups in the data folder which this release has not opened.
     fn jobs(&self) -> Vec<String>;
 
+    /// Those of them that control had never heard of when it last told of its jobs. It does not block.
+    fn unknown_jobs(&self) -> Vec<String>;
+
     /// Puts the groups that were set aside where control's orders will look for them.
     fn bring_back(&self) -> io::Result<()>;
 

@@ -106,8 +106,8 @@ impl Host {
         }
     }
 
-    /// Whether `orders` would have it remove jobs that another history may have purged. Control has then
-    /// hidden those anew.
+    /// Whether `orders` would have it follow deletions that may be another history's. Control has then
+    /// been told of those.
     async fn has_objected(&self, orders: &Orders, earlier_joins: u64) -> Result<bool, Error> {
         let membership = &self.0.membership;
         let doubts = membership
@@ -123,7 +123,7 @@ impl Host {
                 .unwrap_or_default(),
             None => Vec::new(),
         };
-        self.set_purged_jobs_aside(jobs, earlier).await
+        self.doubt_deletions(jobs, earlier).await
     }
 
     /// Returns only once no group that an earlier release has set aside can be taken for lost.

@@ -240,7 +240,7 @@ impl Keeper {
             .for_each(|(node, address)| network.learn(&node, address));
     }
 
-    /// Whether the purges in `orders` may be another history's: the folder is a copy, it lacks some of its
+    /// Whether the deletions in `orders` may be another history's: the folder is a copy, it lacks some of its
     /// node's `earlier_joins`, it has never followed control, or it has yet to follow a recovery.
     pub fn doubts(&self, orders: &Orders, earlier_joins: u64) -> bool {
         let (known, now) = (self.position(), orders.assignment.version);

@@ -48,6 +48,7 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
     all.extend(losses(survey).map(pressing));
     all.extend(steps(survey));
     all.extend(on_shortness(survey, report));
+    all.extend(on_unimported(survey));
     all.extend(report.lacking_zones.iter().map(|zone| {
         remark(format!(
             "zone {} is lacking: none of its storing nodes is up",
@@ -133,12 +134,28 @@ fn on_unheard(survey: &Survey) -> Option<Advice> {
     })
 }
 
+fn on_unimported(survey: &Survey) -> Option<Advice> {
+    let samples = survey.nodes.iter().flat_map(|it| &it.samples);
+    let ids = BTreeSet::from_iter(
+        samples
+            .flat_map(|it| &it.after.unimported_jobs)
+            .map(String::as_str),
+    );
+    (!ids.is_empty()).then(|| {
+        remark(format!(
+            "an earlier release has stored jobs that the import has not seen, so only that release can fetch them, \
+             from copies of the data folders as it left them: {}",
+            Vec::from_iter(ids).join(", ").escape_debug()
+        ))
+    })
+}
+
 /// The deletions that no user has asked for, and those that a full disk has made final.
 fn on_deletions(health: &Health) -> impl Iterator<Item = Advice> {
     let set_aside = Some(&health.set_aside).filter(|it| !it.is_empty()).map(|ids| {
         format!(
             "after an upgrade, a restore or a recovery, these jobs count as deleted, and will be purged within \
-             seven days. Run `cluster undelete` for any that you miss: {}",
+             seven days. Run `cluster undelete` for any that you miss, and `cluster delete` for the rest: {}",
             ids.join(", ").escape_debug()
         )
     });

@@ -168,7 +168,7 @@ fn expect_only(cluster: &Cluster, kept: &Group, saved: &[Value], deleted: &Group
     });
 }
 
-fn is_set_aside(cluster: &Cluster, job: &str) -> bool {
+pub(super) fn is_set_aside(cluster: &Cluster, job: &str) -> bool {
     let names_it = |it: &&str| it.contains("`cluster undelete`") && it.contains(job);
     strings(&cluster.status()["advice"]).iter().any(names_it)
 }
@@ -284,6 +284,28 @@ fn most_folders_moved_back_after_a_whole_restore_delete_no_job() {
             nodes[..count]
                 .iter()
                 .for_each(|node| restore(cluster, node, (cluster, "wednesday")));
+            up(cluster);
+        });
+    }
+}
+
+/// The operator has no copy of this history, so the other history's nodes start empty.
+#[test]
+fn most_folders_from_another_history_are_emptied_and_the_cluster_is_recovered_whole() {
+    for (size, count) in [(5, 3), (3, 2)] {
+        after_a_whole_restore(size, |cluster, nodes| {
+            expect_success(wait(cluster, "1m"));
+            expect_success(cluster.down());
+            (nodes[..count].iter()).for_each(|node| restore(cluster, node, (cluster, "tuesday")));
+            expect_failure(cluster.try_up(size), 2, "from another history");
+            expect_success(cluster.down());
+            for node in &nodes[..count] {
+                std::fs::remove_dir_all(folder(cluster, node, "data")).unwrap();
+            }
+            let running = Vec::from_iter(nodes.iter().map(|node| cluster.run(node)));
+            succeed(&mut cluster.command(&["cluster", "recover"]));
+            expect_success(wait(cluster, "1m"));
+            drop(running);
             up(cluster);
         });
     }
@@ -540,7 +562,7 @@ fn expect_job_to_be_set_aside(size: usize, pass_for_it: impl Fn(&Cluster, &str, 
             expect_failure(job.fetch("none"), 2, "deleted");
         };
         expect_no_job();
-        assert!(!purges || is_set_aside(&cluster, &job.id));
+        assert!(is_set_aside(&cluster, &job.id));
 
         succeed(&mut cluster.command(&["cluster", "undelete", &job.id]));
         eventually("the job is fetched", || job.fetch("after").status.success());

@@ -144,6 +144,31 @@ fn a_stored_group_is_read_from_its_spare_if_that_is_ahead_or_is_all_that_is_left
     }
 }
 
+#[test]
+fn status_names_a_job_that_only_a_folder_has_which_comes_after_the_import() {
+    let mut old = Old::unpack("night-bfebd4b7");
+    let group = old.read("killed.group");
+    let has_group = |node: &String| {
+        old.cluster
+            .path(node)
+            .join("data/groups")
+            .join(&group)
+            .exists()
+    };
+    let late = old.names().into_iter().find(has_group).unwrap();
+    for node in old.names().into_iter().filter(|it| *it != late) {
+        fs::remove_dir_all(old.cluster.path(&node).join("data")).unwrap();
+    }
+    old.start_without(std::slice::from_ref(&late));
+    succeed(&mut old.command("cluster recover --timeout 1m"));
+    old.start_without(&[]);
+    eventually("it is named", || {
+        let advice = old.status()["advice"].to_string();
+        advice.contains("the import has not seen") && advice.contains(&old.jobs["killed"])
+    });
+    assert_eq!(old.holders("killed"), 1);
+}
+
 /// Gives the first announcement of `job` in the catalogue's `log` a kind of note that no release has.
 fn make_an_entry_unknown(log: &Path, job: &str) {
     let (mut bytes, mut frame) = (fs::read(log).unwrap(), 0);

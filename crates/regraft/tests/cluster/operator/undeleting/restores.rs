@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::operator::copy;
+use crate::operator::forks::is_set_aside;
 
 /// Copies every data folder.
 fn back_up(cluster: &Cluster, nodes: &[&str]) {
@@ -28,6 +29,16 @@ fn restore_in_turn(cluster: &Cluster, nodes: &[&str]) {
         put_back(cluster, node);
         cluster.up(5);
     }
+}
+
+/// Demands that `group` is whole, at worst after an undeletion that `status` has advised.
+fn expect_listed_or_named(cluster: &Cluster, group: &Group, saved: &[Value]) {
+    let job = group.field("job");
+    if !jobs(cluster).contains(&job.into()) {
+        assert!(is_set_aside(cluster, job), "it would be purged unseen");
+        undelete(cluster, job);
+    }
+    expect_whole(cluster, group, saved);
 }
 
 #[test]
@@ -102,10 +113,7 @@ fn a_node_that_hangs_through_a_whole_restore_loses_no_job() {
         let saved = group.save(&group.cancellations(0..2));
         back_up(&cluster, nodes);
         delete(&cluster, group.field("job"));
-        eventually("it has the deletion", || {
-            let digest = group.store("digest", &["--node", hung, "--timeout=1s"], &[]);
-            digest[0]["error"].to_string().contains("deleted")
-        });
+        await_deletion(&group, hung);
         // The others are restored while it cannot be stopped.
         cluster.signal(hung, SIGSTOP);
         cluster.kill_all(others);
@@ -126,8 +134,7 @@ fn a_node_that_hangs_through_a_whole_restore_loses_no_job() {
             put_back(&cluster, hung);
             cluster.up(nodes.len());
         }
-        expect_success(try_undelete(&cluster, group.field("job")));
-        expect_whole(&cluster, &group, &saved);
+        expect_listed_or_named(&cluster, &group, &saved);
     }
 }
 
@@ -169,23 +176,20 @@ fn the_very_folders_that_a_whole_restore_replaced_lose_no_job() {
             }
             cluster.up(nodes.len());
         }
-        expect_success(try_undelete(&cluster, group.field("job")));
-        expect_whole(&cluster, &group, &saved);
+        expect_listed_or_named(&cluster, &group, &saved);
     }
 }
 
-/// The same disks are left by a restore of two nodes, after which deleted jobs must stay deleted.
-#[test]
-#[should_panic(expected = "the job stays deleted")]
-fn known_issue_a_whole_restore_of_three_nodes_that_misses_one_keeps_its_deletions() {
-    let cluster = Cluster::new(3);
-    let (group, [others @ .., hung]) = (cluster.create_pairs(1), NODES);
-    back_up(&cluster, &NODES);
+fn miss_a_whole_restore(nodes: &[&str]) {
+    let cluster = Cluster::new(nodes.len());
+    let (group, (hung, others)) = (cluster.create_pairs(1), nodes.split_last().unwrap());
+    back_up(&cluster, nodes);
     delete(&cluster, group.field("job"));
+    await_deletion(&group, hung);
     cluster.signal(hung, SIGSTOP);
-    cluster.kill_all(&others);
+    cluster.kill_all(others);
     others.iter().for_each(|node| put_back(&cluster, node));
-    let _running = others.map(|node| cluster.run(node));
+    let _running = Vec::from_iter(others.iter().map(|node| cluster.run(node)));
     cluster.signal(hung, SIGCONT);
     expect_success(wait(&cluster, "1m"));
     assert_eq!(
@@ -193,4 +197,25 @@ fn known_issue_a_whole_restore_of_three_nodes_that_misses_one_keeps_its_deletion
         [group.field("job")],
         "the job stays deleted"
     );
+}
+
+fn await_deletion(group: &Group, node: &str) {
+    eventually("it has the deletion", || {
+        let digest = group.store("digest", &["--node", node, "--timeout=1s"], &[]);
+        digest[0]["error"].to_string().contains("deleted")
+    });
+}
+
+/// The same disks are left by a restore of two nodes, after which deleted jobs must stay deleted.
+#[test]
+#[should_panic(expected = "the job stays deleted")]
+fn known_issue_a_whole_restore_of_three_nodes_that_misses_one_keeps_its_deletions() {
+    miss_a_whole_restore(&NODES);
+}
+
+/// Control goes on from the latest log, which is that of the node that was missed.
+#[test]
+#[should_panic(expected = "the job stays deleted")]
+fn known_issue_a_whole_restore_of_five_nodes_that_misses_one_keeps_its_deletions() {
+    miss_a_whole_restore(&FIVE);
 }
