@@ -63,4 +63,6 @@ The new cluster tests were not run on a program without their fixes. Scripts tha
 | If an unknown entry stops the import, a node that has no copy of that entry has already raised its folder's format, so going back needs its backup. | None |
 | An imported group that only its spare still holds is read from that, but is never repaired, and `status --wait` fails until its job is deleted. | `a_stored_group_is_read_from_its_spare_if_that_is_ahead_or_is_all_that_is_left` shows the read. |
 | Last entries that are zeroed on every running node make a group wait. | `known_issue_a_group_waits_for_last_entries_that_are_zeroed_on_every_node` |
+| After such a partial undoing, the job that the operator went back for may be hidden again, and `status` does not name it. `cluster undelete` has it back for the rest of its seven days. | None. The [first trial](first-trial.md) found it. |
+| `cluster undelete` drops a job's `--keep`, so the same `submit --id` with that option is then refused as another job. | None |
 | The simulation of a whole cluster deletes jobs, but neither undeletes nor purges them. | None |

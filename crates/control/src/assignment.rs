@@ -117,7 +117,7 @@ impl State {
             groups,
             peers,
             circuits: circuits.collect(),
-            jobs: (self.tables.jobs_changed > known).then(|| self.job_register()),
+            jobs: (known == 0 || self.tables.jobs_changed > known).then(|| self.job_register()),
         })
     }
 
