@@ -34,6 +34,7 @@ With the program of `296f3b10`, 14 of the ported or new cluster tests were run, 
 - A first rule for lasting faults went by control's silence. That cannot tell when a group was lost, and misses one dead node of three.
 - A survey of the regions alone missed a full disk, because an input that is kept out has no region.
 - A steward's quote was taken to show a worker, but carried diffs cause one too. The client's survey hid that, except in 2 of 11 loaded runs, in which the carried gain was reported after the middle.
+- A final result was taken to show that its regions could save. It is stored in another group, and the scenario `three-unreachable` got exit 0 for three circuits that had saved nothing since a third of their time.
 - With 31 MiB left, the client lost 84 of 100 results in 1 of 10 runs. It had 64 downloads under way, and lacked the release's bound on threads. It now has one for each 8 MiB that are spare.
 
 ## The missing lines
@@ -63,3 +64,4 @@ Of `faults.rs`, the catalogue's part is gone.
 - Only `optimize` names a fault that comes after a circuit's first gain, or a standstill. `wait` and `fetch` of a submitted job do not. `known_issue_a_submitted_job_whose_workers_die_after_its_first_gain_has_no_fault`.
 - `submit --id` does not compare `--from`. No test.
 - A `store best` without control shows no selection for a cut circuit, or for a running one whose owner is away. No test.
+- On full disks, `fetch` of a running job writes the bare inputs after 22 s, exits with 1, and blames the owner in place of the disks. See `first-trial.md`. No test.

@@ -186,3 +186,28 @@ fn a_punctual_client_does_not_wait_past_its_time_for_gain_that_is_out_of_reach()
         Ok(())
     });
 }
+
+#[test]
+fn a_region_that_cannot_save_from_before_the_middle_is_a_fault_though_its_result_is_final() {
+    run(1, 12, async |script| {
+        let strike = async {
+            let circuit = script.until(|it| !it.regions.is_empty()).await;
+            let files = script.replicas(circuit.input.unwrap().files.group).await?;
+            let (mut silent, owner) = (
+                script.replicas(circuit.regions[0]).await?,
+                script.owner().await?,
+            );
+            silent.retain(|&it| it != owner);
+            silent.sort_by_key(|it| files.contains(it));
+            script.gained().await;
+            script.set_paused(&silent[..3], true);
+            Ok(())
+        };
+        let (report, ()) = tokio::try_join!(script.optimize(TIME_S, 1), strike)?;
+        let written = &report.circuits[0];
+        let fault = written.fault.clone().unwrap_or_default();
+        assert!(!written.stale, "the files have lost their majority too");
+        assert!(fault.contains("too few replicas can save"), "{fault}");
+        Ok(())
+    });
+}

@@ -75,14 +75,17 @@ impl Run<'_> {
         self.inquest.loss(&groups)
     }
 
-    /// What has kept it from being searched since then. A result that is final, or has gained since, shows that
-    /// there was no such fault.
+    /// What has kept it from being searched since then. Even a final result may have had regions that could not
+    /// save, since it is stored in another group.
     fn lasting_fault(&self, place: usize, is_stale: bool) -> Option<String> {
         let groups = self.following.last_seats(place);
         let gained_at = self.following.circuits[place].borrow().gained_at;
         let is_idle = !groups.is_empty() && gained_at < self.middle.get().copied();
-        (self.lasting_loss(place).filter(|_| is_stale))
-            .or_else(|| self.inquest.lack_of_workers(&groups).filter(|_| is_idle))
+        let loss = match is_stale {
+            true => self.lasting_loss(place),
+            false => self.inquest.separation(&groups),
+        };
+        loss.or_else(|| self.inquest.lack_of_workers(&groups).filter(|_| is_idle))
     }
 
     /// Gives the circuit at `place` the fault that has lasted, if its search had time left and it names no other.

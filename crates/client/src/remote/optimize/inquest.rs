@@ -73,7 +73,13 @@ impl Inquest {
 
     /// What has kept one of the `groups` that have these seats from saving.
     pub fn loss(&self, groups: &[Vec<Seated>]) -> Option<String> {
-        (groups.iter()).find_map(|seats| self.lasting(|it| it.lost_saving(seats)))
+        (groups.iter()).find_map(|seats| self.lasting(|it| it.lost_saving(seats, true)))
+    }
+
+    /// The same, but by dead and parted nodes alone. A disk that takes no new group may still save in an old one.
+    pub fn separation(&self, groups: &[Vec<Seated>]) -> Option<String> {
+        let lost = |seats| self.lasting(|it| it.lost_saving(seats, false));
+        groups.iter().map(Vec::as_slice).find_map(lost)
     }
 
     /// What has kept every worker from those `groups`.
@@ -124,7 +130,7 @@ impl Survey {
     }
 
     /// Why too few of `seats` are left to save, though most of them may answer.
-    fn lost_saving(&self, seats: &[Seated]) -> Option<String> {
+    fn lost_saving(&self, seats: &[Seated], counts_disks: bool) -> Option<String> {
         let spare = seats.len().saturating_sub(SAVED_COPIES);
         let cause = |seat: &Seated| {
             let node = self.nodes.get(&seat.name)?;
@@ -133,7 +139,8 @@ impl Survey {
             let dead = seats.iter().filter(|it| !self.answers(it)).count();
             let cut_off = (!peers.is_empty() && peers.len() + dead > spare)
                 .then(|| format!("{} cannot reach {}", seat.name, peers.join(", ")));
-            (node.absence.clone().or(node.disk_fault.clone())).or(cut_off)
+            let disk_fault = node.disk_fault.clone().filter(|_| counts_disks);
+            node.absence.clone().or(disk_fault).or(cut_off)
         };
         let mut causes = Vec::from_iter(seats.iter().filter_map(cause));
         let (all, left) = (
@@ -220,7 +227,7 @@ mod tests {
                 allows_few_hosts,
                 ..survey(dead, [&[], &[]])
             };
-            survey.lost_saving(&seats(machines)).is_none()
+            survey.lost_saving(&seats(machines), true).is_none()
         };
         assert!(can_save("aabbc", &[0, 2], false) && !can_save("aabbc", &[4], false));
         assert!(can_save("aabbb", &[0], true) && !can_save("aabbb", &[], false));
