@@ -3,7 +3,7 @@
 It covers `tests-6.tsv`, `tests-7.tsv` and `tests-8.tsv`, and the tests of the cluster's crates that kept their names and changed.
 The reader wrote none of them. The verdicts are model-labelled, and come from reading unless they say *run*.
 *The release* is `bfebd4b7`. The union was read and run at `e1c13911`, and rows 6.67 to 6.69 at `912a19eb`. Row 6.30 is line 30 of `tests-6.tsv`.
-Mends were read, and not run unless that is said. Those of rows 8.x are in `23cfac5e`, which was not yet on the union at `818a9df8`. The release's side of each verdict is its test, which was not run again.
+Mends were read, and not run unless that is said. Those of rows 8.x are in `bd55c7ff`. The release's side of each verdict is its test, which was not run again.
 
 | What | Read | As strict | Mended | Weaker | Doubtful |
 |---|---|---|---|---|---|
@@ -22,7 +22,7 @@ Each held on the release.
 
 | Row | What a user sees | Test of the known issue |
 |---|---|---|
-| 6.30 | **A wrong answer, since mended** (*run*). A cluster grew from one to five, and the first node started alone on its old disk and file. `store best` of a live job said `deleted`, in 20 of 20 runs. The release refused reads, and the successor had dropped that assertion. `818a9df8` mends it, and the test now demands `unknown`. | None needed |
+| 6.30 | **A wrong answer, since mended** (*run*). A cluster grew from one to five, and the first node started alone on its old disk and file. `store best` of a live job said `deleted`, in 20 of 20 runs. The release refused reads, and the successor had dropped that assertion. `818a9df8` mends it, and the test now demands `unknown` (*run* once). | None needed |
 | 8.16, 8.23 | After a whole restore with one hung node, the restored job stays hidden on five and six nodes (*run*). `status` had no advice, so it would have been purged unseen. The successor hid this, since it undeleted in any case. A mend has `status` name the job, and demands that. | `a_whole_restore_of_five_nodes_that_misses_one_keeps_its_deletions`, in that mend |
 | 6.49 | Four of five machines do not go on after a blackout. | `rounds_wait_after_a_restart_that_one_of_five_nodes_misses` |
 | 7.8 | A killed `store create` keeps its room. The other successor did not show that anything was sent, which is mended. | `a_create_that_never_ends_keeps_its_room` |
@@ -44,7 +44,7 @@ Each held on the release.
 | 7.28 | It had stopped measuring the client's growth. | Mended, with the release's bound |
 | 8.5, 8.6, 8.8, 8.11, 8.12, 8.13 | The release went on by itself beside folders of another history. They are now refused, by design, and with most of them control stops. The tests ended by putting back current folders, which a user may not have. 8.12 has six nodes for five. | A mend adds the user's way: empty them, and recover. |
 | 8.7 | *Run:* with two of five folders moved back, control has no leader. With two of three, it is the good node that is refused. The test undeleted in any case, and dropped the later deletion. | A mend demands that the job is listed or named. |
-| 8.22 | The node wakes before the undeletion is confirmed, so it misses nothing. | The row will say so. |
+| 8.22 | The node wakes before the undeletion is confirmed, so it misses nothing. | The row says so. |
 
 ## Doubtful rows
 
