@@ -90,7 +90,7 @@ fn walk(
         file.display()
     );
     let start = Instant::now();
-    let wins = annealer.walk(&circuit, None, tries * circuit.gates.len() as u64, &|| {
+    let wins = annealer.walk(&circuit, None, tries * circuit.gates.len() as u64, &|_| {
         false
     });
     let seconds = start.elapsed().as_secs_f64();

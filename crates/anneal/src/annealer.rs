@@ -88,7 +88,7 @@ struct Task<'a> {
     window: &'a Circuit,
     pairs: Option<&'a Coupling>,
     tries: u64,
-    stop: &'a dyn Fn() -> bool,
+    stop: &'a dyn Fn(u64) -> bool,
     /// Whether a circuit as cheap as the best replaces it.
     drift: bool,
 }
@@ -144,7 +144,7 @@ impl Annealer {
     }
 
     /// Anneals `window` for about `tries` tries, or until `stop` says so, and returns the way to
-    /// the cheapest circuit met.
+    /// the cheapest circuit met. `stop` is told the tries of the walk so far.
     ///
     /// The wins share no gate, and together they gain and leave no cycle. The window may hold
     /// fences but no placeholders; one above [`MAX_WINDOW_GATES`] is not walked. With `pairs`,
@@ -154,7 +154,7 @@ impl Annealer {
         window: &Circuit,
         pairs: Option<&Coupling>,
         tries: u64,
-        stop: &dyn Fn() -> bool,
+        stop: &dyn Fn(u64) -> bool,
     ) -> Vec<Win> {
         self.run(Task {
             window,
@@ -172,7 +172,7 @@ impl Annealer {
         window: &Circuit,
         pairs: Option<&Coupling>,
         tries: u64,
-        stop: &dyn Fn() -> bool,
+        stop: &dyn Fn(u64) -> bool,
     ) -> Vec<Win> {
         self.run(Task {
             window,
@@ -200,7 +200,7 @@ impl Annealer {
                 .max(self.log.len() as f64 / self.tuning.moves as f64);
             if done >= 1.0 {
                 break;
-            } else if (task.stop)() {
+            } else if (task.stop)(self.tries - start) {
                 let rounds = settling.div_ceil(TRIES_A_ROUND);
                 (0..rounds).for_each(|_| self.round(task, 0.0));
                 break;

@@ -10,7 +10,7 @@ use regraft_simulator::elapsed;
 use crate::node::reading;
 use crate::shared::Shared;
 
-/// A worker may rest for 6 s while the store seems to be behind, and a search shows only when it pauses.
+/// A worker may rest for 6 s while the store seems to be behind, and a simulated search shows only at its ends.
 const LONGEST_IDLE: Duration = Duration::from_secs(10);
 
 /// A worker that has searched so lately has a tile.

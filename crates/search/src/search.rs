@@ -268,6 +268,17 @@ impl TileSearch {
     /// Searches in private until the budget is spent or nothing is left to try. A later call goes on
     /// from here. Returns the tries that it made.
     pub fn improve(&mut self, searcher: &mut Searcher, budget: Budget<'_>) -> u64 {
+        self.improve_with_progress(searcher, budget, &|_| ())
+    }
+
+    /// The same, but tells `progress` the tries so far as it goes, also within a walk. That happens
+    /// every few hundred tries, so it must be cheap.
+    pub fn improve_with_progress(
+        &mut self,
+        searcher: &mut Searcher,
+        budget: Budget<'_>,
+        progress: &dyn Fn(u64),
+    ) -> u64 {
         self.tally.exhausted = false;
         // The time may end while the first walk waits for its matcher. Earlier wins are published first.
         let pauses_for_walks =
@@ -277,6 +288,7 @@ impl TileSearch {
             searcher,
             meter: Meter::new(budget),
         };
+        run.meter.progress = progress;
         run.meter.room_bytes = run.tile.pauses_when_full.then_some(SURE_BYTES);
         let had_given_way = run.tile.has_given_way;
         let pauses = run.tile.pauses_after_first_pass && !run.tile.has_had_first_pass;

@@ -19,6 +19,7 @@ mod priorities;
 mod reserve;
 mod run;
 mod scheduler;
+mod search_counts;
 mod search_period;
 mod shortlist;
 mod thread;

@@ -28,6 +28,7 @@ use crate::extra_worker::Purpose;
 use crate::job::OpenJob;
 use crate::priorities::Shares;
 use crate::reserve::Reserve;
+use crate::search_counts::SearchCounts;
 
 /// On a node, saving must never wait for a search thread.
 const NODE_NICENESS: i32 = 15;
@@ -96,8 +97,7 @@ pub struct WorkerPool {
     libraries: Arc<Libraries>,
     memories: tokio::sync::Mutex<HashMap<[u8; 16], Knowledge>>,
     pub(crate) outbox_bytes: AtomicUsize,
-    search_us: AtomicU64,
-    tries: AtomicU64,
+    pub(crate) searched: SearchCounts,
     pub(crate) diffs: AtomicU64,
     posts: Mutex<Vec<Arc<Post>>>,
     /// What each extra worker is for.
@@ -129,8 +129,7 @@ impl WorkerPool {
             libraries: host.libraries().clone(),
             memories: Default::default(),
             outbox_bytes: AtomicUsize::new(0),
-            search_us: AtomicU64::new(0),
-            tries: AtomicU64::new(0),
+            searched: SearchCounts::default(),
             diffs: AtomicU64::new(0),
             posts: Mutex::default(),
             extra_workers: Mutex::default(),
@@ -401,14 +400,9 @@ impl WorkerPool {
         }
     }
 
-    pub(crate) fn count_search(&self, tries: u64, search_s: f64) {
-        self.tries.fetch_add(tries, Relaxed);
-        self.search_us.fetch_add((search_s * 1e6) as u64, Relaxed);
-    }
-
     /// Numbers for the node's status and metrics.
     pub fn readings(&self) -> Vec<Reading> {
-        let search_s = self.search_us.load(Relaxed) as f64 / 1e6;
+        let search_s = self.searched.seconds();
         vec![
             Reading::gauge(WORKERS_READING, "Search threads", self.threads as f64),
             Reading::gauge(
@@ -422,11 +416,7 @@ impl WorkerPool {
                 "Processor time of all but the search threads",
                 self.stewards.search_clocks.service_seconds(),
             ),
-            Reading::counter(
-                "tries",
-                "Tries of the search",
-                self.tries.load(Relaxed) as f64,
-            ),
+            Reading::counter("tries", "Tries of the search", self.searched.tries() as f64),
             Reading::counter(
                 "found_diffs",
                 "Diffs found",

@@ -18,6 +18,7 @@ use crate::cycle::Facts;
 use crate::holding::Holding;
 use crate::outbox::Parcel;
 use crate::pool::{BYTES_A_TILE_GATE, SURE_TILE_GATES};
+use crate::search_counts::SearchCounts;
 
 /// A search pauses after this many wins, so that a flood of them can be published as it comes.
 const MAX_RUN_WINS: u32 = 16_384;
@@ -110,13 +111,14 @@ impl TileRun {
         bytes > OVERGROWN_BYTES && spare::bytes() == 0
     }
 
-    /// Searches for at most `time`, and returns its tries and the processor time that they took.
+    /// Searches for at most `time`, adding to `counts` as it goes, and returns the processor time taken.
     pub fn search(
         &mut self,
         searcher: &mut Searcher,
         time: Duration,
         stop: &AtomicBool,
-    ) -> (u64, f64) {
+        counts: &SearchCounts,
+    ) -> f64 {
         let (now, left) = match self.holding {
             Some(_) => (Instant::now(), self.circuit.time_left()),
             None => (Instant::now(), self.circuit.life_left()),
@@ -138,8 +140,8 @@ impl TileRun {
             credits: MAX_RUN_WINS,
             stop,
         };
-        let (tries, search_s) = timed(|| {
-            let tries = self.search.improve(searcher, budget);
+        let search_s = counts.count(|progress| {
+            let tries = (self.search).improve_with_progress(searcher, budget, progress);
             cpu::spend(tries, stop);
             tries
         });
@@ -151,7 +153,7 @@ impl TileRun {
         {
             holding.end_first_pass();
         }
-        (tries, search_s)
+        search_s
     }
 
     /// The diffs to save and their report, unless the tile is under no lease.

@@ -362,9 +362,8 @@ impl Worker {
     fn search(&mut self, run: &mut TileRun, time: Duration, stop: &AtomicBool) {
         if let Some((_, searcher)) = &mut self.searcher {
             let began = Instant::now();
-            let (tries, search_s) = run.search(searcher, time, stop);
+            let search_s = run.search(searcher, time, stop, &self.pool.searched);
             self.core_share.note(search_s, began.elapsed());
-            self.pool.count_search(tries, search_s);
         }
     }
 
@@ -375,8 +374,7 @@ impl Worker {
         let Some((run, searcher)) = open else {
             return time;
         };
-        let (tries, search_s) = run.search(searcher, time, &self.post.interrupt);
-        self.pool.count_search(tries, search_s);
+        run.search(searcher, time, &self.post.interrupt, &self.pool.searched);
         Duration::ZERO
     }
 

@@ -158,7 +158,9 @@ impl Run<'_, '_> {
             annealer.tuning.idle_moves = 0;
         }
         let tries = tries.min(self.meter.longest_walk());
-        let wins = annealer.walk(circuit, pairs, tries, &|| self.meter.is_late());
+        let wins = annealer.walk(circuit, pairs, tries, &|more| {
+            self.meter.is_late_after(more)
+        });
         annealer.tuning = usual;
         self.meter.tries += annealer.tries() - before;
         wins

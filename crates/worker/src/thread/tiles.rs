@@ -69,7 +69,8 @@ async fn a_tile_is_not_called_exhausted_while_an_earlier_harvest_is_on_its_way()
         let (mut worker, mut run) = begin(&fixture, "cx q[0],q[1];", 1);
         while !run.search.is_exhausted() {
             let searcher = &mut worker.searcher.as_mut().unwrap().1;
-            run.search(searcher, Duration::from_secs(1), &AtomicBool::new(false));
+            let (time, stop) = (Duration::from_secs(1), AtomicBool::new(false));
+            run.search(searcher, time, &stop, &fixture.pool.searched);
         }
         if !is_clear {
             run.circuit.note_unsaved(worker.id);
@@ -116,7 +117,8 @@ async fn the_first_pass_of_a_small_circuit_can_be_published_before_any_other_sea
     let (mut worker, mut run) = begin(&fixture, "ccx q[0],q[1],q[2]; ccx q[3],q[1],q[2];", 1);
     let searcher = &mut worker.searcher.as_mut().unwrap().1;
     while !run.search.has_had_first_pass() {
-        run.search(searcher, Duration::from_secs(1), &AtomicBool::new(false));
+        let (time, stop) = (Duration::from_secs(1), AtomicBool::new(false));
+        run.search(searcher, time, &stop, &fixture.pool.searched);
     }
     let stages = run.search.harvest(searcher, u32::MAX).stages.0;
     assert!(!stages.contains_key("walks"), "{stages:?}");
