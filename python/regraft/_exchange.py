@@ -87,6 +87,10 @@ def pass_options(options: PassOptions) -> PassOptions:
     return options
 
 
+def has_map(options: PassOptions) -> bool:
+    return options.get("coupling") not in (None, "auto", "input", "all")
+
+
 def names_a_library(options: Options) -> bool:
     """Whether results must be in the gates of one library, even if that makes them larger."""
     return options.get("rules") not in (None, "auto")
@@ -157,7 +161,7 @@ class Exchange(Generic[Operation]):
     ) -> None:
         self._qubits = qubits
         self._options = options
-        self.has_map = options.get("coupling") not in (None, "auto", "input", "all")
+        self.has_map = has_map(options)
         self._wires = {qubit: f"q[{index}]" for index, qubit in enumerate(qubits)}
         self._symbols: dict[Hashable, str] = {}
         self._expressions: list[Angle] = []

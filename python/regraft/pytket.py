@@ -28,6 +28,7 @@ from regraft._exchange import (
     Linear,
     PassOptions,
     collector_paused,
+    has_map,
     names_a_library,
     pass_options,
 )
@@ -126,6 +127,18 @@ def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Name
 
 
 def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | None]:
+    """With a free layout on a map, each node has its site's number, even if no qubit has moved."""
+    result, layout = _search(circuit, options)
+    if layout is None and options.get("layout") == "free" and has_map(options):
+        names = {qubit: Node(site) for site, qubit in enumerate(result.qubits)}
+        is_on_nodes = all(qubit.reg_name == "node" for qubit in names)
+        if is_on_nodes and any(old != new for old, new in names.items()):
+            result = result.copy()
+            result.rename_units(names)  # type: ignore[arg-type]
+    return result, layout
+
+
+def _search(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | None]:
     is_placed = any(qubit.reg_name in _DEVICE_REGISTERS for qubit in circuit.qubits)
     if is_placed and options.get("coupling") in (None, "auto"):
         options = {**options, "coupling": "input"}
