@@ -1,10 +1,11 @@
 //! Finds a job's input files, refuses a job that would write over any, and reads them.
 
-use std::cmp::Reverse;
 mod listing;
+mod pipe;
 
+use std::cmp::Reverse;
 use std::fs;
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,10 +13,13 @@ use anyhow::{Context, bail};
 use regraft_files as files;
 use regraft_job::BYTES_PER_GATE;
 use regraft_owner::Recipe;
+use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_rules::Library;
 use regraft_runtime::collections::{HashMap, HashSet};
+use regraft_runtime::task::spawn_blocking;
 
 pub use self::listing::files_under;
+use self::pipe::Pipe;
 use crate::manifest::{Manifests, Overrides};
 
 /// One OpenQASM file.
@@ -28,6 +32,8 @@ pub(crate) struct InputFile {
     pub gates: u64,
     /// What a manifest says of it.
     pub overrides: Overrides,
+    /// Set if it is no regular file, and yet [can be read again](keep_pipes).
+    pub pipe: Option<Arc<Pipe>>,
 }
 
 /// Each input that `path` stands for, largest first, with the name of its result in `out` and what that must be
@@ -68,6 +74,16 @@ pub(crate) fn list(paths: &[PathBuf], out: &Path) -> anyhow::Result<Vec<InputFil
     // `new/..` names a folder only now that `new` exists.
     refuse_clashes(&inputs, out)?;
     Ok(inputs)
+}
+
+/// Lets the pipes among `inputs` be read again, from copies in `out`, if they are short enough to be held whole.
+pub(crate) fn keep_pipes(inputs: &mut [InputFile], out: &Path) {
+    let most_bytes = MAX_WHOLE_GATES as u64 * BYTES_PER_GATE;
+    for input in inputs {
+        if input.gates == 0 && !input.path.is_file() {
+            input.pipe = Some(Arc::new(Pipe::new(&input.path, out, most_bytes)));
+        }
+    }
 }
 
 fn refuse_clashes(inputs: &[InputFile], out: &Path) -> anyhow::Result<()> {
@@ -123,6 +139,7 @@ impl InputFile {
             name,
             gates,
             overrides: Overrides::default(),
+            pipe: None,
         }
     }
 
@@ -146,9 +163,46 @@ impl InputFile {
         let _reading_tells = fs::File::open(&self.path).and_then(|mut it| it.read_exact(&mut [0]));
     }
 
+    /// Whether each reading begins at its start.
+    pub fn can_be_read_again(&self) -> bool {
+        self.pipe.is_some() || self.path.is_file()
+    }
+
+    /// It may stall.
+    pub fn open(&self) -> io::Result<Box<dyn Read + Send>> {
+        Ok(match &self.pipe {
+            Some(pipe) => Box::new(pipe.reader()),
+            None => Box::new(fs::File::open(&self.path)?),
+        })
+    }
+
+    /// Itself, with the gates that its size suggests. A kept pipe is read to its end for that.
+    pub async fn measured(mut self) -> anyhow::Result<Self> {
+        if let Some(pipe) = self.pipe.clone() {
+            let bytes = match pipe.bytes() {
+                Some(bytes) => Ok(bytes),
+                None => spawn_blocking(move || pipe.drain()).await?,
+            };
+            self.gates = bytes.with_context(|| self.unreadable())? / BYTES_PER_GATE;
+        }
+        Ok(self)
+    }
+
     /// The part of reading that may stall.
     pub fn text(&self) -> anyhow::Result<Vec<u8>> {
-        files::read(&self.path).with_context(|| format!("cannot read {}", self.path.display()))
+        let Some(pipe) = &self.pipe else {
+            return files::read(&self.path).with_context(|| self.unreadable());
+        };
+        let read = || {
+            let mut text = Vec::new();
+            text.try_reserve_exact(pipe.drain()? as usize)?;
+            pipe.reader().read_to_end(&mut text).map(|_| text)
+        };
+        read().with_context(|| self.unreadable())
+    }
+
+    fn unreadable(&self) -> String {
+        format!("cannot read {}", self.path.display())
     }
 }
 

@@ -58,7 +58,8 @@ pub async fn optimize(
     let within = deadline.clone();
     let open = move || {
         let (out, rules) = (&options.out, &options.recipe.rules);
-        let inputs = inputs::list(&options.inputs, out)?;
+        let mut inputs = inputs::list(&options.inputs, out)?;
+        inputs::keep_pipes(&mut inputs, out);
         let marks = Marks::begin(out, options.from.as_deref().filter(|it| is_folder(it)));
         let learned = (options.rewrites.as_deref()).map(|path| Learned::load(path, rules));
         let learned = learned.transpose()?.map(|it| (it.encoded(), it));

@@ -3,7 +3,6 @@
 mod attempt;
 mod repeated;
 
-use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -319,9 +318,10 @@ impl Upload {
         Some(self.saved[place].get()?.1.files.manifest)
     }
 
-    /// Whether another attempt may help. A pipe cannot be read again.
+    /// Whether another attempt may help.
     pub fn may_retry(&self, place: usize, error: &anyhow::Error) -> bool {
-        may_pass(error) && (self.saved[place].get().is_some() || self.inputs[place].path.is_file())
+        may_pass(error)
+            && (self.saved[place].get().is_some() || self.inputs[place].can_be_read_again())
     }
 
     /// Tells control that an input will not come, so that the job need not wait for it. Under a given ID it may yet
@@ -378,8 +378,8 @@ impl Upload {
         let count = Arc::<Mutex<GateCount>>::default();
         // A pipe may wait for its writer, and so takes no turn.
         let reader = self.readers.acquire_many((input.gates > 0).into()).await?;
-        let source = input.path.clone();
-        let file = spawn_blocking(|| File::open(source)).await?;
+        let source = input.clone();
+        let file = spawn_blocking(move || source.open()).await?;
         let file = file
             .map_err(|it| explain(it.into()))?
             .take(MAX_TEXT_BYTES + 1);

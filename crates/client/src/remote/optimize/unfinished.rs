@@ -6,11 +6,12 @@ use anyhow::{anyhow, ensure};
 use regraft_job::pace::first_turns;
 use regraft_report::{Part, StopReason};
 use regraft_runtime::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::arrival::Race;
 use super::{RETRY, Run};
 use crate::deadline::{GLANCE, GRACE, Task};
+use crate::inputs::InputFile;
 use crate::remote::collector::{Search, StandIn};
 use crate::remote::follow::Urgency;
 use crate::remote::submit::Upload;
@@ -22,6 +23,8 @@ const AMPLE_START: Duration = Duration::from_secs(1);
 /// A stand-in that has had so many turns of a [`GLANCE`] before its time is over gets no more time. Turns are
 /// counted since a client that gets no core has no chance.
 const LOOKING_TURNS: u32 = 20;
+/// A pipe is left to its upload for this part of the job's time, and is then read whatever the cluster does.
+const PIPE_WAITS_PER_TIME: u32 = 4;
 
 /// The `error` of an input that has no result, and the `fault` that has kept it from being searched.
 pub(super) fn with_fault(error: anyhow::Error, fault: Option<&str>) -> anyhow::Error {
@@ -34,8 +37,9 @@ pub(super) fn with_fault(error: anyhow::Error, fault: Option<&str>) -> anyhow::E
 impl Race<'_> {
     /// What can be had without the owner, once the cluster's result can be waited for no longer.
     pub(super) async fn stand_in(&self) -> anyhow::Result<StandIn> {
+        let input = Box::pin(self.measure()).await;
         self.lacks_result_at(Urgency::Near).await;
-        let opened = Box::pin(self.open()).await;
+        let opened = Box::pin(self.open(input)).await;
         let follow = async {
             let Ok(stand_in) = &opened else {
                 return std::future::pending().await;
@@ -119,13 +123,29 @@ impl Race<'_> {
         }
     }
 
-    async fn open(&self) -> anyhow::Result<StandIn> {
+    /// The input, with its size. Whatever writes to a pipe may be slow, so it does not wait long for a silent cluster.
+    async fn measure(&self) -> anyhow::Result<InputFile> {
+        let upload = self.run.upload;
+        let input = upload.inputs[self.place].clone();
+        if input.pipe.is_none() {
+            return Ok(input);
+        }
+        let near = self.lacks_result_at(Urgency::Near);
+        let _whichever_is_first = timeout(upload.batch.time / PIPE_WAITS_PER_TIME, near).await;
+        self.unless_stalled(input.measured()).await
+    }
+
+    async fn open(&self, input: anyhow::Result<InputFile>) -> anyhow::Result<StandIn> {
         let Run {
             upload, collector, ..
         } = self.run;
-        let input = upload.inputs[self.place].clone();
+        let input = input?;
         let task = Task::writing(input.gates as usize, self.progress().is_open());
-        let open = collector.stand_in(input, (upload.recipe(self.place), None), self.text());
+        let open = collector.stand_in(
+            input.clone(),
+            (upload.recipe(self.place), None),
+            self.text(&input),
+        );
         match task {
             Some(task) => {
                 (collector
@@ -138,18 +158,22 @@ impl Race<'_> {
         }
     }
 
-    async fn text(&self) -> anyhow::Result<Vec<u8>> {
+    fn unread(&self) -> anyhow::Error {
+        match self.run.stop_reason() {
+            StopReason::Interrupted => anyhow!("the job was interrupted before it was read"),
+            _ => anyhow!("--time ran out before it was read"),
+        }
+    }
+
+    async fn text(&self, input: &InputFile) -> anyhow::Result<Vec<u8>> {
         let Run {
             upload, collector, ..
         } = self.run;
-        let (input, deadline) = (&upload.inputs[self.place], &collector.resources.deadline);
+        let deadline = &collector.resources.deadline;
         let (saved, stopped) = (upload.saved[self.place].get(), self.run.stop_reason());
-        let unread = || match stopped {
-            StopReason::Interrupted => anyhow!("the job was interrupted before it was read"),
-            _ => anyhow!("--time ran out before it was read"),
-        };
-        if !input.path.is_file() {
-            let (group, sent) = saved.ok_or_else(unread)?;
+        // The file may have gone since it was sent.
+        if !input.can_be_read_again() {
+            let (group, sent) = saved.ok_or_else(|| self.unread())?;
             let text = async {
                 group
                     .read(&group.input(sent.files.manifest).await?.text)
@@ -160,12 +184,20 @@ impl Race<'_> {
         let is_unwanted = saved.is_none() && stopped == StopReason::Interrupted;
         ensure!(
             !is_unwanted || deadline.cause(Task::reading(input.gates)).is_none(),
-            unread()
+            self.unread()
         );
         let file = input.clone();
+        (self.unless_stalled(async { spawn_blocking(move || file.text()).await? })).await
+    }
+
+    async fn unless_stalled<T>(
+        &self,
+        reading: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let deadline = &self.run.collector.resources.deadline;
         tokio::select! {
-            text = spawn_blocking(move || file.text()) => text?,
-            _ = async { (sleep(GRACE).await, deadline.passed(Task::Wait).await) } => Err(unread()),
+            read = reading => read,
+            _ = async { (sleep(GRACE).await, deadline.passed(Task::Wait).await) } => Err(self.unread()),
         }
     }
 

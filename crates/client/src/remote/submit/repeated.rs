@@ -3,8 +3,6 @@
 //! It is the same input if its text and its options are. Its group, its path and the earlier proofs that came with it
 //! may all differ.
 
-use std::fs::File;
-
 use anyhow::{Context, ensure};
 use regraft_control::Input;
 use regraft_job::stored::{FileGroup, InputManifest, attachment};
@@ -18,11 +16,13 @@ impl Upload {
     /// could not tell a second input from the first.
     pub(super) async fn compare_file(&self, place: usize, first: Input) -> anyhow::Result<()> {
         let (group, manifest) = self.read_manifest(first).await?;
-        let path = self.inputs[place].path.clone();
+        let input = self.inputs[place].clone();
         let hash = move || {
-            let file = File::open(&path).map(|it| std::io::Read::take(it, MAX_TEXT_BYTES));
+            let file = input
+                .open()
+                .map(|it| std::io::Read::take(it, MAX_TEXT_BYTES));
             let hash = file.and_then(|it| Ok(blake3::Hasher::new().update_reader(it)?.finalize()));
-            hash.with_context(|| format!("cannot read {}", path.display()))
+            hash.with_context(|| format!("cannot read {}", input.path.display()))
         };
         self.compare(place, spawn_blocking(hash).await??.into(), &manifest)?;
         self.saved[place].get_or_init(|| (group, first));

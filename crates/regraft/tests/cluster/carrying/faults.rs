@@ -3,6 +3,8 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 
 use crate::harness::{Cluster, Node, eventually, regraft, strings, succeed};
@@ -70,9 +72,10 @@ fn a_circuit_that_cannot_be_saved_has_its_carried_gain_and_a_fault() {
         let (mut client, log, _) = tonight(&cluster, &["--time=8s", regions]);
         cluster.kill("node0");
         cluster.kill("node1");
-        std::fs::write(cluster.path("edited"), edited).unwrap();
-        std::fs::rename(cluster.path("edited"), &input).unwrap();
+        std::fs::write(&input, &edited).unwrap();
         let log = Vec::from_iter(log);
+        std::fs::remove_file(&input).unwrap();
+        std::fs::write(&input, edited).unwrap();
         assert_eq!(client.0.wait().unwrap().code(), Some(1), "{log:?}");
         let result = result(&cluster, "out");
         assert!(
@@ -84,6 +87,30 @@ fn a_circuit_that_cannot_be_saved_has_its_carried_gain_and_a_fault() {
             "{result}"
         );
     }
+}
+
+#[test]
+fn an_input_from_a_pipe_has_a_result_if_its_cluster_dies_after_it_was_saved() {
+    let cluster = Cluster::new(3);
+    let (edited, input) = (last_night(&cluster, 20), cluster.path("a.qasm"));
+    std::fs::remove_file(&input).unwrap();
+    nix::unistd::mkfifo(&input, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let (mut client, log, _) = tonight(&cluster, &["--time=10m", "--regions=1"]);
+    std::fs::write(&input, &edited).unwrap();
+    eventually("the carried gain is saved", || {
+        cluster.status()["circuits"][0]["best_cost"]["two_qubit"] == 0
+    });
+    cluster.kill_all(&["node0", "node1", "node2"]);
+    kill(Pid::from_raw(client.0.id() as i32), Signal::SIGINT).unwrap();
+    let log = Vec::from_iter(log);
+    assert!(!client.0.wait().unwrap().success(), "{log:?}");
+    std::fs::remove_file(&input).unwrap();
+    std::fs::write(&input, edited).unwrap();
+    let result = result(&cluster, "out");
+    assert!(
+        result["carried"] == 40 && result["stale"] == true,
+        "{result}"
+    );
 }
 
 /// Kills most of the group of a carried circuit of so many `blocks`, once that `is_due` for its job. Its owner lives.
