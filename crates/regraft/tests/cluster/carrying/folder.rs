@@ -27,13 +27,18 @@ fn carried_locally(cluster: &Cluster) -> i64 {
 
 /// Has `a.qasm` finished with these `options`, and fetches it into `out`.
 fn submit_and_fetch(cluster: &Cluster, options: &[&str]) {
+    fetch_after("wait", cluster, options);
+}
+
+/// The same for a job that is ended by the command `end`.
+fn fetch_after(end: &str, cluster: &Cluster, options: &[&str]) {
     let printed = run(
         cluster,
         cluster.command(&[&["submit", "a.qasm"], options].concat()),
     )
     .stdout;
     let job = Submitted::named(cluster, str::from_utf8(&printed).unwrap().trim_end());
-    job.run("wait");
+    job.run(end);
     let mut fetch = cluster.command(&["fetch", &job.id, "--out=out"]);
     let fetched = fetch.current_dir(cluster.path("")).output().unwrap();
     assert!(matches!(fetched.status.code(), Some(0 | 1)), "{fetched:?}");
@@ -74,6 +79,7 @@ fn a_client_that_is_cut_off_and_cannot_carry_leaves_the_gain_to_the_next_night()
     // No run in this library can read last night's proof.
     let (mut client, log, _) = tonight(&cluster, &["--time=8s", "--rules=rz-sx-x-cz"]);
     cluster.kill_all(&["node0", "node1", "node2"]);
+    // Only a file can be read again in the gates of that proof, to judge it.
     fs::write(cluster.path("edited"), edited).unwrap();
     fs::rename(cluster.path("edited"), &input).unwrap();
     let log = Vec::from_iter(log);
@@ -88,7 +94,7 @@ fn a_fetch_keeps_the_gain_that_its_result_lacks_until_one_has_it() {
     let cluster = Cluster::new(3);
     let edited = last_night(&cluster, 20);
     fs::write(cluster.path("a.qasm"), &edited).unwrap();
-    submit_and_fetch(&cluster, &["--time=0s"]);
+    fetch_after("stop", &cluster, &["--time=10m"]);
     assert_eq!(result(&cluster, "out")["after"]["two_qubit"], 40);
     assert!(cluster.path("out/a.proof.uncarried-1").exists());
 
