@@ -34,7 +34,8 @@ The other lines are of the dropped code, have moved to `owner` with the lowering
 
 Every script for these fixes that holds on the release holds. One of them counts moves by `rounds`, and so exits with 1, though the search goes on.
 
-No new test was run 20 times; each has passed one to three times. `a_circuit_that_no_group_can_hold_whole_is_fetched_with_its_carried_gain` failed once, since it fetched before an owner had begun. It has not been run since it waits for that.
+No new test was run 20 times; each has passed one to three times. `a_circuit_that_no_group_can_hold_whole_is_fetched_with_its_carried_gain` failed once, since it fetched before an owner had begun. It now waits for that, and has passed three times.
+`a_fetch_keeps_the_gain_that_its_result_lacks_until_one_has_it` failed once, since `--time=0s` ended its job before the upload. It now stops a long job, and asserts the same.
 The scripts for manifests and floats were seen to fail on the fleet line. The other new tests were not run without their fixes.
 
 ## Changelog
@@ -42,6 +43,7 @@ The scripts for manifests and floats were seen to fail on the fleet line. The ot
 - `--from` carries a free layout to new angles and renumbered qubits, and takes a job's ID or `latest`.
 - A job whose nodes refuse the carried diffs has that gain in every fetch.
 - A rerun with `--layout free` keeps a cheaper result that has `rzz` and swaps.
+- With a free layout and a map, a pytket circuit on nodes with gaps ends on the map's nodes.
 - A coupling map may have whole numbers that are written as floats.
 
 ## Upgrade steps
@@ -53,7 +55,9 @@ The scripts for manifests and floats were seen to fail on the fleet line. The ot
 
 | Issue | Test |
 |---|---|
-| An input from a pipe has no result if its client is cut off before the input is saved. 0.3.0 wrote one. The earlier pair stays. | None |
+| `submit` cannot send a pipe again after a failed attempt, nor can `optimize` one of over 72 MiB. | None |
+| An earlier result in other gates cannot be judged against a pipe, as in 0.3.0. If it is cheaper, it stays and the input fails. | None |
+| `store best` of a region's own ID is fresh after all five of its disks have gone back. See the [finds](../open-finds.md#still-possible). | None |
 | Four large inputs that stall at once keep the others from being sent to a cluster. Found by reading. | None |
 | `--from latest` after a bad job has only that job's gain. | None |
 | A stand-in does not carry a free layout. The earlier pair is kept as a copy. | None |

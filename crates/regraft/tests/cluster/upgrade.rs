@@ -3,6 +3,7 @@
 mod kinds;
 mod set_aside;
 mod undone;
+mod unmarked;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
