@@ -14,6 +14,7 @@ Reading on once an upload has failed: a silent cluster fails none within a short
 
 **A wrong guess.** `a_client_that_is_cut_off_and_cannot_carry_leaves_the_gain_to_the_next_night` fails with a pure pipe, and I blamed the deadline.
 Its earlier proof is in other gates, and judging that needs a regular file, as it does in 0.3.0. The earlier pair stays, and the error says why.
+So that test still puts a file in the pipe's place. It now feeds the pipe too, since the client no longer takes whatever has the pipe's name later.
 
 **Cost.** An open file and the pipe's bytes on the disk until the job ends. `submit` has no folder, and keeps no copy.
 

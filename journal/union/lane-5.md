@@ -48,6 +48,7 @@ The scripts for manifests and floats were seen to fail on the fleet line. The ot
 
 ## Upgrade steps
 
+- `--from` carries nothing from 0.3.0 to a circuit with `rzz` or `rxx`, which now gets another library. Give the earlier `--rules` to keep its gain.
 - The first run into a folder of 0.3.0 verifies each pair again.
 - `--from DIR` also reads subfolders of `DIR`, but for those that hold a job's reports.
 

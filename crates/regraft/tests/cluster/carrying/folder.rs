@@ -1,6 +1,7 @@
 //! The rule for what a result may replace holds whoever has made that result.
 
 use std::fs;
+use std::io::Write;
 use std::process::{Command, Output};
 
 use super::faults::{circuit, last_night, result, tonight};
@@ -80,8 +81,11 @@ fn a_client_that_is_cut_off_and_cannot_carry_leaves_the_gain_to_the_next_night()
     let (mut client, log, _) = tonight(&cluster, &["--time=8s", "--rules=rz-sx-x-cz"]);
     cluster.kill_all(&["node0", "node1", "node2"]);
     // Only a file can be read again in the gates of that proof, to judge it.
-    fs::write(cluster.path("edited"), edited).unwrap();
+    let mut pipe = fs::File::options().write(true).open(&input).unwrap();
+    fs::write(cluster.path("edited"), &edited).unwrap();
     fs::rename(cluster.path("edited"), &input).unwrap();
+    pipe.write_all(edited.as_bytes()).unwrap();
+    drop(pipe);
     let log = Vec::from_iter(log);
     assert_eq!(client.0.wait().unwrap().code(), Some(1), "{log:?}");
     assert_eq!(result(&cluster, "out")["after"]["two_qubit"], 40, "{log:?}");
