@@ -28,6 +28,8 @@ The two tests of slow links use `submit` and the owner's log, since `Site` is go
 
 With the program of `296f3b10`, 14 of the ported or new cluster tests were run, and all failed. The tests on the simulator's clock were not run without their fixes.
 
+The new and changed tests ran 10 times on four loaded cores, and not 20. That found the two faults below, in carried gain and with 31 MiB left. Since their fixes, those two tests have run only a few times.
+
 ## What failed
 
 - `Attest` hung as "control has no leader", since a client's key may propose only listed commands.
@@ -40,6 +42,7 @@ With the program of `296f3b10`, 14 of the ported or new cluster tests were run, 
 ## The missing lines
 
 Those of `reported.rs`, `berth.rs`, `claims.rs`, `claimant.rs`, `client/notes.rs` and the spares in `status` are of the old design. `fetch.rs` has its fixes in the owner, the check of a stored result and the import.
+One was missed at first, and its Python test found that: a turn in memory must count fences.
 Of `faults.rs`, the catalogue's part is gone.
 
 ## Changelog
@@ -65,3 +68,4 @@ Of `faults.rs`, the catalogue's part is gone.
 - `submit --id` does not compare `--from`. No test.
 - A `store best` without control shows no selection for a cut circuit, or for a running one whose owner is away. No test.
 - On full disks, `fetch` of a running job writes the bare inputs after 22 s, exits with 1, and blames the owner in place of the disks. See `first-trial.md`. No test.
+- After all five disks of a region go back, `store best` of that region, and not of its circuit, gives its bare root as fresh. No test.

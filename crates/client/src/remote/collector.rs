@@ -34,6 +34,7 @@ use tokio::time::sleep;
 use self::meter::{Meter, Metered};
 pub(super) use self::stand_in::{Search, StandIn};
 use super::check::check;
+use super::gate_count::GateCount;
 use super::groups::{Memo, Transfers};
 use super::schedule::check_s;
 use crate::deadline::GLANCE;
@@ -388,8 +389,13 @@ impl Collector {
         });
 
         let gates = part.circuit.before.gates.max(0) as u64;
+        // A report does not count fences, and they take memory too.
+        let result = pair[0].clone();
+        let counted = spawn_blocking(move || GateCount::of_file(&result)).await?;
+        let fences = counted.unwrap_or(0).saturating_sub(gates);
+        let fence_bytes = fences.min(u32::MAX.into()) * PROOF_BYTES_PER_GATE;
         let _turn = self
-            .turn_to_check((gates, files.proof_bytes), &recipe)
+            .turn_to_check((gates, files.proof_bytes + fence_bytes), &recipe)
             .await?;
         let (stored, is_given) = (files.input.text.hash, wanted.file.is_some());
         let (path, text) = self.text(wanted, files.input).await?;

@@ -41,6 +41,16 @@ fn words(statement: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> + Clone {
 }
 
 impl GateCount {
+    /// That of a whole file.
+    pub fn of_file(path: &std::path::Path) -> std::io::Result<u64> {
+        let (mut file, mut count) = (std::fs::File::open(path)?, Self::default());
+        let mut piece = vec![0; 64 << 10];
+        while let length @ 1.. = std::io::Read::read(&mut file, &mut piece)? {
+            count.scan(&piece[..length]);
+        }
+        Ok(count.gates())
+    }
+
     /// The count so far.
     pub fn gates(&self) -> u64 {
         self.gates
