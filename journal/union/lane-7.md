@@ -37,7 +37,7 @@ The new and changed tests ran 10 times on four loaded cores, and not 20. That fo
 - A survey of the regions alone missed a full disk, because an input that is kept out has no region.
 - A steward's quote was taken to show a worker, but carried diffs cause one too. The client's survey hid that, except in 2 of 11 loaded runs, in which the carried gain was reported after the middle.
 - A final result was taken to show that its regions could save. It is stored in another group, and the scenario `three-unreachable` got exit 0 for three circuits that had saved nothing since a third of their time.
-- With 31 MiB left, the client lost 84 of 100 results in 1 of 10 runs. It had 64 downloads under way, and lacked the release's bound on threads. It now has one for each 8 MiB that are spare.
+- With 31 MiB left, the client lost 84 of 100 results in 1 of 10 runs. It had 64 downloads under way, and lacked the release's bound on threads. It now has one for each 8 MiB that are spare, which is not enough: see Open.
 
 ## The missing lines
 
@@ -69,3 +69,5 @@ Of `faults.rs`, the catalogue's part is gone.
 - A `store best` without control shows no selection for a cut circuit, or for a running one whose owner is away. No test.
 - On full disks, `fetch` of a running job writes the bare inputs after 22 s, exits with 1, and blames the owner in place of the disks. See `first-trial.md`. No test.
 - After all five disks of a region go back, `store best` of that region, and not of its circuit, gives its bare root as fresh. No test.
+- A client with 31 MiB left can still fill them as 100 results end at once. `a_client_with_31_mib_left_does_not_fill_them_with_threads` failed 1 of 4 runs after downloads were bounded. The release also did its last work on the threads that it had, and synced four results at once. That is not ported.
+- A `fetch` that stands in for an owner can abort for lack of memory. `fetch_takes_circuits_in_turns_that_fit_and_fails_only_one_that_cannot` failed so in 1 of 5 loaded runs. By reading, the stand-in is admitted by its file's size, and not by its gates.
