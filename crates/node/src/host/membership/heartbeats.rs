@@ -16,8 +16,9 @@ use crate::network::Network;
 
 pub(super) const NO_LEADER: &str = "it has not reached control's leader";
 pub(super) const FOREIGN: &str = "its data folder is from another history of the cluster: a restore or a \
-    recovery has left it behind, or it has run apart. Nothing in it was changed. Restore a copy that \
-    matches the other nodes, or start with an empty folder. To keep its replicas all the same, run \
+    recovery has left it behind, or it has run apart. Nothing in it was changed. It may be the only \
+    copy of some jobs, so do not delete it: move it away, and restore a copy that matches the other nodes, \
+    or start with an empty folder. To keep its replicas all the same, run \
     `cluster recover --readmit`, and remove its folder `control`";
 
 /// How long a node waits for control to notice that the last holder of its name is gone.
