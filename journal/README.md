@@ -210,6 +210,14 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Are the replaced fault tests as strict?](replaced-fault-tests.md)
 - [Every feature, timed through every interface](interfaces-timed.md)
 
+## The union of two lines
+
+- [How `bfebd4b7` and `296f3b10` became 0.4.0](union/README.md)
+- [A token for the first start](founding-token.md)
+- [A deleted job is hidden in control](hidden-jobs.md)
+- [Which proofs are of version 6](proof-version-6.md)
+- [Each test has its own share of the processor](tests-own-share.md)
+
 ## Bugs
 
 Each has [an entry of its own](bugs/README.md). Their [cost together](cost-of-fixes.md) was measured. Some [finds are yet to be fixed](open-finds.md). [The checks of 0.3.0](checks-of-0.3.0.md) say what held.
