@@ -59,7 +59,7 @@ A [first trial under faults](first-trial.md) had 24 nodes lose a zone, upgraded 
 
 ## What went wrong
 
-- A squash onto a newer base undid another lane's commit in silence. Six failing tests showed it.
+- A squash onto a newer base undid another lane's commit in silence. Six tests failed for it.
 - Removing unused compiler caches while builds ran broke one build.
 - Eight builds shared 32 cores, and took up to a quarter of an hour each. So most new cluster tests ran fewer than 20 times, and few were run without their fixes. Each lane's file has its counts.
-  Of the tests of [founding](../founding-token.md), [confirming](../bugs/control-confirmed-on-two-disks.md) and [recovery](../bugs/recover-adopted-an-undone-upgrade.md), none ran over six times.
+  Of the tests of [founding](../founding-token.md), [confirming](../bugs/control-confirmed-on-two-disks.md) and [recovery](../bugs/recover-adopted-an-undone-upgrade.md), none ran ten times, and only those that were ported ran without the fixes.
