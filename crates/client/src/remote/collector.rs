@@ -71,6 +71,8 @@ pub(super) struct Downloaded<'a> {
     part: Part,
     input: InputManifest,
     recipe: Recipe,
+    /// Its input's gates in memory by its owner's word, if it was held whole. A report leaves the fences out.
+    size: Option<u64>,
     proof_bytes: u64,
     /// Its circuit and proof, unless those very files have their names already.
     staged: Option<(Staged, Staged)>,
@@ -312,8 +314,13 @@ impl Collector {
                 .filter(|_| is_needed)?;
             Gain::from_bytes(&self.patiently(group.attached(stored)).await.ok()?).ok()
         };
-        let (staged, earnings, gain) =
-            tokio::join!(self.download_pair(group, &result, &paths), earnings, gain);
+        let size = async {
+            let stored = result.attachments.get(attachment::SIZE)?;
+            let bytes = self.patiently(group.attached(stored)).await.ok()?;
+            Some(u64::from_le_bytes(bytes.try_into().ok()?))
+        };
+        let pair = self.download_pair(group, &result, &paths);
+        let (staged, earnings, gain, size) = tokio::join!(pair, earnings, gain, size);
         let mut layout = None;
         if let Some(file) = result.attachments.get(attachment::LAYOUT) {
             layout = Some(ChosenLayout::from_bytes(
@@ -325,6 +332,7 @@ impl Collector {
             part,
             input,
             recipe,
+            size,
             proof_bytes: result.proof.bytes,
             staged: staged?,
             earnings,
@@ -381,8 +389,9 @@ impl Collector {
         });
 
         let gates = part.circuit.before.gates.max(0) as u64;
+        let size = files.size.unwrap_or(u64::MAX);
         let _turn = self
-            .turn_to_check((gates, files.proof_bytes), &recipe)
+            .turn_to_check((size, files.proof_bytes), &recipe)
             .await?;
         let (stored, is_given) = (files.input.text.hash, wanted.file.is_some());
         let (path, text) = self.text(wanted, files.input).await?;
