@@ -78,7 +78,7 @@ def main() -> None:
             is_fewer = ours.two_qubit is not None and ours.two_qubit < (theirs.two_qubit or 0)
             wins.append(is_fewer and not is_late)
         cores.put(core)
-        print(line, flush=True)
+        print(line + "\n", end="", flush=True)
         return wins
 
     with ThreadPoolExecutor(cores.qsize()) as pool:

@@ -19,10 +19,12 @@ from checks import (
     batch_scenarios,
     client_scenarios,
     content_scenarios,
+    crossed_scenarios,
     crowd_scenarios,
     damage_scenarios,
     edition_scenarios,
     first_pass_scenarios,
+    fleet_scenarios,
     folder_scenarios,
     freshness_scenarios,
     host_scenarios,
@@ -33,8 +35,10 @@ from checks import (
     limit_scenarios,
     link_scenarios,
     minority_scenarios,
+    piece_scenarios,
     region_scenarios,
     rest_scenarios,
+    service_scenarios,
     sharing_scenarios,
     store_scenarios,
 )
@@ -88,8 +92,8 @@ FRESHNESS: dict[str, Callable[[Trial], None]] = {
     "exhausted-rounds": freshness_scenarios.exhausted_rounds,
     "at-the-deadline": freshness_scenarios.at_the_deadline,
     "at-ctrl-c": freshness_scenarios.at_ctrl_c,
-    "catalogue-lost": freshness_scenarios.catalogue_lost,
-    "catalogue-behind": freshness_scenarios.catalogue_behind,
+    "control-lost": freshness_scenarios.control_lost,
+    "control-behind": freshness_scenarios.control_behind,
     "round-left-behind": freshness_scenarios.round_left_behind,
     "watch-through-move": freshness_scenarios.watch_through_move,
     "fetch-after-move": freshness_scenarios.fetch_after_move,
@@ -111,6 +115,44 @@ RECENT: dict[str, Callable[[Trial], None]] = {
     "recent-jobs": ledger_scenarios.inherited,
     "recent-files": partial(edition_scenarios.old_files, libraries=content_scenarios.LIBRARIES),
 }
+SERVICE: dict[str, Callable[[Trial], None]] = {
+    "client-leaves": service_scenarios.client_leaves,
+    "priorities": service_scenarios.priorities,
+    "kept-for-a-time": service_scenarios.kept_for_a_time,
+    "last-copy": service_scenarios.last_copy,
+    "owners-at-the-end": service_scenarios.owners_at_the_end,
+    **{f"owners-{how}": partial(service_scenarios.owners_harmed, how) for how in HARMS},
+}
+FLEET: dict[str, Callable[[Trial], None]] = {
+    "leader-lost": fleet_scenarios.leader_lost,
+    "control-away": fleet_scenarios.control_away,
+    "zone-lost": fleet_scenarios.zone_lost,
+    "attrition": fleet_scenarios.attrition,
+    "drains-and-joins": fleet_scenarios.drains_and_joins,
+    "blackout-of-eight": fleet_scenarios.blackout_of_eight,
+    "blackout-past-the-deadline": fleet_scenarios.blackout_past_the_deadline,
+    "founding": fleet_scenarios.founding,
+    "old-voters": fleet_scenarios.old_voters,
+    "another-history": fleet_scenarios.another_history,
+    "repair-storm": fleet_scenarios.repair_storm,
+}
+PIECES: dict[str, Callable[[Trial], None]] = {
+    **{f"pieces-{how}": partial(piece_scenarios.owners_harmed, how) for how in HARMS},
+    "pieces-zone-lost": piece_scenarios.zone_lost,
+    "pieces-blackout": piece_scenarios.blackout,
+    "pieces-control-away": piece_scenarios.control_away,
+    "pieces-ended": piece_scenarios.ended,
+    "manifest-nights": piece_scenarios.manifest_nights,
+}
+CROSSED: dict[str, Callable[[Trial], None]] = {
+    f"crossed-{name}": partial(crossed_scenarios.nights, harm)
+    for name, harm in (
+        ("storm", crossed_scenarios.storm),
+        ("zones", crossed_scenarios.zone_replaced),
+        ("blackout", crossed_scenarios.blackout),
+        ("removals", crossed_scenarios.owners_removed),
+    )
+}
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crashes": store_scenarios.crashes,
     "partitions": store_scenarios.partitions,
@@ -119,6 +161,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "storm": store_scenarios.storm,
     "failover": job_scenarios.failover,
     "three-unreachable": job_scenarios.three_unreachable,
+    "files-unreachable": job_scenarios.files_unreachable,
     "unreachable-late": partial(job_scenarios.unreachable_late, seconds_left=1.5),
     "unreachable-in-search": partial(job_scenarios.unreachable_late, seconds_left=1.7),
     "orphan-early": job_scenarios.orphan_early,
@@ -144,8 +187,12 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     **MOVES,
     **FRESHNESS,
     **ANSWERS,
+    **SERVICE,
+    **FLEET,
+    **PIECES,
+    **CROSSED,
     "whole-first-round": region_scenarios.whole_first_round,
-    "wardens-lost": batch_scenarios.wardens_lost,
+    "owners-lost": batch_scenarios.owners_lost,
     "late-job": batch_scenarios.late_job,
     "huge-batch": batch_scenarios.huge_batch,
     "slow-links": link_scenarios.slow_from_the_start,
@@ -192,6 +239,13 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "foreign-files": folder_scenarios.foreign_files,
     "fetch-deleted": folder_scenarios.fetch_deleted,
 }
+# Other names that `--only` takes. The record then has the name that was given.
+SYNONYMS = {
+    "catalogue-lost": "control-lost",
+    "catalogue-behind": "control-behind",
+    "wardens-lost": "owners-lost",
+}
+SCENARIOS |= {synonym: SCENARIOS[name] for synonym, name in SYNONYMS.items()}
 # The option that names the earlier release, for each scenario that needs one.
 RELEASES = dict.fromkeys(("upgrade", "old-files", "old-poison", "old-hosts"), "old")
 RELEASES |= dict.fromkeys(RECENT, "recent")
@@ -199,12 +253,19 @@ RELEASES |= dict.fromkeys(RECENT, "recent")
 IDLE_WAVE = ["asleep-two-dead", "asleep-wiped", "asleep-damaged", "asleep-running"]
 WAVES = {
     "quick": [
-        ["crashes", "partitions", "catalogue-lost"],
+        ["crashes", "partitions", "control-lost", "client-leaves"],
         ["failover", "three-unreachable", "status-wait", "too-few-hosts", "foreign-files"],
     ],
     "full": [
         ["crashes", "partitions", "workers-cut-off"],
-        ["storm", "failover", "three-unreachable", "unreachable-late"],
+        ["storm", "failover", "three-unreachable", "files-unreachable", "unreachable-late"],
+        list(SERVICE)[:5],
+        list(SERVICE)[5:],
+        list(FLEET)[:4],
+        list(FLEET)[4:],
+        list(PIECES)[:4],
+        list(PIECES)[4:],
+        list(CROSSED),
         ["orphan-unreachable", "three-dead", "client-cut-off", "strangers", "orphan-midway"],
         ["batches", "churn", "orphan-early", "disks-full", "unreachable-in-search"],
         ["two-dead"],
@@ -224,7 +285,7 @@ WAVES = {
         list(ANSWERS)[:4],
         list(ANSWERS)[4:],
         ["whole-first-round"],
-        ["wardens-lost", "huge-batch", "slow-links", "slow-extractor"],
+        ["owners-lost", "huge-batch", "slow-links", "slow-extractor"],
         [*RECENT, "rotations", "long-files"],
         ["turnover", "deletions-storm", "mixed-batch"],
         ["four-of-five", "routed-libraries", "libraries-lost"],
@@ -242,7 +303,55 @@ WAVES = {
         ],
         IDLE_WAVE,
     ],
+    # The most telling scenarios of `full`, in waves for 32 cores.
+    "first": [
+        [*CROSSED, "zone-lost", "control-away", "repair-storm"],
+        [*list(SERVICE)[4:], "manifest-nights", "attrition", "drains-and-joins"],
+        [
+            "orphan-region-moved",
+            "at-the-deadline",
+            "at-ctrl-c",
+            "huge-batch",
+            "deletions-storm",
+            "old-voters",
+            "recent-jobs",
+        ],
+        [
+            "pieces-killed",
+            "pieces-ended",
+            "pieces-control-away",
+            "regions-flood",
+            "regions-storm",
+            "rounds-blackout",
+            "priorities",
+        ],
+        [
+            "crashes",
+            "partitions",
+            "storm",
+            "leader-lost",
+            "fetch-deleted",
+            "founding",
+            "another-history",
+            "recent-upgrade",
+            "recent-rounds",
+            "old-hosts",
+        ],
+        ["crowd-regions-cut-off"],
+    ],
 }
+WIDE_WAVE = 8
+
+
+def left_by_first() -> list[list[str]]:
+    """The other scenarios of `full`, in waves for 32 cores. One that runs alone still does."""
+    done = {name for wave in WAVES["first"] for name in wave}
+    alone = [wave for wave in WAVES["full"] if len(wave) == 1 and wave[0] not in done]
+    others = [n for wave in WAVES["full"] if len(wave) > 1 for n in wave if n not in done]
+    return [others[start : start + WIDE_WAVE] for start in range(0, len(others), WIDE_WAVE)] + alone
+
+
+WAVES["rest"] = left_by_first()
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -257,7 +366,8 @@ def parse_arguments() -> argparse.Namespace:
     for name, waves in WAVES.items():
         names = [scenario for wave in waves for scenario in wave]
         profile = modes.add_parser(name, parents=[shared], help=", ".join(names))
-        profile.add_argument("--only", nargs="+", choices=names, default=names)
+        synonyms = [synonym for synonym, scenario in SYNONYMS.items() if scenario in names]
+        profile.add_argument("--only", nargs="+", choices=names + synonyms, default=names)
         profile.add_argument("--together", action="store_true", help="run all side by side")
     observe = modes.add_parser("observe", parents=[shared], help="load a cluster that others harm")
     observe.add_argument("--cluster", type=Path, required=True)
@@ -276,7 +386,8 @@ def run_scenario(name: str, arguments: argparse.Namespace, folder: Path) -> None
     """Records and judges one scenario, as a process of its own. Exits with 0 if all held."""
     signal.signal(signal.SIGINT, lambda *_: None)  # The parent sends SIGTERM as it exits.
     folder.mkdir()
-    path, full, seed = folder / "record.jsonl", arguments.mode == "full", arguments.seed
+    path, seed = folder / "record.jsonl", arguments.seed
+    full = arguments.mode not in ("quick", "observe")
     record = Record(path, scenario=name, seed=seed, timed=full)
     threading.excepthook = lambda e: record.add("crash", what=f"the checker: {e.exc_value!r}")
     binary = arguments.regraft.resolve()
@@ -319,7 +430,8 @@ def run_all(arguments: argparse.Namespace) -> list[bool]:
             if name in names and getattr(arguments, option) is None:
                 print(f"{name}: skipped, since --{option} names no earlier release", flush=True)
                 names.remove(name)
-        waves = [[n for n in wave if n in names] for wave in WAVES[arguments.mode]]
+        given = {SYNONYMS.get(name, name): name for name in names}
+        waves = [[given[n] for n in wave if n in given] for wave in WAVES[arguments.mode]]
         if arguments.together:
             waves = [[name for wave in waves for name in wave]]
     out: Path = arguments.out or Path(tempfile.mkdtemp(prefix="regraft-check-"))

@@ -7,7 +7,6 @@ import subprocess
 import time
 
 from checks.cluster import BOTH, SEARCHES, STORES
-from checks.freshness_scenarios import apart
 from checks.group import Group
 from checks.job import Job
 from checks.program import Program, Word
@@ -34,21 +33,24 @@ def carried_with_no_worker(trial: Trial) -> None:
 
 
 def regions_gone_back(trial: Trial) -> None:
-    """After a cut circuit's job, all five of its disks go back to before its first diff."""
-    cluster = apart(trial, [STORES] * 5 + [SEARCHES])
-    client, holders, worker = cluster.client, cluster.nodes[5:10], cluster.nodes[10]
+    """After a cut circuit's job, all five copies of its groups go back to before its first diff.
+
+    Its result is lost with them. Control's log stays, so the loss can be known.
+    """
+    cluster = trial.cluster([STORES] * 5 + [SEARCHES])
+    client, holders, worker = cluster.client, cluster.nodes[:5], cluster.nodes[5]
     cluster.pause(worker)
     job = Job(client, "job", trial.seed, [10_000], 25, small=False, options=("--regions", 2))
     job.start()
     trial.record.wait("it is cut", lambda: all(c["regions"] for c in client.status()["circuits"]))
     cluster.pause(*holders)
-    cluster.back_up(*holders)
+    cluster.back_up(*holders, part="groups")
     cluster.resume(*holders, worker)
     job.finish()
     fetch = ("fetch", str(job.id()), "--cluster", client.program.cluster_file, "--out")
     client.answer("fetch before", *fetch, trial.folder / "before", possible=True)
     cluster.kill(*holders)
-    cluster.roll_back(*holders)
+    cluster.roll_back(*holders, part="groups")
     cluster.start(*holders)
     client.answer("status", *_wait(client.program, 10), possible=False)
     client.answer("fetch", *fetch, trial.folder / "after", possible=False)
@@ -98,9 +100,9 @@ def fetch_for_another_map(trial: Trial) -> None:
 
 
 def job_after_a_blackout(trial: Trial) -> None:
-    """All nodes restart but one of the catalogue's. A new job needs none that is dead."""
+    """All nodes restart but one of the voters. A new job needs none that is dead."""
     cluster = trial.cluster([STORES] * 7 + [BOTH])
-    living = cluster.others(cluster.catalogue()[:1])
+    living = cluster.others(cluster.control()["voters"][:1])
     cluster.stop()
     cluster.start(*living)
     time.sleep(30)

@@ -12,10 +12,10 @@ HUGE = 700
 """Of more than 512 circuits, the smaller ones end early."""
 
 
-def wardens_lost(trial: Trial) -> None:
+def owners_lost(trial: Trial) -> None:
     """Two of four workers that store nothing are lost, and a large circuit could occupy the rest.
 
-    Each circuit has three wardens, so at least one is left.
+    Control has yet to notice, and gives them circuits to own.
     """
     cluster = trial.cluster([STORES] * 5 + [SEARCHES] * 4)
     job = Job(cluster.client, "job", trial.seed, [100_000], 40)
@@ -69,6 +69,7 @@ def huge_batch(trial: Trial) -> None:
     trial.record.add("served", job=job.name, command="optimize")
     cluster.start(victim)
     cluster.client.wait_until_ready()
+    job.wait()
     with trial.window("long after the job", cluster.nodes):
         job.fetch()
     trial.record.add("last word", job=job.name)

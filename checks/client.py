@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+from checks.evidence import seats_of
 from checks.program import Program, Word
 from checks.record import Json, Record
 
@@ -29,6 +30,24 @@ class Client:
             return {node["state"] for node in self.status()["nodes"]} == {"ready"}
 
         self.record.wait("every node is ready", ready)
+
+    def wait_until_whole(self) -> None:
+        """Also for control to have its voters, and each group its replicas."""
+        words = ("status", "--wait", "55s", "--cluster", self.program.cluster_file)
+        self.answer("a wait for a healthy cluster", *words, possible=True)
+
+    def seats(self) -> dict[str, list[str]]:
+        """The replicas of every group, as they are now."""
+        return seats_of(self.status())
+
+    def jobs(self) -> list[Json] | None:
+        """None if control does not answer."""
+        start = self.record.now()
+        reply = self.program.ask("jobs", "--json", "--timeout", "2s")
+        if reply.code != 0:
+            return None
+        self.record.add("jobs", start, **reply.json())
+        return list(reply.json()["jobs"])
 
     def answer(self, what: str, *words: Word, possible: bool) -> None:
         """Records how a command ends, and whether what it asks for can be done."""

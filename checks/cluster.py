@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 import subprocess
-import tomllib
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -13,7 +12,7 @@ from pathlib import Path
 from checks.client import Client
 from checks.network import CLIENT, Loopback, Namespaces
 from checks.program import Program
-from checks.record import Record
+from checks.record import Json, Record
 
 STORES = "search=no"
 SEARCHES = "store=no threads=1"
@@ -26,7 +25,7 @@ class Cluster:
     """One node for each role, a line's end in the hosts file. The `late` last ones wait to join.
 
     `hosts` numbers the loopback address of each node, if some share one. `wrappers` has the words
-    that go before the program, for a node or the client.
+    that go before the program, for a node or the client. `options` go to `cluster init`.
     """
 
     def __init__(
@@ -41,7 +40,10 @@ class Cluster:
         late: int = 0,
         hosts: Sequence[int] = (),
         wrappers: Mapping[str, Sequence[str]] | None = None,
+        options: Sequence[str] = (),
     ) -> None:
+        self._options = options
+        self._unlisted: dict[str, tuple[str, ...]] = {}
         self._roles = {f"n{index}": role for index, role in enumerate(roles)}
         self.nodes = list(self._roles)[: len(roles) - late]
         every = list(self._roles)
@@ -67,28 +69,63 @@ class Cluster:
     def address(self, node: str) -> str:
         return self._network.address(self._hosts.get(node, node))
 
-    def catalogue(self) -> list[str]:
-        return list(tomllib.loads(self.client.program.cluster_file.read_text())["catalogue"])
+    def control(self) -> Json:
+        """Its `leader` and `voters`."""
+        seen: Json = {}
+
+        def is_led() -> bool:
+            seen.update(self.client.status().get("control", {}))
+            return bool(seen.get("leader"))
+
+        self._record.wait("control has a leader", is_led)
+        return seen
+
+    def ready_nodes(self) -> list[str]:
+        return [node["name"] for node in self.client.status()["nodes"] if node["state"] == "ready"]
+
+    def most_voters(self) -> list[str]:
+        """A bare majority of control, which takes as few replicas from any group as can be."""
+        voters, groups = self.control()["voters"], self.client.seats().values()
+
+        def harm(nodes: Sequence[str]) -> list[int]:
+            return sorted((len(set(nodes) & set(group)) for group in groups), reverse=True)
+
+        return list(min(itertools.combinations(voters, len(voters) // 2 + 1), key=harm))
 
     def start(self, *nodes: str) -> None:
         for node in nodes:
             self._record.add("fault", action="start", node=node)
             words = ("node", "--name", node, "--data", self._data(node))
             with (self._folder / f"{node}.log").open("ab") as log:
-                command = self._program(node).client_command(*words)
+                command = self._program(node).client_command(*words, *self._unlisted.get(node, ()))
                 self._running[node] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def join(self) -> str:
-        """Adds the next late node, as the manual says to."""
+        """Adds the next late node to the cluster file, and starts it."""
         node = list(self._roles)[len(self.nodes)]
         self.nodes.append(node)
         self._write_cluster_file()
         self.start(node)
         return node
 
-    def reassign(self, role: str, *nodes: str) -> None:
-        self._roles |= dict.fromkeys(nodes, role)
-        self._write_cluster_file()
+    def join_unlisted(self) -> str:
+        """Starts the next late node with no file edited. It stores, and has one search thread."""
+        node = list(self._roles)[len(self.nodes)]
+        self.nodes.append(node)
+        self._unlisted[node] = ("--address", f"{self.address(node)}:{FIRST_PORT}", "--threads", "1")
+        self.start(node)
+        return node
+
+    def wait_for_exit(self, node: str) -> int:
+        """For a node that has reason to stop by itself."""
+        self._record.wait(f"{node} exits", lambda: self._running[node].poll() is not None)
+        return self._running.pop(node).returncode
+
+    def restart(self) -> None:
+        """Kills every node that runs, and starts it again."""
+        nodes = list(self._running)
+        self.kill(*nodes)
+        self.start(*nodes)
 
     def kill(self, *nodes: str) -> None:
         self._note_deaths(nodes)
@@ -114,15 +151,15 @@ class Cluster:
             shutil.rmtree(self._data(node))
             self._record.add("fault", action="wipe", node=node)
 
-    def back_up(self, *nodes: str) -> None:
-        """Copies the folders of stopped nodes, for `roll_back`."""
+    def back_up(self, *nodes: str, part: str = "") -> None:
+        """Copies the folders of stopped nodes, or that `part` of each, for `roll_back`."""
         for node in nodes:
-            shutil.copytree(self._data(node), self._folder / f"{node}.old")
+            shutil.copytree(self.file(node, part), self._folder / f"{node}.old")
 
-    def roll_back(self, *nodes: str) -> None:
+    def roll_back(self, *nodes: str, part: str = "") -> None:
         for node in nodes:
-            shutil.rmtree(self._data(node))
-            (self._folder / f"{node}.old").rename(self._data(node))
+            shutil.rmtree(self.file(node, part))
+            (self._folder / f"{node}.old").rename(self.file(node, part))
             self._record.add("fault", action="roll back", node=node)
 
     def damage(self, node: str) -> None:
@@ -150,6 +187,9 @@ class Cluster:
     def wait_for_a_group(self, known: set[str]) -> None:
         """Returns the moment that a node has a folder for any other."""
         self._record.wait("a group is being made", lambda: self.group_folders() - known, 0.002)
+
+    def log(self, node: str) -> str:
+        return (self._folder / f"{node}.log").read_text(errors="replace")
 
     def move_data(self, node: str, folder: Path) -> None:
         """Moves a stopped node's data to another disk."""
@@ -213,7 +253,8 @@ class Cluster:
             f"{self.address(n)}{ports.get(n, '')} name={n} {self._roles[n]}\n" for n in self.nodes
         )
         hosts.write_text("".join(lines))
-        self.client.program.must("cluster", "init", "--hosts", hosts, "--dir", self._folder)
+        words = ("cluster", "init", "--hosts", hosts, "--dir", self._folder)
+        self.client.program.must(*words, *self._options)
 
     def _program(self, host: str) -> Program:
         before = [*self._network.enter(host), *self.wrappers.get(host, ())]

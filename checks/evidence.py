@@ -45,6 +45,18 @@ def within(event: Json, stretch: Json) -> bool:
     return bool(stretch["start"] <= event["start"] and event["end"] <= stretch["end"])
 
 
+def seats_of(status: Json) -> dict[str, list[str]]:
+    """The replicas of each group that `status` lists. The earliest release has one a circuit."""
+    rows = status.get("circuits", [])
+    return {each["group"]: each["replicas"] for row in rows for each in row.get("groups", [row])}
+
+
+def is_together(nodes: list[str], window: Json) -> bool:
+    """Whether most of these nodes could talk to each other."""
+    majority = max(COPIES, len(nodes) // 2 + 1)
+    return any(len(set(side) & set(nodes)) >= majority for side in window["sides"])
+
+
 class Evidence:
     def __init__(self, events: list[Json]) -> None:
         self.timed = bool(events[0]["timed"])
@@ -56,6 +68,15 @@ class Evidence:
         self.planned_circuits: set[str] = {event["circuit"] for event in self("plan")}
         self.first_sent: dict[str, float] = {e["id"]: e["start"] for e in self("send")}
         self._verified = {e["circuit"]: e for e in self("graph") if "before" in e["verify"]}
+        self._seats = [(status, seats_of(status)) for status in self("status")]
+        self._ids = {event["circuit"]: event.get("id", "") for event in self("group")}
+        upgraded = max((fault["end"] for fault in self("fault", action="upgrade")), default=0)
+        self._owned = {event["job"] for event in self("launch") if event["start"] >= upgraded}
+        self.details: dict[str, list[tuple[Json, Json]]] = defaultdict(list)
+        """Each answer of `jobs` on each circuit, after the event that it is part of."""
+        for seen in self("progress"):
+            for detail in seen["details"]:
+                self.details[f"{seen['job']}/{detail['name']}"].append((seen, detail))
         self.acknowledged: dict[str, Json] = {}
         """The first acknowledgement of each line."""
         for event in self("save", status="saved"):
@@ -98,9 +119,28 @@ class Evidence:
         rank = cost({"cost": read.get("cost") or graph["verify"]["before"]})
         return rank[:1] if graph.get("own_gates") else rank
 
-    def majority(self, circuit: str) -> int:
-        return max(COPIES, len(self.replicas[circuit]) // 2 + 1)
+    def is_owned(self, job: str) -> bool:
+        """Whether the cluster owes it one result for each circuit. An earlier release did not."""
+        return job in self._owned
+
+    def is_final(self, read: Json) -> bool:
+        return read["kind"] == "graph" and not read["stale"] and self.is_owned(read.get("job", ""))
+
+    def is_hidden(self, deletion: Json, event: Json) -> bool:
+        """Whether an event came after a deletion, and before anyone asked for that job back."""
+        asked = (each["start"] for each in self("undeleting", job=deletion["job"]))
+        until = min((start for start in asked if start > deletion["end"]), default=math.inf)
+        return bool(deletion["end"] < event["start"] and event["end"] < until)
+
+    def holders(self, circuit: str) -> set[str]:
+        """Every node that was ever seen to have one of its seats."""
+        later = (seats.get(self._ids[circuit], ()) for _, seats in self._seats)
+        return set(self.replicas[circuit]).union(*later)
 
     def has_majority(self, circuit: str, window: Json) -> bool:
-        together = (set(side) & set(self.replicas[circuit]) for side in window["sides"])
-        return any(len(side) >= self.majority(circuit) for side in together)
+        """In the seats that it was last seen with before a window, or any that it got in it."""
+        seatings = [self.replicas[circuit]]
+        for status, seats in self._seats:
+            if (nodes := seats.get(self._ids[circuit])) and status["start"] <= window["end"]:
+                seatings = [nodes] if status["end"] < window["start"] else [*seatings, nodes]
+        return any(is_together(nodes, window) for nodes in seatings)

@@ -10,35 +10,28 @@ from checks.cluster import BOTH, SEARCHES, STORES, Cluster
 from checks.group import Group
 from checks.job import Job
 from checks.program import Word
+from checks.region_scenarios import doomed
 from checks.rounds import Rounds
 from checks.trial import Trial
 
 GATES = 60_000
 """So many gain for longer than these jobs last."""
 CUT = ("--regions", 3)
-RETIRED = "search=no store=no"
 LATE_DIFFS_SECONDS = 4
 """The time after a job in which workers and extractors may hand in what they hold."""
 SLOW_WATCH_SECONDS = 35
 """Long enough for a group to be lost, left and back between two reads."""
 
-Victims = Callable[[Cluster, Group], Sequence[str]]
+Victims = Callable[[Cluster, Job], Sequence[str]]
 VICTIMS: dict[str, Victims] = {
-    "extractor": lambda _, group: group.replicas[:1],
+    "extractor": lambda _, job: job.groups[0].replicas[:1],
     "workers": lambda cluster, _: cluster.nodes[-2:],
-    "replicas": lambda _, group: group.replicas[:3],
-    "catalogue": lambda cluster, _: cluster.catalogue()[:3],
+    "replicas": lambda _, job: job.groups[0].replicas[:3],
+    "control": lambda cluster, _: cluster.most_voters(),
+    "owner": lambda _, job: [job.owner()],
 }
-
-
-def apart(trial: Trial, roles: Sequence[str], spare: int = 0, namespaces: bool = False) -> Cluster:
-    """Five nodes that hold only the catalogue, and then these. The `spare` last wait to join."""
-    cluster = trial.cluster([STORES] * 5 + [*roles], namespaces=namespaces, late=len(roles))
-    for _ in range(len(roles) - spare):
-        cluster.join()
-    cluster.reassign(RETIRED, *cluster.catalogue())
-    cluster.client.wait_until_ready()
-    return cluster
+ROOMY = [STORES] * 10
+"""Enough for most voters to be other nodes than most of a group's replicas."""
 
 
 def _start(
@@ -70,6 +63,8 @@ def _read_every_way(job: Job) -> None:
 def _conclude(trial: Trial, cluster: Cluster, *jobs: Job) -> None:
     """Once all is healed and the jobs are over."""
     cluster.client.wait_until_ready()
+    for job in jobs:
+        job.stop()  # Control may not have heard of a Ctrl-C.
     time.sleep(LATE_DIFFS_SECONDS)
     for group in (job.groups[0] for job in jobs):
         trial.record.wait("a fresh read", partial(_is_fresh, group))
@@ -83,10 +78,10 @@ def _is_fresh(group: Group) -> bool:
 
 
 @contextmanager
-def _without_catalogue(trial: Trial, job: Job) -> Iterator[None]:
+def without_control(trial: Trial, job: Job, running: bool = False) -> Iterator[None]:
     start = trial.record.now()
     yield
-    trial.record.add("no catalogue", start, circuit=job.groups[0].name)
+    trial.record.add("no control", start, circuit=job.groups[0].name, running=running)
 
 
 def no_fault(trial: Trial) -> None:
@@ -120,14 +115,16 @@ def exhausted_rounds(trial: Trial) -> None:
 
 def at_the_deadline(trial: Trial) -> None:
     """Each kind of node freezes shortly before a job's deadline, and wakes after it."""
-    cluster = apart(trial, [STORES] * 5 + [SEARCHES] * 2)
+    cluster = trial.cluster(ROOMY + [SEARCHES] * 2)
     turns = [(kind, 1.8) for kind in VICTIMS] + [("extractor", 1.1), ("extractor", 1.4)]
     for number, (kind, seconds_left) in enumerate(turns):
         job = _start(trial, cluster, f"{kind}{number}", 10)
         group = job.groups[0]
         stop_watching = group.watch()
+        victims = VICTIMS[kind](cluster, job)
+        job.follow()
         time.sleep(max(0, job.seconds - seconds_left - job.elapsed()))
-        cluster.pause(*(victims := VICTIMS[kind](cluster, group)))
+        cluster.pause(*victims)
         job.finish()
         group.best()
         cluster.resume(*victims)
@@ -137,53 +134,56 @@ def at_the_deadline(trial: Trial) -> None:
 
 def at_ctrl_c(trial: Trial) -> None:
     """Each kind of node freezes just before Ctrl-C, and wakes once the client has gone."""
-    cluster = apart(trial, [STORES] * 5 + [SEARCHES] * 2)
+    cluster = trial.cluster(ROOMY + [SEARCHES] * 2)
     for kind, choose in VICTIMS.items():
         for name, options in ((kind, ()), (f"{kind}-cut", CUT)):
             job = _start(trial, cluster, name, 1_200, options)
             group = job.groups[0]
             stop_watching = group.watch()
             _wait_for_gain(trial, group)
-            cluster.pause(*(victims := choose(cluster, group)))
+            job.follow()
+            cluster.pause(*(victims := choose(cluster, job)))
             time.sleep(trial.chance.uniform(0, 1))
             job.interrupt()
             group.best()
             cluster.resume(*victims)
             _conclude(trial, cluster, job)
             stop_watching()
-            job.delete()  # Or, with no catalogue to hear of its end, it would keep the workers.
+            job.delete()
 
 
-def catalogue_lost(trial: Trial) -> None:
-    """A cut job is ended by Ctrl-C, read without most of the catalogue, and deleted in a watch."""
-    cluster = apart(trial, [STORES] * 5 + [SEARCHES] * 2)
+def control_lost(trial: Trial) -> None:
+    """A watched, cut job gets Ctrl-C, is read without most voters, deleted, and had back."""
+    cluster = trial.cluster(ROOMY + [SEARCHES] * 2)
     job = _start(trial, cluster, "job", 1_200, CUT, gates=8_000)
-    group, dead = job.groups[0], cluster.catalogue()[:3]
+    group = job.groups[0]
     group.watch()
     _wait_for_gain(trial, group)
     job.interrupt()
-    cluster.kill(*dead)
-    with _without_catalogue(trial, job):
+    cluster.client.wait_until_whole()
+    cluster.kill(*(dead := cluster.most_voters()))
+    with without_control(trial, job):
         job.fetch()
         group.best()
     cluster.start(*dead)
     _conclude(trial, cluster, job)
     job.delete()
-    places = [cluster.file(node, "groups", group.id) for node in group.replicas]
-    trial.record.wait("the group is removed", lambda: not any(each.exists() for each in places))
+    job.wait_until_hidden()
     time.sleep(3)
+    job.undelete()
 
 
-def catalogue_behind(trial: Trial) -> None:
-    """Two of the catalogue's nodes sleep through the second round, and then are alone."""
-    cluster = apart(trial, [STORES] * 5 + [SEARCHES] * 3)
+def control_behind(trial: Trial) -> None:
+    """Two voters sleep through the second round, and wake as a majority of the others dies."""
+    cluster = trial.cluster(ROOMY + [SEARCHES] * 3)
     job = _start(trial, cluster, "job", 30, CUT, gates=30_000)
-    behind, others = cluster.catalogue()[:2], cluster.catalogue()[2:]
+    others = cluster.most_voters()
+    behind = sorted(set(cluster.control()["voters"]) - set(others))[:2]
     cluster.pause(*behind)
     job.finish()
     cluster.kill(*others)
     cluster.resume(*behind)
-    with _without_catalogue(trial, job):
+    with without_control(trial, job):
         _read_every_way(job)
     cluster.start(*others)
     _conclude(trial, cluster, job)
@@ -193,12 +193,12 @@ def catalogue_behind(trial: Trial) -> None:
 def round_left_behind(trial: Trial) -> None:
     """Most replicas of the first round are cut off with all workers, from before its end on.
 
-    They go on saving. The next round is made on the other side, where three more nodes join.
+    They go on saving. Control is on the other side, where three more nodes join.
     """
-    cluster = apart(trial, [BOTH] * 3 + [STORES] * 5, spare=3, namespaces=True)
-    island = cluster.nodes[5:8]
+    cluster = trial.cluster(ROOMY + [SEARCHES] * 3 + [STORES] * 3, namespaces=True, late=3)
     job = _start(trial, cluster, "job", 30, ("--regions", 2))
     rounds = Rounds(trial, cluster, job)
+    island = [*doomed(job, rounds.first_regions())[1], *cluster.nodes[-3:]]
     _wait_for_gain(trial, rounds.whole)
     cluster.partition(island, cluster.all_but(island))
     trial.record.add("workers cut off", job=job.name)
@@ -212,29 +212,36 @@ def round_left_behind(trial: Trial) -> None:
 
 
 def watch_through_move(trial: Trial) -> None:
-    """A circuit is moved, and its old group comes back, between two reads of a slow watch."""
-    cluster = apart(trial, [STORES] * 8 + [SEARCHES] * 2)
+    """A group gets new replicas, and its old ones come back, between two reads of a slow watch."""
+    cluster = trial.cluster(ROOMY + [SEARCHES] * 2)
     job = _start(trial, cluster, "job", 60)
     rounds = Rounds(trial, cluster, job)
-    frozen = rounds.whole.replicas[:3]
+    _, frozen = doomed(job, [rounds.whole])
     _wait_for_gain(trial, rounds.whole)
     lines = rounds.whole.watch_slowly(SLOW_WATCH_SECONDS)
     trial.record.wait("the watch's first line", lambda: lines)
     cluster.pause(*frozen)
-    trial.record.wait("a new group", lambda: rounds.current)
+    rounds.wait_for_successor(rounds.whole, frozen)
     cluster.resume(*frozen)
     job.finish()
     seen = len(lines)
     trial.record.wait("another line of the watch", lambda: lines[seen:])
     _conclude(trial, cluster, job)
-    rounds.conclude()
+    rounds.conclude(least_rounds=0)
 
 
 def fetch_after_move(trial: Trial) -> None:
-    """All five replicas of a circuit die. Its client moves it, and `fetch` must do without them."""
-    cluster = apart(trial, [STORES] * 10 + [SEARCHES] * 2)
-    job = _start(trial, cluster, "job", 45, gates=30_000)
-    group = job.groups[0]
+    """All five replicas of a circuit die. Its result, and `fetch`, must do without them."""
+    cluster = trial.cluster([STORES] * 15 + [SEARCHES] * 2)
+    job = Job(cluster.client, "job", trial.seed, [30_000] * 3, 45, small=False)
+    job.start()
+    details, voters = job.details(), cluster.control()["voters"]
+
+    def harm(group: Group) -> tuple[bool, int, bool]:
+        lost, detail = set(group.replicas), details[group.name.partition("/")[2]]
+        return lost <= set(voters), len(lost & set(detail["stored_on"])), detail["owner"] in lost
+
+    group = min(job.groups, key=harm)
     group.watch()
     _wait_for_gain(trial, group)
     time.sleep(2)

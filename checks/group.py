@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import json
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 from checks.client import Client
@@ -15,7 +16,8 @@ from checks.record import Json
 class Group:
     """`name` stands for the circuit in the record.
 
-    `best_address` is for reading the best. Only the bare ID covers a circuit's rounds.
+    `best_address` is for reading the best. Only the bare ID covers a circuit's rounds. A circuit
+    that was cut from the start has an ID, but no group of its own.
     """
 
     def __init__(self, client: Client, name: str, group_id: str, replicas: Sequence[str]) -> None:
@@ -23,9 +25,10 @@ class Group:
         self.id = group_id
         self.address = f"{group_id}@{','.join(replicas)}"
         self.best_address = self.address
+        self.has_logs = True
         self.watched: Json = {}
         self._record = client.record
-        self._listed: dict[str, list[Json]] = {node: [] for node in replicas}
+        self._listed: dict[str, list[Json]] = defaultdict(list)
         self._record.add("group", circuit=name, id=group_id, replicas=replicas)
 
     def best(self) -> Json:
@@ -139,11 +142,19 @@ class Group:
 
     def settle(self) -> None:
         """Once writing is over and all is healed, takes every replica's final views."""
-        self._record.wait("the replicas agree", lambda: self.agree(self.replicas))
-        for node in self.replicas:
-            self._final_views(node)
+        if self.has_logs:
+            self._record.wait("the replicas agree", self._agree_where_they_are)
+            for node in self.replicas:
+                self._final_views(node)
+            self._record.add("settled", circuit=self.name, replicas=self.replicas)
         self._record.wait("a fresh read", lambda: self.best().get("stale") is False)
-        self._record.add("settled", circuit=self.name)
+
+    def _agree_where_they_are(self) -> bool:
+        if self.agree(self.replicas):
+            return True
+        self.replicas = self.client.seats().get(self.id, self.replicas)
+        self.address = f"{self.id}@{','.join(self.replicas)}"
+        return False
 
     def _final_views(self, node: str) -> None:
         views = (self.contents, self.digest, self.merges)

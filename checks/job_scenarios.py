@@ -9,7 +9,6 @@ from functools import partial
 from checks.cluster import BOTH, SEARCHES, STORES, Cluster
 from checks.job import Job
 from checks.network import CLIENT
-from checks.replica_log import closures_of
 from checks.trial import Trial
 
 CUT_OFF_SECONDS = 60
@@ -53,10 +52,23 @@ def _job_with_a_victim(trial: Trial, workers: int, seconds: int) -> tuple[Cluste
     victim.watch()
     trial.record.wait("a first best", lambda: victim.watched.get("selection"))
 
-    def harmed(nodes: tuple[str, ...]) -> int:
-        return sum(set(nodes) <= set(group.replicas) for group in job.groups)
+    seats = cluster.client.seats().values()
 
+    def harmed(nodes: tuple[str, ...]) -> int:
+        return sum(set(nodes) <= set(replicas) for replicas in seats)
+
+    _note_custody(trial, cluster, job)
     return cluster, job, list(min(itertools.combinations(victim.replicas, 3), key=harmed))
+
+
+def _note_custody(trial: Trial, cluster: Cluster, job: Job) -> None:
+    """Records the nodes that each circuit needs in order to finish."""
+    job.follow()
+    control = cluster.control()
+    for name, detail in job.details().items():
+        nodes = {key: detail[key] for key in ("owner", "stored_on")}
+        nodes |= {key: control[key] for key in ("leader", "voters")}
+        trial.record.add("custody", circuit=f"{job.name}/{name}", **nodes)
 
 
 def _finish_without(trial: Trial, cluster: Cluster, job: Job, silent: list[str]) -> None:
@@ -66,13 +78,16 @@ def _finish_without(trial: Trial, cluster: Cluster, job: Job, silent: list[str])
             for group in job.groups:
                 group.best()
         job.finish()
-        for group in job.groups:
-            logs = {node: cluster.file(node, "groups", group.id, "log") for node in group.replicas}
-            held = {node: closures_of(log.read_bytes()) for node, log in logs.items()}
-            trial.record.add("closures", circuit=group.name, held=held)
+        cluster.client.status()
     cluster.resume(*silent)
+    _fetch_once_healed(trial, cluster, job)
+
+
+def _fetch_once_healed(trial: Trial, cluster: Cluster, job: Job) -> None:
     cluster.client.wait_until_ready()
-    job.fetch()
+    job.wait()
+    with trial.window("long after the job", cluster.nodes):
+        job.fetch()
 
 
 def three_unreachable(trial: Trial) -> None:
@@ -83,8 +98,14 @@ def three_unreachable(trial: Trial) -> None:
     _finish_without(trial, cluster, job, silent)
 
 
+def files_unreachable(trial: Trial) -> None:
+    """The same befalls three of the five nodes on which the results are to be saved."""
+    cluster, job, _ = _job_with_a_victim(trial, workers=2, seconds=30)
+    _finish_without(trial, cluster, job, job.details()[job.names[0]]["stored_on"][:3])
+
+
 def unreachable_late(trial: Trial, seconds_left: float) -> None:
-    """The same, so late that the client has no time to count the nodes as down."""
+    """Three replicas fall silent so late that control has no time to count the nodes as down."""
     cluster, job, silent = _job_with_a_victim(trial, workers=1, seconds=15)
     time.sleep(max(0, job.seconds - seconds_left - job.elapsed()))
     _finish_without(trial, cluster, job, silent)
@@ -137,14 +158,12 @@ def orphan_midway(trial: Trial) -> None:
 def orphan_unreachable(trial: Trial) -> None:
     """The client is killed, and `fetch` finds three of a circuit's replicas silent, then dead.
 
-    The catalogue keeps its majority.
+    They are three of those that have the results.
     """
     cluster, job, _ = _job_with_a_victim(trial, workers=2, seconds=30)
     job.kill_client()
-    catalogue = set(cluster.catalogue())
-    trios = (trio for group in job.groups for trio in itertools.combinations(group.replicas, 3))
-    lost = next(trio for trio in trios if not catalogue.issuperset(trio))
-    time.sleep(max(0, job.seconds + 2 - job.elapsed()))
+    lost = job.details()[job.names[0]]["stored_on"][:3]
+    job.wait()
     for harm in (cluster.pause, cluster.kill):
         for group in job.groups:
             group.best()
@@ -156,19 +175,20 @@ def orphan_unreachable(trial: Trial) -> None:
 
 
 def _job_on_five(trial: Trial) -> tuple[Cluster, Job]:
-    """Starts a job whose circuits share five replicas with the catalogue, and lets it gain."""
+    """Starts a job whose circuits have their replicas on the five voters, and lets it gain."""
     cluster = trial.cluster([STORES] * 5 + [SEARCHES] * 2, namespaces=True)
     job = Job(cluster.client, "job", trial.seed, [60_000, 10_000], 25)
     job.start()
     for group in job.groups:
         group.watch()
     trial.record.wait("a best", lambda: all(g.watched.get("selection") for g in job.groups))
-    time.sleep(3)
+    _note_custody(trial, cluster, job)
+    time.sleep(2)
     return cluster, job
 
 
 def three_dead(trial: Trial) -> None:
-    """Three replicas of every circuit and of the catalogue die. `fetch` has only the other two."""
+    """Three replicas of every group, and three voters, die. `fetch` has only the other two."""
     cluster, job = _job_on_five(trial)
     dead = trial.chance.sample(cluster.nodes[:5], 3)
     cluster.kill(*dead)
@@ -176,21 +196,18 @@ def three_dead(trial: Trial) -> None:
         job.finish()
         job.fetch()
     cluster.start(*dead)
-    cluster.client.wait_until_ready()
-    with trial.window("long after the job", cluster.nodes):
-        job.fetch()
+    _fetch_once_healed(trial, cluster, job)
 
 
 def client_cut_off(trial: Trial) -> None:
     """The client reaches no node from mid-job until after the deadline."""
     cluster, job = _job_on_five(trial)
     cluster.partition([CLIENT], cluster.nodes)
+    trial.record.add("client cut off", job=job.name, id=job.id())
     with trial.window("three unreachable", []):
         job.finish()
     cluster.partition()
-    cluster.client.wait_until_ready()
-    with trial.window("long after the job", cluster.nodes):
-        job.fetch()
+    _fetch_once_healed(trial, cluster, job)
 
 
 def two_dead(trial: Trial) -> None:

@@ -7,11 +7,13 @@ from checks import (
     judge_client,
     judge_contents,
     judge_exits,
+    judge_fleet,
     judge_freshness,
     judge_jobs,
     judge_ledger,
     judge_outings,
     judge_rounds,
+    judge_service,
     judge_store,
     record,
 )
@@ -29,6 +31,8 @@ JUDGES = (
     judge_rounds,
     judge_contents,
     judge_ledger,
+    judge_service,
+    judge_fleet,
 )
 
 

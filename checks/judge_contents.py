@@ -1,8 +1,10 @@
-"""Rules for rotations, long files, slow links, and results that are called fresh."""
+"""Rules for rotations, depth, long files, slow links, and results that are called fresh."""
 
 from collections.abc import Iterator
 
 from checks.evidence import Evidence, Finding, Violation
+
+LEAST_PIECES = 4
 
 
 def rotations_never_grow(record: Evidence) -> Iterator[Finding]:
@@ -13,6 +15,22 @@ def rotations_never_grow(record: Evidence) -> Iterator[Finding]:
     if events := record("rotations"):
         before, after = (sum(sum(e[s].values()) for e in events) for s in ("before", "after"))
         yield f"{len(events)} results have {after} of their inputs' {before} rotations"
+
+
+def depth_keeps_its_bound(record: Evidence) -> Iterator[Finding]:
+    for graph in (each for each in record("graph") if "max_depth" in each):
+        if graph["depth"] > graph["max_depth"]:
+            what = f"it is {graph['depth']} deep, and may be {graph['max_depth']}"
+            yield Violation("depth", what, graph)
+
+
+def a_huge_circuit_is_in_pieces(record: Evidence) -> Iterator[Finding]:
+    """Otherwise its scenario has tested no pieces."""
+    for event in record("pieces"):
+        for result in record("result", job=event["job"])[-1:]:
+            for circuit in result["report"]["circuits"]:
+                if circuit["name"] in event["names"] and circuit["regions"] < LEAST_PIECES:
+                    yield Violation("pieces", f"{circuit['name']} was held whole", result)
 
 
 def threads_do_not_change_a_file(record: Evidence) -> Iterator[Finding]:
@@ -54,6 +72,8 @@ def nothing_beats_a_fresh_result(record: Evidence) -> Iterator[Finding]:
 
 RULES = (
     rotations_never_grow,
+    depth_keeps_its_bound,
+    a_huge_circuit_is_in_pieces,
     threads_do_not_change_a_file,
     no_group_is_behind_a_slow_link,
     nothing_beats_a_fresh_result,

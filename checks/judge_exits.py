@@ -41,16 +41,27 @@ def only_a_lasting_loss_is_a_fault(record: Evidence) -> Iterator[Finding]:
 
 
 def every_circuit_comes_back(record: Evidence) -> Iterator[Finding]:
-    """An input that a killed client had no time to send may be named as a failure instead."""
+    """A bad input, or one that a killed client had no time to send, is a failure instead.
+
+    A client that is cut off must say so, and name the `fetch` to run.
+    """
     for result in record("result"):
+        job, is_optimize = result["job"], result["command"] == "optimize"
         circuits = result["report"]["circuits"]
         names = {circuit["name"] for circuit in circuits}
-        failures = result["report"].get("failures", [])
-        excused = {f["name"] for f in failures if record("cut short", job=result["job"])}
-        stopped = record("fault", action="SIGINT to the client", job=result["job"])
+        failed = (failure["name"] for failure in result["report"].get("failures", []))
+        excused = {
+            name
+            for name in failed
+            if record("cut short", job=job) or record("bad input", job=job, name=name)
+        }
         code = int(bool(excused) or any(circuit.get("fault") for circuit in circuits))
-        if stopped and result["command"] == "optimize":
+        if is_optimize and record("fault", action="SIGINT to the client", job=job):
             code = INTERRUPTED
+        for cut in record("client cut off", job=job) if is_optimize else ():
+            code = 1
+            if f"fetch {cut['id']}" not in result["said"]:
+                yield Violation("results", f"it names no fetch: {result['said']}", result)
         if result["code"] != code or names | excused != set(result["inputs"]):
             what = f"{result['command']} exited with {result['code']} and {sorted(names)}"
             yield Violation("results", f"{what}: {result['said']}", result)

@@ -7,6 +7,9 @@ from collections.abc import Iterator
 from checks.evidence import Evidence, Finding, Violation, within
 from checks.record import Json
 
+CLOSING_SECONDS = 3
+"""A selection that is saved so near to the end may come after the owner's last look."""
+
 
 def a_fresh_read_is_no_worse_than_any_before(record: Evidence) -> Iterator[Finding]:
     """Whichever client saw the earlier one, and even if that was stale."""
@@ -14,24 +17,42 @@ def a_fresh_read_is_no_worse_than_any_before(record: Evidence) -> Iterator[Findi
         reads = record.reads(circuit)
         ends = [read["end"] for read in reads]
         best_by_then = list(itertools.accumulate(map(record.rank, reads), min))
-        for read in (each for each in reads if not each["stale"]):
+        for read in (each for each in reads if not (each["stale"] or record.is_final(each))):
             earlier = bisect.bisect_left(ends, read["start"])
             if earlier and record.rank(read) > best_by_then[earlier - 1]:
                 what = f"a fresh read gave {record.rank(read)} after {best_by_then[earlier - 1]}"
                 yield Violation("4", what, read)
 
 
-def a_fresh_result_is_final(record: Evidence) -> Iterator[Finding]:
-    """No read at any time beats it. An earlier release may not have promised that."""
-    upgraded = max((fault["end"] for fault in record("fault", action="upgrade")), default=0)
-    results = [each for each in _written(record) if each["start"] >= upgraded]
-    for result in (each for each in results if not each["stale"]):
-        best = min(record.reads(result["circuit"]), key=record.rank)
-        if record.rank(best) < record.rank(result):
-            what = f"it was fresh at {record.rank(result)}, and a read at {best['end']:.2f} s"
-            yield Violation("final", f"{what} gave {record.rank(best)}", result)
-    if results:
-        yield f"{sum(not each['stale'] for each in results)} of {len(results)} results were final"
+def nothing_beats_a_final_result(record: Evidence) -> Iterator[Finding]:
+    """No result or fresh read does. After a fault, a late read may have gone without control."""
+    finals = {g["circuit"]: g for g in reversed(record("graph")) if record.is_final(g)}
+    for circuit, final in finals.items():
+        job = final["job"]
+        better = [r for r in record.reads(circuit) if record.rank(r) < record.rank(final)]
+        ends = [final["end"], *(e["end"] for e in record("result", job=job, command="optimize"))]
+        ends += (e["end"] + e["allowed_seconds"] for e in record("submitted", job=job))
+        closing = min(ends) - CLOSING_SECONDS
+        faults = (each for each in record("fault") if each["action"] != "start")
+        had_fault = any(fault["start"] < final["end"] for fault in faults)
+        is_calm = record.timed and (record("calm", job=job) or not had_fault)
+        excused = [r for r in better if r["kind"] == "best" and r["stale"] and r["end"] >= closing]
+        owed = [r for r in better if is_calm or r not in excused]
+        if better:
+            best = min(owed or better, key=record.rank)
+            what = f"it was final at {record.rank(final)}, and a read at {best['end']:.2f} s"
+            what += f" gave {record.rank(best)}"
+            yield Violation("final", what, final) if owed else f"{circuit}: {what}"
+
+
+def an_upgrade_keeps_the_best(record: Evidence) -> Iterator[Finding]:
+    """The first result after it, stale or not, is as good as every one before."""
+    for upgrade, circuit in itertools.product(record("fault", action="upgrade"), record.replicas):
+        graphs = record("graph", circuit=circuit)
+        owed = [record.rank(each) for each in graphs if each["end"] < upgrade["start"]]
+        first = next((each for each in graphs if each["start"] > upgrade["end"]), None)
+        if owed and first and record.rank(first) > min(owed):
+            yield Violation("4", f"an upgrade turned {min(owed)} into {record.rank(first)}", first)
 
 
 def a_job_with_no_fault_is_fresh(record: Evidence) -> Iterator[Finding]:
@@ -41,15 +62,17 @@ def a_job_with_no_fault_is_fresh(record: Evidence) -> Iterator[Finding]:
                 yield Violation("stale", "it is stale with no fault", result)
 
 
-def nothing_is_fresh_without_the_catalogue(record: Evidence) -> Iterator[Finding]:
-    """A round or a move may be known only to the majority that is away."""
-    for stretch in record("no catalogue"):
+def no_best_is_fresh_without_control(record: Evidence) -> Iterator[Finding]:
+    """A round or a successor may be known only to the voters that are away."""
+    for stretch in record("no control"):
         reads = [read for read in record.reads(stretch["circuit"]) if within(read, stretch)]
-        yield f"{len(reads)} answers without the catalogue"
+        yield f"{len(reads)} answers without control"
         if not reads:
-            yield Violation("results", "nothing was read without the catalogue", stretch)
-        for read in (each for each in reads if not each["stale"]):
-            yield Violation("stale", "it is fresh without the catalogue", read)
+            yield Violation("results", "nothing was read without control", stretch)
+        for read in (each for each in reads if not (each["stale"] or record.is_final(each))):
+            yield Violation("stale", "it is fresh without control", read)
+        for read in filter(record.is_final, reads) if stretch["running"] else ():
+            yield Violation("stale", "it has become final without control", read)
 
 
 def a_reported_best_is_fetched(record: Evidence) -> Iterator[Finding]:
@@ -76,9 +99,10 @@ def _written(record: Evidence, **fields: object) -> list[Json]:
 
 RULES = (
     a_fresh_read_is_no_worse_than_any_before,
-    a_fresh_result_is_final,
+    nothing_beats_a_final_result,
+    an_upgrade_keeps_the_best,
     a_job_with_no_fault_is_fresh,
-    nothing_is_fresh_without_the_catalogue,
+    no_best_is_fresh_without_control,
     a_reported_best_is_fetched,
     the_order_of_arrival_is_nothing,
 )

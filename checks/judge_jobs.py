@@ -3,15 +3,15 @@
 import itertools
 from collections.abc import Iterator
 
-from checks.evidence import Evidence, Finding, Violation, cost, within
-from checks.record import Json
+from checks.evidence import Evidence, Finding, Violation, cost, is_together, within
+from checks.record import PATIENCE_SECONDS, Json
 
 FAILOVER_SECONDS = 5
 LEAST_SHARE = 0.95
 WRITING_SECONDS = 0.5
 """A fault this close to a client's exit may have come after its last read."""
-TAKEOVER_SECONDS = 1.5
-"""A steward that has been silent for less than this has no successor yet."""
+SUCCESSION_SECONDS = 10
+"""Control may take 5 s to get a leader, which takes 4 s to count an owner as down."""
 IDLE_SECONDS = 10
 """A worker that makes no try for this long has stopped searching."""
 
@@ -19,6 +19,9 @@ IDLE_SECONDS = 10
 def nothing_hangs_or_crashes(record: Evidence) -> Iterator[Finding]:
     for wait in record("wait", happened=False):
         yield Violation("recovery", f"gave up waiting for: {wait['what']}", wait)
+    for fetch in record("result", command="fetch"):
+        if (seconds := fetch["end"] - fetch["start"]) > PATIENCE_SECONDS:
+            yield Violation("recovery", f"fetch took {seconds:.0f} s", fetch)
     for crash in record("crash"):
         yield Violation("recovery", crash["what"], crash)
     if not record("done"):
@@ -78,7 +81,7 @@ def a_lost_first_pass_is_made_up(record: Evidence) -> Iterator[Finding]:
 
 
 def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
-    """For the results of a job that ended while some replicas were out of reach."""
+    """For the results of a job that ended while some nodes were out of reach."""
     for window, result in itertools.product(record("window"), record("result")):
         if window["name"] != "three unreachable":
             continue
@@ -86,65 +89,58 @@ def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
             continue
         for graph in record("graph", end=result["end"]):
             circuit = graph["circuit"]
-            reads = [r for r in record("best", circuit=circuit) if r["end"] < result["end"]]
-            if not record.has_majority(circuit, window):
-                yield f"{circuit} lost its majority, and came back with stale={graph['stale']}"
-                if not graph["stale"] and not _was_final(record, graph, window, result):
+            custody = record("custody", circuit=circuit)[-1]
+            can_finish = all(is_together(custody[key], window) for key in ("stored_on", "voters"))
+            if not (can_finish and record.has_majority(circuit, window)):
+                yield f"{circuit} lost a majority, and came back with stale={graph['stale']}"
+            if graph["stale"]:
+                yield from _fetch_makes_up_for(record, graph, window)
+            elif _was_still_running(record, graph, window):
+                during = (each for seen, each in record.details[circuit] if within(seen, window))
+                has_files = any(is_together(it["stored_on"], window) for it in (custody, *during))
+                if not (has_files and is_together(custody["voters"], window)):
                     yield Violation("stale", "it is not marked stale", graph)
-                if record.timed and graph["verify"]["after"] == graph["verify"]["before"]:
-                    seen = [r for r in reads if r["cost"] and r["end"] < window["start"] - 1]
-                    if seen:
-                        yield Violation("stale", "it is the bare input, not the last best", graph)
-            elif record.timed:
-                early = min((cost(r) for r in reads if within(r, window)), default=cost(graph))
-                is_excused = graph["stale"] and _had_no_steward(record, circuit, window, result)
-                if is_excused:
-                    yield from _fetch_makes_up_for(record, graph, window)
-                if (graph["stale"] and not is_excused) or cost(graph) > early:
-                    yield Violation("stale", "a circuit with a majority was affected", graph)
-                if cost(graph) < early:
-                    yield f"{circuit} kept its majority, and gained {early[0] - cost(graph)[0]}"
+            if not record.timed:
+                continue
+            if graph["stale"] and can_finish and not _had_no_time(custody, window, result):
+                yield Violation("stale", "a circuit that could finish did not", graph)
+            reads = [r for r in record("best", circuit=circuit) if r["end"] < result["end"]]
+            if any(cost(graph) > cost(read) for read in reads if within(read, window)):
+                yield Violation("stale", "it is worse than a read during the fault", graph)
+            has_gained = any(r["cost"] and r["end"] < window["start"] - 1 for r in reads)
+            is_bare = graph["verify"].get("after") == graph["verify"].get("before")
+            if has_gained and is_bare and any(window["sides"]):
+                yield Violation("stale", "it is the bare input, not the last best", graph)
 
 
-def _was_final(record: Evidence, graph: Json, window: Json, result: Json) -> bool:
-    """Whether `optimize` had closed the group at this very result before the window began.
+def _was_still_running(record: Evidence, graph: Json, window: Json) -> bool:
+    """Whether it was seen to run so far into a window that it had saved no result before that.
 
-    That takes a closure in every log, or a confirmed one in a majority. The logs are read within
-    the window, so a majority of them has one that stood still throughout.
+    A client that reaches no node can have learnt only what had happened by the window's start.
     """
-    circuit = graph["circuit"]
-    for closures in record("closures", circuit=circuit):
-        logs = [closures["held"].get(node, []) for node in record.replicas[circuit]]
-        marks = [[c["confirmed"] for c in log if c["cost"] == graph["cost"]] for log in logs]
-        is_closed = all(marks) or sum(map(any, marks)) >= record.majority(circuit)
-        if within(closures, window) and is_closed:
-            return bool(result["command"] == "optimize")
-    return False
+    since = window["start"] + (SUCCESSION_SECONDS if any(window["sides"]) else -1)
+    answers = record.details[graph["circuit"]]
+    return any(each["state"] == "running" for seen, each in answers if seen["start"] > since)
 
 
-def _had_no_steward(record: Evidence, circuit: str, window: Json, result: Json) -> bool:
-    """Whether `optimize` had to end with nobody to say that the saved diffs were weighed.
-
-    The steward is taken to be the first replica's, since no fault comes before the window.
-    """
-    is_silent = not any(record.replicas[circuit][0] in side for side in window["sides"])
-    is_late = result["end"] - window["start"] < TAKEOVER_SECONDS
+def _had_no_time(custody: Json, window: Json, result: Json) -> bool:
+    """Whether `optimize` had to end before a silent owner or leader could be replaced."""
+    in_reach = {node for side in window["sides"] for node in side}
+    is_silent = not in_reach.issuperset(filter(None, (custody["owner"], custody["leader"])))
+    is_late = result["end"] - window["start"] < SUCCESSION_SECONDS
     return is_silent and is_late and result["command"] == "optimize"
 
 
 def _fetch_makes_up_for(record: Evidence, stale: Json, window: Json) -> Iterator[Finding]:
-    """A result that lost only its steward is still a best, and is made good after the window."""
     circuit = stale["circuit"]
     fetches = [each for each in record("graph", circuit=circuit) if each["start"] > window["end"]]
     if not fetches:
-        yield Violation("stale", "it lost its steward, and was never fetched", stale)
-    if stale["verify"].get("after") == stale["verify"].get("before"):
-        yield Violation("stale", "it lost its steward, and is the bare input", stale)
+        yield Violation("stale", "it is stale, and was never fetched", stale)
     for fetched in fetches:
-        what = f"lost its steward: stale at {cost(stale)}, then fetched at {cost(fetched)}"
+        what = f"was stale at {cost(stale)}, then fetched at {cost(fetched)}"
         yield f"{circuit} {what}"
         if fetched["stale"]:
-            yield Violation("stale", "it is still stale with its steward back", fetched)
+            yield Violation("stale", "it is still stale with every node back", fetched)
         if cost(fetched) > cost(stale):
             yield Violation("stale", f"it {what}", fetched)
 

@@ -19,7 +19,7 @@ def a_deleted_job_stays_deleted(record: Evidence) -> Iterator[Finding]:
     """A list that is marked as incomplete may still have it."""
     for deletion, status in itertools.product(record("deleted"), record("status")):
         is_listed = any(each["job"] == deletion["id"] for each in status["circuits"])
-        if is_listed and status["start"] > deletion["end"] and not status["catalogue_error"]:
+        if is_listed and record.is_hidden(deletion, status) and not status["catalogue_error"]:
             yield Violation("deletion", f"{deletion['job']} is listed again", status)
     if deletions := record("deleted"):
         yield f"{len(deletions)} deletions were confirmed"

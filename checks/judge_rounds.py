@@ -26,16 +26,17 @@ def rounds_go_on(record: Evidence) -> Iterator[Finding]:
 
 
 def a_lost_group_is_left_behind(record: Evidence) -> Iterator[Finding]:
-    """Its gates gain in the new group. The old one may hold better, so nothing is fresh."""
+    """It gains on its new replicas. The old ones may hold better, so no best is fresh."""
     for event in record("moved"):
-        yield f"a new group was seen after {event['moved'] - event['start']:.0f} s"
+        yield f"new replicas were seen after {event['moved'] - event['start']:.0f} s"
         reads = record.reads(event["circuit"])
-        by_then = min(cost(read) for read in reads if read["end"] <= event["moved"])
+        by_then = min(cost(r) for r in record.reads(event["whole"]) if r["end"] <= event["moved"])
         for read in (each for each in reads if event["moved"] < each["end"] <= event["end"]):
-            if not read["stale"]:
-                yield Violation("stale", "it is fresh without its old group", read)
-            if read["kind"] == "graph" and cost(read) >= by_then:
-                yield Violation("rounds", f"it gained nothing on {by_then} after the move", read)
+            if not (read["stale"] or record.is_final(read)):
+                yield Violation("stale", "it is fresh without its old replicas", read)
+        for graph in record("graph", circuit=event["whole"]):
+            if event["moved"] < graph["end"] <= event["end"] and cost(graph) >= by_then:
+                yield Violation("rounds", f"it gained nothing on {by_then} after the move", graph)
 
 
 def four_of_five_are_stale(record: Evidence) -> Iterator[Finding]:
@@ -44,7 +45,7 @@ def four_of_five_are_stale(record: Evidence) -> Iterator[Finding]:
             yield Violation("four of five", f"the advice is {absence['advice']}", absence)
         kinds = ("best", "graph", "contents", "digest", "merges")
         views = [v for kind in kinds for v in record(kind) if v["circuit"] in absence["circuits"]]
-        views = [view for view in views if within(view, absence)]
+        views = [view for view in views if within(view, absence) and not record.is_final(view)]
         yield f"{len(views)} answers without {absence['node']}"
         for view in views:
             if not view.get("stale", view.get("digest", {}).get("stale")):

@@ -12,9 +12,9 @@ DISK_FAULTS = ("wipe", "roll back", "damage", "truncate")
 
 
 def saved_means_three(record: Evidence) -> Iterator[Finding]:
+    holders = {circuit: record.holders(circuit) for circuit in record.planned_circuits}
     for save in record("save", status="saved"):
-        holders = set(save["holders"]) & set(record.replicas[save["circuit"]])
-        if len(holders) < record.majority(save["circuit"]):
+        if len(holders[save["circuit"]].intersection(save["holders"])) < COPIES:
             yield Violation("1", f"{save['id']} was acknowledged by {save['holders']}", save)
 
 
@@ -41,7 +41,7 @@ def saved_diffs_survive(record: Evidence) -> Iterator[Finding]:
                 owed |= listing.ids
                 if listing.event["final"]:
                     finals[listing.event["node"]] = listing
-            if set(finals) != set(replicas):
+            if set(finals) != set(settled.get("replicas", replicas)) or len(finals) < len(replicas):
                 yield Violation("1", "a replica gave no final listing", settled)
             for listing in finals.values():
                 if lost := owed - listing.ids:
@@ -156,13 +156,17 @@ def graphs_equal_their_inputs(record: Evidence) -> Iterator[Finding]:
             yield Violation("4", f"verify refuses it: {verdict['error']}", graph)
             continue
         before, after = cost({"cost": verdict["before"]}), cost({"cost": verdict["after"]})
-        if after > before or after != (cost(graph) if graph["cost"] else before):
+        is_worse = after > before and not graph.get("placed")
+        if is_worse or after != (cost(graph) if graph["cost"] else before):
             yield Violation("4", f"it costs {after}, from {before}, not {graph['cost']}", graph)
         if graph["text"] is not None:
             gates = simulator.parse(graph["text"])
             if (sum(len(gate.qubits) == 2 for gate in gates), len(gates)) != after:
                 yield Violation("4", "the file does not have the reported cost", graph)
-            if not simulator.equal(inputs[graph["circuit"]], gates):
+            source = inputs[graph["circuit"]]
+            if layout := graph.get("layout"):
+                source = simulator.placed(source, layout["initial"], layout["final"])
+            if not simulator.equal(source, gates):
                 yield Violation("4", "simulation shows that it differs from the input", graph)
     simulated = sum(graph["text"] is not None for graph in record("graph"))
     if record("graph"):
@@ -185,12 +189,13 @@ def the_best_never_gets_worse(record: Evidence) -> Iterator[Finding]:
 
 
 def a_minority_waits(record: Evidence) -> Iterator[Finding]:
+    """A final result stands alone, and needs no majority."""
     for window, circuit in itertools.product(record("window"), record.replicas):
         if record.has_majority(circuit, window):
             continue
         for save in _new_saves(record, circuit, window):
             yield Violation("1", f"{save['id']} was saved with {window['name']}", save)
-        for read in record.reads(circuit):
+        for read in itertools.filterfalse(record.is_final, record.reads(circuit)):
             if within(read, window) and not read["stale"] and len(window["sides"]) == 1:
                 yield Violation("5", f"a read was fresh with {window['name']}", read)
 

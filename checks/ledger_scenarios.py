@@ -1,11 +1,11 @@
 """Jobs come and go under faults within the promises. None may be lost, seem lost, or come back."""
 
 import time
+import tomllib
 
-from checks.client import Client
 from checks.cluster import BOTH, SEARCHES, STORES, Cluster
 from checks.job import Job
-from checks.region_scenarios import CUT, ROOM_TO_MOVE, doomed
+from checks.region_scenarios import CUT, ROOM_TO_MOVE
 from checks.rounds import Rounds
 from checks.trial import Trial
 from checks.weather import Weather
@@ -13,15 +13,9 @@ from checks.weather import Weather
 TURNS = 6
 
 
-def _demand_health(client: Client) -> None:
-    words = ("status", "--wait", "50s", "--cluster", client.program.cluster_file)
-    client.answer("a wait for a healthy cluster", *words, possible=True)
-
-
 def _restart(cluster: Cluster) -> None:
-    cluster.kill(*cluster.nodes)
-    cluster.start(*cluster.nodes)
-    _demand_health(cluster.client)
+    cluster.restart()
+    cluster.client.wait_until_whole()
 
 
 def turnover(trial: Trial) -> None:
@@ -47,7 +41,7 @@ def turnover(trial: Trial) -> None:
                 kept.append(job)
             case 2:
                 job.delete()
-        _demand_health(client)
+        client.wait_until_whole()
     for stop in stops:
         stop()
     _restart(cluster)
@@ -75,7 +69,7 @@ def deletions(trial: Trial) -> None:
                 weather.change()
                 time.sleep(trial.chance.expovariate(2))
         weather.calm()
-        _demand_health(client)
+        client.wait_until_whole()
     _restart(cluster)
     client.status()
     kept.fetch()
@@ -94,7 +88,8 @@ def inherited(trial: Trial) -> None:
     for job in (moved, cut, deleted):
         job.start()
     rounds = Rounds(trial, cluster, moved)
-    _, dead = doomed(cluster, [rounds.whole])
+    catalogue = tomllib.loads(client.program.cluster_file.read_text())["catalogue"]
+    dead = sorted(rounds.whole.replicas, key=catalogue.count)[:3]
     deleted.finish()
     cluster.kill(*dead)
     deleted.delete()
@@ -109,12 +104,12 @@ def inherited(trial: Trial) -> None:
         cluster.kill(*pair)
         cluster.wipe(*pair)
         cluster.start(*pair)
-        _demand_health(client)
+        client.wait_until_whole()
     _demand_fresh(trial, cluster, cut, moved)
 
 
 def _demand_fresh(trial: Trial, cluster: Cluster, *jobs: Job) -> None:
-    _demand_health(cluster.client)
+    cluster.client.wait_until_whole()
     cluster.client.status()
     with trial.window("whole", cluster.nodes):
         for job in jobs:

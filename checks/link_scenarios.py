@@ -9,10 +9,10 @@ SLOW_BYTES_A_SECOND = 50_000
 
 
 def slow_from_the_start(trial: Trial) -> None:
-    """Two of eight storing nodes are slow, and one of them holds the catalogue."""
+    """Two of eight storing nodes are slow, and one of them is a voter."""
     cluster = trial.cluster([STORES] * 8 + [SEARCHES] * 2, namespaces=True)
-    catalogue = cluster.catalogue()
-    slow = [catalogue[0], cluster.others(catalogue)[0]]
+    voters = cluster.control()["voters"]
+    slow = [voters[0], cluster.others(voters)[0]]
     cluster.throttle(SLOW_BYTES_A_SECOND, *slow)
     job = Job(cluster.client, "job", trial.seed, [10_000] * 6, 25)
     job.start()

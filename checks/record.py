@@ -1,7 +1,7 @@
 """The record: what clients sent and got back, and what was done to the cluster.
 
 It is one JSON object a line. Each has a `kind`, and the seconds at which it was begun (`start`)
-and known to be over (`end`), on one clock. docs/promise-check.md lists the kinds.
+and known to be over (`end`), on one clock. README.md lists the kinds.
 """
 
 import json

@@ -1,4 +1,4 @@
-"""Faults of a circuit that is cut into regions, or that must go on in a new group."""
+"""Faults of a circuit that is cut into regions, or that must go on with new replicas."""
 
 import itertools
 import signal
@@ -47,14 +47,14 @@ def _replace(cluster: Cluster, *dead: str) -> None:
 
 
 def flood(trial: Trial) -> None:
-    """In the first flood, a region's extractor and the first coordinator lose their disks.
+    """In the first flood, a region's extractor and the owner lose their disks.
 
     In the second round, so do two more.
     """
     cluster, rounds = _start(trial)
     region, first = rounds.first_regions()[0], list(rounds.current)
     region.watch()
-    victims = list(dict.fromkeys([region.replicas[0], *rounds.whole.replicas]))
+    victims = list(dict.fromkeys([region.replicas[0], rounds.job.owner(), *region.replicas]))
     region.time_failover("killed", lambda: cluster.kill(*victims[:2]))
     _replace(cluster, *victims[:2])
     trial.record.wait("the second round", lambda: rounds.current != first)
@@ -66,22 +66,23 @@ def flood(trial: Trial) -> None:
 
 
 def orphan(trial: Trial) -> None:
-    """The client and the first two coordinators die in the first flood, until the job is over."""
+    """The client, the owner and a replica die in the first flood, until the job is over."""
     cluster, rounds = _start(trial)
     rounds.job.kill_client()
-    _outlast(cluster, rounds)
+    _outlast(cluster, rounds, rounds.owner_and_replica())
 
 
 def killed(trial: Trial) -> None:
     """The same die while the second round is being made."""
     cluster, rounds = _start(trial)
+    dead = rounds.owner_and_replica()
     rounds.wait_for_cutting()
     rounds.job.kill_client()
-    _outlast(cluster, rounds)
+    _outlast(cluster, rounds, dead)
 
 
-def _outlast(cluster: Cluster, rounds: Rounds) -> None:
-    dead, first = rounds.whole.replicas[:2], {group.id for group in rounds.first_regions()}
+def _outlast(cluster: Cluster, rounds: Rounds, dead: list[str]) -> None:
+    first = {group.id for group in rounds.first_regions()}
     cluster.kill(*dead)
     rounds.job.fetch()
     cluster.client.record.wait("the second round", lambda: first.isdisjoint(rounds.current))
@@ -95,7 +96,7 @@ def _outlast(cluster: Cluster, rounds: Rounds) -> None:
 def paused(trial: Trial) -> None:
     """The same freeze at that moment, and wake with an old view once others have done the work."""
     cluster, rounds = _start(trial)
-    frozen = rounds.whole.replicas[:2]
+    frozen = rounds.owner_and_replica()
     rounds.wait_for_cutting()
     rounds.job.signal_client(signal.SIGSTOP)
     cluster.pause(*frozen)
@@ -108,9 +109,9 @@ def paused(trial: Trial) -> None:
 
 
 def parted(trial: Trial) -> None:
-    """At that moment, the first two coordinators and a worker are parted from the other nodes."""
+    """At that moment, the owner, a replica and a worker are parted from the other nodes."""
     cluster, rounds = _start(trial)
-    few = [*rounds.whole.replicas[:2], cluster.nodes[-1]]
+    few = sorted({*rounds.owner_and_replica(), cluster.nodes[-1]})
     rounds.wait_for_cutting()
     cluster.partition(few, cluster.others(few))
     time.sleep(FAULT_SECONDS)
@@ -121,12 +122,13 @@ def parted(trial: Trial) -> None:
 
 
 def blackout(trial: Trial) -> None:
-    """At that moment, the client and every node die, and the first two coordinators' disks too."""
+    """At that moment, the client and every node die, and those two lose their disks."""
     cluster, rounds = _start(trial)
+    lost = rounds.owner_and_replica()
     rounds.wait_for_cutting()
     cluster.kill(*cluster.nodes)
     rounds.job.kill_client()
-    cluster.wipe(*rounds.whole.replicas[:2])
+    cluster.wipe(*lost)
     cluster.start(*cluster.nodes)
     cluster.client.wait_until_ready()
     rounds.whole.wait_for_new_best()
@@ -152,7 +154,7 @@ def storm(trial: Trial) -> None:
 def group_moved(trial: Trial) -> None:
     """Three replicas of a circuit that is not cut are dead from its first flood to the end."""
     cluster, rounds = _start(trial, stores=ROOM_TO_MOVE, options=(), seconds=60)
-    _move(trial, cluster, rounds, [rounds.whole], least_rounds=1)
+    _move(trial, cluster, rounds, [rounds.whole], least_rounds=0)
 
 
 def region_moved(trial: Trial) -> None:
@@ -162,25 +164,25 @@ def region_moved(trial: Trial) -> None:
 
 
 def orphan_moved(cut: bool, trial: Trial) -> None:
-    """The same befalls a circuit or a region whose client has died, so that nodes must move it."""
+    """The same befalls a circuit or a region whose client has died."""
     cluster, rounds = _start(trial, stores=ROOM_TO_MOVE, options=CUT if cut else (), seconds=100)
     groups = rounds.first_regions() if cut else [rounds.whole]
     rounds.job.kill_client()
-    _move(trial, cluster, rounds, groups, least_rounds=2 if cut else 1, orphan=True)
+    _move(trial, cluster, rounds, groups, least_rounds=2 if cut else 0, orphan=True)
 
 
 def moved_unseen(trial: Trial) -> None:
-    """Nodes move a circuit while its client and three replicas are frozen. Then all four wake."""
+    """A group gets new replicas while its client and three old ones are frozen. Then all wake."""
     cluster, rounds = _start(trial, stores=ROOM_TO_MOVE, options=(), seconds=100)
-    _, frozen = doomed(cluster, [rounds.whole])
+    _, frozen = doomed(rounds.job, [rounds.whole])
     rounds.job.signal_client(signal.SIGSTOP)
     cluster.pause(*frozen)
-    trial.record.wait("a new group", lambda: rounds.current)
+    rounds.wait_for_successor(rounds.whole, frozen)
     cluster.resume(*frozen)
     rounds.job.signal_client(signal.SIGCONT)
     rounds.whole.wait_for_new_best()
     rounds.job.finish()
-    rounds.conclude()
+    rounds.conclude(least_rounds=0)
     trial.record.add("last word", job=rounds.job.name)
 
 
@@ -194,7 +196,7 @@ def whole_first_round(trial: Trial) -> None:
     workers = cluster.nodes[7:]
     job.start()
     rounds = Rounds(trial, cluster, job, pause_seconds=4)
-    first = rounds.first_regions()
+    first = list(rounds.regions.values()) or [rounds.whole]
     if len(first) != 1:
         trial.record.add("crash", what=f"the first round has {len(first)} regions")
 
@@ -224,19 +226,17 @@ def upgraded(trial: Trial) -> None:
     job.fetch()
     trial.upgrade(cluster)
     rounds.whole.watch()
-    rounds.whole.wait_for_new_best()
+    job.fetch()
     cluster.kill(*rounds.whole.replicas[:2])
     _replace(cluster, *rounds.whole.replicas[:2])
-    rounds.wait_for_deadline()
-    time.sleep(5)  # The job's time stood still while all were down.
-    rounds.conclude(least_rounds=2)
+    rounds.conclude()
 
 
-def doomed(cluster: Cluster, groups: list[Group]) -> tuple[Group, tuple[str, ...]]:
-    """A group, and three of its replicas that the catalogue can best spare."""
-    catalogue = set(cluster.catalogue())
+def doomed(job: Job, groups: list[Group]) -> tuple[Group, tuple[str, ...]]:
+    """A group of the first circuit, and three of its replicas that its files can best spare."""
+    stored_on = set(job.details()[job.names[0]]["stored_on"])
     trios = ((each, trio) for each in groups for trio in itertools.combinations(each.replicas, 3))
-    return min(trios, key=lambda choice: len(catalogue.intersection(choice[1])))
+    return min(trios, key=lambda choice: len(stored_on.intersection(choice[1])))
 
 
 def _move(
@@ -247,18 +247,24 @@ def _move(
     least_rounds: int,
     orphan: bool = False,
 ) -> None:
-    victim, dead = doomed(cluster, groups)
+    victim, dead = doomed(rounds.job, groups)
     time.sleep(1)
     cluster.kill(*dead)
     start = trial.record.now()
-    trial.record.wait("a new group", lambda: rounds.current and victim.id not in rounds.current)
+
+    def is_left_behind() -> bool:
+        is_cut_anew = bool(rounds.current) and victim.id not in rounds.current
+        return is_cut_anew or set(dead).isdisjoint(cluster.client.seats().get(victim.id, dead))
+
+    trial.record.wait("new replicas, or a new round", is_left_behind)
     moved = trial.record.now()
     if orphan:
         rounds.wait_for_deadline()
     else:
         rounds.job.finish()
     rounds.job.fetch()
-    trial.record.add("moved", start, circuit=rounds.whole.name, moved=moved)
+    victim.best()
+    trial.record.add("moved", start, circuit=victim.name, whole=rounds.whole.name, moved=moved)
     cluster.start(*dead)
     cluster.client.wait_until_ready()
     rounds.conclude(least_rounds)

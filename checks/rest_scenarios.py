@@ -137,7 +137,10 @@ def many_restarted(trial: Trial) -> None:
 
 
 def upgrade(trial: Trial) -> None:
-    """An earlier release leaves a finished, a running and a deleted job to this one."""
+    """An earlier release leaves a finished, a running and a deleted job to this one.
+
+    The running one is searched no further, but must keep every diff and its best.
+    """
     archive = Archive(trial.install_old(), [40_000, 5_000])
     cluster, client = archive.cluster, archive.cluster.client
     deleted = Job(client, "deleted", trial.seed + 1, [], 5)
@@ -154,15 +157,17 @@ def upgrade(trial: Trial) -> None:
 
     trial.upgrade(cluster)
     trial.record.add("deletion", id=deleted.id())
-    running.groups[0].watch()
-    running.groups[0].wait_for_new_best()
+    with trial.window("whole", cluster.nodes):
+        archive.load.resume()
+        running.fetch()
+        archive.load.wait_for_save()
+    archive.load.rest()
     archive.job.collect()
     archive.use()
     archive.replace_disks(*archive.replicas[:2])
     again = Job(client, "again", trial.seed, [40_000, 5_000], 15)
     again.start()
     again.finish()
-    time.sleep(max(0, running.seconds + 2 - running.elapsed()))
     running.groups[0].settle()
     running.fetch()
     archive.conclude()

@@ -2,6 +2,7 @@
 
 import random
 import time
+from collections.abc import Sequence
 
 from checks.cluster import Cluster
 from checks.group import Group
@@ -20,6 +21,7 @@ class Rounds:
             group.best_address = group.id
         self.whole = job.groups[0]
         self.whole.watch()
+        job.follow()
         self.regions: dict[str, Group] = {}
         self.current: list[str] = []
         """The IDs of the regions that were last seen being searched."""
@@ -38,6 +40,16 @@ class Rounds:
         self._cluster.wait_for_a_group(self._cluster.group_folders() | set(self.regions))
         self._trial.record.add("figure", what=f"the fault came at {self.job.elapsed():.1f} s")
 
+    def wait_for_successor(self, group: Group, lost: Sequence[str]) -> None:
+        def has_moved() -> bool:
+            return set(lost).isdisjoint(self._cluster.client.seats().get(group.id, lost))
+
+        self._trial.record.wait("the group has new replicas", has_moved)
+
+    def owner_and_replica(self) -> list[str]:
+        """The circuit's owner, and the first other replica of its first region."""
+        return list(dict.fromkeys([self.job.owner(), *self.whole.replicas]))[:2]
+
     def wait_for_deadline(self) -> None:
         time.sleep(max(0, self.job.seconds + 2 - self.job.elapsed()))
 
@@ -45,6 +57,7 @@ class Rounds:
         """Once all is healed and the job is over."""
         for stop in self._stops:
             stop()
+        self.job.wait()
         self._look()
         for group in (*self.regions.values(), *self.job.groups):
             group.settle()

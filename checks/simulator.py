@@ -13,7 +13,7 @@ from typing import NamedTuple
 MOST_QUBITS = 12
 """In one set of qubits that gates connect."""
 
-_GATE = re.compile(r"(h|x|sx|rz|cx|cz|ecr)(?:\((.*)\))? q\[(\d+)\](?:, ?q\[(\d+)\])?;")
+_GATE = re.compile(r"(h|x|sx|r[xz]|rxx|rzz|c[xz]|ecr)(?:\((.*)\))? q\[(\d+)\](?:, ?q\[(\d+)\])?;")
 _OPERATORS = {
     ast.Add: operator.add,
     ast.Sub: operator.sub,
@@ -52,7 +52,7 @@ def _gate(line: str) -> Gate:
 
 def parse(text: str) -> list[Gate]:
     """The gates of a file with one statement on a line and one register, `q`."""
-    skipped = ("OPENQASM", "include", "qreg", "//", "gate sx ", "gate ecr ")
+    skipped = ("OPENQASM", "include", "qreg", "//", "gate ")
     return [_gate(line) for line in text.splitlines() if line and not line.startswith(skipped)]
 
 
@@ -67,11 +67,30 @@ def _lower(gate: Gate) -> list[Gate]:
     match gate.name:
         case "sx":
             return [h, Gate("rz", math.pi / 2, last), h]
+        case "rx":
+            return [h, Gate("rz", gate.angle, last), h]
+        case "rzz":
+            return [cx, Gate("rz", gate.angle, last), cx]
+        case "rxx":
+            both = [Gate("h", 0, gate.qubits[:1]), h]
+            return [*both, cx, Gate("rz", gate.angle, last), cx, *both]
         case "cz":
             return [h, cx, h]
         case "ecr":
             return [*rzx(math.pi / 4), Gate("x", 0, gate.qubits[:1]), *rzx(-math.pi / 4)]
     return [gate]
+
+
+def placed(gates: list[Gate], initial: list[int], final: list[int]) -> list[Gate]:
+    """The gates on the qubits where each starts, and then swaps to those where each ends."""
+    moved = [gate._replace(qubits=tuple(initial[it] for it in gate.qubits)) for gate in gates]
+    places = list(initial)
+    for qubit, end in enumerate(final):
+        if (now := places[qubit]) != end:
+            moved += [Gate("cx", 0, pair) for pair in ((now, end), (end, now), (now, end))]
+            places[places.index(end)] = now
+            places[qubit] = end
+    return moved
 
 
 def equal(first: list[Gate], second: list[Gate]) -> bool:

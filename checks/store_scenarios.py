@@ -27,6 +27,7 @@ class Siege:
         sizes, seconds = ([40_000, 5_000], 60) if trial.full else ([8_000], 20)
         self.job = Job(self.cluster.client, "job", trial.seed, sizes, seconds)
         self.job.start()
+        self.job.follow()
         self.job.groups[0].watch()
         self._seconds = 4 if trial.full else 1
         self.load.wait_for_save()
@@ -137,7 +138,8 @@ def partitions(trial: Trial) -> None:
 def four_of_five(trial: Trial) -> None:
     """Every node dies, and one stays away. The second time, it alone has some saved diffs.
 
-    The third time, a new job must be served.
+    The third time, a new job must be refused until `cluster recover`, and then be served: five
+    voters cannot do without one after a blackout. `blackout-of-eight` needs no operator.
     """
     siege = Siege(trial, namespaces=False)
     cluster, (absent,) = siege.cluster, siege.pick(1)
@@ -164,6 +166,9 @@ def four_of_five(trial: Trial) -> None:
     cluster.kill(*cluster.nodes)
     cluster.start(*cluster.others([absent]))
     trial.record.wait("the four answer", lambda: all(map(siege.load.group.digest, others)))
+    Job(cluster.client, "refused", trial.seed, [], 10).submit(possible=False)
+    words = ("cluster", "recover", "--cluster", cluster.client.program.cluster_file)
+    cluster.client.answer("a recovery", *words, possible=True)
     newcomer = Job(cluster.client, "newcomer", trial.seed + 1, [5_000], 10)
     newcomer.start()
     newcomer.finish()
@@ -251,5 +256,6 @@ def observe(client: Client, seed: int, seconds: int) -> None:
 def conclude(load: Load, job: Job) -> None:
     load.finish()
     job.finish()
+    job.wait()
     job.groups[0].settle()
     job.fetch()

@@ -29,6 +29,7 @@ def store_events() -> list[Json]:
     verdict = {"code": 0, "error": "", "before": BEFORE, "after": AFTER}
     events = [
         event("group", 1, replicas=NODES),
+        event("custody", 1, owner="a", leader="a", stored_on=NODES, voters=NODES),
         event("input", 1, text=INPUT),
         event(
             "plan", 1, lines=[x | {"line": {} if x["id"] == "03" else {"rule": ""}} for x in lines]
@@ -42,7 +43,7 @@ def store_events() -> list[Json]:
         event("save", 5, "save", id="02", status="saved", holders=NODES[:3], error=""),
         event("window", 6, "two down", start=1, name="two down", sides=[NODES[:3]]),
         event("fault", 7, action="start", node="a"),
-        event("best", 8, cost=AFTER, stale=False, watcher=0),
+        event("best", 7, cost=AFTER, stale=False, watcher=0),
         event("best", 9, "watched", cost=AFTER, stale=True, watcher=0),
         event("best", 9, "minority read", cost=BEFORE, stale=True),
         event("window", 10, start=8.2, name="three unreachable", sides=[NODES[:2]]),
@@ -79,7 +80,7 @@ def job_events() -> list[Json]:
         readings = {"tries": end, "found_diffs": 7, "outbox_bytes": outbox_bytes}
         return event("status", end, f"status {end}", nodes=[{"name": "w", "readings": readings}])
 
-    unsent = {"job": "7", "name": "y", "diffs_saved": 0}
+    unsent = {"job": "7", "name": "y", "diffs_saved": 0, "groups": []}
     return [
         *(result("short", 9.5), result("long", 50)),
         event("comparison", 50, job="short", undisturbed="long", search_share=1),
@@ -103,7 +104,9 @@ def job_events() -> list[Json]:
 def rest_events() -> list[Json]:
     def status(end: int) -> Json:
         nodes = [{"name": "v", "readings": {"tries": end}}]
-        return event("status", end, f"status {end}", nodes=nodes, circuits=[{"job": "kept"}])
+        return event(
+            "status", end, f"status {end}", nodes=nodes, circuits=[{"job": "kept", "groups": []}]
+        )
 
     return [
         event("window", 11, start=10.4, name="long after the job", sides=[NODES]),
@@ -186,7 +189,7 @@ DOCTORINGS = [
     Doctoring("status 35", "nodes.readings.tries", 28, "5: w made no try"),
     Doctoring("status 42", "nodes.readings.outbox_bytes", 9, "5: w never emptied its outbox"),
     Doctoring("long", "report.workers.diffs", 6, "5: w had found 7 diffs, and 6"),
-    Doctoring("lost", "stale", False, "stale: it is not marked stale"),
+    Doctoring("lost", "verify.after", BEFORE, "stale: it is the bare input"),
     Doctoring("short", "report.circuits.after", {"two_qubit": 1}, "two dead: removed 1 of 2"),
     Doctoring("long", "report.circuits.after", {"two_qubit": 1}, "first pass: left 1, and"),
     Doctoring("long", "report.circuits.stale", True, "first pass: the result is stale"),
@@ -254,3 +257,13 @@ def test_time_limits_bind_only_a_timed_record() -> None:
 )
 def test_the_simulator_knows_equal_circuits(first: str, second: str, equal: bool) -> None:
     assert simulator.equal(simulator.parse(first), simulator.parse(second)) == equal
+
+
+@pytest.mark.parametrize(
+    ("initial", "final", "equal"),
+    [([2, 0, 1], [2, 1, 0], True), ([2, 0, 1], [2, 0, 1], False), ([0, 2, 1], [2, 1, 0], False)],
+)
+def test_the_simulator_knows_layouts(initial: list[int], final: list[int], equal: bool) -> None:
+    result = "h q[2];\ncx q[0],q[1];\ncx q[1],q[0];\ncx q[0],q[1];\nrz(pi/4) q[1];"
+    source = simulator.placed(simulator.parse(INPUT), initial, final)
+    assert simulator.equal(source, simulator.parse(result)) == equal

@@ -1,4 +1,4 @@
-"""The same for the rules of rotations, long files, slow links and fresh results."""
+"""The same for the rules of rotations, depth, long files, slow links and fresh results."""
 
 from collections.abc import Callable
 
@@ -13,8 +13,9 @@ READ = {"code": 0, "said": "", "two_qubit": 7, "hash": "a", "verify": 0}
 REFUSED = {"code": 1, "said": "line 345: no such qubit"}
 
 
-def report(two_qubit: int, stale: bool = False) -> Json:
-    return {"circuits": [{"name": "x", "after": {"two_qubit": two_qubit}, "stale": stale}]}
+def report(two_qubit: int, stale: bool = False, regions: int = 5) -> Json:
+    circuit = {"name": "x", "after": {"two_qubit": two_qubit}, "stale": stale, "regions": regions}
+    return {"circuits": [circuit]}
 
 
 def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
@@ -28,6 +29,8 @@ def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
         event("result", 5, "written", job="j", command="optimize", report=report(3)),
         event("result", 6, "fetched", job="j", command="fetch", report=report(3)),
         event("last word", 7, job="j"),
+        event("graph", 8, "bounded", verify={}, depth=11, max_depth=11.0),
+        event("pieces", 8, job="j", names=["x"]),
     ]
     doctor(events)
     found = (each for rule in judge_contents.RULES for each in rule(Evidence(events)))
@@ -41,6 +44,8 @@ DOCTORINGS = [
     Doctoring("sound", "two_qubit", 8, "files: a gave"),
     Doctoring("wrong", "bad_line", 346, "files: b gave"),
     Doctoring("wrong", "runs", [REFUSED | {"code": 0}], "files: b gave"),
+    Doctoring("bounded", "depth", 12, "depth: it is 12 deep"),
+    Doctoring("fetched", "report", report(3, regions=1), "pieces: x was held whole"),
     Doctoring("slow", "nodes", ["a"], "slow links: x has replicas on"),
     Doctoring("fetched", "report", report(2), "stale: x was fresh at 3"),
     Doctoring("written", "report", report(3, stale=True), "stale: no result was fresh"),

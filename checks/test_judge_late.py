@@ -1,4 +1,4 @@
-"""The same for a circuit that loses its steward or its majority as the job ends."""
+"""The same for a circuit that loses its owner or a majority as the job ends."""
 
 from collections.abc import Callable
 
@@ -7,39 +7,43 @@ import pytest
 from checks.evidence import Evidence, Violation
 from checks.judge_jobs import only_lost_circuits_are_stale
 from checks.record import Json
-from checks.replica_log import closures_of
 from checks.test_judge import AFTER, BEFORE, NODES, Doctoring, event
 
 BETTER = {"two_qubit": 0, "gates": 1}
-AFFECTED = "stale: a circuit with a majority was affected"
+UNFINISHED = "stale: a circuit that could finish did not"
 UNMARKED = "stale: it is not marked stale"
-CONFIRMED = {"cost": AFTER, "confirmed": True}
-UNCONFIRMED = {"cost": AFTER, "confirmed": False}
+CUSTODY: Json = {"owner": "a", "leader": "e", "stored_on": NODES, "voters": NODES}
+VERDICT = {"before": BEFORE, "after": AFTER}
 
 
-def without_steward() -> list[Json]:
-    verdict = {"before": BEFORE, "after": AFTER}
+def without_owner() -> list[Json]:
     return [
         event("run", 0, timed=True),
-        event("group", 1, "group", replicas=NODES),
+        event("group", 1, replicas=NODES),
+        event("custody", 2, "custody", **CUSTODY),
+        event("best", 3, cost=AFTER, stale=False),
         event("best", 14.5, "read", start=14.1, cost=AFTER, stale=True),
-        event("graph", 15, "written", start=1, cost=AFTER, stale=True, verify=verdict),
+        event("graph", 15, "written", start=1, cost=AFTER, stale=True, verify=VERDICT),
         event("result", 15, "result", start=1, command="optimize"),
         event("window", 16, "window", start=14, name="three unreachable", sides=[NODES[2:]]),
-        event("graph", 18, "fetched", cost=BETTER, stale=False, verify=verdict),
+        event("graph", 18, "fetched", cost=BETTER, stale=False, verify=VERDICT),
     ]
 
 
-def closed_in_time() -> list[Json]:
-    verdict = {"before": BEFORE, "after": AFTER}
-    return [
+def finished_in_time(lost: str) -> list[Json]:
+    """Two of the nodes in the field `lost` are in reach, and three of the others."""
+    custody: Json = CUSTODY | {lost: list("abdez")}
+    running = [{"name": "x", "state": "running", "stored_on": custody["stored_on"]}]
+    events = [
         event("run", 0, timed=True),
-        event("group", 1, "group", replicas=NODES),
-        event("graph", 15, "written", start=1, cost=AFTER, stale=False, verify=verdict),
-        event("result", 15, "result", start=1, command="optimize"),
-        event("closures", 15.5, "logs", held={node: [CONFIRMED] for node in NODES[2:]}),
-        event("window", 16, "window", start=14, name="three unreachable", sides=[NODES[3:]]),
+        event("group", 1, replicas=NODES),
+        event("custody", 2, **custody),
+        event("progress", 5, "seen", job="j", details=running),
+        event("graph", 25, start=1, cost=AFTER, stale=False, verify=VERDICT),
+        event("result", 25, start=1, command="optimize"),
+        event("window", 26, "window", start=4, name="three unreachable", sides=[NODES[2:]]),
     ]
+    return [each | {"circuit": "j/x"} for each in events]
 
 
 def violations(events: list[Json], doctor: Callable[[list[Json]], object]) -> list[str]:
@@ -49,58 +53,42 @@ def violations(events: list[Json], doctor: Callable[[list[Json]], object]) -> li
 
 
 DOCTORINGS = {
-    "only others are silent": Doctoring("window", "sides", [NODES[:3]], AFFECTED),
-    "only its successor is silent": Doctoring("group", "replicas", list("cbdea"), AFFECTED),
-    "there was time for a takeover": Doctoring("window", "start", 13.5, AFFECTED),
-    "a fetch can wait for a takeover": Doctoring("result", "command", "fetch", AFFECTED),
-    "a read was better": Doctoring("read", "cost", BETTER, AFFECTED),
+    "only others are silent": Doctoring("custody", "owner", "c", UNFINISHED),
+    "there was time for a successor": Doctoring("window", "start", 4.5, UNFINISHED),
+    "a fetch can wait for a successor": Doctoring("result", "command", "fetch", UNFINISHED),
+    "a read was better": Doctoring("read", "cost", BETTER, "worse than a read during the fault"),
     "it has no gain": Doctoring("written", "verify.after", BEFORE, "is the bare input"),
     "no fetch follows": Doctoring("fetched", "circuit", "y", "was never fetched"),
     "the fetch is stale": Doctoring("fetched", "stale", True, "it is still stale"),
     "the fetch is worse": Doctoring("fetched", "cost", BEFORE, "then fetched at (2, 4)"),
 }
 
-CLOSINGS = {
-    "only the running replicas are closed": Doctoring("logs", "held.c", [], UNMARKED),
-    "one of three is not confirmed": Doctoring("logs", "held.c", [UNCONFIRMED], UNMARKED),
-    "one is closed at another best": Doctoring(
-        "logs", "held.c", [{**CONFIRMED, "cost": BETTER}], UNMARKED
-    ),
-    "the result is not the final best": Doctoring("written", "cost", BEFORE, UNMARKED),
-    "the logs were read after the fault": Doctoring("logs", "end", 17, UNMARKED),
-    "another circuit is closed": Doctoring("logs", "circuit", "y", UNMARKED),
-    "a fetch has no majority to ask": Doctoring("result", "command", "fetch", UNMARKED),
-}
-
 
 def test_an_honest_record_passes() -> None:
-    assert violations(without_steward(), lambda _: None) == []
-    assert violations(closed_in_time(), lambda _: None) == []
+    assert violations(without_owner(), lambda _: None) == []
 
 
 @pytest.mark.parametrize("doctoring", DOCTORINGS.values(), ids=list(DOCTORINGS))
 def test_a_doctored_record_is_caught(doctoring: Doctoring) -> None:
-    found = violations(without_steward(), doctoring.apply)
+    found = violations(without_owner(), doctoring.apply)
     assert any(doctoring.caught_as in text for text in found)
 
 
-@pytest.mark.parametrize("doctoring", CLOSINGS.values(), ids=list(CLOSINGS))
-def test_a_fresh_result_with_no_majority_needs_an_earlier_closure(doctoring: Doctoring) -> None:
-    found = violations(closed_in_time(), doctoring.apply)
-    assert any(doctoring.caught_as in text for text in found)
+@pytest.mark.parametrize("lost", ["stored_on", "voters"])
+@pytest.mark.parametrize(
+    "doctoring",
+    [Doctoring("seen", "start", 15, UNMARKED), Doctoring("window", "sides", [], UNMARKED)],
+    ids=["it ran on", "the client was cut off"],
+)
+def test_a_final_result_with_no_majority_must_be_older(lost: str, doctoring: Doctoring) -> None:
+    assert violations(finished_in_time(lost), lambda _: None) == []
+    assert any(UNMARKED in text for text in violations(finished_in_time(lost), doctoring.apply))
 
 
-@pytest.mark.parametrize(("holders", "is_final"), [(5, True), (4, False)])
-def test_an_unconfirmed_closure_must_be_in_every_log(holders: int, is_final: bool) -> None:
-    held = {node: [UNCONFIRMED] if node in NODES[:holders] else [] for node in NODES}
-    found = violations(closed_in_time(), Doctoring("logs", "held", held, UNMARKED).apply)
-    assert (found == []) == is_final
+@pytest.mark.parametrize(("lost", "is_final"), [("stored_on", True), ("voters", False)])
+def test_files_that_have_got_new_replicas_can_take_a_result(lost: str, is_final: bool) -> None:
+    def doctor(events: list[Json]) -> None:
+        Doctoring("seen", "start", 15, "").apply(events)
+        Doctoring("seen", "details.stored_on", NODES, "").apply(events)
 
-
-def test_a_closure_is_read_from_a_log_and_its_bytes_within_another_record_are_not() -> None:
-    note = bytes.fromhex("ff 43 01 01 f6 87 01 bc df 02 0b") + bytes(17)
-    entry = bytes.fromhex("01 01 07 03 00 00 1f 01 05 1c") + note
-    payloads = (entry + b"more", entry)
-    log = b"".join(len(each).to_bytes(4, "little") + bytes(4) + each for each in payloads)
-    cost = {"two_qubit": 8699, "gates": 22494}
-    assert closures_of(log + bytes(64)) == [{"cost": cost, "confirmed": False}]
+    assert (violations(finished_in_time(lost), doctor) == []) == is_final

@@ -11,7 +11,7 @@ from checks.test_judge import Doctoring, event
 
 
 def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
-    listed = [{"job": "1"}]
+    listed = [{"job": "1", "groups": []}]
     events = [
         event("run", 0, timed=True),
         event("deleted", 2, job="j", id="1"),
@@ -29,7 +29,7 @@ def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
 
 DOCTORINGS = [
     Doctoring("late", "advice", ["it has lost part of job 2"], "false alarm: it has lost"),
-    Doctoring("late", "circuits", [{"job": "1"}], "deletion: j is listed again"),
+    Doctoring("late", "circuits", [{"job": "1", "groups": []}], "deletion: j is listed again"),
     Doctoring("blind", "catalogue_error", None, "deletion: j is listed again"),
     Doctoring("fetched", "stale", True, "false alarm: it is stale"),
 ]

@@ -35,7 +35,7 @@ def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
         event("group", 1, replicas=NODES, **y),
         event("best", 30, "sum", cost=BEFORE, stale=False, regions=[{"cost": HALF}] * 2, **y),
         graph(40, "moved", AFTER, stale=True, pairs=[[0, 1]], allowed=[[0, 1], [1, 2]], **y),
-        event("moved", 41, start=31, moved=35, **y),
+        event("moved", 41, start=31, moved=35, whole="y", **y),
         fetched,
         event("rounds", 51, job="fetched", name="x", least=2),
         event("group", 1, replicas=NODES, **z),
@@ -58,11 +58,12 @@ DOCTORINGS = [
     Doctoring("without", "stale", False, "four of five: it is not marked stale (best"),
     Doctoring("absence", "advice", [], "four of five: the advice is []"),
     Doctoring("sum", "regions.cost.gates", 1, "rounds: its regions cost"),
-    Doctoring("moved", "stale", False, "stale: it is fresh without its old group"),
+    Doctoring("moved", "stale", False, "stale: it is fresh without its old replicas"),
     Doctoring("moved", "cost", BEFORE, "rounds: it gained nothing"),
     Doctoring("moved", "pairs", [[0, 2]], "routing: it has 1 new pairs"),
     Doctoring("fetched", "report.circuits.rounds", 1, "rounds: 1 rounds took it"),
     Doctoring("fetched", "report.circuits.after", BEFORE, "rounds took it from 2 to 2"),
+    Doctoring("fetched", "end", 61, "recovery: fetch took 61 s"),
     Doctoring("no gain", "cost", AFTER, "4: a fresh read gave (2, 4) after (0, 2)"),
 ]
 
@@ -80,6 +81,10 @@ def test_a_doctored_record_is_caught(doctoring: Doctoring) -> None:
     ("first", "second", "equal"),
     [
         ("sx q[0];\nsx q[0];", "x q[0];", True),
+        ("rx(pi) q[0];", "x q[0];", True),
+        ("rzz(pi/2) q[0],q[1];", "cz q[0],q[1];\nrz(pi/2) q[0];\nrz(pi/2) q[1];", True),
+        ("rxx(pi) q[0],q[1];", "x q[0];\nx q[1];", True),
+        ("rxx(0.3) q[0],q[1];", "rzz(0.3) q[0],q[1];", False),
         ("cz q[0],q[1];", "cz q[1],q[0];", True),
         ("cz q[0],q[1];", "cx q[0],q[1];", False),
         ("ecr q[0],q[1];", "rz(pi/2) q[0];\nsx q[1];\ncx q[0],q[1];\nx q[0];", True),

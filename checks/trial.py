@@ -37,10 +37,15 @@ class Trial:
         late: int = 0,
         hosts: Sequence[int] = (),
         wrappers: Mapping[str, Sequence[str]] | None = None,
+        repair_seconds: int | None = None,
     ) -> Cluster:
-        shared = (self.binary, self.folder / name, self.record, self.cleanup)
         return Cluster(
-            *shared, roles, namespaces=namespaces, late=late, hosts=hosts, wrappers=wrappers
+            *(self.binary, self.folder / name, self.record, self.cleanup, roles),
+            namespaces=namespaces,
+            late=late,
+            hosts=hosts,
+            wrappers=wrappers,
+            options=("--repair-after", f"{repair_seconds}s") if repair_seconds else (),
         )
 
     def install_old(self) -> "Trial":

@@ -11,6 +11,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One circuit on a thousand machines](thousand-machines.md)
 - [Public circuits against the release](public-circuits.md)
 - [Past runs, up to `b029919`](past-runs.md)
+- [The runs of `e74ece1`](runs-of-e74ece1.md)
 - [The whole program against 0.2.0](against-0.2.0.md)
 - [The work towards 0.3.0, and why it is not in the tree](work-towards-0.3.0.md)
 - [Where the documents contradicted each other, or promised less](document-verdicts.md)
@@ -27,6 +28,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One reading of a file, and old jobs checked against their files](one-reading.md)
 - [Whatever read the input reads the result](results-for-every-reader.md)
 - [Keeping syndrome extraction](syndrome-extraction.md)
+- [Listing a wide pytket circuit](pytket-listing.md)
+- [OpenQASM in its own crate](qasm-crate.md)
 
 ## Rules
 
@@ -34,6 +37,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Which circuits the generator pairs up](rule-enumeration.md)
 - [Choosing the 8,000 rules](rule-selection.md)
 - [Lemmas: the whole search for any library](lemmas.md)
+- [Native gates: an rzz costs one](native-gates.md)
 
 ## Annealing
 
@@ -81,6 +85,9 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The search with and without each part](search-ablations.md)
 - [Keeping the T count at or below the input's](rotation-counts.md)
 - [Where the scout's time should go: clusters, grades, heat and shorter blocks](scout-clusters.md)
+- [One ring for a long circuit, and the planners that lost](one-ring.md)
+- [A grid for dense Clifford circuits](grid.md)
+- [Sweeps between the rounds of a trek](interludes.md)
 
 ## Routed circuits
 
@@ -93,6 +100,9 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [A free layout](free-layout.md)
 - [Annealing routes](annealing-routes.md)
 - [Composing with pytket's maps](pytket-maps.md)
+- [Depth: a bound that chooses among gains](depth.md)
+- [Ladders of parities](ladders.md)
+- [Sweeps: annealing a routed circuit by moves of any reach](sweeps.md)
 
 ## Extraction
 
@@ -109,6 +119,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The serial path of a diff](diff-pipeline.md)
 - [Cheaper checks, and why not several times cheaper](cost-of-checking.md)
 - [A client that does not hold its proofs](client-memory.md)
+- [A circuit and its proof in slices](slices.md)
 
 ## The store
 
@@ -137,6 +148,19 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Where a group's five replicas go](placement.md)
 - [The replicated log: openraft, behind our own types](raft-library.md)
 - [The start-up gate: Raft on disks that forget](start-up-gate.md)
+- [Control and owners on real machines](control-on-machines.md)
+- [Finding nodes without a list](finding-nodes.md)
+- [Founding a cluster once](founding.md)
+- [Healing](healing.md)
+- [Importing the clusters of earlier releases](import.md)
+- [What a node hears of the open regions](postings.md)
+- [Recovery, and which folders are foreign](recovery.md)
+- [The cluster's time through a blackout](blackout-time.md)
+- [Control with a thousand nodes](control-at-scale.md)
+- [A folder that ran apart while its cluster stood still](running-apart.md)
+- [Ten nights on a thousand machines](tenfold-on-machines.md)
+- [The night on 400 machines, under every kind of fault](night-under-faults.md)
+- [Deletions that may be another history's](setting-folders-aside.md)
 
 ## Running a job
 
@@ -161,6 +185,17 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Search keeps to the memory that is spare](memory-of-proofs.md)
 - [Waits that remain](waits-that-remain.md)
 - [Three known issues of the client that no small change fixes](limits-of-the-client.md)
+- [A local batch that is larger than memory takes turns](local-turns.md)
+- [One owner for each circuit](owners.md)
+- [A result that stands alone](results-stand-alone.md)
+- [A client that holds no batch](thin-client.md)
+- [Carrying past an edit inside a large rewrite](carrying-edits.md)
+- [Carrying effort](carrying-effort.md)
+- [Carrying a free layout](carrying-layouts.md)
+- [The size of a proof after 30 nights](chained-proofs.md)
+- [Manifests and subfolders](manifests.md)
+- [A huge circuit in pieces](pieces.md)
+- [The service against its aims](service-aims.md)
 
 ## Testing
 
@@ -171,8 +206,17 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Merge blow-up, causal gaps and hot regions, measured](failures-of-scale.md)
 - [Replaying a whole cluster from a seed](cluster-simulation.md)
 - [One verdict from CI](arranging-ci.md)
-- [Each test has its own share of the processor](tests-own-share.md)
 - [Tests that failed now and then, or were changed](test-verdicts.md)
+- [Are the replaced fault tests as strict?](replaced-fault-tests.md)
+- [Every feature, timed through every interface](interfaces-timed.md)
+
+## The union of two lines
+
+- [How `bfebd4b7` and `296f3b10` became 0.4.0](union/README.md)
+- [A token for the first start](founding-token.md)
+- [A deleted job is hidden in control](hidden-jobs.md)
+- [Which proofs are of version 6](proof-version-6.md)
+- [Each test has its own share of the processor](tests-own-share.md)
 
 ## Bugs
 

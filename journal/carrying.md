@@ -5,6 +5,8 @@
 A nightly batch mostly repeats, and each circuit began from nothing. With two new circuits in a repeated batch, 89% of the search went to old
 ones and was thrown away. A proof already holds every win with its steps, but names gates by their numbers in an input that the output folder did not hold.
 
+Later entries take up [edits](carrying-edits.md), [effort](carrying-effort.md), [free layouts](carrying-layouts.md) and the [size of proofs](chained-proofs.md).
+
 ## Choices
 
 | Question | Chosen | Rejected, and why |
@@ -79,3 +81,18 @@ The bar of half the earlier gain, below which a circuit starts cold, is a guess 
 ## `--rewrites`
 
 It gained 1.6% with new angles, where `--from` keeps all of the gain. It is now of use only for circuits that `--from` starts cold. The two were not measured together.
+
+## A larger batch
+
+`python -m benchmarks.nights BATCH --seconds 400`, once, in one process on five cores of a busy machine, with the test build of `6e580b09`. The batch has six generated circuits
+(260,000 gates, seed 4711, one routed), `hwb8`, `h6_lowrank_n12` and `qaoa_reg4_n100_p10`: 139,153 two-qubit gates. Every result verifies.
+
+| Tonight | Time | Left | A full cold run | Over it |
+|---|--:|--:|--:|--:|
+| Renamed | 1/20 | 68,452 | 68,578 | −0.2% |
+| New angles | 1/20 | 68,872 | 68,578 | 0.4% |
+| Renumbered and reordered | 1/5 | 68,444 | 68,578 | −0.2% |
+| Edited | 1/5 | 71,977 | 70,341 | **2.3%** |
+
+The first three rows take last night's run for the cold one. My first draw of new angles also replaced 2,592 zeros in `h6_lowrank_n12`. That is another circuit, which started cold, and the batch was 1.9% over.
+With its zeros kept it still ends 10% higher than last night, and all of the second row's gap is its own. After the edits half of the gain was carried, and four of the nine circuits started cold.

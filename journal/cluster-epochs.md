@@ -48,6 +48,6 @@ that its folder is foreign, and must serve its last state. It shows nothing unti
 ## Limits
 
 - If the majority that `recover` gave up is still running, there are two clusters. They never mix.
-- A folder of the later history that is present when the restored ones start wins: they are old disks, and catch up. One that
+- A folder of the later history that is present when the restored ones start wins, unless [the starts since the backup](running-apart.md) give it away. One that
   arrives during their first election may win or be refused, and may then undo the first commands. Restore all voters, or wipe the rest.
-- If every founder is wiped, `found` cannot know of voters elsewhere. The two clusters refuse each other.
+- If every founder is wiped, `found` cannot know of voters elsewhere. The two clusters refuse each other. [Founding](founding.md) has what nodes do against that.

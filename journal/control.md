@@ -34,8 +34,7 @@ survive; and folders from an undone history return.
 
 **A wrong guess:** the epoch was first to change only at a restore. But nobody announces a whole restore, and from inside it looks like a blackout.
 
-**Not settled:** after a forced recovery, every node that had read a lost decision counts as foreign, though its replicas are sound. Recovery must take those nodes' word
-for their seats before it can be offered to operators.
+After a forced recovery, every node that had read a lost decision first counted as foreign, though its replicas were sound. See [recovery](recovery.md).
 
 ## What a second reader found
 
@@ -46,11 +45,7 @@ The seeded test had missed all of these, since its replicas always catch up. The
 - An owner kept its fence when another folder took its node's name.
 - A late `Succeed` could vacate a group that had its majority back, and an abandoned group could be placed again with no seats.
 
-These must be mended before nodes run control. Each needs one more field in a command:
-
-- `Release` has no generation. Repeated after a node's second time in a seat, it drops a log that is not merged.
-- `Report` and `Join` have no order, so a late one can undo a newer one.
-- `Place` has no fence. A deposed owner can hold memory until its job is deleted.
+Three more needed a field in a command. `Release` names which loss of a seat it is of, `Join` and `Report` carry the node's count of starts, and `Place` its owner's fence.
 
 ## Cost
 

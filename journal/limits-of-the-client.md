@@ -1,24 +1,23 @@
-# Known issues of the client that no small change fixes
+# Known issues of a run that no small change fixes
 
-Each was weighed by reading the code. None of the options was built, and each issue keeps its expected-failure test.
+Each was weighed by reading the code. None of the options was built.
 
-## The client holds every circuit
+## A local run holds every circuit that it searches
 
-All circuits of a batch are searched until one deadline. The client checks each diff as it comes, on its own graph of the circuit, so that only the writing is left for the last seconds. That graph, with its ledger, is the memory: 6 GiB for a night.
+A run in one process checks each diff as it comes, on its own graph of the circuit, so that only the writing is left for the last seconds. A batch that does not fit takes turns.
+On a cluster the nodes own the circuits, and the [client](thin-client.md) holds each only while it checks the result.
 
 | Option | Against |
 |---|---|
-| Send each circuit, forget it, and fetch in turns at the end | All checking moves behind the search, and takes a time that is not known before. The client also has nothing to move or spare a lost group from. |
-| Search the batch in turns that fit | Time can no longer go to the circuits that gain most, and a turn of a few circuits leaves most workers idle. |
-| Keep graphs on disk between looks | A new storage layer for the follower, its proof and the records kept for spares. |
-| Let nodes own the circuits, and the client only collect | The real answer, and [a new feature](work-towards-0.3.0.md), with its own takeovers and formats. |
+| Check everything at the end | That takes a time which is not known before. |
+| Keep graphs on disk between looks | A new storage layer for the follower and its proof |
 
-What does not fit fails alone, with its cause, and loses nothing.
+With turns, time can no longer go to the circuits that gain most. What does not fit alone fails, with its cause, and loses nothing.
 
 ## A busy machine overruns `--time`
 
 The time for writing is kept back by the pace of reading and of the disk. If cores are taken away after that, the work that is left cannot be done in time by any plan. Then either the deadline or the result gives way.
-A local result exists nowhere else, so it is written late. Keeping back enough for any load would take the whole time. Giving up only a cluster's results, which `fetch` can get, would turn a late night into a failed one.
+A local result exists nowhere else, so it is written late. Keeping back enough for any load would take the whole time.
 
 ## An edition that lowers its input otherwise carries nothing
 
@@ -33,20 +32,18 @@ Under a library that can support the whole search, a `cz` is searched as `h; cx;
 
 One night starts cold, with a warning, and the earlier result stays as it was.
 
-## A circuit that no node can hold whole is searched cold
+## A circuit that no group can hold whole is searched cold
 
-Carried diffs cross any seam, so they are saved in a first round of one region. If the nodes refuse that, the search starts cold, and the client writes the cheaper of its result and what it has carried.
+Carried diffs cross any seam, so they are saved in a first round of one region. If the nodes refuse that, the search starts cold, and the owner writes the cheaper of its result and what it has carried.
 So no night is worse than the last, but the nights do not add up.
 
 | Option | Against |
 |---|---|
 | Save only the diffs that lie within one region | The earlier rounds had other seams, and a diff that crosses one takes all its descendants with it. |
-| Cut the carried result, and keep its diffs in the client | `fetch` could not prove the job. |
-| Spread the diffs over as many rounds as their seams need | A new planner of rounds. |
+| Cut the carried result, and keep its diffs in the owner | No successor could prove the job. |
+| Spread the diffs over as many rounds as their seams need | A new planner of rounds |
 
-## `--from` with a free layout, or after an edit inside a large rewrite
+## `--from` after an edit of a placed circuit, or inside a large rewrite
 
-Both do what the manual says: the layout is chosen anew, and each step that rests on no edited gate holds. More would be a feature.
-
-A layout's block holds two whole circuits with their proofs, and moves by position, so it serves only its very input. For any other, both proofs would have to be carried and the moves found again.
+A layout's block holds two whole circuits with their proofs, and moves by position. It is carried to new angles and renumbered qubits. After any other edit the moves would have to be found again.
 In a large rewrite most steps rest on most earlier ones. Its gain could be kept only by [proving its result anew](carrying.md#edits-lose-more-than-they-touch).

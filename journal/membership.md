@@ -1,5 +1,7 @@
 # How a node knows what it holds
 
+[Control](control.md) has since replaced the catalogue, and [founding](founding.md) and [finding nodes](finding-nodes.md) the list of nodes. The last two sections still hold.
+
 ## The problem
 
 A node with an empty disk must get its circuits back. A node that was down while a job was deleted must drop

@@ -52,5 +52,5 @@ Seven others moved by less than 6%. I had expected the missing gain to lie in me
 
 ## Where the spellings end
 
-At 8M tries and one seed, [the manual's table](../docs/routing.md#before-routing-after-it-or-both) has `ecr` within 4% of `cz` at level 1, and level 2 in `cx` level with
+At 8M tries and one seed, [the manual's table](runs-of-e74ece1.md#before-routing-after-it-or-both) has `ecr` within 4% of `cz` at level 1, and level 2 in `cx` level with
 level 1. At level 2, `cz` ends 23 to 66% above `cx` and `ecr` 9 to 38% above `cz`. My reading is that rounded angles around the blocks hide the Toffolis and gadgets.

@@ -30,3 +30,44 @@ Two leads did not repeat: a dropped tombstone, in 103 deletions, and `status --w
 
 The [checks of 0.3.0](checks-of-0.3.0.md) left three more leads. A node twice logged that the catalogue had lost entries, though no loss showed. One recovery after damage and a blackout took 42 s.
 By reading, `store best` of a region records no cost.
+
+## On the union
+
+Each find and lead above was held against the code of 0.4.0. Verdicts that name no test or run are from reading.
+
+### Fixed
+
+| Find or lead | Evidence |
+|---|---|
+| A pytket circuit on nodes with gaps stays off the map | It still did, in silence, [under a free layout](bugs/nodes-with-gaps-stayed-off-the-map.md). `test_a_free_layout_brings_nodes_with_gaps_onto_the_map` |
+| A backup from 0.2.0 that lacks `inputs` leaves no doubt | The import doubts any disk that lacks the log of a deleted job, with or without that file. `a_deleted_job_that_three_disks_lack_comes_back_stale_without_their_marks`. Three disks with an older log of it were not tried. |
+| A shorter rerun replaces a routed `rzz` result | `test_a_rerun_keeps_a_cheaper_route_of_rzz` |
+| `--from` carries nothing from a routed `rzz` result, and a rerun on a one-way map calls that worse than its input | On a line of 12 qubits, one-way and two-way, a rerun kept its 392 gates with no warning, and so did `--from` with new angles. After an edit it is placed anew, as the manual says: 521 gates in 20 tries. |
+
+### Still possible
+
+| Lead | Evidence |
+|---|---|
+| `store best` of a region records no cost | **A false answer, beyond the promises.** A job's circuit was cut in two, and one region's own ID read 4,647 gates, fresh. All five of its disks were then put back to before any gain. That ID read as its bare input, and fresh. The circuit's ID rightly kept its best, as stale. `undecided` in the client's `remote/best.rs` holds a region to nothing. It could use the pick that control has for it. There is no test yet. |
+| The same pytket circuit with `layout="keep"` | Pairs are positions, as the manual says. On the nodes 0, 1 and 3, a gate on 1 and 3 passes for one on the pair 1, 2. The pass moves no gate off the map, but does not refuse an input that is off it by its nodes' numbers. |
+
+### Gone with the old design
+
+| Find or lead | Why |
+|---|---|
+| A reset connection frees a live client's claim | Room is a record in control, and belongs to no connection. `a_circuit_that_waits_for_claimed_memory_until_its_deadline_has_a_fault` |
+| A job that is deleted while its groups are founded leaves every node `stale` | A deletion hides a job and moves no log. Six jobs were deleted 0 to 0.5 s after they were listed, one disk was wiped, and each was had back. `status --wait` passed every time. |
+| Spares take the memory of new circuits | No spare is made any more. Those of earlier releases are imported with their jobs. |
+| The catalogue has lost entries, by a node's log; a dropped tombstone; a recovery of 42 s | There is no catalogue but in the import. The recovery only took time. |
+
+### No loss and no wrong answer
+
+| Find or lead | Why |
+|---|---|
+| `verify` refused a result of `a729cc34` on a one-way map | That file is not at hand. 48 syndrome circuits ran under three sets of options, and their directions were judged from the text. `verify` refused 12 of the 144 results of `a729cc34`, all with a free layout, and each did go against a pair. It refused none of 0.4.0's. Those go against a pair only where the input does and the layout is kept. |
+| A carried, cut circuit stayed stale after a partition | `stale` claims nothing false. Three such jobs ended final, with their carried gain, after three replicas of a group had been paused for 5, 15 and 35 s of their 30. Paused nodes are no true partition, and that was not tried. |
+| `rccx` beside `RZZ` doubles the gates | The result is right, but dear. `test_known_issue_rzz_beside_a_lowered_rccx_are_doubled` |
+| `orphan-moved` once claimed a loss | The check was wrong, and not the product. |
+| The limit on a proof's work has gaps | They cost time. Those of `verify` are among the [known issues](../docs/known-issues.md). |
+| Little gain behind a slow uplink; overruns and `unknown` saves under load; a busy core | They cost time or gain. `unknown` confirms nothing. None was tried again. |
+| Other tools refuse some results | They refuse aloud. Those of PennyLane and PyZX that were shown have tests among the known issues. |

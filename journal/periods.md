@@ -82,6 +82,6 @@ the steps, and on 24 from 203 to 196.
 
 - **One proof with angle variables.** A lemma has at most 32 gates, and is fixed when a job starts. The proof is one rewrite for each slice of up to 11,000 cx, at 50 to 200
   steps for each, which is a few percent of the search's time.
-- **One search for many workers or slices.** Each slice searches its own ring, and pays about two cx for each qubit at its ends. With 15 ms a gate, a
+- **One search for many workers or slices** (for slices, see [one ring](one-ring.md)). Each slice searches its own ring, and pays about two cx for each qubit at its ends. With 15 ms a gate, a
   ring has hundreds of thousands of steps for each cx anyway. With 1 ms or less, large sparse circuits gain little.
 - Periods on other qubits, or whose Clifford operation is not the identity, are left to the scout's copies.

@@ -432,3 +432,150 @@ No result was wrong, and nothing saved was lost.
 
 Testers found ten kinds of false answer in `a729cc34`, on which the check had held. The judge had a rule for nearly each, but no scenario led there. `answer_scenarios.py` now has nine, and the judge one more rule.
 On `a729cc34` eight failed in their first run. `routed-hot-spot` failed in one run of three, like the script that it follows.
+
+## After control and owners
+
+Most scenarios ran unchanged. Those that named the catalogue, coordinators or closures now harm voters and owners, and five rules changed.
+
+| Was | Is | Why |
+|---|---|---|
+| A fresh result with three replicas away needs a closure in their logs | A circuit that still ran without control or its files is not final, and every final result has the same bytes | The owner has its own checked copy, so the searched group's majority no longer matters. |
+| No read ever beats a fresh result | No result and no count of `jobs` does. After a fault, a `store best` from the last 3 s or later may. | A stalled steward may now cost gain, where it used to cost finality. |
+| A client that is cut off writes its last best | It exits with 1 and names the `fetch` | It holds no circuit. |
+| Four of five serve a new job after a blackout | They do after `cluster recover`; seven of eight do by themselves | Five voters cannot tell an old disk without the fifth. |
+| A job goes on gaining after an upgrade | It keeps its diffs and its best | Imported jobs are not searched. |
+
+The last three promise less than before. The first run found no wrong answer and no second final result. It found these, of which all but the last had held in 0.2.0:
+
+| Scenario | Found |
+|---|---|
+| `libraries-lost` | Nodes that had lost their libraries were called ready, since a start no longer opened finished jobs. One more lost disk then stranded 101 groups. |
+| `at-the-deadline`, `three-dead`, `storm` | `optimize` wrote bare inputs, up to 2 s late, when control or an owner was silent at the end. |
+| `four-of-five` | Four replicas saved nothing if the cluster had a node that only searches. |
+| `slow-links` | Groups and owners went to slow nodes, and two of seven circuits were never searched. |
+| `group-moved` | `status` advised deleting a job whose replicas were only away. |
+| `control-behind` | `store export` of a cut circuit needed control. |
+| `owners-cut-off` | `fetch` waited 100 s for a deposed owner that answered pings. |
+
+A wrong guess: `minority-early`, `group-moved` and `control-away` first seemed to show workers that had stopped. Their search threads, which run at low priority, had got 3% of a core.
+Rules about gain say nothing on a machine that is that busy. All three held on a quieter one, with a later build.
+
+## The run on `cc242ee9`
+
+`quick` holds on `cc242ee9`. No one build has had a whole run of `full`. 107 of its 124 scenarios were run on that commit or shortly before, on five cores of an overloaded machine,
+and **96 held** in their last run. No result was wrong, and no circuit had two final ones.
+
+| Fails | How |
+|---|---|
+| `at-the-deadline` | An owner that was frozen across the deadline finished two gates worse than the stale result that `optimize` had written. With the owner or most voters frozen, `optimize` was 1.6 s late. Without the voters it wrote the input. |
+| `four-of-five` | `optimize` wrote the inputs, 1.3 s late, though `fetch` got a best. |
+| `slow-links` | Groups are placed on slow nodes, and two of seven circuits gained nothing. |
+| `files-unreachable` | One circuit's steward chose a better best just after its owner's last look, 4 s before the job ended. |
+| `unreachable-in-search` | A frozen owner finished at 211 two-qubit gates after `optimize` had written a stale 146, 1.8 s late. |
+| `holder-killed`, `extractor-killed` | On 500,000 gates they left 17% and 21% more than the yardstick. |
+| `workers-cut-off` | One worker made no try for 11 s. |
+| `huge-batch`, `asleep-wiped`, `asleep-damaged` | The first two ended 0.8 s and 1.5 s late. In the third, circuits went unsearched before any fault. |
+
+The last three rows may be due to the load. `0b55bb93` is meant to mend the frozen owner, and `8db2c66a` the inputs of `four-of-five`. Neither has been checked here.
+The crowds, the comparisons of gain and most faults of the first pass were not run.
+
+On eight one-core virtual machines (`7610616`) every rule held through real power loss on two machines, one of which
+came back with an empty disk, a partition of three against five, and then power loss on six at once: 8,089 acknowledged
+diffs, none lost.
+
+## Pieces, manifests and founding
+
+Ten scenarios are new. 83 of the 134 were run with seed 1, at loads of 40 to 490 on 32 cores. The builds were release builds of `318af7cf` and `9c3951bf`, and development builds of about `63f8086d`, of `7e773d36`,
+of `93bb1d31` with the fixes below, and of `86461eb9`. **Ten of 102 runs failed,** and all are listed. No circuit differed from its input, and nothing saved was lost.
+
+Of the earlier failures, `four-of-five`, `slow-links`, `files-unreachable`, `unreachable-in-search`, `holder-killed`, `extractor-killed` and `workers-cut-off` held. So did the four upgrades from `d82d189`,
+the other faults of the first pass, both comparisons of gain, and four of the five crowds. The scenarios of sleep were not run.
+
+| Failed | Build | How | Since |
+|---|---|---|---|
+| `fetch-deleted`, two runs of two | `93bb1d31`, `86461eb9` | Of eight jobs of 5 s, each deleted in turn, the last one and then the last three were never opened to workers. `optimize` said so, and exited with 1. The load was only 70. | **Open.** The cause is unknown. |
+| `crowd-regions-cut-off` | `9c3951bf` | After the heal, round 2 began above the best of round 1. For 2 s, fresh reads by new clients gave up to 416,733 after a watcher's 412,763. | **Open.** It breaks promise 4 for `store best`. The final result had 282,189. |
+| `old-hosts` | `318af7cf` | A listing was stale just after `status` showed all nodes ready, though with one group short. | Open. It errs on the safe side. |
+| `huge-batch` | `318af7cf`, `9c3951bf` | 5.9 s late on five shared cores, and 4.7 s on three. The cluster finished about 75 of its 702 circuits a second, and began too late for that. | Open. On seven cores it held, with 3 s to spare. |
+| `at-the-deadline` | `93bb1d31` | At a load of 400, no node began on a job of 10 s, before any fault. | It held in a run before and one after. |
+| `routed-libraries` | `93bb1d31` | 0.29 s late, at a load of 490 | It had held on the same build. |
+| `pieces-ended` | `63f8086d` | `jobs` showed a circuit in pieces as `waiting` throughout. A first `pieces-killed` therefore met no fault before its end. | `d24c25ee`. All seven scenarios of pieces were run again after it. |
+| `pieces-killed` | `93bb1d31` | [`status` claimed a loss](bugs/unused-group-called-lost.md). | `86461eb9`; one run held. |
+
+**Random batches.** Circuits of up to nine qubits had measurements, resets and conditions, and a manifest with random libraries, maps, layouts and depths. Each batch ran twice, the second time with `--from`:
+whole, in regions or in pieces, and locally or on a cluster. About 1,470 results equalled their inputs by state vectors, with Qiskit's reader and matrices, and kept to their maps and bounds.
+Eight Clifford circuits of 33 to 129 qubits kept their tableaus. This and trials by hand found:
+
+| Found | Since |
+|---|---|
+| A local circuit in pieces ignored its manifest, with exit code 0. | `1a901449` |
+| A killed run named a finished circuit in pieces as failed, and left its pieces for good. | `d24c25ee`, not checked again |
+| With no gain, a circuit in pieces was larger than its baseline. The client refused such a final result, or called it unchanged. | `aae7a285`. The baseline is now spelt in pieces too, so it can be larger than the whole circuit's: 1,235 gates for 1,204. |
+| [A job waited for another's placing, and a stop failed unplaced circuits.](bugs/waiting-to-be-placed.md) | `bbbac297` |
+| A run in pieces sets aside a cheaper earlier result with a free layout, even with `--layout free`. | Open. It says so, and keeps a copy. |
+
+### A reading of replaced tests
+
+These were read, and not run against planted bugs.
+
+| Change | As strict? |
+|---|---|
+| `df6a5dbd`: two planted bugs must now be caught on the disks | Yes, and sooner. But no planted bug must now be caught by a *reader's* check of promise 1, since the disks' messages begin alike. |
+| `df6a5dbd`: three have other scenarios | The same bugs and messages. No test runs those scenarios without the bug, so a false alarm would pass. |
+| `318af7cf`: fetches, advice and two rules of the judge | Stricter. Neither rule convicted a real record. |
+| `3c7bf8df`: folders that ran apart | Wider, and it demands untouched folders. The old case, on three nodes, behaves as before and has no test now. |
+| `3c7bf8df`: founding | More kinds of fault, but **the original one has 2 seeds for 40.** |
+| The blackout's clock; results that have gone back; the register measured into an output | Stricter |
+| `f783b3f1`, `8ab54ee8`: `rx` and `cz`; `ryy` for `rzz`; one `rzz` for two `cx` | Yes |
+| `f783b3f1`: native gates never become more | Yes for the counts. The order is free only where the gates were searched. |
+| `5dd1e645`: a free layout is carried | Stricter: it demands the whole gain with one try. |
+| The stay of a worker; the prover's losing parts; a last instalment; angles written anew | Yes, though the prover's expected count now comes partly from the code under test. |
+
+## The scenarios that had not run, and every feature at once
+
+The four `crossed` scenarios are new. Before them, `--from`, layouts, pieces and imported libraries had met zones and repair only in separate jobs, no zone had come back, and only `verify` had judged a placed result.
+
+All runs shared five cores, mostly two or three scenarios at a time, on a machine at loads of 20 to 490. A probe logged those cores' use and the time of a sync each second, so that a failure can be told from overload without a second run.
+On `35a4a57b`, 79 scenarios had 89 runs, 37 of them with a development build: the 51 that had not run, the new ones, and 24 others. `198a5477`, which shows only an owner's reported best, had 37 runs with a development build.
+Together that is 103 of the 138. **Eight runs of 126 failed. No circuit differed from its input, nothing saved was lost, and no circuit had two final results.**
+
+| Failed | Build | How | Whose fault |
+|---|---|---|---|
+| `whole-first-round` | `35a4a57b` | For 2 s after a cut, fresh reads gave up to 386,897 after 378,861. | The system's. It and `crowd-regions-cut-off` held after `3f41a352`, once each. |
+| `orphan-region-moved` | `35a4a57b` | A stale read cost 11,527, and its regions 17,582. | The system's. It held after the same commit. |
+| `control-away`, two of two | Both | A worker made no try for 11 and 14 s. | **The system's, and open.** See below. |
+| `crossed-storm`, one of four | `198a5477` | A placed circuit had last night's layout and a better result, but `carried` was 21 of 268. Its owner had been stalled for 17 s as it began. | **The system's, and open.** Probably a successor does not know that the stored layout was carried. |
+| `regions-flood` | `35a4a57b` | A failover took 5.14 s. | Overload. The victim also led control. The new steward's first best came after 2.2 s, but the check wants one after a fresh read, and the workers had about half a core each. |
+| `drains-and-joins` | `35a4a57b` | The job was final 1 s late. | Overload: a sync took 210 ms, where 1 to 5 were usual. |
+| `recent-upgrade` | `35a4a57b` | The earlier release's `optimize` was 1 s late. | The same minute's overload |
+
+**I first blamed the load for `control-away`.** But the idle node's processor time stood still, and a starved thread's would have crept on. A trace shows the cause. The worker's job ended while the only other circuit
+was still held whole for its first pass. Only a worker that starts with no tile asks for a standby, so this one was told to wait until the pass was over. Load only makes the pass last that long.
+
+The judge is stricter now: no fresh read may beat a final result, even after a fault in a job's last seconds. All runs on `198a5477` were judged so.
+
+### A reading of replaced tests
+
+| Change | As strict? |
+|---|---|
+| `8e5bcfa5`: without control, equal bytes only if the region keeps its majority | Only by the luck of placement. The test now picks its victims so that it always demands them. |
+| `8b107a1f`, `40f60d01`: moved seats without control | For what is promised now. **The first form, in which all five holders restart, fails today,** in two runs of two: they wait for control's word, as the guarantees say. |
+| `055d24bf`: a route is refined once and never again | Yes. The later laps are gone. |
+| `df2e3ad5`: a carried circuit is scouted sooner | Stricter, since a cold one must now not be. Pauli circuits are no longer covered. |
+| `815bed0c`: four of five need `cluster recover` | Stricter |
+| `f48e1cb4`: the fuzz target `carry` | No: no proof of regions was carried to other qubits any more. A new seed restores that. |
+| `3f41a352`: a gain that is spelt dearer | The assertions are the same. That the steward has chosen it is now inferred from a fresh read, and no longer seen. |
+| `9a106f38`: the simulation's last job has pairs that cancel, and faster cores | **Looser.** It shows that a healed cluster saves and returns a gain, but no longer one that takes a search. The old check [asked too much](cluster-simulation.md#the-last-jobs-gain) of a simulated core. |
+| `9a106f38`: a dozen seeds, and more until they have had their events | Yes. Every seed must hold, and the counts are the same. |
+| `0a595aff`: a longer pause; four stray logs. The replay test; the matcher's image; a stand-in for `scancel` | Yes |
+| A file with no include reads like one with it, but only if it has a `cx` | Yes, now that one with none must still have the same gates |
+
+## After the last fixes
+
+`checks first` ran on a release build of `c6257dd2`. Of 39 scenarios 38 held, `control-away`, `crossed-storm` and `huge-batch` among them.
+
+In `recent-rounds`, one stale `store best` of an imported circuit listed regions that did not add up to its cost. The cost was the best of all its rounds, and the regions were those last read.
+Such a read now lists no regions. The scenario then held once. No other test has that case.
+
+It ran again on `14d37875`, and 38 held. **`founding` failed, and that is open.** A repeated `submit --id` was refused as having other inputs, though the job had both of them and was gaining.
+By reading, control compares where an input is stored as well as what it is, and an upload that meets a fault goes on in another group. A later `submit` begins with the first group again.

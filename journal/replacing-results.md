@@ -70,3 +70,21 @@ With a new folder each night nothing is replaced, but the next `--from` names th
 after a kill. So a small mark, made at the start, names the folders behind it. It also tells the next run to look beyond an exact match, which is dear in a large folder.
 At first the mark went once this run's inputs had all their gain, which [lost that of the others](bugs/mark-went-before-all-was-carried.md). Keeping it whole would list one more folder each night
 for as long as any circuit is retired. So a run ends by listing only the proofs that it has not carried.
+
+## When nodes do the carrying
+
+Since owners run on nodes, the client no longer knows what each proof has for each input. Options, weighed by reasoning:
+
+| Option | Against |
+|---|---|
+| The client places every proof again | That is the work and the memory that a thin client is rid of. |
+| Claims come with each result | A proof may go only once *all* inputs have claimed. So all but the last result would copy their pairs, at the deadline. |
+| **Claims go into the note of a circuit's first round, which the client hears of anyway** | About 40 bytes in control for each proof that is tried |
+
+A result's own gain, in the search's gates, is an attachment of that result. The client takes claims and gain on the owner's word. A false word could cost an earlier proof, whose gain can be found again, and never gives a wrong result.
+A circuit whose owner made no round has made no claim, so its pair is copied. The client chooses among proofs by the same code as the owner, and does so itself only as a stand-in whose groups give nothing.
+
+A free layout is now carried too, so a night with no time can have another layout, on which the old diffs say nothing. The first guess was a flag for "the layout was not weighed". But time, memory, a stop and a missing `--from`
+all lead there. So a proof whose layout would fit claims what a result must gain to be as cheap as its own, whatever the cause.
+
+The proof of a huge circuit holds no copy of its input, so it has nothing for any other, and is replaced without a copy.

@@ -58,9 +58,33 @@ Both are known issues. The first is now [refused, and not misread](bugs/pennylan
 ## Idle qubits
 
 Braket's two readers differ. Its circuits count a barrier's qubits, and its simulator counts all operands of a gate that has a `gphase`. So a bare barrier stays bare, such an operand gets a gate that is only
-`gphase(0.0)`, and an unused highest hardware qubit gets an empty gate. A barrier inside a gate is still a known issue.
+`gphase(0.0)`, and an unused highest hardware qubit gets an empty gate. A barrier inside a gate is written inside one.
 
 The comparison also found that Braket drops the control from a `gphase` inside a controlled gate, so that it ran input and result as different circuits. A fence would have changed lowering, so such a Braket file is refused.
+
+## Files that define standard gates from `U`, and OpenQASM 2
+
+| Fault | Fix |
+|---|---|
+| A fence named the file's own `s`, which only the include had. | The result keeps the file's definition. |
+| OpenQASM 2 always got `qelib1.inc`. | If Braket has all its gates, it is treated as version 3 is. No spelling of `cx` suits both Braket and Qiskit, so Qiskit, which refuses such an input unless it has only `U`, now refuses its result too. |
+| The file's `cx` became `ctrl @ U` or `cx_custom`, and PennyLane has no `U`. | The frame notes the gate, and the writer gives it its name back. |
+
+Writing every controlled `U` as PennyLane's `U3` was rejected: where a file makes up for the phase of `U` with a `gphase`, a refusal would become a wrong circuit. Copying an unchanged file was rejected too, since a result would then depend on how its input was saved.
+
+| Seeded files with no include, most with such definitions | Before | After |
+|---|--:|--:|
+| Of 40,000: lowered results with an include | 16,687 | 751 |
+| Of 199: Braket reads the result as it reads the input, of 140 | 83 | 138 |
+| PennyLane, of 66 | 37 | 54 |
+
+The other results are refused, not misread. Qiskit differs on five inputs, as it did before. The one that was looked at defines `sx` with another phase, and controls it.
+
+The 40,000 also showed that 255 results did not read back, and so were never written. With a modifier on such a gate in a block, no definition from `U` counts as its standard gate, and that went for the result's own `h` too. Those results now have the include.
+
+## Depth with barriers
+
+Qiskit counts measurements in a depth, and no barriers. We counted both, so a barrier on one qubit could hide that a result was deeper on another. Barriers no longer count.
 
 ## The Qiskit pass's global phase
 

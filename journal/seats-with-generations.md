@@ -29,15 +29,18 @@ A seat moves, and its new holder catches up from peers 1 to 3. Peers 1 and 2 are
 that go on without the fifth. They save a record on the former holder and two current disks. With a second move and one more old disk, five such replicas catch up from each other. No message among them
 shows anything amiss, so only an outside word can.
 
-Waiting until all four peers have logged a move cures the first case, but not two moves at once. So both shortcuts need `Config::are_seats_confirmed` or `Replica::reseat`. While control is away, two
+Waiting until all four peers have logged a move cures the first case, but not two moves at once. So both shortcuts need `Config::are_seats_confirmed` or `Replica::confirm_seats`. While control is away, two
 replicas of a group can restart and catch up. After three restarts, those three wait.
+
+On five machines that would have cost too much: after a blackout control needs all five, so no four would ever go on without the fifth. A node therefore confirms the seats itself if it knows of no storing node outside the group.
+To fool that, a sixth node must have joined and taken a seat, and be in none of the four's cluster files or data folders.
 
 ## Merging a former holder's log
 
 `FormerLog` offers the log's entries to any current holder, which checks them as a peer's. The log may go once three current holders have acknowledged all of it. Saving its records again would have been refused by
 every halted group. Letting the former holder talk as a peer would need a second address for one seat.
 
-A log is kept for ever if its group never saves again, or if it has an entry that stands after one which nobody has. It does not bring its rule library.
+A log is kept for ever if its group never saves again, or if it has an entry that stands after one which nobody has.
 
 ## What went wrong on the way
 
@@ -52,14 +55,7 @@ A log is kept for ever if its group never saves again, or if it has an entry tha
 
 A status grows by 9 bytes, and a move costs each peer one event of 14 bytes. A log's first such event changes its title to format 4, so its index is made anew once. Throughput was not measured.
 
-The [exhaustive bounds](../docs/guarantees.md#model-check) are small. Two moves with one restart did not end in eight minutes, and found nothing by then. Random walks of 18 million steps, with up to five
+The [exhaustive bounds](../crates/sim/README.md#model-check) are small. Two moves with one restart did not end in eight minutes, and found nothing by then. Random walks of 18 million steps, with up to five
 moves and six restarts, found nothing. Neither the model nor the seeds have closures, and the model has no late statuses. Seeds 0 to 3,999 pass, with 7,711 moves.
 
-## What a node must still do
-
-`crates/store/src/replica/reseating.rs` has the calls. Besides:
-
-- Keep each replica's generation beside its log, and send to the holders that control names.
-- On `Stop::Replaced`, merge the log. Do not open the replica again.
-- Use a new start ID if a seat returns to a process that has held one in that group.
-- Void former holders in every count of a majority, with `Generations::replaces`. `BestRead` does. The reads of notes and of halted replicas' holdings do not yet; `Page` and `Stats` carry what they need.
+What nodes do with this is in [Healing](healing.md).

@@ -79,6 +79,31 @@ There 14 of 90 runs were late, against 30. **More time still gave a worse result
 Three more runs of those longer times kept 21,766 to 21,866, and I did not find the cause. One long proof of `multi_controls` on a starved core is my guess.
 The routed batch on one of those cores took 6.06 s of 6.
 
+## Half of tzap's time
+
+A later build won on only 10 to 12 circuits in half of tzap's time. **Side by side, most of that is noise: the yardstick moves.** tzap's time on a small circuit is mostly Python's start,
+which takes 0.12 to 0.24 s from run to run, and by how many run at once. Half of that lies around regraft's fixed costs, so the count jumps.
+
+| Wins (and tzap's median seconds), in three alternating runs | 32 at once | Eight at once |
+|---|---|---|
+| `3e887b54`, which had 21 to 24 | 18 (0.21), 9 (0.22), 17 (0.22) | 2 (0.12), 1 (0.12), 20 (0.21) |
+| `35a4a57b` | 8 (0.24), 13 (0.22), 10 (0.21) | 13 (0.19), 13 (0.18), 7 (0.17) |
+| That with the changes below | 24 (0.23), 22 (0.21), 12 (0.21) | 25 (0.17), 23 (0.13), 25 (0.16) |
+
+Low counts in the left column are mostly late runs: 3 to 12, 11 to 18, and 4 to 16 of 35. `35a4a57b` began its first pass about 3 ms later than `3e887b54`, which may be a real part of that.
+
+| Cost in a run of 0.1 s | Change |
+|---|---|
+| The last diffs had 10 ms. But a steward waited 20 ms between selections, and an owner 10 ms between looks. `adder_8` saved a fifth of its gates, and delivered next to none. | Both pauses shrink in a very short job. |
+| 30 ms were kept for writing. With the reports and the exit, that takes 11 to 17. | At most 15% of the time, and at least 14 ms. The table's build had 12% and 12 ms. |
+| The walks' matcher took 38 ms to build from its match orders. | The image holds it compiled, in 0.16 MB more. |
+
+They were measured only together, and the first two have no test of their own. [The final build](against-0.2.0.md#against-tzap) wins on 23 to 27.
+
+**What is left.** Of the 26 ms before the first search, the image takes 6, the stages' rules 6, and reading the memory limits 3. Most of the rest is the start of the process and its threads.
+The roofline is about 8. On a large circuit the profile is flat. Reading, three graphs, writing and reading back take half of the core in such a run, and a fifth of the time is kept back and not used.
+I left that margin, since a late result is worse than a lost race.
+
 ## Wrong guesses
 
 - A profile put a quarter of the start into clearing huge pages. Without them the first pass began later: at 79 to 82 ms, against 63 to 69.

@@ -30,3 +30,19 @@ themselves by up to 10%.
 
 What is left in the late case is the takeover. In three traces it began about 3 s after the links had narrowed, since the steward looks silent and its successor
 must be sure of its own link. A killed process refuses connections, and is replaced at once. Workers behind the slow links also still take first passes, and lose them after 2.5 s.
+
+## Once control placed the groups
+
+The ballast went with the client's placement. Control knew only of late heartbeats, which are short, so two of seven circuits came back unsearched.
+
+| Option | |
+|---|---|
+| The leader pads its orders | 24 MB from one machine for a thousand nodes. And a leader that is itself behind the slow link learns nothing. |
+| Nodes test their links all the time | As above: it is for ever, and still misses a link that has just narrowed. |
+| **Before it places a group, the leader has each node send the ballast to a peer** | One call and one short report for each node, at most once in 15 s, and none in an idle cluster or one of five. |
+
+Only the last was built. A node tries up to three peers, since the peer may be the slow one. Slow nodes are then taken last, for seats and for circuits to own, unless they are over a third of all.
+Up to 128 nodes, new groups wait for the verdicts. A larger cluster goes by the last ones, so its first groups after a quiet time are placed blind.
+
+A slow node keeps its vote, and a slow leader its lead. An overloaded leader would fail the test too, and an election is the last thing that it needs.
+The limit of 200 ms is absolute, so a node with a round trip of over 100 ms to all three peers also counts as slow.

@@ -18,6 +18,19 @@ its report. The client now runs in the background, where `wait` covers it.
 
 All the `slurmd` shared one disk, and none was really cut off.
 
+### Again, with jobs that the cluster owns
+
+The same Slurm and six `slurmd`, with spaces and accents in the folders' names. Every result verified, and no replica or key was left.
+
+| Case | Outcome |
+|---|---|
+| Undisturbed, on one, two and six machines | Final results |
+| One of six machines set down | Final results, on time |
+| A TIME that does not fit | Refused, with the `--time` to give |
+| `scancel --batch --signal USR1`; Slurm's own signal before the time limit | The best so far, final |
+| `scancel` | At first [the bare inputs](bugs/slurm-cancel-lost-the-gain.md). Now the best so far, 3 s later. |
+| The same with `KillWait=1` and 540,000 gates | The best so far: Slurm allowed a few seconds more than that. A kill in mid-write was not reached. |
+
 ## systemd
 
 `systemd-analyze verify` accepted all three units, and their commands worked by hand. That missed three

@@ -51,3 +51,5 @@ if it has answered the last call. The script then holds with deaths 30, 15 and 8
 - A group that has lost its majority takes no saves, and its reads stay stale. A running job moves on; a group from `store create` does not: `known_issue_a_group_of_no_running_job_takes_no_saves_after_a_third_death`.
 - A stale read of a spare that has had to weigh diffs itself may be a little better than a later read of its group, if that comes back open.
 - A selection or rewrite that only an earlier release would have accepted is refused by the spare, and the copy stops there.
+
+**Since 0.4.0** there are no spares and no catalogue. Control [moves seats](../docs/protocol.md#successors) instead, and spares are only read, in imported jobs.

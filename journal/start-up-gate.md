@@ -101,4 +101,6 @@ Its first 700 seeds found one real fault, which is in [cluster epochs](cluster-e
 - A lost disk counts until its node has passed the gate. A retired voter that is wiped never does. So it uses up one of the two, as far as the
   membership that it belonged to is concerned.
 - Of three voters with one dead, neither of the others can restart. Shrink the voters, or replace the dead one, at once.
-- A founding needs every founder, until a majority has caught up.
+- A founding needs every founder, until its first entry is written.
+- Four of five cannot go on after a blackout. A command may be on the absent one and on two whose volumes have gone back to a snapshot, which leaves no sign.
+  That is the planted bug `LeaveOutOneMore`. The store [goes on, stale](four-of-five.md), since a set can take the missing records later. A log cannot.

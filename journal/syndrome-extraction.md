@@ -74,6 +74,7 @@ Finding the gates of all 125 takes 2.1 s where it took 1.0 s, and with resets 4.
 
 Those figures, and the ones below, are from before [routed codes were held whole](bugs/syndromes-not-recognised.md).
 
+
 ## False positives
 
 146 public and generated circuits with no measurement and 2,036,173 two-qubit gates:

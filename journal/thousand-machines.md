@@ -90,7 +90,7 @@ were cut off for a minute.
 
 14,648,732 cx became 7,285,848 after 60 s, 7,021,327 after 300 s, 6,911,145 after 600 s and 6,799,631 at the end. Every result was on time
 and verifies, the 50 routed circuits stayed routed, and on the largest circuit, which we watched, no saved diff was lost and the best never got worse.
-[Performance](../docs/performance.md#the-night) has the rest. There were 158 takeovers; we have not told those that the faults called for from false ones.
+[Performance](runs-of-e74ece1.md#the-night) has the rest. There were 158 takeovers; we have not told those that the faults called for from false ones.
 
 **The aim of leaving a quarter fewer than `b029919` was missed.** On a tenth (`generate --circuits 30 --gates 3M --seed 2027`, 1,407,110 cx, 40 machines
 each for 20 minutes, no faults, one run each), with routed circuits kept routed:

@@ -10,7 +10,7 @@ use regraft_rules::Library;
 
 fn image(name: &str) -> Vec<u8> {
     let library = Arc::new(Library::named(name).expect("it is built in").with_lemmas());
-    library.image(&Matcher::new(library.clone()).match_orders())
+    library.image(&Matcher::new(library.clone()).image())
 }
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -4,11 +4,12 @@
 #   sbatch --nodes 40 [--time MINUTES] optimize.sbatch INPUT OUT [TIME]
 #
 # TIME is 20m unless given, as in 90s or 1h30m. The allocation must be at least 4 minutes longer.
-# To end early with the best so far, use `scancel --batch --signal USR1 JOB`. A plain `scancel` stops
-# the nodes too, and kills the client after Slurm's KillWait, which may be too soon for a large batch.
+# To end early with the best so far, use `scancel --batch --signal USR1 JOB`. A plain `scancel` leaves
+# only Slurm's KillWait to write the results, which may be too short for a large batch.
 #
 # `regraft` must be on PATH, and the current folder on a file system that all machines share.
-# Replicas go to each machine's own disk, under $TMPDIR. The nodes have $REGRAFT_START_TIME to start, or 2m.
+# Replicas go to each machine's own disk, under $TMPDIR. The nodes have $REGRAFT_START_TIME to start, or 2m,
+# and listen on $REGRAFT_PORT, or 7411.
 
 #SBATCH --job-name regraft
 #SBATCH --exclusive
@@ -26,7 +27,7 @@ time=${3:-20m}
 # begun, a short run on this machine gives the results.
 job_before_client=
 end_early() {
-    trap '' USR1
+    trap '' USR1 TERM
     local code=143
     if [ -n "$job_before_client" ] && [ $! != "$job_before_client" ]; then
         kill -TERM $! || true
@@ -59,7 +60,8 @@ dir=$(mktemp -d "$PWD/regraft-cluster.XXXXXX")
 waiter=
 stop() {
     [ -z "$waiter" ] || kill "$waiter" || true
-    scancel --quiet --signal TERM "$SLURM_JOB_ID" || true
+    # Slurm takes no signal for a job that it has cancelled, but srun still passes one on.
+    scancel --signal INT "$SLURM_JOB_ID" || jobs -p | xargs -r kill -USR2 || true
     wait
 }
 trap 'stop; rm -rf "$dir"' EXIT
@@ -67,7 +69,7 @@ trap 'stop; rm -rf "$dir"' EXIT
 # A node's name is Slurm's name for its machine. The first machine also runs the client, which
 # checks every proof, so it does not search unless it is alone.
 scontrol show nodes --oneliner "$SLURM_JOB_NODELIST" |
-    sed -E 's/^NodeName=([^ ]+).* NodeAddr=([^ ]+).*/\2 name=\1/' >"$dir/hosts"
+    sed -E "s/^NodeName=([^ ]+).* NodeAddr=([^ ]+).*/\2${REGRAFT_PORT:+:$REGRAFT_PORT} name=\1/" >"$dir/hosts"
 if [ "$SLURM_JOB_NUM_NODES" -gt 1 ]; then
     sed -i "/ name=$SLURMD_NODENAME\$/s/\$/ search=no/" "$dir/hosts"
 fi
@@ -88,7 +90,7 @@ start() {
     # The loss of one machine or node must not end the others, nor the job.
     # shellcheck disable=SC2016 # Each machine expands these for itself.
     srun --overlap --ntasks-per-node 1 --cpu-bind none --no-kill --kill-on-bad-exit=0 --wait 0 --task-epilog "$dir/clean" "$@" \
-        bash -c 'exec regraft node --cluster "$0" --name "$SLURMD_NODENAME" --data "$REGRAFT_DATA-$SLURMD_NODENAME"' \
+        bash -c 'exec regraft node --ignore-sigterm --cluster "$0" --name "$SLURMD_NODENAME" --data "$REGRAFT_DATA-$SLURMD_NODENAME"' \
         "$dir/cluster.toml" &
     regraft status --cluster "$dir/cluster.toml" --wait "${REGRAFT_START_TIME:-2m}" >"$dir/status" &
     waiter=$!
@@ -99,9 +101,9 @@ start() {
     return "$code"
 }
 
-# A new catalogue needs all of its machines, so the cluster begins again if it lacks one.
+# A new cluster needs two thirds of its machines, and begins again with fewer if it lacks more.
 only=()
-while ! start "${only[@]}" && grep -q '^cannot read the catalogue' "$dir/status"; do
+while ! start "${only[@]}" && grep -q '^control has no leader' "$dir/status"; do
     awk 'NR == FNR { if ($3 == "down") down["name=" $1]; next } !($2 in down)' "$dir/status" "$dir/hosts" >"$dir/live"
     # After the second start, it goes on only while that leaves out more machines.
     if [ "${#only[@]}" -gt 0 ] && cmp -s "$dir/live" "$dir/hosts"; then
@@ -119,7 +121,9 @@ while ! start "${only[@]}" && grep -q '^cannot read the catalogue' "$dir/status"
     only=(--nodes "$count" --ntasks "$count" --nodelist "$names")
 done
 
-# In the background, so that traps run at once. One may do so before the next line.
+# In the background, so that traps run at once. One may do so before the client starts. From here on,
+# a cancelled job also keeps its nodes until the client has written.
 job_before_client=$!
+trap end_early TERM
 regraft optimize "$input" --cluster "$dir/cluster.toml" --time "$time" --out "$out" &
 wait $!

@@ -3,6 +3,7 @@
 One entry for each: who found it, how it showed, its cause, the fix, its cost and its test.
 
 - [A 33rd new job waited for an older one's first pass](33rd-new-job-waited.md)
+- [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
 - [An export got dearer, and a fetch made a job stale](a-read-spoilt-a-job.md)
 - [A copy from before a whole restore deletes a job again](abandoned-deletion-came-back.md)
 - [A node that was down for `undelete` deleted the job again](absent-node-deleted-a-job-again.md)
@@ -24,6 +25,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The best depended on when the extractor began](best-depends-on-timing.md)
 - [A written best was replaced by the bare input](best-fell-back-to-input.md)
 - [A fresh best was lost when disks were replaced after a closing](best-lost-after-half-closing.md)
+- [A running job's second fetch was dearer than its first](best-so-far-got-dearer.md)
 - [A better selection hid that a round's pick was lost](better-selection-hides-lost-pick.md)
 - [Braket refused the result of OpenQASM 2 with `ecr` or `iswap`](braket-refused-ecr-in-version-2.md)
 - [A Braket result gained a qubit](braket-result-gained-a-qubit.md)
@@ -33,6 +35,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A carried circuit never left a lost group](carried-circuit-never-moved.md)
 - [Carried diffs looked like a lost catalogue](carried-diffs-looked-like-a-loss.md)
 - [Carried gain was reported as redone](carried-gain-as-redone.md)
+- [Carried gain was never reported to control](carried-gain-was-never-reported.md)
 - [A cat state with no reset was only partly held](cat-state-was-partly-held.md)
 - [Deaths among the catalogue's machines add up](catalogue-has-fixed-seats.md)
 - [Added machines never widened a small catalogue](catalogue-never-widens.md)
@@ -40,6 +43,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A cheaper result gave way to a dearer one over braces](cheaper-result-in-other-words.md)
 - [A cheaper result on other pairs was replaced with no copy](cheaper-result-off-the-map.md)
 - [A cheaper result that verified was replaced by a worse one](cheaper-result-replaced.md)
+- [A rerun replaced a cheaper route of `rzz`](cheaper-route-of-rzz-was-replaced.md)
 - [The promise check demanded exit 0 from a job that could not save](check-demanded-exit-0-with-no-majority.md)
 - [The promise check missed answers that were wrongly fresh](check-missed-stale-answers.md)
 - [The promise check wanted a final result to be stale](check-refused-a-final-result.md)
@@ -61,6 +65,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`compare` overlooked an input that had failed](compare-overlooked-a-failed-input.md)
 - [A client near its memory limit now and then lost a result](compression-did-not-wait-for-memory.md)
 - [A final best was confirmed after its client had ended](confirmation-cut-off.md)
+- [A circuit whose time ran out as it was opened blamed control](control-blamed-at-once.md)
+- [Control confirmed a deletion on two disks](control-confirmed-on-two-disks.md)
+- [Control's log had no scrub](controls-log-had-no-scrub.md)
+- [A refused folder that had never voted was given control's log](copy-fetched-a-log.md)
 - [A copy that has run apart deletes a job of the original](copy-of-another-history.md)
 - [With two nodes down, one corrected bit ended all saving](corrected-bit-ended-saving.md)
 - [A report took its counts from a replica that was cut off](counts-from-cut-off-replica.md)
@@ -68,6 +76,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A dense crowd redoes gain](crowds-redo-gain.md)
 - [Ctrl-C gave up on a cluster that was still answering](ctrl-c-gave-up-on-a-sound-cluster.md)
 - [After a cut circuit had moved, `fetch` still needed old replicas](cut-circuit-needs-old-replicas.md)
+- [A client that was cut off wrote nothing for an input from a pipe](cut-off-client-lost-its-pipe.md)
 - [A cut-off worker with an exhausted tile idled](cut-off-worker-had-nothing-to-try.md)
 - [A worker that was cut off while it rested idled for 12 s](cut-off-worker-rested.md)
 - [Workers that were cut off looked like a lack of time](cut-off-workers-exit-0.md)
@@ -79,6 +88,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Circuits whose wardens were all dead went unsearched](dead-wardens-left-circuits-unsearched.md)
 - [A later fresh result was dearer once it was spelt](dearer-once-spelt.md)
 - [Deaths in turn added up](deaths-in-turn-added-up.md)
+- [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
+- [A result that removed no two-qubit gate was over twice as deep](deeper-for-no-two-qubit-gain.md)
 - [A library that defines `h` with T gates raised the T count](defined-gate-hid-rotations.md)
 - [A result held a gate that the library only defines](defined-gate-in-result.md)
 - [A kept definition lost its annotation](definition-lost-its-annotation.md)
@@ -150,6 +161,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An index with forged checksums passed a start](forged-index-passed-a-start.md)
 - [A log with forged checksums passed a start](forged-log-passed-a-start.md)
 - [A gain was never chosen once its ancestors were forgotten](forgotten-ancestors.md)
+- [A new group that lost two machines was never healed](founders-never-healed.md)
 - [A fresh best was lost when four replicas took a closure without the fifth](four-closed-too-early.md)
 - [A free layout doubled gates that needed no swap](free-layout-doubled-rzz.md)
 - [A free layout refused teleportation, and some circuits under a library that turns no gate](free-layout-refused-teleportation.md)
@@ -160,6 +172,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`--from` failed inputs that a cold run optimises](from-failed-sound-inputs.md)
 - [A full disk could still end every start, or keep the catalogue stopped](full-disk-ended-every-start.md)
 - [No job could be deleted once the disks were full](full-disks-could-not-be-emptied.md)
+- [Finished results could not be fetched from full disks](full-disks-hid-results.md)
 - [A batch that full disks kept out of the store exited 0](full-disks-no-fault.md)
 - [Full disks stopped every later night](full-disks-stopped-every-night.md)
 - [A node with a full disk was given new circuits](full-node-gets-circuits.md)
@@ -172,6 +185,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A group on two machines went on saving](group-on-two-machines-saved.md)
 - [A group that answered and could not save was called busy, and is not moved](group-that-answers-and-cannot-save.md)
 - [`fetch` took its guess at an earlier job's directions for the map](guess-became-the-map.md)
+- [A kill during a group's removal left its folder for ever](half-removed-group.md)
 - [A halted region lost the room for its next round](halted-region-lost-its-room.md)
 - [A circuit was halted for a round that did not fit](halted-without-room.md)
 - [Closing the terminal lost a local run's search](hangup-lost-the-search.md)
@@ -195,6 +209,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The names in a kept definition captured the file's own](invented-names-captured.md)
 - [A node whose host name has only an IPv6 address could not be reached](ipv6-name.md)
 - [Two jobs could share an ID](job-id-collision.md)
+- [Two nodes that joined on one host counted as two machines](joined-node-was-another-machine.md)
 - [Kept Quantinuum calls counted as nothing, and a cheaper result was lost](kept-calls-counted-as-nothing.md)
 - [Braket divided a kept gate's parameter as an integer](kept-gate-divided-integers.md)
 - [A free layout dropped the map's directions, and `verify` agreed](kept-layout-dropped-directions.md)
@@ -207,8 +222,11 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A `rules` command that died left part of a library](killed-write-left-part-of-a-library.md)
 - [A batch that did not fit in memory killed the client](large-batch-killed-the-client.md)
 - [A file whose text only just fitted ended the search of its batch](large-text-ended-its-batch.md)
+- [A whole restore refused the copy that was made last](last-copy-refused.md)
 - [A target whose pairs were all dead was used all the same](last-dead-pair-was-used.md)
 - [A job ended stale after a takeover on a busy machine](last-review-had-no-slack.md)
+- [A diff that is saved during a cut misses the next round](late-diffs-miss-the-next-round.md)
+- [A fault in the last seconds made `optimize` late, and cost it all gain](late-fault-made-optimize-late.md)
 - [Gain that was saved after a round's cut had to be found again](late-gain-not-carried.md)
 - [Notes of fetched results came too late, or were skipped](late-note-beat-a-final-result.md)
 - [A late round took the workers off the current one](late-round-wins.md)
@@ -221,6 +239,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`verify` accepted malformed lemmas, and `explain --lemma` any input](lemmas-unchecked.md)
 - [The library of a kept job was removed while its folder was away](library-pruned-on-a-guess.md)
 - [A replaced node was sent the rule library for every circuit](library-sent-for-every-group.md)
+- [After a deletion, short jobs were never searched](library-taken-for-present.md)
 - [A test of kept libraries raced the scrub](library-test-raced-the-scrub.md)
 - [A block's alias did not hide a register](local-alias-did-not-hide.md)
 - [On NFS a result's lock did not lock](lock-on-nfs.md)
@@ -228,6 +247,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The test of locks had a deadline in its set-up](lock-test-had-a-deadline.md)
 - [A log that was overwritten in place went on acknowledging](log-overwritten-in-place.md)
 - [Long angles let a short proof take gigabytes, or days](long-angles-in-a-short-proof.md)
+- [Long angles in the input lifted the limit on work to hours](long-angles-lifted-the-limit.md)
 - [A small bridge held `verify` for minutes](long-bridge.md)
 - [Long first turns left half of a batch unsearched](long-first-turns-left-no-time.md)
 - [One long line left others without an outcome](long-line-ends-save.md)
@@ -236,10 +256,12 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Running nodes kept a deletion that the catalogue had lost](lost-deletion-was-kept.md)
 - [A last entry that was damaged everywhere silenced its group](lost-last-entry.md)
 - [A round that had lost every log gave way to a worse one, marked fresh](lost-round-looks-restored.md)
+- [A manifest's options were dropped in silence](manifest-lost-its-options.md)
 - [Sending all but stopped with thousands of cut circuits](many-cut-circuits.md)
 - [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
 - [A node with many threads on a slow link got no first pass](many-threads-on-a-slow-link.md)
 - [The map check misjudged some loops](map-check-of-loops.md)
+- [A map of whole floats was refused](map-of-floats-was-refused.md)
 - [A gate on a pair that only the map has went either way](map-without-directions.md)
 - [The mark of a bad night went before all gain was carried](mark-went-before-all-was-carried.md)
 - [Braket's matrix gate was left off the map](matrix-pragma-off-the-map.md)
@@ -281,6 +303,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A batch within the limits aborted every node](node-memory-unbounded.md)
 - [A move by a node saved no spare](node-saved-no-spare.md)
 - [Nodes did not route with the built-in library](nodes-did-not-route.md)
+- [A pytket circuit on nodes with gaps stayed off the map](nodes-with-gaps-stayed-off-the-map.md)
 - [What a user had added inside a report was overwritten](notes-inside-a-report-lost.md)
 - [A catalogue with some history made every result stale](old-catalogue-makes-stale.md)
 - [An old cluster file with named nodes on two machines forgets `--allow-few-hosts`](old-file-forgets-few-hosts.md)
@@ -317,18 +340,22 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The Qiskit pass hung on a few hundred parameters](pass-many-parameters.md)
 - [One Qiskit pass in two threads mixed their layouts](pass-mixed-layouts-of-threads.md)
 - [Both passes raised ValueError on pi times a parameter](pass-pi-times-parameter.md)
+- [A pass cancelled the flags of a code whose readout was the user's own instruction](passes-cancelled-flags.md)
 - [The passes returned more gates than they were given](passes-made-circuits-worse.md)
 - [Results of the passes could not run on their device](passes-never-asked-the-target.md)
 - [A pause across the deadline threw a whole run away](pause-discarded-batch.md)
 - [The test of a paused client failed now and then](paused-client-test-hung-up.md)
 - [PennyLane's OpenQASM 3 reader took an input, and not its result](pennylane-cannot-read-results.md)
 - [PennyLane ran a result's `ecr` on the wrong wires](pennylane-misplaced-an-ecr.md)
+- [PennyLane ran `rzz` on new wires, and the cure for `ecr` declared a name again](pennylane-misplaced-an-rzz.md)
+- [A proof of periods stopped at a loss](periods-stopped-at-a-loss.md)
 - [Fences lost their phase](phase-of-fences.md)
 - [The Qiskit pass's result took minutes to bind](phase-slow-to-bind.md)
 - [A node's `pid` file stayed empty after a full disk](pid-file-stayed-empty.md)
 - [A long file was lowered differently on several threads](pieces-read-otherwise.md)
 - [A placed input was reported with no new pairs](placed-input-has-no-new-pairs.md)
 - [A free layout used qubits that are dead, or that the device lacks](placed-on-dead-qubits.md)
+- [A placed circuit had each `rzz` as two gates](placed-rzz-were-opened.md)
 - [Placing and fences took memory that was not counted](placing-and-fences-took-uncounted-memory.md)
 - [Placing many files, or a large unchanged result, overran `--time`](placing-and-unchanged-results-overran.md)
 - [Placing doubled a target's own gates](placing-doubled-a-targets-gates.md)
@@ -343,6 +370,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [pytket read a Quantinuum result with `cp` as another circuit](pytket-misread-cp.md)
 - [pytket's native gates came back as more `cx`](pytket-native-gates-doubled.md)
 - [The pytket pass broke a circuit that reads the shot number](pytket-shot-number.md)
+- [Qibo's `cu3` came back with another matrix](qibos-cu3-changed.md)
 - [Merged angles were wrong, or could not be bound](qiskit-adds-angles-wrongly.md)
 - [Qiskit results that their target could not run](qiskit-results-off-the-target.md)
 - [Qiskit results stalled `compose`, ended in phase gates, or lost their layout's registers](qiskit-results-that-qiskit-trips-on.md)
@@ -352,10 +380,14 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A passing read error erased an intact log](read-error-cut-the-log.md)
 - [Readers disagreed about a spare that was ahead of its group](readers-disagreed-on-spares.md)
 - [An unread terminal, or a slow reader of the log, held a run past `--time`](readers-held-the-end.md)
+- [A node was `ready` while its listings were stale](ready-with-stale-listings.md)
 - [A node was `ready` without its data](ready-without-data.md)
+- [Owners that were taken away in turn failed their circuit](reclaimed-owners-failed-a-circuit.md)
+- [`cluster recover` adopted the log of an upgrade that had been undone](recover-adopted-an-undone-upgrade.md)
 - [A redefined gate under a kept modifier was refused](redefined-gate-under-a-modifier.md)
 - [Carried gain that the nodes had not taken beat later fresh reads](refused-carried-gain-beat-fresh-reads.md)
 - [A diff that a cycle kept out was not tried again](refused-diff-not-tried-again.md)
+- [A refused folder was changed, now and then](refused-folder-was-tidied.md)
 - [A round that did not fit left its first regions behind](refused-round-leaked-groups.md)
 - [A refused `cluster up` replaced an earlier release's keys](refused-up-replaced-keys.md)
 - [Workers published nothing for 27 s in `regions-flood`](regions-flood-stall.md)
@@ -369,6 +401,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A file with two kinds of renamed gate got no result](renamed-gates-sort-otherwise.md)
 - [A renumbering that exchanged blocks of one shape lost gain](renumbering-exchanged-like-blocks.md)
 - [A repair could double a log](repair-doubled-the-log.md)
+- [Copies and a repair waited for each other](repairs-waited-for-each-other.md)
+- [A repeated `submit --id` was refused as another input](repeated-submit-was-refused.md)
 - [A proof of 510 bytes took gigabytes](replay-memory.md)
 - [A report had the counts from the time of a move](report-counts-stopped-at-a-move.md)
 - [The report forgot a move if the old group ended best](report-forgot-a-move.md)
@@ -388,7 +422,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A finished job's result was lost with the catalogue](result-lost-with-the-catalogue.md)
 - [A result did not load in its input's tool](result-names-clash.md)
 - [A result that did not verify was reported as checked](result-not-read-back.md)
+- [A result that had lost its include was valid](result-without-its-include-was-valid.md)
 - [Qiskit 2.3 could not load a result from QPY](results-failed-qpy-on-qiskit-2-3.md)
+- [`status` called a cluster ready whose results had gone back](results-gone-back.md)
+- [Two kinds of result with no include could not be read](results-with-no-include-were-invalid.md)
 - [Retiring nodes destroyed a job that had been cut](retiring-loses-rounds.md)
 - [A circuit whose saving was tried again had two groups](retried-circuit-had-two-groups.md)
 - [A library that defines `cx` in reverse gave results against the map](reversed-definition-off-map.md)
@@ -435,6 +472,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A night with little memory lost the gain that it could not carry](short-memory-lost-carried-gain.md)
 - [A time too short for an answer was blamed on the cluster](short-time-blamed-the-cluster.md)
 - [A moment's lack of memory took a group's majority](short-wait-stopped-a-group.md)
+- [`store best` could beat a final result, or call an old best fresh](shown-best-beat-the-final-result.md)
+- [`store best` went back at a new round, and could beat the final result](shown-best-went-back.md)
 - [A shuffle gave two entanglers one time](shuffle-gave-two-gates-one-time.md)
 - [A host's shutdown did not wait for its replicas](shutdown-did-not-wait.md)
 - [A cut circuit moved with no spare of its own group](silent-group-gets-no-spare.md)
@@ -446,6 +485,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Under a crowd, a new best came over 5 s after the extractor was lost](slow-takeover.md)
 - [A circuit behind a slow uplink started anew for ever](slow-upload-started-anew.md)
 - [A very slow worker kept a large first pass, and so cost more than a dead one](slow-worker-kept-a-first-pass.md)
+- [A cancelled Slurm job lost all its gain](slurm-cancel-lost-the-gain.md)
 - [The Slurm example gave no result if a machine never started](slurm-first-start.md)
 - [The Slurm example searched nothing if only its first machine started](slurm-nobody-searched.md)
 - [A machine that died in the Slurm example's second start left no result](slurm-second-start.md)
@@ -459,12 +499,16 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The report and `verify` counted a spelt input differently](spelt-input-counted-twice.md)
 - [PennyLane refused statements that a result had split](split-statements-were-refused.md)
 - [Plans of `stacks` that went unproved](stacks-unproved.md)
+- [A read without control beat the final result](stale-best-beat-the-final-result.md)
 - [A disk that stalled outside a sync was not noticed](stall-outside-a-sync.md)
 - [A circuit stayed on three stalled disks](stalled-disks-looked-ready.md)
 - [A file that stalled halfway kept its turn for memory](stalled-file-kept-its-memory.md)
 - [Stalled inputs kept later ones unread](stalled-inputs-held-others.md)
 - [With `--tries`, stalled inputs kept later ones unread](stalled-inputs-with-tries.md)
 - [Clients and nodes kept to a replica that answered but had no news](stalled-replica-followed.md)
+- [A voter whose disk had stalled was never replaced](stalled-voter-stayed.md)
+- [A stand-in reported carried gain as new](stand-in-called-carried-gain-new.md)
+- [A client that was behind wrote bare inputs](stand-in-had-no-chance.md)
 - [The wait for the catalogue ignored Ctrl-C and `--time`](start-ignores-ctrl-c.md)
 - [A circuit went unsearched while others got second turns](starved-holder-kept-a-circuit.md)
 - [A first pass that was starved in a job's last second passed for lack of time](starved-in-the-last-second.md)
@@ -480,7 +524,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [After a whole restore, a replica that was stopped at the start was never listed again](stopped-replica-never-relisted.md)
 - [A steward that had been stopped handed a first pass out again](stopped-steward-blamed-workers.md)
 - [Reads of a group from `store create` missed its spare, and left no mark](stored-groups-read-no-catalogue.md)
+- [The log of an abandoned group kept its node from being ready](stray-log-kept-node-unready.md)
 - [A steward that answered no request held a worker for 20 s](stuck-steward-held-workers.md)
+- [A job ended as much later as `submit` had waited for control](submit-wait-not-counted.md)
+- [A successor forgot that its layout was carried](successor-forgot-a-carried-layout.md)
 - [A first `init` that swapped the storing nodes advised `--allow-few-hosts`](swap-advised-few-hosts.md)
 - [One `swap` voided all directions of a one-way map](swap-voided-a-map.md)
 - [Swaps followed the final measurements](swaps-among-final-measurements.md)
@@ -497,13 +544,16 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A trickle of work kept all of a node's threads](threads-kept-by-a-trickle.md)
 - [A client that ended for lack of memory filled the rest with threads](threads-took-the-last-memory.md)
 - [On five to seven machines, losing three can stop a group and the catalogue together](three-of-seven-machines.md)
+- [The count of tries stood still while workers searched](tries-stood-still.md)
 - [A library that could not be written whole stayed in place](truncated-library-stayed.md)
 - [`fetch` of a routed `b029919` job wrote a proof that `verify` called damaged](turned-gate-in-a-version-2-proof.md)
 - [With costs on one-qubit gates, a better best was dearer once written](turning-had-a-cost.md)
 - [Turns for reading failed three kinds of batch that had fitted](turns-for-reading-refused-what-fitted.md)
 - [Two empty disks waited for each other, circuit by circuit](two-empty-disks-waited.md)
+- [A node that started without control waited for it twice](two-waits-for-control.md)
 - [An unchanged result kept a `cz` against the map](unchanged-cz-against-the-map.md)
 - [An `unchanged` result was reported in lowered gates](unchanged-result-counted-as-lowered.md)
+- [A large unchanged result overran `--time`](unchanged-result-overran.md)
 - [An `unchanged` result was lowered](unchanged-result-was-lowered.md)
 - [The passes refused operations that span qubits without coupling them](uncoupled-operations-refused.md)
 - [A job that was had back lacked diffs, and read fresh](undeleted-job-was-older-and-fresh.md)
@@ -519,6 +569,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An input that was too large to be read aborted its batch](unreadable-input-lost-its-batch.md)
 - [A circuit that Ctrl-C kept from being sent was called stale](unsent-circuit-was-stale.md)
 - [Added nodes that had not started blocked new circuits](unstarted-nodes-block-placement.md)
+- [`status` called a group lost that had never held anything](unused-group-called-lost.md)
 - [Rewrites that no input could use took a run's time and memory](unused-rewrites-took-the-time.md)
 - [A log line that could not be written was a panic](unwritable-log.md)
 - [`cluster up` on a copy used the original's nodes](up-on-a-copy.md)
@@ -528,6 +579,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`cluster up` hung over nodes of an earlier release](up-over-another-release.md)
 - [`cluster up` could not add a node after one was retired](up-reuses-a-name.md)
 - [An upgrade took a small catalogue for leave to save on few hosts](upgrade-guessed-few-hosts.md)
+- [A result returned its values in another order](values-changed-places.md)
 - [Nodes whose files had all gone founded their groups anew](vanished-files-founded-anew.md)
 - [Braket's noise simulator skipped the gates of a verbatim box](verbatim-box-folded.md)
 - [`verify` counted a turned input otherwise than the report](verify-counted-a-turned-input-otherwise.md)
@@ -539,10 +591,12 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A change of `status --wait` had no upgrade step](wait-between-moves-had-no-upgrade-step.md)
 - [`status --wait` called the peers of a silent node down](wait-blamed-healthy-nodes.md)
 - [A client with no memory left overran `--time` by half a minute](wait-for-memory-overran.md)
+- [`status --wait` passed though two nodes were parted from control](wait-passed-a-node-that-control-did-not-hear.md)
 - [`status --wait` passed though saves waited](wait-passed-though-saves-waited.md)
 - [Circuits that waited for the nodes' memory held up the rest, and had no fault](waited-for-memory-in-silence.md)
 - [Circuits that waited for the nodes' memory crowded each other out](waiting-circuits-crowded-each-other.md)
 - [A steward whose review had no memory kept its office](waiting-review-kept-its-office.md)
+- [A circuit that waited to be placed missed its deadline, or got no result](waiting-to-be-placed.md)
 - [Later diffs stood in for one that was unweighed](weighed-by-count.md)
 - [Ten gates on a wide register ran nodes out of memory](wide-registers.md)
 - [The pytket pass turned `YYPhase` round in a wide circuit](wide-yy-turned.md)

@@ -11,3 +11,5 @@
 **Cost.** The steps of carried rewrites take room in the client's spill file.
 
 **Tests.** `a_carried_circuit_moves_from_a_lost_group`, `a_group_that_is_lost_while_carried_diffs_are_saved_is_replaced` (cluster).
+
+**Since 0.4.0** there are no spares and no catalogue. A group that loses its majority goes on as a successor, from the logs that are left, so nobody needs the steps.

@@ -18,3 +18,5 @@
 What would help is [seats that move](../seats-with-generations.md) by a real agreement, which is a feature of its own. Until then, replacing a dead machine frees its seat.
 
 **Tests.** `known_issue_deaths_in_turn_among_the_catalogues_machines_add_up`, `known_issue_on_five_to_seven_machines_a_group_is_lost_with_the_catalogue`
+
+**Since 0.4.0** there are no spares and no catalogue. Control replaces a dead voter at once. Test: `deaths_in_turn_among_the_first_five_machines_stop_neither_control_nor_a_group`.

@@ -9,3 +9,5 @@
 **Fix.** Each node gives a spare to its groups that have stayed down to three replicas, and keeps it level. [Spares](../spares.md) has the design, the wrong first try and the cost.
 
 **Tests.** `spares::repair` (regraft): deaths in turn with saves between them, a finished job, a spare of a spare, and a short partition.
+
+**Since 0.4.0** there are no spares and no catalogue. Control gives a dead node's seats to others. Tests: `faults::deaths` (regraft).

@@ -5,7 +5,7 @@
 **Cause.** A pair's direction was read off the lowered input. Lowering spells a swap in both directions, gives a `cz` a direction that it does not have,
 and takes an own gate for the standard one that it equals. A kept statement also lost that own definition.
 
-**Fix.** Lowering cannot change, since every proof names its lowered input. So the file is expanded once more into an outline (`circuit/src/qasm/outline.rs`), in
+**Fix.** Lowering cannot change, since every proof names its lowered input. So the file is expanded once more into an outline (`qasm/src/outline.rs`), in
 which own gates are opened and built-in ones are marked as directed, symmetric or swaps. One function, `Library::direct`, ranks the map and those marks, for `optimize`,
 `fetch` and `verify`. It replaces two other second readings. A job stores its pairs with those directions. An own gate that avoids a direction is kept as `cx_custom`,
 but is compared as the standard gate, so earlier results still verify without the map.

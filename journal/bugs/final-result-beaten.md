@@ -7,7 +7,7 @@ and a round that the client had not heard of. Without a cluster, results were ma
 **Cause.** The client read the best once the steward seemed idle, and nothing kept anyone from saving a better one afterwards. It looked at
 earlier rounds only after a move of its own.
 
-**Fix.** The client makes a result [final](../../docs/regions.md#fresh-and-final). A closure (`store/src/closure.rs`) ends a group's selections, and
+**Fix.** The client makes a result [final](../../docs/guarantees.md#fresh-and-final). A closure (`store/src/closure.rs`) ends a group's selections, and
 `Ended` with `Founded` ends a circuit's rounds. A cut circuit is exhausted only in its last round. A coordinator carries a region whose majority
 is away, so what that saves meanwhile stays in the circuit. A result that no group holds is never stale.
 

@@ -15,3 +15,5 @@
 The second fix [missed groups from `store create`](stored-groups-read-no-catalogue.md), and [made sound groups stale](readers-disagreed-on-spares.md).
 
 **Left.** Without a client, a silent group cannot be fetched until its spare is made, even if the circuit has moved: `known_issue_without_a_client_a_silent_group_is_not_fetched_until_it_has_its_spare`.
+
+**Since 0.4.0** there are no spares and no catalogue. Repair moves seats, and gives none to a node that is full. Tests: `a_full_node_keeps_its_seats_and_gets_no_more`, `gain_that_repair_has_copied_outlives_the_going_back_of_all_five_first_replicas`.

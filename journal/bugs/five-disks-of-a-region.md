@@ -18,3 +18,5 @@
 What would help is a choice of how many copies to keep, or an archive outside the cluster. Both are features. Disks that die in turn do get a spare, and `optimize` has written the result and its proof to the user's folder.
 
 **Test.** `known_issue_a_result_is_lost_with_the_five_disks_of_one_region`
+
+**Since 0.4.0** there are no spares and no catalogue. A finished result is stored whole, and needs no region. Test: `a_result_outlives_the_regions_of_all_its_rounds`.

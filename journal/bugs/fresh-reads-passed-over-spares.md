@@ -15,3 +15,5 @@
 
 **Cost.** A sound group is stale while three replicas of the catalogue are away. So it is without three of its spare's, unless its final result is recorded, and a read waits for hung ones for up to `--timeout`.
 One more round trip for a group with a spare, and for `store create`.
+
+**Since 0.4.0** there are no spares and no catalogue. A read is fresh only once control has confirmed the seats. Test: `three_former_holders_that_are_cut_off_give_a_stale_best`.

@@ -17,4 +17,4 @@ An earlier result is refused if it divides an integer otherwise, even where the 
 
 **Not ours.** Braket's simulator applies `pow(2) @ g` to each gate of `g` in turn. A result has the specification's meaning there.
 
-**Tests.** `crates/circuit/tests/integers.rs`, and `test_an_argument_stays_an_integer_or_a_float` against Braket's simulator.
+**Tests.** `crates/qasm/tests/integers.rs`, and `test_an_argument_stays_an_integer_or_a_float` against Braket's simulator.

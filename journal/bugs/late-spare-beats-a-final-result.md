@@ -16,3 +16,5 @@
 | No steward for a spare of a circuit with a final result | The one left to try. A fresh read of such a spare must then not wait for weighing, and a spare that is open at the end must stop too. |
 
 **Test.** `known_issue_a_spare_that_is_made_after_a_final_result_beats_it_in_stale_reads`
+
+**Since 0.4.0** there are no spares and no catalogue. Control accepts one result for good.

@@ -20,7 +20,7 @@ The proof of 17 KB is now refused in 8 s on a loaded machine. All of 44 honest p
 
 **Cost.** The first 4 MiB of such a column are unpacked twice. The writer's blocks are of about 3 MiB. On a loaded machine, checking 256,000 steps took 0.28 s of CPU for 0.23 s, and a sum of 5,000 symbols 1.29 s for 1.15 s.
 
-**Open.** An input with long angles, or very many symbols, lifts the limit to hours. The budget does not cover the steps of lemmas, the last sum of phases, or a rewrite that a client with a key
+**Open.** An input with long angles, or very many symbols, lifted the limit to hours, [until that was capped](long-angles-lifted-the-limit.md). The budget does not cover the steps of lemmas, the last sum of phases, or a rewrite that a client with a key
 saves to a replica. `--from` decodes a proof's copy of the input without counting its angles.
 
 **Tests.** `crates/check/tests/check/proofs/allowance.rs`, and `only_a_large_block_keeps_other_large_ones_waiting`. No test covers the cache, or the work of a spelling.

@@ -4,7 +4,7 @@
 `verify` knew their order. PennyLane returns measurements as they are written, and read [0,1,1] for [1,1,0].
 
 **Fix.** The one function that writes results sorts the graph by its input first (`circuit/src/written_order.rs`). The stored input has that order, so
-jobs of earlier releases are fetched in it too. Proofs of version 4 [promise the order](../../docs/proofs.md#the-order-of-measurements), and the checker
+jobs of earlier releases are fetched in it too. Proofs of version 4 [promise the order](../../docs/proof-format.md#the-order-of-measurements), and the checker
 tests it by another method than the writer's. A cheaper earlier result in the output folder is written anew, with its proof.
 
 | Option | Why it lost |

@@ -17,5 +17,5 @@ way: a gate's parameter `tau`, a name in an `if` or `box` that hides a constant,
 Refusing a value with the name of an included gate (`input float t`), as the specification does, would break working files for no gain:
 no reader takes it differently.
 
-**Tests.** `crates/circuit/tests/names.rs`; `python/tests/test_names.py` against Braket's simulator;
+**Tests.** `crates/qasm/tests/names.rs`; `python/tests/test_names.py` against Braket's simulator;
 `released_proofs_of_unequal_circuits_are_refused` and `released_proofs_of_equal_circuits_verify`, on files that e74ece1 wrote.

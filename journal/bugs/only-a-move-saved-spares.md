@@ -19,3 +19,5 @@ nothing, and a busy node still answers pings.
 **Left.** The copy has only the time until the results must be written, since `--time` holds. The client keeps left regions of up to 500,000 gates in all, and copies larger ones only from a replica that answers.
 
 **Tests.** `spares::a_cut_circuits_own_group_gets_a_spare_though_no_region_moves` and `spares::a_client_saves_a_group_that_dies_too_late_for_a_move` (regraft).
+
+**Since 0.4.0** there are no spares and no catalogue. Every group is repaired, and an owner [saves copies](a-lost-group-left-its-owner-the-only-holder.md) if one is lost whole.

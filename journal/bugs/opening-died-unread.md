@@ -12,3 +12,5 @@
 **Cost.** None: the copy was kept anyway, and the diffs are checked once less.
 
 **Test.** `a_cut_circuit_outlives_an_opening_that_dies_before_it_is_read` (regraft).
+
+**Since 0.4.0** there are no spares and no catalogue. The owner has checked the carried diffs itself, and [saves copies](a-lost-group-left-its-owner-the-only-holder.md) if their group is lost whole.

@@ -17,5 +17,5 @@ A job that was stored with its own `x` unrenamed is read back without the renami
 
 **Not ours.** Braket's simulator leaves a `gphase` inside `g` uncontrolled in `ctrl @ g`. A result has the specification's meaning there.
 
-**Tests.** `an_own_gate_with_a_standard_name_gets_the_integers_that_it_got` and `a_library_gate_does_not_run_an_own_body_that_braket_rounds_in` in `crates/circuit/tests/integers.rs`,
+**Tests.** `an_own_gate_with_a_standard_name_gets_the_integers_that_it_got` and `a_library_gate_does_not_run_an_own_body_that_braket_rounds_in` in `crates/qasm/tests/integers.rs`,
 and `a_job_whose_own_gate_would_now_be_renamed_is_returned_unless_the_library_needs_the_name`.

@@ -8,4 +8,4 @@
 - **Cost.** A rerun writes such a result anew, even where it keeps its gates.
 - **Tests.** `test_no_reader_runs_an_ecr_on_other_wires`, `test_pennylane_reads_a_result_with_no_ecr_on_a_register`
 
-The fix has a fault, which a tester found. If the file has a name such as `bit[2] s` or `input float phase`, the include declares it too, and the result is not valid OpenQASM 3. Leaving the include out there would give the earlier result, whose `ecr` PennyLane misplaces with no error. So it stays: `known_issue_an_added_include_redeclares_a_name`.
+The fix has a fault, which a tester found. If the file has a name such as `bit[2] s` or `input float phase`, the include declares it too, and the result is not valid OpenQASM 3. Leaving the include out there would give the earlier result, whose `ecr` PennyLane misplaces with no error. It stayed until [another way to stop PennyLane](pennylane-misplaced-an-rzz.md) was found.

@@ -22,3 +22,5 @@
 **A silent spare** at first [counted as not ahead](fresh-reads-passed-over-spares.md).
 
 **Tests.** `a_job_ends_with_the_best_of_a_spare_that_is_ahead_of_its_group`, `every_reader_calls_a_final_result_fresh_that_only_a_spare_has`, and the second half of `a_stored_group_that_has_gone_back_is_read_from_its_spare`.
+
+**Since 0.4.0** there are no spares and no catalogue. A group has one set of seats, which control names to every reader.

@@ -15,4 +15,4 @@ have its names; `verify` does not ask it, so old proofs stand. The writer keeps 
 
 **Cost.** Frames have a third format; the first two still open. A standard result still verifies for a file with no include, as old ones must.
 
-**Tests.** `names.rs` and `fences.rs` in `crates/circuit/tests`.
+**Tests.** `names.rs` and `fences.rs` in `crates/qasm/tests`.

@@ -23,5 +23,5 @@ on their pairs already are unchanged. The 37 routed circuits, at 100,000 tries, 
 
 **What failed.** Directions in the ledger would refuse most swaps and bridges. A pair used both ways does not show that all are two-way, so it frees no other pair.
 
-**Tests.** `crates/circuit/tests/devices.rs`, `a_routed_circuit_keeps_to_its_pairs_and_their_directions`, `an_earlier_result_against_the_inputs_directions_is_not_kept`,
+**Tests.** `crates/qasm/tests/devices.rs`, `a_routed_circuit_keeps_to_its_pairs_and_their_directions`, `an_earlier_result_against_the_inputs_directions_is_not_kept`,
 `turning_gates_round_never_makes_a_result_dearer_than_its_input`.

@@ -14,7 +14,6 @@
 
 **Cost.** A search that might just have been set up is not tried. The limits lie below those at which generated circuits of 300,000 and a million gates first gained.
 
-**Left.** The last resort comes after 20 s, writes no report, and leaves `.part` files for the next run to remove. It was seen at 120 MB and below, and once after a million gates had gained under 490 MB:
-`known_issue_a_client_that_runs_out_of_memory_all_the_same_leaves_no_report`.
+**Left.** The last resort comes after 20 s. It was seen at 120 MB and below, and once after a million gates had gained under 490 MB. It [leaves a report](out-of-memory-left-no-report.md).
 
 **Tests.** `a_lone_input_that_is_far_too_large_for_its_memory_gets_a_result_or_an_error` and `a_batch_on_tries_outlives_an_input_that_can_be_read_and_not_searched`.

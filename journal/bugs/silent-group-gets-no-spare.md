@@ -21,3 +21,5 @@ A spare of the circuit's own group alone, saved ahead of need beside the catalog
 part of the input, so `fetch` would still fail.
 
 **Tests.** `a_cut_circuit_that_moves_gets_a_spare_of_its_own_group_though_that_is_silent` (cluster), `the_client_can_save_a_spare_of_each_group_that_it_has_left` (job).
+
+**Since 0.4.0** there are no spares and no catalogue. Replicas that cannot catch up go on as a successor. Test: `replicas_that_can_never_catch_up_still_hand_on_what_they_hold`.

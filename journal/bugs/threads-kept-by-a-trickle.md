@@ -10,3 +10,14 @@ The test failed whenever a burst had started all 32.
 **Cost.** A burst that comes after five quiet seconds starts its threads again.
 
 **Test.** `a_trickle_of_work_does_not_keep_the_threads_of_a_burst`, seen to fail.
+
+## The same on the line of `296f3b10`
+
+**Seen.** `idle_groups_hold_no_file_and_no_thread` failed once in CI, and in 2 of 100 runs on five crowded cores.
+
+**Cause.** A thread ended after 5 s without work. But a condition variable wakes the thread that has waited longest, so the scrub's work went to each in turn.
+The test failed whenever a burst had started all 32. My first guess was a log left open, from a misread line number.
+
+**Fix.** Idle threads end once no work has needed all of them for 5 s.
+
+**Test.** `a_trickle_of_work_does_not_keep_the_threads_of_a_burst`

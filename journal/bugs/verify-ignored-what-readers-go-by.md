@@ -17,7 +17,7 @@ The check of editions refused 48 more, since `e74ece1` always wrote 3.0. No read
 
 **Cost.** Results of `e74ece1` are now invalid if they lost a Braket qubit or such a definition. A rerun writes them anew. The sweep found no other release's result newly invalid.
 
-**Open.** A result without its include is valid, though other tools cannot read it. Those fail with an error, and give no wrong answer. Refusing it needs a
+**Open then, and [fixed since](result-without-its-include-was-valid.md).** A result without its include is valid, though other tools cannot read it. Those fail with an error, and give no wrong answer. Refusing it needs a
 list of the names that each reader knows without a definition, and any mistake in that would refuse a right result.
 
 **Tests.** `crates/regraft/tests/local/verify/readers.rs`.

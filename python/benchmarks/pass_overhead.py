@@ -15,8 +15,8 @@ from qiskit import QuantumCircuit, qasm2
 from qiskit.converters import circuit_to_dag
 from qiskit.transpiler import PassManager
 
-from regraft import Report, optimize
-from regraft._api import Options
+from regraft import Report
+from regraft._api import Options, optimize_listed
 from regraft._program import program
 from regraft.pytket import RegraftPass as PytketPass
 from regraft.qiskit import RegraftPass as QiskitPass
@@ -52,13 +52,13 @@ def to_pytket(circuit: QuantumCircuit) -> Circuit:
 def measure(name: str, run_pass: Callable[[], object]) -> None:
     marks = [perf_counter()]
 
-    def timed(source: Path, out: Path, **options: float) -> Report:
+    def timed(source: Path, out: Path, options: Options, job_list: Path | None) -> Report:
         marks.append(perf_counter())
-        report = optimize(source, out, **options)  # type: ignore[arg-type]
+        report = optimize_listed(source, out, options, job_list)
         marks.append(perf_counter())
         return report
 
-    with patch("regraft._exchange.optimize", timed):
+    with patch("regraft._exchange.optimize_listed", timed):
         result = run_pass()
     start, sent, returned, end = *marks, perf_counter()
     del result

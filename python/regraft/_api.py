@@ -3,25 +3,23 @@
 import os
 import re
 import warnings
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import Literal, TypedDict, Unpack
 
-from regraft._program import RegraftError, StrPath, run
+from regraft._program import NOTHING_CARRIED, WARNED, RegraftError, StrPath, run
 from regraft._results import Report, Verification
 
 Coupling = StrPath | Iterable[tuple[int, int]] | None
 
 
-class Options(TypedDict, total=False):
-    """How to search. Each option means what the flag of that name means to `regraft optimize`."""
+class JobOptions(TypedDict, total=False):
+    """How to search. Each option means what the flag of that name means to `regraft submit`."""
 
     time: float | None
     """Seconds for the whole batch."""
-    tries: int | None
-    """Instead of a time: tries for each circuit, with results that repeat."""
     rules: StrPath | None
     """A rule library: a file, or the name of a built-in one. With none or `"auto"`, a circuit in a
     device's gates comes back in them, and none comes back worse than it was written."""
@@ -35,14 +33,31 @@ class Options(TypedDict, total=False):
     syndromes: Literal["keep", "free"] | None
     """Whether syndrome extraction keeps its two-qubit gates in their order, as it does by default.
     With `"free"` a code may lose its distance."""
+    max_depth: float | Literal["none", "auto"] | None
+    """The most two-qubit depth of a result, as a multiple of its input's. By default that is 1.1
+    for a routed circuit that has a `coupling`, hardware qubits or a device's gates."""
+    from_: StrPath | None
+    """The output folder of an earlier job, whose results are the start as far as they hold. On a
+    cluster also a job's ID, or `"latest"` for the last finished job of the same `name`."""
+    seed: int | None
+    name: str | None
+    """What a cluster lists the job as."""
+    priority: int | None
+    """A higher one gets more of a cluster's cores."""
+    keep: float | None
+    """Seconds after its end at which a cluster deletes the job. By default it never does."""
+
+
+class Options(JobOptions, total=False):
+    """The same, and what only `regraft optimize` has."""
+
+    tries: int | None
+    """Instead of a time: tries for each circuit, with results that repeat."""
     cluster: StrPath | None
     """The `cluster.toml` of the cluster to run on."""
-    from_: StrPath | None
-    """The output folder of an earlier job, whose results are the start as far as they hold."""
     rewrites: StrPath | None
     """A file that carries the best rewrites from one run to the next."""
     threads: int | None
-    seed: int | None
 
 
 class CircuitsFailedError(RegraftError):
@@ -62,16 +77,16 @@ class InvalidProofError(RegraftError):
     """The proof does not show that the output equals the input."""
 
 
-def check_names(options: Options) -> None:
+def check_names(options: JobOptions, known: Set[str] = Options.__optional_keys__) -> None:
     """Fails on a misspelt option, as a call with plain keyword parameters would."""
-    if unknown := options.keys() - Options.__optional_keys__:
+    if unknown := options.keys() - known:
         raise TypeError(f"unknown option {min(unknown)!r}")
 
 
 def optimize(
     inputs: StrPath | Iterable[StrPath], out: StrPath, **options: Unpack[Options]
 ) -> Report:
-    """Optimises files, or folders of them, and writes each result and its proof into `out`.
+    """Optimises files, folders or manifests, and writes each result and its proof into `out`.
 
     Raises:
         CircuitsFailedError: some inputs could not be read or searched. The others are done.
@@ -95,13 +110,29 @@ def optimize_listed(
     """As `optimize`. A cluster job's ID is added to `job_list` before the job begins. A result that
     `is_turned_later` to the map's directions may go against them with no warning."""
     check_names(options)
-    warned = ["nothing is carried", *([] if is_turned_later else ["the map is taken"])]
-    paths = [inputs] if isinstance(inputs, str | os.PathLike) else list(inputs)
-    seconds = options.get("time")
-    time = None if seconds is None else f"{round(seconds * 1000)}ms"
+    with as_flags(options) as flags:
+        flags |= {"out": out, "job-list": job_list}
+        warned = (NOTHING_CARRIED,) if is_turned_later else WARNED
+        answer = run("optimize", as_paths(inputs), flags, warned=warned)
+    return judged(Report.from_json(answer, Path(out)), stacklevel=4)
+
+
+def as_paths(inputs: StrPath | Iterable[StrPath]) -> list[StrPath]:
+    """One path or many, as a list."""
+    return [inputs] if isinstance(inputs, str | os.PathLike) else list(inputs)
+
+
+@contextmanager
+def as_flags(options: JobOptions) -> Iterator[dict[str, object]]:
+    """The flags for `options`. They may name a file that goes with the context."""
+    times = {"time": options.get("time"), "keep": options.get("keep")}
+    spelt = {name: f"{round(each * 1000)}ms" for name, each in times.items() if each is not None}
     with _as_flag(options.get("coupling")) as coupling:
-        flags = {**options, "out": out, "time": time, "coupling": coupling, "job-list": job_list}
-        report = Report.from_json(run("optimize", paths, flags, warned), Path(out))
+        yield {**options, **spelt, "coupling": coupling}
+
+
+def judged(report: Report, stacklevel: int) -> Report:
+    """Raises or warns if `report` has bad news."""
     if report.failures or any(circuit.fault for circuit in report.circuits):
         raise CircuitsFailedError(report)
     for count, what in (
@@ -110,7 +141,7 @@ def optimize_listed(
     ):
         if count:
             message = f"{count} of {len(report.circuits)} circuits {what}"
-            warnings.warn(message, RuntimeWarning, stacklevel=3)
+            warnings.warn(message, RuntimeWarning, stacklevel=stacklevel)
     return report
 
 
@@ -149,6 +180,29 @@ def listed_pairs(coupling: Coupling) -> set[tuple[int, int]]:
         numbers = [*map(int, re.findall(r"\d+", text))]
         return set(zip(numbers[::2], numbers[1::2], strict=True))
     return set()
+
+
+def verify_batch(
+    inputs: StrPath,
+    out: StrPath,
+    *,
+    rules: StrPath | None = None,
+    coupling: Coupling = None,
+    layout: Literal["keep", "free"] | None = None,
+    threads: int | None = None,
+) -> dict[str, Verification]:
+    """Checks the result in `out` of each input of a folder or a manifest, and gives them by name.
+
+    Raises:
+        InvalidProofError: some result is invalid, missing or unreadable.
+        RegraftError: the inputs could not be listed.
+    """
+    with _as_flag(coupling) as pairs:
+        flags = {"rules": rules, "coupling": pairs, "layout": layout, "threads": threads}
+        verdicts = run("verify", [inputs, out], flags, codes=(0, 1, 2))["circuits"]
+    if failures := [f"{each['name']}: {each['error']}" for each in verdicts if not each["valid"]]:
+        raise InvalidProofError("\n".join(failures))
+    return {each["name"]: Verification.from_json(each) for each in verdicts}
 
 
 @contextmanager

@@ -6,7 +6,8 @@ a `box` with a `cx` on each pair that the operation couples. If qubits are to be
 a boxed `x` on each that it has a gate on, since a delay alone only waits. Classical wires are
 sent as spare qubits, or with a free layout as bits in a condition, since they need no site.
 Parameters go as inputs called `s0`, `s1`, and so on. The delay for a measurement or a reset follows
-a real one, by which the program orders measurements and finds syndrome extraction.
+a real one, by which the program orders measurements and finds syndrome extraction. It takes what
+is in a `box` to have gates of its own, so each of these is boxed if its operation has gates.
 
 A long circuit repeats its lines, and their two halves even more. So each distinct gate, list of
 wires and line is converted once, in both directions, and the rest are looked up.
@@ -47,7 +48,7 @@ PASS_SECONDS = 10.0
 # Without the include, a file whose gates all have Braket's names is answered in Braket's dialect.
 _HEADER = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
 _MARK = "box { x"
-_STAND_INS = ("m[", "reset ", _MARK)
+_STAND_INS = ("m[", "reset ", "box { m[", "box { reset ", _MARK)
 _DELAY = re.compile(r"delay\[(\d+)dt\] ?([^;]*;)")
 _DECIMAL = re.compile(r"-?[\d.]+(?:e-?\d+)?")
 _TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
@@ -86,6 +87,10 @@ def pass_options(options: PassOptions) -> PassOptions:
     return options
 
 
+def has_map(options: PassOptions) -> bool:
+    return options.get("coupling") not in (None, "auto", "input", "all")
+
+
 def names_a_library(options: Options) -> bool:
     """Whether results must be in the gates of one library, even if that makes them larger."""
     return options.get("rules") not in (None, "auto")
@@ -115,7 +120,7 @@ def _delete_or_warn(job: str, cluster: StrPath) -> None:
 
 
 @contextmanager
-def _collector_paused() -> Iterator[None]:
+def collector_paused() -> Iterator[None]:
     """Pauses the cycle collector, which would walk a circuit's objects again and again in vain."""
     was_enabled = gc.isenabled()
     gc.disable()
@@ -156,7 +161,7 @@ class Exchange(Generic[Operation]):
     ) -> None:
         self._qubits = qubits
         self._options = options
-        self.has_map = options.get("coupling") not in (None, "auto", "input", "all")
+        self.has_map = has_map(options)
         self._wires = {qubit: f"q[{index}]" for index, qubit in enumerate(qubits)}
         self._symbols: dict[Hashable, str] = {}
         self._expressions: list[Angle] = []
@@ -219,18 +224,21 @@ class Exchange(Generic[Operation]):
             gates = () if is_open else (on for on in gates if len(on) == 2)
         pairs = (pair for on in gates for pair in ([on] if len(on) == 2 else permutations(on, 2)))
         inside = "".join(dict.fromkeys(f" cx{self.operands(pair).rstrip()}" for pair in pairs))
-        line = f"{head or 'box'} {{ {line}{inside} }}\n" if head or inside else f"{line}\n"
-        acted_on = dict.fromkeys(acted_on) if self.has_map and self._is_free else ()
-        return "".join(f"{_MARK} {self._wires[qubit]}; }}\n" for qubit in acted_on) + line
+        acted_on = dict.fromkeys(acted_on)
+        is_boxed = head or inside or acted_on
+        line = f"{head or 'box'} {{ {line}{inside} }}\n" if is_boxed else f"{line}\n"
+        marked = acted_on if self.has_map and self._is_free else ()
+        return "".join(f"{_MARK} {self._wires[qubit]}; }}\n" for qubit in marked) + line
 
-    def measure(self, qubit: Hashable) -> str:
-        """The line that goes before that of a kept operation which measures `qubit`."""
+    def measure(self, qubit: Hashable, *, is_inside: bool) -> str:
+        """The line that goes before that of a kept operation which measures `qubit`. One that
+        `is_inside` a larger operation may be in any basis."""
         name = self._wires[qubit]
-        return f"m{name[1:]} = measure {name};\n"
+        return _line(f"m{name[1:]} = measure {name};", is_boxed=is_inside)
 
-    def reset(self, qubit: Hashable) -> str:
-        """The line that goes before that of a kept operation which resets `qubit`."""
-        return f"reset {self._wires[qubit]};\n"
+    def reset(self, qubit: Hashable, *, is_inside: bool) -> str:
+        """The same for a reset."""
+        return _line(f"reset {self._wires[qubit]};", is_boxed=is_inside)
 
     def run(
         self,
@@ -247,7 +255,7 @@ class Exchange(Generic[Operation]):
         options = self._options
         with _work_folder(options.get("proofs")) as folder, ThreadPoolExecutor(1) as checker:
             source = Path(folder, "circuit.qasm")
-            with _collector_paused():
+            with collector_paused():
                 source.write_text(self._text(lines), encoding="utf-8")
             report = _optimize_once(
                 source,
@@ -267,7 +275,7 @@ class Exchange(Generic[Operation]):
                 layout=options.get("layout"),
                 threads=options.get("threads"),
             )
-            with _collector_paused():
+            with collector_paused():
                 result = builder.circuit(self._read(report, builder), report.layout)
             if (phase := verdict.result().global_phase) is None:
                 raise RegraftError("the global phase of the result is not known")
@@ -339,6 +347,10 @@ class Exchange(Generic[Operation]):
             else:
                 constant += factor / math.pi if self._in_half_turns else factor
         return constant, parts
+
+
+def _line(statement: str, *, is_boxed: bool) -> str:
+    return f"box {{ {statement} }}\n" if is_boxed else f"{statement}\n"
 
 
 def _number(value: float) -> str:

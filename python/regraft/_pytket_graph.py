@@ -1,24 +1,28 @@
 """Lists the commands of a wide pytket circuit from its graph.
 
 pytket's own listing takes time in proportion to depth times width. Its graph comes quickly, but
-describes each operation only in words, with angles cut to six digits. So a rebase first swaps every
-rotation for a numbered tag, and the exact angles are looked up by the tag's description.
+describes each operation only in words, with angles cut to six digits. Where that leaves two gates
+alike, a rebase first swaps every rotation for a numbered tag, and the exact angles are looked up by
+the tag's description.
 """
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache
 from typing import cast
 
 from pytket.circuit import BarrierOp, Circuit, Op, OpType, UnitID  # type: ignore[attr-defined]
 from pytket.passes import RebaseCustom
-from pytket.predicates import GateSetPredicate
+from pytket.predicates import CompilationUnit, GateSetPredicate
 from pytket.utils.graph import Graph
 
 from regraft._exchange import Angle
 
 _FENCES = {OpType.Measure, OpType.Reset, OpType.Barrier}
 _TAG_BASE = 1000
+
+# pytket searches all wires for those of each command, so many in the time of one step.
+_WIRES_PER_STEP = 75
 
 
 def is_listable(circuit: Circuit, gates: set[OpType]) -> bool:
@@ -32,13 +36,40 @@ def is_listable(circuit: Circuit, gates: set[OpType]) -> bool:
     )
 
 
-def describe(circuit: Circuit, plain: set[OpType]) -> dict[str, list[Op]]:
-    """Rebases `circuit` to tags and `plain` gates, and returns what each description stands for.
+def listing_steps(circuit: Circuit, exact_from: int) -> float:
+    """What pytket's own listing costs for each gate, where a step is one wire in one layer. The
+    depth takes time to find, so below `exact_from` wires the answer is only a rough bound."""
+    width = circuit.n_qubits + circuit.n_bits
+    if width < exact_from or not circuit.n_gates:
+        return width
+    # `Circuit.depth` is as slow as the listing.
+    depth = circuit.get_resources().get_gate_depth().get_max()
+    return width * (depth / circuit.n_gates + 1 / _WIRES_PER_STEP)
 
-    That changes the circuit's phase, so read the phase afterwards.
-    """
-    meanings = {kind.name: [Op.create(kind)] for kind in plain | {OpType.Measure, OpType.Reset}}
-    meanings[OpType.Barrier.name] = circuit.ops_of_type(OpType.Barrier)[:1]
+
+def meanings_as_it_is(
+    circuit: Circuit, gates: set[OpType], plain: set[OpType]
+) -> dict[str, list[Op]] | None:
+    """What each description stands for, unless one stands for two of the `gates`."""
+    meanings = _meanings_without_angles(circuit, plain)
+    for kind in gates - plain:
+        for op in {tuple(it.params): it for it in circuit.ops_of_type(kind)}.values():
+            # A phase is on no wire, so no walk meets it.
+            if kind == OpType.Phase or op.get_name() in meanings:
+                return None
+            meanings[op.get_name()] = [op]
+    return meanings
+
+
+def _meanings_without_angles(circuit: Circuit, plain: set[OpType]) -> dict[str, list[Op]]:
+    meanings = {it.name: [Op.create(it)] for it in plain | {OpType.Measure, OpType.Reset}}
+    return meanings | {OpType.Barrier.name: circuit.ops_of_type(OpType.Barrier)[:1]}
+
+
+def describe(circuit: Circuit, plain: set[OpType]) -> tuple[Circuit, dict[str, list[Op]]]:
+    """`circuit` in tags and `plain` gates, with another phase, and what each description stands
+    for."""
+    meanings = _meanings_without_angles(circuit, plain)
 
     @cache
     def tag(last: Angle, middle: Angle, first: Angle) -> Circuit:
@@ -48,35 +79,36 @@ def describe(circuit: Circuit, plain: set[OpType]) -> dict[str, list[Op]]:
         meanings[op.get_name()] = [Op.create(kind, angle) for kind, angle in turns if angle != 0]
         return Circuit(1).add_gate(op, [0])
 
-    RebaseCustom(plain | _FENCES | {OpType.Phase}, Circuit(2).CX(0, 1), tag).apply(circuit)
+    unit = CompilationUnit(circuit)
+    RebaseCustom(plain | _FENCES | {OpType.Phase}, Circuit(2).CX(0, 1), tag).apply(unit)
+    tagged = unit.circuit
     # These are on no wire, so no walk meets them.
-    for op in circuit.ops_of_type(OpType.Phase):
-        circuit.add_phase(*op.params)
-    return meanings
+    for op in tagged.ops_of_type(OpType.Phase):
+        tagged.add_phase(*op.params)
+    return tagged, meanings
 
 
 def walk(circuit: Circuit) -> Iterator[tuple[str, tuple[int, ...]]]:
     """Each operation's description and wires, in a causal order. Wires count qubits, then bits."""
     graph = Graph(circuit)
-    following = {
-        (source, start): (target, end)
-        for (source, target), edges in graph.edge_data.items()
-        for start, end, _ in edges
-    }
-    widths = Counter(source for source, _ in following)
+    # A port is numbered by its node, plus `count` for each port before it.
+    count = max(graph.node_data) + 1
+    following, widths = {}, [0] * count
+    for (source, target), edges in graph.edge_data.items():
+        widths[source] += len(edges)
+        for start, end, _ in edges:
+            following[source + count * start] = target + count * end
     inputs = {name: node for node, name in graph.input_names.items()}
     units: list[UnitID] = [*circuit.qubits, *circuit.bits]
-    moving = [(wire, (inputs[repr(unit)], 0)) for wire, unit in enumerate(units)]
-    waiting: dict[int, dict[int, int]] = {}
+    moving = [(wire, inputs[repr(unit)]) for wire, unit in enumerate(units)]
+    waiting: defaultdict[int, dict[int, int]] = defaultdict(dict)
     while moving:
-        wire, place = moving.pop()
-        node, port = place = following[place]
-        while (width := widths[node]) == 1:
+        wire, port = moving.pop()
+        while (width := widths[node := (port := following[port]) % count]) == 1:
             yield graph.node_data[node], (wire,)
-            node, port = place = following[place]
-        arrived = waiting.setdefault(node, {})
+        arrived = waiting[node]
         arrived[port] = wire
         if len(arrived) == width:
             del waiting[node]
-            yield graph.node_data[node], tuple(map(arrived.__getitem__, range(width)))
-            moving += [(wire, (node, port)) for port, wire in arrived.items()]
+            yield graph.node_data[node], tuple(map(arrived.__getitem__, sorted(arrived)))
+            moving += zip(arrived.values(), arrived, strict=True)

@@ -30,6 +30,9 @@ Sites = tuple[int, ...]
 _Basis = frozenset[tuple[str, Sites]]
 """The gates that some sites have at any angle, each with its positions among those sites."""
 
+ROTATIONS = ("rzz", "rxx")
+"""The symmetric gates that devices run by angles from 0 to pi/2."""
+
 _STANDARD = get_standard_gate_name_mapping()
 # Qiskit's own checks do not ask a target about these.
 _UNLISTED = ("barrier", "store", *JUMPS)
@@ -65,8 +68,11 @@ class Fitter:
         return result if "global_phase" in self._target else _without_phase_gates(result)
 
     def couples(self, pair: Sites) -> bool:
-        """Whether a `cx` can be written on that pair."""
-        return self._template("cx", self._basis(pair)) is not None
+        """Whether a `cx` can be written on that pair, if only by a rotation with bounded angles."""
+        quarters = (_STANDARD[name].base_class(pi / 2) for name in ROTATIONS)
+        return self._template("cx", self._basis(pair)) is not None or any(
+            self._runs(CircuitInstruction(gate), pair) for gate in quarters
+        )
 
     def _runs(self, step: CircuitInstruction, on: Sites) -> bool:
         if step.name in _UNLISTED or step.name == "global_phase":
@@ -84,6 +90,9 @@ class Fitter:
         if step.is_standard_gate() and len(on) > 2:
             return self.fitted(step.operation.definition, on)
         if step.is_standard_gate():
+            # No template has one whose angles are bounded.
+            if step.name in ROTATIONS and self._runs(step, on[::-1]):
+                return alone(step.operation).reverse_bits()
             if (template := self._template(step.name, self._basis(on))) is not None:
                 values = dict(zip(_STANDARD[step.name].params, step.params, strict=True))
                 if any(isinstance(it, ParameterExpression) for it in step.params):

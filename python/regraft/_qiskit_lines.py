@@ -13,6 +13,7 @@ from qiskit.circuit import (
     Gate,
     Instruction,
     InverseModifier,
+    Measure,
     Operation,
     ParameterExpression,
     PowerModifier,
@@ -118,21 +119,28 @@ def _acted_on(operation: Operation, qubits: Sequence[Qubit]) -> Iterator[Qubit]:
 
 
 def _effects(
-    exchange: Exchange[CircuitInstruction], operation: Operation, qubits: Sequence[Qubit]
+    exchange: Exchange[CircuitInstruction],
+    operation: Operation,
+    qubits: Sequence[Qubit],
+    *,
+    is_inside: bool = False,
 ) -> Iterator[str]:
     """A line for each measurement and reset in `operation`. A device may have its own, such as
     `measure_2`."""
     if isinstance(operation, Gate | BreakLoopOp | ContinueLoopOp):
         return
-    if operation.name.partition("_")[0] == "reset":
-        yield from map(exchange.reset, qubits)
-    elif operation.num_clbits or isinstance(operation, ControlFlowOp):
-        if not (parts := parts_of(operation)):
-            yield from map(exchange.measure, qubits)
+    if parts := parts_of(operation):
         for part in parts:
             outer = dict(zip(part.qubits, qubits, strict=True))
             for inner in part.data:
-                yield from _effects(exchange, inner.operation, [outer[it] for it in inner.qubits])
+                on = [outer[it] for it in inner.qubits]
+                yield from _effects(exchange, inner.operation, on, is_inside=True)
+    elif operation.name.partition("_")[0] == "reset":
+        yield from (exchange.reset(qubit, is_inside=is_inside) for qubit in qubits)
+    elif operation.num_clbits:
+        # One with no definition may measure in any basis.
+        is_own = not isinstance(operation, Measure)
+        yield from (exchange.measure(qubit, is_inside=is_inside or is_own) for qubit in qubits)
 
 
 def _coupled(operation: Operation, qubits: Sequence[Qubit]) -> Iterator[Sequence[Qubit]]:

@@ -5,30 +5,62 @@ An operation with an error of 1 marks its pair or qubit as dead.
 
 from collections.abc import Container, Iterator, Sequence
 from itertools import combinations, permutations
+from math import pi
 from typing import NamedTuple
 
-from qiskit.circuit import CircuitInstruction, QuantumCircuit, Qubit
+from qiskit.circuit import CircuitInstruction, ParameterExpression, QuantumCircuit, Qubit
 from qiskit.transpiler import Target
 
 from regraft._exchange import PassOptions
 from regraft._program import RegraftError
-from regraft._qiskit_fit import Fitter, OffTargetError, Sites, dead_sites
+from regraft._qiskit_fit import ROTATIONS, Fitter, OffTargetError, Sites, dead_sites
 from regraft._qiskit_splice import JUMPS, has_blocks
 
-_ONE_QUBIT = ("rz", "sx", "x")
-_ENTANGLERS = ("cz", "ecr", "cx")
+_ENTANGLERS = ("cz", "ecr", "cx", *ROTATIONS)
 _IDLE = ("barrier", "delay", *JUMPS)
 
 
 def library(target: Target) -> str | None:
     """The rule library that is in the target's gates on most pairs, if any is."""
-    if not all(name in target for name in _ONE_QUBIT):
-        return None
-    gates = [name for name in _ENTANGLERS if name in target]
-    if not gates:
-        return None if _two_qubit_gates(target) else "rz-sx-x-cz"
-    return (
-        f"rz-sx-x-{max(gates, key=lambda name: len({frozenset(on or ()) for on in target[name]}))}"
+
+    def on_most_pairs(*names: str) -> str | None:
+        gates = (name for name in names if _has_every_angle(target, name))
+        return max(gates, key=lambda name: len(_pairs_of(target, name)), default=None)
+
+    if all(name in target for name in ("rz", "sx", "x")):
+        if not _two_qubit_gates(target):
+            return "rz-sx-x-cz"
+        if (gate := on_most_pairs("cz", "ecr", "cx")) == "cz" and _has_rzz_beside_cz(target):
+            return "rz-sx-x-rx-cz-rzz" if _has_every_angle(target, "rx") else "rz-sx-x-cz-rzz"
+        if gate is not None:
+            return f"rz-sx-x-{gate}"
+    if "rz" in target and any(_has_every_angle(target, name) for name in ("rx", "r")):
+        gate = on_most_pairs(*ROTATIONS, "cz")
+        return gate and f"rz-rx-{gate}"
+    return None
+
+
+def _has_every_angle(target: Target, name: str) -> bool:
+    """Whether the target has that gate at each angle which a library gives it."""
+    if name not in target:
+        return False
+    angles = target.operation_from_name(name).params
+    ends = (0.0, pi / 2) if name in ROTATIONS else (-2 * pi, 2 * pi)
+    return all(isinstance(it, ParameterExpression) for it in angles) and all(
+        target.instruction_supported(name, parameters=[end] * len(angles)) for end in ends
+    )
+
+
+def _pairs_of(target: Target, name: str) -> set[frozenset[int]]:
+    """The only one is empty if the gate is on all pairs."""
+    return {frozenset(on or ()) for on in target[name]}
+
+
+def _has_rzz_beside_cz(target: Target) -> bool:
+    """Whether each live pair with `cz` also has `rzz`."""
+    return _has_every_angle(target, "rzz") and (
+        None in target["rzz"]
+        or _pairs_of(target, "cz") - dead_sites(target) <= _pairs_of(target, "rzz")
     )
 
 
@@ -159,7 +191,7 @@ def _live_pairs(target: Target) -> list[tuple[int, int]] | None:
     is_complete = any(None in target[gate] for gate in gates)
     if is_complete and all(len(on) == 1 for on in dead):
         return None
-    best = (library(target) or "").rpartition("-")[2]
+    best = next((name for name in (library(target) or "").split("-") if name in _ENTANGLERS), None)
     pairs: set[tuple[int, int]] = set()
     for gate in sorted(gates, key=lambda name: (name != best, name not in _ENTANGLERS, name)):
         listed = permutations(range(target.num_qubits), 2) if None in target[gate] else target[gate]

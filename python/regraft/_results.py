@@ -1,8 +1,8 @@
 """What the program reports, as typed values."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from pathlib import Path
-from typing import Self
+from typing import Literal, Self
 
 from regraft._program import Json
 
@@ -13,10 +13,12 @@ class Counts:
 
     two_qubit: int
     gates: int
+    two_qubit_depth: int | None = field(default=None, compare=False)
+    """The most two-qubit gates on any path. Only a report has it."""
 
     @classmethod
     def from_json(cls, counts: Json) -> Self:
-        return cls(counts["two_qubit"], counts["gates"])
+        return cls(counts["two_qubit"], counts["gates"], counts.get("two_qubit_depth"))
 
 
 @dataclass(frozen=True)
@@ -47,11 +49,13 @@ class CircuitReport:
     """The name of the built-in rule library that it had, or the ID of another."""
     unchanged: str | None
     """Why the result is the input, if the best found was worse: `more_two_qubit_gates`,
-    `larger_or_deeper`, `more_rotations` or `against_a_direction`. The Qiskit pass adds
-    `off_target`."""
+    `larger_or_deeper`, `too_deep`, `more_rotations` or `against_a_direction`. The Qiskit pass
+    adds `off_target`."""
     coupling: str
     """The qubit pairs that the result was allowed: `all`, those of its `input`, or a `map`'s."""
     new_qubit_pairs: int
+    max_two_qubit_depth: int | None
+    """The two-qubit depth that the result was allowed, if there was a bound."""
     layout: Layout | None
     """Without one, each qubit starts and ends where it did."""
     syndrome_gates: int
@@ -79,6 +83,7 @@ class CircuitReport:
             unchanged=circuit["unchanged"],
             coupling=circuit["coupling"],
             new_qubit_pairs=circuit["new_qubit_pairs"],
+            max_two_qubit_depth=circuit.get("max_two_qubit_depth"),
             layout=Layout.from_json(circuit["layout"]),
             syndrome_gates=circuit["syndrome_gates"],
             stopped=circuit["stopped"],
@@ -117,6 +122,50 @@ class Report:
             job=report["job"],
             json=report,
         )
+
+
+@dataclass(frozen=True)
+class CircuitStatus:
+    """How one circuit of a job stands."""
+
+    name: str
+    state: Literal["unsent", "waiting", "running", "final", "stale", "failed", "imported"]
+    owner: str | None
+    """The node that sees it through."""
+    two_qubit_before: int | None
+    two_qubit: int | None
+    error: str | None
+
+    @classmethod
+    def from_json(cls, circuit: Json) -> Self:
+        return cls(**{each.name: circuit[each.name] for each in fields(cls)})
+
+
+@dataclass(frozen=True)
+class JobStatus:
+    """How a job stands."""
+
+    id: str
+    name: str | None
+    state: Literal["uploading", "running", "stopping", "finished"]
+    priority: int
+    seconds_left: float
+    two_qubit_before: int
+    two_qubit: int
+    """The count so far, of the circuits that have been read."""
+    threads: int
+    share: float
+    """The part of the cluster's search threads that work for it now."""
+    circuits: tuple[CircuitStatus, ...]
+    """Empty in the list that `jobs` gives."""
+    json: Json = field(repr=False)
+    """All that `regraft jobs --json` says of it."""
+
+    @classmethod
+    def from_json(cls, job: Json) -> Self:
+        circuits = tuple(CircuitStatus.from_json(each) for each in job.get("details", ()))
+        values = {**job, "circuits": circuits, "json": job}
+        return cls(**{each.name: values[each.name] for each in fields(cls)})
 
 
 @dataclass(frozen=True)

@@ -27,6 +27,8 @@ from regraft._exchange import (
     Exchange,
     Linear,
     PassOptions,
+    collector_paused,
+    has_map,
     names_a_library,
     pass_options,
 )
@@ -34,12 +36,21 @@ from regraft._pytket_maps import can_rename, renaming_pass
 from regraft._pytket_spares import Names
 from regraft._results import Layout
 
-__all__ = ["RegraftPass"]
+__all__ = ["RegraftPass", "optimize"]
 
 _Command = tuple[Op, Sequence[UnitID], str | None]
 
-# From this many wires on, walking the graph is quicker than pytket's list of commands.
-_WIDE = 200
+# For each gate, walking the graph takes as long as so many steps of pytket's own listing.
+_GRAPH_STEPS = 20
+
+# How many times as long it takes if the circuit must be rebased first.
+_REBASE_FACTOR = 3
+
+# pytket also searches all wires for those of each command, so many in the time of one step.
+_WIRES_PER_STEP = 75
+
+# The last so many commands foretell the pace of the rest.
+_SAMPLE = 500
 
 # A number with a numerator below this is meant as a binary fraction, and any other as a decimal.
 _SHORT_NUMERATOR = 4096
@@ -101,6 +112,13 @@ def RegraftPass(**options: Unpack[PassOptions]) -> BasePass:
     return renaming_pass(with_names)
 
 
+def optimize(circuit: Circuit, **options: Unpack[PassOptions]) -> Circuit:
+    """What `RegraftPass` makes of `circuit`, as a new circuit. That saves the copies and the
+    comparison that pytket makes around any custom pass, but fills no `CompilationUnit`'s maps."""
+    result, _ = _optimize(circuit, pass_options(options))
+    return circuit.copy() if result is circuit else result
+
+
 def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Names:
     """For each qubit of `circuit`, that of its `result` on which it starts."""
     sites = result.qubits
@@ -109,20 +127,25 @@ def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Name
 
 
 def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | None]:
-    """`circuit` is pytket's copy of the user's circuit, and may be changed."""
+    """With a free layout on a map, each node has its site's number, even if no qubit has moved."""
+    result, layout = _search(circuit, options)
+    if layout is None and options.get("layout") == "free" and has_map(options):
+        names = {qubit: Node(site) for site, qubit in enumerate(result.qubits)}
+        is_on_nodes = all(qubit.reg_name == "node" for qubit in names)
+        if is_on_nodes and any(old != new for old, new in names.items()):
+            result = result.copy()
+            result.rename_units(names)  # type: ignore[arg-type]
+    return result, layout
+
+
+def _search(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | None]:
     is_placed = any(qubit.reg_name in _DEVICE_REGISTERS for qubit in circuit.qubits)
     if is_placed and options.get("coupling") in (None, "auto"):
         options = {**options, "coupling": "input"}
     exchange: Exchange[_Command]
     exchange = Exchange(circuit.qubits, options, in_half_turns=True, definitions=_DEFINITIONS)
-    is_wide = circuit.n_qubits + circuit.n_bits >= _WIDE
-    # The graph is that of a rebased circuit, in which a YYPhase goes the other way.
-    turned = set() if options.get("coupling") == "all" else {OpType.YYPhase}
-    # Nor does it show the gates that a device may run as one.
-    hidden = turned if names_a_library(options) else _ENTANGLERS
-    from_graph = is_wide and _pytket_graph.is_listable(circuit, set(_NAMES) - hidden)
-    original = circuit.copy() if from_graph else circuit
-    lines = (_lines_of_graph if from_graph else _lines_of_commands)(circuit, exchange)
+    with collector_paused():
+        lines, rebased = _lines(circuit, options, exchange)
 
     def sites(layout: Layout | None) -> list[Qubit]:
         if layout is None or not exchange.has_map:
@@ -143,19 +166,66 @@ def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout |
     )
     result, phase, report = exchange.run(lines, builder)
     if result is None:
-        return original, None
+        return circuit, None
     # The program saw only the rebased circuit, and so could not compare with what was written.
     is_no_gain = report.layout is None and report.after.two_qubit >= report.before.two_qubit
-    is_unjudged = from_graph and is_no_gain and not names_a_library(options)
-    if is_unjudged and (result.n_gates > original.n_gates or result.depth() > original.depth()):
-        return original, None
-    return result.add_phase(circuit.phase + _total(phase)), report.layout
+    is_unjudged = rebased is not None and is_no_gain and not names_a_library(options)
+    if is_unjudged and (result.n_gates > circuit.n_gates or result.depth() > circuit.depth()):
+        return circuit, None
+    own_phase = (circuit if rebased is None else rebased).phase
+    return result.add_phase(own_phase + _total(phase)), report.layout
 
 
-def _lines_of_commands(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:
+def _lines(
+    circuit: Circuit, options: PassOptions, exchange: Exchange[_Command]
+) -> tuple[Iterator[str], Circuit | None]:
+    """The lines of `circuit` by the quickest way, and its rebased copy if they are of one."""
+    gates, width = set(_NAMES), circuit.n_qubits + circuit.n_bits
+    most_steps, meanings = math.inf, None
+    if width >= _GRAPH_STEPS and _pytket_graph.is_listable(circuit, gates):
+        # In a rebased circuit a YYPhase goes the other way.
+        turned = set() if options.get("coupling") == "all" else {OpType.YYPhase}
+        # Nor does it show the gates that a device may run as one.
+        hidden = turned if names_a_library(options) else _ENTANGLERS
+        if meanings := _pytket_graph.meanings_as_it_is(circuit, gates, _WITHOUT_ANGLES):
+            most_steps = _GRAPH_STEPS
+        elif not any(map(circuit.n_gates_of_type, hidden)):
+            most_steps = _GRAPH_STEPS * _REBASE_FACTOR
+    if (commands := _commands(circuit, most_steps)) is not None:
+        return _lines_of_commands(commands, exchange), None
+    if meanings is not None:
+        return _lines_of_graph(circuit, meanings, exchange), None
+    rebased, meanings = _pytket_graph.describe(circuit, _WITHOUT_ANGLES)
+    return _lines_of_graph(rebased, meanings, exchange), rebased
+
+
+def _commands(circuit: Circuit, most_steps: float) -> list[_Command] | None:
+    """pytket's own listing, unless it is on course for `most_steps` for each gate.
+
+    It takes a step for each wire in each layer. The depth cannot be asked for first: `depth` is as
+    slow as the listing, and `get_resources` crashes on some circuits.
+    """
+    width, count = circuit.n_qubits + circuit.n_bits, circuit.n_gates
+    commands: list[_Command] = []
+    layer: set[UnitID] = set()
+    layers = 0
+    for done, command in enumerate(circuit):
+        if done % _SAMPLE == 0:
+            steps = width * (layers / _SAMPLE + 1 / _WIRES_PER_STEP)
+            if steps * (count - done) > most_steps * count:
+                return None
+            layers = 0
+        if not layer.isdisjoint(units := command.args):
+            layer.clear()
+            layers += 1
+        layer.update(units)
+        commands.append((command.op, units, command.opgroup))
+    return commands
+
+
+def _lines_of_commands(commands: Iterable[_Command], exchange: Exchange[_Command]) -> Iterator[str]:
     head = cache(partial(_head, exchange))
-    for command in circuit.get_commands():
-        op, units, group = command.op, command.args, command.opgroup
+    for op, units, group in commands:
         if group is None and (kind := op.type) in _NAMES:
             yield head(kind, *op.params) + exchange.operands(units)
         else:
@@ -169,18 +239,20 @@ def _keep(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID], group: 
     return "".join(_effects(exchange, op, units)) + line
 
 
-def _effects(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID]) -> Iterator[str]:
+def _effects(
+    exchange: Exchange[_Command], op: Op, units: Sequence[UnitID], *, is_inside: bool = False
+) -> Iterator[str]:
     """A line for each measurement and reset in `op`."""
     while isinstance(op, Conditional):
         op = op.op
     qubits = [unit for unit in units if unit.type == UnitType.qubit]
     if op.type == OpType.Measure:
-        yield exchange.measure(qubits[0])
+        yield exchange.measure(qubits[0], is_inside=is_inside)
     elif op.type == OpType.Reset:
-        yield exchange.reset(qubits[0])
+        yield exchange.reset(qubits[0], is_inside=is_inside)
     elif op.type == OpType.CircBox and (box := _opened(op)) is not None:
         for inner, on in _placed(box, qubits):
-            yield from _effects(exchange, inner, on)
+            yield from _effects(exchange, inner, on, is_inside=True)
 
 
 def _placed(box: Circuit, qubits: Sequence[UnitID]) -> Iterator[tuple[Op, list[UnitID]]]:
@@ -218,8 +290,9 @@ def _opened(op: Op) -> Circuit | None:
     return None
 
 
-def _lines_of_graph(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:
-    meanings = _pytket_graph.describe(circuit, _WITHOUT_ANGLES)
+def _lines_of_graph(
+    circuit: Circuit, meanings: dict[str, list[Op]], exchange: Exchange[_Command]
+) -> Iterator[str]:
     units: list[UnitID] = [*circuit.qubits, *circuit.bits]
 
     @cache

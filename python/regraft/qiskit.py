@@ -34,6 +34,7 @@ from regraft._api import CircuitsFailedError, listed_pairs
 from regraft._exchange import Angle, Builder, Exchange, PassOptions, names_a_library, pass_options
 from regraft._program import RegraftError
 from regraft._qiskit_angles import angles
+from regraft._qiskit_errors import onto_better_qubits
 from regraft._qiskit_fit import Fitter, OffTargetError
 from regraft._qiskit_layout import blank_like, moved, record
 from regraft._qiskit_lines import lines_of
@@ -59,7 +60,8 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
     circuit that has a layout counts as routed, so by default it stays on the pairs that it uses.
     With `layout="free"` it may come back on other physical qubits, and its `layout` says which.
     A `target` gives the `rules` and the `coupling`, without its dead pairs and qubits. A circuit
-    that cannot stay off those is refused.
+    that cannot stay off those is refused. A free layout ends on the qubits of lowest error that are
+    found to run the same gates.
     The pass leaves its `regraft.CircuitReport` in the property set, under `"regraft"`.
     """
 
@@ -67,10 +69,18 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         super().__init__()
         self._target = target
         self._options = pass_options(options)
-        if target is not None and library(target) is None and options.get("rules") is None:
-            raise RegraftError(
-                "the target needs rz, sx, x and one of cz, ecr and cx; for any other, give `rules`"
-            )
+        if target is None:
+            return
+        # These leave the choice to the target.
+        if options.get("coupling") in (None, "auto"):
+            self._options.pop("coupling", None)
+        if options.get("rules") is None:
+            self._options.pop("rules", None)
+            if library(target) is None:
+                raise RegraftError(
+                    "the target needs rz, sx, x and one of cz, ecr and cx, or else rz, rx or r, "
+                    "and one of cz, rzz and rxx; for any other, give `rules`"
+                )
 
     def __call__(
         self, circuit: QuantumCircuit, property_set: dict[str, Any] | None = None
@@ -128,6 +138,8 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         else:
             circuit = _rebuild(blank_like(dag, None), _steps(nodes))
             result, report = _for_target(circuit, self._target, options)
+            if options.get("layout") == "free" and "coupling" not in options:
+                result, report = _with_lower_error(result, self._target, report)
         properties["regraft"] = report
         if result is not None and report.layout is not None:
             record(report.layout, dag, result.qubits, properties)
@@ -225,6 +237,19 @@ def _for_target(
     if best is None:
         raise errors[-1]
     return best, report
+
+
+def _with_lower_error(
+    circuit: QuantumCircuit, target: Target, report: CircuitReport
+) -> tuple[QuantumCircuit, CircuitReport]:
+    """`circuit` on better qubits, if there are any on which `target` runs it at no more cost."""
+    if places := onto_better_qubits(target, circuit):
+        placed, its_report = _moved_to(places, circuit, report)
+        with suppress(OffTargetError):
+            placed = Fitter(target).fitted(placed)
+            if is_placed(target, placed) and _cost(placed) <= _cost(circuit):
+                return placed, its_report
+    return circuit, report
 
 
 def _unrouted(

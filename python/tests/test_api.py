@@ -55,6 +55,43 @@ def test_a_cluster_does_the_same(chain: Path, cluster: Path) -> None:
     assert regraft.verify(chain, result.output, result.proof).after.two_qubit == 2
 
 
+def test_a_submitted_job_is_awaited_fetched_and_carried(chain: Path, cluster: Path) -> None:
+    bad = chain.with_name("bad.qasm")
+    bad.write_text(HEADER + "mystery q[0];\n")
+    job = regraft.submit([chain, bad], cluster, time=5, coupling="all", name="-n", priority=-1)
+    job = pickle.loads(pickle.dumps(job))
+    status = job.wait()
+    assert (status.state, status.name, status.priority) == ("finished", "-n", -1)
+    assert {each.name: each.state for each in status.circuits} == {
+        chain.name: "final",
+        bad.name: "failed",
+    }
+    with pytest.raises(regraft.CircuitsFailedError, match=r"bad\.qasm.*4.*mystery") as caught:
+        job.fetch(chain.parent / "out", force=True)
+    (result,) = caught.value.report.circuits
+    assert regraft.verify(chain, result.output, result.proof).after.two_qubit == 2
+
+    later = regraft.submit(chain, cluster, time=5, coupling="all", name="-n", from_="latest")
+    later.wait()
+    assert later.fetch(chain.parent / "later").circuits[0].carried == 1
+    job.delete()
+    assert [each.id for each in regraft.jobs(cluster)] == [later.id]
+    with pytest.raises(regraft.RegraftError, match="deleted"):
+        job.status()
+
+
+def test_a_wait_that_times_out_leaves_the_job_to_be_stopped(cluster: Path) -> None:
+    source = cluster.parent.parent / "a.qasm"
+    subprocess.run([program(), "generate", "--gates=20k", "--out", source], check=True)
+    job = regraft.submit(source, cluster, time=600, keep=3600)
+    with pytest.raises(TimeoutError):
+        job.wait(timeout=1)
+    assert job.status().state == "running"
+    assert [each.state for each in job.stop().circuits] == ["final"]
+    with pytest.raises(TypeError, match="tries"):
+        regraft.submit(source, cluster, tries=1)  # type: ignore[call-arg]
+
+
 def test_coupling_is_kept_and_checked(chain: Path) -> None:
     line = [(0, 1), (1, 2)]
     (routed,) = regraft.optimize(chain, chain.parent / "a", tries=50_000, coupling=line).circuits
@@ -107,23 +144,21 @@ def test_both_passes_run_on_a_cluster_and_leave_no_job(cluster: Path) -> None:
     circuit.rzz(0.5, 0, 1)
     circuit.rzz(0.125, 0, 1)
     result = qiskit.RegraftPass(time=5, cluster=cluster)(circuit)
-    assert result.count_ops()["cx"] == 2
+    assert result.count_ops() == {"rzz": 1}
     assert Operator(result) == Operator(circuit)
     other = Circuit(2).ZZPhase(0.25, 0, 1).ZZPhase(0.5, 0, 1).ZZPhase(0.125, 0, 1)
     unitary = other.get_unitary()
     pytket.RegraftPass(time=5, cluster=cluster).apply(other)
-    assert other.n_2qb_gates() == 2
+    assert other.n_2qb_gates() == 1
     np.testing.assert_allclose(other.get_unitary(), unitary, atol=1e-10)
-    status = [str(program()), "status", "--json", f"--cluster={cluster}"]
-    assert b"circuit.qasm" not in subprocess.run(status, check=True, capture_output=True).stdout
+    assert not regraft.jobs(cluster)
 
 
 def test_an_interrupted_pass_leaves_no_job(cluster: Path) -> None:
-    status = [str(program()), "status", "--json", f"--cluster={cluster}"]
     caller, ended = threading.get_ident(), threading.Event()
 
     def has_a_job() -> bool:
-        return b"circuit.qasm" in subprocess.run(status, check=True, capture_output=True).stdout
+        return bool(regraft.jobs(cluster))
 
     def interrupt() -> None:
         while not ended.wait(0.1):

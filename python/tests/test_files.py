@@ -91,7 +91,7 @@ def test_unbound_parameters_pass_through_openqasm_3(tmp_path: Path) -> None:
     circuit.ry(theta[1] * gamma, 0)
     source = qasm3.dumps(circuit)
     result, values = qasm3.loads(optimized(source, tmp_path)), np.array([0.3, 7.1, -2.2])
-    assert result.count_ops()["cx"] == 2
+    assert result.count_ops()["rzz"] == result.num_nonlocal_gates() == 1
     expected = qasm3.loads(source).assign_parameters(values)
     assert Operator(result.assign_parameters(values)).equiv(expected)
 

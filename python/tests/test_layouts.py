@@ -5,7 +5,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-import qiskit
 from pytket import Circuit, OpType
 from pytket.architecture import Architecture
 from pytket.predicates import CompilationUnit, ConnectivityPredicate
@@ -93,16 +92,23 @@ def test_qiskit_gets_the_layout_of_an_unrouted_circuit(seed: int) -> None:
         assert_equal_through_its_layout(*(it.assign_parameters([0.3]) for it in (result, circuit)))
 
 
-# Qiskit 2.3 routes the last circuit otherwise, and leaves a better layout to be found.
+def chain() -> QuantumCircuit:
+    """No layout has fewer gates for it than the transpiler's."""
+    circuit = QuantumCircuit(5)
+    circuit.h(3)
+    circuit.cx([3, 0, 4, 1], [0, 4, 1, 2])
+    return circuit
+
+
 @pytest.mark.parametrize(
-    ("level", "seed", "moves"),
-    [(0, 5, True), (3, 2, True), (3, 5, qiskit.__version__.startswith("2.3."))],
+    ("level", "circuit", "moves"),
+    [(0, tangle(5), True), (3, tangle(2), True), (3, tangle(5), True), (3, chain(), False)],
 )
 @pytest.mark.parametrize("coupling", [GRID.get_edges(), None], ids=["map", "own"])
 def test_a_new_layout_follows_the_transpilers(
-    level: int, seed: int, moves: bool, coupling: list[tuple[int, int]]
+    level: int, circuit: QuantumCircuit, moves: bool, coupling: list[tuple[int, int]]
 ) -> None:
-    circuit, free = tangle(seed), RegraftPass(tries=5 * TRIES, coupling=coupling, layout="free")
+    free = RegraftPass(tries=5 * TRIES, coupling=coupling, layout="free")
     device = {"coupling_map": GRID, "basis_gates": ["rz", "sx", "x", "cz"], "seed_transpiler": 1}
     manager = generate_preset_pass_manager(level, **device)
     manager.post_optimization = PassManager([free])

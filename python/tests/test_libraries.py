@@ -55,7 +55,7 @@ def test_multiples_of_a_qiskit_parameter_merge(factor: float) -> None:
     circuit.rzz(math.pi - factor * t, 0, 1)
     circuit.p(min(factor, 7) * t, 0)
     result = qiskit.RegraftPass(tries=100_000)(circuit)
-    assert "cx" not in result.count_ops()
+    assert result.num_nonlocal_gates() == 0
     if abs(factor) < 7:
         assert_same_for_any_values(result, circuit)
 

@@ -1,6 +1,7 @@
 """The pytket pass. Unitaries are compared entry by entry, which counts the global phase."""
 
 from itertools import combinations
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -10,8 +11,8 @@ from pytket.passes import DecomposeBoxes, SequencePass
 from pytket.pauli import Pauli
 from sympy import Symbol, sin
 
-from regraft import RegraftError
-from regraft.pytket import RegraftPass
+from regraft import RegraftError, _pytket_graph
+from regraft.pytket import _GRAPH_STEPS, RegraftPass, optimize
 
 # Gate names, by their numbers of angles and of qubits.
 GATES = {
@@ -30,7 +31,7 @@ GATES = {
 @pytest.fixture(autouse=True, params=[0, 10**9], ids=["wide", "narrow"])
 def _either_listing(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
     """Runs each test as if its circuit were wide, and as if it were narrow."""
-    monkeypatch.setattr("regraft.pytket._WIDE", request.param)
+    monkeypatch.setattr("regraft.pytket._GRAPH_STEPS", request.param)
 
 
 def optimized(circuit: Circuit, rules: str | None = None) -> Circuit:
@@ -67,11 +68,40 @@ def test_no_gate_is_turned_against_its_pair() -> None:
             assert pairs == {tuple(circuit.qubits)}, name
 
 
+def test_angles_that_pytket_describes_alike_stay_apart() -> None:
+    circuit = Circuit(2).Rz(0.3, 0).Rz(0.3000001, 1).CX(0, 1).CX(0, 1)
+    assert len({it.op.get_name() for it in circuit}) == 2
+    assert_same_unitary(optimized(circuit), circuit)
+
+
+@pytest.mark.parametrize(("width", "stride", "walks"), [(400, 2, 0), (100, 1, 1)])
+def test_the_graph_is_read_for_a_deep_circuit_and_not_for_a_shallow_one(
+    monkeypatch: pytest.MonkeyPatch, width: int, stride: int, walks: int
+) -> None:
+    monkeypatch.setattr("regraft.pytket._GRAPH_STEPS", _GRAPH_STEPS)
+    circuit = Circuit(width)
+    for step in range(0, 2000 * stride, stride):
+        circuit.CX(step % width, (step + 1) % width)
+    result = circuit.copy()
+    with patch.object(_pytket_graph, "walk", wraps=_pytket_graph.walk) as walk:
+        RegraftPass(tries=0, rules="h-x-rz-cx").apply(result)
+    assert (walk.call_count, result) == (walks, circuit)
+
+
+def test_the_function_gives_what_the_pass_does_and_leaves_its_circuit() -> None:
+    circuit = Circuit(2).Rz(0.3, 0).Rz(0.3000001, 1).Phase(0.2).CX(0, 1).CX(0, 1)
+    before = circuit.copy()
+    assert optimize(circuit, tries=100_000) == optimized(before) != before
+    assert circuit == before
+    best = Circuit(2).ISWAPMax(0, 1)
+    assert optimize(best, tries=0).H(0) != best
+
+
 def test_symbols_merge() -> None:
     a, b = Symbol("a"), Symbol("gamma")
     circuit = Circuit(2).ZZPhase(a / 2 + 0.1, 0, 1).ZZPhase(b - a, 0, 1).Ry(2 * sin(a) * b, 0)
     result = optimized(circuit)
-    assert result.n_2qb_gates() == 2
+    assert result.n_2qb_gates() == 1
     for each in [circuit, result]:
         each.symbol_substitution({a: 2.7, b: -1.3})
     assert_same_unitary(result, circuit)

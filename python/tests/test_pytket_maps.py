@@ -1,6 +1,7 @@
 """A free layout composes with what other passes put in a `CompilationUnit`'s maps."""
 
 import random
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -14,10 +15,10 @@ from pytket.passes import (
     RoutingPass,
     SequencePass,
 )
-from pytket.predicates import CompilationUnit
-from pytket.unit_id import Qubit, UnitID
+from pytket.predicates import CompilationUnit, ConnectivityPredicate
+from pytket.unit_id import Node, Qubit, UnitID
 
-from regraft.pytket import RegraftPass
+from regraft.pytket import RegraftPass, optimize
 
 LINE = [(n, n + 1) for n in range(5)]
 
@@ -105,3 +106,23 @@ def test_an_earlier_pass_may_leave_a_qubit_out_of_the_maps(name: str) -> None:
 
 def test_a_pass_that_changes_nothing_says_so() -> None:
     assert not free(None).apply(Circuit(2).CX(0, 1))
+
+
+@pytest.mark.parametrize("has_gain", [False, True])
+@pytest.mark.parametrize("numbers", [(0, 1, 3), (0, 2, 3, 4), (1, 2, 9)])
+def test_a_free_layout_brings_nodes_with_gaps_onto_the_map(
+    numbers: tuple[int, ...], has_gain: bool
+) -> None:
+    circuit, nodes = Circuit(), [Node(number) for number in numbers]
+    for node in nodes:
+        circuit.add_qubit(node)
+    for a, b in pairwise(nodes):
+        circuit.CX(a, b).Rz(0.3, b).H(a)
+    if has_gain:
+        circuit.CX(nodes[0], nodes[1]).CX(nodes[0], nodes[1])
+    fits, unit = ConnectivityPredicate(Architecture(LINE)), CompilationUnit(circuit)
+    free(LINE).apply(unit)
+    assert fits.verify(unit.circuit)
+    assert_equal_through_maps(unit, circuit)
+    assert fits.verify(optimize(circuit, coupling=LINE, layout="free", tries=2000))
+    assert circuit.qubits == nodes

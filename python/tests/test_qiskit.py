@@ -70,7 +70,7 @@ def test_unbound_parameters_merge_and_stay_bindable() -> None:
     for angle in [a * vector[1], a.sin(), abs(a), 1 / a, a**2, a - a]:
         circuit.u(angle, 0.2, vector[1], 1)
     result = optimized(circuit)
-    assert result.count_ops()["cx"] == 2
+    assert result.count_ops()["rzz"] == result.num_nonlocal_gates() == 1
     assert result.parameters == circuit.parameters
     for values in np.random.default_rng(2).uniform(-9, 9, (3, 4)):
         expected = Operator(circuit.assign_parameters(values))

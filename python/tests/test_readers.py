@@ -18,7 +18,8 @@ from test_exporters import braket_source
 from test_files import HEADER, LIBRARIES, optimized
 
 BARE = "OPENQASM 3.0;\nqubit[4] q;\n"
-BARE_2 = "OPENQASM 2.0;\nqreg q[2];\n"
+BARE_2 = "OPENQASM 2.0;\nqreg q[4];\n"
+PAIR_2 = "OPENQASM 2.0;\nqreg q[2];\n"
 DEVICE = "OPENQASM 3.0;\n"
 INCLUDED = 'OPENQASM 3.0;\ninclude "stdgates.inc";\nqubit[4] q;\n'
 BRAKET = "braket-circuit braket-simulator"
@@ -32,8 +33,8 @@ CASES = {
     "standard names that cancel": ("pennylane pyzx", BARE + "h q[0];" + "cx q[0],q[1];" * 2),
     "standard names that are lowered": ("pennylane pyzx", BARE + "h q[0]; sdg q[0];"),
     "shared names": (f"pennylane pyzx {BRAKET}", BARE + "h q[0]; cy q[0],q[1]; z q[3]; z q[3];"),
-    "ecr in version 2": (f"pytket {BRAKET}", BARE_2 + "x q[1];" + "ecr q[0],q[1];" * 3),
-    "iswap in version 2": (BRAKET, BARE_2 + "iswap q[0],q[1]; rx(0.1) q[0];"),
+    "ecr in version 2": (f"pytket {BRAKET}", PAIR_2 + "x q[1];" + "ecr q[0],q[1];" * 3),
+    "iswap in version 2": (BRAKET, PAIR_2 + "iswap q[0],q[1]; rx(0.1) q[0];"),
     "shared modifiers": (f"pennylane {BRAKET}", BARE + "ctrl @ x q[0],q[2]; inv @ t q[2];"),
     "two controls": (f"pennylane {BRAKET}", BARE + "ctrl @ ctrl @ h q[0],q[1],q[2];"),
     "e": (f"pennylane {BRAKET}", BARE + "rx(exp(1.0)) q[0];"),
@@ -52,6 +53,16 @@ CASES = {
     "a controlled phase": (BRAKET, BARE + "gate g a,b { v a; ctrl @ gphase(1) a; } g q[0],q[2];"),
     "a phase": (BRAKET, BARE + "gate g a,b { gphase(1); v a; } g q[0],q[2];"),
     "a control on nothing": (BRAKET, BARE + "gate g a { } v q[0]; ctrl @ g q[1],q[2];"),
+    "a barrier in a gate": (BRAKET, BARE + "gate g a,b { x a; barrier a,b; } g q[0],q[2];"),
+    "version 2": (f"pytket pyzx {BRAKET}", BARE_2 + "h q[0]; cy q[0],q[1]; z q[3]; z q[3];"),
+    "only U in version 2": (
+        f"qiskit-2-strict pytket pyzx cirq {BRAKET}",
+        BARE_2 + "U(0.1,0.2,0.3) q[0]; U(0,0,0) q[2];",
+    ),
+    "a kept standard gate from U": (
+        f"qiskit-3 pennylane {BRAKET}",
+        BARE + "gate s a { U(0,0,pi/2) a; } s q[1]; for int i in [0:2] { s q[0]; }",
+    ),
     "hardware qubits": (BRAKET, DEVICE + "gate g a,b,c { x b; } g $0,$1,$5;"),
 }
 
@@ -108,6 +119,24 @@ def test_each_reader_of_an_export_reads_its_result(
     check(readers, export(), tmp_path, rules)
 
 
+CX_FROM_U = BARE + (
+    "gate cx a,b { ctrl @ U(pi,0,pi) a,b; } gate h a { U(pi/2,0,pi) a; }"
+    "gate cz a,b { h b; cx a,b; h b; } h q[0]; cx q[0],q[1]; cz q[1],q[2];"
+)
+
+
+@known_issue
+@LIBRARIES
+def test_known_issue_pennylane_refuses_the_result_of_a_cx_from_u(
+    tmp_path: Path, rules: str | None
+) -> None:
+    found = verdicts(CX_FROM_U, optimized(CX_FROM_U, tmp_path, rules))
+    verdict = found.pop("pennylane")
+    assert found == dict.fromkeys(["qiskit-3", *BRAKET.split(), *found], "same")
+    assert verdict == "same" or verdict.startswith("refused")
+    promise(verdict == "same", verdict)
+
+
 def controlled_own_gate(name: str) -> str:
     return BARE + f"gate {name}(t) a {{ U(0,0,t) a; }} ctrl @ {name}(0.7) q[0],q[1];"
 
@@ -121,6 +150,6 @@ def test_a_control_on_an_own_rz_goes_by_its_body(tmp_path: Path) -> None:
 
 @known_issue
 def test_known_issue_qiskit_refuses_the_result_of_bare_swaps(tmp_path: Path) -> None:
-    source = BARE_2 + "swap q[0],q[1];"
+    source = PAIR_2 + "swap q[0],q[1];"
     verdict = verdicts(source, optimized(source, tmp_path, None))["qiskit-2"]
     promise(verdict == "same", verdict)

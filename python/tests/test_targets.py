@@ -4,6 +4,7 @@ from typing import Literal
 
 import pytest
 from qiskit import QuantumCircuit, transpile
+from qiskit.circuit.library import PermutationGate
 from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit.quantum_info import Operator
 from qiskit.transpiler import CouplingMap, PassManager, Target
@@ -23,6 +24,30 @@ def device(gate: str = "cz") -> Target:
     target = GenericBackendV2(5, gates, coupling_map=line, seed=1, control_flow=True).target
     target["measure"][0,].error = 1.0
     return target
+
+
+@pytest.mark.parametrize("gate", ["cz", "ecr"])
+@pytest.mark.parametrize("best", [range(1, 5), range(8, 12)])
+def test_a_free_layout_takes_the_live_qubits_of_lowest_error(gate: str, best: range) -> None:
+    line = CouplingMap.from_line(17, bidirectional=gate == "cz")
+    target = GenericBackendV2(17, ["rz", "sx", "x", gate], coupling_map=line, seed=1).target
+    for on, properties in target[gate].items():
+        properties.error = 1e-6 if min(on) > 12 else 0.01 if set(on) <= set(best) else 0.2
+    target["measure"][15,].error = 1.0
+    circuit = QuantumCircuit(4)
+    circuit.h(range(4))
+    circuit.ccx(0, 1, 2)
+    circuit.cx(3, 0)
+    result = RegraftPass(target, tries=20_000, layout="free", coupling=None)(circuit)
+    steps = [(it, tuple(result.find_bit(bit).index for bit in it.qubits)) for it in result.data]
+    assert all(target.instruction_supported(step.name, on) for step, on in steps)
+    starts = result.layout.initial_index_layout(filter_ancillas=True)
+    assert {site for _, on in steps for site in on} == set(starts) == set(best)
+    narrow = QuantumCircuit(4, global_phase=result.global_phase)
+    for step, on in steps:
+        narrow.append(step.operation, [*map(starts.index, on)])
+    ends = [*map(starts.index, result.layout.final_index_layout())]
+    assert Operator(narrow.compose(PermutationGate(ends))) == Operator(circuit)
 
 
 def test_a_qubit_that_is_only_measured_leaves_a_dead_one() -> None:

@@ -18,6 +18,8 @@ import regraft.pytket
 import regraft.qiskit
 
 FREE = "--coupling line.map --layout free"
+# The first has a library of its own. The second is two `cx` to the search, and one gate as written.
+ROTATIONS = pytest.mark.parametrize("gate", ["rzz", "ryy"])
 
 
 @pytest.fixture(autouse=True)
@@ -99,8 +101,7 @@ def test_a_free_layout_leaves_no_wide_gate_beside_rzz() -> None:
     assert "ccx" not in Path("out/a.qasm").read_text()
 
 
-@known_issue
-def test_known_issue_a_rerun_sets_aside_a_cheaper_route_of_rzz() -> None:
+def test_a_rerun_keeps_a_cheaper_route_of_rzz() -> None:
     random = Random(1)
     pairs = [random.sample(range(12), 2) for _ in range(30)]
     gates = [f"rzz(0.3) q[{a}],q[{b}]; rx(0.2) q[{a}]; rx(0.4) q[{b}];" * 8 for a, b in pairs]
@@ -114,7 +115,7 @@ def test_known_issue_a_rerun_sets_aside_a_cheaper_route_of_rzz() -> None:
 
 
 def test_rzz_that_are_only_moved_show_no_gain() -> None:
-    write_circuit("a.qasm", 3, ["rzz(0.3) q[0],q[1]; rx(0.2) q[1]; rzz(0.4) q[1],q[2];"])
+    write_circuit("a.qasm", 3, ["ryy(0.3) q[0],q[1]; rx(0.2) q[1]; ryy(0.4) q[1],q[2];"])
     write("line.map", ["1 0", "2 1"])
     circuit = optimize(FREE)
     verdict = json.loads(run(f"verify a.qasm out/a.qasm out/a.proof --json {FREE}").stdout)
@@ -122,10 +123,33 @@ def test_rzz_that_are_only_moved_show_no_gain() -> None:
         assert [counts[it]["two_qubit"] for it in ["before", "layout", "after"]] == [2, 2, 2]
 
 
+def test_rzz_that_are_only_moved_are_not_expanded() -> None:
+    write_circuit("a.qasm", 3, ["rzz(0.3) q[0],q[2]; rx(0.2) q[2]; rzz(0.4) q[2],q[1];"])
+    write("line.map", ["1 0", "2 1"])
+    run(f"optimize a.qasm --out out --tries 0 {FREE}")
+    run(f"verify a.qasm out/a.qasm out/a.proof {FREE}")
+    counts = [reported("out")[0][it]["two_qubit"] for it in ["before", "layout", "after"]]
+    promise(counts == [2, 2, 2], counts)
+
+
+def test_a_free_layout_keeps_rzz_on_a_one_way_map() -> None:
+    circuit = QuantumCircuit(3)
+    circuit.rzz(0.3, 0, 2)
+    circuit.rx(0.2, 2)
+    circuit.rzz(0.3, 1, 2)
+    result = regraft.qiskit.RegraftPass(coupling=[(0, 1), (1, 2)], layout="free", tries=300)(
+        circuit
+    )
+    assert result.num_nonlocal_gates() == 2, result.count_ops()
+
+
+@ROTATIONS
 @pytest.mark.parametrize("needs_a_swap", [False, True])
-def test_fetch_keeps_placed_rzz_with_its_inputs_too(needs_a_swap: bool) -> None:
-    more = ["rx(0.3) q; rzz(0.3) q[0],q[4];"] * needs_a_swap
-    write_circuit("a.qasm", 8, [f"rzz(0.{a + 1}) q[{a}],q[{b}];" for a, b in CHAIN] + more)
+def test_fetch_keeps_placed_rzz_with_its_inputs_too(gate: str, needs_a_swap: bool) -> None:
+    more = [f"rx(0.3) q; {gate}(0.3) q[0],q[4];"] * needs_a_swap
+    # In its own library, an `rzz` merges with the swap beside it.
+    expected = 7 + (3 if gate == "rzz" else 4) * needs_a_swap
+    write_circuit("a.qasm", 8, [f"{gate}(0.{a + 1}) q[{a}],q[{b}];" for a, b in CHAIN] + more)
     write_line_map("line.map", 8)
     cluster = "--cluster cluster/cluster.toml"
     run("cluster up --nodes 1 --threads 1 --dir cluster")
@@ -134,25 +158,31 @@ def test_fetch_keeps_placed_rzz_with_its_inputs_too(needs_a_swap: bool) -> None:
         job = json.loads(done.stdout)["job"]
         for out, files in [("bare", ""), ("checked", "--inputs a.qasm --coupling line.map")]:
             run(f"fetch {job} --out {out} {files} {cluster}")
-            assert two_qubit_calls(f"{out}/a.qasm") == 7 + 4 * needs_a_swap
+            assert two_qubit_calls(f"{out}/a.qasm") == expected
             run(f"verify a.qasm {out}/a.qasm {out}/a.proof {FREE}")
     finally:
         run("cluster down --dir cluster")
 
 
-def test_the_passes_keep_rzz_that_need_no_swap() -> None:
+@pytest.mark.parametrize(("gate", "scale"), [("ryy", 1), ("rzz", 20), ("rzz", 1)])
+def test_the_passes_keep_rzz_that_need_no_swap(gate: str, scale: int) -> None:
+    # The angle of an `rzz` is folded into its range, at the price of one-qubit gates.
+    is_folded = (gate, scale) == ("rzz", 1)
     line = [pair for at in range(8) for pair in [(at, at + 1), (at + 1, at)]]
     ours, theirs = QuantumCircuit(8), Circuit(8)
     for a, b in CHAIN:
-        ours.rzz(0.1 + a, a, b)
-        theirs.ZZPhase(0.1 + a, a, b)
+        angle = (0.1 + a) / scale
+        getattr(ours, gate)(angle, a, b)
+        getattr(theirs, f"{gate[1:].upper()}Phase")(angle, a, b)
     result = regraft.qiskit.RegraftPass(tries=5_000, coupling=line, layout="free")(ours)
-    assert result.count_ops() == {"rzz": 7}
-    assert all(tuple(result.find_bit(it).index for it in step.qubits) in line for step in result)
+    steps = [it for it in result if not is_folded or len(it.qubits) > 1]
+    assert [it.name for it in steps] == [gate] * 7
+    assert all(tuple(result.find_bit(it).index for it in step.qubits) in line for step in steps)
     assert Operator.from_circuit(result) == Operator(QuantumCircuit(9).compose(ours))
     regraft.pytket.RegraftPass(tries=5_000, coupling=line, layout="free").apply(theirs)
-    assert theirs.n_gates == 7
-    assert all(tuple(it.index[0] for it in step.qubits) in line for step in theirs.get_commands())
+    commands = [it for it in theirs.get_commands() if not is_folded or len(it.qubits) > 1]
+    assert len(commands) == 7
+    assert all(tuple(it.index[0] for it in step.qubits) in line for step in commands)
 
 
 RING = [*CHAIN * 3, (0, 4)]
@@ -250,7 +280,7 @@ def test_a_placed_input_is_reported_with_its_new_pairs() -> None:
 
 
 def test_an_unchanged_result_is_counted_in_its_own_gates() -> None:
-    write_circuit("a.qasm", 7, [f"rzz(0.{at}1) q[{at}],q[{at + 1}];" for at in range(6)])
+    write_circuit("a.qasm", 7, [f"ryy(0.{at}1) q[{at}],q[{at + 1}];" for at in range(6)])
     circuit = optimize()
     assert circuit["unchanged"]
     assert two_qubit_calls("out/a.qasm") == 6
@@ -261,7 +291,7 @@ def test_an_unchanged_result_is_counted_in_its_own_gates() -> None:
 
 
 def test_compare_counts_an_unchanged_result_as_its_file_has_it() -> None:
-    write_circuit("a.qasm", 2, ["rzz(0.1) q[0],q[1];"] * 3)
+    write_circuit("a.qasm", 2, ["ryy(0.1) q[0],q[1];"] * 3)
     run("optimize a.qasm --out old --tries 50k")
     run("optimize a.qasm --out new --tries 0")
     assert [two_qubit_calls(f"{it}/a.qasm") for it in ("old", "new")] == [2, 3]

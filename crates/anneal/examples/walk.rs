@@ -10,7 +10,8 @@ use anyhow::ensure;
 use clap::Parser;
 use regraft_anneal::{Annealer, MAX_WINDOW_GATES, Matcher};
 use regraft_check::Checker;
-use regraft_circuit::{Cost, read_qasm};
+use regraft_circuit::Cost;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 
 /// Walks each circuit whole, on one core, and prints what that gains and costs.
@@ -89,7 +90,7 @@ fn walk(
         file.display()
     );
     let start = Instant::now();
-    let wins = annealer.walk(&circuit, None, tries * circuit.gates.len() as u64, &|| {
+    let wins = annealer.walk(&circuit, None, tries * circuit.gates.len() as u64, &|_| {
         false
     });
     let seconds = start.elapsed().as_secs_f64();

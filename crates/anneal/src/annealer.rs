@@ -57,6 +57,8 @@ pub struct Tuning {
     pub moves: usize,
     /// The most moves that are proved for a gain of nothing but gates without a cost.
     pub idle_moves: usize,
+    /// A kind of gate that no move may make.
+    pub barred: Option<Kind>,
 }
 
 impl Default for Tuning {
@@ -67,6 +69,7 @@ impl Default for Tuning {
             // Several walks gain as much as a longer one.
             moves: 1 << 18,
             idle_moves: usize::MAX,
+            barred: None,
         }
     }
 }
@@ -85,7 +88,7 @@ struct Task<'a> {
     window: &'a Circuit,
     pairs: Option<&'a Coupling>,
     tries: u64,
-    stop: &'a dyn Fn() -> bool,
+    stop: &'a dyn Fn(u64) -> bool,
     /// Whether a circuit as cheap as the best replaces it.
     drift: bool,
 }
@@ -141,7 +144,7 @@ impl Annealer {
     }
 
     /// Anneals `window` for about `tries` tries, or until `stop` says so, and returns the way to
-    /// the cheapest circuit met.
+    /// the cheapest circuit met. `stop` is told the tries of the walk so far.
     ///
     /// The wins share no gate, and together they gain and leave no cycle. The window may hold
     /// fences but no placeholders; one above [`MAX_WINDOW_GATES`] is not walked. With `pairs`,
@@ -151,7 +154,7 @@ impl Annealer {
         window: &Circuit,
         pairs: Option<&Coupling>,
         tries: u64,
-        stop: &dyn Fn() -> bool,
+        stop: &dyn Fn(u64) -> bool,
     ) -> Vec<Win> {
         self.run(Task {
             window,
@@ -169,7 +172,7 @@ impl Annealer {
         window: &Circuit,
         pairs: Option<&Coupling>,
         tries: u64,
-        stop: &dyn Fn() -> bool,
+        stop: &dyn Fn(u64) -> bool,
     ) -> Vec<Win> {
         self.run(Task {
             window,
@@ -197,7 +200,7 @@ impl Annealer {
                 .max(self.log.len() as f64 / self.tuning.moves as f64);
             if done >= 1.0 {
                 break;
-            } else if (task.stop)() {
+            } else if (task.stop)(self.tries - start) {
                 let rounds = settling.div_ceil(TRIES_A_ROUND);
                 (0..rounds).for_each(|_| self.round(task, 0.0));
                 break;
@@ -313,6 +316,10 @@ impl Annealer {
             let drawn = if gates(a) < gates(b) { b } else { a };
             found.swap(drawn, left - 1);
             let (sighting, drawn) = (&found[left - 1], move_of(&found[left - 1]));
+            let makes = |kind| drawn.right.iter().any(|gate| gate.kind == kind);
+            if self.tuning.barred.is_some_and(makes) {
+                continue;
+            }
             let ports = self.finder.ports(sighting, drawn.left.len());
             let (rng, log) = (&mut self.rng, &mut self.log);
             if window.apply(matcher, (drawn, ports), numbered, task.pairs, rng, log) {

@@ -1,12 +1,13 @@
 //! How many ports of each sort a run holds, in one word.
 
 use bytemuck::Zeroable;
+use serde::{Deserialize, Serialize};
 
 use crate::key::{DETAILS, Key};
 
 /// A byte for each sort of port. Sorts past the eighth share bytes, and a count of 256 reads as none,
 /// so this only tells where looking is likely to pay.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Zeroable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Zeroable, Serialize, Deserialize)]
 pub(crate) struct Census(u64);
 
 /// Where a sort of port is counted.

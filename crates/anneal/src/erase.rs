@@ -339,7 +339,7 @@ fn copy(spare: &mut Vec<Lane>, lane: &Lane) -> Lane {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use regraft_circuit::read_qasm;
+    use regraft_qasm::read_qasm;
     use regraft_rules::{RuleIx, sample};
 
     use super::*;

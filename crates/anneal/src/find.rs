@@ -289,7 +289,7 @@ impl Finder {
 #[cfg(test)]
 mod tests {
     use fastrand::Rng;
-    use regraft_circuit::read_qasm;
+    use regraft_qasm::read_qasm;
     use regraft_rules::sample;
 
     use super::*;

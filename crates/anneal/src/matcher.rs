@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use arrayvec::ArrayVec;
-use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, Pattern, RuleIx};
 use rustc_hash::FxHashSet;
 
@@ -15,6 +13,9 @@ use crate::plan::Planner;
 use crate::side::MAX_LEFT;
 use crate::trace::Trace;
 use crate::trie::{Growth, Leaf, Trie, TrieBuilder};
+
+/// A matcher whose image unpacks to more is planned anew.
+const MAX_IMAGE_BYTES: u64 = 64 << 20;
 
 /// The rules of a library as moves in one trie. Build it once and share it between threads.
 pub struct Matcher {
@@ -29,13 +30,6 @@ pub struct Matcher {
 /// What makes two moves the same: their left sides, the angles there, and their right sides.
 type Signature = (Vec<Growth>, Vec<AngleExpr>, Vec<Pattern>);
 
-/// The moves so far, and their trie.
-#[derive(Default)]
-struct Draft {
-    moves: Vec<Move>,
-    trie: TrieBuilder,
-}
-
 impl Matcher {
     /// Compiles the rules that are of use to a walk, once each up to commutation.
     pub fn new(library: Arc<Library>) -> Self {
@@ -49,8 +43,7 @@ impl Matcher {
             moves: Vec::new(),
             trie: Trie::default(),
         };
-        let draft = matcher.retrace().unwrap_or_else(|| matcher.plan());
-        (matcher.trie, matcher.moves) = (Trie::new(&draft.trie), draft.moves);
+        (matcher.moves, matcher.trie) = matcher.load().unwrap_or_else(|| matcher.plan());
         matcher
     }
 
@@ -59,59 +52,43 @@ impl Matcher {
         self.kinds.energy(&rule.right) - self.kinds.energy(&rule.left)
     }
 
-    fn add(&self, draft: &mut Draft, compiled: Move, path: &[Growth]) {
-        let (rise, index) = (self.rise(compiled.rule), draft.moves.len() as u32);
-        draft.trie.insert(path, Leaf { rise, index });
-        draft.moves.push(compiled);
-    }
-
-    fn plan(&self) -> Draft {
+    fn plan(&self) -> (Vec<Move>, Trie) {
         let (mut moves, rules) = (self.library.moves(), self.library.rules());
         // The moves that most tries look for get the first choice of nodes. Long ones can then
         // follow the short.
         moves.sort_by_cached_key(|&index| (self.rise(index), rules[index.0 as usize].left.len()));
-        let (mut draft, mut seen) = (Draft::default(), FxHashSet::default());
+        let (mut draft, mut seen) = (TrieBuilder::default(), FxHashSet::default());
+        let mut kept = Vec::new();
         for index in moves {
-            if let Some((compiled, signature)) = self.compile(index, &draft.trie)
+            if let Some((compiled, signature)) = self.compile(index, &draft)
                 && !seen.contains(&signature)
             {
-                self.add(&mut draft, compiled, &signature.0);
+                let (rise, index) = (self.rise(index), kept.len() as u32);
+                draft.insert(&signature.0, Leaf { rise, index });
+                kept.push(compiled);
                 seen.insert(signature);
             }
         }
-        draft
+        (kept, Trie::new(&draft))
     }
 
-    /// What planning has chosen, for the library's [image](Library::image): each move's rule, and its
-    /// left gates as they are matched, each with the port by which it is found.
-    pub fn match_orders(&self) -> Vec<u8> {
-        let mut out = Vec::new();
-        for compiled in &self.moves {
-            let mut order = vec![0; compiled.left.len()];
-            for (gate, &matched) in (0..).zip(&compiled.left) {
-                order[usize::from(matched / 2)] = 2 * gate + matched % 2;
-            }
-            put_varint(&mut out, compiled.rule.0.into());
-            put_bytes(&mut out, &order);
-        }
-        out
+    /// Its moves and trie, for the library's [image](Library::image).
+    pub fn image(&self) -> Vec<u8> {
+        let bytes = postcard::to_stdvec(&(&self.moves, &self.trie)).expect("they are plain data");
+        zstd::bulk::compress(&bytes, zstd::DEFAULT_COMPRESSION_LEVEL).expect("the level is valid")
     }
 
-    /// Follows the library's [orders](Matcher::match_orders), if it has any and they fit its rules.
-    fn retrace(&self) -> Option<Draft> {
-        let (mut orders, mut draft) = (Reader::new(self.library.match_orders()), Draft::default());
-        loop {
-            let index = RuleIx(orders.u32().ok()?);
-            let order = orders.bytes().ok().filter(|it| it.len() <= MAX_LEFT)?;
-            let order: ArrayVec<_, MAX_LEFT> = order.iter().map(|it| (it / 2, it % 2)).collect();
-            let left = Trace::new(&self.library.rule(index)?.left, &self.colours);
-            let path = Planner::retrace(&left, |gate| self.kinds.traits(gate), &order)?;
-            let compiled = Move::new(&self.library, &self.kinds, index, &left, &order);
-            self.add(&mut draft, compiled, &path);
-            if orders.is_empty() {
-                return Some(draft);
-            }
+    /// Reads those, if the library has them. They are not checked: wrong ones could only give steps that
+    /// the checker refuses.
+    fn load(&self) -> Option<(Vec<Move>, Trie)> {
+        let image = self.library.matcher_image();
+        let size = zstd::zstd_safe::get_frame_content_size(image).ok()??;
+        let bytes = zstd::bulk::decompress(image, size.min(MAX_IMAGE_BYTES) as usize).ok()?;
+        let (mut moves, trie): (Vec<Move>, Trie) = postcard::from_bytes(&bytes).ok()?;
+        for compiled in &mut moves {
+            compiled.right = self.library.rule(compiled.rule)?.right.clone();
         }
+        Some((moves, trie))
     }
 
     /// The library that was compiled.
@@ -198,17 +175,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_image_gives_the_planned_trie_and_one_with_wrong_orders_is_planned_anew() {
+    fn an_image_gives_the_planned_matcher_and_one_that_is_cut_short_is_planned_anew() {
         let planned = Matcher::new(Library::builtin());
-        let layout = |it: &Matcher| format!("{:?}", (&it.trie.nodes, &it.trie.probes));
-        let orders = planned.match_orders();
-        let mut wrong = orders.clone();
-        wrong.copy_within(orders.len() - 2..orders.len() - 1, orders.len() - 1);
-        for given in [&orders, &wrong] {
+        let rights = |it: &Matcher| Vec::from_iter(it.moves.iter().map(|it| it.right.clone()));
+        let whole = planned.image();
+        for given in [&whole[..], &whole[..whole.len() / 2]] {
             let image = Library::builtin().image(given);
             let matcher = Matcher::new(Library::from_image(&image).unwrap().into());
-            assert_eq!(matcher.retrace().is_some(), *given == orders);
-            assert!(matcher.match_orders() == orders && layout(&matcher) == layout(&planned));
+            assert_eq!(matcher.load().is_some(), given == whole);
+            assert!(matcher.image() == whole && rights(&matcher) == rights(&planned));
         }
     }
 }

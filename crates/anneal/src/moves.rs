@@ -3,6 +3,7 @@
 use arrayvec::ArrayVec;
 use regraft_circuit::{Cost, Kind};
 use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, MAX_WIRES, Pattern, Rule, RuleIx};
+use serde::{Deserialize, Serialize};
 
 use crate::kinds::Kinds;
 use crate::side::{MAX_LEFT, ports_on};
@@ -13,7 +14,7 @@ use crate::trace::Trace;
 pub(crate) type MatchedPort = u8;
 
 /// What a move does on one of its wires.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Stretch {
     /// The first and the last port of the left side.
     pub ends: [MatchedPort; 2],
@@ -22,7 +23,7 @@ pub(crate) struct Stretch {
 }
 
 /// Two ports that follow each other on a wire of a left side.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Joint {
     pub ports: [MatchedPort; 2],
     /// The most gates that the run of the first may hold.
@@ -30,6 +31,7 @@ pub(crate) struct Joint {
 }
 
 /// A rule whose left gates are numbered in the order in which the trie matches them.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Move {
     pub rule: RuleIx,
     pub gain: Cost,
@@ -41,6 +43,8 @@ pub(crate) struct Move {
     pub binders: [u8; MAX_VARIABLES],
     /// The angles that the trie has not tested, by place.
     pub tests: Vec<(u8, AngleExpr)>,
+    /// A copy of the rule's, which an image need not hold twice.
+    #[serde(skip)]
     pub right: Vec<Pattern>,
 }
 

@@ -52,44 +52,18 @@ pub(crate) struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(left: &'a Trace<'a>, traits: impl Fn(&Pattern) -> Traits) -> Self {
-        Self {
-            left,
-            traits: left.gates.iter().map(traits).collect(),
-            work: Vec::new(),
-            best: (f32::INFINITY, Plan::default()),
-        }
-    }
-
-    /// The path of `left` in an `order` that was planned before, unless it cannot be matched in that.
-    pub fn retrace(
-        left: &'a Trace<'a>,
-        traits: impl Fn(&Pattern) -> Traits,
-        order: &[(u8, u8)],
-    ) -> Option<ArrayVec<Growth, MAX_LEFT>> {
-        (order.len() == left.gates.len()).then_some(())?;
-        let (planner, mut plan) = (Self::new(left, traits), Plan::default());
-        let grow = |&(gate, port): &(u8, u8)| {
-            let wire = *left
-                .gates
-                .get(usize::from(gate))?
-                .wires()
-                .get(usize::from(port))?;
-            let is_reached = plan.taken == 0 || plan.spans[usize::from(wire)].is_some();
-            let is_next = is_reached && left.fringe(plan.taken).any(|it| it == usize::from(gate));
-            is_next.then(|| planner.grow(&mut plan, (gate, port)))
-        };
-        order.iter().map(grow).collect()
-    }
-
     /// How to add `left` to `draft`, unless its gates cannot be matched one by one.
     pub fn plan(
         left: &'a Trace<'a>,
         traits: impl Fn(&Pattern) -> Traits,
         draft: &TrieBuilder,
     ) -> Option<(Plan, Vec<Growth>)> {
-        let mut planner = Self::new(left, traits);
-        planner.work = vec![f32::NAN; 1 << left.gates.len()];
+        let mut planner = Self {
+            left,
+            traits: left.gates.iter().map(traits).collect(),
+            work: vec![f32::NAN; 1 << left.gates.len()],
+            best: (f32::INFINITY, Plan::default()),
+        };
         planner.follow(&Plan::default(), draft);
         let mut order = planner.best.1.order.clone();
         let (mut plan, mut growths) = (Plan::default(), Vec::new());

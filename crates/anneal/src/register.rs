@@ -1,6 +1,7 @@
 //! Where a partial match keeps each thing that it has met.
 
 use regraft_rules::MAX_WIRES;
+use serde::{Deserialize, Serialize};
 
 use crate::key::Key;
 
@@ -16,7 +17,7 @@ pub(crate) const PLACE: usize = ALLOWANCE + 1;
 const _: () = assert!(PLACE < LANES);
 
 /// The earlier (side 0) or the later (side 1) end of a match on one of its wires.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct End(pub u8);
 
 impl End {

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use crate::key::{DETAILS, Key};
 use bytemuck::Zeroable;
+use serde::{Deserialize, Serialize};
 
 use crate::census::{Census, Sort};
 use crate::kinds::Energy;
@@ -18,7 +19,7 @@ use crate::register::{End, Register};
 const KEYS: usize = 513 * DETAILS as usize;
 
 /// A run that lies inside a match must hold nothing else.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Filled {
     pub register: Register,
     pub len: u16,
@@ -33,7 +34,7 @@ impl Filled {
 }
 
 /// The ends of a match that a new gate's runs become, or are already.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Reach {
     /// For the port by which the gate is found.
     pub own: End,
@@ -63,7 +64,7 @@ impl Growth {
 }
 
 /// A move that ends at a node.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Leaf {
     pub rise: Energy,
     pub index: u32,
@@ -115,7 +116,7 @@ impl TrieBuilder {
 }
 
 /// A partial match, with what makes it and what may follow.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Node {
     /// The least rise of any move that ends here.
     pub least_rise: Energy,
@@ -128,7 +129,7 @@ pub(crate) struct Node {
 
 /// Where the children of a probe are: each at this place among the nodes, plus its key. Rows overlap,
 /// but no two start at one place.
-#[derive(Clone, Copy, Debug, Zeroable)]
+#[derive(Clone, Copy, Debug, Zeroable, Serialize, Deserialize)]
 pub(crate) struct Row(u32);
 
 impl Row {
@@ -136,7 +137,7 @@ impl Row {
 }
 
 /// The children of a node whose gate lies in one run.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Probe {
     pub row: Row,
     /// The least rise of any move that the node's later probes lead to.
@@ -150,7 +151,7 @@ pub(crate) struct Probe {
 }
 
 /// The finished trie, in flat arrays.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Trie {
     pub nodes: Vec<Node>,
     /// The key that selects each node, or [`FREE`].

@@ -7,8 +7,9 @@ use fastrand::Rng;
 use regraft_anneal::{Annealer, MAX_WINDOW_GATES, Matcher, Tuning};
 use regraft_check::Checker;
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Angle, Circuit, Cost, Coupling, Gate, Kind, Op, read_qasm};
+use regraft_circuit::{Angle, Circuit, Cost, Coupling, Gate, Kind, Op};
 use regraft_diff::Win;
+use regraft_qasm::{read_angle, read_qasm};
 use regraft_rules::Library;
 
 fn annealer(library: &Arc<Library>, seed: u64) -> Annealer {
@@ -45,7 +46,7 @@ fn window_of(pool: &[Kind], library: &Library, rng: &mut Rng) -> Circuit {
             .by_ref()
             .max_by_key(|&kind| gates.arity(kind))
             .unwrap();
-        let angle: Angle = rng.choice(angles).unwrap().parse().unwrap();
+        let angle = read_angle(rng.choice(angles).unwrap()).unwrap();
         let op = Op::new(
             kind,
             if gates.has_angle(kind) {
@@ -149,7 +150,7 @@ fn wins_are_proved_and_keep_the_operation_with_every_built_in_library() {
         let (mut rng, mut total, mut gain) = (Rng::with_seed(2), Cost::ZERO, Cost::ZERO);
         for _ in 0..300 {
             let window = random_window(&library, &mut rng);
-            let wins = annealer.walk(&window, None, 1 << rng.u32(8..16), &|| false);
+            let wins = annealer.walk(&window, None, 1 << rng.u32(8..16), &|_| false);
             let gained = judge(&checker, &window, &wins);
             assert_eq!(gained > Cost::ZERO, !wins.is_empty());
             (total, gain) = (total + library.gate_set().cost_of(&window), gain + gained);
@@ -170,7 +171,7 @@ fn wins_are_sound_among_all_kinds_of_gate_in_every_form_of_a_built_in_library() 
         let (mut rng, mut total, mut gain) = (Rng::with_seed(2), Cost::ZERO, Cost::ZERO);
         for _ in 0..300 {
             let window = window_of(&kinds, &library, &mut rng);
-            let wins = annealer.walk(&window, None, 1 << rng.u32(8..16), &|| false);
+            let wins = annealer.walk(&window, None, 1 << rng.u32(8..16), &|_| false);
             let gained = judge(&checker, &window, &wins);
             assert_eq!(gained > Cost::ZERO, !wins.is_empty());
             (total, gain) = (total + library.gate_set().cost_of(&window), gain + gained);
@@ -186,8 +187,8 @@ fn a_second_walk_can_drift_without_losing() {
     let (mut rng, mut level) = (Rng::with_seed(4), 0);
     for _ in 0..40 {
         let window = random_window(&library, &mut rng);
-        let window = apply(&window, &annealer.walk(&window, None, 30_000, &|| false));
-        let wins = annealer.drift(&window, None, 10_000, &|| false);
+        let window = apply(&window, &annealer.walk(&window, None, 30_000, &|_| false));
+        let wins = annealer.drift(&window, None, 10_000, &|_| false);
         let gain = judge(&checker, &window, &wins);
         assert!(gain >= Cost::ZERO);
         level += usize::from(gain == Cost::ZERO && !wins.is_empty());
@@ -202,7 +203,7 @@ fn a_routed_window_stays_routed() {
     let line: Coupling = (0..6).map(|wire| (wire, wire + 1)).collect();
     let mut strays = |pairs| {
         let window = random_window(&library, &mut rng);
-        let result = apply(&window, &annealer.walk(&window, pairs, 10_000, &|| false));
+        let result = apply(&window, &annealer.walk(&window, pairs, 10_000, &|_| false));
         Coupling::of_circuit(&result)
             .pairs()
             .iter()
@@ -221,14 +222,14 @@ fn gates_cancel_across_commuting_gates_but_not_across_fences() {
         3,
         "cx q[0],q[1]; t q[0]; cx q[0],q[2]; x q[1]; cx q[0],q[1];",
     );
-    let wins = annealer.walk(&open, None, 1_000, &|| false);
+    let wins = annealer.walk(&open, None, 1_000, &|_| false);
     assert_eq!(judge(&checker, &open, &wins), Cost::new(2, 2));
     let fenced = parse(
         &library,
         2,
         "cx q[0],q[1]; barrier q; cx q[0],q[1]; reset q[0]; cx q[0],q[1];",
     );
-    assert!(annealer.walk(&fenced, None, 10_000, &|| false).is_empty());
+    assert!(annealer.walk(&fenced, None, 10_000, &|_| false).is_empty());
 }
 
 #[test]
@@ -241,7 +242,7 @@ fn a_win_leaves_out_the_gates_that_only_wandered() {
         &format!("{gadget} cx q[2],q[3]; cx q[2],q[3];"),
     );
     for seed in 0..5 {
-        let mut wins = annealer(&library, seed).walk(&window, None, 100_000, &|| false);
+        let mut wins = annealer(&library, seed).walk(&window, None, 100_000, &|_| false);
         assert_eq!(wins.len(), 1);
         wins[0].consumed.sort_unstable();
         assert_eq!(wins[0].consumed, [3, 4]);
@@ -257,7 +258,7 @@ fn a_seed_decides_the_wins() {
         "ccx q[0],q[1],q[2]; ccx q[2],q[1],q[3]; ccx q[0],q[1],q[2];",
     );
     let [first, second] =
-        [9, 9].map(|seed| annealer(&library, seed).walk(&window, None, 50_000, &|| false));
+        [9, 9].map(|seed| annealer(&library, seed).walk(&window, None, 50_000, &|_| false));
     assert!(!first.is_empty());
     assert!(
         first
@@ -272,7 +273,7 @@ fn a_stopped_walk_returns_what_it_has() {
     let library = Library::builtin();
     let window = parse(&library, 2, "cx q[0],q[1]; cx q[0],q[1]; h q[0];");
     let (mut annealer, looks) = (annealer(&library, 10), Cell::new(0));
-    let wins = annealer.walk(&window, None, u64::MAX, &|| {
+    let wins = annealer.walk(&window, None, u64::MAX, &|_| {
         looks.replace(looks.get() + 1) >= 3
     });
     assert_eq!(apply(&window, &wins).gates.len(), 1);
@@ -285,7 +286,7 @@ fn empty_and_oversized_windows_give_nothing() {
     let mut annealer = annealer(&library, 11);
     let oversized = parse(&library, 1, &"h q[0];".repeat(MAX_WINDOW_GATES + 1));
     for window in [Circuit::new(3), oversized] {
-        assert!(annealer.walk(&window, None, 1_000, &|| false).is_empty());
+        assert!(annealer.walk(&window, None, 1_000, &|_| false).is_empty());
     }
 }
 
@@ -303,7 +304,7 @@ fn a_cold_walk_finds_a_pair_among_thousands_of_commuting_gates() {
         cold: 0.0,
         ..Tuning::default()
     };
-    let wins = annealer.walk(&window, None, 30_000, &|| false);
+    let wins = annealer.walk(&window, None, 30_000, &|_| false);
     let checker = Checker::new(Arc::clone(&library));
     let checked = wins
         .into_iter()
@@ -325,7 +326,7 @@ fn hot_walks_between_fences_are_proved_too() {
             let fence = Gate::two(Op::plain(Kind::FENCE), 0, wire);
             window.gates.insert(at, fence.clone());
             annealer.tuning.hot = rng.f64();
-            let wins = annealer.drift(&window, None, 10_000, &|| false);
+            let wins = annealer.drift(&window, None, 10_000, &|_| false);
             assert!(apply(&window, &wins).gates.contains(&fence));
             for win in wins {
                 checker.check(Arc::new(win.rewrite)).unwrap();
@@ -342,7 +343,7 @@ fn cold_gain(library: &Arc<Library>, window: &Circuit, pairs: Option<&Coupling>)
         cold: 0.0,
         ..Tuning::default()
     };
-    let wins = annealer.walk(window, pairs, 100 * window.gates.len() as u64, &|| false);
+    let wins = annealer.walk(window, pairs, 100 * window.gates.len() as u64, &|_| false);
     let result = apply(window, &wins);
     let allowed = |gate: &Gate| match (pairs, gate.wires()) {
         (Some(pairs), &[a, b]) => pairs.allows(a, b),

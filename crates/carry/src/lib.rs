@@ -13,15 +13,17 @@
 
 mod align;
 mod labels;
+mod layout;
 mod place;
 mod sketch;
 
 use std::borrow::Cow;
 
+pub use layout::{carry_layout, may_take_layout};
 use rayon::prelude::*;
 use regraft_check::{Checker, History, Invalid, ProofError, ids_of, input_of};
-use regraft_circuit::{Circuit, Cost, Coupling, Held};
-use regraft_diff::{Placed, Selection, root_id};
+use regraft_circuit::{Circuit, Cost, Coupling, Held, NonClifford};
+use regraft_diff::{DepthBound, Placed, Selection, root_id};
 use rustc_hash::FxHashMap;
 pub use sketch::Sketch;
 
@@ -36,6 +38,8 @@ pub struct Input<'a> {
     pub held: &'a Held,
     /// The pairs that new gates may use, and the directions of those that the library cannot turn round.
     pub coupling: Option<&'a Coupling>,
+    /// How deep the result may be.
+    pub depth: Option<&'a DepthBound>,
 }
 
 /// Checked diffs on an input in which the held gates are fences. Together they gain, and close no cycle.
@@ -50,6 +54,8 @@ pub struct Carried {
     pub gain: Cost,
     /// What the proof's diffs removed from the earlier input.
     pub earlier_gain: Cost,
+    /// The share of the input's gates that have a partner in the earlier one.
+    pub paired: f64,
     /// Whether the input has no new gate, and every step held.
     pub is_complete: bool,
 }
@@ -78,6 +84,28 @@ pub fn carry(
     input: Input,
     is_wanted: impl Fn() -> bool,
 ) -> Result<Option<Carried>, CarryError> {
+    let carried = place_proof(proof, input, is_wanted)?;
+    let mut costs = carried.selections.iter().map(|it| it.cost);
+    if carried.gain <= Cost::ZERO || costs.clone().min() != costs.next_back() {
+        return Ok(None);
+    }
+    let rewrites = carried
+        .diffs
+        .iter()
+        .map(|it| (it.diff.rewrite, &it.rewrite));
+    (FxHashMap::from_iter(rewrites).into_par_iter())
+        .try_for_each(|(_, rewrite)| input.checker.check(rewrite.clone()).map(drop))?;
+    let gates = input.checker.library().gate_set();
+    let [before, after] = [input.circuit, &carried.result].map(|it| NonClifford::of(it, gates));
+    Ok((!after.exceeds(before)).then_some(carried))
+}
+
+/// Like [`carry`], but its rewrites are not checked, and it need not gain.
+fn place_proof(
+    proof: &[u8],
+    input: Input,
+    is_wanted: impl Fn() -> bool,
+) -> Result<Carried, CarryError> {
     let library = input.checker.library();
     let (earlier_library, earlier_id) = ids_of(proof).ok_or(ProofError::NotAProof)?;
     let earlier = match root_id(input.circuit, earlier_library) == earlier_id {
@@ -87,15 +115,22 @@ pub fn carry(
     let history = History::read(library, &earlier, proof)?;
     let partners = align::partners(&earlier, input.circuit);
     drop(earlier);
-    let Some(carried) = place::place_all(&history, &partners, input, is_wanted)? else {
-        return Ok(None);
-    };
-    drop(history);
-    let rewrites = carried
-        .diffs
-        .iter()
-        .map(|it| (it.diff.rewrite, &it.rewrite));
-    (FxHashMap::from_iter(rewrites).into_par_iter())
-        .try_for_each(|(_, rewrite)| input.checker.check(rewrite.clone()).map(drop))?;
-    Ok(Some(carried))
+    // A proof that ends within the bound may pass it on the way.
+    let all = place::place_all(
+        &history,
+        &partners,
+        Input {
+            depth: None,
+            ..input
+        },
+        &is_wanted,
+    )?;
+    if input
+        .depth
+        .is_none_or(|it| it.holds_for(&all.result, library))
+    {
+        return Ok(all);
+    }
+    drop(all);
+    place::place_all(&history, &partners, input, is_wanted)
 }

@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use regraft_check::History;
-use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, NonClifford};
+use regraft_circuit::{Circuit, DenseWires, Gate, Kind, NO_WIRE, NonClifford};
 use regraft_diff::graph::{Graph, Node, Port};
 use regraft_diff::{
-    GateId, MAX_PLACEHOLDERS, Placed, ReplayError, Rewrite, RewriteId, Selection, adapt, root_id,
+    GateId, MAX_PLACEHOLDERS, Placed, ReplayError, Rewrite, RewriteId, Selection, Timing, adapt,
+    root_id,
 };
 use regraft_rules::Library;
 use rustc_hash::FxHashMap;
@@ -29,6 +30,8 @@ struct Placer<'a> {
     library: &'a Library,
     irreversible: Vec<Kind>,
     graph: Graph,
+    /// A diff that it refuses is treated like one that closes a cycle.
+    timing: Option<Timing>,
     /// The ID of each node's gate.
     ids: Vec<GateId>,
     /// By the history's numbers. A gate that is live there has a live partner of its own, or none.
@@ -43,7 +46,10 @@ struct Placer<'a> {
     rewrites: FxHashMap<RewriteId, Arc<Rewrite>>,
     /// Whether the library has all the rules of each of the history's rewrites.
     has_rules: Vec<bool>,
+    paired: f64,
     is_complete: bool,
+    /// Whether a step of the present run has failed. Later diffs then seldom open its cycle again.
+    has_lost_steps: bool,
     /// Whether a splice that closes a cycle is refused at once.
     commits_each: bool,
     /// Whether some steps could not be replayed, so that it is unknown what holds.
@@ -56,16 +62,21 @@ pub(crate) fn place_all(
     partners: &[u32],
     input: Input,
     is_wanted: impl Fn() -> bool,
-) -> Result<Option<Carried>, CarryError> {
+) -> Result<Carried, CarryError> {
     let mut placer = Placer::new(history, partners, input);
     let count = history.diffs.len();
     let (mut next, mut run, mut retries) = (0, 1, RETRIES * count);
     // A proof's graph may hold a cycle on the way, so a diff that closes one is tried with those after it.
     while next < count && is_wanted() {
         let end = count.min(next + run);
+        placer.has_lost_steps = false;
         if placer.place_run(next..end) {
             (next, run) = (end, 1);
-        } else if end < count && run <= retries && (placer.is_complete || run < LONGEST_RUN) {
+        } else if end < count
+            && run <= retries
+            && !placer.has_lost_steps
+            && (placer.is_complete || run < LONGEST_RUN)
+        {
             (retries, run) = (retries - run, 2 * run);
         } else {
             placer.place_in_parts(next);
@@ -93,18 +104,24 @@ impl<'a> Placer<'a> {
                 .then_some(Node(at))
         };
         let partners = Vec::from_iter(partners.iter().map(node));
+        let paired = partners.iter().flatten().count();
+        let free = root.gates.iter().filter(|it| is_free(it)).count();
         let has_rules =
             |it: &Arc<Rewrite>| it.steps().iter().all(|it| library.rule(it.rule).is_some());
+        let graph = Graph::new(root);
+        let timing = |bound| Timing::new(bound, library, &graph, (&[], &DenseWires::of(root)));
         Self {
+            timing: input.depth.map(timing),
             history,
             input,
             library,
             irreversible: (input.coupling).map_or_else(Vec::new, |_| library.irreversible_kinds()),
-            graph: Graph::new(root),
+            graph,
             ids: Vec::from_iter((0..root.gates.len() as u32).map(|index| GateId { diff, index })),
-            is_complete: partners.iter().flatten().count()
-                == root.gates.iter().filter(|it| is_free(it)).count(),
+            paired: paired as f64 / free.max(1) as f64,
+            is_complete: paired == free,
             partners,
+            has_lost_steps: false,
             commits_each: false,
             lacks_memory: false,
             diffs: Vec::new(),
@@ -120,7 +137,7 @@ impl<'a> Placer<'a> {
         let (numbered, placed, was_complete) =
             (self.partners.len(), self.diffs.len(), self.is_complete);
         diffs.for_each(|diff| self.place(diff));
-        let is_acyclic = self.graph.commit().is_ok();
+        let is_acyclic = self.graph.commit_within(self.timing.as_mut());
         if !is_acyclic {
             self.partners.truncate(numbered);
             self.diffs.truncate(placed);
@@ -190,13 +207,12 @@ impl<'a> Placer<'a> {
         self.lacks_memory |= matches!(adapted, Err(ReplayError::NoMemory));
         let adapted = adapted.ok()?;
         self.is_complete &= adapted.is_whole;
+        self.has_lost_steps |= !adapted.is_whole;
         let (gates, mut partners) = (
             self.library.gate_set(),
             vec![None; rewrite.after().gates.len()],
         );
-        for (at, place) in adapted.untouched {
-            partners[place as usize] = Some(present[at as usize]);
-        }
+        let mut is_left = vec![true; present.len()];
         for win in adapted.wins {
             let [before, after] = [win.rewrite.before(), win.rewrite.after()];
             let is_uphill = win.rewrite.gain(gates).two_qubit < 0
@@ -210,10 +226,17 @@ impl<'a> Placer<'a> {
                 false => self.splice(Arc::new(win.rewrite), &consumed),
             };
             self.is_complete &= made.is_some();
+            (win.consumed.iter()).for_each(|&at| is_left[at as usize] = made.is_none());
             for (node, place) in made.into_iter().flatten().zip(win.made) {
                 if place != NONE {
                     partners[place as usize] = Some(node);
                 }
+            }
+        }
+        for (at, place) in adapted.likes {
+            let partner = &mut partners[place as usize];
+            if partner.is_none() && std::mem::take(&mut is_left[at as usize]) {
+                *partner = Some(present[at as usize]);
             }
         }
         Some(partners)
@@ -272,7 +295,9 @@ impl<'a> Placer<'a> {
         let placed = Placed::new(rewrite.clone(), ids(nodes), ids(&placeholders));
         let mut made = (self.graph.splice(rewrite.before(), nodes, rewrite.made())).to_vec();
         if self.commits_each {
-            self.graph.commit().ok()?;
+            self.graph
+                .commit_within(self.timing.as_mut())
+                .then_some(())?;
         }
         self.ids.resize(self.graph.capacity(), GateId::default());
         for (node, id) in made.iter().zip(placed.made()) {
@@ -283,7 +308,7 @@ impl<'a> Placer<'a> {
         Some(made)
     }
 
-    fn finish(mut self) -> Option<Carried> {
+    fn finish(mut self) -> Carried {
         let gates = self.library.gate_set();
         let start = gates.cost_of(self.input.circuit);
         let (mut selections, mut cost) = (Vec::<Selection>::new(), start);
@@ -295,13 +320,10 @@ impl<'a> Placer<'a> {
             let added = diffs.iter().map(|it| it.id).collect();
             selections.push(Selection::adding(parent, added, cost));
         }
-        if cost >= start || selections.iter().any(|it| it.cost < cost) || self.adds_rotations() {
-            return None;
-        }
         let mut nodes = self.graph.order();
         nodes.retain(|&node| !self.graph.is_placeholder(node));
         let History { rewrites, diffs } = self.history;
-        Some(Carried {
+        Carried {
             diffs: self.diffs,
             selections,
             result: self.graph.circuit_of(&nodes),
@@ -310,7 +332,8 @@ impl<'a> Placer<'a> {
                 .iter()
                 .map(|it| rewrites[it.0 as usize].gain(gates))
                 .sum(),
+            paired: self.paired,
             is_complete: self.is_complete,
-        })
+        }
     }
 }

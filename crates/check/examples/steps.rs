@@ -29,7 +29,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             qubits: Some(12),
             seed,
         };
-        let wins = annealer.walk(&recipe.build()?, None, tries * WINDOW_GATES as u64, &|| {
+        let wins = annealer.walk(&recipe.build()?, None, tries * WINDOW_GATES as u64, &|_| {
             false
         });
         rewrites.extend(wins.into_iter().map(|win| Arc::new(win.rewrite)));

@@ -1,9 +1,10 @@
 //! Checks a rewrite by replaying its steps.
 
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use regraft_circuit::{Angle, Circuit, Kind, NO_WIRE, Op};
 use regraft_diff::{Rewrite, Step};
+use regraft_qasm::read_angle;
 use regraft_rules::{AngleExpr, Lemma, Library, LibraryId, MAX_VARIABLES, Pattern, Rule, RuleIx};
 use smallvec::SmallVec;
 
@@ -16,6 +17,7 @@ const MAX_GROWTH_BYTES: usize = 256 << 20;
 /// Only one replay of a process at a time may add more than this, so memory does not follow the threads.
 const LARGE_GROWTH_BYTES: usize = 16 << 20;
 static LARGE_REPLAY: Mutex<()> = Mutex::new(());
+static SHARED: Mutex<Vec<Weak<Checker>>> = Mutex::new(Vec::new());
 /// The work of a step on angles of no length.
 const STEP_WORK: u64 = 32;
 
@@ -151,13 +153,12 @@ impl Matcher {
     #[inline(always)]
     fn fits(&self, replay: &Replay) -> bool {
         for (position, (kind, term)) in self.left.iter().enumerate() {
-            let Op { kind: found, angle } = replay.op(position);
-            let is_equal = match term {
-                Term::Turns(turns) => angle.as_turns() == Some(*turns),
-                Term::Bare(binder) => *binder == position || *angle == replay.op(*binder).angle,
-                Term::Sum(expr) => *angle == self.sum(expr, replay),
+            let angle = match term {
+                Term::Turns(turns) => Angle::from_turns(*turns),
+                Term::Bare(binder) => replay.op(*binder).angle,
+                Term::Sum(expr) => self.sum(expr, replay),
             };
-            if found != kind || !is_equal {
+            if !replay.has_op(position, &Op::new(*kind, angle)) {
                 return false;
             }
         }
@@ -170,7 +171,7 @@ impl Matcher {
         let (kind, term) = &self.right[position];
         let angle = match term {
             Term::Turns(turns) => Angle::from_turns(*turns),
-            Term::Bare(binder) => replay.op(*binder).angle.clone(),
+            Term::Bare(binder) => replay.op(*binder).angle,
             Term::Sum(expr) => self.sum(expr, replay),
         };
         Op::new(*kind, angle)
@@ -197,6 +198,26 @@ impl Checker {
             checker.matchers.push(OnceLock::new());
         }
         checker
+    }
+
+    /// The process's one for `library`, so that its lemmas are not replayed again while anyone holds that.
+    pub fn shared(library: &Arc<Library>) -> Arc<Self> {
+        Self::find_shared(|it| Arc::ptr_eq(it, library)).unwrap_or_else(|| {
+            let checker = Arc::new(Self::new(library.clone()));
+            let mut shared = SHARED.lock().unwrap_or_else(PoisonError::into_inner);
+            shared.retain(|it| it.strong_count() > 0);
+            shared.push(Arc::downgrade(&checker));
+            checker
+        })
+    }
+
+    /// A [shared](Self::shared) one whose library `is_wanted`.
+    pub fn find_shared(is_wanted: impl Fn(&Arc<Library>) -> bool) -> Option<Arc<Self>> {
+        let shared = SHARED
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone();
+        (shared.iter().filter_map(Weak::upgrade)).find(|it| is_wanted(&it.library))
     }
 
     /// Steps that hold for independent symbols hold for all angles.
@@ -323,6 +344,6 @@ impl Checker {
 pub(crate) fn symbols() -> [Angle; MAX_VARIABLES] {
     std::array::from_fn(|variable| {
         let name = AngleExpr::variable(variable).to_string();
-        name.parse().expect("a letter is a symbol")
+        read_angle(&name).expect("a letter is a symbol")
     })
 }

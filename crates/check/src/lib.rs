@@ -24,23 +24,25 @@ mod shape;
 mod shelf;
 mod slots;
 
-use regraft_circuit::Circuit;
+use regraft_circuit::{Circuit, Gates};
 
 pub use checker::{CheckedRewrite, Checker};
 pub use chosen::{Chosen, Sketch};
 pub use error::{CheckError, Difference, Invalid, Mismatch, TooMuchWork};
 pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, RewriteIx};
 pub use proof::{
-    Accepted, Draft, History, Layout, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, MeasurementOrder,
-    Move, Numbered, Numbering, Outline, Placed, ProofError, Proved, Refused, Routing, RuleUse,
-    Spliced, Summary, Verified, bridge_header, busy_qubits, check_fences, check_gates,
-    check_placed, edition_for, eras_of, explain, explain_lemma, ids_of, input_of, is_proof_file,
-    judge, library_of, lowering_for, pack_layout, place, placed_by, proof_count, proofs_in,
-    prove_steps, unlisted_qubits, verify, verify_circuits, without_swaps, write_proof,
+    Accepted, Assembly, Draft, History, Layout, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS,
+    MeasurementOrder, Move, Numbered, Numbering, Outline, Placed, ProofError, Proved, Refused,
+    Routing, RuleUse, Spliced, Summary, Verified, as_part, bridge_header, busy_qubits,
+    check_fences, check_gates, check_placed, compare_regions, edition_for, eras_of, explain,
+    explain_lemma, given_input_of, ids_of, input_of, is_proof_file, judge, layout_block,
+    layout_stages, library_of, lowering_for, pack_layout, place, placed_by, proof_count, proofs_in,
+    prove_steps, steps_on, unlisted_qubits, verify, verify_circuits, without_swaps, write_proof,
+    write_proof_with_input,
 };
 pub use shelf::{Key, MemoryShelf, Shelf, Spill, Table};
 
 /// Checks that two circuits have the same gates, wire by wire. The wires of both must be in range.
-pub fn compare(one: &Circuit, other: &Circuit) -> Result<(), Difference> {
+pub fn compare(one: &Circuit, other: &impl Gates) -> Result<(), Difference> {
     replay::Replay::new(one, 0).compare(other)
 }

@@ -1,9 +1,11 @@
 //! The proof file: rewrites, each stored once, then the diffs that place them, parents first.
 //!
-//! `docs/proofs.md` gives the format in full.
+//! `docs/proof-format.md` gives the format in full.
 
 mod allowance;
+mod assembly;
 mod bridge;
+mod changes;
 mod explain;
 mod format;
 mod history;
@@ -13,33 +15,39 @@ mod lemmas;
 mod listing;
 mod measurements;
 mod readers;
+mod regions;
 mod rewrites;
 mod sites;
 mod spelling;
 mod splice;
+mod stages;
 mod summary;
 mod swaps;
 mod verdict;
 mod verify;
 mod write;
 
+pub use assembly::{Assembly, as_part};
 pub use bridge::{MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, proof_count, proofs_in};
 pub use explain::{explain, explain_lemma};
 pub use history::{History, Outline, ids_of, input_of};
-pub use layout::{Layout, Placed, Proved, pack_layout, place, placed_by};
+pub use layout::{Layout, Placed, Proved, layout_block, pack_layout, place, placed_by};
 pub use measurements::MeasurementOrder;
+pub use regions::compare_regions;
 pub use sites::{busy_qubits, check_fences, check_gates, check_placed, unlisted_qubits};
 pub use splice::{Numbered, Numbering, Spliced};
+pub use stages::{given_input_of, layout_stages, steps_on};
 pub use summary::{RuleUse, Summary};
 pub use swaps::{Move, Routing, without_swaps};
 pub use verdict::{Accepted, LayoutTerms, Lowered, Refused, judge};
 pub use verify::{
     Verified, edition_for, eras_of, library_of, lowering_for, verify, verify_circuits,
 };
-pub use write::{Draft, prove_steps, write_proof};
+pub use write::{Draft, prove_steps, write_proof, write_proof_with_input};
 
 use regraft_circuit::codec::DecodeError;
-use regraft_circuit::{Immovable, Misplaced, OffMap};
+use regraft_circuit::{Miscut, limits};
+use regraft_qasm::{Immovable, Misplaced, OffMap};
 
 use crate::error::{Difference, Invalid, Mismatch, TooMuchWork};
 
@@ -50,7 +58,7 @@ pub enum ProofError {
     #[error("the file is not a regraft proof")]
     NotAProof,
     /// The file is of a format that this build cannot read.
-    #[error("the proof is of format version {0}, and this program reads versions 2 to 5")]
+    #[error("the proof is of format version {0}, and this program reads versions 2 to 6")]
     Version(u64),
     /// The file cannot be decoded.
     #[error("the proof is damaged: {0}")]
@@ -99,6 +107,20 @@ pub enum ProofError {
         /// What differs.
         cause: Mismatch,
     },
+    /// A cut or a part does not hold.
+    #[error("change {number}: {cause}")]
+    Change {
+        /// Its position among the proof's cuts and parts, from zero.
+        number: usize,
+        /// What is wrong with it. Its own rewrites and diffs count from zero.
+        cause: Box<ProofError>,
+    },
+    /// A cut does not fit its regions.
+    #[error("{0}")]
+    Cut(#[from] Miscut),
+    /// The proof works on more gates at once than a list may have.
+    #[error("the proof has a region over the limit of {} gates", limits::MAX_GATES)]
+    LargeRegion,
     /// A step that spells the result in the library's gates does not hold.
     #[error("in the spelling, {0}")]
     Spelling(Invalid),
@@ -118,6 +140,11 @@ pub enum ProofError {
         "only one of the two files defines `{0}`, and pytket takes it for another gate in the other"
     )]
     Misread(String),
+    /// The output calls a gate that the input's readers may not know.
+    #[error(
+        "the output calls `{0}` with no include or definition for it, which the input does not"
+    )]
+    Undefined(&'static str),
     /// Only one of the files acts on a qubit, and their readers leave out an idle one.
     #[error(
         "only one of the two files acts on qubit {0}, and Braket and PennyLane leave it out of the other"

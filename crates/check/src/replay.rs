@@ -3,15 +3,19 @@
 //! The starting gates are numbered from zero and each replacement numbers its gates next. This
 //! serves both levels of a proof: the steps of a rewrite, and the diffs on the whole input.
 
-use regraft_circuit::{Circuit, DenseWires, Gate, Kind, NO_WIRE, Op};
+use regraft_circuit::{Angle, Circuit, DenseWires, Gate, Gates, Kind, NO_WIRE, Op};
 
 use crate::error::{Difference, Mismatch};
 use crate::network::{Network, Port, Slot};
 use crate::shape::Shape;
 
-#[derive(Clone)]
+/// With its links it fills half a cache line.
+#[derive(Clone, Copy)]
 struct Numbered {
-    op: Op,
+    kind: Kind,
+    /// Whether its angle is just these `turns`. If not, that is in [`Replay::angles`].
+    is_turns: bool,
+    turns: u64,
     number: u32,
     /// Also true of slots that hold no gate.
     consumed: bool,
@@ -21,6 +25,8 @@ struct Numbered {
 pub(crate) struct Replay {
     network: Network<Numbered>,
     wires: DenseWires,
+    /// By slot, as far as the last that has needed one.
+    angles: Vec<Angle>,
     /// The slot of every gate so far, by number. A later gate may have taken it over.
     slots: Vec<Slot>,
     /// The slots of the left side that was last found, and then of its right side.
@@ -44,13 +50,16 @@ impl Replay {
         let wires = DenseWires::of(circuit);
         let circuit = wires.narrow(circuit);
         let filler = Numbered {
-            op: Op::plain(Kind::FENCE),
+            kind: Kind::FENCE,
+            is_turns: true,
+            turns: 0,
             number: 0,
             consumed: true,
         };
         let mut replay = Self {
             network: Network::new(circuit.wires, circuit.gates.len(), filler),
             wires,
+            angles: Vec::new(),
             slots: Vec::with_capacity(circuit.gates.len() + room),
             matched: vec![0; 32],
             found: 0,
@@ -82,17 +91,54 @@ impl Replay {
     pub fn memory_bytes(&self) -> usize {
         size_of_val(self.slots.as_slice())
             + self.network.slots() * (size_of::<Numbered>() + 4 * size_of::<Port>())
+            + size_of_val(self.angles.as_slice())
             + self.angle_bytes.max(0) as usize
     }
 
     #[inline(always)]
     fn add(&mut self, op: Op) -> Slot {
         let (slot, gate) = self.network.allocate();
-        (gate.number, gate.consumed) = (self.slots.len() as u32, false);
-        self.angle_bytes += op.angle.heap_bytes() as isize - gate.op.angle.heap_bytes() as isize;
-        (gate.op.kind, gate.op.angle) = (op.kind, op.angle);
+        let turns = op.angle.as_turns();
+        *gate = Numbered {
+            kind: op.kind,
+            is_turns: turns.is_some(),
+            turns: turns.unwrap_or(0),
+            number: self.slots.len() as u32,
+            consumed: false,
+        };
         self.slots.push(slot);
+        if turns.is_none() {
+            self.keep_angle(slot as usize, op.angle);
+        }
         slot
+    }
+
+    #[inline(never)]
+    fn keep_angle(&mut self, slot: usize, angle: Angle) {
+        if slot >= self.angles.len() {
+            self.angles.resize(slot + 32, Angle::ZERO);
+        }
+        self.angle_bytes += angle.heap_bytes() as isize - self.angles[slot].heap_bytes() as isize;
+        self.angles[slot] = angle;
+    }
+
+    #[inline(always)]
+    fn op_in(&self, slot: Slot) -> Op {
+        let gate = self.network.value(slot);
+        match gate.is_turns {
+            true => Op::new(gate.kind, Angle::from_turns(gate.turns)),
+            false => Op::new(gate.kind, self.angles[slot as usize].clone()),
+        }
+    }
+
+    #[inline(always)]
+    fn holds(&self, slot: Slot, op: &Op) -> bool {
+        let gate = self.network.value(slot);
+        gate.kind == op.kind
+            && match gate.is_turns {
+                true => op.angle.as_turns() == Some(gate.turns),
+                false => op.angle == self.angles[slot as usize],
+            }
     }
 
     /// Finds and consumes distinct gates wired like `shape`, the first being gate `anchor`. The
@@ -114,15 +160,18 @@ impl Replay {
         let matched = &mut self.matched[..];
         matched[0] = first;
         self.network.value_mut(first).consumed = true;
-        for link in &shape.links {
+        let (discovering, closing) = shape.links.split_at(self.found - 1);
+        for link in discovering {
             let found = (self.network).neighbour(port_in(matched, link.from), link.forward);
-            if link.discovers {
-                // This refuses an end marker, and a gate that is matched already.
-                if std::mem::replace(&mut self.network.value_mut(found / 2).consumed, true) {
-                    return Err(Mismatch::Wiring);
-                }
-                matched[link.to as usize / 2] = found / 2;
+            // This refuses an end marker, and a gate that is matched already.
+            let is_taken = std::mem::replace(&mut self.network.value_mut(found / 2).consumed, true);
+            if is_taken || found % 2 != link.to % 2 {
+                return Err(Mismatch::Wiring);
             }
+            matched[link.to as usize / 2] = found / 2;
+        }
+        for link in closing {
+            let found = (self.network).neighbour(port_in(matched, link.from), link.forward);
             if found != port_in(matched, link.to) {
                 return Err(Mismatch::Wiring);
             }
@@ -131,9 +180,20 @@ impl Replay {
     }
 
     /// The operation of the gate matched at `position`.
-    #[inline]
-    pub fn op(&self, position: usize) -> &Op {
-        &self.network.value(self.matched[position]).op
+    #[inline(always)]
+    pub fn op(&self, position: usize) -> Op {
+        self.op_in(self.matched[position])
+    }
+
+    /// Whether that is `op`.
+    #[inline(always)]
+    pub fn has_op(&self, position: usize, op: &Op) -> bool {
+        self.holds(self.matched[position], op)
+    }
+
+    /// The number of wires of the gate matched at `position`.
+    pub fn arity(&self, position: usize) -> usize {
+        self.network.arity(self.matched[position])
     }
 
     /// The numbers of the gates matched.
@@ -178,26 +238,33 @@ impl Replay {
     /// The gates in an order that depends on the graph alone, unless they form a cycle.
     pub fn circuit(&self) -> Option<Circuit> {
         let mut circuit = Circuit::new(self.wires.count());
+        circuit.gates.reserve_exact(self.network.len());
         let is_acyclic = self.network.sweep(|slot, wires| {
-            let op = self.network.value(slot).op.clone();
+            let op = self.op_in(slot);
             circuit.gates.push(Gate { op, wires });
         });
         is_acyclic.then(|| self.wires.widen(circuit))
     }
 
+    /// The number of each gate of [`Replay::circuit`].
+    pub fn order(&self) -> Vec<u32> {
+        let mut numbers = Vec::new();
+        let _is_acyclic =
+            (self.network).sweep(|slot, _| numbers.push(self.network.value(slot).number));
+        numbers
+    }
+
     /// By number, the position of each live gate in [`Replay::circuit`].
     pub fn places(&self) -> Vec<u32> {
-        let (mut places, mut count) = (vec![0; self.numbered()], 0);
-        let _is_acyclic = self.network.sweep(|slot, _| {
-            places[self.network.value(slot).number as usize] = count;
-            count += 1;
-        });
+        let mut places = vec![0; self.numbered()];
+        (self.order().into_iter().zip(0..))
+            .for_each(|(number, place)| places[number as usize] = place);
         places
     }
 
     /// Checks that the gates are now those of `circuit`, wire by wire. A circuit is in time order,
     /// so this also shows that they form no cycle.
-    pub fn compare(&self, circuit: &Circuit) -> Result<(), Difference> {
+    pub fn compare(&self, circuit: &impl Gates) -> Result<(), Difference> {
         let difference = self.first_difference(circuit);
         match difference {
             Err(_) if !self.network.sweep(|_, _| {}) => Err(Difference::Cycle),
@@ -205,30 +272,34 @@ impl Replay {
         }
     }
 
-    fn first_difference(&self, circuit: &Circuit) -> Result<(), Difference> {
+    fn first_difference(&self, circuit: &impl Gates) -> Result<(), Difference> {
         let network = &self.network;
         let mut cursors: Vec<Port> = network
             .ends()
             .map(|end| network.neighbour(end, true))
             .collect();
-        if self.wires.declared() != circuit.wires {
+        if self.wires.declared() != circuit.width() {
             return Err(Difference::Wires);
         }
-        for (position, gate) in circuit.gates.iter().enumerate() {
-            let dense = |wire| self.wires.dense(wire).ok_or(Difference::Gate(position));
-            let slot = cursors[dense(gate.wires[0])? as usize] / 2;
+        let mut pass = |gate: &Gate| {
+            let slot = cursors[self.wires.dense(gate.wires[0])? as usize] / 2;
             let mut equal = network.is_gate(2 * slot)
                 && network.arity(slot) == gate.arity()
-                && network.value(slot).op == gate.op;
+                && self.holds(slot, &gate.op);
             for (port, &wire) in (2 * slot..).zip(gate.wires()) {
-                let cursor = &mut cursors[dense(wire)? as usize];
+                let cursor = &mut cursors[self.wires.dense(wire)? as usize];
                 equal &= std::mem::replace(cursor, network.neighbour(port, true)) == port;
             }
-            if !equal {
-                return Err(Difference::Gate(position));
+            equal.then_some(())
+        };
+        let mut passed = 0;
+        for slice in circuit.slices() {
+            if let Some(at) = slice.iter().position(|gate| pass(gate).is_none()) {
+                return Err(Difference::Gate(passed + at));
             }
+            passed += slice.len();
         }
-        if circuit.gates.len() == network.len() {
+        if passed == network.len() {
             Ok(())
         } else {
             Err(Difference::Missing)

@@ -11,8 +11,6 @@ pub(crate) struct Link {
     pub to: u32,
     /// Whether `to` comes after `from` in time.
     pub forward: bool,
-    /// Whether this is the first link to reach the gate of `to`.
-    pub discovers: bool,
 }
 
 /// The first and the last port that one side has on a wire.
@@ -22,7 +20,8 @@ pub(crate) type Stretch = [u32; 2];
 pub(crate) struct Shape {
     /// The numbers of gates on the left and on the right.
     pub gates: [usize; 2],
-    /// Every inner edge of the left side, once, as a walk from its first gate.
+    /// Every inner edge of the left side, once, as a walk from its first gate. The edges that reach a new
+    /// gate come first, one for each gate but that one.
     pub links: Box<[Link]>,
     /// Every inner edge of the right side, from its earlier port to its later.
     pub edges: Box<[[u32; 2]]>,
@@ -114,12 +113,16 @@ pub(crate) fn is_connected(circuit: &Circuit) -> bool {
 /// Every edge, breadth first from gate 0, if that reaches every gate.
 fn walk(neighbours: &mut [[u32; 2]]) -> Option<Box<[Link]>> {
     let mut reached = vec![false; neighbours.len() / 2];
-    let mut order = Vec::with_capacity(reached.len());
-    let mut links = Vec::with_capacity(neighbours.len());
+    let (mut links, mut closing) = (
+        Vec::<Link>::with_capacity(neighbours.len()),
+        Vec::with_capacity(reached.len()),
+    );
     reached[0] = true;
-    order.push(0);
     for position in 0..reached.len() {
-        let gate: u32 = *order.get(position)?;
+        let gate = match position.checked_sub(1) {
+            Some(link) => links.get(link)?.to / 2,
+            None => 0,
+        };
         for (from, side) in [
             (2 * gate, 0),
             (2 * gate, 1),
@@ -131,18 +134,19 @@ fn walk(neighbours: &mut [[u32; 2]]) -> Option<Box<[Link]>> {
                 continue;
             }
             neighbours[to as usize][1 - side] = NONE;
-            let discovers = !std::mem::replace(&mut reached[to as usize / 2], true);
-            if discovers {
-                order.push(to / 2);
-            }
-            links.push(Link {
-                from,
-                to,
-                forward: side == 1,
-                discovers,
-            });
+            let was_reached = std::mem::replace(&mut reached[to as usize / 2], true);
+            let (list, forward) = (
+                if was_reached {
+                    &mut closing
+                } else {
+                    &mut links
+                },
+                side == 1,
+            );
+            list.push(Link { from, to, forward });
         }
     }
+    links.append(&mut closing);
     Some(links.into())
 }
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use regraft_check::{Checker, Draft, Spliced, verify_circuits};
-use regraft_circuit::{Circuit, Directions, read_qasm};
+use regraft_circuit::{Circuit, Directions};
 use regraft_diff::root_id;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 
 fn read(library: &Library, gates: &str) -> Circuit {

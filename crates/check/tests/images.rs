@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use regraft_check::{Checker, Invalid};
 use regraft_diff::Rewrite;
+use regraft_qasm::read_angle;
 use regraft_rules::{Library, RuleIx, Step, sample};
 
 #[test]
@@ -11,13 +12,13 @@ fn the_image_of_each_builtin_library_is_that_library() {
     for name in Library::builtin_names() {
         let derived = Arc::new(Library::named(name).unwrap().with_lemmas());
         assert!(Checker::new(derived.clone()).refused_lemma().is_none());
-        let image = derived.image(b"orders");
+        let image = derived.image(b"matcher");
         let loaded = Arc::new(Library::from_image(&image).unwrap());
         assert!(loaded.text() == derived.text() && loaded.rules() == derived.rules());
         assert_eq!(loaded.id(), derived.id());
         assert_eq!(loaded.listed().id(), derived.listed_id());
         assert_eq!(loaded.stages_off(), derived.stages_off());
-        assert!(loaded.image(loaded.match_orders()) == image);
+        assert!(loaded.image(loaded.matcher_image()) == image);
     }
 }
 
@@ -37,7 +38,7 @@ fn a_false_rule_of_an_image_is_refused_in_every_edition() {
             let [left, right] = library
                 .rule(rule)
                 .unwrap()
-                .instance(&["0.3".parse().unwrap()]);
+                .instance(&[read_angle("0.3").unwrap()]);
             let rewrite = Rewrite::new(left, right, vec![Step { rule, anchor: 0 }]).unwrap();
             Checker::new(library.clone()).check(rewrite.into()).err()
         };

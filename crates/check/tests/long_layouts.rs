@@ -1,7 +1,7 @@
 //! The checker takes every block of layout that is packed for it, however tightly that would pack.
 
 use regraft_check::{Checker, Move, Proved, Routing, pack_layout, place};
-use regraft_circuit::read_qasm;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 
 /// Places one `cx` after so many `swaps`, with this `proof` of its first circuit.

@@ -10,9 +10,8 @@ use dashu_base::{ExtendedGcd, RemEuclid};
 use dashu_int::{IBig, UBig};
 use dashu_ratio::RBig;
 
-use crate::Version;
 use crate::codec::{DecodeError, Reader, put_varint};
-use crate::real::{Rational, Real, RealSum, low_word, scatter};
+use crate::real::{Atom, Notation, Rational, Real, RealSum, low_word, scatter};
 
 /// An exact angle, modulo 2π: a rational multiple of π, plus a rational, plus rational multiples
 /// of symbols and of formulas such as `sqrt(2)`.
@@ -85,7 +84,7 @@ impl Angle {
         self.as_turns() == Some(0)
     }
 
-    /// Whether the angle can be read back, both from its encoding and from OpenQASM. A sum of
+    /// Whether the angle can be read back, both from its encoding and from its text. A sum of
     /// such angles may not be.
     #[inline]
     pub fn is_within_limits(&self) -> bool {
@@ -145,6 +144,12 @@ impl Angle {
         (self.rest.as_ref()).is_none_or(|rest| rest.radians.is_constant())
     }
 
+    /// Its symbols and formulas.
+    pub fn atoms(&self) -> impl Iterator<Item = &Atom> {
+        let terms = self.rest.iter().flat_map(|rest| rest.radians.terms());
+        terms.map(|(atom, _)| atom).filter(|it| **it != Atom::Pi)
+    }
+
     /// Appends the angle's one encoding: a single byte for a multiple of π/32.
     #[inline]
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -185,7 +190,7 @@ impl Angle {
     }
 
     /// The angle of `turns` units plus `radians`.
-    pub(crate) fn new(mut turns: u64, mut radians: Real) -> Angle {
+    pub fn new(mut turns: u64, mut radians: Real) -> Angle {
         if let Some(pi) = radians.pi_part() {
             let (more_turns, pi) = split_turns(pi);
             turns = turns.wrapping_add(more_turns);
@@ -198,7 +203,7 @@ impl Angle {
     }
 
     /// The angle as a number whose multiple of π is above -π and at most π.
-    pub(crate) fn to_real(&self) -> Real {
+    pub fn to_real(&self) -> Real {
         let rest = self
             .rest
             .as_ref()
@@ -292,10 +297,10 @@ impl Neg for &Angle {
     }
 }
 
-/// Writes the angle as an OpenQASM 2 expression, such as `3*pi/4` or `-pi/2+0.3`.
+/// Writes the angle as an expression, such as `3*pi/4` or `-pi/2+0.3`.
 impl fmt::Display for Angle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.to_real().text(Version::Two).fmt(f)
+        self.to_real().text(Notation::PLAIN).fmt(f)
     }
 }
 
@@ -325,7 +330,8 @@ impl AngleSum {
         }
     }
 
-    pub(crate) fn add_real(&mut self, radians: &Real) {
+    /// Adds so many `radians`.
+    pub fn add_real(&mut self, radians: &Real) {
         if !radians.has_long_number() {
             self.radians.add(radians);
             return;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::codec::{DecodeError, Reader, put_varint};
-use crate::{Circuit, Directions, Frame, Gate, Program};
+use crate::{Circuit, DenseWires, Directions, Gate, Gates};
 
 /// The most neighbours of a qubit on a line, ring, grid or heavy-hexagon device.
 const MAX_GRID_NEIGHBOURS: usize = 4;
@@ -32,20 +32,6 @@ pub struct CouplingError {
     pub line: usize,
 }
 
-/// Why the kept statements of a file cannot be said to lie on a map.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum OffMap {
-    /// They have a gate on this pair.
-    #[error("qubits {0} and {1} share a gate in a kept statement, but are not coupled")]
-    Pair(u32, u32),
-    /// They have a gate whose pairs the file does not say.
-    #[error(
-        "it is not known whether a kept statement lies on the map: one has a gate on qubits that \
-         are chosen when it runs, a wide gate that cannot be opened, or pulses"
-    )]
-    Unknown,
-}
-
 impl Coupling {
     /// Whether a gate may act on `a` and `b`.
     #[inline]
@@ -54,15 +40,30 @@ impl Coupling {
     }
 
     /// The pairs that the two-qubit gates of `circuit` act on. Fences do not count.
-    pub fn of_circuit(circuit: &Circuit) -> Coupling {
-        Coupling::of_gates(&circuit.gates)
+    pub fn of_circuit(circuit: &impl Gates) -> Coupling {
+        Coupling::of_first(circuit, usize::MAX)
     }
 
-    fn of_gates(gates: &[Gate]) -> Coupling {
-        (gates.iter())
-            .filter(|gate| gate.op.kind.is_gate() && gate.arity() == 2)
-            .map(|gate| (gate.wires[0], gate.wires[1]))
-            .collect()
+    /// The same for so many of its first `gates`.
+    fn of_first(circuit: &impl Gates, mut gates: usize) -> Coupling {
+        let (mut pairs, mut slices) = (FxHashSet::default(), circuit.slices());
+        while gates > 0
+            && let Some(slice) = slices.next()
+        {
+            let is_pair = |gate: &&Gate| gate.op.kind.is_gate() && gate.arity() == 2;
+            for [a, b] in slice.iter().take(gates).filter(is_pair).map(|it| it.wires) {
+                if a != b {
+                    pairs.insert((a.min(b), a.max(b)));
+                }
+            }
+            gates = gates.saturating_sub(slice.len());
+        }
+        Coupling::from_iter(pairs)
+    }
+
+    /// How many of its pairs `other` lacks.
+    pub fn pairs_beyond(&self, other: &Coupling) -> usize {
+        self.pairs.difference(&other.pairs).count()
     }
 
     /// The directions that the device lacks, going by its map.
@@ -101,40 +102,26 @@ impl Coupling {
     }
 
     /// The map that lists each control with its target.
-    pub(crate) fn listing(listed: FxHashSet<[u32; 2]>) -> Coupling {
+    pub fn listing(listed: FxHashSet<[u32; 2]>) -> Coupling {
         Coupling {
             unlisted: Directions::of_pairs(&listed),
             ..listed.iter().map(|&[a, b]| (a, b)).collect()
         }
     }
 
-    /// Checks the two-qubit gates in the conditions, loops, boxes, subroutines and other fences of a
-    /// file against this map.
-    pub fn check_fences(&self, frame: &Frame) -> Result<(), OffMap> {
-        let pairs = frame.pairs_in_fences();
-        match pairs.known.iter().find(|&&(a, b)| !self.allows(a, b)) {
-            Some(&(a, b)) => Err(OffMap::Pair(a.min(b), a.max(b))),
-            None if pairs.has_unknown => Err(OffMap::Unknown),
-            None => Ok(()),
-        }
-    }
-
-    /// The pairs of `input`, unless it cannot have been routed for a device that lacks any pair. See
-    /// `journal/bugs/routed-off-device.md`.
-    pub fn if_routed(input: &Program) -> Option<Coupling> {
+    /// The pairs of `circuit`, unless it cannot have been routed for a device that lacks any pair. It
+    /// `had_wide_gate` if one on three qubits or more was lowered. See `journal/bugs/routed-off-device.md`.
+    pub fn if_routed(circuit: &impl Gates, had_wide_gate: bool) -> Option<Coupling> {
         // Most large circuits that are not routed show it at once.
         const FIRST_GATES: usize = 20_000;
 
-        let Program { circuit, frame } = input;
-        if frame.has_hardware_qubits() {
-            return Some(Coupling::of_circuit(circuit));
-        }
         // No router leaves a Toffoli gate, whose own pairs make a triangle.
-        let may_be_routed = |pairs: &Coupling| match frame.has_wide_gate() {
+        let may_be_routed = |pairs: &Coupling| match had_wide_gate {
             true => pairs.could_be_a_device(),
             false => pairs.could_be_a_chip(),
         };
-        let first = circuit.gates.get(..FIRST_GATES).map(Coupling::of_gates);
+        let first =
+            (circuit.size() >= FIRST_GATES).then(|| Coupling::of_first(circuit, FIRST_GATES));
         if first.is_some_and(|pairs| !pairs.pairs.is_empty() && !may_be_routed(&pairs)) {
             return None;
         }
@@ -226,6 +213,13 @@ impl Coupling {
     }
 }
 
+impl DenseWires {
+    /// The pairs of `coupling` on the dense numbers, unless those are the original ones.
+    pub fn narrow_coupling(&self, coupling: &Coupling) -> Option<Coupling> {
+        (self.count() < self.declared()).then(|| coupling.renumbered(|wire| self.dense(wire)))
+    }
+}
+
 /// Whether taking away one qubit at a corner after another leaves nothing.
 fn comes_apart_at_corners(neighbours: &FxHashMap<u32, Vec<u32>>) -> bool {
     let mut left = FxHashMap::from_iter(neighbours.iter().map(|(&qubit, all)| (qubit, all.len())));
@@ -275,9 +269,15 @@ fn parse_list<'a>(
 
 fn parse_pair(text: &str) -> Option<[u32; 2]> {
     let words = text.split(|symbol: char| symbol.is_whitespace() || ",;".contains(symbol));
-    let mut numbers = (words.filter(|word| !word.is_empty())).map(|word| word.parse().ok());
+    let mut numbers = (words.filter(|word| !word.is_empty())).map(parse_qubit);
     let (a, b) = (numbers.next()??, numbers.next()??);
     (a != b && numbers.next().is_none()).then_some([a, b])
+}
+
+/// A qubit's number, which may be written as a float, as `numpy.savetxt` does.
+fn parse_qubit(word: &str) -> Option<u32> {
+    let number: f64 = word.parse().ok()?;
+    (number.is_sign_positive() && f64::from(number as u32) == number).then_some(number as u32)
 }
 
 impl FromIterator<(u32, u32)> for Coupling {

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use crate::{Circuit, Coupling, Gate};
+use crate::{Circuit, Gates};
 
 /// Numbers the wires that carry gates from zero, in their order, so that ten gates on a register of
 /// millions need no table of millions. A circuit with no more than two wires for each gate keeps its
@@ -17,14 +17,15 @@ pub struct DenseWires {
 impl DenseWires {
     /// The numbering for `circuit`.
     #[inline]
-    pub fn of(circuit: &Circuit) -> Self {
-        let used = (circuit.wires as usize > 2 * circuit.gates.len()).then(|| {
-            let mut used = Vec::from_iter(circuit.gates.iter().flat_map(Gate::wires).copied());
+    pub fn of(circuit: &impl Gates) -> Self {
+        let used = (circuit.width() as usize > 2 * circuit.size()).then(|| {
+            let mut used = Vec::new();
+            circuit.each_gate(|gate| used.extend_from_slice(gate.wires()));
             used.sort_unstable();
             used.dedup();
             used.into()
         });
-        let declared = circuit.wires;
+        let declared = circuit.width();
         Self { declared, used }
     }
 
@@ -77,18 +78,12 @@ impl DenseWires {
         circuit.wires = self.declared;
         circuit
     }
-
-    /// The pairs of `coupling` on the dense numbers, unless those are the original ones.
-    pub fn narrow_coupling(&self, coupling: &Coupling) -> Option<Coupling> {
-        self.used.as_ref()?;
-        Some(coupling.renumbered(|wire| self.dense(wire)))
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Kind, Op};
+    use crate::{Coupling, Gate, Kind, Op};
 
     #[test]
     fn a_sparse_circuit_is_narrowed_in_order_and_comes_back_the_same() {

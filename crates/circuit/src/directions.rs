@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::{Circuit, Coupling, Frame, Gate, GateSet};
+use crate::{Coupling, Gate, GateSet, Gates};
 
 /// The directions that a device may lack: of each pair that a routed circuit uses or a map lists
 /// one way only, the other way.
@@ -11,60 +11,70 @@ pub struct Directions {
     lacking: FxHashSet<[u32; 2]>,
 }
 
-fn pairs_of<'a>(gates: impl IntoIterator<Item = &'a Gate>) -> impl Iterator<Item = [u32; 2]> {
-    let gates = (gates.into_iter()).filter(|it| it.op.kind.is_gate() && it.arity() == 2);
-    gates.map(|gate| gate.wires)
+fn pair_of(gate: &Gate) -> Option<[u32; 2]> {
+    (gate.op.kind.is_gate() && gate.arity() == 2).then_some(gate.wires)
 }
 
-fn used_pairs(circuit: &Circuit) -> FxHashSet<[u32; 2]> {
-    pairs_of(&circuit.gates).collect()
+fn used_pairs(circuit: &impl Gates) -> FxHashSet<[u32; 2]> {
+    let mut pairs = FxHashSet::default();
+    circuit.each_gate(|gate| pairs.extend(pair_of(gate)));
+    pairs
+}
+
+/// The pairs of the gates that have no opposed one just before or after them.
+fn lone_pairs(circuit: &impl Gates) -> FxHashSet<[u32; 2]> {
+    let (mut lone, mut last_wires, mut last_if_lone) = (FxHashSet::default(), None, None);
+    circuit.each_gate(|gate| {
+        let is_opposed = last_wires.replace(gate.wires) == Some([gate.wires[1], gate.wires[0]]);
+        lone.extend(last_if_lone.filter(|_| !is_opposed));
+        last_if_lone = pair_of(gate).filter(|_| !is_opposed);
+    });
+    lone.extend(last_if_lone);
+    lone
 }
 
 impl Directions {
     /// What the gates of `circuit` show.
-    pub fn of_circuit(circuit: &Circuit) -> Directions {
+    pub fn of_circuit(circuit: &impl Gates) -> Directions {
         Directions::of_pairs(&used_pairs(circuit))
+    }
+
+    /// The same, and on other pairs what the gates `in_fences` show.
+    pub fn with_fences(
+        circuit: &impl Gates,
+        in_fences: impl Iterator<Item = [u32; 2]>,
+    ) -> Directions {
+        let mut used = used_pairs(circuit);
+        let shown = Directions::of_pairs(&used);
+        used.extend(in_fences);
+        shown.and(&Directions::of_pairs(&used))
     }
 
     /// What the gates of a lowered `circuit` show if those that look like part of a swap are left out. A pair
     /// with no others goes the way of its first.
-    pub fn outside_swaps(circuit: &Circuit) -> Directions {
-        let is_opposed = |a: &Gate, b: &Gate| a.wires == [b.wires[1], b.wires[0]];
-        let lone = circuit
-            .gates
-            .chunk_by(is_opposed)
-            .filter(|it| it.len() == 1);
-        let lone = FxHashSet::from_iter(pairs_of(lone.flatten()));
-        Directions::of_pairs(&lone).and(&Directions::of_first_gates(circuit, |it| {
-            !lone.contains(&it)
-        }))
+    pub fn outside_swaps(circuit: &impl Gates) -> Directions {
+        let lone = lone_pairs(circuit);
+        let others = Directions::of_first_gates(circuit, |it| !lone.contains(&it));
+        Directions::of_pairs(&lone).and(&others)
     }
 
     /// Each pair of `circuit` that `is_open` goes the way of its first gate.
-    pub(crate) fn of_first_gates(
-        circuit: &Circuit,
-        is_open: impl Fn([u32; 2]) -> bool,
-    ) -> Directions {
+    pub fn of_first_gates(circuit: &impl Gates, is_open: impl Fn([u32; 2]) -> bool) -> Directions {
         let mut first = FxHashSet::default();
-        for [a, b] in pairs_of(&circuit.gates) {
-            if !first.contains(&[b, a]) && is_open([a, b]) && is_open([b, a]) {
+        circuit.each_gate(|gate| {
+            if let Some([a, b]) = pair_of(gate)
+                && !first.contains(&[b, a])
+                && is_open([a, b])
+                && is_open([b, a])
+            {
                 first.insert([a, b]);
             }
-        }
+        });
         Directions::of_pairs(&first)
     }
 
-    /// What a result for an input must keep to on `map`. A pair's direction is that of the map,
-    /// or else of the input's gates, or else of the gates in the input's fences.
-    pub fn on_map(circuit: &Circuit, frame: &Frame, map: &Coupling) -> Directions {
-        let mut used = used_pairs(circuit);
-        let shown = map.directions().clone().and(&Directions::of_pairs(&used));
-        used.extend(frame.pairs_in_fences().known.iter().map(|&(a, b)| [a, b]));
-        shown.and(&Directions::of_pairs(&used))
-    }
-
     /// What some controls with their targets show.
-    pub(crate) fn of_pairs(used: &FxHashSet<[u32; 2]>) -> Directions {
+    pub fn of_pairs(used: &FxHashSet<[u32; 2]>) -> Directions {
         let reversed = used.iter().map(|&[a, b]| [b, a]);
         Directions {
             lacking: reversed.filter(|pair| !used.contains(pair)).collect(),
@@ -107,19 +117,17 @@ impl Directions {
     }
 
     /// The qubits of the first such gate.
-    pub fn first_against(&self, circuit: &Circuit) -> Option<[u32; 2]> {
-        (circuit.gates.iter().find(|gate| self.is_against(gate))).map(|gate| gate.wires)
-    }
-
-    /// The same among the gates that the kept statements of a `result` run, and those of its `input` do not.
-    pub fn first_new_in_fences(&self, [input, result]: [&Frame; 2]) -> Option<[u32; 2]> {
-        let new = (result.pairs_in_fences().known).difference(&input.pairs_in_fences().known);
-        new.map(|&(a, b)| [a, b]).find(|&pair| self.lacks(pair))
+    pub fn first_against(&self, circuit: &impl Gates) -> Option<[u32; 2]> {
+        circuit.find_gate(|gate| self.is_against(gate).then_some(gate.wires))
     }
 
     /// The same among the [asymmetric](GateSet::is_asymmetric) gates.
-    pub fn first_asymmetric_against(&self, circuit: &Circuit, gates: &GateSet) -> Option<[u32; 2]> {
-        let is_one_way = |gate: &&Gate| self.is_against(gate) && gates.is_asymmetric(gate.op.kind);
-        (circuit.gates.iter().find(is_one_way)).map(|gate| gate.wires)
+    pub fn first_asymmetric_against(
+        &self,
+        circuit: &impl Gates,
+        gates: &GateSet,
+    ) -> Option<[u32; 2]> {
+        let is_one_way = |gate: &Gate| self.is_against(gate) && gates.is_asymmetric(gate.op.kind);
+        circuit.find_gate(|gate| is_one_way(gate).then_some(gate.wires))
     }
 }

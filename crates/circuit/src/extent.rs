@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{Circuit, Frame, Gate, Op};
+use crate::{Effects, Gate, Gates, Kind, Op};
 
 /// The size and the depth of a circuit. Fences order its gates, and count in only one depth.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -20,10 +20,18 @@ pub struct Extent {
 }
 
 impl Extent {
-    /// That of a `circuit` in this `frame`.
-    pub fn of(circuit: &Circuit, frame: &Frame) -> Self {
+    /// That of `circuit`, if none of its statements is a barrier.
+    pub fn of(circuit: &impl Gates) -> Self {
+        Self::with_effects(circuit, &Effects::default())
+    }
+
+    /// That of a `circuit` whose statements have these `effects`.
+    pub fn with_effects(circuit: &impl Gates, effects: &Effects) -> Self {
+        let is_barrier = |op: &Op| effects.at(op).is_some_and(|it| it.is_barrier);
         let mut meter = Meter::default();
-        meter.add_gates(&circuit.gates, |op| frame.takes_time(op));
+        circuit
+            .slices()
+            .for_each(|it| meter.add_gates(&it, is_barrier));
         meter.extent
     }
 
@@ -39,22 +47,26 @@ impl Extent {
 
 /// Finds an [`Extent`] from gates in time order.
 #[derive(Default)]
-pub(crate) struct Meter {
+pub struct Meter {
     /// By wire, the three depths so far.
     depths: FxHashMap<u32, [u64; 3]>,
+    /// That of the gates so far.
     pub extent: Extent,
 }
 
 impl Meter {
-    /// Takes the next `gates`. A fence counts at the gate of it that `takes_time`.
-    pub fn add_gates(&mut self, gates: &[Gate], takes_time: impl Fn(&Op) -> bool) {
+    /// Takes the next `gates`.
+    pub fn add_gates(&mut self, gates: &[Gate], is_barrier: impl Fn(&Op) -> bool) {
         for gate in gates {
-            let is_statement = takes_time(&gate.op);
+            // Of a fence's gates, only the one with its statement has an angle.
+            let is_statement =
+                gate.op.kind == Kind::FENCE && !gate.op.angle.is_zero() && !is_barrier(&gate.op);
             self.add(gate.wires(), gate.op.kind.is_gate(), is_statement);
         }
     }
 
     /// Takes the next gate, or else part of a fence, which is on these `wires`.
+    #[inline]
     pub fn add(&mut self, wires: &[u32], is_gate: bool, is_statement: bool) {
         let own = [is_gate, is_gate && wires.len() > 1, is_gate || is_statement].map(u64::from);
         let reached = wires.iter().filter_map(|wire| self.depths.get(wire));

@@ -1,9 +1,8 @@
 //! The gates that a rule library works in.
 
-use crate::held::held_op;
+use crate::fence::held_op;
 use crate::matrix::Shape;
-use crate::qasm::{Routes, standard_signature};
-use crate::{Angle, Circuit, Cost, Gate, Kind, NonClifford, Op, QasmError};
+use crate::{Angle, Cost, Gate, Gates, Kind, Op};
 
 /// Why a gate set cannot be built.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -17,9 +16,6 @@ pub enum GateSetError {
     /// A gate is listed twice.
     #[error("the gate `{0}` is listed twice")]
     Repeated(String),
-    /// A definition is malformed or false.
-    #[error("in the definitions, {0}")]
-    Definition(#[from] QasmError),
 }
 
 /// One gate of those that another is spelt in, without its wires.
@@ -45,6 +41,8 @@ struct Member {
     name: String,
     arity: usize,
     has_angle: bool,
+    /// See [`GateSet::has_range`].
+    has_range: bool,
     cost: i64,
     shape: Shape,
     /// See [`GateSet::spell`].
@@ -55,64 +53,46 @@ struct Member {
 #[derive(Debug, Clone)]
 pub struct GateSet {
     members: Vec<Member>,
-    routes: Routes,
-    /// Whether files are not lowered, but outlined for their [`crate::WrittenDirections`].
-    pub(crate) gives_outline: bool,
 }
 
 impl GateSet {
-    /// Builds a set from standard gates, each with its cost, and `definitions`: OpenQASM `gate`
-    /// statements that say how other standard gates are written in these.
-    ///
-    /// Each definition is checked against the gate that it defines. Every standard gate can be
-    /// lowered once `h`, `x`, `rz` and `cx` are members or defined; what cannot be becomes a fence.
-    pub fn new(gates: &[(&str, u32)], definitions: &str) -> Result<GateSet, GateSetError> {
+    /// Builds a set from standard gates, each with its cost.
+    pub fn new(gates: &[(&str, u32)]) -> Result<GateSet, GateSetError> {
         let names: Vec<&str> = gates.iter().map(|&(name, _)| name).collect();
         let members = gates.iter().enumerate().map(|(position, &(name, cost))| {
             if names[..position].contains(&name) {
                 return Err(GateSetError::Repeated(name.to_owned()));
             }
-            let (shape, (angles, arity)) = (Shape::of(name).zip(standard_signature(name)))
-                .ok_or_else(|| GateSetError::Unsuitable(name.to_owned()))?;
+            let (shape, arity) =
+                Shape::of(name).ok_or_else(|| GateSetError::Unsuitable(name.to_owned()))?;
             Ok(Member {
                 name: name.to_owned(),
                 arity,
-                has_angle: angles == 1,
+                has_angle: !matches!(shape, Shape::Fixed(_)),
+                has_range: false,
                 cost: cost.into(),
                 shape,
                 spelling: None,
             })
         });
-        let members = members.collect::<Result<_, _>>()?;
         Ok(GateSet {
-            members,
-            routes: Routes::new(&names, definitions)?,
-            gives_outline: false,
+            members: members.collect::<Result<_, _>>()?,
         })
     }
 
-    /// The same set, but files are lowered only into the members called `names`, through
-    /// `definitions` as in [`GateSet::new`].
-    pub fn lowering_into(self, names: &[&str], definitions: &str) -> Result<GateSet, GateSetError> {
-        let reached = |kind| Some(self.name(kind)).filter(|name| names.contains(name));
-        let names: Vec<&str> = self
-            .kinds()
-            .map(|kind| reached(kind).unwrap_or(""))
-            .collect();
-        Ok(GateSet {
-            routes: Routes::new(&names, definitions)?,
-            ..self
-        })
-    }
-
-    /// Says that results have these `parts` for each gate of `kind`, so that it counts as their rotations.
-    pub fn spell(&mut self, kind: Kind, parts: impl Iterator<Item = Part>) {
-        let may_count = |part: &Part| {
-            let constant = Op::new(part.kind, Angle::from_turns(part.turns));
-            part.times != 0 || NonClifford::of_op(&constant, self) != NonClifford::default()
-        };
-        let parts = parts.filter(may_count).collect();
+    pub(crate) fn set_spelling(&mut self, kind: Kind, parts: Vec<Part>) {
         self.members[usize::from(kind.0)].spelling = Some(parts);
+    }
+
+    /// Gives `kind` [a range](GateSet::has_range).
+    pub fn set_range(&mut self, kind: Kind) {
+        self.members[usize::from(kind.0)].has_range = true;
+    }
+
+    /// Whether a result may have gates of `kind` only with angles from 0 to π/2.
+    #[inline]
+    pub fn has_range(&self, kind: Kind) -> bool {
+        self.member(kind).is_some_and(|member| member.has_range)
     }
 
     /// If a gate of `kind` is spelt in others, those that may not be Clifford gates.
@@ -122,7 +102,7 @@ impl GateSet {
 
     /// The set `h`, `x`, `rz`, `cx`, in that order, in which only `cx` has a cost.
     pub fn nam() -> GateSet {
-        GateSet::new(&[("h", 0), ("x", 0), ("rz", 0), ("cx", 1)], "").expect("the set is valid")
+        GateSet::new(&[("h", 0), ("x", 0), ("rz", 0), ("cx", 1)]).expect("the set is valid")
     }
 
     /// The number of kinds.
@@ -150,15 +130,19 @@ impl GateSet {
         self.members.get(usize::from(kind.0))
     }
 
+    /// Whether `kind` is a rotation such as `rz`, whose usual matrix is e^{-ia/2} times [ours](crate::simulate).
+    #[inline]
+    pub fn is_rotation(&self, kind: Kind) -> bool {
+        matches!(self.shape(kind), Shape::Rotation(_))
+    }
+
+    #[inline]
     pub(crate) fn shape(&self, kind: Kind) -> Shape {
         self.members[usize::from(kind.0)].shape
     }
 
-    pub(crate) fn routes(&self) -> &Routes {
-        &self.routes
-    }
-
-    /// The name of `kind` in OpenQASM.
+    /// The standard name of `kind`.
+    #[inline]
     pub fn name(&self, kind: Kind) -> &str {
         match kind {
             Kind::PLACEHOLDER => "placeholder",
@@ -192,12 +176,14 @@ impl GateSet {
     }
 
     /// What all the gates of `circuit` cost, with the [held](crate::Held) ones that are fences for now.
-    pub fn cost_of(&self, circuit: &Circuit) -> Cost {
+    pub fn cost_of(&self, circuit: &impl Gates) -> Cost {
         let kind = |gate: &Gate| held_op(&gate.op).map_or(gate.op.kind, |op| op.kind);
-        circuit.gates.iter().map(|it| self.cost(kind(it))).sum()
+        let cost = |gates: &[Gate]| gates.iter().map(|it| self.cost(kind(it))).sum::<Cost>();
+        circuit.slices().map(|slice| cost(&slice)).sum()
     }
 
     /// Whether `gate` is a library gate with the wires and the angle that its kind takes.
+    #[inline]
     pub fn admits(&self, gate: &Gate) -> bool {
         self.member(gate.op.kind).is_some_and(|member| {
             member.arity == gate.arity() && (member.has_angle || gate.op.angle.is_zero())

@@ -13,29 +13,11 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{Angle, Circuit, Cost, Gate, GateSet, Kind, Op};
+use crate::fence::{fence_for, held_op};
+use crate::{Circuit, Cost, Gate, GateSet, Gates, Kind, SlicedCircuit};
 
-/// A held gate's fence has this bit in its angle, and no statement's has. Stored circuits rely on it.
-const MARK: u64 = 1 << 31;
-/// The bits of that angle which are the gate's own.
-const QUARTER_TURNS: u64 = 3 << 62;
-const KIND_SHIFT: u32 = 54;
-
-/// The fence that stands for `op`, if its angle is a multiple of π/2.
-fn fence_for(op: &Op) -> Option<Op> {
-    let own = op.angle.as_turns().filter(|it| it & !QUARTER_TURNS == 0)?;
-    let turns = own | u64::from(op.kind.0) << KIND_SHIFT | MARK;
-    Some(Op::new(Kind::FENCE, Angle::from_turns(turns)))
-}
-
-/// What `fence` stands for, if it is that of a held gate.
-#[inline]
-pub(crate) fn held_op(fence: &Op) -> Option<Op> {
-    let turns = (fence.kind == Kind::FENCE).then(|| fence.angle.as_turns())??;
-    let kind = Kind((turns >> KIND_SHIFT) as u8);
-    let op = Op::new(kind, Angle::from_turns(turns & QUARTER_TURNS));
-    (fence_for(&op)? == *fence).then_some(op)
-}
+/// So many gates of a huge circuit are worked on at once.
+const RUN_GATES: usize = 1 << 22;
 
 impl GateSet {
     /// What the gates of `circuit` cost that a diff may consume: [`GateSet::cost_of`], less the held ones.
@@ -60,9 +42,27 @@ impl Held {
     }
 
     /// Their `circuit`, with a fence in the place of each.
-    pub fn fenced(&self, mut circuit: Circuit) -> Circuit {
-        for &at in &self.0 {
-            let op = &mut circuit.gates[at as usize].op;
+    pub fn fenced(&self, circuit: Circuit) -> Circuit {
+        self.fenced_from(0, circuit)
+    }
+
+    /// The same for a huge one.
+    pub fn fenced_in_slices(&self, circuit: SlicedCircuit) -> SlicedCircuit {
+        if self.is_empty() {
+            return circuit;
+        }
+        let mut end = 0;
+        SlicedCircuit::joined(circuit.into_runs(RUN_GATES).map(|run| {
+            end += run.size();
+            SlicedCircuit::packed(&self.fenced_from(end - run.size(), run.whole().into_owned()))
+        }))
+    }
+
+    /// The same for a run of the gates, which begins at the position `first`.
+    fn fenced_from(&self, first: usize, mut circuit: Circuit) -> Circuit {
+        let before = |end| self.0.partition_point(|&at| (at as usize) < end);
+        for &at in &self.0[before(first)..before(first + circuit.gates.len())] {
+            let op = &mut circuit.gates[at as usize - first].op;
             *op = fence_for(op).expect("a Clifford gate turns by a multiple of π/2");
         }
         circuit
@@ -81,9 +81,20 @@ impl Held {
 
     /// Whether a `result` of some other run has the pairs of these gates of `input`, in their order.
     /// Where a qubit has only held gates between two fences, it must have no others.
-    pub fn are_kept_in(&self, result: &Circuit, input: &Circuit) -> bool {
-        let found = meetings(result);
-        meetings(input).iter().all(|(stretch, all)| {
+    pub fn are_kept_in(&self, result: &impl Gates, input: &impl Gates) -> bool {
+        let passes = input.size().div_ceil(RUN_GATES) as u32;
+        (0..passes).all(|pass| self.are_kept_on(|wire| wire % passes == pass, result, input))
+    }
+
+    /// The same on some `wires`.
+    fn are_kept_on(
+        &self,
+        wires: impl Fn(u32) -> bool,
+        result: &impl Gates,
+        input: &impl Gates,
+    ) -> bool {
+        let found = meetings(result, &wires);
+        meetings(input, &wires).iter().all(|(stretch, all)| {
             let held = all
                 .iter()
                 .filter(|(at, _)| self.0.binary_search(at).is_ok());
@@ -95,12 +106,16 @@ impl Held {
     }
 }
 
-/// By a qubit and its number of fences so far, the position and the other qubit of each two-qubit gate.
-fn meetings(circuit: &Circuit) -> FxHashMap<(u32, u32), Vec<(u32, u32)>> {
+/// By each of some `wires` and its number of fences so far, the position and the other qubit of each two-qubit gate.
+fn meetings(
+    circuit: &impl Gates,
+    wires: impl Fn(u32) -> bool,
+) -> FxHashMap<(u32, u32), Vec<(u32, u32)>> {
     let mut fences = FxHashMap::<u32, u32>::default();
     let mut meetings = FxHashMap::<_, Vec<_>>::default();
-    for (gate, at) in circuit.gates.iter().zip(0..) {
-        for (port, &wire) in gate.wires().iter().enumerate() {
+    let mut at = 0;
+    circuit.each_gate(|gate| {
+        for (port, &wire) in gate.wires().iter().enumerate().filter(|it| wires(*it.1)) {
             let fences = fences.entry(wire).or_default();
             *fences += u32::from(gate.op.kind == Kind::FENCE);
             if gate.op.kind.is_gate() && gate.arity() == 2 {
@@ -108,6 +123,7 @@ fn meetings(circuit: &Circuit) -> FxHashMap<(u32, u32), Vec<(u32, u32)>> {
                 stretch.push((at, gate.wires[1 - port]));
             }
         }
-    }
+        at += 1;
+    });
     meetings
 }

@@ -1,37 +1,50 @@
-//! Gates, exact angles and OpenQASM.
+//! Gates, exact angles, and circuits as lists or in slices.
 
 mod angle;
 mod circuit;
 pub mod codec;
 mod cost;
 mod coupling;
+mod cut;
 mod dense_wires;
 mod directions;
+mod effects;
+mod encoding;
 mod extent;
+pub mod fence;
+mod file_bytes;
 mod gate_set;
+mod gates;
 mod held;
+pub mod limits;
 mod list;
 mod matrix;
-mod qasm;
-mod real;
+mod non_clifford;
+mod range;
+pub mod real;
 pub mod simulate;
+mod skeleton;
+mod sliced;
 mod syndromes;
 mod written_order;
 
 pub use angle::{Angle, AngleSum};
 pub use circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
-pub use cost::{Cost, NonClifford};
-pub use coupling::{Coupling, CouplingError, OffMap};
+pub use cost::Cost;
+pub use coupling::{Coupling, CouplingError};
+pub use cut::{Cut, Labels, Miscut, Ports};
 pub use dense_wires::DenseWires;
 pub use directions::Directions;
-pub use extent::Extent;
+pub use effects::{Effect, Effects};
+pub use encoding::encode_in_pieces;
+pub use extent::{Extent, Meter};
+pub use file_bytes::{FileBytes, Releaser};
 pub use gate_set::{GateSet, GateSetError, Part};
+pub use gates::Gates;
 pub use held::Held;
 pub use list::list_items;
-pub use qasm::{
-    Audit, Effect, Effects, Era, Frame, Immovable, Misplaced, Movable, NativeCalls, Program,
-    QasmError, Relocation, Version, Vocabulary, WrittenCounts, WrittenDirections, limits,
-    read_as_written, read_input, read_input_within, read_qasm, read_qasm_as_in,
-    read_qasm_with_phase, read_with_vocabulary, write_qasm, written_extent,
-};
-pub use written_order::in_written_order;
+pub use non_clifford::NonClifford;
+pub use range::OutOfRange;
+pub use skeleton::{Ahead, Skeleton};
+pub use sliced::{Slice, SlicedCircuit};
+pub use written_order::{in_written_order, sliced_in_written_order};

@@ -26,8 +26,13 @@ const L: Complex64 = Complex64::ONE;
 const I: Complex64 = Complex64::I;
 
 impl Shape {
-    /// The shape of the standard gate `name`, if a library may use it.
-    pub fn of(name: &str) -> Option<Shape> {
+    /// The shape of the standard gate `name` and its number of qubits, if a library may use it.
+    pub fn of(name: &str) -> Option<(Shape, usize)> {
+        let on_one = Self::on_one_qubit(name).zip(Some(1));
+        on_one.or(Self::on_two_qubits(name).zip(Some(2)))
+    }
+
+    fn on_one_qubit(name: &str) -> Option<Shape> {
         Some(match name {
             "h" => Shape::Fixed(h),
             "x" => Shape::Fixed(x),
@@ -43,6 +48,12 @@ impl Shape {
             "rx" => Shape::Rotation(x),
             "ry" => Shape::Rotation(y),
             "rz" => Shape::Rotation(z),
+            _ => return None,
+        })
+    }
+
+    fn on_two_qubits(name: &str) -> Option<Shape> {
+        Some(match name {
             "cx" => Shape::Fixed(|| controlled(x())),
             "cy" => Shape::Fixed(|| controlled(y())),
             "cz" => Shape::Fixed(|| controlled(z())),

@@ -36,10 +36,10 @@ use blocks::{Stretches, extraction_by_blocks};
 use qubit::{Qubit, couple_by};
 use routed::rest_of_routed_codes;
 use signs::ancillas;
-use steps::{Step, each_step};
+use steps::{Step, each_step, pairs_at};
 
 use crate::simulate::matrix;
-use crate::{Circuit, DenseWires, Effects, GateSet, Held, Program};
+use crate::{Circuit, DenseWires, Effects, GateSet, Gates, Held};
 
 #[derive(Clone, Copy)]
 struct Wire {
@@ -55,13 +55,13 @@ struct Wire {
 /// a row couple both by new axes, as those of a swap do, also if a router has merged it with a gate.
 /// Also says whether any pair has two interactions in a row.
 fn follow(
-    circuit: &Circuit,
+    circuit: &impl Gates,
     gates: &GateSet,
     effects: &Effects,
     follows_swaps: bool,
 ) -> (Vec<Qubit>, bool) {
-    let mut qubits = vec![Qubit::default(); circuit.wires as usize];
-    let mut wires = Vec::from_iter((0..circuit.wires).map(|qubit| Wire {
+    let mut qubits = vec![Qubit::default(); circuit.width() as usize];
+    let mut wires = Vec::from_iter((0..circuit.width()).map(|qubit| Wire {
         qubit,
         last: None,
         is_swapped: false,
@@ -107,23 +107,35 @@ fn follow(
     (qubits, has_blocks)
 }
 
+/// The `circuit` on just the wires that it uses, if it has more wires than gates. It is not huge then.
+fn narrowed(circuit: &impl Gates) -> Option<Circuit> {
+    let wires = DenseWires::of(circuit);
+    (wires.count() < wires.declared()).then(|| wires.narrow(&circuit.whole()).into_owned())
+}
+
 impl Held {
-    /// Whether any qubit of `program` may check a parity. None does in teleportation, whose gates are held
+    /// Whether any qubit of `circuit` may check a parity. None does in teleportation, whose gates are held
     /// only because its qubits are reused.
-    pub fn may_be_a_code(program: &Program, gates: &GateSet) -> bool {
-        let effects = &Effects::with_subroutines(&program.frame);
-        let circuit = &DenseWires::of(&program.circuit).narrow(&program.circuit);
-        let (qubits, has_blocks) = follow(circuit, gates, effects, false);
+    pub fn may_be_a_code(circuit: &impl Gates, gates: &GateSet, effects: &Effects) -> bool {
+        let (qubits, has_blocks) = match narrowed(circuit) {
+            Some(narrow) => follow(&narrow, gates, effects, false),
+            None => follow(circuit, gates, effects, false),
+        };
         has_blocks || qubits.iter().any(|it| it.may_check)
     }
 
-    /// The two-qubit gates that extract syndromes in `program`, which has been read into `gates`.
-    pub fn syndrome_extraction(program: &Program, gates: &GateSet) -> Held {
-        let effects = &Effects::with_subroutines(&program.frame);
+    /// The two-qubit gates that extract syndromes in a `circuit` whose statements have these `effects`.
+    pub fn syndrome_extraction(circuit: &impl Gates, gates: &GateSet, effects: &Effects) -> Held {
         if !effects.has_measurements() {
             return Held::default();
         }
-        let circuit = &DenseWires::of(&program.circuit).narrow(&program.circuit);
+        match narrowed(circuit) {
+            Some(narrow) => Self::extraction_in(&narrow, gates, effects),
+            None => Self::extraction_in(circuit, gates, effects),
+        }
+    }
+
+    fn extraction_in(circuit: &impl Gates, gates: &GateSet, effects: &Effects) -> Held {
         let (mut positions, mut only_reset, mut swaps) = (Vec::new(), Vec::new(), Vec::new());
         let mut stretches = Stretches::Many;
         let mut has_blocks = false;
@@ -151,11 +163,16 @@ impl Held {
                 extraction_by_blocks(circuit, gates, effects, stretches, follows_swaps);
             positions.extend(found);
         }
+        let rising = |mut positions: Vec<u32>| {
+            positions.sort_unstable();
+            positions.dedup();
+            positions
+        };
+        let mut positions = rising(positions);
         positions.extend(rest_of_routed_codes(circuit, &positions, &swaps));
         positions.extend(only_reset);
-        positions.retain(|&at| circuit.gates[at as usize].arity() == 2);
-        positions.sort_unstable();
-        positions.dedup();
-        Held(positions)
+        let mut held = Vec::new();
+        pairs_at(circuit, &rising(positions), |at, _| held.push(at));
+        Held(held)
     }
 }

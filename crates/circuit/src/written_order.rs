@@ -16,7 +16,7 @@ use std::collections::BinaryHeap;
 
 use rustc_hash::FxHashMap;
 
-use crate::{Circuit, DenseWires, Effects, Gate};
+use crate::{Ahead, Circuit, Cut, DenseWires, Effects, Gate, Gates, Skeleton, SlicedCircuit};
 
 const NONE: u32 = u32::MAX;
 
@@ -63,6 +63,86 @@ pub fn in_written_order(result: &Circuit, input: &Circuit, effects: &Effects) ->
     gates.extend(order.iter().map(|&at| result.gates[at as usize].clone()));
     let wires = result.wires;
     Circuit { wires, gates }
+}
+
+/// As [`in_written_order`], with only about `run_gates` gates listed at a time. It keeps the order of the
+/// measurements and of the statements after the last gate, and of nothing else.
+pub fn sliced_in_written_order(
+    result: SlicedCircuit,
+    input: &impl Gates,
+    effects: &Effects,
+    run_gates: usize,
+) -> SlicedCircuit {
+    let places = places_of_statements(input, effects);
+    let mut left = Vec::from_iter(places.iter().map(|it| it.iter()));
+    let skeleton = Skeleton::new(&result, DenseWires::of(&result), |gate, _| {
+        let place = (effects.at(&gate.op)).and_then(|it| left[it.statement].next_back());
+        [place.map_or(0, |it| it.wrapping_add(1)); 2]
+    });
+    let runs = runs_by_place(skeleton, run_gates).apply(result);
+    let mut left = Vec::from_iter(places.iter().map(|it| it.iter()));
+    let mut place = |gate: &Gate| left[effects.at(&gate.op)?.statement].next().copied();
+    SlicedCircuit::joined(
+        (runs.expect("it is a cut of that circuit").into_iter()).map(|run| {
+            let run = run.whole();
+            let places = Vec::from_iter(run.gates.iter().map(|it| place(it).unwrap_or(NONE)));
+            let order = sorted(&run, &places).into_iter();
+            let gates = order.map(|at| run.gates[at as usize].clone()).collect();
+            SlicedCircuit::packed(&Circuit {
+                wires: run.wires,
+                gates,
+            })
+        }),
+    )
+}
+
+/// For each use of each statement of `input`, its place among all of them, or [`NONE`] if it need not keep that.
+fn places_of_statements(input: &impl Gates, effects: &Effects) -> Vec<Vec<u32>> {
+    let (mut places, mut count) = (vec![Vec::new(); effects.statements()], 0);
+    let mut since_a_gate = Vec::new();
+    input.each_gate(|gate| {
+        if let Some(effect) = effects.at(&gate.op) {
+            let uses = &mut places[effect.statement];
+            since_a_gate.extend((!effect.measures).then_some((effect.statement, uses.len())));
+            uses.push(count);
+            count += 1;
+        } else if gate.op.kind.is_gate() {
+            (since_a_gate.drain(..)).for_each(|(statement, nth)| places[statement][nth] = NONE);
+        }
+    });
+    places
+}
+
+/// Cuts the order that [`sorted`] would give into runs of so many `gates`. A note is a place plus one.
+fn runs_by_place(mut skeleton: Skeleton, gates: usize) -> Cut {
+    let (mut cut, mut passed) = (Cut::default(), 0_usize);
+    let (mut moving, mut ready) = (Vec::from_iter(0..skeleton.width()), BinaryHeap::new());
+    let mut is_moving = vec![true; moving.len()];
+    // A wire, and the note of the gate that it may pass.
+    while let Some((due, wire)) =
+        (moving.pop().map(|wire| (0, wire))).or_else(|| ready.pop().map(|Reverse(it)| it))
+    {
+        is_moving[wire as usize] = false;
+        let ahead = skeleton.ahead(wire);
+        let Some(Ahead { other, note }) = ahead.filter(|it| skeleton.is_ready(wire, it.other))
+        else {
+            continue;
+        };
+        if note == due {
+            for &wire in &[wire, other][usize::from(wire == other)..] {
+                skeleton.pass(wire);
+                if !std::mem::replace(&mut is_moving[wire as usize], true) {
+                    moving.push(wire);
+                }
+            }
+            passed += 1;
+            cut.regions
+                .extend(passed.is_multiple_of(gates).then(|| skeleton.seam()));
+        } else if due == 0 {
+            ready.push(Reverse((note, wire)));
+        }
+    }
+    cut
 }
 
 /// For each gate of `result`, the position in `input` of the gate that it stands for, or [`NONE`].

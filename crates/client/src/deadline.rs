@@ -8,11 +8,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::bail;
-use parking_lot::Mutex;
 use regraft_node::memory_limit::Refusal;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 
 use crate::standing::Standing;
 
@@ -49,8 +50,6 @@ pub(crate) enum Task {
     BareResult,
     /// Waiting for a disk that has stalled. It ends in time for the reports.
     StalledSync,
-    /// Waiting for the record of a result that is written. It takes no work, so it has all of the time.
-    Record,
 }
 
 impl Task {
@@ -108,10 +107,10 @@ impl Deadline {
             progressed: standing.elapsed(),
         }));
         let (watched, clock) = (Arc::downgrade(&pulse), standing.clone());
-        let _costs_at_most_a_grace = std::thread::Builder::new().spawn(move || {
+        let _costs_at_most_a_grace = regraft_runtime::thread::spawn("pulse", move || {
             while let Some(pulse) = watched.upgrade() {
                 pulse.lock().beat(&clock);
-                std::thread::sleep(BEAT);
+                regraft_runtime::thread::sleep(BEAT);
             }
         });
         Self {
@@ -150,7 +149,7 @@ impl Deadline {
         let patience = match task {
             Task::Wait => Some(AFTER_INTERRUPTION),
             Task::SmallWait => Some(AFTER_INTERRUPTION + GRACE),
-            Task::BareResult | Task::StalledSync | Task::Record => None,
+            Task::BareResult | Task::StalledSync => None,
         };
         if let Some(patience) = patience.filter(|_| standing.interrupted.load(Relaxed))
             && self.interrupted.get_or_init(Instant::now).elapsed() >= patience
@@ -163,7 +162,7 @@ impl Deadline {
         let (time, pulse) = (self.time?, self.pulse.lock().beat(standing));
         let end = match task {
             Task::Wait | Task::StalledSync => time - (time / RESERVES_PER_TIME).min(MOST_RESERVE),
-            Task::BareResult | Task::Record => time,
+            Task::BareResult => time,
             Task::SmallWait => time.max(pulse.progressed).saturating_add(GRACE),
         };
         let end = pulse.woke.map_or(end, |woke| end.max(woke + GRACE));
@@ -207,7 +206,7 @@ impl Deadline {
         what: &str,
         work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
-        let work = async { tokio::task::spawn_blocking(work).await? };
+        let work = async { regraft_runtime::task::spawn_blocking(work).await? };
         self.within(task, what, work).await
     }
 }

@@ -7,18 +7,17 @@
 
 mod replacing;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
-use parking_lot::Mutex;
 use regraft_check::{MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, proof_count};
 use regraft_circuit::Cost;
 use regraft_files::{self as files, Lock, Staged, Synced};
 use regraft_owner::{Figures, Original, Pair, Target};
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 
 use crate::deadline::{Deadline, GLANCE, GRACE, Task};
 use crate::earlier::{self, Earlier};
@@ -53,6 +52,10 @@ struct Examination {
     is_own: bool,
 }
 
+/// What has been found of the earlier pair. It outlives its destination, and so the input's gates.
+#[derive(Clone)]
+pub(crate) struct Verdict(Arc<Examination>);
+
 /// A bridge in the making.
 struct Bridge {
     file: Staged,
@@ -68,15 +71,13 @@ pub(crate) struct Destination {
     examiner: Arc<Examiner>,
     headroom: Arc<Headroom>,
     uncarried: Arc<Uncarried>,
-    /// The name of its files, without an ending.
+    /// The name of its files within the output folder, without an ending.
     pub stem: String,
     pub circuit: PathBuf,
     pub proof: PathBuf,
-    pub original: Original,
+    pub original: Arc<Original>,
     /// Whether to replace whatever is there.
     force: bool,
-    /// See [`Resources::is_on_a_map`].
-    is_on_a_map: Option<bool>,
     examination: Mutex<Option<Arc<Examination>>>,
     bridge: Mutex<Option<Bridge>>,
     /// The cost of the cheapest result of another run that has been replaced.
@@ -87,7 +88,11 @@ pub(crate) struct Destination {
 
 impl Destination {
     /// Fails if a file of either name is plainly no result.
-    pub fn new(resources: &Resources, name: &str, original: Original) -> anyhow::Result<Self> {
+    pub fn new(
+        resources: &Resources,
+        name: &str,
+        original: impl Into<Arc<Original>>,
+    ) -> anyhow::Result<Self> {
         let stem = name.strip_suffix(".qasm").unwrap_or(name);
         let destination = Self {
             deadline: resources.deadline.clone(),
@@ -97,14 +102,16 @@ impl Destination {
             stem: stem.into(),
             circuit: resources.out.path().join(name),
             proof: resources.out.path().join(format!("{stem}.proof")),
-            original,
+            original: original.into(),
             force: resources.force,
-            is_on_a_map: resources.is_on_a_map,
             examination: Mutex::default(),
             bridge: Mutex::default(),
             replaced: Mutex::default(),
             is_due: AtomicBool::new(false),
         };
+        files::create_folder(destination.circuit.parent().unwrap_or(resources.out.path()))
+            .with_context(|| files::cannot_write(&destination.circuit))?;
+        resources.uncarried.look_beside(stem);
         destination.holds_pair()?;
         Ok(destination)
     }
@@ -142,18 +149,15 @@ impl Destination {
 
     fn carry_out(&self, examination: &Examination) {
         let look = || match self.holds_pair()? {
-            true => earlier::examine(
-                (&self.original, self.is_on_a_map),
-                self.paths(),
-                &examination.claimed,
-            )
-            .inspect(|earlier| {
-                self.weigh_namesakes(earlier);
-                (examination.is_plain).store(self.is_plain(earlier), Relaxed);
-            }),
+            true if self.is_of_another_input() => Ok(Earlier::OfAnotherInput),
+            true => earlier::examine(&self.original, self.paths(), &examination.claimed),
             false => Ok(Earlier::Nothing),
         };
-        let verdict = catch_unwind(AssertUnwindSafe(look));
+        let weigh = |earlier: &Earlier| {
+            self.weigh_namesakes(earlier);
+            (examination.is_plain).store(self.is_plain(earlier), Relaxed);
+        };
+        let verdict = regraft_runtime::thread::catch_panic(|| look().inspect(weigh));
         let verdict =
             verdict.unwrap_or_else(|_| Ok(Earlier::Unproved("cannot be verified".into())));
         let _only_once = (examination.verdict).set(verdict.map_err(|error| format!("{error:#}")));
@@ -178,6 +182,19 @@ impl Destination {
         }
     }
 
+    /// Verifies the earlier pair, for a later destination of the same input to [recall](Destination::recall).
+    pub fn verdict(&self) -> Verdict {
+        let examination = self.examination();
+        examination.is_begun.store(true, Relaxed);
+        self.carry_out(&examination);
+        Verdict(examination)
+    }
+
+    /// Goes by `verdict` for as long as the files stay as they were.
+    pub fn recall(&self, verdict: Option<Verdict>) {
+        *self.examination.lock() = verdict.map(|it| it.0);
+    }
+
     fn lock(&self) -> anyhow::Result<Lock> {
         let (began, mut is_told) = (Instant::now(), false);
         let path = Lock::path_for(&self.circuit);
@@ -195,7 +212,7 @@ impl Destination {
                     tracing::warn!("waiting for another process, which holds {path}");
                 }
             }
-            std::thread::sleep(GLANCE);
+            regraft_runtime::thread::sleep(GLANCE);
         }
     }
 
@@ -252,7 +269,7 @@ impl Destination {
             let _costs_at_most_a_copy = seal::put(proof, circuit)
                 .and_then(|()| seal::vouch(&self.original, [circuit, proof], &pair.figures));
         }
-        let own = pair.figures.after.cost();
+        let own = self.cost_of(&pair.figures)?;
         // The slow look is taken without the lock, so that other clients do not wait for it.
         let (examination, earlier, lock) = loop {
             let examination = self.examination();
@@ -264,7 +281,7 @@ impl Destination {
         };
         // If a step fails, the next attempt starts from what it finds.
         let begun = self.bridge.lock().take();
-        if let Some(kept) = self.make_way(&examination, &earlier, &pair)? {
+        if let Some(kept) = self.make_way(&examination, &earlier, (&pair, own))? {
             return Ok(Prepared::Kept(kept));
         }
         let fits = |it: &Bridge| it.stamps == examination.stamps && it.may_lead_to(&pair.proof);

@@ -1,19 +1,24 @@
 //! What to make of the pair of files that a result would replace.
 
-use std::collections::HashMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
 use regraft_check::{
-    Checker, Layout, LayoutTerms, Lowered, ProofError, Summary, edition_for, ids_of, judge,
-    lowering_for, placed_by, proofs_in, unlisted_qubits,
+    Checker, Layout, LayoutTerms, Lowered, ProofError, Summary, Verified, edition_for, ids_of,
+    judge, lowering_for, placed_by, proofs_in, unlisted_qubits,
 };
-use regraft_circuit::{Angle, Circuit, Cost, GateSet, Program, read_qasm, read_qasm_with_phase};
-use regraft_files::{self as files, Staged};
-use regraft_owner::{Figures, Original, stage_checked};
+use regraft_circuit::{Angle, Circuit, Cost, FileBytes, Gates, SlicedCircuit};
+use regraft_diff::root_id;
+use regraft_files::Staged;
+use regraft_owner::huge::MAX_WHOLE_GATES;
+use regraft_owner::{Baseline, Figures, Original, stage_checked};
+use regraft_qasm::{
+    Basis, Program, QasmError, read_qasm_with_phase, read_sliced, read_with_vocabulary,
+};
 use regraft_report::Counts;
 use regraft_rules::Library;
+use regraft_runtime::collections::HashMap;
 
 use crate::in_the_way::head;
 use crate::seal::{self, Seal};
@@ -41,6 +46,20 @@ pub(crate) enum Earlier {
     OfUseIfCheaper(String),
 }
 
+/// A circuit of any size, with all else that its file holds.
+type Sliced = Program<SlicedCircuit>;
+
+/// The bytes of the file at `path`, of which few are in memory if they are many.
+pub(crate) fn bytes_of(path: &Path) -> anyhow::Result<FileBytes> {
+    let bytes = std::fs::File::open(path).and_then(FileBytes::of);
+    bytes.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A `text` of any size in these `gates`, and its phase.
+pub(crate) fn read_program(text: &[u8], gates: &Basis) -> Result<(Sliced, Angle), QasmError> {
+    read_sliced(text, gates, MAX_WHOLE_GATES).map(|it| (it.program, it.phase))
+}
+
 /// The least that the circuit of an earlier pair may be said to cost, if it can be read.
 pub(crate) fn least_cost(original: &Original, [circuit, proof]: [&Path; 2]) -> Option<Cost> {
     Some(least_cost_of(
@@ -50,18 +69,18 @@ pub(crate) fn least_cost(original: &Original, [circuit, proof]: [&Path; 2]) -> O
     ))
 }
 
-fn read_result(original: &Original, circuit: &Path) -> Option<Program> {
+fn read_result(original: &Original, circuit: &Path) -> Option<Sliced> {
     let gates = original.checker.library().result_gates();
-    read_qasm(&files::read(circuit).ok()?, gates).ok()
+    Some(read_program(&bytes_of(circuit).ok()?, gates).ok()?.0)
 }
 
 /// Whether a `result` may have in gates some calls that this run keeps as fences.
-fn may_have_lowered_more(result: &Program, original: &Original) -> bool {
+fn may_have_lowered_more(result: &Sliced, original: &Original) -> bool {
     !(original.given().frame.kept_calls()).is_subset(&result.frame.kept_calls())
 }
 
 /// Another library, or a device, may have one gate for what this run's library lowers to several.
-fn least_cost_of(result: &Program, original: &Original, proof: &Path) -> Cost {
+fn least_cost_of(result: &Sliced, original: &Original, proof: &Path) -> Cost {
     // This run's costs leave those calls out, so none of them shows that it is as cheap.
     if may_have_lowered_more(result, original) {
         return Cost::new(i64::MIN, 0);
@@ -81,15 +100,16 @@ fn least_cost_of(result: &Program, original: &Original, proof: &Path) -> Cost {
     lowered.min(written)
 }
 
-/// Whether a pair shows without being verified that it is [`Earlier::OfAnotherInput`].
-pub(crate) fn is_of_another_input(original: &Original, [circuit, proof]: [&Path; 2]) -> bool {
-    let is_other = |source: Source| {
+/// Whether a `circuit` and the `source` beside it show without being verified that they are [`Earlier::OfAnotherInput`].
+pub(crate) fn is_of_another_input(original: &Original, circuit: &Path, source: &Source) -> bool {
+    let proof = &source.path;
+    let is_other = || {
         source.ids.is_some_and(|(library, input)| {
             library == original.checker.library().id() && input != original.given().root_id()
         }) && source.outline().is_ok_and(|it| !it.has_layout)
     };
     seal::reported_cost(proof).is_some()
-        && Source::at(proof.into()).is_some_and(is_other)
+        && is_other()
         && seal::check(proof, circuit) == Seal::Intact
         && (original.given().frame.kept_calls().is_empty()
             || read_result(original, circuit)
@@ -99,18 +119,13 @@ pub(crate) fn is_of_another_input(original: &Original, [circuit, proof]: [&Path;
 /// Gives the verdict of `verify` on a pair, and holds it to all that a new result would keep to. `claimed`
 /// gets the circuit's [least cost](least_cost) as soon as it is read.
 pub(crate) fn examine(
-    (original, is_on_a_map): (&Original, Option<bool>),
+    original: &Original,
     pair @ [circuit, proof]: [&Path; 2],
     claimed: &OnceLock<Cost>,
 ) -> anyhow::Result<Earlier> {
-    if is_of_another_input(original, pair) {
-        return Ok(Earlier::OfAnotherInput);
-    }
-    let read =
-        |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
-    let (text, file, mut result) = (read(circuit)?, read(proof)?, None);
-    let read_output = |gates: &GateSet| {
-        let output = read_qasm_with_phase(&text, gates)?;
+    let (text, file, mut result) = (bytes_of(circuit)?, bytes_of(proof)?, None);
+    let read_output = |gates: &Basis| {
+        let output = read_program(&text, gates)?;
         claimed.get_or_init(|| least_cost_of(&output.0, original, proof));
         result = Some(output.0.clone());
         Ok(output)
@@ -121,7 +136,7 @@ pub(crate) fn examine(
             phase: Angle::ZERO,
             coupling: original.coupling.clone(),
             // Unless the input had to be placed, its kept statements have been held to the map.
-            is_on_a_map: original.placement.is_some() && is_on_a_map != Some(false),
+            is_on_a_map: original.placement.is_some() && original.is_on_a_map != Some(false),
             layout: match original.is_layout_free {
                 true => LayoutTerms::Free(original.coupling.clone()),
                 false => LayoutTerms::Kept,
@@ -129,11 +144,28 @@ pub(crate) fn examine(
         })
     };
     let verdict = judge(&library_of(original), &file, read_input, read_output);
-    if let (Ok(Ok(accepted)), Some(result)) = (&verdict, &result)
-        && let layout = accepted.verified.layout.as_ref()
-        && let Some(objection) = objection((original, is_on_a_map), result, layout)?
-    {
-        return Ok(objection);
+    let gates = original.checker.library().result_gates();
+    let after = result.as_ref().map(|it| Counts::of(&it.circuit, gates));
+    let mut route = None;
+    if let (Ok(Ok(accepted)), Some((result, counts))) = (&verdict, result.as_ref().zip(after)) {
+        if accepted.verified.layout.is_some()
+            && accepted.is_written_alike
+            && !accepted.is_of_an_earlier_release
+        {
+            route = own_gates_on_a_route(original, &text);
+        }
+        let written = route
+            .as_ref()
+            .map(|it| it.baseline_counts(counts, result.frame.written()))
+            .transpose()?;
+        let is_own_route = written.is_some();
+        if let Some(objection) = objection(
+            original,
+            (result, written.unwrap_or(counts)),
+            (&accepted.verified, is_own_route),
+        )? {
+            return Ok(objection);
+        }
     }
     Ok(match verdict {
         Ok(Ok(it))
@@ -147,9 +179,8 @@ pub(crate) fn examine(
         }
         Ok(Ok(accepted)) => {
             let (verified, part) = (accepted.verified, accepted.proof);
-            let gates = original.checker.library().result_gates();
-            let figures = Figures {
-                after: Counts::of(&result.expect("it was read").circuit, gates),
+            let mut figures = Figures {
+                after: after.expect("it was read"),
                 gain: Cost::default(),
                 new_qubit_pairs: verified.new_pairs,
                 layout: verified.layout,
@@ -163,6 +194,9 @@ pub(crate) fn examine(
                     ..Summary::default()
                 },
             };
+            if let Some((route, result)) = route.zip(result) {
+                figures = route.in_own_gates(figures, &result.frame)?;
+            }
             let offset = (part.as_ptr().addr() - file.as_ptr().addr()) as u64;
             let part = (offset > 0).then_some((offset, part.len() as u64));
             match accepted.is_written_alike {
@@ -210,33 +244,60 @@ pub(crate) fn examine(
     })
 }
 
-/// Why a `result` that verifies, with this `layout`, will not do for this run.
+/// A placed result with this `text` as an input of its own, if it has gates that count for less than they lower to, such
+/// as `rzz`, and this run may write those too.
+fn own_gates_on_a_route(original: &Original, text: &[u8]) -> Option<Original> {
+    (original.given().surplus() > 0).then_some(())?;
+    let (program, gates) =
+        read_with_vocabulary(text, original.checker.library().gate_set()).ok()?;
+    let mut route = Original::new(program, original.checker.clone(), None);
+    route.baseline = Baseline::new(&route, (text, &gates), false).ok()?;
+    let is_turned = original
+        .coupling
+        .as_ref()
+        .is_none_or(|it| !route.is_written_against(it.directions()));
+    (route.surplus() > 0 && route.frame.written().wider == 0 && is_turned).then_some(route)
+}
+
+/// Why a `result` with these `counts` will not do for this run, though it is `verified`. One that
+/// [`is_own_route`](own_gates_on_a_route) is held to its baseline only by its cost, when it meets its successor.
 fn objection(
-    (original, is_on_a_map): (&Original, Option<bool>),
-    result: &Program,
-    layout: Option<&Layout>,
+    original: &Original,
+    (result, counts): (&Sliced, Counts),
+    (verified, is_own_route): (&Verified, bool),
 ) -> anyhow::Result<Option<Earlier>> {
+    let layout = verified.layout.as_ref();
     let (input, gates) = (original.given(), original.checker.library().result_gates());
     let directions = match (layout, &original.coupling) {
-        (Some(_), Some(pairs)) if is_on_a_map == Some(true) => pairs.directions(),
+        (Some(_), Some(pairs)) if original.is_on_a_map == Some(true) => pairs.directions(),
         _ => original.directions(),
     };
     // An input that was returned in its own gates is written again if that is still best.
     let is_unlowered = result.frame.written().gates < gates.cost_of(&result.circuit).gates as u64;
-    let reason = if is_unlowered && layout.is_some() {
+    let keeps_held = || match layout {
+        Some(layout) => {
+            (input.held).are_kept_in(&unplaced(&result.circuit, layout), &input.sliced())
+        }
+        None => input.held.are_kept_in(&result.circuit, &input.sliced()),
+    };
+    let reason = if !original.allows_depth(|| counts.two_qubit_depth) && !original.yields_to(layout)
+    {
+        "is deeper than --max-depth allows"
+    } else if is_unlowered && layout.is_some() && !is_own_route {
         "is cheaper, but has the input's own gates on another route"
-    } else if is_unlowered || original.objection_to(&result.circuit)?.is_some() {
+    } else if !is_own_route
+        && (is_unlowered || original.how_worse(&result.circuit)?.is_some())
+        && !is_baseline_in_pieces(original, verified)
+    {
         "is worse than its input as that is written"
     } else if directions.first_against(&result.circuit).is_some() {
         let reason = "has a gate in a direction that the device may lack";
         return Ok(Some(Earlier::Unproved(reason.into())));
     } else if original.is_layout_free && uses_other_qubits(result, original) {
         "is cheaper, but uses qubits that this job does not have"
-    } else if layout.is_some_and(|it| !has_a_layout_for((original, is_on_a_map), result, it)) {
+    } else if layout.is_some_and(|it| !has_a_layout_for(original, result, it)) {
         "is cheaper, but was placed for another --coupling"
-    } else if !input.held.is_empty()
-        && !(input.held).are_kept_in(&unplaced(&result.circuit, layout), &input.circuit())
-    {
+    } else if !input.held.is_empty() && !keeps_held() {
         "is cheaper, but has changed the gates that extract syndromes"
     } else {
         return Ok(None);
@@ -244,12 +305,20 @@ fn objection(
     Ok(Some(Earlier::OfUseIfCheaper(reason.into())))
 }
 
+/// Whether a `verified` result is just a huge `original` in the library's gates. That is spelt piece by piece, which
+/// leaves a few more one-qubit gates at the seams than one pass would.
+fn is_baseline_in_pieces(original: &Original, verified: &Verified) -> bool {
+    let is_only_spelt = verified.diffs == 0 && verified.steps > 0;
+    original.is_huge() && is_only_spelt && verified.after.two_qubit <= verified.before.two_qubit
+}
+
 /// A `result` with each qubit numbered as the one of the input that its `layout` starts there.
-fn unplaced(result: &Circuit, layout: Option<&Layout>) -> Circuit {
-    let sites = layout
-        .iter()
-        .flat_map(|it| it.initial.iter().copied().zip(0..));
-    let (qubits, mut result) = (HashMap::<u32, u32>::from_iter(sites), result.clone());
+fn unplaced(result: &SlicedCircuit, layout: &Layout) -> Circuit {
+    let sites = layout.initial.iter().copied().zip(0..);
+    let (qubits, mut result) = (
+        HashMap::<u32, u32>::from_iter(sites),
+        result.whole().into_owned(),
+    );
     for wire in result.gates.iter_mut().flat_map(|gate| &mut gate.wires) {
         *wire = *qubits.get(wire).unwrap_or(wire);
     }
@@ -257,11 +326,7 @@ fn unplaced(result: &Circuit, layout: Option<&Layout>) -> Circuit {
 }
 
 /// Whether a `result` has registers, and its `layout` a start, that placing `original` could give.
-fn has_a_layout_for(
-    (original, is_on_a_map): (&Original, Option<bool>),
-    result: &Program,
-    layout: &Layout,
-) -> bool {
+fn has_a_layout_for(original: &Original, result: &Sliced, layout: &Layout) -> bool {
     let has_qubits_of = |other: &Original| {
         let (ours, theirs) = (&result.frame, &other.frame);
         ours.qubits() == theirs.qubits()
@@ -270,7 +335,7 @@ fn has_a_layout_for(
     match &original.coupling {
         None => has_qubits_of(original.given()) && layout.initial.is_sorted(),
         // This run has kept the input's registers, and need not have.
-        Some(map) if is_on_a_map == Some(true) && original.placement.is_none() => map
+        Some(map) if original.is_on_a_map == Some(true) && original.placement.is_none() => map
             .pairs()
             .iter()
             .all(|&(_, end)| end < result.frame.qubits()),
@@ -279,19 +344,20 @@ fn has_a_layout_for(
 }
 
 /// Whether a `result` has qubits that neither `original` nor its pairs have, as one for another map may.
-fn uses_other_qubits(result: &Program, original: &Original) -> bool {
+fn uses_other_qubits(result: &Program<impl Gates>, original: &Original) -> bool {
     let Some(map) = &original.coupling else {
         return result.frame.qubits() > original.frame.qubits();
     };
     let ends = map.pairs().into_iter().map(|(_, it)| it.saturating_add(1));
     result.frame.qubits() > ends.fold(original.frame.qubits(), u32::max)
-        || !unlisted_qubits(result, map).is_subset(&unlisted_qubits(&original.program(), map))
+        || !unlisted_qubits(result, map)
+            .is_subset(&unlisted_qubits(&original.sliced_program(), map))
 }
 
 /// The gates of the result at `path`, written as a new result would be. Its `proof` serves both files.
 pub(crate) fn reworded(original: &Original, [path, proof]: [&Path; 2]) -> anyhow::Result<Staged> {
-    let library = original.checker.library();
-    let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(!original.is_huge(), "it is too large");
+    let (library, text) = (original.checker.library(), bytes_of(path)?);
     let (result, _) = read_qasm_with_phase(&text, library.result_gates())?;
     let placed = (original.is_layout_free).then(|| as_placed_by(original, proof));
     let placed = placed.transpose()?.flatten();
@@ -306,7 +372,7 @@ pub(crate) fn reworded(original: &Original, [path, proof]: [&Path; 2]) -> anyhow
 
 /// The input of `original` in the layout of the proof at `path`, if that has one and is no bridge.
 fn as_placed_by(original: &Original, path: &Path) -> anyhow::Result<Option<Original>> {
-    let proof = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let proof = bytes_of(path)?;
     if proofs_in(&proof).nth(1).is_some() {
         return Ok(None);
     }
@@ -328,7 +394,7 @@ fn as_placed_by(original: &Original, path: &Path) -> anyhow::Result<Option<Origi
 
 /// The library that `verify` would be given. A fetched job may have had an earlier edition of a
 /// built-in one.
-fn library_of(original: &Original) -> Arc<Library> {
+pub(crate) fn library_of(original: &Original) -> Arc<Library> {
     let own = original.checker.library();
     let names = Library::builtin_names().filter(|_| original.source.is_none());
     let mut builtins = names.filter_map(Library::named);
@@ -337,20 +403,22 @@ fn library_of(original: &Original) -> Arc<Library> {
 }
 
 /// The input in the gates of `lowering`. Unless those are the job's, its file is read again.
-fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
+fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Sliced> {
     let own = original.checker.library();
-    let program = original.program();
+    let program = original.sliced_program();
     if own.is_lowered_for_search() == lowering.is_lowered_for_search() {
         return Ok(program);
     }
     if let Some(text) = original.text() {
-        return Ok(read_qasm(&text?, lowering.gate_set())?);
+        return Ok(read_program(&text?, lowering.gate_set())?.0);
     }
     let path = original.source.as_deref().filter(|path| path.is_file());
     let path = path.context("its proof starts from other gates, and the input is not at hand")?;
-    let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let read = |gates| read_qasm(&text, gates);
-    let is_same = read(own.gate_set()).is_ok_and(|again| again == program);
+    let text = bytes_of(path)?;
+    let read = |gates| read_program(&text, gates).map(|it| it.0);
+    let is_same = read(own.gate_set()).is_ok_and(|it| {
+        it.frame == program.frame && root_id(&it.circuit, own.id()) == original.root_id()
+    });
     ensure!(is_same, "{} has changed", path.display());
     read(lowering.gate_set()).map_err(|error| anyhow!("{}: {error}", path.display()))
 }

@@ -5,12 +5,11 @@
 //! See `journal/deadline.md`.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use regraft_store::GroupId;
 use tokio::sync::SetOnce;
 
 /// So many of the largest circuits are searched to the end.
@@ -35,17 +34,13 @@ pub(crate) struct Dismissal {
     pub search_end: Instant,
     /// What has not been checked by now stays out of its result.
     pub cutoff: Instant,
-    /// Whether the workers could be told.
-    pub is_announced: bool,
 }
 
 /// One circuit's part in the closing.
 #[derive(Default)]
 pub(crate) struct Ticket {
-    pub group: OnceLock<GroupId>,
+    pub is_read: AtomicBool,
     pub is_searched: AtomicBool,
-    /// Whether its best has improved since this was last cleared.
-    pub has_gained: AtomicBool,
     pub dismissal: SetOnce<Dismissal>,
     is_done: AtomicBool,
 }
@@ -149,10 +144,10 @@ impl EarlyFinish {
         let (pace, counts) = (self.meter.lock().read(), (open.len(), ending.len()));
         let count = pace.due(counts, elapsed.as_secs_f64(), left.as_secs_f64());
         if count > 0 {
-            // Those that have had their turn, then those that have yet to be sent.
+            // Those that have had their turn, then those that have yet to be read.
             open.sort_by_cached_key(|&(rank, ticket)| {
-                let is_sent = ticket.group.get().is_some();
-                (!ticket.is_searched.load(Relaxed), is_sent, Reverse(rank))
+                let is_read = ticket.is_read.load(Relaxed);
+                (!ticket.is_searched.load(Relaxed), is_read, Reverse(rank))
             });
         }
         let due = open[..count].iter().map(|(_, ticket)| &***ticket);
@@ -160,12 +155,11 @@ impl EarlyFinish {
     }
 
     /// Ends the circuits of `tickets`.
-    pub fn dismiss(&self, tickets: &[&Ticket], is_announced: bool) {
+    pub fn dismiss(&self, tickets: &[&Ticket]) {
         let search_end = Instant::now() + NOTICE;
         let dismissal = Dismissal {
             search_end,
             cutoff: search_end + SETTLING,
-            is_announced,
         };
         for ticket in tickets {
             let _only_once = ticket.dismissal.set(dismissal);

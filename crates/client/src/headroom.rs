@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::bail;
-use parking_lot::{Mutex, RwLock};
 use regraft_node::memory_limit::{Gauge, Usage};
 use regraft_owner::blocking::SPARES_THREADS;
+use regraft_runtime::sync::{Condvar, Mutex};
 
 use crate::standing::Standing;
 
@@ -41,8 +41,9 @@ pub(crate) struct Headroom {
     /// The gates and a serial number of each circuit whose writing has yet to begin.
     unwritten: Mutex<BTreeSet<(usize, usize)>>,
     serial: AtomicUsize,
-    /// Shared by pieces of work that fit side by side.
-    alone: RwLock<()>,
+    /// What the work that is under way [with room](Headroom::with_room) may take.
+    lent_bytes: Mutex<u64>,
+    returned: Condvar,
 }
 
 /// Keeps room for the writing of one result, until it is dropped.
@@ -54,6 +55,16 @@ impl Drop for Unwritten {
     }
 }
 
+/// So many bytes that are lent until it is dropped.
+struct Loan<'a>(&'a Headroom, u64);
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        *self.0.lent_bytes.lock() -= self.1;
+        self.0.returned.notify_one();
+    }
+}
+
 impl Headroom {
     pub fn new(writers: usize) -> Arc<Self> {
         Arc::new(Self {
@@ -61,7 +72,8 @@ impl Headroom {
             writers,
             unwritten: Mutex::default(),
             serial: AtomicUsize::new(0),
-            alone: RwLock::default(),
+            lent_bytes: Mutex::default(),
+            returned: Condvar::default(),
         })
     }
 
@@ -95,19 +107,21 @@ impl Headroom {
         Some(usage.limit_bytes.saturating_sub(taken_bytes))
     }
 
-    /// Does `work` that the job can do without, and that takes so many `bytes` for a while. Fails if they are lacking.
+    /// Does `work` that the job can do without, and that takes so many `bytes` for a while. It waits for other such
+    /// work if both would not fit, and fails if they are lacking even so.
     pub fn with_room<T>(&self, bytes: u64, work: impl FnOnce() -> T) -> anyhow::Result<T> {
-        let spare_bytes = || self.spare_bytes().unwrap_or(u64::MAX);
-        if let _shared = self.alone.read()
-            && bytes.saturating_mul(self.writers as u64) <= spare_bytes()
-        {
-            return Ok(work());
+        let mut lent = self.lent_bytes.lock();
+        while let Some(spare) = self.spare_bytes().filter(|&it| *lent + bytes > it) {
+            // A thread of a pool may have taken this up in the middle of the work that it would wait for.
+            if *lent == 0 || rayon::current_thread_index().is_some() {
+                let (needed, spare) = (bytes.div_ceil(1 << 20), spare.saturating_sub(*lent) >> 20);
+                bail!("it needs about {needed} MiB of memory, and this process can spare {spare}");
+            }
+            self.returned.wait_for(&mut lent, GLANCE);
         }
-        let (_alone, spare_bytes) = (self.alone.write(), spare_bytes());
-        if bytes > spare_bytes {
-            let (needed, spare) = (bytes.div_ceil(1 << 20), spare_bytes >> 20);
-            bail!("it needs about {needed} MiB of memory, and this process can spare {spare}");
-        }
+        *lent += bytes;
+        drop(lent);
+        let _loan = Loan(self, bytes);
         Ok(work())
     }
 

@@ -1,83 +1,74 @@
 //! Finds a job's input files, refuses a job that would write over any, and reads them.
 
+mod listing;
+mod pipe;
+
 use std::cmp::Reverse;
-use std::collections::HashMap;
-use std::ffi::OsStr;
 use std::fs;
-use std::io::Read;
-use std::os::unix::ffi::OsStrExt;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
-use regraft_circuit::{Angle, Circuit, Gate, NO_WIRE, Op};
+use anyhow::{Context, bail};
 use regraft_files as files;
+use regraft_job::BYTES_PER_GATE;
+use regraft_owner::Recipe;
+use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_rules::Library;
+use regraft_runtime::collections::{HashMap, HashSet};
+use regraft_runtime::task::spawn_blocking;
 
-/// A statement such as `cx q[12],q[34];` and its line end.
-const BYTES_PER_GATE: u64 = 19;
-
-/// The endings of the files that a folder stands for.
-const ENDINGS: [&str; 4] = ["qasm", "qasm2", "qasm3", "openqasm"];
+pub use self::listing::files_under;
+use self::pipe::Pipe;
+use crate::manifest::{Manifests, Overrides};
 
 /// One OpenQASM file.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(crate) struct InputFile {
     pub path: PathBuf,
-    /// The file name of its result.
+    /// The path of its result within the output folder.
     pub name: String,
     /// A guess from the file's size.
     pub gates: u64,
+    /// What a manifest says of it.
+    pub overrides: Overrides,
+    /// Set if it is no regular file, and yet [can be read again](keep_pipes).
+    pub pipe: Option<Arc<Pipe>>,
 }
 
-fn files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        let hidden = path
-            .file_name()
-            .is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
-        if !hidden
-            && !path.is_dir()
-            && path.extension().is_some_and(|ending| {
-                ENDINGS
-                    .iter()
-                    .any(|known| ending.eq_ignore_ascii_case(known))
-            })
-        {
-            files.push(path);
-        }
-    }
-    Ok(files)
+/// Each input that `path` stands for, largest first, with the name of its result in `out` and what that must be
+/// verified by.
+pub fn result_names(
+    path: &Path,
+    out: &Path,
+) -> anyhow::Result<impl Iterator<Item = (PathBuf, String, Overrides)> + use<>> {
+    let mut manifests = Manifests::default();
+    manifests.only_verifies = true;
+    let inputs = find_with(&[path.into()], out, manifests)?.into_iter();
+    Ok(inputs.map(|it| (it.path, it.name, it.overrides)))
 }
 
-/// `name`, with each byte that is not UTF-8 as `%FF` or the like.
-fn escaped(name: &OsStr) -> String {
-    let mut text = String::new();
-    for chunk in name.as_bytes().utf8_chunks() {
-        text.push_str(chunk.valid());
-        text.extend(chunk.invalid().iter().map(|byte| format!("%{byte:02X}")));
+/// The files that `paths` stand for, largest first, if their results could all be written into `out`.
+pub(crate) fn find(paths: &[PathBuf], out: &Path) -> anyhow::Result<Vec<InputFile>> {
+    find_with(paths, out, Manifests::default())
+}
+
+fn find_with(
+    paths: &[PathBuf],
+    out: &Path,
+    mut manifests: Manifests,
+) -> anyhow::Result<Vec<InputFile>> {
+    let mut inputs = Vec::new();
+    for path in paths {
+        inputs.extend(listing::list(path, out, &mut manifests)?);
     }
-    text
+    inputs.sort_by(|a, b| (Reverse(a.gates), &a.name).cmp(&(Reverse(b.gates), &b.name)));
+    refuse_clashes(&inputs, out).map(|()| inputs)
 }
 
 /// The files that `paths` stand for, largest first. Makes the folder `out`.
 pub(crate) fn list(paths: &[PathBuf], out: &Path) -> anyhow::Result<Vec<InputFile>> {
-    let mut inputs = Vec::new();
-    for path in paths {
-        let cannot_read = || format!("cannot read {}", path.display());
-        let files = match fs::metadata(path).with_context(cannot_read)?.is_dir() {
-            true => files_in(path).with_context(cannot_read)?,
-            false => vec![path.clone()],
-        };
-        ensure!(!files.is_empty(), "{} holds no .qasm file", path.display());
-        for path in files {
-            let name = escaped(path.file_stem().unwrap_or_default()) + ".qasm";
-            let gates = fs::metadata(&path).map_or(0, |metadata| metadata.len() / BYTES_PER_GATE);
-            inputs.push(InputFile { path, name, gates });
-        }
-    }
-    inputs.sort_by(|a, b| (Reverse(a.gates), &a.name).cmp(&(Reverse(b.gates), &b.name)));
-    refuse_clashes(&inputs, out)?;
+    let inputs = find(paths, out)?;
     (files::create_folder(out).and_then(|()| files::Lock::check_support(out)))
         .with_context(|| format!("cannot write in {}", out.display()))?;
     // `new/..` names a folder only now that `new` exists.
@@ -85,9 +76,22 @@ pub(crate) fn list(paths: &[PathBuf], out: &Path) -> anyhow::Result<Vec<InputFil
     Ok(inputs)
 }
 
+/// Lets the pipes among `inputs` be read again, from copies in `out`, if they are short enough to be held whole.
+pub(crate) fn keep_pipes(inputs: &mut [InputFile], out: &Path) {
+    let most_bytes = MAX_WHOLE_GATES as u64 * BYTES_PER_GATE;
+    for input in inputs {
+        if input.gates == 0 && !input.path.is_file() {
+            input.pipe = Some(Arc::new(Pipe::new(&input.path, out, most_bytes)));
+        }
+    }
+}
+
 fn refuse_clashes(inputs: &[InputFile], out: &Path) -> anyhow::Result<()> {
-    let out_folder = fs::canonicalize(out).ok();
-    let mut by_name = HashMap::new();
+    let subfolders =
+        HashSet::from_iter(inputs.iter().filter_map(|it| Path::new(&it.name).parent()));
+    let real = |subfolder| fs::canonicalize(fs::canonicalize(out).ok()?.join(subfolder)).ok();
+    let out_folders = HashSet::from_iter(subfolders.into_iter().filter_map(real));
+    let mut by_name = HashMap::default();
     for input in inputs {
         // Some file systems do not tell upper case from lower.
         if let Some(other) = by_name.insert(input.name.to_lowercase(), &input.path) {
@@ -107,7 +111,7 @@ fn refuse_clashes(inputs: &[InputFile], out: &Path) -> anyhow::Result<()> {
             .into_iter()
             .flatten()
             .filter_map(|place| fs::canonicalize(place.parent()?).ok());
-        if folders.any(|folder| Some(folder) == out_folder) {
+        if folders.any(|folder| out_folders.contains(&folder)) {
             bail!(
                 "the input {} is in the output folder; give --out a folder of its own",
                 input.path.display()
@@ -117,31 +121,38 @@ fn refuse_clashes(inputs: &[InputFile], out: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The most gates that one gate is spelt in. It takes milliseconds to find.
-pub(crate) fn growth(library: &Library) -> usize {
-    let gates = library.gate_set();
-    let growth = gates.kinds().map(|kind| {
-        let wires = [0, if gates.arity(kind) == 2 { 1 } else { NO_WIRE }];
-        let op = Op::new(kind, Angle::from_turns(gates.has_angle(kind).into()));
-        let alone = Circuit::from_iter([Gate { op, wires }]);
-        library.spelt(&alone).gates.len()
-    });
-    growth.fold(1, usize::max)
-}
-
-/// Whether `circuit` has at most `most` gates as a result would be written, given the [`growth`].
-pub(crate) fn fits_once_spelt(
-    circuit: &Circuit,
-    library: &Library,
-    growth: usize,
-    most: usize,
-) -> bool {
-    // Spelling takes time, which a circuit far below the limit need not spend.
-    let is_far_below = circuit.gates.len() * 2 * growth <= most;
-    is_far_below || library.spelt(circuit).gates.len() <= most
+/// The libraries that are not built in, each once, of `inputs` in a job whose options say `recipe`.
+pub(crate) fn attached_libraries(inputs: &[InputFile], recipe: &Recipe) -> Vec<Arc<Library>> {
+    let all = inputs
+        .iter()
+        .filter_map(|it| it.recipe(recipe).attached_library().cloned());
+    let mut seen = HashSet::default();
+    all.filter(|it| seen.insert(it.id())).collect()
 }
 
 impl InputFile {
+    /// For a file of so many `bytes`.
+    pub fn new(path: PathBuf, name: String, bytes: u64) -> Self {
+        let gates = bytes / BYTES_PER_GATE;
+        Self {
+            path,
+            name,
+            gates,
+            overrides: Overrides::default(),
+            pipe: None,
+        }
+    }
+
+    /// What becomes of it, in a job whose options say `recipe`.
+    pub fn recipe(&self, recipe: &Recipe) -> Recipe {
+        self.overrides.clone().apply_to(recipe.clone())
+    }
+
+    /// The name of its result, without the ending.
+    pub fn stem(&self) -> &str {
+        self.name.strip_suffix(".qasm").unwrap_or(&self.name)
+    }
+
     /// About the file's size.
     pub fn bytes(&self) -> u64 {
         self.gates * BYTES_PER_GATE
@@ -152,15 +163,53 @@ impl InputFile {
         let _reading_tells = fs::File::open(&self.path).and_then(|mut it| it.read_exact(&mut [0]));
     }
 
+    /// Whether each reading begins at its start.
+    pub fn can_be_read_again(&self) -> bool {
+        self.pipe.is_some() || self.path.is_file()
+    }
+
+    /// It may stall.
+    pub fn open(&self) -> io::Result<Box<dyn Read + Send>> {
+        Ok(match &self.pipe {
+            Some(pipe) => Box::new(pipe.reader()),
+            None => Box::new(fs::File::open(&self.path)?),
+        })
+    }
+
+    /// Itself, with the gates that its size suggests. A kept pipe is read to its end for that.
+    pub async fn measured(mut self) -> anyhow::Result<Self> {
+        if let Some(pipe) = self.pipe.clone() {
+            let bytes = match pipe.bytes() {
+                Some(bytes) => Ok(bytes),
+                None => spawn_blocking(move || pipe.drain()).await?,
+            };
+            self.gates = bytes.with_context(|| self.unreadable())? / BYTES_PER_GATE;
+        }
+        Ok(self)
+    }
+
     /// The part of reading that may stall.
     pub fn text(&self) -> anyhow::Result<Vec<u8>> {
-        files::read(&self.path).with_context(|| format!("cannot read {}", self.path.display()))
+        let Some(pipe) = &self.pipe else {
+            return files::read(&self.path).with_context(|| self.unreadable());
+        };
+        let read = || {
+            let mut text = Vec::new();
+            text.try_reserve_exact(pipe.drain()? as usize)?;
+            pipe.reader().read_to_end(&mut text).map(|_| text)
+        };
+        read().with_context(|| self.unreadable())
+    }
+
+    fn unreadable(&self) -> String {
+        format!("cannot read {}", self.path.display())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use regraft_circuit::read_input;
+    use std::ffi::OsStr;
+    use std::os::unix::ffi::OsStrExt;
 
     use super::*;
 
@@ -173,20 +222,5 @@ mod tests {
         let inputs = list(&paths, &folder.path().join("out")).unwrap();
         let names = Vec::from_iter(inputs.iter().map(|it| &it.name));
         assert_eq!(names, ["a%FE.qasm", "a%FF.qasm"]);
-    }
-
-    #[test]
-    fn the_limit_on_gates_applies_to_the_circuit_as_it_is_spelt() {
-        let text = format!(
-            "OPENQASM 2.0; qreg q[2]; {}",
-            "cx q[0],q[1]; cx q[1],q[0];".repeat(50)
-        );
-        let fits = |name: &str, most| {
-            let library = Library::resolve(Some(Path::new(name))).unwrap();
-            let program = read_input(text.as_bytes(), library.gate_set()).unwrap();
-            fits_once_spelt(&program.circuit, &library, growth(&library), most)
-        };
-        assert!(fits("h-x-rz-cx", 100) && fits("rz-sx-x-cz", 700));
-        assert!(!fits("rz-sx-x-cz", 400));
     }
 }

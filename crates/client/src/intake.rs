@@ -2,14 +2,14 @@
 
 mod text;
 
-use std::collections::HashSet;
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use parking_lot::Mutex;
-use regraft_circuit::{GateSet, Program, Vocabulary, read_input_within};
+use regraft_qasm::{Basis, Program, Vocabulary, read_input_within};
+use regraft_runtime::collections::HashSet;
+use regraft_runtime::sync::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -167,7 +167,7 @@ impl Intake {
     pub fn read(
         &self,
         text: &[u8],
-        gates: &GateSet,
+        gates: &Basis,
         turn_gates: usize,
     ) -> anyhow::Result<(Program, Vocabulary)> {
         let room = self.most_gates.min(turn_gates);
@@ -271,5 +271,20 @@ mod tests {
             _ = intake.text(&large, &readers, &resources) => panic!("the file has no end"),
             ended = timeout(1_000 * FIRST_STALL, trickle) => ended.expect("the others wait for ever"),
         }
+    }
+
+    #[tokio::test]
+    #[cfg(target_os = "linux")]
+    #[should_panic(expected = "it takes what the others will grow into")]
+    async fn known_issue_a_large_file_takes_the_memory_of_circuits_that_are_yet_to_grow() {
+        let headroom = Headroom::new(2);
+        let spare_bytes = headroom.spare_bytes().unwrap();
+        let intake = Intake::new(spare_bytes / 4 * 3, 100, 2);
+        let large = input(spare_bytes / 2 / input(1).bytes());
+        let turn = intake.admit_file(&large, &headroom).now_or_never();
+        assert!(
+            !matches!(turn, Some(Ok(_))),
+            "it takes what the others will grow into"
+        );
     }
 }

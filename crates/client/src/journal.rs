@@ -1,14 +1,16 @@
 //! What a run has finished, told as it goes to another process. That one writes the report if the run dies.
 
-use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{anyhow, ensure};
+use regraft_owner::JobLibraries;
 use regraft_report::{CircuitReport, Failure, Report, WorkerReport};
+use regraft_runtime::collections::HashMap;
 
 use crate::outcome::{Finished, Outcome, conclude, failure};
 use crate::session::Session;
 use crate::stamp::Stamp;
+use crate::standing::Standing;
 use crate::{inputs, own_reports};
 
 /// One line of JSON: an input's name, the job's and the library's part of the report, and the outcome.
@@ -20,25 +22,34 @@ type Entry = (
 
 impl Session {
     /// Tells the journal what has become of the input `name`.
-    pub fn note_outcome(&self, name: &str, finished: anyhow::Result<Finished>) -> Outcome {
+    pub fn record(&self, name: &str, finished: anyhow::Result<Finished>) -> Outcome {
         let outcome = finished.map_err(|error| failure(name, &error));
-        if let Some(sink) = &self.standing.journal {
+        let entry = outcome.as_ref().map(|it| (&it.report, &it.workers[..]));
+        self.standing.record(name, &self.libraries, entry);
+        outcome
+    }
+}
+
+impl Standing {
+    /// Tells the journal the `outcome` of the input `name`, in a job with these `libraries`.
+    pub(crate) fn record(
+        &self,
+        name: &str,
+        libraries: &JobLibraries,
+        outcome: Result<(&CircuitReport, &[WorkerReport]), &Failure>,
+    ) {
+        if let Some(sink) = &self.journal {
             let mut head = Report {
-                job: self.standing.job().map(str::to_owned),
+                job: self.job().map(str::to_owned),
                 ..Report::default()
             };
-            (self.libraries.commonest()).inspect(|it| head.name_library(it));
-            let entry = (
-                name,
-                head,
-                outcome.as_ref().map(|it| (&it.report, &it.workers)),
-            );
-            let mut line = serde_json::to_vec(&entry).expect("all its keys are strings");
+            libraries.commonest().inspect(|it| head.name_library(it));
+            let mut line =
+                serde_json::to_vec(&(name, head, outcome)).expect("all its keys are strings");
             line.push(b'\n');
             let _the_run_does_not_need_it = sink.lock().write_all(&line);
         }
         tracing::debug!(name, "it has finished");
-        outcome
     }
 }
 
@@ -68,7 +79,7 @@ impl Salvage {
     /// Writes a report of what `journal` holds, in which every other input has failed for `cause`. One that has
     /// been written since the run began stays.
     pub fn write_report(&self, journal: &[u8], cause: &str) -> anyhow::Result<Report> {
-        let (mut report, mut outcomes) = (Report::default(), HashMap::new());
+        let (mut report, mut outcomes) = (Report::default(), HashMap::default());
         let entries = serde_json::Deserializer::from_slice(journal).into_iter::<Entry>();
         for (name, head, outcome) in entries.map_while(Result::ok) {
             report = head;

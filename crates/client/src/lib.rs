@@ -1,54 +1,53 @@
 //! The client of a job: it reads the inputs, saves them, follows the results and writes them out.
 
-mod account;
-mod checkpoints;
-mod counters;
+#![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod deadline;
 mod destination;
 mod earlier;
-mod early_finish;
-mod faults;
-mod fetch;
 mod headroom;
+mod huge;
 mod in_the_way;
 mod inputs;
 mod intake;
-mod job_files;
 mod journal;
-mod libraries;
-mod lockstep;
+pub mod manifest;
 mod memory;
 mod optimize;
 mod options;
 mod outcome;
 mod own_reports;
-mod placing;
-mod presence;
 mod publishing;
 mod readers;
-mod reported;
+pub mod remote;
 mod resources;
-mod retained;
-mod round_follower;
 mod seal;
-mod session;
-#[cfg(test)]
-mod simulation;
 mod source;
 mod sources;
 mod stamp;
 mod standing;
-mod start;
 mod subject;
-mod submit;
-mod timed;
-mod timetable;
-mod track;
 mod uncarried;
 
-pub use fetch::{fetch, fetch_circuit};
-pub use job_files::{JobFiles, needs_its_files};
+// Only a run in one process has these, and that is never simulated.
+#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
+mod checkpoints;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
+mod early_finish;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
+mod lockstep;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
+mod session;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
+mod timed;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
+mod timetable;
+
+pub use inputs::{files_under, result_names};
 pub use journal::Salvage;
 pub use optimize::{link_folders, optimize};
-pub use options::{CouplingChoice, LayoutChoice, Limit, Options, Place, Syndromes};
+pub use options::Options;
+pub use regraft_import::needs_its_files;
+pub use regraft_owner::{CouplingChoice, LayoutChoice, Limit, MaxDepth, Recipe, Syndromes};
+pub use remote::JobFiles;
 pub use standing::Standing;

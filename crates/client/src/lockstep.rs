@@ -8,24 +8,23 @@ use std::time::Instant;
 use anyhow::{Context, bail};
 use regraft_job::CheckedPage;
 use regraft_job::pace::{TRIES_PER_MS, race_tries};
-use regraft_job::protocol::{Grant, LeaseAsk, LeaseName, Offer, Progress, Tally};
-use regraft_owner::regions::Freshness;
+use regraft_job::protocol::{Experience, Grant, LeaseAsk, LeaseName, Offer, Progress, Tally};
+use regraft_owner::carrying::{batches_of, experience_after, refused};
+use regraft_owner::{Account, Counters};
 use regraft_report::{CircuitReport, StopReason};
 use regraft_search::{Budget, Memory, Searcher, TileSearch, repeats};
 use regraft_steward::Steward;
 use regraft_store::{Batch, Libraries, Output, Record, Replica, Request, Response, Token};
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::account::Counters;
 use crate::checkpoints::Checkpoints;
 use crate::inputs::InputFile;
 use crate::intake::Outgrown;
 use crate::memory::{Turn, Turns};
-use crate::outcome::{Finished, Outcome, failure};
+use crate::outcome::{Finished, Outcome};
 use crate::readers::Readers;
 use crate::resources::Resources;
 use crate::session::Session;
-use crate::start::Start;
 use crate::subject::Subject;
 
 /// A lease may publish one diff for each gate of the circuit, and this many more.
@@ -54,11 +53,11 @@ pub(crate) async fn run(
         tasks.push((
             input.name.clone(),
             tokio::spawn(async move {
-                let place = (&*turns, &*room);
-                let finished = run_one(&session, libraries, input.clone(), place, tries).await;
+                let (name, place) = (input.name.clone(), (&*turns, &*room));
+                let finished = run_one(&session, libraries, input, place, tries).await;
                 session.standing.finished.fetch_add(1, Relaxed);
                 turns.end_turn();
-                session.note_outcome(&input.name, finished)
+                session.record(&name, finished)
             }),
         ));
     }
@@ -66,7 +65,7 @@ pub(crate) async fn run(
     for (name, task) in tasks {
         outcomes.push(
             task.await
-                .unwrap_or_else(|panic| Err(failure(&name, &panic.into()))),
+                .unwrap_or_else(|panic| session.record(&name, Err(panic.into()))),
         );
     }
     outcomes
@@ -80,9 +79,9 @@ async fn run_one(
     tries: u64,
 ) -> anyhow::Result<Finished> {
     let ((subject, _room), session) = (read_in_turn(session, input, place).await?, session.clone());
-    let start = session.carry_to(subject.destination.clone()).await;
+    session.carry_to(&subject).await;
     // On a thread of the pool, so that the job takes no more cores than it was given.
-    let work = move || rayon::scope(|_| see_through(&session, &libraries, (subject, start), tries));
+    let work = move || rayon::scope(|_| see_through(&session, &libraries, subject, tries));
     spawn_blocking(work).await?
 }
 
@@ -118,7 +117,7 @@ async fn read_in_turn(
 fn see_through(
     session: &Session,
     libraries: &Arc<Libraries>,
-    (subject, start): (Subject, Option<Start>),
+    subject: Subject,
     tries: u64,
 ) -> anyhow::Result<Finished> {
     let fault = match session.standing.fault.get() {
@@ -126,50 +125,56 @@ fn see_through(
         None => session.resources.headroom.lack_for_search(subject.size())?,
     };
     if fault.is_some() {
-        let report = subject.publish(subject.stage()?, StopReason::Fault, Freshness::UNSHARED)?;
+        let report = subject.publish(subject.stage()?, StopReason::Fault)?;
         let report = CircuitReport { fault, ..report };
-        return Finished::new(report, &subject, Vec::new(), &session.resources);
+        let (workers, earnings) = Default::default();
+        return Ok(Finished {
+            report,
+            workers,
+            earnings,
+        });
     }
     let cold = || {
         let (group, batches) = subject.pack([0; 16]);
         let mut bench = Bench {
             replica: Replica::in_memory(group, libraries.clone()),
-            steward: Steward::new(session.options.seed),
+            steward: Steward::new(session.options.recipe.seed),
             spent: 0,
         };
         bench.save(batches).map(|()| bench)
     };
-    let mut bench = cold()?;
-    if let Some(mut start) = start {
-        let gain = start.gain.two_qubit;
-        if let Err(cause) = bench.save(std::mem::take(&mut start.batches)) {
-            start.give_up(&subject.name, cause);
+    let (mut bench, mut account, mut experience) = (cold()?, Account::default(), None);
+    account.has_carried_layout = subject.original().has_carried_layout();
+    if let Some(carried) = subject.take_start() {
+        if let Err(cause) = bench.save(batches_of(&carried)) {
+            tracing::warn!("{}", refused(&subject.name, cause));
             bench = cold()?;
         } else {
-            subject.carried.get_or_init(|| (None, gain));
-            session.standing.removed.fetch_add(gain, Relaxed);
+            experience = experience_after(&carried, tries);
+            account.carried = carried.gain.two_qubit;
+            session.standing.removed.fetch_add(account.carried, Relaxed);
         }
     }
     session.standing.workers.fetch_add(1, Relaxed);
-    let stopped = bench.search(session, &subject, tries);
+    let stopped = bench.search(session, &subject, tries, experience);
     session.standing.workers.fetch_sub(1, Relaxed);
     bench.follow(&subject)?;
-    let mut report = subject.publish(subject.stage()?, stopped?, Freshness::UNSHARED)?;
+    let mut report = subject.publish(subject.stage()?, stopped?)?;
     if let (StopReason::Interrupted, Some(fault)) = (report.stopped, session.standing.fault.get()) {
         (report.stopped, report.fault) = (StopReason::Fault, Some(fault.clone()));
     }
     let mut tally = Tally::default();
     bench.steward.count(&mut tally);
     let (stats, tallies) = (bench.replica.stats(), vec![tally]);
-    let mut finished = Finished::new(
+    account.add(&subject.whole(), Counters { stats, tallies });
+    account.settle(&subject.line(), &mut report);
+    report.search_seconds = None;
+    (report.stages.0.values_mut()).for_each(|work| work.seconds = 0.0);
+    Ok(Finished {
         report,
-        &subject,
-        vec![Counters { stats, tallies }],
-        &session.resources,
-    )?;
-    (finished.workers, finished.report.search_seconds) = (Vec::new(), None);
-    (finished.report.stages.0.values_mut()).for_each(|work| work.seconds = 0.0);
-    Ok(finished)
+        workers: Vec::new(),
+        earnings: account.earnings(&subject),
+    })
 }
 
 struct Bench {
@@ -242,15 +247,19 @@ impl Bench {
         session: &Session,
         subject: &Subject,
         tries: u64,
+        experience: Option<Experience>,
     ) -> anyhow::Result<StopReason> {
         let (original, standing) = (subject.original(), &session.standing);
-        let memory = Arc::new(Memory::new(original.checker.library().clone()));
-        (session.libraries.get(original.checker.library()))
+        let library = session.libraries.get(original.checker.library());
+        let compile = || Memory::new(original.checker.library().clone());
+        let memory = Arc::new(library.memory.get_or_init(compile).fresh());
+        library
             .rewrites()
             .iter()
             .for_each(|rewrite| memory.learn(rewrite.clone()));
-        let mut searcher = Searcher::new(memory, session.options.seed);
+        let mut searcher = Searcher::new(memory, session.options.recipe.seed);
         let (mut ask, mut open) = (LeaseAsk::default(), None::<(TileSearch, LeaseName, bool)>);
+        ask.experience = experience;
         self.extract()?;
         let mut checkpoints = Checkpoints::new(
             &session.resources.checkpoints,
@@ -294,8 +303,8 @@ impl Bench {
             };
             let (search, lease, is_whole) = open.as_mut().context("a lease came without a tile")?;
             search.expect_tries(tries - self.spent, quote.cost.gates);
-            if *is_whole && original.coupling.is_some() {
-                // Routing sizes its laps by the stay.
+            if *is_whole {
+                // Laps, periods, treks and long proofs are sized by the stay.
                 search.set_whole(true);
                 search.allow_stay(tries - self.spent);
             }
@@ -317,6 +326,8 @@ impl Bench {
             standing
                 .removed
                 .fetch_add((quote.cost - now).two_qubit, Relaxed);
+            // An engaged tile stays, even if its instalments have not paid yet.
+            let cost = if search.is_engaged() { now } else { cost };
             ask.held = is_whole.then_some((*lease, cost));
             if self.spent < tries && checkpoints.is_due(now, Instant::now(), None) {
                 checkpoints.take(now, || self.checkpoint(subject, &session.resources));

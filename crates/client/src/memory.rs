@@ -8,10 +8,10 @@ use anyhow::ensure;
 use regraft_node::memory_limit;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::options::{Options, Place};
+use crate::deadline::{GLANCE, GRACE};
+use crate::options::Options;
 
-/// The peak for each gate of a night's batch, on a cluster and without one. See `journal/client-memory.md`.
-const CLIENT_BYTES_PER_GATE: u64 = 180;
+/// The peak for each gate of a night's batch. See `journal/client-memory.md`.
 const LOCAL_BYTES_PER_GATE: u64 = 400;
 /// The peak for each gate while a circuit is fetched and written, and what it takes with no diff.
 const FETCH_BYTES_PER_GATE: u64 = 400;
@@ -24,12 +24,26 @@ const SEARCH_BYTES: u64 = 192 << 20;
 /// A process's own limits also count what is mapped and never touched, so it can use only this much.
 const USABLE_PERCENT: u64 = 75;
 
+/// What a circuit of so many `gates` counts for, in memory and in time.
+pub(crate) fn weight(gates: u64) -> u64 {
+    gates + GATES_PER_CIRCUIT
+}
+
+/// A circuit of this [`weight`] does not fit beside the others.
+#[derive(Debug)]
+pub(crate) struct Crowded(pub u64);
+
+impl std::fmt::Display for Crowded {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str("it must wait for memory")
+    }
+}
+
 /// The memory for a batch's circuits.
 pub(crate) struct Memory {
     /// As many of those that were asked for as leave half of the memory to the circuits, or one.
     search_threads: usize,
     circuits_bytes: u64,
-    bytes_per_gate: u64,
     free_bytes: Arc<AtomicU64>,
 }
 
@@ -51,11 +65,16 @@ fn usable_bytes() -> Option<u64> {
     own.into_iter().chain(memory_limit::resident_bytes(1)).min()
 }
 
+/// How many gates a local run can hold, if its limit can be known.
+pub(crate) fn fitting_gates() -> Option<usize> {
+    Some((usable_bytes()? / LOCAL_BYTES_PER_GATE) as usize)
+}
+
 /// The bytes for a batch's circuits, and for each of their gates, if it has this `memory`, or else if
 /// its circuits take turns.
 pub(crate) fn for_reading(memory: Option<&Memory>) -> Option<(u64, u64)> {
     Some(match memory {
-        Some(it) => (it.circuits_bytes, it.bytes_per_gate),
+        Some(it) => (it.circuits_bytes, LOCAL_BYTES_PER_GATE),
         None => (usable_bytes()?, LEAST_BYTES_PER_GATE),
     })
 }
@@ -142,10 +161,7 @@ impl Turns {
 impl Memory {
     /// That of this process, if its limit can be known. It lowers the threads of a local run to those that fit.
     pub fn for_batch(options: &mut Options) -> Option<Self> {
-        let wanted = match options.place {
-            Place::Here => options.threads,
-            Place::Cluster(_) => 0,
-        };
+        let wanted = options.threads;
         let memory = Self::within(usable_bytes()?, wanted);
         if memory.search_threads < wanted {
             options.threads = memory.search_threads;
@@ -165,25 +181,39 @@ impl Memory {
         Self {
             search_threads,
             circuits_bytes,
-            bytes_per_gate: match search_threads {
-                0 => CLIENT_BYTES_PER_GATE,
-                _ => LOCAL_BYTES_PER_GATE,
-            },
             free_bytes: Arc::new(circuits_bytes.into()),
         }
     }
 
-    /// Sets aside what a circuit of so many `gates` will need.
+    /// The [`weight`] of the circuits that fit at once.
+    pub fn room(&self) -> u64 {
+        self.circuits_bytes / LOCAL_BYTES_PER_GATE
+    }
+
+    /// Waits until the circuits that have finished are freed. One that is stuck is given up, and forgotten.
+    pub async fn await_release(&self) {
+        for _ in 0..GRACE.div_duration_f32(GLANCE) as u32 {
+            if self.free_bytes.load(Relaxed) >= self.circuits_bytes {
+                return;
+            }
+            tokio::time::sleep(GLANCE).await;
+        }
+        self.free_bytes.store(self.circuits_bytes, Relaxed);
+    }
+
+    /// Sets aside what a circuit of so many `gates` will need. It fails with [`Crowded`] if others have that.
     pub fn take(&self, gates: usize) -> anyhow::Result<Share> {
-        let bytes = (gates as u64 + GATES_PER_CIRCUIT) * self.bytes_per_gate;
-        let taken = (self.free_bytes).fetch_update(Relaxed, Relaxed, |it| it.checked_sub(bytes));
+        let weight = weight(gates as u64);
+        let bytes = weight * LOCAL_BYTES_PER_GATE;
         ensure!(
-            taken.is_ok(),
-            "it would not fit in memory beside the rest of the batch: it needs about {} MiB, and this \
-             process has {} MiB for all its circuits; give it a run of its own",
+            bytes <= self.circuits_bytes,
+            "it would not fit in memory: it needs about {} MiB, and this process has {} MiB for the circuits \
+             of a batch; give it a run of its own",
             bytes.div_ceil(1 << 20),
             self.circuits_bytes >> 20
         );
+        let taken = (self.free_bytes).fetch_update(Relaxed, Relaxed, |it| it.checked_sub(bytes));
+        ensure!(taken.is_ok(), Crowded(weight));
         let free_bytes = self.free_bytes.clone();
         Ok(Share { bytes, free_bytes })
     }
@@ -202,7 +232,7 @@ mod tests {
 
     #[test]
     fn a_circuit_gets_what_the_others_leave() {
-        let memory = Memory::within(8 << 30, 0);
+        let memory = Memory::within(18 << 30, 1);
         let night = memory.take(30_000_000).unwrap();
         assert!(memory.take(20_000_000).is_err());
         let _small = memory.take(1_000_000).unwrap();

@@ -6,17 +6,17 @@ use std::time::Duration;
 
 use regraft_files::create_folder;
 use regraft_job::learned::Learned;
-use regraft_node::{Client, Host};
+use regraft_owner::Limit;
 use regraft_report::Report;
 use regraft_rules::Library;
 
 use crate::deadline::{Deadline, Task};
 use crate::inputs::InputFile;
-use crate::options::{Limit, Options, Place};
+use crate::options::Options;
 use crate::session::Session;
 use crate::sources::Marks;
 use crate::standing::Standing;
-use crate::{lockstep, outcome, own_reports, timed};
+use crate::{huge, lockstep, outcome, own_reports, timed};
 
 /// Leaves word in `out` that it goes on `from` another folder, so that a later run finds that folder's gain even
 /// if this one never begins. Call it before anything that may fail.
@@ -25,7 +25,7 @@ pub fn link_folders(out: &Path, from: &Path) {
         && out.canonicalize().ok() != from.canonicalize().ok()
         && create_folder(out).is_ok()
     {
-        Marks::begin(out, from);
+        Marks::begin(out, Some(from));
     }
 }
 
@@ -34,6 +34,15 @@ pub fn link_folders(out: &Path, from: &Path) {
 /// An input that cannot be read is listed among the report's failures, and holds up no other. An
 /// error means that the job could not start, or that its report could not be written.
 pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Result<Report> {
+    run_batch(options, standing, None).await
+}
+
+/// The same, for inputs whose sizes may not show that each has about so many `gates`.
+pub(crate) async fn run_batch(
+    options: Options,
+    standing: Arc<Standing>,
+    gates: Option<u64>,
+) -> anyhow::Result<Report> {
     let time = match options.limit {
         Limit::Time(time) => Some(time),
         Limit::Tries(_) => None,
@@ -41,52 +50,38 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
     let deadline = Arc::new(Deadline::new(standing.clone(), time));
     let opening = deadline.clone();
     let open = move || Session::open(options, standing, opening, time);
-    let (session, inputs) = (deadline.run(Task::SmallWait, "the job began", open)).await?;
+    let (session, mut inputs) = (deadline.run(Task::SmallWait, "the job began", open)).await?;
+    inputs
+        .iter_mut()
+        .for_each(|it| it.gates = gates.unwrap_or(it.gates));
     let report = see_through(&session, inputs).await;
     session.sources.close();
     session.resources.out.sweep();
     report
 }
 
-async fn see_through(session: &Arc<Session>, inputs: Vec<InputFile>) -> anyhow::Result<Report> {
+async fn see_through(session: &Arc<Session>, mut inputs: Vec<InputFile>) -> anyhow::Result<Report> {
     let for_rewrites = (session.learned.lock())
         .as_ref()
         .map_or(Duration::ZERO, Learned::saving_time);
-    let afterwards = for_rewrites + session.time_for_layouts(inputs.len());
+    let for_layout = |it: &InputFile| it.recipe(&session.options.recipe).time_for_its_layout();
+    let afterwards = for_rewrites + inputs.iter().map(for_layout).sum::<Duration>();
     let limit = match session.options.limit {
         Limit::Time(time) => Limit::Time(time - afterwards.min(time / 4)),
         tries => tries,
     };
     session.standing.expect(inputs.len());
-    let (mut report, outcomes) = match (&session.options.place, limit) {
-        (Place::Here, Limit::Tries(tries)) => (
+    let huge = huge::take_huge(&mut inputs, session).await;
+    huge.iter().for_each(|it| session.sources.forgo(it.stem()));
+    let share = 1.0 - huge::share(&huge, &inputs);
+    let (mut report, mut outcomes) = match limit {
+        Limit::Tries(tries) => (
             Report::default(),
             lockstep::run(session, inputs, tries).await,
         ),
-        (Place::Here, Limit::Time(time)) => {
-            let host = Host::in_process();
-            regraft_service::serve(&host, session.options.threads)?;
-            let (stopping, standing) = (host.clone(), session.standing.clone());
-            let watch = tokio::spawn(async move { standing.halt(stopping.stopped().await) });
-            let ended = timed::run(
-                session,
-                host.client(),
-                Some(host.libraries().clone()),
-                inputs,
-                time,
-            )
-            .await;
-            watch.abort();
-            host.shut_down();
-            ended?
-        }
-        (Place::Cluster(cluster), Limit::Time(time)) => {
-            timed::run(session, Client::connect(cluster)?, None, inputs, time).await?
-        }
-        (Place::Cluster(_), Limit::Tries(_)) => {
-            anyhow::bail!("a budget of tries needs a run on one machine")
-        }
+        Limit::Time(time) => timed::turns::run(session, inputs, time.mul_f64(share)).await?,
     };
+    outcomes.extend(huge::run(session, huge, limit, &mut report).await);
     report.name_library(
         &session
             .libraries

@@ -8,10 +8,7 @@ use regraft_files::Staged;
 use regraft_job::learned::Earnings;
 use regraft_report::{CircuitReport, Failure, REPORT_VERSION, Report, Totals, WorkerReport};
 
-use crate::account::Counters;
 use crate::own_reports::sealed_html;
-use crate::resources::Resources;
-use crate::subject::Subject;
 
 /// What one circuit adds to the job's reports.
 pub(crate) struct Finished {
@@ -30,28 +27,6 @@ pub(crate) fn failure(name: &str, error: &anyhow::Error) -> Failure {
             true => cause,
             false => format!("{name}: {cause}"),
         },
-    }
-}
-
-impl Finished {
-    /// Completes `report` with the `counters` of each region that `subject` follows.
-    pub fn new(
-        mut report: CircuitReport,
-        subject: &Subject,
-        counters: Vec<Counters>,
-        resources: &Resources,
-    ) -> anyhow::Result<Self> {
-        let mut account = std::mem::take(&mut *subject.account.lock());
-        for (region, counters) in subject.line().regions.iter().zip(counters) {
-            account.add(region, counters, resources)?;
-        }
-        let carried = subject.carried.get().copied();
-        let (workers, earnings) = account.settle(&subject.best_line(), carried, &mut report);
-        Ok(Self {
-            report,
-            workers,
-            earnings,
-        })
     }
 }
 

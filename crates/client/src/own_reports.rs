@@ -1,11 +1,11 @@
 //! Tells a report of regraft from a user's file of the same name.
 
-use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use regraft_files as files;
 use regraft_report::{Report, render_html};
+use regraft_runtime::collections::HashMap;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -49,12 +49,12 @@ outlines! {
     Sample { seconds two_qubit }
     Circuit {
         name library unchanged coupling new_qubit_pairs syndrome_gates search_seconds rounds regions stopped stale kept
-        carried fault;
+        carried fault max_two_qubit_depth;
         written: Written, before: Counts, after: Counts, diffs: Diffs, gain: Gain, proof: Proof,
         layout: Layout, stages: HashMap<String, Stage>
     }
     Written { gates two_qubit wider }
-    Counts { two_qubit gates depth t other_rotations }
+    Counts { two_qubit gates depth two_qubit_depth t other_rotations }
     Diffs { proposed duplicate saved merged folded reused chosen }
     Layout { initial r#final two_qubit }
     Gain { saved redone undone }

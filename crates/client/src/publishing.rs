@@ -7,8 +7,8 @@ use std::time::Duration;
 use regraft_files::Synced;
 use regraft_owner::blocking::SPARES_THREADS;
 use regraft_owner::{Figures, Pair};
+use regraft_runtime::task::spawn_blocking;
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
 
 use crate::deadline::Task;
 use crate::destination::{Destination, Prepared};
@@ -27,7 +27,7 @@ impl Resources {
             return;
         }
         let (destination, examiner) = (Arc::downgrade(destination), self.examiner.clone());
-        tokio::spawn(async move {
+        regraft_runtime::task::spawn(async move {
             let _turn = examiner.turn.lock().await;
             let (done, ended) = oneshot::channel::<()>();
             if let Some(pool) = examiner.pool() {
@@ -119,7 +119,7 @@ mod tests {
     use std::time::Instant;
 
     use regraft_check::Checker;
-    use regraft_circuit::read_qasm;
+    use regraft_qasm::read_qasm;
     use regraft_report::Report;
     use regraft_rules::Library;
 
@@ -166,7 +166,7 @@ mod tests {
         let subject = subject(&resources, "x q[0];");
         let pair = resources.stage(subject.clone()).await.unwrap();
         let stalled = || {
-            std::thread::sleep(Duration::from_secs(60));
+            regraft_runtime::thread::sleep(Duration::from_secs(60));
             Ok(())
         };
         assert!(resources.disk.wait_for([stalled]).is_err());

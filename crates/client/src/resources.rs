@@ -6,16 +6,18 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use regraft_check::Spill;
 use regraft_files::{Disk, Folder, Synced};
-use regraft_owner::Buffers;
+use regraft_owner::{Buffers, Capacity};
+use regraft_runtime::simulator::unless_simulated;
+use regraft_runtime::thread::Pool;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit, oneshot};
 
 use crate::checkpoints::Budget;
 use crate::deadline::{Deadline, Task};
 use crate::headroom::Headroom;
+use crate::inputs::InputFile;
 use crate::own_reports;
 use crate::uncarried::Uncarried;
 
@@ -37,14 +39,8 @@ const SYNCS: u64 = 32;
 const FILE_LIMIT_PER_SYNC: u64 = 16;
 /// How many results may hold their locks, each an open file, for each that may wait for the disk.
 const LOCKS_PER_SYNC: usize = 4;
-/// How many groups are asked something at once, and how long a silent one keeps its turn.
-const QUESTIONS: usize = 256;
 /// How many pages may be on their way from a replica to a follower. Decoded, one takes several MiB.
 const PAGES: usize = 48;
-const QUESTION_TURN: Duration = Duration::from_millis(250);
-
-/// Is held until a page has been taken.
-pub(crate) type PageRoom = OwnedSemaphorePermit;
 
 type Unnamed = (Synced, oneshot::Sender<anyhow::Result<()>>);
 
@@ -54,8 +50,6 @@ pub(crate) struct Resources {
     pub out: Arc<Folder>,
     /// Whether to replace whatever is there.
     pub force: bool,
-    /// Whether the pairs that results keep to are a device's, if that is known.
-    pub is_on_a_map: Option<bool>,
     pub uncarried: Arc<Uncarried>,
     pub deadline: Arc<Deadline>,
     pub checkpoints: Arc<Budget>,
@@ -65,29 +59,28 @@ pub(crate) struct Resources {
     /// The disk of `out`, and how many results wait for it at once.
     pub disk: Arc<Disk>,
     pub syncs_at_once: usize,
-    cores: Semaphore,
+    pub capacity: Arc<Capacity>,
     pub syncs: Semaphore,
     pub locks: Semaphore,
     /// The results that wait for their names, and the turn at giving those.
-    pub unnamed: parking_lot::Mutex<Vec<Unnamed>>,
+    pub unnamed: regraft_runtime::sync::Mutex<Vec<Unnamed>>,
     pub naming: Mutex<()>,
-    questions: Semaphore,
-    pages: Arc<Semaphore>,
     pub examiner: Arc<Examiner>,
 }
 
 /// Verifies earlier results, on threads that new results do not wait for.
 pub(crate) struct Examiner {
     cores: usize,
-    pool: OnceLock<Option<ThreadPool>>,
+    pool: OnceLock<Option<Pool>>,
     /// Ahead of time, one is verified at once.
     pub turn: Mutex<()>,
 }
 
 impl Examiner {
-    pub fn pool(&self) -> Option<&ThreadPool> {
-        let builder = || ThreadPoolBuilder::new().num_threads(self.cores);
-        self.pool.get_or_init(|| builder().build().ok()).as_ref()
+    pub fn pool(&self) -> Option<&Pool> {
+        self.pool
+            .get_or_init(|| Pool::new("examiner", self.cores).ok())
+            .as_ref()
     }
 
     /// Starts `work`, or does it here if no thread can be had.
@@ -101,6 +94,7 @@ impl Examiner {
 
 impl Resources {
     /// Like [`Resources::within`], with no deadline.
+    #[cfg(test)]
     pub fn new(
         out: &Path,
         circuits: usize,
@@ -139,7 +133,7 @@ impl Resources {
             let deadline = deadline.clone();
             disk.watch(out, move || deadline.cause(Task::StalledSync).is_some());
         }
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let files = unless_simulated(|| getrlimit(Resource::Nofile).current).unwrap_or(u64::MAX);
         let syncs_at_once = (files / FILE_LIMIT_PER_SYNC).clamp(1, SYNCS) as usize;
         let headroom = Headroom::new(cores);
         let share = (WAITING_BYTES / circuits.max(1)).clamp(LEAST_SHARE_BYTES, MOST_SHARE_BYTES);
@@ -148,8 +142,7 @@ impl Resources {
         Ok(Self {
             out: Folder::new(out),
             force,
-            is_on_a_map: None,
-            uncarried: Arc::new(Uncarried::in_folder(out)),
+            uncarried: Arc::new(Uncarried::new(out)),
             checkpoints: Budget::new(cores),
             deadline,
             examiner: Arc::new(Examiner {
@@ -161,42 +154,23 @@ impl Resources {
             locks: Semaphore::new(LOCKS_PER_SYNC * syncs_at_once),
             unnamed: Default::default(),
             naming: Mutex::default(),
-            questions: Semaphore::new(QUESTIONS),
-            pages: Arc::new(Semaphore::new(headroom.fitted(PAGES))),
             disk,
             syncs_at_once,
+            capacity: Capacity::new(cores, headroom.fitted(PAGES)),
             buffers: Buffers {
                 spill: Arc::new(Spill::new(headroom.fitted(LEDGER_BYTES), file)),
                 waiting_bytes,
                 keeps_steps,
             },
-            cores: Semaphore::new(cores),
             headroom,
         })
     }
 
-    /// Asks a group in its turn. Thousands at once, as at a deadline, would be refused as too many.
-    pub async fn ask<T>(&self, question: impl Future<Output = T>) -> T {
-        let turn = self.questions.acquire().await;
-        let mut question = std::pin::pin!(question);
-        let answer = tokio::time::timeout(QUESTION_TURN, &mut question).await;
-        drop(turn);
-        match answer {
-            Ok(answer) => answer,
-            Err(_) => question.await,
+    /// Notes that `input` has failed. Unless that may be for lack of time, no earlier proof waits for its claims.
+    pub fn note_failed(&self, input: &InputFile) {
+        if self.deadline.cause(Task::Wait).is_none() {
+            self.uncarried.note_failed(input.stem());
         }
-    }
-
-    /// Fetches a page once there is room for it, and returns that room too. A silent group gives
-    /// its room up, and waits for it again when the page comes.
-    pub async fn fetch_page<T>(&self, fetch: impl Future<Output = T>) -> (T, Option<PageRoom>) {
-        let room = self.pages.clone().acquire_owned().await.ok();
-        let mut fetch = std::pin::pin!(fetch);
-        if let Ok(page) = tokio::time::timeout(QUESTION_TURN, &mut fetch).await {
-            return (page, room);
-        }
-        drop(room);
-        (fetch.await, self.pages.clone().acquire_owned().await.ok())
     }
 
     /// Whether results wait for their turn at the disk.
@@ -204,16 +178,8 @@ impl Resources {
         self.syncs.available_permits() == 0
     }
 
-    /// A turn that leaves another core free, if there is one now.
-    pub fn spare_core(&self) -> Option<SemaphorePermit<'_>> {
-        self.cores
-            .try_acquire()
-            .ok()
-            .filter(|_| self.cores.available_permits() > 0)
-    }
-
     /// Waits for a turn at checking or writing. More threads than cores would only take memory.
     pub async fn core(&self) -> SemaphorePermit<'_> {
-        self.cores.acquire().await.expect("it is never closed")
+        self.capacity.core().await
     }
 }

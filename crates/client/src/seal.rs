@@ -15,14 +15,17 @@ use regraft_circuit::{Cost, NonClifford};
 use regraft_owner::{Figures, Original};
 use regraft_report::Counts;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
+use serde::de::IgnoredAny;
 
 /// Its value is the BLAKE3 hash of the circuit's file.
 const ATTRIBUTE: &str = "user.regraft.result.1";
-/// Its value is the hash that [`case`] gives, and then [`Numbers`] as JSON.
+/// Its value is the hash that [`case`] gives, and then [`Numbers`] as JSON. A pair whose voucher has
+/// other numbers, as that of an earlier release has, is verified again.
 const VOUCHER: &str = "user.regraft.checked.1";
 
-type Numbers = ([i64; 2], NonClifford, [u64; 2], [u64; 4]);
+type Numbers = ([i64; 2], NonClifford, [u64; 3], [u64; 4]);
 
+/// The BLAKE3 hash of a file.
 pub(crate) fn hash(file: &Path) -> io::Result<blake3::Hash> {
     let mut hasher = blake3::Hasher::new();
     Ok(hasher.update_reader(File::open(file)?)?.finalize())
@@ -67,6 +70,8 @@ fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io
     case.extend(figures);
     case.extend((original.held.len() as u64).to_le_bytes());
     case.extend(original.baseline.terms());
+    case.push(original.has_default_depth.into());
+    case.extend(original.depth.iter().flat_map(|it| it.limit.to_le_bytes()));
     if let Some(layout) = original.layout() {
         case.extend(original.given().root_id().0);
         case.extend(serde_json::to_vec(&layout)?);
@@ -82,7 +87,7 @@ pub(crate) fn vouch(original: &Original, pair: [&Path; 2], figures: &Figures) ->
     let numbers: Numbers = (
         [after.two_qubit, after.gates],
         after.non_clifford,
-        [after.depth, figures.new_qubit_pairs],
+        [after.depth, after.two_qubit_depth, figures.new_qubit_pairs],
         [proof.bytes, proof.diffs, proof.rewrites, proof.steps],
     );
     let numbers = serde_json::to_vec(&numbers)?;
@@ -100,7 +105,9 @@ fn voucher(proof: &Path) -> Option<([u8; 32], Vec<u8>)> {
 
 /// What the result of `proof` cost in the run that vouched for it. Releases up to `e74ece1` did not do that.
 pub(crate) fn reported_cost(proof: &Path) -> Option<Cost> {
-    let ([two_qubit, gates], ..): Numbers = serde_json::from_slice(&voucher(proof)?.1).ok()?;
+    // Its other numbers differ between releases.
+    let ([two_qubit, gates], ..): ([i64; 2], IgnoredAny, IgnoredAny, IgnoredAny) =
+        serde_json::from_slice(&voucher(proof)?.1).ok()?;
     Some(Cost::new(two_qubit, gates))
 }
 
@@ -110,7 +117,7 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
     (!original.baseline.is_routed()).then_some(())?;
     let (hash, numbers) = voucher(pair[1])?;
     (case(original, pair, &numbers).ok()? == hash).then_some(())?;
-    let ([two_qubit, gates], non_clifford, [depth, new_qubit_pairs], proof): Numbers =
+    let ([two_qubit, gates], non_clifford, [depth, two_qubit_depth, new_qubit_pairs], proof): Numbers =
         serde_json::from_slice(&numbers).ok()?;
     let [bytes, diffs, rewrites, steps] = proof;
     Some(Figures {
@@ -118,6 +125,7 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
             two_qubit,
             gates,
             depth,
+            two_qubit_depth,
             non_clifford,
         },
         gain: Cost::default(),

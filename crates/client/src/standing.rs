@@ -1,17 +1,15 @@
 //! How a job stands, for a progress display; and the way to stop it early.
 
-use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
-use parking_lot::Mutex;
-use regraft_node::Error;
-use regraft_store::GroupId;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 use tokio::sync::Notify;
 
 /// Shared between a running job and whoever started it.
@@ -19,29 +17,23 @@ pub struct Standing {
     started: Instant,
     pub(crate) job: OnceLock<String>,
     job_list: Option<PathBuf>,
-    /// See [`crate::journal`].
     pub(crate) journal: Option<Mutex<Box<dyn Write + Send>>>,
     circuits: AtomicUsize,
     pub(crate) finished: AtomicUsize,
     pub(crate) before: AtomicI64,
     pub(crate) removed: AtomicI64,
-    /// Workers that have no steward to count them.
     pub(crate) workers: AtomicI64,
-    /// Those that each steward last named. One that has moved may be named twice.
-    pub(crate) holders: Mutex<HashMap<GroupId, Vec<u64>>>,
     pub(crate) interrupted: AtomicBool,
     /// Why the job cannot go on, if it cannot.
     pub(crate) fault: OnceLock<String>,
-    /// When a circuit was last read, sent or first searched.
-    advanced: Mutex<Instant>,
     wake: Notify,
 }
 
 impl Standing {
     /// For a job whose time counts from `started`.
-    pub fn new(started: Instant) -> Self {
+    pub fn new(started: impl Into<Instant>) -> Self {
         Self {
-            started,
+            started: started.into(),
             job: OnceLock::new(),
             job_list: None,
             journal: None,
@@ -50,10 +42,8 @@ impl Standing {
             before: AtomicI64::new(0),
             removed: AtomicI64::new(0),
             workers: AtomicI64::new(0),
-            holders: Mutex::default(),
             interrupted: AtomicBool::new(false),
             fault: OnceLock::new(),
-            advanced: started.into(),
             wake: Notify::new(),
         }
     }
@@ -66,10 +56,12 @@ impl Standing {
         }
     }
 
-    /// Has each input's outcome written to `sink` as it comes, for a [`Salvage`](crate::Salvage).
-    pub fn journaled_in(self, sink: Option<impl Write + Send + 'static>) -> Self {
-        let journal = sink.map(|sink| Mutex::new(Box::new(sink) as _));
-        Self { journal, ..self }
+    /// Has the run tell `journal` of each input that it finishes, for a [`Salvage`](crate::Salvage).
+    pub fn recorded_in(self, journal: Option<impl Write + Send + 'static>) -> Self {
+        Self {
+            journal: journal.map(|it| Mutex::new(Box::new(it) as _)),
+            ..self
+        }
     }
 
     /// Puts the ID `job` on disk, if that was asked for, so that it outlives a client that is killed.
@@ -80,7 +72,7 @@ impl Standing {
         let append = || {
             let mut file = File::options().append(true).create(true).open(path)?;
             file.write_all(format!("{job}\n").as_bytes())?;
-            file.sync_all()
+            regraft_runtime::fs::sync_all(&file)
         };
         append().with_context(|| format!("cannot write {}", path.display()))
     }
@@ -108,8 +100,7 @@ impl Standing {
 
     /// How many workers hold a tile.
     pub fn workers(&self) -> i64 {
-        let named: HashSet<u64> = self.holders.lock().values().flatten().copied().collect();
-        self.workers.load(Relaxed) + named.len() as i64
+        self.workers.load(Relaxed)
     }
 
     /// Makes the job write its checked best and end.
@@ -118,32 +109,24 @@ impl Standing {
         self.wake.notify_waiters();
     }
 
+    /// Whether it has been told to.
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupted.load(Relaxed)
+    }
+
     /// Like [`Standing::interrupt`], because of a fault.
     pub(crate) fn halt(&self, cause: String) {
         self.fault.get_or_init(|| cause);
         self.interrupt();
     }
 
-    /// Whether the job's deletion has halted it.
-    pub(crate) fn is_deleted(&self) -> bool {
-        self.fault.get() == Some(&Error::Deleted.to_string())
-    }
-
-    /// Notes that a circuit has been read, sent or searched for the first time.
-    pub(crate) fn note_advance(&self) {
-        *self.advanced.lock() = Instant::now();
-    }
-
-    pub(crate) fn last_advance(&self) -> Instant {
-        *self.advanced.lock()
-    }
-
     pub(crate) fn expect(&self, circuits: usize) {
         self.circuits.store(circuits, Relaxed);
     }
 
-    pub(crate) fn started(&self) -> Instant {
-        self.started
+    #[allow(clippy::disallowed_types, reason = "only a run in one process asks")]
+    pub(crate) fn started(&self) -> std::time::Instant {
+        self.started.into()
     }
 
     pub(crate) async fn interruption(&self) {
@@ -151,21 +134,5 @@ impl Standing {
         if !self.interrupted.load(Relaxed) {
             woken.await;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_worker_that_two_stewards_name_counts_once() {
-        let standing = Standing::new(Instant::now());
-        let named = [
-            (GroupId([1; 16]), vec![7, 8]),
-            (GroupId([2; 16]), vec![8, 9]),
-        ];
-        standing.holders.lock().extend(named);
-        assert_eq!(standing.workers(), 3);
     }
 }

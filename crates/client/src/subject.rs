@@ -1,31 +1,24 @@
 //! One circuit of a client: its checked copy, its place in the output folder and its memory.
 
 use std::ops::Deref;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
-use regraft_node::GroupSpec;
-use regraft_owner::regions::Freshness;
-use regraft_owner::{CheckedCircuit, Original, Pair, Region};
+use regraft_carry::Carried;
+use regraft_owner::{CheckedCircuit, Original, Pair};
 use regraft_report::{CircuitReport, StopReason};
-use regraft_store::GroupId;
+use regraft_runtime::sync::Mutex;
 
-use crate::account::Account;
 use crate::destination::Destination;
 use crate::headroom::Unwritten;
 use crate::memory::Share;
 use crate::resources::Resources;
-use crate::retained::RetainedRegions;
 
 /// See the module.
 pub(crate) struct Subject {
-    pub checked: CheckedCircuit,
+    pub checked: Arc<CheckedCircuit>,
     pub destination: Arc<Destination>,
-    /// What has been counted of its regions.
-    pub account: Mutex<Account>,
-    pub retained: RetainedRegions,
-    /// The group that holds what was carried from an earlier result, and the two-qubit gain of that.
-    pub carried: OnceLock<(Option<GroupId>, i64)>,
+    /// The diffs to start from, until they are saved.
+    pub start: Mutex<Option<Carried>>,
     /// What has been set aside for it.
     pub memory: Option<Share>,
     unwritten: Mutex<Option<Unwritten>>,
@@ -43,7 +36,7 @@ impl Subject {
     #[cfg(test)]
     pub fn new(
         name: String,
-        program: regraft_circuit::Program,
+        program: regraft_qasm::Program,
         checker: Arc<regraft_check::Checker>,
         coupling: Option<Arc<regraft_circuit::Coupling>>,
         resources: &Resources,
@@ -59,22 +52,16 @@ impl Subject {
     /// At the bare input.
     pub fn at(name: String, destination: Arc<Destination>, resources: &Resources) -> Self {
         Self {
-            checked: CheckedCircuit::new(name, destination.clone(), &resources.buffers),
+            checked: CheckedCircuit::new(name, destination.clone(), &resources.buffers).into(),
             unwritten: Mutex::new(Some(resources.headroom.keep(destination.original.size))),
             destination,
-            account: Mutex::default(),
-            retained: RetainedRegions::default(),
-            carried: OnceLock::new(),
+            start: Mutex::default(),
             memory: None,
         }
     }
 
-    /// The client's own copy of `group`, once it is checked, if that holds what was carried.
-    pub async fn carried_copy(&self, group: &GroupSpec) -> Option<Arc<Region>> {
-        self.carried.get().filter(|it| it.0 == Some(group.id))?;
-        let region = self.retained.start.lock().await.upgrade()?;
-        region.spec.get_or_init(|| group.clone());
-        Some(region)
+    pub fn take_start(&self) -> Option<Carried> {
+        self.start.lock().take()
     }
 
     /// Writes the best checked graph so far, with a copy of the proof.
@@ -89,13 +76,8 @@ impl Subject {
     }
 
     /// Puts a staged result in its place, unless a cheaper one is there.
-    pub fn publish(
-        &self,
-        pair: Pair,
-        stopped: StopReason,
-        freshness: Freshness,
-    ) -> anyhow::Result<CircuitReport> {
+    pub fn publish(&self, pair: Pair, stopped: StopReason) -> anyhow::Result<CircuitReport> {
         let own = pair.figures.clone();
-        Ok(self.report(own, self.destination.publish(pair)?, stopped, freshness))
+        Ok(self.report(own, self.destination.publish(pair)?, stopped, false))
     }
 }

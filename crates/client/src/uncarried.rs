@@ -2,17 +2,18 @@
 //!
 //! Each input *claims* the proofs that may serve it, and finds out how much of their gain holds for it. A
 //! proof is *superseded* once no further claim can come, and each is met by a result on the disk. What is
-//! not known yet meets nothing.
+//! not known yet meets nothing. On a cluster the owners find that out, and tell the client.
 //!
 //! A pair that must give up its names before that is copied to `a.qasm.uncarried-1` and
 //! `a.proof.uncarried-1`. `--from` reads such copies, and the run that supersedes one removes it.
 
-use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use parking_lot::Mutex;
 use regraft_circuit::Cost;
+use regraft_owner::carrying::Claim;
+use regraft_runtime::collections::{HashMap, HashSet};
+use regraft_runtime::sync::Mutex;
 
 use crate::seal::{self, Seal};
 use crate::stamp::Stamp;
@@ -20,14 +21,15 @@ use crate::stamp::Stamp;
 /// What follows the names of copies, before a dash and any text.
 pub(crate) const WORD: &str = "uncarried";
 
-/// The circuit's name without its ending, and what follows `.proof`, if `path` names a proof or a copy.
+/// The circuit's path without its ending, and what follows `.proof`, if `path` names a proof or a copy.
 fn split(path: &Path) -> Option<(String, String)> {
-    let name = path.file_name()?.to_string_lossy();
+    let name = path.to_string_lossy();
     let (stem, rest) = name.rsplit_once(".proof")?;
-    (rest.is_empty() || rest.starts_with(&format!(".{WORD}-"))).then(|| (stem.into(), rest.into()))
+    let is_copy = rest.starts_with(&format!(".{WORD}-")) && !rest.contains('/');
+    (rest.is_empty() || is_copy).then(|| (stem.into(), rest.into()))
 }
 
-/// `a`, for `a.proof` and its copies.
+/// `sub/a`, for `sub/a.proof` and its copies.
 pub(crate) fn stem_of(path: &Path) -> Option<String> {
     Some(split(path)?.0)
 }
@@ -36,27 +38,11 @@ pub(crate) fn is_copy(path: &Path) -> bool {
     split(path).is_some_and(|(_, rest)| !rest.is_empty())
 }
 
-/// What one proof has for one input.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Claim {
-    /// There has been no time or no memory to find out.
-    Unknown,
-    /// This run cannot read it. One with another library may.
-    Unusable,
-    /// So much of its `gain` holds.
-    Gain { gain: Cost, is_most: bool },
+/// The claims of one run on the proofs of its `--from` and of its output folder. Inputs go by the stems of their names.
+pub(crate) struct Uncarried {
+    out: PathBuf,
+    state: Mutex<State>,
 }
-
-impl Claim {
-    pub const NOTHING: Self = Self::Gain {
-        gain: Cost::new(0, 0),
-        is_most: false,
-    };
-}
-
-/// See the module. Inputs go by the stems of their names.
-#[derive(Default)]
-pub(crate) struct Uncarried(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -66,9 +52,12 @@ struct State {
     results: HashMap<String, Cost>,
     /// The most that any proof has for each input.
     best_claims: HashMap<String, Cost>,
-    /// How many inputs have yet to claim their proofs of `--from`, and how many of those have failed.
-    unmatched: usize,
-    failed: usize,
+    /// The inputs that have yet to claim their proofs of `--from`, but for those that have failed.
+    unmatched: HashSet<String>,
+    /// Whether any has failed before it could.
+    has_failures: bool,
+    /// The subfolders whose copies are known.
+    searched: HashSet<PathBuf>,
 }
 
 #[derive(Default)]
@@ -92,8 +81,8 @@ impl State {
         // An input that has failed may have had its name before, unless another is seen to be its heir.
         let is_heir = |it: &Claim| matches!(it, Claim::Gain { is_most: true, .. });
         !proof.is_source
-            || self.unmatched == 0
-            || self.unmatched == self.failed && proof.claims.values().any(is_heir)
+            || self.unmatched.is_empty()
+                && (!self.has_failures || proof.claims.values().any(is_heir))
     }
 
     fn has(&self, input: &str, gain: Cost) -> bool {
@@ -117,8 +106,9 @@ impl State {
         })
     }
 
-    fn add_copy(&mut self, path: PathBuf, of: Option<Stamp>) {
-        if let Some((stem, stamp)) = stem_of(&path).zip(Stamp::of(&path)) {
+    fn add_copy(&mut self, (path, out): (PathBuf, &Path), of: Option<Stamp>) {
+        let stem = path.strip_prefix(out).ok().and_then(stem_of);
+        if let Some((stem, stamp)) = stem.zip(Stamp::of(&path)) {
             let of = of.unwrap_or(stamp);
             self.proofs.entry(of).or_default().has_copy = true;
             (self.copies.entry(stem).or_default()).push(KeptCopy { path, stamp, of });
@@ -127,69 +117,94 @@ impl State {
 }
 
 impl Uncarried {
-    /// With the copies that earlier runs have left in `out`.
-    pub fn in_folder(out: &Path) -> Self {
-        let mut state = State::default();
-        let paths = (fs::read_dir(out).into_iter().flatten().flatten()).map(|it| it.path());
-        (paths.filter(|it| is_copy(it))).for_each(|path| state.add_copy(path, None));
-        Self(state.into())
+    /// For the output folder `out`.
+    pub fn new(out: &Path) -> Self {
+        Self {
+            out: out.into(),
+            state: Mutex::default(),
+        }
     }
 
-    /// Notes that any of so many `inputs` may claim these `sources`.
-    pub fn expect(&self, inputs: usize, sources: impl Iterator<Item = Stamp>) {
-        let mut state = self.0.lock();
-        state.unmatched = inputs;
+    /// Finds the copies that earlier runs have left in the subfolder of the circuit `stem`.
+    pub fn look_beside(&self, stem: &str) {
+        let (mut state, folder) = (
+            self.state.lock(),
+            Path::new(stem).parent().unwrap_or("".as_ref()),
+        );
+        if state.searched.insert(folder.into()) {
+            let files = regraft_runtime::fs::read_dir(&self.out.join(folder))
+                .into_iter()
+                .flatten();
+            let copies = files.map(|it| it.path()).filter(|it| is_copy(it));
+            copies.for_each(|path| state.add_copy((path, &self.out), None));
+        }
+    }
+
+    /// Notes that any of these `inputs` may claim these `sources`.
+    pub fn expect<'a>(
+        &self,
+        inputs: impl Iterator<Item = &'a str>,
+        sources: impl Iterator<Item = Stamp>,
+    ) {
+        let mut state = self.state.lock();
+        state.unmatched = inputs.map(Into::into).collect();
         sources.for_each(|stamp| state.proofs.entry(stamp).or_default().is_source = true);
     }
 
     pub fn is_source(&self, proof: Stamp) -> bool {
-        (self.0.lock().proofs.get(&proof)).is_some_and(|it| it.is_source)
+        (self.state.lock().proofs.get(&proof)).is_some_and(|it| it.is_source)
     }
 
     pub fn claim(&self, input: &str, proof: Stamp, claim: Claim) {
-        let mut state = self.0.lock();
-        (state.proofs.entry(proof).or_default().claims).insert(input.into(), claim);
+        let mut state = self.state.lock();
+        let claims = &mut state.proofs.entry(proof).or_default().claims;
+        // An owner and its stand-in may both look.
+        if claim != Claim::Unknown || !claims.contains_key(input) {
+            claims.insert(input.into(), claim);
+        }
         if let Claim::Gain { gain, .. } = claim {
             let best = state.best_claims.entry(input.into()).or_insert(gain);
             *best = gain.max(*best);
         }
     }
 
-    /// Notes that one more input has made all its claims.
-    pub fn note_matched(&self) {
-        self.0.lock().unmatched -= 1;
+    /// Notes that `input` has made all its claims.
+    pub fn note_matched(&self, input: &str) {
+        self.state.lock().unmatched.remove(input);
     }
 
-    /// Notes that an input will make none, and that more time would not change that.
-    pub fn note_failed(&self) {
-        self.0.lock().failed += 1;
+    /// Notes that `input` will make no more, and that more time would not change that.
+    pub fn note_failed(&self, input: &str) {
+        let mut state = self.state.lock();
+        state.has_failures |= state.unmatched.remove(input);
     }
 
     /// Notes that the result of `input` is on the disk, with at least this `gain`.
     pub fn note_result(&self, input: &str, gain: Cost) {
-        self.0.lock().results.insert(input.into(), gain);
+        self.state.lock().results.insert(input.into(), gain);
     }
 
     /// Notes that `proof` has been copied to `path`.
     pub fn note_copy(&self, proof: Stamp, path: PathBuf) {
-        self.0.lock().add_copy(path, Some(proof));
+        self.state.lock().add_copy((path, &self.out), Some(proof));
     }
 
     /// The copied proofs that have the name of `input`.
     pub fn copies_of(&self, input: &str) -> Vec<PathBuf> {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let copies = state.copies.get(input).into_iter().flatten();
         copies.map(|it| it.path.clone()).collect()
     }
 
     /// Whether `proof` is superseded once a result of `input` with this `gain` has taken its name.
     pub fn gives_way_to(&self, proof: Stamp, input: &str, gain: Cost) -> bool {
-        (self.0.lock()).is_superseded((proof, input), |it, claimed| it == input && claimed <= gain)
+        (self.state.lock())
+            .is_superseded((proof, input), |it, claimed| it == input && claimed <= gain)
     }
 
     /// Removes the copies that are superseded, or that have less for their input than another does.
     pub fn settle(&self) {
-        let state = self.0.lock();
+        let state = self.state.lock();
         for (name, copies) in &state.copies {
             let gain_of = |copy: &KeptCopy| match state.proofs[&copy.of].claims.get(name)? {
                 &Claim::Gain { gain, .. } => Some((gain, copy.stamp)),
@@ -209,7 +224,7 @@ impl Uncarried {
     /// Whether the proof of `--from` with this `stamp` and this `name` may have gain that neither a result
     /// nor a copy has. So may one whose circuit was not seen, unless it `is_found` anyway once that is back.
     pub fn is_owed(&self, stamp: Stamp, name: &str, is_found: bool) -> bool {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let proof = &state.proofs[&stamp];
         let is_met = |(input, claim): (&String, &Claim)| match *claim {
             Claim::Gain { gain, is_most } => !is_most || state.has(input, gain),
@@ -222,7 +237,7 @@ impl Uncarried {
                 || matches!(*claim, Claim::Gain { gain, is_most: true } if gain == state.best_claims[input])
         };
         let is_seen = state.has_all_claims(proof) && proof.claims.iter().any(is_its_circuit);
-        let is_placed = is_seen || is_found && state.unmatched == state.failed;
+        let is_placed = is_seen || is_found && state.unmatched.is_empty();
         !(proof.has_copy || is_placed && proof.claims.iter().all(is_met))
     }
 }
@@ -231,7 +246,12 @@ impl KeptCopy {
     /// The proof goes last, so that the next run finds whatever is left.
     fn remove(&self) {
         let is_same = |_: &_| Stamp::of(&self.path) == Some(self.stamp);
-        if let Some((stem, rest)) = split(&self.path).filter(is_same) {
+        if let Some((stem, rest)) = self
+            .path
+            .file_name()
+            .and_then(|it| split(it.as_ref()))
+            .filter(is_same)
+        {
             let circuit = self.path.with_file_name(format!("{stem}.qasm{rest}"));
             if seal::check(&self.path, &circuit) == Seal::Intact {
                 let _costs_only_room = fs::remove_file(circuit);

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use regraft_runtime::sync::{Condvar, Mutex};
 use rustix::process::{Resource, getrlimit};
 
-/// Over twice what a run has been seen to hold open, which is one for each folder of its disks.
+/// Over twice what a run has been seen to hold open: the logs that its nodes are using, and their locks.
 const FILES_A_RUN: u64 = 250;
 
 static RUNS: Mutex<u64> = Mutex::new(0);

@@ -1,4 +1,4 @@
-//! A client that keeps reading single replicas, the best of groups and the catalogue.
+//! A client that keeps reading single replicas, the best of groups and the list of jobs.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -49,8 +49,8 @@ impl Auditor {
         };
         let node = group.replicas.choose(&mut rng()).context("no seats")?;
         match random_range(0..64) {
-            0 => self.check_catalogue().await.map(drop),
-            1..16 => self.check_best(group).await.map(drop),
+            0..4 => self.check_jobs().await.map(drop),
+            4..16 => self.check_best(group).await.map(drop),
             16..32 => self.check_merges(node, group.id).await.map(drop),
             _ => {
                 // A replica that has caught up has all that was saved before its node started.
@@ -61,20 +61,20 @@ impl Auditor {
     }
 
     /// Tells whether it has had a fresh answer, as all checks do.
-    pub async fn check_catalogue(&self) -> Result<bool> {
-        // A client remembers what it has read, so only a new one can find that something is lost.
-        let (asked, client) = (elapsed(), Self::new(self.shared.clone())?.client);
-        if client.read_catalogue().await.is_err() {
+    pub async fn check_jobs(&self) -> Result<bool> {
+        let asked = elapsed();
+        let Ok(jobs) = regraft_client::remote::jobs(&self.client).await else {
             return Ok(false);
-        }
-        (self.shared.history.borrow()).check_catalogue(&client.catalogue().borrow(), asked)?;
-        self.shared.count("reads of the catalogue", 1);
+        };
+        let listed = Vec::from_iter(jobs.into_iter().map(|it| it.id));
+        self.shared.history.borrow().check_jobs(&listed, asked)?;
+        self.shared.count("lists of jobs", 1);
         Ok(true)
     }
 
     pub async fn check_best(&self, group: &GroupSpec) -> Result<bool> {
         let asked = elapsed();
-        let read = self.client.read_best(group, None).await;
+        let read = self.client.read_best_ever(group, None).await;
         let Some(best) = read.ok().filter(|best| !best.stale) else {
             self.shared.count("reads of the best, stale or failed", 1);
             return Ok(false);

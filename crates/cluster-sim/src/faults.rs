@@ -1,23 +1,27 @@
-//! What is done to the cluster. Anything goes, except that at most two disks are lost at a time.
+//! What is done to the cluster. Anything goes that the [promises cover](crate::losses).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::Result;
-use rand::seq::{IndexedRandom, SliceRandom};
-use regraft_node::{NodeName, NodeStatus};
+use anyhow::{Context, Result};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use regraft_node::NodeName;
 use regraft_runtime::random::{random, random_range, rng};
 use regraft_simulator::{Cut, Hardware, Image, MachineId, World};
 
-use crate::Scenario;
-use crate::receipts::Receipt;
-use crate::shared::{Shared, any_time};
+use crate::losses::Losses;
+use crate::shared::{Fate, Shared, any_time};
+use crate::{Scenario, node};
 
-/// The promises allow this many disks to be lost and not yet made good.
-const MAX_LOST_DISKS: usize = 2;
 /// The mean time between two backups, each of one node's disk.
 const BACKUP_GAP: Duration = Duration::from_millis(500);
+
+/// No core is slower once faults have ended. A worker that shows no gain loses its tile after some seconds, and
+/// the next begins anew, so a slower one might never gain in the last job.
+pub(crate) const CALM_TRIES_PER_MS: u64 = 3;
+
+const LEAST_OUTAGE: Duration = Duration::from_secs(12);
 
 /// A kind of fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,11 +54,23 @@ pub enum Fault {
     ClockJump,
     /// At the next receipt, all that it names lose power, and two of them their disks. All others may lose power too.
     Ambush,
+    /// Commands of deposed owners reach control.
+    LateCommands,
+    /// A machine that no file lists joins.
+    Join,
+    /// A node is drained and removed.
+    Drain,
+    /// A machine is gone for good.
+    Destroy,
+    /// So are all of one zone.
+    ZoneLoss,
+    /// Three holders of one group lose power, or are cut off together, until it has a successor.
+    Outage,
 }
 
 impl Fault {
-    /// Every kind.
-    pub const ALL: [Self; 14] = [
+    /// Every kind that mixes with all others.
+    pub const ALL: [Self; 18] = [
         Self::Kill,
         Self::PowerLoss,
         Self::Blackout,
@@ -69,7 +85,20 @@ impl Fault {
         Self::ShortMemory,
         Self::ClockJump,
         Self::Ambush,
+        Self::LateCommands,
+        Self::Join,
+        Self::Drain,
+        Self::Destroy,
     ];
+
+    /// Whether every node's process goes on, and no other starts.
+    pub(crate) fn keeps_processes(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            Pause | Partition | Isolation | BadLinks | StalledDisk | ShortMemory | ClockJump
+        )
+    }
 }
 
 /// The end of a fault.
@@ -89,14 +118,11 @@ pub(crate) struct Nemesis {
     scenario: Scenario,
     pub nodes: BTreeMap<NodeName, MachineId>,
     /// The nodes' and the clients'.
-    machines: Vec<MachineId>,
+    pub machines: Vec<MachineId>,
     /// When each fault that lasts is to end.
     repairs: BTreeMap<Repair, Duration>,
     backups: BTreeMap<MachineId, Vec<Image>>,
-    /// The nodes whose disks were wiped or rolled back, and that have not caught up since.
-    lost: BTreeSet<NodeName>,
-    /// When each node's disk was last wiped or rolled back.
-    losses: BTreeMap<NodeName, Duration>,
+    losses: Losses,
     is_lurking: bool,
 }
 
@@ -106,41 +132,102 @@ fn is_time_for(gap: Duration) -> bool {
 }
 
 impl Nemesis {
-    pub fn new(
-        shared: Rc<Shared>,
-        scenario: Scenario,
-        nodes: BTreeMap<NodeName, MachineId>,
-        clients: &[MachineId],
-    ) -> Self {
+    pub fn new(shared: Rc<Shared>, scenario: Scenario) -> Self {
         Self {
+            losses: Losses::new(shared.clone()),
             shared,
             scenario,
-            machines: nodes.values().chain(clients).copied().collect(),
-            nodes,
+            machines: Vec::new(),
+            nodes: BTreeMap::new(),
             repairs: BTreeMap::new(),
             backups: BTreeMap::new(),
-            lost: BTreeSet::new(),
-            losses: BTreeMap::new(),
             is_lurking: false,
         }
+    }
+
+    /// Starts the machine of `node`.
+    pub fn add_node(&mut self, world: &mut World, node: &NodeName) -> Result<()> {
+        let hardware = Hardware {
+            cores: random_range(1..=4),
+            tries_per_ms: random_range(1..=4),
+            longest_sync: self.scenario.longest_sync,
+            ..Hardware::default()
+        };
+        self.shared.nodes[node].borrow_mut().fate = Fate::Member;
+        let (shared, name) = (self.shared.clone(), node.clone());
+        let program = move |disk| node::run(shared.clone(), name.clone(), disk);
+        let machine = world.add(node.as_str(), hardware, program)?;
+        self.nodes.insert(node.clone(), machine);
+        self.machines.push(machine);
+        Ok(())
+    }
+
+    fn with_fate(&self, fate: Fate) -> Vec<NodeName> {
+        let nodes = self
+            .shared
+            .nodes
+            .iter()
+            .filter(|(_, it)| it.borrow().fate == fate);
+        nodes.map(|(node, _)| node.clone()).collect()
+    }
+
+    /// Ends the machines of the nodes that are gone, for good.
+    pub fn switch_off_the_gone(&mut self, world: &mut World) -> Result<()> {
+        for node in self.with_fate(Fate::Gone) {
+            if let Some(machine) = self.nodes.remove(&node) {
+                self.repairs.retain(|it, _| {
+                    ![Repair::Start(machine), Repair::MendDisk(machine)].contains(it)
+                });
+                world.cut_power(machine)?;
+                self.shared.nodes[&node].borrow_mut().status = None;
+            }
+        }
+        Ok(())
+    }
+
+    /// Changes which machines are in the cluster.
+    fn change_members(&mut self, world: &mut World, fault: Fault, node: &NodeName) -> Result<()> {
+        let view = |node| self.shared.nodes[node].borrow_mut();
+        match fault {
+            Fault::Join => {
+                let spare = self.with_fate(Fate::Spare);
+                return spare.first().map_or(Ok(()), |it| self.add_node(world, it));
+            }
+            Fault::Drain => {
+                view(node).fate = Fate::Leaving;
+                self.shared.wait(node.as_str(), "its removal");
+            }
+            _ => {
+                let zone = view(node).member.zone.clone();
+                for other in self.nodes.keys() {
+                    if other == node || fault == Fault::ZoneLoss && view(other).member.zone == zone
+                    {
+                        view(other).fate = Fate::Gone;
+                        self.losses.note(other);
+                    }
+                }
+            }
+        }
+        self.switch_off_the_gone(world)
     }
 
     /// One millisecond of faults and repairs.
     pub fn step(&mut self, world: &mut World) -> Result<()> {
         self.repair_until(world, world.elapsed())?;
-        self.lost.retain(|node| !has_caught_up(&self.shared, node));
-        let members = self.shared.cluster.members();
-        let node = members[random_range(0..members.len())].name.clone();
+        self.switch_off_the_gone(world)?;
+        let node = self
+            .nodes
+            .keys()
+            .choose(&mut rng())
+            .context("all are gone")?
+            .clone();
         if is_time_for(BACKUP_GAP) {
             let backups = self.backups.entry(self.nodes[&node]).or_default();
             backups.push(world.disk_image(self.nodes[&node])?);
         }
-        let mut receipts = self.shared.receipts.take();
-        (receipts.iter()).try_for_each(|receipt| self.check(world, receipt))?;
-        if let Some(receipt) = receipts.pop()
-            && std::mem::take(&mut self.is_lurking)
-        {
-            self.ambush(world, receipt.holders)?;
+        let holders = self.shared.holders.take();
+        if !holders.is_empty() && std::mem::take(&mut self.is_lurking) {
+            self.ambush(world, holders)?;
         }
         if is_time_for(self.scenario.fault_gap)
             && let Some(&fault) = self.scenario.faults.choose(&mut rng())
@@ -154,6 +241,11 @@ impl Nemesis {
     pub fn relent(&mut self, world: &mut World) -> Result<()> {
         tracing::info!("all faults end");
         self.shared.is_calm.set(true);
+        for &machine in self.nodes.values() {
+            world.change_hardware(machine, |it| {
+                it.tries_per_ms = it.tries_per_ms.max(CALM_TRIES_PER_MS)
+            });
+        }
         self.repair_until(world, Duration::MAX)
     }
 
@@ -168,18 +260,28 @@ impl Nemesis {
             && self.machines.iter().all(is_cut)
     }
 
-    /// Checks the holders that have kept their disks since the group was made.
-    fn check(&self, world: &World, receipt: &Receipt) -> Result<()> {
-        let mut history = self.shared.history.borrow_mut();
-        history.check(receipt.group, |group| {
-            for node in &receipt.holders {
-                if self.losses.get(node).is_none_or(|&at| at < group.founded) {
-                    receipt.check(node, &world.synced_image(self.nodes[node])?)?;
-                    self.shared.count("holders checked", 1);
-                }
+    fn outage(&mut self, world: &mut World) -> Result<()> {
+        let groups = self.shared.history.borrow().kept();
+        let Some(group) = groups.choose(&mut rng()) else {
+            return Ok(());
+        };
+        self.scenario.faults.retain(|&it| it != Fault::Outage);
+        let end = world.elapsed() + LEAST_OUTAGE + any_time(LEAST_OUTAGE);
+        let holders = group.replicas.sample(&mut rng(), 3);
+        let away = Vec::from_iter(holders.filter_map(|it| self.nodes.get(it).copied()));
+        if random() {
+            self.repairs
+                .extend(away.iter().map(|&it| (Repair::Start(it), end)));
+            return away.into_iter().try_for_each(|it| world.cut_power(it));
+        }
+        // Clients reach both sides, so the old majority goes on confirming saves.
+        for &a in &away {
+            for &b in self.nodes.values().filter(|it| !away.contains(it)) {
+                world.set_cut(a, b, Some(Cut::Silent));
+                self.repairs.insert(Repair::Link(a.min(b), a.max(b)), end);
             }
-            Ok(())
-        })
+        }
+        Ok(())
     }
 
     fn ambush(&mut self, world: &mut World, mut holders: Vec<NodeName>) -> Result<()> {
@@ -190,7 +292,7 @@ impl Nemesis {
         }
         for (place, node) in holders.iter().enumerate() {
             self.inflict(world, Fault::PowerLoss, node)?;
-            if place < MAX_LOST_DISKS {
+            if place < 2 {
                 self.inflict(world, loss, node)?;
             }
         }
@@ -198,8 +300,7 @@ impl Nemesis {
     }
 
     fn inflict(&mut self, world: &mut World, fault: Fault, node: &NodeName) -> Result<()> {
-        let others_lost = self.lost.iter().filter(|&other| other != node).count();
-        if matches!(fault, Fault::Wipe | Fault::RollBack) && others_lost >= MAX_LOST_DISKS {
+        if !self.losses.allow(fault, node) {
             return Ok(());
         }
         let end = world.elapsed() + any_time(self.scenario.longest_fault);
@@ -249,6 +350,14 @@ impl Nemesis {
                 world.change_hardware(machine, |it| it.clock_lead = lead);
                 return Ok(());
             }
+            Fault::Join | Fault::Drain | Fault::Destroy | Fault::ZoneLoss => {
+                return self.change_members(world, fault, node);
+            }
+            Fault::LateCommands => {
+                self.shared.has_late_commands.set(true);
+                return Ok(());
+            }
+            Fault::Outage => return self.outage(world),
             Fault::Ambush => {
                 self.is_lurking = true;
                 return Ok(());
@@ -273,8 +382,7 @@ impl Nemesis {
                     Some(snapshot) if random() => world.roll_back_disk(machine, snapshot)?,
                     copy => world.replace_disk(machine, copy.unwrap_or(&Image::default()))?,
                 }
-                self.lost.insert(node.clone());
-                self.losses.insert(node.clone(), world.elapsed());
+                self.losses.note(node);
             }
             _ => world.cut_power(machine)?,
         }
@@ -322,14 +430,4 @@ fn cuts(fault: Fault, victim: MachineId, all: &[MachineId]) -> Vec<(MachineId, M
         }
     };
     pairs.filter_map(cut).collect()
-}
-
-/// Whether `node` says that it holds all that it should.
-fn has_caught_up(shared: &Shared, node: &NodeName) -> bool {
-    let has_all = |status: &NodeStatus| {
-        let groups = shared.history.borrow().kept();
-        let mut own = groups.iter().filter(|group| group.replicas.contains(node));
-        own.all(|group| status.group(group.id).is_some())
-    };
-    (shared.nodes[node].borrow().status.as_ref()).is_some_and(|it| it.is_ready() && has_all(it))
 }

@@ -3,8 +3,10 @@
 //! Each node runs what `regraft node` runs, on a machine of `regraft_simulator`.
 //!
 //! ```text
-//!  faults ──▶ nodes ◀── user      submits circuits, saves diffs, takes results, deletes jobs
-//!               ▲  ◀── auditor   reads single replicas, the best and the catalogue
+//!  faults ──▶ nodes ◀── user      submits, follows, stops, fetches and deletes jobs
+//!               ▲   ◀── writer    saves diffs of its own
+//!               │   ◀── operator  drains and removes nodes
+//!               │   ◀── auditor   reads single replicas, the best and the list of jobs
 //!               │         │
 //!               └─▶ history ◀┘    all that anyone was told; it fails on the first broken promise
 //! ```
@@ -15,17 +17,21 @@
 
 mod admission;
 mod auditor;
+mod copies;
 mod faults;
 mod history;
+mod losses;
 mod node;
-mod receipts;
+mod operator;
 mod run;
 mod scenario;
 mod searching;
 mod settling;
 mod shared;
 mod user;
+mod voters;
 mod workload;
+mod writer;
 
 pub use faults::Fault;
 pub use run::{Outcome, simulate, simulate_many};

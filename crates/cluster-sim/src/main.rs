@@ -15,6 +15,9 @@ use tracing_subscriber::registry::LookupSpan;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Mimalloc's option. The next seed needs all that the last has freed, so none is given back.
+const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+
 /// Simulates whole clusters under faults, and checks the promises.
 #[derive(Parser)]
 struct Args {
@@ -65,6 +68,8 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>, N: for<'a> FormatFields<'a> + 'stat
 }
 
 fn main() -> anyhow::Result<ExitCode> {
+    // SAFETY: no other thread has started.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
     let mut args = Args::parse();
     if let Some(seed) = args.replay {
         (args.first, args.seeds, args.hashes) = (seed, 1, true);

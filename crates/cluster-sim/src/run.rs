@@ -1,12 +1,12 @@
 //! One run, from its machines to its verdict.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures_util::FutureExt;
 use regraft_node::testing::write_quick_keys;
 use regraft_node::{Cluster, DEFAULT_PORT, Member};
 use regraft_runtime::random::random_range;
@@ -16,10 +16,16 @@ use crate::admission::Admission;
 use crate::faults::Nemesis;
 use crate::searching::Isolations;
 use crate::shared::Shared;
-use crate::{Scenario, Tally, auditor, node, settling, user};
+use crate::{Scenario, Tally, auditor, operator, settling, user, writer};
 
 /// Once faults have ended, all jobs must end and the cluster must settle within this.
 const SETTLING: Duration = Duration::from_secs(90);
+
+/// Faults go on for up to so much longer, if they have put off the founding. Else they would strike no job.
+const FOUNDING: Duration = Duration::from_secs(20);
+
+/// So many more storing machines may join.
+const SPARE_MACHINES: usize = 2;
 
 /// How a run has gone.
 pub struct Outcome {
@@ -36,12 +42,38 @@ pub fn simulate(scenario: &Scenario) -> Result<Outcome> {
     let _admission = Admission::wait();
     let mut world = World::new(scenario.seed, scenario.longest_latency)?;
     write_quick_keys(world.shared_folder())?;
-    let cluster = Cluster::init(world.shared_folder(), members(scenario))?;
-    let shared = Rc::new(Shared::new(cluster));
+    let members = members(scenario);
+    let listed = members[..members.len() - SPARE_MACHINES].to_vec();
+    let cluster = Cluster::plan(world.shared_folder(), listed, false)?
+        .repairing_after(Some(scenario.repair_after));
+    cluster.write()?;
+    let shared = Rc::new(Shared::new(cluster, members));
     let verdict = run(&mut world, &shared, scenario);
     for group in shared.history.borrow().groups.values() {
         shared.count("diffs saved", group.saved_diffs());
+        shared.count("groups with a successor", group.has_successor.into());
+        shared.count("seats moved", group.moves);
     }
+    for job in shared.history.borrow().jobs.values() {
+        for circuit in &job.decided {
+            let first = circuit.split.as_ref().map_or(0, |it| it.count as usize);
+            shared.count("pieces", circuit.pieces().len() as u64);
+            shared.count(
+                "pieces around a seam",
+                circuit.pieces().len().saturating_sub(first) as u64,
+            );
+            shared.count("rounds", circuit.rounds.len() as u64);
+            shared.count(
+                "circuits of several rounds",
+                (circuit.rounds.len() > 1).into(),
+            );
+            shared.count("owners replaced", circuit.epoch.saturating_sub(3).into());
+        }
+    }
+    shared.count(
+        "records found on disks",
+        shared.history.borrow().copies.records(),
+    );
     shared.count("seconds simulated", world.elapsed().as_secs());
     Ok(Outcome {
         verdict: verdict
@@ -67,29 +99,46 @@ pub fn simulate_many(seeds: Range<u64>, run: impl Fn(u64) + Sync) {
 
 fn members(scenario: &Scenario) -> Vec<Member> {
     let member = |number| {
-        let (host, store) = (format!("node{number}"), number < scenario.storing_nodes);
-        let threads = random_range(usize::from(!store || number == 0)..=2);
+        let (host, store) = (format!("node{number}"), number >= scenario.searching_nodes);
+        let threads = random_range(usize::from(number < 3)..=2);
         Member {
             name: host.parse().expect("it is a plain name"),
             host,
             port: DEFAULT_PORT,
             machine: None,
+            zone: scenario.has_zones.then(|| format!("zone{}", number % 3)),
             store,
             search: threads > 0,
             threads: Some(threads).filter(|&threads| threads > 0),
         }
     };
-    Vec::from_iter((0..scenario.storing_nodes + scenario.searching_nodes).map(member))
+    Vec::from_iter(
+        (0..scenario.storing_nodes + scenario.searching_nodes + SPARE_MACHINES).map(member),
+    )
 }
 
 fn run(world: &mut World, shared: &Rc<Shared>, scenario: &Scenario) -> Result<()> {
     tracing::info!(?scenario);
     let (mut nemesis, mut isolations) = (
-        add_machines(world, shared, scenario)?,
+        Nemesis::new(shared.clone(), scenario.clone()),
         Isolations::default(),
     );
-    while world.elapsed() < scenario.stormy {
+    for member in shared.cluster.members() {
+        nemesis.add_node(world, &member.name)?;
+    }
+    let step = |world: &mut World| {
         world.step()?;
+        shared
+            .control(|state| shared.history.borrow_mut().observe(state))
+            .unwrap_or(Ok(()))
+    };
+    add_clients(world, shared, scenario, &mut nemesis)?;
+    let mut calm = scenario.stormy;
+    while world.elapsed() < calm {
+        if world.elapsed() < FOUNDING && shared.history.borrow().groups.is_empty() {
+            calm = world.elapsed() + scenario.stormy;
+        }
+        step(world)?;
         nemesis.step(world)?;
         for (node, &machine) in &nemesis.nodes {
             isolations.check(shared, node, nemesis.isolates(world, machine))?;
@@ -97,43 +146,42 @@ fn run(world: &mut World, shared: &Rc<Shared>, scenario: &Scenario) -> Result<()
     }
     nemesis.relent(world)?;
     while !shared.waits.borrow().is_empty() {
-        if world.elapsed() > scenario.stormy + SETTLING {
-            bail!("it has not settled: {:#?}", shared.waits.borrow());
+        if world.elapsed() > calm + SETTLING {
+            bail!(
+                "it has not settled: {:#?}; {:?}",
+                shared.waits.borrow(),
+                shared.unrest()
+            );
         }
-        world.step()?;
+        step(world)?;
+        nemesis.switch_off_the_gone(world)?;
     }
     Ok(())
 }
 
-fn add_machines(world: &mut World, shared: &Rc<Shared>, scenario: &Scenario) -> Result<Nemesis> {
-    let mut nodes = BTreeMap::new();
-    for member in shared.cluster.members() {
-        let hardware = Hardware {
-            cores: random_range(1..=4),
-            tries_per_ms: random_range(1..=6),
-            longest_sync: scenario.longest_sync,
-            ..Hardware::default()
+fn add_clients(
+    world: &mut World,
+    shared: &Rc<Shared>,
+    scenario: &Scenario,
+    nemesis: &mut Nemesis,
+) -> Result<()> {
+    for name in [user::NAME, writer::NAME, auditor::NAME, operator::NAME] {
+        let (shared, scenario) = (shared.clone(), scenario.clone());
+        if name != operator::NAME {
+            shared.wait(name, "its work");
+        }
+        let program = move |disk| {
+            let (shared, scenario) = (shared.clone(), scenario.clone());
+            match name {
+                user::NAME => user::run(shared, scenario, disk).boxed_local(),
+                writer::NAME => writer::run(shared, scenario).boxed_local(),
+                auditor::NAME => settling::audit(shared).boxed_local(),
+                _ => operator::run(shared).boxed_local(),
+            }
         };
-        let (shared, own) = (shared.clone(), member.clone());
-        let program = move |disk| node::run(shared.clone(), own.clone(), disk);
-        nodes.insert(
-            member.name.clone(),
-            world.add(&member.host, hardware, program)?,
-        );
+        nemesis
+            .machines
+            .push(world.add(name, Hardware::default(), program)?);
     }
-    shared.wait(user::NAME, "its jobs");
-    shared.wait(auditor::NAME, "the user");
-    let (for_user, for_auditor, plan) = (shared.clone(), shared.clone(), scenario.clone());
-    let user = move |_| user::run(for_user.clone(), plan.clone());
-    let auditor = move |_| settling::audit(for_auditor.clone());
-    let clients = [
-        world.add(user::NAME, Hardware::default(), user)?,
-        world.add(auditor::NAME, Hardware::default(), auditor)?,
-    ];
-    Ok(Nemesis::new(
-        shared.clone(),
-        scenario.clone(),
-        nodes,
-        &clients,
-    ))
+    Ok(())
 }

@@ -18,6 +18,10 @@ pub struct Scenario {
     pub storing_nodes: usize,
     /// How many more only search.
     pub searching_nodes: usize,
+    /// Whether they stand in three zones.
+    pub has_zones: bool,
+    /// How long one is silent before its seats move.
+    pub repair_after: Duration,
     /// How many jobs are submitted while faults strike. One more follows when they have ended.
     pub jobs: usize,
     /// For how long faults strike.
@@ -42,15 +46,38 @@ impl Scenario {
         let (fault_gap, longest_fault) =
             (one_of([300, 1_000, 3_000]), one_of([500, 4_000, 20_000]));
         let (longest_latency, longest_sync) = (one_of([2, 20, 100]), one_of([1, 10, 80]));
+        let repair_after = one_of([4_000, 8_000, 30_000]);
         let surely = Fault::ALL.choose(&mut random).copied();
         let is_chosen = |&fault: &Fault| random.random() || Some(fault) == surely;
+        let mut faults = Vec::from_iter(Fault::ALL.into_iter().filter(is_chosen));
+        // A zone is all the disks that the promises allow, and all the voters that a restart can do without.
+        let loses_zone = random.random_ratio(1, 10);
+        if loses_zone {
+            faults.retain(|it| it.keeps_processes());
+            faults.push(Fault::ZoneLoss);
+        }
+        let has_outage = !loses_zone && random.random_ratio(1, 6);
+        if has_outage {
+            faults.retain(|_| random.random());
+            faults.extend([Fault::Outage; 2]);
+        }
         Self {
             seed,
-            faults: Fault::ALL.into_iter().filter(is_chosen).collect(),
-            storing_nodes: random.random_range(5..=7),
+            storing_nodes: match faults.contains(&Fault::Destroy) && random.random() {
+                _ if loses_zone || has_outage => 9,
+                true => random.random_range(8..=9),
+                false => random.random_range(5..=7),
+            },
+            faults,
+            has_zones: loses_zone || random.random(),
+            repair_after: if has_outage {
+                Duration::from_secs(4)
+            } else {
+                repair_after
+            },
             searching_nodes: random.random_range(0..=1),
-            jobs: random.random_range(2..=4),
-            stormy: Duration::from_secs(random.random_range(10..=25)),
+            jobs: random.random_range(1..=3),
+            stormy: Duration::from_secs(random.random_range(10..=30)),
             fault_gap: fault_gap.max(longest_fault / 8),
             longest_fault,
             longest_latency,

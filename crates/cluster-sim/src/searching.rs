@@ -10,7 +10,7 @@ use regraft_simulator::elapsed;
 use crate::node::reading;
 use crate::shared::Shared;
 
-/// A worker may rest for 6 s while the store seems to be behind, and a search shows only when it pauses.
+/// A worker may rest for 6 s while the store seems to be behind, and a simulated search shows only at its ends.
 const LONGEST_IDLE: Duration = Duration::from_secs(10);
 
 /// A worker that has searched so lately has a tile.
@@ -48,8 +48,10 @@ impl Isolations {
             && now > searched.max(isolated) + LONGEST_IDLE
         {
             // Nothing shows which job the tile is of.
-            let may_have_ended = (shared.history.borrow().jobs.values())
-                .any(|job| job.deadline <= now || job.stopping.is_some_and(|at| at <= isolated));
+            let may_have_ended = (shared.history.borrow().jobs.values()).any(|job| {
+                job.deadline.is_some_and(|it| it <= now)
+                    || job.stopping.is_some_and(|at| at <= isolated)
+            });
             ensure!(
                 may_have_ended,
                 "promise 5: {node} is cut off, and has stopped searching"

@@ -1,7 +1,6 @@
 //! What must come to hold once faults and jobs have ended.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
@@ -9,19 +8,16 @@ use regraft_node::{GroupSpec, NodeName};
 use tokio::time::sleep;
 
 use crate::auditor::{Auditor, NAME};
-use crate::shared::Shared;
-use crate::user;
-
-const RETRY: Duration = Duration::from_millis(250);
+use crate::shared::{Fate, RETRY, Shared, ailments};
 
 /// What has yet to settle, if anything. An error is a broken promise, which no wait can mend.
 type Unsettled = Result<Option<String>>;
 
-/// Audits until the user is done and all has settled.
+/// Audits until the other clients are done and all has settled.
 pub(crate) async fn audit(shared: Rc<Shared>) -> Result<()> {
     let auditor = Auditor::new(shared.clone())?;
     let settle = async {
-        while shared.waits.borrow().contains_key(user::NAME) {
+        while shared.waits.borrow().len() > 1 {
             sleep(RETRY).await;
         }
         while let Some(cause) = of_cluster(&auditor).await? {
@@ -38,11 +34,20 @@ pub(crate) async fn audit(shared: Rc<Shared>) -> Result<()> {
 }
 
 async fn of_cluster(auditor: &Auditor) -> Unsettled {
-    if !auditor.check_catalogue().await? {
-        return Ok(Some("the catalogue is stale".into()));
+    if !auditor.check_jobs().await? {
+        return Ok(Some("control does not answer".into()));
+    }
+    let health = auditor.shared.control(|it| it.health());
+    if health.as_ref().is_none_or(|it| it.short_groups > 0) {
+        return Ok(Some(format!("groups are short: {health:?}")));
     }
     let groups = auditor.shared.history.borrow().kept();
-    let nodes = try_join_all(auditor.shared.nodes.keys().map(|it| of_node(auditor, it))).await?;
+    let members = auditor
+        .shared
+        .nodes
+        .iter()
+        .filter(|(_, it)| it.borrow().fate == Fate::Member);
+    let nodes = try_join_all(members.map(|(it, _)| of_node(auditor, it))).await?;
     let groups = try_join_all(groups.iter().map(|it| of_group(auditor, it))).await?;
     Ok(nodes.into_iter().chain(groups).flatten().next())
 }
@@ -51,7 +56,12 @@ async fn of_cluster(auditor: &Auditor) -> Unsettled {
 async fn of_node(auditor: &Auditor, node: &NodeName) -> Unsettled {
     let status = match auditor.client.status(node).await {
         Ok(status) if status.is_ready() => status,
-        status => return Ok(Some(format!("{node} is not ready: {status:?}"))),
+        status => {
+            return Ok(Some(format!(
+                "{node} is not ready: {}",
+                ailments(status.ok().as_ref())
+            )));
+        }
     };
     let history = auditor.shared.history.borrow();
     let held = (history.groups.values()).filter(|it| status.group(it.spec.id).is_some());

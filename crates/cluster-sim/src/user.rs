@@ -1,293 +1,440 @@
-//! A client that submits jobs, saves diffs of its own, takes each result and deletes some jobs.
+//! A team that submits jobs with the real client, follows, stops, fetches and deletes them. Any command may
+//! be cut short, as by a kill, and is then run again.
 
+use std::cell::Cell;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::{join_all, try_join_all};
-use rand::seq::{IndexedRandom, SliceRandom};
-use regraft_diff::Placed;
-use regraft_job::announcement::{Announcement, Entry, Part};
-use regraft_job::clock::reading_gap;
-use regraft_node::{Client, Error, GroupSpec};
-use regraft_owner::regions::drain;
-use regraft_runtime::random::{random, random_range, rng};
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use regraft_client::remote::{self, Batch, CircuitState, JobStatus, JobTerms};
+use regraft_client::{JobFiles, Options, Standing};
+use regraft_node::Client;
+use regraft_owner::{Limit, Recipe};
+use regraft_runtime::random::{random, random_range};
+use regraft_runtime::time::Instant;
 use regraft_simulator::elapsed;
-use regraft_store::{Batch, Refusal, Request, Response, Wire};
 use tokio::time::{sleep, timeout};
 
 use crate::Scenario;
-use crate::receipts::Receipt;
-use crate::shared::{Shared, any_time};
+use crate::shared::{RETRY, Shared, any_time};
 use crate::workload::Subject;
 
 pub(crate) const NAME: &str = "user";
-const PATIENCE: Duration = Duration::from_secs(5);
-const RETRY: Duration = Duration::from_millis(250);
-/// Longer than any run.
-const FOR_EVER: Duration = Duration::from_secs(3_600);
-/// The longest pause between two of its saves, and between two looks at a circuit's best.
-const SAVING_GAP: Duration = Duration::from_secs(2);
-const FOLLOWING_GAP: Duration = Duration::from_secs(2);
-/// How many diffs it sends at once, in any order and each to any replica.
-const DIFFS_AT_ONCE: usize = 4;
-/// The time of the job that shows that a cluster works after its faults.
-const LAST_JOB: Duration = Duration::from_secs(30);
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The longest pause between two looks at a running job.
+const LOOKING_GAP: Duration = Duration::from_secs(3);
+/// The time of the job that shows that a cluster works after its faults, and by how much it may be late.
+const LAST_JOB: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(3));
+
+/// By how much `optimize` may overrun its time, if its own machine is never paused.
+const OVERRUN: Duration = Duration::from_millis(500);
 
 /// How a job ends.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Ending {
-    /// Its results are taken at its deadline.
     Deadline,
-    /// They are taken before that.
+    /// Likewise, under `optimize`.
+    Optimized,
     Stopped,
-    /// Likewise, and then it is deleted.
     StoppedAndDeleted,
-    /// It is deleted while it runs.
+    /// While it runs.
     Deleted,
-    /// It has no diff of the client's, and is stopped once workers have improved it.
-    Improved,
+    /// No fault strikes it, so it must gain and be on time.
+    Undisturbed,
 }
+
+/// A job that has finished and is kept, and its inputs.
+type Kept = (String, Vec<Rc<Subject>>);
 
 struct User {
     shared: Rc<Shared>,
     client: Client,
+    disk: PathBuf,
+    fetches: Cell<u32>,
+    may_pause: bool,
 }
 
-pub(crate) async fn run(shared: Rc<Shared>, scenario: Scenario) -> Result<()> {
+fn standing() -> Arc<Standing> {
+    Standing::new(Instant::now()).into()
+}
+
+fn file_name(place: usize) -> String {
+    format!("{place}.qasm")
+}
+
+pub(crate) async fn run(shared: Rc<Shared>, scenario: Scenario, disk: PathBuf) -> Result<()> {
     use Ending::*;
     let client = Client::connect(&shared.cluster)?.with_patience(PATIENCE);
-    let user = User { shared, client };
+    let user = User {
+        shared,
+        client,
+        disk,
+        fetches: Cell::new(0),
+        may_pause: scenario.faults.contains(&crate::Fault::Pause),
+    };
     let stormy = (0..scenario.jobs).map(async |number| {
         sleep(any_time(scenario.stormy / 2) * number.min(1) as u32).await;
-        let ending =
-            [Deadline, Stopped, StoppedAndDeleted, Deleted][random_range(0..2 + 2 * number.min(1))];
+        let ending = [Deadline, Optimized, Stopped, StoppedAndDeleted, Deleted]
+            [random_range(0..3 + 2 * number.min(1))];
         let time = scenario.stormy / 4 + any_time(scenario.stormy);
-        user.job(&format!("job{number}"), time, ending).await
+        let first = user
+            .job(&format!("job{number}"), time, ending, None)
+            .await?;
+        let mut next = None;
+        if first.is_some() && !user.shared.is_calm.get() {
+            let (job, time) = (format!("next{number}"), scenario.stormy / 3);
+            next = user.job(&job, time, ending, first.as_ref()).await?;
+        }
+        anyhow::Ok([first, next])
     });
-    try_join_all(stormy).await?;
-    while !user.shared.is_calm.get() {
+    let jobs = try_join_all(stormy).await?.concat();
+    while let Some(cause) = user.shared.unrest() {
+        user.shared.wait(NAME, cause);
         sleep(RETRY).await;
     }
-    user.job("last", LAST_JOB, Improved).await?;
+    user.shared.wait(NAME, "its last job");
+    let again = jobs
+        .iter()
+        .flatten()
+        .map(|(job, subjects)| user.fetch_finished(job, subjects, true));
+    tokio::try_join!(
+        user.job(
+            "last",
+            LAST_JOB.0,
+            Undisturbed,
+            jobs.iter().flatten().next().filter(|_| random())
+        ),
+        try_join_all(again)
+    )?;
     user.shared.done(NAME);
     Ok(())
 }
 
 impl User {
-    async fn job(&self, job: &str, time: Duration, ending: Ending) -> Result<()> {
+    /// Returns the job and its inputs, unless it is deleted. Its first input is that of the job to start `from`.
+    async fn job(
+        &self,
+        job: &str,
+        time: Duration,
+        ending: Ending,
+        from: Option<&Kept>,
+    ) -> Result<Option<Kept>> {
         tracing::info!(job, ?time, ?ending, "submitting");
-        let (began, history) = (elapsed(), &self.shared.history);
-        let limit = time * if ending == Ending::Deadline { 1 } else { 3 };
-        history.borrow_mut().job(job).deadline = began + limit;
-        let subjects = (0..random_range(1..=2)).map(|_| Subject::random());
-        let mut subjects = subjects.collect::<Result<Vec<_>>>()?;
-        while ending == Ending::Improved && !subjects[0].is_easily_improved() {
-            subjects[0] = Subject::random()?;
-        }
-        let groups = self.submit(job, &subjects, limit).await?;
-
-        self.shared.wait(job, "its search");
-        let searches = subjects.iter_mut().zip(&groups).enumerate();
-        let searches = searches.map(async |(place, (subject, group))| match ending {
-            Ending::Improved if place > 0 => Ok(()),
-            Ending::Improved => self.follow(subject, group, true).await,
-            _ => {
-                let saving = self.save_diffs(group, subject.search());
-                tokio::try_join!(saving, self.follow(subject, group, false)).map(drop)
-            }
-        });
-        let searching = timeout(
-            (began + time).saturating_sub(elapsed()),
-            try_join_all(searches),
+        let (began, shared, client) = (elapsed(), &self.shared, &self.client);
+        let runs_out = matches!(
+            ending,
+            Ending::Deadline | Ending::Optimized | Ending::Undisturbed
         );
-        let searched = tokio::select! {
-            searched = searching => searched.ok().transpose()?,
-            never = self.keep_time(job, began, limit) => match never {},
+        let limit = time * if runs_out { 1 } else { 3 };
+        let subject = match ending {
+            Ending::Undisturbed => Subject::easy,
+            _ => Subject::random,
         };
-        ensure!(
-            searched.is_some() || ending != Ending::Improved,
-            "{job} was never improved"
-        );
+        let mut subjects = (0..random_range(1..=3))
+            .map(|_| subject().map(Rc::new))
+            .collect::<Result<Vec<_>>>()?;
+        if let Some((_, earlier)) = from {
+            subjects.insert(0, earlier[0].clone());
+            subjects.truncate(3);
+        }
+        let batch = self.batch(
+            job,
+            &subjects,
+            (limit, ending),
+            from.map(|it| it.0.clone().into()),
+        )?;
+        if ending == Ending::Optimized {
+            let has_begun = self.optimize(job, batch(), &subjects).await?;
+            if has_begun {
+                self.fetch_finished(job, &subjects, false).await?;
+            }
+            shared.done(job);
+            return Ok(has_begun.then(|| (job.into(), subjects)));
+        }
+        self.submit(job, batch, subjects.len()).await;
 
-        history.borrow_mut().job(job).stopping = Some(elapsed());
+        shared.wait(job, "its search");
+        if ending == Ending::Undisturbed {
+            let status = remote::wait(client, job, &standing()).await?;
+            ensure!(elapsed() < began + time + LAST_JOB.1, "{job} is late");
+            ensure!(
+                status.two_qubit < status.two_qubit_before,
+                "{job} was never improved: {status:?}"
+            );
+            from.map_or(Ok(()), |it| self.check_carried(&status, &it.0))?;
+        } else if random() {
+            let left = (began + time).saturating_sub(elapsed());
+            timeout(left, self.follow(job, &subjects))
+                .await
+                .ok()
+                .transpose()?;
+        } else {
+            sleep((began + time).saturating_sub(elapsed())).await;
+        }
+
+        shared.history.borrow_mut().job(job).stopping = Some(elapsed());
         if ending != Ending::Deleted {
-            self.announce(job, Announcement::Closed).await?;
-            let results =
-                (subjects.iter_mut().zip(&groups)).map(|(it, group)| self.finish(job, it, group));
-            try_join_all(results).await?;
+            if !runs_out {
+                shared
+                    .insist(job, "stopping", async || remote::stop(client, job).await)
+                    .await;
+            }
+            self.fetch_finished(job, &subjects, false).await?;
         }
-        if matches!(ending, Ending::Deleted | Ending::StoppedAndDeleted) {
-            history.borrow_mut().job(job).is_deleting = true;
-            (self.insist(job, "deleting", async || self.client.delete_job(job).await)).await?;
-            history.borrow_mut().job(job).deleted = Some(elapsed());
-            self.shared.count("jobs deleted", 1);
+        let is_kept = runs_out || ending == Ending::Stopped;
+        if !is_kept {
+            delete(shared, client, job).await;
         }
-        tracing::info!(job, "done");
+        shared.done(job);
+        Ok(is_kept.then(|| (job.into(), subjects)))
+    }
+
+    fn batch(
+        &self,
+        job: &str,
+        subjects: &[Rc<Subject>],
+        (time, ending): (Duration, Ending),
+        from: Option<PathBuf>,
+    ) -> Result<impl Fn() -> Batch + use<>> {
+        let folder = self.disk.join(job);
+        std::fs::create_dir(&folder)?;
+        for (place, subject) in subjects.iter().enumerate() {
+            std::fs::write(folder.join(file_name(place)), subject.text()?)?;
+        }
+        let recipe = Recipe {
+            seed: random(),
+            regions: Some(random_range(1..=3)).filter(|_| random()),
+            // No client stands in for the owner of a circuit in pieces, so `optimize` may end without its result.
+            max_whole: Some(300).filter(|_| {
+                ending != Ending::Optimized && from.is_none() && random_range(0..3) == 0
+            }),
+            ..Recipe::default()
+        };
+        let terms = JobTerms {
+            id: Some(job.into()),
+            priority: random_range(0..2),
+            ..JobTerms::default()
+        };
+        Ok(move || Batch {
+            inputs: vec![folder.clone()],
+            recipe: recipe.clone(),
+            time,
+            from: from.clone(),
+            terms: terms.clone(),
+        })
+    }
+
+    /// Whatever strikes, it must end on time, and write every circuit unless the job could not begin.
+    async fn optimize(&self, job: &str, batch: Batch, subjects: &[Rc<Subject>]) -> Result<bool> {
+        let (began, out) = (elapsed(), self.disk.join(format!("{job}-out")));
+        let options = Options {
+            inputs: batch.inputs,
+            out: out.clone(),
+            recipe: batch.recipe,
+            limit: Limit::Time(batch.time),
+            threads: 2,
+            from: batch.from,
+            rewrites: None,
+            force: false,
+        };
+        self.shared.wait(job, "optimize");
+        let report = remote::optimize(&self.client, (options, batch.terms), standing()).await;
+        self.shared.history.borrow_mut().job(job).stopping = Some(elapsed());
+        ensure!(
+            self.may_pause || elapsed() < began + batch.time + OVERRUN,
+            "optimize of {job} is late"
+        );
+        let report = match report {
+            Err(error) if format!("{error:#}").contains("cannot reach the cluster") => {
+                self.shared.count("runs of optimize that did not begin", 1);
+                return Ok(false);
+            }
+            report => report?,
+        };
+        self.shared.count("runs of optimize", 1);
+        for (place, subject) in subjects.iter().enumerate() {
+            let result = report
+                .circuits
+                .iter()
+                .find(|it| it.name == file_name(place));
+            let result = result.with_context(|| format!("{job} has {:?}", report.failures))?;
+            self.check_result(job, (&out, &result.name), subject, !result.stale)?;
+        }
+        let stale = report
+            .circuits
+            .into_iter()
+            .filter(|it| it.diffs.chosen == 0 && (it.stale || it.fault.is_some()));
+        self.shared.history.borrow_mut().job(job).unsent = stale.map(|it| it.name).collect();
+        Ok(true)
+    }
+
+    async fn submit(&self, job: &str, batch: impl Fn() -> Batch, circuits: usize) {
+        let attempt = async || remote::submit(&self.client, batch(), standing()).await;
+        if !self.shared.is_calm.get() {
+            let _killed = timeout(any_time(Duration::from_secs(1)), attempt()).await;
+        }
+        let unsent = self
+            .shared
+            .insist(job, "submitting", attempt)
+            .await
+            .failures;
+        self.shared
+            .count("circuits submitted", (circuits - unsent.len()) as u64);
+        self.shared.count("circuits not sent", unsent.len() as u64);
+        let mut history = self.shared.history.borrow_mut();
+        history.job(job).submitted = Some(elapsed());
+        history.job(job).unsent = unsent.into_iter().map(|it| it.name).collect();
+    }
+
+    /// Returns only when a promise is broken.
+    async fn follow(&self, job: &str, subjects: &[Rc<Subject>]) -> Result<()> {
+        loop {
+            sleep(any_time(LOOKING_GAP)).await;
+            if random_range(0..3) == 0 {
+                self.fetch(job, subjects).await?;
+            } else if let Ok(status) = remote::job(&self.client, job).await {
+                self.check_status(job, &status)?;
+            }
+        }
+    }
+
+    /// The first circuit of a finished job has all the gain that it had in the `earlier` job, unless it was in pieces there.
+    fn check_carried(&self, status: &JobStatus, earlier: &str) -> Result<()> {
+        let name = file_name(0);
+        let mut history = self.shared.history.borrow_mut();
+        let is_whole = history
+            .job(earlier)
+            .decided
+            .first()
+            .is_none_or(|it| it.split.is_none());
+        if let Some(owed) = history.job(earlier).final_count(&name).filter(|_| is_whole) {
+            let mut circuits = status.details.iter().flatten();
+            ensure!(
+                circuits.any(|it| it.name == name && it.two_qubit.is_some_and(|it| it <= owed)),
+                "it has not carried {earlier}'s count of {owed}: {status:?}"
+            );
+            self.shared.count("results carried", 1);
+        }
+        Ok(())
+    }
+
+    fn check_status(&self, job: &str, status: &JobStatus) -> Result<()> {
+        let mut circuits = status.details.iter().flatten();
+        let mut history = self.shared.history.borrow_mut();
+        circuits.try_for_each(|it| {
+            history
+                .job(job)
+                .check_status(it)
+                .with_context(|| format!("{job}: {it:?}"))
+        })
+    }
+
+    /// Waits for a job, and fetches until it has every result that the job is said to have.
+    async fn fetch_finished(
+        &self,
+        job: &str,
+        subjects: &[Rc<Subject>],
+        is_calm: bool,
+    ) -> Result<()> {
+        let wait = async || remote::wait(&self.client, job, &standing()).await;
+        let status = self.shared.insist(job, "its end", wait).await;
+        self.check_status(job, &status)?;
+        let finals = status
+            .details
+            .iter()
+            .flatten()
+            .filter(|it| it.state == CircuitState::Final)
+            .count();
+        self.shared
+            .count("results that ended stale", status.circuits.stale.into());
+        while self.fetch(job, subjects).await? < finals {
+            ensure!(
+                !is_calm,
+                "a sound cluster has not given every final result of {job}: {:?}",
+                self.shared.waits.borrow().get(job)
+            );
+            sleep(4 * RETRY).await;
+        }
         self.shared.done(job);
         Ok(())
     }
 
-    async fn submit(
-        &self,
-        job: &str,
-        subjects: &[Subject],
-        limit: Duration,
-    ) -> Result<Vec<GroupSpec>> {
-        let save = async |(place, subject): (usize, &Subject)| {
-            let mut entry = Entry::unsaved(format!("circuit{place}"), subject.cost());
-            let attempt = async || {
-                let (id, batches) = subject.pack();
-                let spec = (self
-                    .client
-                    .found_for(job, &entry.name, id, &subject.circuit))
-                .await?;
-                self.client.save_input(&spec, batches).await.map(|()| spec)
-            };
-            entry.spec = self.insist(job, "submitting", attempt).await?;
-            self.shared
-                .history
-                .borrow_mut()
-                .note_group(job, &entry.spec);
-            anyhow::Ok(entry)
-        };
-        let circuits = try_join_all(subjects.iter().enumerate().map(save)).await?;
-        let groups = Vec::from_iter(circuits.iter().map(|entry| entry.spec.clone()));
-        let part = Part {
-            submitted_ms: 0,
-            until_ms: limit.as_millis() as u64,
-            seed: random(),
-            job_circuits: circuits.len() as u32,
-            job_gates: circuits.iter().map(|entry| entry.cost.gates as u64).sum(),
-            circuits,
-        };
-        self.announce(job, Announcement::Open(part)).await?;
-        self.shared.count("circuits submitted", groups.len() as u64);
-        Ok(groups)
-    }
-
-    /// Tells the nodes the job's time, and so that its client is alive.
-    async fn keep_time(
-        &self,
-        job: &str,
-        began: Duration,
-        limit: Duration,
-    ) -> std::convert::Infallible {
-        loop {
-            sleep(reading_gap(limit.as_millis() as u64)).await;
-            let note = Announcement::Elapsed((elapsed() - began).as_millis() as u64 | 1);
-            let _the_next_will_do = self.client.announce(job, note.to_bytes().into()).await;
-        }
-    }
-
-    async fn save_diffs(&self, group: &GroupSpec, mut diffs: Vec<Placed>) -> Result<()> {
-        while !diffs.is_empty() {
-            sleep(any_time(SAVING_GAP)).await;
-            // So a child may be sent long before its parent.
-            let window = diffs.len().min(2 * DIFFS_AT_ONCE);
-            diffs[..window].shuffle(&mut rng());
-            let sent = Vec::from_iter(diffs.drain(..window.min(DIFFS_AT_ONCE)));
-            let outcomes = join_all(sent.iter().map(|diff| self.save_diff(group, diff))).await;
-            for (diff, outcome) in sent.into_iter().zip(outcomes) {
-                match outcome {
-                    Ok(()) | Err(Error::Refused(Refusal::Halted)) => {}
-                    Err(error) if error.is_permanent() => bail!("a valid diff: {error}"),
-                    Err(_) => diffs.insert(0, diff),
-                }
+    /// Checks all that one `fetch` writes, and returns how many of those results are final.
+    async fn fetch(&self, job: &str, subjects: &[Rc<Subject>]) -> Result<usize> {
+        let out = self.disk.join(format!(
+            "out{}",
+            self.fetches.replace(self.fetches.get() + 1)
+        ));
+        let report = match remote::fetch(
+            &self.client,
+            job,
+            &JobFiles::default(),
+            (&out, false),
+            standing(),
+        )
+        .await
+        {
+            Ok(report) => report,
+            Err(error) => {
+                self.shared.wait(job, format!("fetching: {error:#}"));
+                return Ok(0);
             }
-        }
-        Ok(())
-    }
-
-    async fn save_diff(&self, group: &GroupSpec, diff: &Placed) -> Result<(), Error> {
-        let node = group
-            .replicas
-            .choose(&mut rng())
-            .expect("a group has seats");
-        let batch = Batch::of_diffs([diff], |_| false).remove(0);
-        let response = self
-            .client
-            .ask(node, group.id, Request::Save(batch))
-            .await?;
-        let Response::Saved(receipt) = response else {
-            return Err(Error::wrong_answer());
         };
-        let mut history = self.shared.history.borrow_mut();
-        (history.groups.entry(group.id)).and_modify(|it| it.note_saved(diff.id));
-        let holders = (receipt.holders.iter()).map(|seat| group.replicas[seat.index()].clone());
-        self.shared.receipts.borrow_mut().push(Receipt {
-            group: group.id,
-            diff: diff.id,
-            rewrite: diff.diff.rewrite,
-            holders: holders.collect(),
-        });
-        self.shared.count("receipts", 1);
-        Ok(())
-    }
-
-    /// Checks each best that the group shows, stale or not: for ever, or `until_improved`.
-    async fn follow(
-        &self,
-        subject: &mut Subject,
-        group: &GroupSpec,
-        until_improved: bool,
-    ) -> Result<()> {
-        loop {
-            sleep(any_time(FOLLOWING_GAP)).await;
-            if let Ok(best) = self.client.read_best(group, None).await
-                && let Ok(gain) = subject.follow(&self.client, group, best.rank).await?
+        self.shared
+            .wait(job, format!("fetching: {:?}", report.failures));
+        for (place, subject) in subjects.iter().enumerate() {
+            if let Some(result) = report
+                .circuits
+                .iter()
+                .find(|it| it.name == file_name(place))
             {
-                self.shared.count("graphs checked", 1);
-                if until_improved && gain.two_qubit > 0 {
-                    return Ok(());
-                }
+                (self.check_result(job, (&out, &result.name), subject, !result.stale))
+                    .with_context(|| format!("{job}, {}", result.name))?;
             }
         }
+        Ok(report.circuits.iter().filter(|it| !it.stale).count())
     }
 
-    /// Makes the circuit's best final, and checks it.
-    async fn finish(&self, job: &str, subject: &mut Subject, group: &GroupSpec) -> Result<()> {
-        let (part, shared) = (&format!("{job}, {}", group.id), &self.shared);
-        shared.wait(job, "its results");
-        shared.wait(part, "a steward to weigh its diffs");
-        drain(&self.client, group).await;
-        shared.wait(part, "its closure");
-        let result = self.client.with_patience(FOR_EVER).close(group).await?;
-        (shared.history.borrow_mut()).check(group.id, |it| it.check_result(result))?;
-        let gain = loop {
-            match subject.follow(&self.client, group, result).await? {
-                Ok(gain) => break gain,
-                Err(error) => shared.wait(part, format!("its result: {error}")),
-            }
-            sleep(RETRY).await;
-        };
-        shared.count("results", 1);
-        shared.count("two-qubit gates removed", gain.two_qubit as u64);
-        shared.done(part);
-        Ok(())
-    }
-
-    async fn announce(&self, job: &str, note: Announcement) -> Result<()> {
-        let attempt = async || self.client.announce(job, note.to_bytes().into()).await;
-        self.insist(job, "announcing", attempt).await
-    }
-
-    /// Repeats `attempt` until it succeeds. No fault may make it fail for good.
-    async fn insist<T>(
+    fn check_result(
         &self,
         job: &str,
-        action: &str,
-        attempt: impl AsyncFn() -> Result<T, Error>,
-    ) -> Result<T> {
-        self.shared.wait(job, action);
-        loop {
-            match attempt().await {
-                Err(error) if !error.is_permanent() => {
-                    self.shared.wait(job, format!("{action}: {error}"))
-                }
-                outcome => return outcome.with_context(|| format!("{action} {job}")),
-            }
-            sleep(RETRY).await;
+        (out, name): (&Path, &str),
+        subject: &Subject,
+        is_final: bool,
+    ) -> Result<()> {
+        let text = std::fs::read(out.join(name))?;
+        let two_qubit = subject.check_text(&text)?.two_qubit;
+        self.shared.count(
+            if is_final {
+                "results, final"
+            } else {
+                "results, stale"
+            },
+            1,
+        );
+        if is_final {
+            let bytes = [text, std::fs::read(out.join(name).with_extension("proof"))?].concat();
+            self.shared.count(
+                "two-qubit gates removed",
+                (subject.cost().two_qubit - two_qubit) as u64,
+            );
+            (self.shared.history.borrow_mut().job(job)).check_final(name, two_qubit, &bytes)?;
         }
+        Ok(())
     }
+}
+
+pub(crate) async fn delete(shared: &Shared, client: &Client, job: &str) {
+    shared.history.borrow_mut().job(job).is_deleting = true;
+    // After a lost answer, the job is unknown.
+    let attempt = async || match remote::delete(client, job).await {
+        Err(error) if remote::jobs(client).await?.iter().any(|it| it.id == job) => Err(error),
+        _ => Ok(()),
+    };
+    shared.insist(job, "deleting", attempt).await;
+    shared.history.borrow_mut().job(job).deleted = Some(elapsed());
+    shared.count("jobs deleted", 1);
 }

@@ -1,6 +1,7 @@
 //! Fold: a chain of steps or diffs collapses into its net effect, with the joined proof.
 
 mod adapt;
+mod closure;
 
 use std::collections::BTreeMap;
 

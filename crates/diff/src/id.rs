@@ -1,6 +1,6 @@
 //! Content IDs: the first 128 bits of a BLAKE3 hash over our own canonical bytes.
 
-use regraft_circuit::Circuit;
+use regraft_circuit::{Gates, encode_in_pieces};
 use regraft_rules::LibraryId;
 use serde::{Deserialize, Serialize};
 
@@ -98,9 +98,9 @@ impl RootHasher {
 }
 
 /// The ID of the input circuit, which makes the first gates.
-pub fn root_id(circuit: &Circuit, library: LibraryId) -> DiffId {
+pub fn root_id(circuit: &impl Gates, library: LibraryId) -> DiffId {
     let (mut hasher, mut bytes) = (RootHasher::new(library), Vec::new());
-    circuit.encode_in_pieces(&mut bytes, |bytes| {
+    encode_in_pieces(circuit, &mut bytes, |bytes| {
         hasher.update(bytes);
         bytes.clear();
     });

@@ -4,6 +4,7 @@
 //! diffs made and makes new ones. Nothing here does I/O.
 
 mod canonical;
+mod depth;
 mod diff;
 mod fold;
 mod fuse;
@@ -15,6 +16,7 @@ mod selection;
 pub mod spare;
 mod tile;
 
+pub use depth::{DepthBound, Margin, Timing};
 pub use diff::{Diff, MAX_PLACEHOLDERS, Placed};
 pub use fold::{Adapted, Win, adapt, fold, fold_steps, fold_whole};
 pub use fuse::Fuser;

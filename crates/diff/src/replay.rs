@@ -223,7 +223,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Walks the left side out from its first gate, filling `matched` and `boundary`.
-    fn find(&mut self, rule: &Rule, anchor: u32) -> Option<()> {
+    pub fn find(&mut self, rule: &Rule, anchor: u32) -> Option<()> {
         let mut neighbours = [[[NO_GATE; 2]; 2]; MAX_GATES];
         let mut last = [(NO_GATE, 0); MAX_WIRES];
         for (at, pattern) in (0..).zip(&rule.left) {

@@ -6,6 +6,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::depth::DepthBound;
 use crate::id::{DiffId, GateId};
 
 /// The room that is reserved for the encoding of each gate with its ID.
@@ -27,6 +28,14 @@ pub struct Snapshot {
 pub struct Tile {
     /// The gates.
     pub gates: Snapshot,
+    /// How deep they may become, if there is a bound.
+    pub depth: Option<DepthBound>,
+}
+
+impl From<Snapshot> for Tile {
+    fn from(gates: Snapshot) -> Self {
+        Self { gates, depth: None }
+    }
 }
 
 impl Snapshot {
@@ -89,6 +98,7 @@ impl Serialize for Tile {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut bytes = Vec::new();
         self.gates.encode(&mut bytes);
+        self.depth.iter().for_each(|it| it.encode(&mut bytes));
         serializer.serialize_bytes(&bytes)
     }
 }
@@ -97,9 +107,11 @@ impl<'de> Deserialize<'de> for Tile {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut reader = Reader::new(<&[u8]>::deserialize(deserializer)?);
         let gates = Snapshot::decode(&mut reader).map_err(D::Error::custom)?;
+        let depth = (!reader.is_empty()).then(|| DepthBound::decode(&mut reader));
+        let depth = depth.transpose().map_err(D::Error::custom)?;
         reader
             .finish()
-            .map(|()| Self { gates })
+            .map(|()| Self { gates, depth })
             .map_err(D::Error::custom)
     }
 }

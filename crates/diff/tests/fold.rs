@@ -3,10 +3,11 @@
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use regraft_circuit::Circuit;
 use regraft_circuit::codec::Reader;
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Circuit, read_qasm};
 use regraft_diff::{Fuser, ReplayError, Rewrite, RewriteError, Step, Win, fold, fold_steps};
+use regraft_qasm::{read_angle, read_qasm};
 use regraft_rules::{Library, RuleIx};
 
 fn circuit(library: &Library, body: &str) -> Circuit {
@@ -208,7 +209,7 @@ fn steps_that_would_keep_every_partial_sum_of_many_symbols_are_refused() {
     let merged = |count: u32| {
         let rotation = |at| {
             let mut gate = circuit(&library, "rz(0.5) q[0];").gates.remove(0);
-            gate.op.angle = format!("a{at}").parse().unwrap();
+            gate.op.angle = read_angle(&format!("a{at}")).unwrap();
             gate
         };
         let merge = step(&library, "rz(a) 0; rz(b) 0 -> rz(a+b) 0", 0);

@@ -1,8 +1,8 @@
 //! Proofs in a process that has little memory. That is the whole process's, so these tests are apart.
 
-use regraft_circuit::read_qasm;
 use regraft_diff::spare::{self, StepLimit};
 use regraft_diff::{Fuser, MAX_REWRITE_STEPS, ReplayError, Rewrite, Step, fold, fold_steps};
+use regraft_qasm::read_qasm;
 use regraft_rules::{Library, RuleIx};
 
 const SPARE_BYTES: u64 = 64 << 20;

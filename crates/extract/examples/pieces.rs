@@ -11,9 +11,10 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use clap::Parser;
-use regraft_circuit::{Circuit, GateSet, read_qasm};
+use regraft_circuit::Circuit;
 use regraft_diff::DiffId;
 use regraft_extract::Extractor;
+use regraft_qasm::{Basis, read_qasm};
 use regraft_rules::Library;
 
 #[derive(Parser)]
@@ -28,7 +29,7 @@ struct Args {
 }
 
 /// The fences of a tile's outline become barriers.
-fn write_piece(piece: &Circuit, gate_set: &GateSet, out: &mut impl Write) -> std::io::Result<()> {
+fn write_piece(piece: &Circuit, gate_set: &Basis, out: &mut impl Write) -> std::io::Result<()> {
     writeln!(
         out,
         "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[{}];",

@@ -23,6 +23,8 @@ pub(crate) enum Refusal {
     Misfit,
     /// It would leave more non-Clifford rotations than the root has, of these kinds.
     Rotations(ByKind<bool>),
+    /// It may leave the graph deeper than its bound allows.
+    Depth,
 }
 
 /// The net effect of the open exchange on the graph.

@@ -58,6 +58,44 @@ impl Exchange {
         Some(exchange)
     }
 
+    /// Adds as many of `diffs` as fit together, each with its unchosen ancestors, and evicts nothing.
+    pub fn to_add(pool: &mut Pool, diffs: &[DiffIx], reader: &mut Reader) -> Exchange {
+        let mut all = Exchange::default();
+        let (mut seen, mut spent) = (FxHashSet::default(), FxHashSet::default());
+        let mut room = MAX_EXCHANGE;
+        for &diff in diffs {
+            if room == 0 || !pool.is_open(diff) || !seen.insert(diff) {
+                continue;
+            }
+            let mut part = Exchange {
+                added: vec![diff],
+                ..Exchange::default()
+            };
+            let reach = Reach {
+                added: room,
+                ancestors_gates: usize::MAX,
+                removed_at_a_loss: 0,
+            };
+            let is_whole = (part.add_ancestors(pool, &mut seen, reach, &mut 0, reader)).is_some();
+            room = room.saturating_sub(part.added.len());
+            let mut gates = part.added.iter().flat_map(|&it| &pool.entry(it).spent);
+            if is_whole && part.removed.is_empty() && gates.all(|&gate| spent.insert(gate)) {
+                all.added.extend(part.added);
+                all.gain += part.gain;
+            } else {
+                (part.added.iter().chain(&part.removed)).for_each(|it| _ = seen.remove(it));
+            }
+        }
+        (all.added).sort_unstable_by_key(|&diff| pool.entry(diff).arrival);
+        all
+    }
+
+    /// How many gates its diffs consume and make.
+    pub fn size(&self, pool: &Pool) -> usize {
+        let diffs = self.added.iter().chain(&self.removed);
+        diffs.map(|&diff| pool.entry(diff).size()).sum()
+    }
+
     /// Closes `added` under unchosen parents, and puts their chosen rivals in `removed`.
     fn add_ancestors(
         &mut self,

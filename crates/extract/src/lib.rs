@@ -8,6 +8,7 @@
 //! | `exchange` | one diff with its unchosen ancestors, against what it would evict |
 //! | `ration` | a bound on the work for exchanges that lose |
 //! | `component`, `solve` | the best choice among diffs that conflict with each other |
+//! | `depth` | the bound on depth, for selections and for tiles |
 //! | `changes` | the record of exchanges, written out as selections |
 //! | `sweep` | tiles and their leases |
 //! | `partition` | the regions of a circuit that is too large for one extractor |
@@ -16,6 +17,7 @@ mod allowance;
 mod best;
 mod changes;
 mod component;
+mod depth;
 mod exchange;
 mod extractor;
 mod partition;
@@ -27,7 +29,7 @@ mod stats;
 mod sweep;
 
 pub use extractor::Extractor;
-pub use partition::{cut_edges, partition, split};
+pub use partition::{cut_edges, partition, plan_chain, plan_cut, split};
 pub use pool::Archive;
 pub use stats::Stats;
 pub use sweep::LeaseId;

@@ -2,43 +2,64 @@
 //!
 //! Whatever acyclic circuit replaces each slice, they still join into a circuit. The order is that of
 //! a sweep with no far sides and no leases, which moves on as few wires as it can.
-//! It works on the list of gates, in 16 bytes a gate, since no machine need hold the whole graph.
+//! It works on a [`Skeleton`], so the gates need not fit in memory.
 
 use std::collections::BinaryHeap;
 
-use regraft_circuit::{Circuit, DenseWires, Gate};
+use regraft_circuit::{Ahead, Circuit, Cut, DenseWires, Gates, Skeleton};
 
 const NONE: u32 = u32::MAX;
 
-/// What the front needs to know of one gate.
-#[derive(Clone, Copy)]
-struct Link {
-    /// The next gate at each port.
-    next: [u32; 2],
-    /// The longest path to an output.
-    urgency: u32,
-}
-
-struct Front<'a> {
-    gates: &'a [Gate],
-    links: Vec<Link>,
-    /// The first gate on each wire that is in no region yet.
-    ahead: Vec<u32>,
+struct Front {
+    /// A port's note is by how much the longest path from its gate exceeds the one that leaves by that port.
+    skeleton: Skeleton,
+    /// For each wire, the gates on the longest path from its next gate to an output.
+    urgency: Vec<u32>,
     /// The last region that took each wire on.
     active: Vec<u32>,
-    regions: Vec<u32>,
     swept: usize,
 }
 
-/// The region of each gate, such that regions `0..=i` hold `ends[i]` gates and no edge leads to an
-/// earlier region. `ends` must rise to the number of gates. `seed` breaks ties.
+/// A cut whose regions `0..=i` hold `ends[i]` gates. `ends` must rise to the number of gates. `seed`
+/// breaks ties.
+pub fn plan_cut(circuit: &impl Gates, ends: &[usize], seed: u64) -> Cut {
+    let Some((_, ends @ [_, ..])) = ends.split_last() else {
+        return Cut::default();
+    };
+    let mut front = Front::new(circuit);
+    let grow = |(region, &end)| {
+        front.grow((region, end), Vec::new(), seed);
+        front.skeleton.seam()
+    };
+    let regions = (0..).zip(ends).map(grow).collect();
+    Cut { regions }
+}
+
+/// The same, but each region goes on from the wires of the last, and the first from the `entry` wires. So
+/// nearly all cut edges join neighbours, which can then move their seam between themselves.
+pub fn plan_chain(circuit: &impl Gates, ends: &[usize], entry: &[u32], seed: u64) -> Cut {
+    let mut front = Front::new(circuit);
+    let wires = DenseWires::of(circuit);
+    let mut entry = Vec::from_iter(entry.iter().filter_map(|&wire| wires.dense(wire)));
+    let grow = |(region, &end)| {
+        front.grow((region, end), std::mem::take(&mut entry), seed);
+        let goes_on =
+            |&it: &u32| front.active[it as usize] == region && front.urgency[it as usize] > 0;
+        entry.extend((0..wires.count()).filter(goes_on));
+        front.skeleton.seam()
+    };
+    let regions = (0..)
+        .zip(&ends[..ends.len().saturating_sub(1)])
+        .map(grow)
+        .collect();
+    Cut { regions }
+}
+
+/// The region of each gate in [that cut](plan_cut). No edge leads to an earlier region.
 pub fn partition(circuit: &Circuit, ends: &[usize], seed: u64) -> Vec<u32> {
-    let circuit = DenseWires::of(circuit).narrow(circuit);
-    let mut front = Front::new(&circuit);
-    for (region, &end) in (0..).zip(ends) {
-        front.grow(region, end, seed);
-    }
-    front.regions
+    let mut labels = plan_cut(circuit, ends, seed).labels();
+    let label = |gate| labels.next(gate).expect("it is a cut of that circuit") as u32;
+    circuit.gates.iter().map(label).collect()
 }
 
 /// The gates of each of `count` regions, in the order that they had.
@@ -69,39 +90,39 @@ pub fn cut_edges(circuit: &Circuit, regions: &[u32]) -> usize {
     cut
 }
 
-impl<'a> Front<'a> {
-    fn new(circuit: &'a Circuit) -> Self {
-        let (gates, wires) = (&circuit.gates[..], circuit.wires as usize);
-        let (next, urgency) = ([NONE; 2], 0);
-        let mut links = vec![Link { next, urgency }; gates.len()];
-        let (mut ahead, mut lengths) = (vec![NONE; wires], vec![0; wires]);
-        for (at, (gate, link)) in gates.iter().zip(&mut links).enumerate().rev() {
-            let paths = gate.wires().iter().map(|&wire| lengths[wire as usize]);
-            link.urgency = paths.fold(0, u32::max);
-            for (next, &wire) in link.next.iter_mut().zip(gate.wires()) {
-                *next = std::mem::replace(&mut ahead[wire as usize], at as u32);
-                lengths[wire as usize] = link.urgency + 1;
+impl Front {
+    fn new(circuit: &impl Gates) -> Self {
+        let wires = DenseWires::of(circuit);
+        let mut urgency = vec![0; wires.count() as usize];
+        let skeleton = Skeleton::new(circuit, wires, |_, wires| {
+            let paths = wires.iter().map(|&wire| urgency[wire as usize]);
+            let (longest, mut notes) = (paths.fold(0, u32::max), [0; 2]);
+            for (note, &wire) in notes.iter_mut().zip(wires) {
+                *note = longest - std::mem::replace(&mut urgency[wire as usize], longest + 1);
             }
-        }
+            notes
+        });
         Self {
-            gates,
-            links,
-            ahead,
-            active: vec![NONE; wires],
-            regions: vec![NONE; gates.len()],
+            skeleton,
+            active: vec![NONE; urgency.len()],
+            urgency,
             swept: 0,
         }
     }
 
-    /// Sweeps gates into `region` until `end` are swept in all.
-    fn grow(&mut self, region: u32, end: usize, seed: u64) {
+    /// Sweeps gates into `region` until `end` are swept in all. `moving` has the active wires that may be able
+    /// to move.
+    fn grow(&mut self, (region, end): (u32, usize), mut moving: Vec<u32>, seed: u64) {
+        moving
+            .iter()
+            .for_each(|&wire| self.active[wire as usize] = region);
         let luck = |wire: u32| (u64::from(wire) ^ seed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let waiting = (self.ahead.iter().zip(0..)).filter(|&(&gate, _)| gate != NONE);
+        let waiting = (self.urgency.iter().zip(0..)).filter(|&(&urgency, _)| urgency > 0);
         let mut idle: BinaryHeap<_> = waiting
-            .map(|(&gate, wire)| (self.links[gate as usize].urgency, luck(wire), wire))
+            .map(|(&urgency, wire)| (urgency, luck(wire), wire))
             .collect();
-        // Active wires that may be able to move, and other wires that block one, by urgency.
-        let (mut moving, mut blocking) = (Vec::new(), BinaryHeap::new());
+        // Other wires that block one of those, by urgency.
+        let mut blocking = BinaryHeap::new();
         while self.swept < end {
             if let Some(wire) = moving.pop() {
                 self.advance(wire, (region, end), &mut moving, &mut blocking);
@@ -116,6 +137,12 @@ impl<'a> Front<'a> {
         }
     }
 
+    fn pass(&mut self, wire: u32) {
+        let excess = self.skeleton.ahead(wire).map_or(0, |it| it.note);
+        self.urgency[wire as usize] -= 1 + excess;
+        self.skeleton.pass(wire);
+    }
+
     /// Moves the front along `wire` until a gate blocks it, or the region is full.
     fn advance(
         &mut self,
@@ -124,21 +151,19 @@ impl<'a> Front<'a> {
         moving: &mut Vec<u32>,
         blocking: &mut BinaryHeap<(u32, u32)>,
     ) {
-        while self.swept < end && self.ahead[wire as usize] != NONE {
-            let at = self.ahead[wire as usize];
-            let (wires, link) = (self.gates[at as usize].wires(), self.links[at as usize]);
-            if let Some(&other) = wires.iter().find(|&&other| other != wire) {
+        while self.swept < end
+            && let Some(Ahead { other, .. }) = self.skeleton.ahead(wire)
+        {
+            if other != wire {
                 if self.active[other as usize] != region {
-                    return blocking.push((link.urgency, other));
-                } else if self.ahead[other as usize] != at {
+                    return blocking.push((self.urgency[wire as usize], other));
+                } else if !self.skeleton.is_ready(wire, other) {
                     return;
                 }
                 moving.push(other);
+                self.pass(other);
             }
-            for (next, &wire) in link.next.into_iter().zip(wires) {
-                self.ahead[wire as usize] = next;
-            }
-            self.regions[at as usize] = region;
+            self.pass(wire);
             self.swept += 1;
         }
     }
@@ -149,6 +174,34 @@ mod tests {
     use regraft_generate::{Family, Recipe, Shape};
 
     use super::*;
+
+    #[test]
+    fn the_cut_edges_of_a_chain_join_neighbours() {
+        for shape in [Shape::Wide, Shape::Deep] {
+            let recipe = Recipe {
+                family: Family::Mixed,
+                shape,
+                gates: 800_000,
+                qubits: None,
+                seed: 1,
+            };
+            let circuit = recipe.build().unwrap();
+            let ends = Vec::from_iter((1..=8).map(|it| it * circuit.gates.len() / 8));
+            let mut labels = plan_chain(&circuit, &ends, &[], 1).labels();
+            let (mut last, mut by_span) = (vec![None; circuit.wires as usize], [0; 8]);
+            for gate in &circuit.gates {
+                let region = labels.next(gate).unwrap();
+                for &wire in gate.wires() {
+                    by_span[region - last[wire as usize].replace(region).unwrap_or(region)] += 1;
+                }
+            }
+            let far: usize = by_span[2..].iter().sum();
+            assert!(
+                10 * far < by_span[1] && by_span[1] < by_span[0] / 100,
+                "{by_span:?}"
+            );
+        }
+    }
 
     #[test]
     fn regions_have_their_sizes_follow_the_edges_and_cut_few_on_a_wide_circuit() {

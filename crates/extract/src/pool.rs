@@ -4,6 +4,7 @@
 //! longer be evicted, and only its ID stays, for as long as one of its gates lives. An unchosen one
 //! is forgotten. While the [`shelf`] is open, both go there instead.
 
+mod debt;
 mod gate_index;
 mod shelf;
 
@@ -18,6 +19,7 @@ use regraft_diff::graph::{Node, prefetch_range};
 use regraft_diff::{DiffId, GateId, Placed, Rewrite, RewriteId};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
+use self::debt::Debt;
 use self::gate_index::{GateIndex, Listed};
 pub use self::shelf::Archive;
 pub(crate) use self::shelf::Reader;
@@ -166,6 +168,7 @@ pub(crate) struct Pool {
     /// The length of all those lists together.
     watched: usize,
     shelf: Shelf,
+    debt: Debt,
     /// Whether any diff is frozen or forgotten.
     pub has_closed_choices: bool,
     /// Whether a diff that a cycle kept out may be forgotten or unknown, so that nothing tells when it would fit.
@@ -361,6 +364,7 @@ impl Pool {
         maker.holders = vec![PackedHolder::NOBODY; entry.effect.made.gates.len()].into();
         maker.references = maker.holders.len() as u32;
         self.enqueue(diff, entry);
+        self.note_instalment(diff, placed.rewrite.steps().len());
         Some(diff)
     }
 
@@ -460,7 +464,7 @@ impl Pool {
 
     /// Shelves, freezes or forgets the oldest diffs until the rest fit in `max_bytes`.
     pub fn shrink_to(&mut self, max_bytes: usize) {
-        while self.bytes > max_bytes
+        while self.bytes > max_bytes.saturating_add(self.room_for_debt())
             && let Some(diff) = self.queue.pop_front()
         {
             self.prefetch_next_to_retire();

@@ -8,12 +8,14 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
-use parking_lot::Mutex;
+use regraft_runtime::fs::sync_all;
+use regraft_runtime::sync::{Mutex, Queue, SharedMutex};
+use regraft_runtime::thread;
+use regraft_runtime::time::Instant;
 
 /// A disk on which no sync has ended for so long has stalled.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -22,11 +24,11 @@ const GLANCE: Duration = Duration::from_millis(10);
 const FIRST_PATIENCE: Duration = Duration::from_millis(300);
 /// The quickest of so many trials counts, since one may have waited for another program's writes.
 const TRIALS: usize = 3;
-const TRIAL_STRIDE_BYTES: u64 = 64 << 10;
 const STACK_BYTES: usize = 256 << 10;
+const TRIAL_STRIDE_BYTES: u64 = 64 << 10;
 
 /// Those of the jobs that have a deadline, by folder.
-static WATCHED: Mutex<BTreeMap<PathBuf, Weak<Disk>>> = Mutex::new(BTreeMap::new());
+static WATCHED: SharedMutex<BTreeMap<PathBuf, Weak<Disk>>> = SharedMutex::new(BTreeMap::new());
 
 /// Why a sync was not waited for.
 #[derive(Debug)]
@@ -50,14 +52,32 @@ pub struct Disk {
     idle: Mutex<Vec<Helper>>,
 }
 
-/// A thread that does what it is sent, until this is dropped.
-type Helper = mpsc::Sender<Box<dyn FnOnce() + Send>>;
+type Chore = Box<dyn FnOnce() + Send>;
 
-fn start_helper() -> Option<Helper> {
-    let (helper, tasks): (Helper, _) = mpsc::channel();
-    let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
-    let started = thread.spawn(move || tasks.into_iter().for_each(|task| task()));
-    started.ok().map(|_| helper)
+/// A thread that does what is queued, until this is dropped.
+struct Helper(Arc<Queue<Option<Chore>>>);
+
+impl Helper {
+    fn start() -> Option<Self> {
+        let helper = Self(Arc::default());
+        let chores = helper.0.clone();
+        let work = move || loop {
+            match chores.pop_within(PATIENCE) {
+                Some(Some(chore)) => chore(),
+                Some(None) => return,
+                None => {}
+            }
+        };
+        thread::spawn_with_stack("sync", STACK_BYTES, work)
+            .ok()
+            .map(|()| helper)
+    }
+}
+
+impl Drop for Helper {
+    fn drop(&mut self) {
+        self.0.push(None);
+    }
 }
 
 #[derive(Default)]
@@ -86,10 +106,12 @@ impl Load {
 
 /// Syncs `files` of `folder`. The error is [`GivenUp`] if its job waits for that no longer.
 pub fn sync(folder: &Path, files: Vec<File>) -> io::Result<()> {
-    let disk = WATCHED.lock().get(folder).and_then(Weak::upgrade);
+    let disk = folder
+        .ancestors()
+        .find_map(|it| WATCHED.lock().get(it)?.upgrade());
     match disk {
-        Some(disk) => disk.wait_for(files.into_iter().map(|file| move || file.sync_all())),
-        None => files.iter().try_for_each(regraft_runtime::fs::sync_all),
+        Some(disk) => disk.wait_for(files.into_iter().map(|file| move || sync_all(&file))),
+        None => files.iter().try_for_each(sync_all),
     }
 }
 
@@ -97,29 +119,30 @@ impl Disk {
     /// Tries syncs on the empty file `probe`: a few now, and then one in each `gap`. A disk that other
     /// programs have stalled must not use up the time for searching, which does not need it.
     pub fn measure(self: &Arc<Self>, probe: File, gap: Option<Duration>) -> anyhow::Result<()> {
-        let (disk, (sender, outcomes)) = (Arc::downgrade(self), mpsc::channel());
+        let (disk, outcomes) = (Arc::downgrade(self), Arc::new(Queue::default()));
+        let awaited = Arc::downgrade(&outcomes);
         let trial = move |turn: usize| {
             let (disk, began) = (disk.upgrade()?, Instant::now());
             if disk.load.lock().under_way == 0 {
                 disk.load.lock().begin(began);
                 let place = (turn % TRIALS) as u64 * TRIAL_STRIDE_BYTES;
-                let synced = (probe.write_all_at(&[0], place)).and_then(|()| probe.sync_all());
+                let synced = (probe.write_all_at(&[0], place)).and_then(|()| sync_all(&probe));
                 disk.load.lock().end(Instant::now());
                 disk.note_trial(began.elapsed());
-                let _only_the_first_are_awaited = sender.send(synced);
+                awaited.upgrade().inspect(|it| it.push(synced));
             }
             Some(())
         };
         let measure = move || {
-            (0..).try_for_each(|turn| {
+            _ = (0..).try_for_each(|turn| {
                 if turn >= TRIALS {
-                    std::thread::sleep(gap?);
+                    thread::sleep(gap?);
                 }
                 trial(turn)
             })
         };
-        (std::thread::Builder::new().spawn(measure)).context("cannot start a thread")?;
-        let first = std::iter::from_fn(|| outcomes.recv_timeout(FIRST_PATIENCE).ok());
+        thread::spawn("disk", measure).context("cannot start a thread")?;
+        let first = std::iter::from_fn(|| outcomes.pop_within(FIRST_PATIENCE));
         Ok(first.take(TRIALS).collect::<io::Result<()>>()?)
     }
 
@@ -168,37 +191,37 @@ impl Disk {
         syncs: impl IntoIterator<Item = impl FnOnce() -> io::Result<()> + Send + 'static>,
     ) -> io::Result<()> {
         self.check()?;
-        let (sender, outcomes) = mpsc::channel();
+        let (outcomes, mut left) = (Arc::new(Queue::default()), 0);
         for sync in syncs {
             self.load.lock().begin(Instant::now());
-            let (disk, sender) = (self.clone(), sender.clone());
-            let helper = self.idle.lock().pop().or_else(start_helper);
-            let own = helper.clone();
+            let (disk, outcomes) = (self.clone(), outcomes.clone());
+            let helper = self.idle.lock().pop().or_else(Helper::start);
+            let chores = helper.as_ref().map(|it| it.0.clone());
             let timed = move || {
                 let outcome = sync();
                 disk.load.lock().end(Instant::now());
-                disk.idle.lock().extend(own);
-                let _may_be_given_up = sender.send(outcome);
+                disk.idle.lock().extend(helper);
+                outcomes.push(outcome);
             };
-            match helper {
-                Some(helper) => (helper.send(Box::new(timed))).expect("it lives while it is held"),
+            match chores {
+                Some(chores) => chores.push(Some(Box::new(timed))),
                 None => timed(),
             }
+            left += 1;
         }
-        drop(sender);
-        loop {
-            match outcomes.recv_timeout(GLANCE) {
-                Ok(outcome) => outcome?,
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
-                Err(RecvTimeoutError::Timeout) => {
-                    let is_overdue = self.is_overdue.get().is_some_and(|it| it());
-                    let mut load = self.load.lock();
-                    load.is_given_up |= is_overdue && load.has_stalled(Instant::now());
-                    drop(load);
-                    self.check()?;
-                }
+        while left > 0 {
+            if let Some(outcome) = outcomes.pop_within(GLANCE) {
+                outcome?;
+                left -= 1;
+            } else {
+                let is_overdue = self.is_overdue.get().is_some_and(|it| it());
+                let mut load = self.load.lock();
+                load.is_given_up |= is_overdue && load.has_stalled(Instant::now());
+                drop(load);
+                self.check()?;
             }
         }
+        Ok(())
     }
 }
 

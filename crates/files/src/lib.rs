@@ -1,10 +1,13 @@
 //! Reads large files quickly, and writes files so that no reader finds a part of one, even after a
 //! power loss.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod disk;
 mod lock;
 mod part;
 
+use std::collections::BTreeMap;
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, BufWriter, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
@@ -18,6 +21,7 @@ use rustix::fs::{Advice, PROC_SUPER_MAGIC, fadvise, statfs};
 pub use self::disk::Disk;
 use self::disk::GivenUp;
 pub use self::lock::Lock;
+pub use self::part::HiddenFolder;
 use self::part::Part;
 
 /// How much of a file one thread reads at a time.
@@ -100,7 +104,8 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
     let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
     let new: Vec<_> = path.ancestors().take_while(is_new).collect();
     std::fs::create_dir_all(path)?;
-    (new.iter()).try_for_each(|folder| File::open(folder_of(folder))?.sync_all())
+    (new.iter())
+        .try_for_each(|folder| regraft_runtime::fs::sync_all(&File::open(folder_of(folder))?))
 }
 
 /// A file that does not have its name yet. It is removed if it is dropped.
@@ -286,7 +291,7 @@ impl Synced {
         Self::name_all(vec![self]).remove(0)
     }
 
-    /// Does [`Synced::name`] for `lists` of one folder side by side, so that they share its syncs.
+    /// Does [`Synced::name`] for `lists` side by side, so that those of one folder share its syncs.
     pub fn name_all(mut lists: Vec<Self>) -> Vec<anyhow::Result<()>> {
         let mut outcomes: Vec<_> = lists.iter().map(|_| Ok(())).collect();
         loop {
@@ -299,12 +304,14 @@ impl Synced {
                     }
                 }
             }
-            let Some((path, _)) = named.first() else {
+            if named.is_empty() {
                 return outcomes;
-            };
-            let folder = folder_of(path);
-            if let Err(cause) = File::open(folder).and_then(|it| disk::sync(folder, vec![it])) {
-                for (path, outcome) in named {
+            }
+            let mut synced = BTreeMap::new();
+            for (path, outcome) in named {
+                let folder = folder_of(&path);
+                let sync = || disk::sync(folder, vec![File::open(folder)?]);
+                if let Err(cause) = synced.entry(folder.to_owned()).or_insert_with(sync) {
                     *outcome = Err(anyhow::anyhow!("{cause}")).context(cannot_write(&path));
                 }
             }

@@ -104,7 +104,7 @@ fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 
 /// Removes the locks' files that killed processes have left in `folder`.
 pub fn remove_unheld(folder: &Path) {
-    for entry in folder.read_dir().into_iter().flatten().flatten() {
+    for entry in regraft_runtime::fs::read_dir(folder).unwrap_or_default() {
         let name = entry.file_name();
         if (name.to_str()).is_some_and(|it| it.starts_with(PREFIX) && it.ends_with(".part")) {
             drop(Lock::try_take(&entry.path()));

@@ -10,20 +10,24 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use parking_lot::{Mutex, RwLock};
+use regraft_runtime::fs::read_dir;
+use regraft_runtime::sync::SharedMutex;
 use rustix::fs::{Mode, OFlags};
-use tempfile::{NamedTempFile, TempPath};
+use tempfile::{NamedTempFile, TempDir, TempPath};
 
 const PREFIX: &str = ".regraft-";
 const SUFFIX: &str = ".part";
 const OWNER_SUFFIX: &str = ".owner.part";
 
 /// This process's parts and its owners' files, as they were named.
-static PARTS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+static PARTS: SharedMutex<BTreeSet<PathBuf>> = SharedMutex::new(BTreeSet::new());
 /// By folder, for each that has been rid of orphans.
-static OWNERS: Mutex<BTreeMap<PathBuf, Weak<Owner>>> = Mutex::new(BTreeMap::new());
+static OWNERS: SharedMutex<BTreeMap<PathBuf, Weak<Owner>>> = SharedMutex::new(BTreeMap::new());
+/// The output folders of this process. Each also holds the parts of its subfolders.
+static OPENED: SharedMutex<BTreeSet<PathBuf>> = SharedMutex::new(BTreeSet::new());
 /// The folders whose job has ended.
-static SWEPT: RwLock<BTreeSet<PathBuf>> = RwLock::new(BTreeSet::new());
+#[expect(clippy::disallowed_types, reason = "no holder waits for anything")]
+static SWEPT: parking_lot::RwLock<BTreeSet<PathBuf>> = parking_lot::RwLock::new(BTreeSet::new());
 
 /// A hidden file, which is removed if it is dropped.
 pub struct Part {
@@ -88,7 +92,8 @@ impl Owner {
 
 impl Part {
     pub fn create(folder: &Path, options: &OpenOptions) -> io::Result<(File, Self)> {
-        let swept = SWEPT.read();
+        let opened = folder.ancestors().find(|it| OPENED.lock().contains(*it));
+        let (folder, swept) = (opened.unwrap_or(folder), SWEPT.read());
         if swept.contains(folder) {
             return Err(io::Error::other("the job has ended"));
         }
@@ -107,15 +112,41 @@ impl Part {
     }
 }
 
+/// A hidden folder. It is removed with all that it holds if it is dropped, or by the next job if its process dies.
+pub struct HiddenFolder {
+    folder: TempDir,
+    _owner: Arc<Owner>,
+}
+
+impl HiddenFolder {
+    /// A new one in `folder`.
+    pub fn new(folder: &Path) -> io::Result<Self> {
+        let owner = Owner::of(folder)?;
+        Ok(Self {
+            folder: tempfile::Builder::new()
+                .prefix(&owner.prefix)
+                .suffix(SUFFIX)
+                .tempdir_in(folder)?,
+            _owner: owner,
+        })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+}
+
 /// Lets parts be made in `folder`, even if it was swept, and removes those of dead processes.
 pub fn open(folder: &Path) {
     SWEPT.write().remove(folder);
+    OPENED.lock().insert(folder.into());
     OWNERS.lock().entry(folder.into()).or_default();
     remove_orphans(folder);
 }
 
 fn remove_orphans(folder: &Path) {
-    let files = fs::read_dir(folder).into_iter().flatten().flatten();
+    let files = read_dir(folder).into_iter().flatten();
     let is_part = |file: &PathBuf| file.to_string_lossy().ends_with(SUFFIX);
     let parts = Vec::from_iter(files.map(|entry| entry.path()).filter(is_part));
     for owner in &parts {
@@ -133,7 +164,11 @@ fn remove_if_orphaned(owner: &Path, parts: &[PathBuf]) -> io::Result<()> {
     file.try_lock()?;
     let is_own = |name: &std::ffi::OsStr| name.to_string_lossy().starts_with(&prefix);
     let own = (parts.iter()).filter(|part| part.file_name().is_some_and(is_own));
-    (own.map(PathBuf::as_path).chain([owner])).try_for_each(fs::remove_file)
+    let remove = |part: &Path| match part.symlink_metadata()?.is_dir() {
+        true => fs::remove_dir_all(part),
+        false => fs::remove_file(part),
+    };
+    (own.map(PathBuf::as_path).chain([owner])).try_for_each(remove)
 }
 
 /// Removes this process's parts from `folder`, and lets it make no more there.
@@ -171,7 +206,8 @@ mod tests {
         {
             fs::write(folder.join(format!("{PREFIX}dead{name}")), "").unwrap();
         }
-        assert_eq!(names().len(), kept.len() + 2);
+        fs::create_dir_all(folder.join(format!("{PREFIX}dead-pieces{SUFFIX}/out"))).unwrap();
+        assert_eq!(names().len(), kept.len() + 3);
         open(folder);
         assert_eq!(names(), kept);
         drop(part);

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use regraft_circuit::codec::{DecodeError, Reader};
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Circuit, Frame, Gate, read_qasm, write_qasm};
+use regraft_circuit::{Circuit, Gate};
 use regraft_diff::Rewrite;
+use regraft_qasm::{Frame, read_qasm, write_qasm};
 
 use crate::sample::SAMPLE;
 use crate::text::qasm_seeds;

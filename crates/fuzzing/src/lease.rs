@@ -21,7 +21,7 @@ pub fn lease_seeds() -> Vec<Vec<u8>> {
     let offer = Offer {
         grant: Grant::New {
             lease: Default::default(),
-            tile: Tile { gates },
+            tile: Tile::from(gates),
             terms: Default::default(),
             effort: Default::default(),
         },

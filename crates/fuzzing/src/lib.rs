@@ -5,6 +5,9 @@
 //! few seconds, and `fuzz/run` hands the same targets to libFuzzer.
 
 mod bytes;
+mod consensus;
+mod control;
+mod import;
 mod jobs;
 mod lease;
 mod log;
@@ -12,6 +15,7 @@ mod proofs;
 mod replica;
 mod sample;
 mod script;
+mod stored;
 mod text;
 
 /// One parser or decoder, and its properties.
@@ -38,6 +42,7 @@ pub const TARGETS: &[Target] = targets![
     text::image: image_seeds,
     text::quartz: quartz_seeds,
     text::lists: lists_seeds,
+    text::manifest: manifest_seeds,
     bytes::program: program_seeds,
     bytes::rewrite: rewrite_seeds,
     proofs::proof: proof_seeds,
@@ -48,8 +53,15 @@ pub const TARGETS: &[Target] = targets![
     lease::lease: lease_seeds,
     replica::peer: peer_seeds,
     replica::connection: connection_seeds,
+    consensus::control_log: control_log_seeds,
+    consensus::control_message: sample_messages,
     log::log: log_seeds,
-    jobs::catalogue: catalogue_seeds,
-    jobs::announcement: announcement_seeds,
+    import::catalogue: catalogue_seeds,
     jobs::rewrites: rewrites_seeds,
+    stored::stored: stored_seeds,
+    control::snapshot: snapshot_seeds,
+    control::proposal: proposal_seeds,
+    control::control_call: call_seeds,
+    control::member_file: sample_member_files,
+    control::seats_file: sample_seats_files,
 ];

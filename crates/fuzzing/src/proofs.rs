@@ -1,15 +1,17 @@
-//! Targets that read proofs: plain ones, and those with lemmas, a spelling or a bridge.
+//! Targets that read proofs: plain ones, and those with lemmas, a spelling, cuts or a bridge.
 
 use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 
 use regraft_carry::Input;
 use regraft_check::{
-    Checker, Chosen, Draft, Ledger, Lowered, MemoryShelf, Proved, Routing, bridge_header, explain,
-    explain_lemma, judge, pack_layout, verify_circuits, write_proof,
+    Assembly, Checker, Chosen, Draft, Ledger, Lowered, MemoryShelf, Proved, Routing, as_part,
+    bridge_header, explain, explain_lemma, judge, pack_layout, verify_circuits, without_swaps,
+    write_proof,
 };
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
-use regraft_circuit::{Angle, Circuit, Directions, Held, Program, read_qasm};
+use regraft_circuit::{Angle, Circuit, Cut, Directions, Held, SlicedCircuit};
+use regraft_qasm::{Program, read_qasm};
 use regraft_rules::Library;
 
 use crate::sample::SAMPLE;
@@ -57,14 +59,28 @@ fn map_columns(
     convert: impl Fn(&[u8]) -> std::io::Result<Vec<u8>>,
 ) -> Option<Vec<u8>> {
     let (header, blocks) = proof.split_at_checked(PROOF_HEADER_BYTES)?;
-    let (mut out, mut reader) = (header.to_vec(), Reader::new(blocks));
+    Some([header, &map_blocks(blocks, &convert, true)?].concat())
+}
+
+fn map_blocks(
+    blocks: &[u8],
+    convert: &impl Fn(&[u8]) -> std::io::Result<Vec<u8>>,
+    is_outermost: bool,
+) -> Option<Vec<u8>> {
+    let (mut out, mut reader) = (Vec::new(), Reader::new(blocks));
     while let Ok(tag) = reader.byte() {
         out.push(tag);
         let columns = match tag {
             1 => 4,
             2..=4 => 2,
             5 => 5,
-            6 => 1,
+            6 | 9 => 1,
+            7 | 8 if is_outermost => {
+                put_varint(&mut out, reader.varint().ok()?);
+                put_varint(&mut out, reader.varint().ok()?);
+                put_bytes(&mut out, &map_blocks(reader.bytes().ok()?, convert, false)?);
+                continue;
+            }
             _ => continue,
         };
         put_varint(&mut out, reader.varint().ok()?);
@@ -86,10 +102,30 @@ fn either_way(bytes: &[u8], holds: impl FnMut(&[u8]) -> bool) -> bool {
     [bytes].into_iter().chain(packed.as_deref()).any(holds)
 }
 
+/// The sample's `proof` as a part, after cuts that come to nothing and before one that stays.
+fn cut_proof(proof: &[u8]) -> std::io::Result<Vec<u8>> {
+    let cut = |circuit: &Circuit| {
+        let pairs = circuit
+            .gates
+            .chunks(2)
+            .map(|it| Circuit::from_iter(it.to_vec()));
+        Cut::between(&Vec::from_iter(pairs))
+    };
+    let (input, mut out) = (SAMPLE.ledger.root(), Vec::new());
+    let mut assembly = Assembly::new(SAMPLE.checker.library().clone(), input);
+    assembly.cut(0..1, &cut(input), &mut out)?;
+    assembly.cut(1..3, &Cut::default(), &mut out)?;
+    assembly.cut(0..4, &Cut::default(), &mut out)?;
+    assembly.append(0, &as_part(input, proof)?, &mut out)?;
+    assembly.cut(0..1, &cut(&SAMPLE.output), &mut out)?;
+    assembly.end(&mut out).map(|()| out)
+}
+
 pub fn proof_seeds() -> Vec<Vec<u8>> {
     let mut proof = Vec::new();
     write_proof(&SAMPLE.ledger, &SAMPLE.chosen, &mut proof).expect("the sample is valid");
-    vec![unpacked(&proof), proof]
+    let cut = cut_proof(&proof).expect("the sample is valid");
+    vec![unpacked(&proof), proof, unpacked(&cut)]
 }
 
 /// No proof may lead to an output that lacks a gate.
@@ -99,6 +135,9 @@ pub fn proof(bytes: &[u8]) -> bool {
     wrong.gates.pop();
     either_way(bytes, |proof| {
         assert!(verify_circuits(checker, input, &wrong, proof, None).is_err());
+        assert!(
+            verify_circuits(checker, &SlicedCircuit::packed(input), &wrong, proof, None).is_err()
+        );
         let explained = explain(checker, input, proof, 1, |wire| wire.to_string());
         verify_circuits(checker, input, &SAMPLE.output, proof, None).is_ok() && explained.is_ok()
     })
@@ -111,22 +150,55 @@ pub fn carry_seeds() -> Vec<Vec<u8>> {
         .copy_input(ledger.root())
         .expect("the sample is small");
     (draft.finish(ledger, &SAMPLE.chosen, &mut proof)).expect("the sample is valid");
-    vec![unpacked(&proof), proof]
+    let cut = cut_proof(&proof).expect("the sample is valid");
+    // The same proof is also the first stage of a layout.
+    let (circuit, gates) = (SAMPLE.output.clone(), ledger.library().gate_set());
+    let (unrouted, wire_of) =
+        without_swaps(&in_a_file(circuit.clone()), true, gates).expect("it can move");
+    let stages = [(proof.clone(), circuit), (Vec::new(), unrouted.circuit)]
+        .map(|(proof, circuit)| Proved { proof, circuit });
+    let layout = pack_layout(stages, &wire_of, &Routing::none(ledger.root().wires, true));
+    let (blocks, end) = proof.split_at(proof.len() - 1);
+    let placed = [blocks, &layout.expect("it is small"), end].concat();
+    // No run writes regions after a copy of the input, but only so are they carried to other qubits.
+    let (none, mut bare, mut copied) = (Chosen::new(ledger), Vec::new(), Vec::new());
+    write_proof(ledger, &none, &mut bare).expect("it is empty");
+    regraft_check::write_proof_with_input(ledger, &none, &mut copied).expect("it is small");
+    copied.truncate(copied.len() - bare[PROOF_HEADER_BYTES..].len());
+    copied[..PROOF_HEADER_BYTES].copy_from_slice(&cut[..PROOF_HEADER_BYTES]);
+    copied.extend(&cut[PROOF_HEADER_BYTES..]);
+    let unpacked = [&proof, &cut, &copied, &placed].map(|it| unpacked(it));
+    [&unpacked[..], &[proof]].concat()
 }
 
-/// A replica accepts whatever is carried to the same circuit on other qubits.
-pub fn carry(bytes: &[u8]) -> bool {
-    let (checker, mut circuit) = (&SAMPLE.checker, Circuit::clone(SAMPLE.ledger.root()));
-    for gate in &mut circuit.gates {
-        *gate = gate.map_wires(|wire| circuit.wires - 1 - wire);
+fn in_a_file(circuit: Circuit) -> Program {
+    let text = format!("OPENQASM 2.0; qreg q[{}];", circuit.wires);
+    let file = read_qasm(text.as_bytes(), SAMPLE.checker.library().gate_set());
+    Program {
+        circuit,
+        ..file.expect("the text is valid")
     }
-    let input = Input {
-        checker,
-        circuit: &circuit,
-        held: &Held::default(),
-        coupling: None,
-    };
+}
+
+/// A replica accepts whatever is carried to the same circuit: on other qubits, if the proof has a copy of it.
+pub fn carry(bytes: &[u8]) -> bool {
     either_way(bytes, |proof| {
+        let (checker, mut circuit) = (&SAMPLE.checker, Circuit::clone(SAMPLE.ledger.root()));
+        let has_copy = matches!(regraft_check::input_of(proof), Ok(Some(_)));
+        for gate in circuit.gates.iter_mut().filter(|_| has_copy) {
+            *gate = gate.map_wires(|wire| circuit.wires - 1 - wire);
+        }
+        let input = Input {
+            depth: None,
+            checker,
+            circuit: &circuit,
+            held: &Held::default(),
+            coupling: None,
+        };
+        let program = in_a_file(circuit.clone());
+        if let Some(block) = regraft_carry::carry_layout(proof, checker, &program, || true) {
+            let _may_be_false = regraft_check::place(checker, &program, &block);
+        }
         let Ok(Some(carried)) = regraft_carry::carry(proof, input, || true) else {
             return false;
         };

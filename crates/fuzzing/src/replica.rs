@@ -142,6 +142,8 @@ pub fn config(seat: u8, seats: u8, start: StartId) -> Config {
         generations: Default::default(),
         are_seats_confirmed: true,
         is_disk_new: true,
+        is_counted: false,
+        holds_files: false,
         start,
         libraries: LIBRARIES.clone(),
         limits: Limits::default(),

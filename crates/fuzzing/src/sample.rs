@@ -3,8 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use regraft_check::{Checker, Chosen, Ledger, MemoryShelf};
-use regraft_circuit::{Circuit, read_qasm};
+use regraft_circuit::Circuit;
 use regraft_diff::{GateId, Placed, Selection, Step, fold_steps};
+use regraft_qasm::read_qasm;
 use regraft_rules::{Library, RuleIx};
 
 pub const RULES: &str = include_str!("../seeds/small.rules");

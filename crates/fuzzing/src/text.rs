@@ -5,10 +5,11 @@ use std::sync::{Arc, LazyLock};
 use regraft_check::Checker;
 use regraft_circuit::codec::Reader;
 use regraft_circuit::simulate::phase_between;
-use regraft_circuit::{
-    Angle, Circuit, Coupling, Frame, GateSet, read_input, read_qasm, write_qasm,
-};
+use regraft_circuit::{Angle, Circuit, Coupling, Gates};
 use regraft_node::parse_hosts;
+use regraft_qasm::{
+    Basis, Frame, read_angle, read_input, read_qasm, read_sliced_input, write_qasm,
+};
 use regraft_rules::{Library, RuleIx, import_quartz};
 use regraft_search::Memory;
 
@@ -22,6 +23,30 @@ const MAX_ROUND_TRIP: usize = 5_000;
 static LIBRARIES: LazyLock<[Library; 2]> = LazyLock::new(|| {
     [RULES, DEFINED_RULES].map(|text| Library::parse(text).expect("a valid seed"))
 });
+
+pub fn manifest_seeds() -> Vec<Vec<u8>> {
+    let all = "[[input]] # a device\npath = 'ibm'\nrules = \"rz-sx-x-cz\"\ncoupling = 'a.map'\n\
+               layout = 'free'\nsyndromes = 'keep'\nmax_depth = 1.25\n\n[[input]]\npath = 'b.qasm'\n";
+    vec![
+        all.into(),
+        "input = [{ path = '.', max_depth = 'none' }]".into(),
+    ]
+}
+
+/// Each entry and each error has a line of the file.
+pub fn manifest(bytes: &[u8]) -> bool {
+    let parsed = regraft_client::manifest::parse(bytes);
+    let lines = match &parsed {
+        Ok(entries) => Vec::from_iter(entries.iter().map(|it| it.line)),
+        Err(error) => {
+            let line = error.to_string().split([' ', ':']).nth(1).map(str::parse);
+            vec![line.and_then(Result::ok).expect("an error has its line")]
+        }
+    };
+    let count = bytes.split(|&byte| byte == b'\n').count();
+    assert!(lines.is_sorted() && lines.iter().all(|it| (1..=count).contains(it)));
+    parsed.is_ok()
+}
 
 pub fn qasm_seeds() -> Vec<Vec<u8>> {
     vec![
@@ -48,6 +73,8 @@ pub fn qasm(source: &[u8]) -> bool {
     {
         return true;
     }
+    let (sliced, _) = read_sliced_input(source, gate_set, source.len() % 16).expect("it was read");
+    assert!(sliced.frame == program.frame && *sliced.circuit.whole() == program.circuit);
     let (mut stored, mut text) = (Vec::new(), Vec::new());
     program.frame.encode(&mut stored);
     program.circuit.encode(&mut stored);
@@ -81,12 +108,12 @@ pub fn angle_seeds() -> Vec<Vec<u8>> {
 pub fn angle(source: &[u8]) -> bool {
     let Some(angle) = str::from_utf8(source)
         .ok()
-        .and_then(|text| text.parse::<Angle>().ok())
+        .and_then(|text| read_angle(text).ok())
     else {
         return false;
     };
     assert_eq!(
-        angle.to_string().parse::<Angle>().ok().as_ref(),
+        read_angle(&angle.to_string()).ok().as_ref(),
         Some(&angle),
         "{angle}"
     );
@@ -110,7 +137,7 @@ fn assert_sound(library: Library) {
 }
 
 fn assert_confirms_no_false_rule(library: &Library) {
-    let gate_set: &GateSet = library.gate_set();
+    let gate_set: &Basis = library.gate_set();
     let variables = [3, 5, 7, 11, 13, 17, 19, 23]
         .map(|factor| Angle::from_turns(0x9e37_79b9_7f4a_7c15_u64.wrapping_pow(factor)));
     let rules = (0..).map(RuleIx).zip(library.rules());

@@ -10,7 +10,7 @@ use regraft_fuzzing::{TARGETS, Target};
 fn rounds(target: &Target) -> u64 {
     match target.name {
         // These run a whole node or job for each input.
-        "announcement" | "catalogue" | "rewrites" => 200,
+        "rewrites" => 200,
         _ => 3_000,
     }
 }

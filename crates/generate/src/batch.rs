@@ -27,13 +27,38 @@ impl Batch {
     /// The gates of one night's batch. Its largest circuit has 2 million, over 5,000 qubits.
     pub const NIGHT_GATES: usize = 30_000_000;
 
+    /// The recipes of ten such batches in one, largest first. One circuit has a fifth of all the gates,
+    /// and takes the place of the smallest. For a night that is 3,000 circuits and 300 million gates, of
+    /// which one has 60 million.
+    pub fn tenfold_recipes(&self) -> Result<Vec<Recipe>, RecipeError> {
+        let (mut rng, mut recipes) = (fastrand::Rng::with_seed(self.seed), Vec::new());
+        let shares = [
+            (1, self.gates / 5 * 10),
+            (self.circuits.saturating_sub(1), self.gates - self.gates / 5),
+        ];
+        for (circuits, gates) in shares.into_iter().chain([(self.circuits, shares[1].1); 9]) {
+            let seed = rng.u64(..);
+            recipes.extend(
+                Self {
+                    circuits,
+                    gates,
+                    seed,
+                    ..*self
+                }
+                .recipes()?,
+            );
+        }
+        recipes.sort_by_key(|it| std::cmp::Reverse(it.gates));
+        Ok(recipes)
+    }
+
     /// The recipe of each circuit, largest first. Unless told otherwise, the largest is a balanced
     /// mix, and half of the others are balanced too.
     pub fn recipes(&self) -> Result<Vec<Recipe>, RecipeError> {
         if !(1..=Self::MAX_CIRCUITS.min(self.gates)).contains(&self.circuits) {
             return Err(RecipeError::Circuits);
         }
-        if self.gates / self.circuits > limits::MAX_GATES {
+        if self.gates / self.circuits > limits::MAX_SLICED_GATES {
             return Err(RecipeError::Gates);
         }
         let mut rng = fastrand::Rng::with_seed(self.seed);

@@ -3,7 +3,8 @@
 use std::sync::LazyLock;
 
 use fastrand::Rng;
-use regraft_circuit::{Angle, Circuit, Gate, GateSet, Kind, Op, read_qasm};
+use regraft_circuit::{Angle, Circuit, Gate, Kind, Op, SlicedCircuit};
+use regraft_qasm::{Basis, read_angle, read_qasm};
 
 use crate::grid::Grid;
 use crate::{Family, Recipe, Shape};
@@ -24,7 +25,7 @@ struct Gates {
 }
 
 static GATES: LazyLock<Gates> = LazyLock::new(|| {
-    let set = GateSet::nam();
+    let set = Basis::nam();
     let [h, x, rz, cx] =
         ["h", "x", "rz", "cx"].map(|name| set.kind(name).expect("it is in the set"));
     let [toffoli, relative_toffoli] = ["ccx", "rccx"].map(|name| {
@@ -46,7 +47,11 @@ static GATES: LazyLock<Gates> = LazyLock::new(|| {
 
 pub(crate) struct Builder {
     pub rng: Rng,
+    /// The gates before those of `circuit`, which holds at most `most_listed`.
+    packed: Vec<SlicedCircuit>,
     circuit: Circuit,
+    most_listed: usize,
+    made_gates: usize,
     wanted_gates: usize,
     grid: Option<Grid>,
     is_irregular: bool,
@@ -55,13 +60,16 @@ pub(crate) struct Builder {
 }
 
 impl Builder {
-    pub fn new(recipe: &Recipe) -> Builder {
+    pub fn new(recipe: &Recipe, most_listed: usize) -> Builder {
         Builder {
             rng: Rng::with_seed(recipe.seed),
             circuit: Circuit {
                 wires: recipe.qubits(),
-                gates: Vec::with_capacity(recipe.gates),
+                gates: Vec::with_capacity(recipe.gates.min(most_listed)),
             },
+            packed: Vec::new(),
+            most_listed,
+            made_gates: 0,
             wanted_gates: recipe.gates,
             grid: (recipe.family == Family::Routed).then(|| Grid::new(recipe.qubits())),
             is_irregular: recipe.shape == Shape::NonRepeating,
@@ -70,12 +78,12 @@ impl Builder {
         }
     }
 
-    pub fn finish(self) -> Circuit {
-        self.circuit
+    pub fn finish(self) -> SlicedCircuit {
+        SlicedCircuit::joined(self.packed.into_iter().chain([self.circuit.into()]))
     }
 
     pub fn gates_left(&self) -> usize {
-        self.wanted_gates - self.circuit.gates.len()
+        self.wanted_gates - self.made_gates
     }
 
     pub fn is_routed(&self) -> bool {
@@ -89,12 +97,12 @@ impl Builder {
 
     pub fn begin_block(&mut self, qubits: &[u32], gates: usize) {
         self.block = qubits.to_vec();
-        self.block_end = self.wanted_gates.min(self.circuit.gates.len() + gates);
+        self.block_end = self.wanted_gates.min(self.made_gates + gates);
     }
 
     /// Whether the block should go on to another round.
     pub fn has_room(&self) -> bool {
-        self.circuit.gates.len() < self.block_end
+        self.made_gates < self.block_end
     }
 
     /// `N` different qubits from a random run of at most `span` neighbours among `qubits`.
@@ -107,15 +115,17 @@ impl Builder {
     /// A decimal with the digits of a double, of size below `scale`.
     pub fn random_angle(&mut self, scale: f64) -> Angle {
         let radians = (2.0 * self.rng.f64() - 1.0) * scale;
-        radians
-            .to_string()
-            .parse()
-            .expect("a finite float is an angle")
+        read_angle(&radians.to_string()).expect("a finite float is an angle")
     }
 
     fn push(&mut self, gate: Gate) {
         if self.gates_left() > 0 {
+            if self.circuit.gates.len() == self.most_listed {
+                self.packed.push(SlicedCircuit::packed(&self.circuit));
+                self.circuit.gates.clear();
+            }
             self.circuit.gates.push(gate);
+            self.made_gates += 1;
         }
     }
 

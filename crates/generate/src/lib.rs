@@ -7,9 +7,10 @@ mod batch;
 mod builder;
 mod families;
 mod grid;
+mod layers;
 mod shape;
 
-use regraft_circuit::{Circuit, limits};
+use regraft_circuit::{Circuit, Gates, SlicedCircuit, limits};
 
 pub use batch::Batch;
 use builder::Builder;
@@ -26,7 +27,7 @@ pub enum RecipeError {
     #[error("a circuit needs from {MIN_QUBITS} to {} qubits", limits::MAX_WIRES)]
     Qubits,
     /// Too many gates.
-    #[error("a circuit can have {} gates at most", limits::MAX_GATES)]
+    #[error("a circuit can have {} gates at most", limits::MAX_SLICED_GATES)]
     Gates,
     /// Too few or too many circuits.
     #[error(
@@ -60,7 +61,7 @@ impl Recipe {
 
     /// Fails if the circuit would be outside the limits.
     pub fn check(&self) -> Result<(), RecipeError> {
-        if self.gates > limits::MAX_GATES {
+        if self.gates > limits::MAX_SLICED_GATES {
             return Err(RecipeError::Gates);
         }
         let fits = (MIN_QUBITS..=limits::MAX_WIRES).contains(&self.qubits());
@@ -74,40 +75,19 @@ impl Recipe {
     /// The circuit, in the gates of [`GateSet::nam`](regraft_circuit::GateSet::nam). They are
     /// listed layer by layer, as a compiler lists them, and not block by block.
     pub fn build(&self) -> Result<Circuit, RecipeError> {
+        Ok(self.build_sliced(usize::MAX)?.whole().into_owned())
+    }
+
+    /// The same circuit, with only about `most_listed` gates unpacked at a time.
+    pub fn build_sliced(&self, most_listed: usize) -> Result<SlicedCircuit, RecipeError> {
         self.check()?;
-        let mut builder = Builder::new(self);
+        let mut builder = Builder::new(self, most_listed);
         let mut placer = shape::Placer::new(self);
         while builder.gates_left() > 0 {
             let qubits = placer.next_block(&mut builder);
             builder.begin_block(&qubits, placer.block_gates(qubits.len()));
             self.family.emit_block(&mut builder, &qubits);
         }
-        Ok(by_layer(builder.finish()))
-    }
-}
-
-/// Reorders the gates by the earliest time at which each can run.
-fn by_layer(circuit: Circuit) -> Circuit {
-    let mut busy_until = vec![0; circuit.wires as usize];
-    let timed = circuit.gates.iter().zip(0u32..).map(|(gate, position)| {
-        let layer = gate
-            .wires()
-            .iter()
-            .map(|&wire| busy_until[wire as usize])
-            .fold(0, u32::max);
-        gate.wires()
-            .iter()
-            .for_each(|&wire| busy_until[wire as usize] = layer + 1);
-        (layer, position)
-    });
-    let mut order: Vec<_> = timed.collect();
-    order.sort_unstable();
-    let gates = order
-        .iter()
-        .map(|&(_, position)| circuit.gates[position as usize].clone())
-        .collect();
-    Circuit {
-        wires: circuit.wires,
-        gates,
+        Ok(layers::by_layer(builder.finish(), most_listed))
     }
 }

@@ -3,8 +3,9 @@
 use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use regraft_circuit::{Circuit, Coupling, GateSet};
+use regraft_circuit::{Circuit, Coupling, Gates};
 use regraft_generate::{Batch, Family, MIN_QUBITS, Recipe, RecipeError, Shape};
+use regraft_qasm::Basis;
 
 fn recipe(family: Family, shape: Shape, gates: usize) -> Recipe {
     Recipe {
@@ -47,7 +48,7 @@ fn novelty(circuit: &Circuit) -> f64 {
 
 #[test]
 fn every_recipe_gives_valid_gates_of_the_exact_number() {
-    let gate_set = GateSet::nam();
+    let gate_set = Basis::nam();
     for (family, shape) in Family::ALL
         .into_iter()
         .flat_map(|family| Shape::ALL.map(|shape| (family, shape)))
@@ -158,4 +159,33 @@ fn the_night_is_heavy_tailed() {
         .recipes(),
         Err(RecipeError::Gates)
     );
+}
+
+#[test]
+fn a_circuit_that_is_built_in_slices_is_the_same() {
+    for (family, shape) in Family::ALL.into_iter().zip(Shape::ALL) {
+        let recipe = recipe(family, shape, 20_000);
+        for most_listed in [100, 3_000] {
+            let sliced = recipe.build_sliced(most_listed).unwrap();
+            assert!(sliced.is_packed() && *sliced.whole() == recipe.build().unwrap());
+        }
+    }
+}
+
+#[test]
+fn ten_nights_have_one_huge_circuit() {
+    let (circuits, gates) = (Batch::NIGHT_CIRCUITS, Batch::NIGHT_GATES);
+    let night = Batch {
+        circuits,
+        gates,
+        family: None,
+        shape: None,
+        seed: 3,
+    };
+    let sizes = Vec::from_iter(night.tenfold_recipes().unwrap().iter().map(|it| it.gates));
+    assert_eq!(
+        (sizes.len(), sizes.iter().sum()),
+        (3_000, 300_000_000_usize)
+    );
+    assert_eq!(sizes[..2], [60_000_000, 1_600_000]);
 }

@@ -9,8 +9,7 @@ use regraft_search::Memory;
 
 /// Its checker.
 pub fn checker() -> &'static Arc<Checker> {
-    static CHECKER: LazyLock<Arc<Checker>> =
-        LazyLock::new(|| Arc::new(Checker::new(Library::builtin())));
+    static CHECKER: LazyLock<Arc<Checker>> = LazyLock::new(|| Checker::shared(&Library::builtin()));
     &CHECKER
 }
 
@@ -45,7 +44,7 @@ mod tests {
             let coupling = Arc::new(Coupling::of_circuit(&circuit));
             let gates = Snapshot::of_root(circuit, DiffId::default());
             let mut searcher = Searcher::new(memory, 0);
-            let mut search = searcher.open(Tile { gates }, Some(coupling), Effort::default());
+            let mut search = searcher.open(Tile::from(gates), Some(coupling), Effort::default());
             search.allow_stay(500_000);
             let budget = Budget {
                 until: None,

@@ -1,4 +1,4 @@
-//! A client's own checked copy of one circuit's best selection. It trusts no replica.
+//! An owner's checked copy of one group's best selection. It trusts no replica.
 
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
@@ -7,7 +7,8 @@ use anyhow::{Context, bail, ensure};
 use rayon::prelude::*;
 use regraft_check::{CheckedRewrite, Checker, Chosen, Ledger, MemoryShelf, PREFETCH_DIFFS};
 use regraft_circuit::{Circuit, Cost, Coupling};
-use regraft_diff::{Rank, Selection};
+use regraft_diff::{Rank, Selection, SelectionId};
+use regraft_runtime::collections::HashMap;
 use regraft_store::{Follow, Followed, Record, better};
 
 /// A long way behind, the follower moves up after about this many diffs, so that a deadline finds
@@ -18,8 +19,6 @@ const CATCH_UP_DIFFS: usize = 10_000;
 pub struct CheckedPage {
     page: Followed,
     rewrites: Vec<CheckedRewrite>,
-    /// Whether even a follower that needs only their outlines keeps their steps.
-    keeps_steps: bool,
 }
 
 impl CheckedPage {
@@ -41,16 +40,7 @@ impl CheckedPage {
         Ok(Self {
             rewrites: rewrites.collect::<anyhow::Result<_>>()?,
             page,
-            keeps_steps: false,
         })
-    }
-
-    /// Sets whether the steps of its rewrites are kept.
-    pub fn keeping_steps(self, keeps_steps: bool) -> Self {
-        Self {
-            keeps_steps,
-            ..self
-        }
     }
 
     /// The page's rewrites.
@@ -68,6 +58,8 @@ pub struct Follower {
     keeps_steps: bool,
     /// The selections from the root to the one that `chosen` is.
     chain: Vec<Selection>,
+    /// Those that were on the chain once.
+    left: HashMap<SelectionId, Selection>,
     best: Option<Rank>,
     /// Selections that have arrived and are not applied yet.
     ahead: Vec<Selection>,
@@ -90,36 +82,38 @@ impl Follower {
             ledger,
             chosen: OnceLock::new(),
             chain: Vec::new(),
+            left: HashMap::default(),
             best: None,
             ahead: Vec::new(),
         }
     }
 
-    /// How many of the selections that lead to the best also lead to `rank`, if it is among them.
-    fn depth_of(&self, rank: Option<Rank>) -> Option<usize> {
-        let Some(rank) = rank else { return Some(0) };
-        let depth = usize::try_from(rank.number.0).ok()?;
-        (self.chain.get(depth.checked_sub(1)?)?.rank() == rank).then_some(depth)
+    /// How many of the selections that lead to the best also lead to `rank`, and those that follow them there.
+    fn way_to(&self, rank: Option<Rank>) -> anyhow::Result<(usize, Vec<&Selection>)> {
+        let (mut id, mut depth) = (
+            rank.map(|it| it.id),
+            rank.map_or(0, |it| it.number.0 as usize),
+        );
+        let mut way = Vec::new();
+        while depth > 0 && self.chain.get(depth - 1).map(Selection::id) != id {
+            let left = id
+                .and_then(|it| self.left.get(&it))
+                .context("a selection was not reached")?;
+            way.push(left);
+            (id, depth) = (left.parent, depth - 1);
+        }
+        way.reverse();
+        Ok((depth, way))
     }
 
-    /// Whether `rank` lies on the way to the best, or may be aimed at.
-    pub fn can_reach(&self, rank: Option<Rank>) -> bool {
-        better(self.best, rank) == rank || self.depth_of(rank).is_some()
-    }
-
-    /// The graph of a selection on the way to the best.
+    /// The graph of a selection that it has passed.
     pub fn chosen_at(&self, rank: Option<Rank>) -> anyhow::Result<Cow<'_, Chosen>> {
-        let depth = self.depth_of(rank).context("a selection was not reached")?;
         let mut chosen = Cow::Borrowed(self.chosen());
-        if depth < self.chain.len() {
-            (chosen.to_mut()).switch(&self.ledger, self.chain[depth..].iter().rev(), [])?;
+        if rank != self.best {
+            let (shared, way) = self.way_to(rank)?;
+            (chosen.to_mut()).switch(&self.ledger, self.chain[shared..].iter().rev(), way)?;
         }
         Ok(chosen)
-    }
-
-    /// The selections from the root to the best.
-    pub fn chain(&self) -> &[Selection] {
-        &self.chain
     }
 
     /// The checked history.
@@ -169,14 +163,10 @@ impl Follower {
     /// Does the rest of [`Follower::take`].
     pub fn take_checked(
         &mut self,
-        CheckedPage {
-            page,
-            rewrites,
-            keeps_steps,
-        }: CheckedPage,
+        CheckedPage { page, rewrites }: CheckedPage,
     ) -> anyhow::Result<Option<Follow>> {
         for rewrite in &rewrites {
-            match self.keeps_steps || keeps_steps {
+            match self.keeps_steps {
                 true => self.ledger.add_checked(rewrite)?,
                 false => self.ledger.add_outline(rewrite)?,
             };
@@ -217,12 +207,33 @@ impl Follower {
         let shared = shared
             .filter(|&shared| shared <= self.chain.len())
             .context("a selection's parent is unknown")?;
+        self.switch(shared)
+    }
+
+    /// Whether selections have arrived that are not applied yet.
+    pub fn has_pages_ahead(&self) -> bool {
+        !self.ahead.is_empty()
+    }
+
+    /// Goes back to a selection that it has passed, though that is worse.
+    pub fn turn_back(&mut self, rank: Option<Rank>) -> anyhow::Result<()> {
+        if rank == self.best {
+            return Ok(());
+        }
+        let (shared, way) = self.way_to(rank)?;
+        self.ahead = way.into_iter().cloned().collect();
+        self.switch(shared)
+    }
+
+    /// Puts the selections that are ahead in the place of all but the first `shared` ones.
+    fn switch(&mut self, shared: usize) -> anyhow::Result<()> {
         self.chosen();
         let chosen = self.chosen.get_mut().expect("it was just built");
         chosen.switch(&self.ledger, self.chain[shared..].iter().rev(), &self.ahead)?;
-        self.chain.truncate(shared);
+        self.left
+            .extend(self.chain.drain(shared..).map(|it| (it.id(), it)));
         self.chain.append(&mut self.ahead);
-        self.best = last;
+        self.best = self.chain.last().map(Selection::rank);
         Ok(())
     }
 }

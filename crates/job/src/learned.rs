@@ -21,7 +21,7 @@ use indexmap::IndexMap;
 use rayon::iter::Either;
 use rayon::prelude::*;
 use regraft_check::{Checker, RewriteIx};
-use regraft_circuit::codec::{Reader, put_bytes, put_varint};
+use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_signed, put_varint};
 use regraft_diff::{Rewrite, RewriteId, Step};
 use regraft_files::{self as files, Lock, Staged, followed};
 use regraft_rules::{Library, LibraryId, Rule, RuleIx, RulesChoice};
@@ -46,6 +46,7 @@ const LEAST_LOCK_WAIT: Duration = Duration::from_millis(200);
 const MERGING_TIME: Duration = Duration::from_millis(300);
 /// About how fast rewrites are decoded, or ranked and written.
 const BYTES_PER_S: f64 = 50e6;
+const EARNINGS_FORMAT: u8 = 1;
 const DAMAGED: &str = "is damaged";
 const UNUSABLE: &str = "has rewrites that do not hold";
 /// One long proof must not crowd out hundreds of short ones.
@@ -65,6 +66,37 @@ fn checked(checker: &Checker, rewrites: impl Iterator<Item = Rewrite>) -> Vec<Ar
         .into_par_iter()
         .filter(|rewrite| checker.check(rewrite.clone()).is_ok())
         .collect()
+}
+
+/// Checks `rewrites` in their order while it `goes_on`. Returns those that hold, and those that are left.
+fn check_in_order<'a>(
+    checker: &Checker,
+    rewrites: &'a [Arc<Rewrite>],
+    goes_on: impl Fn() -> bool,
+) -> (Vec<Arc<Rewrite>>, &'a [Arc<Rewrite>]) {
+    const AT_ONCE: usize = 64;
+
+    let (mut held, mut unchecked) = (Vec::new(), rewrites);
+    while !unchecked.is_empty() && goes_on() {
+        let some;
+        (some, unchecked) = unchecked.split_at(unchecked.len().min(AT_ONCE));
+        let holds = |rewrite: &&Arc<Rewrite>| checker.check(Arc::clone(rewrite)).is_ok();
+        held.par_extend(some.par_iter().filter(holds).cloned());
+    }
+    (held, unchecked)
+}
+
+/// Those rewrites of a `file` that are for the library of `checker`, and are found to hold while it `goes_on`.
+pub fn usable_in(file: &[u8], checker: &Checker, goes_on: impl Fn() -> bool) -> Vec<Arc<Rewrite>> {
+    let (library, mut sections) = (checker.library(), Sections::new());
+    let rules = RulesChoice::Named(library.clone());
+    unpack(
+        library.listed_id(),
+        &rules,
+        &mut split(file, &rules).0,
+        &mut sections,
+    );
+    check_in_order(checker, rewrites_for(library, &mut sections), goes_on).0
 }
 
 /// Appends the lemmas that the steps of `rewrites` rest on: their text, and then their numbers.
@@ -304,6 +336,13 @@ impl Learned {
         })
     }
 
+    /// A file with all that could be read of this one. It decodes nothing.
+    pub fn encoded(&self) -> Vec<u8> {
+        let unpacked = (self.earlier.values()).map(|it| file_of(&it.library, &it.rewrites));
+        let packed = self.packed.iter().map(|(_, bytes)| bytes.clone());
+        joined(unpacked.chain(packed).collect())
+    }
+
     fn unpack(&mut self, library: LibraryId) {
         let flaw = unpack(library, &self.rules, &mut self.packed, &mut self.earlier);
         self.flaw = self.flaw.or(flaw);
@@ -312,17 +351,9 @@ impl Learned {
     /// Checks the rewrites for the library of `checker` in their order while it `goes_on`. Returns those
     /// that hold, and forgets those that do not.
     pub fn check(&mut self, checker: &Checker, goes_on: impl Fn() -> bool) -> Vec<Arc<Rewrite>> {
-        const AT_ONCE: usize = 64;
-
         self.unpack(checker.library().listed_id());
         let earlier = rewrites_for(checker.library(), &mut self.earlier);
-        let (mut held, mut unchecked) = (Vec::new(), &earlier[..]);
-        while !unchecked.is_empty() && goes_on() {
-            let some;
-            (some, unchecked) = unchecked.split_at(unchecked.len().min(AT_ONCE));
-            let holds = |rewrite: &&Arc<Rewrite>| checker.check(Arc::clone(rewrite)).is_ok();
-            held.par_extend(some.par_iter().filter(holds).cloned());
-        }
+        let (held, unchecked) = check_in_order(checker, earlier, goes_on);
         if held.len() + unchecked.len() < earlier.len() {
             self.flaw.get_or_insert(UNUSABLE);
             *earlier = [&held, unchecked].concat();
@@ -486,12 +517,59 @@ impl Earnings {
         Ok(Self([(ledger.library().listed_id(), earned)].into()))
     }
 
+    /// How they are stored beside a result.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = vec![EARNINGS_FORMAT];
+        for (library, earned) in &self.0 {
+            for (id, (gain, rewrite)) in earned {
+                out.extend(library.0.iter().chain(&id.0));
+                put_signed(&mut out, *gain);
+                put_bytes(&mut out, rewrite);
+            }
+        }
+        out
+    }
+
+    /// Reads what [`Earnings::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (mut reader, mut all) = (Reader::new(bytes), Self::default());
+        if reader.byte()? != EARNINGS_FORMAT {
+            return Err(DecodeError::Invalid("an unknown format of earnings"));
+        }
+        while !reader.is_empty() {
+            let earned = all.0.entry(LibraryId(reader.array()?)).or_default();
+            let id = RewriteId(reader.array()?);
+            earned.insert(id, (reader.signed()?, reader.bytes()?.into()));
+        }
+        Ok(all)
+    }
+
+    /// Does [`Earnings::add`], and forgets those that are far from a place in the file.
+    pub fn add_within_bounds(&mut self, other: Self) {
+        self.add(other);
+        for earned in self.0.values_mut() {
+            if earned.values().map(|it| it.1.len()).sum::<usize>() > 4 * MAX_SECTION_BYTES {
+                let mut ranked = Vec::from_iter(earned.values_mut());
+                ranked.sort_by_key(|it| Reverse(it.0));
+                let mut bytes = 0;
+                for (_, rewrite) in ranked {
+                    bytes += rewrite.len();
+                    if bytes > 2 * MAX_SECTION_BYTES {
+                        rewrite.clear();
+                    }
+                }
+                earned.retain(|_, it| !it.1.is_empty());
+            }
+        }
+    }
+
     /// Adds another result's.
     pub fn add(&mut self, other: Self) {
         for (library, earned) in other.0 {
             let own = self.0.entry(library).or_default();
             for (id, (gain, rewrite)) in earned {
-                own.entry(id).or_insert((0, rewrite)).0 += gain;
+                let (sum, _) = own.entry(id).or_insert((0, rewrite));
+                *sum = sum.saturating_add(gain);
             }
         }
     }

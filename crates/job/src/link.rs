@@ -76,8 +76,16 @@ impl StewardLink {
     }
 
     /// That of the steward, as far as is known.
-    pub fn node(&self) -> Option<&NodeName> {
-        self.spec.replicas.get(usize::from(self.term.lock().seat))
+    pub fn node(&self) -> Option<NodeName> {
+        self.holder_of(*self.term.lock())
+    }
+
+    fn holder_of(&self, term: Term) -> Option<NodeName> {
+        self.client
+            .current(&self.spec)
+            .replicas
+            .into_iter()
+            .nth(term.seat.into())
     }
 
     /// Whether a long answer of the steward is arriving.
@@ -100,10 +108,13 @@ impl StewardLink {
         let request = Bytes::from(ask.to_bytes());
         loop {
             let term = *self.term.lock();
-            let node = self.spec.replicas.get(usize::from(term.seat))?;
+            let node = match self.holder_of(term) {
+                Some(node) => node,
+                None => self.new_holder_of(term).await?,
+            };
             let answer = tokio::select! {
                 biased;
-                answer = send(&self.client, node, self.spec.id, request.clone()) => answer,
+                answer = send(&self.client, &node, self.spec.id, request.clone()) => answer,
                 () = self.overtaken(term, need) => continue,
             };
             match answer {
@@ -123,10 +134,17 @@ impl StewardLink {
                 Ok(answer) => return Some(answer),
                 Err(_) => {}
             }
-            if !self.look_for_successor(term, need).await {
+            if !self.look_for_successor(term, need).await && self.new_holder_of(term).await? == node
+            {
                 return None;
             }
         }
+    }
+
+    /// The node of `term`, after a look whether seats have moved or been added.
+    async fn new_holder_of(&self, term: Term) -> Option<NodeName> {
+        Box::pin(self.client.refresh(&self.spec)).await.ok()?;
+        self.holder_of(term)
     }
 
     /// Returns once a later term than `term` is known. Only work is worth the looking.
@@ -159,7 +177,8 @@ impl StewardLink {
         let ask = &Ask::Who {
             overdue: is_work.then_some(term),
         };
-        let others = self.spec.seats().filter(|(seat, _)| seat.0 != term.seat);
+        let spec = self.client.current(&self.spec);
+        let others = spec.seats().filter(|(seat, _)| seat.0 != term.seat);
         let mut answers: FuturesUnordered<_> = (others.sample(&mut rng(), asked).into_iter())
             .map(|(_, node)| ask_node(&self.client, node, self.spec.id, ask))
             .collect();

@@ -1,9 +1,10 @@
 //! Which circuits are cut, into how many regions, and when anew. The figures behind these choices
 //! are in `journal/regions.md`.
 
-use serde::{Deserialize, Serialize};
-
 use crate::pace::has_time_for_whole_pass;
+
+/// A statement such as `cx q[12],q[34];` and its line end.
+pub const BYTES_PER_GATE: u64 = 19;
 
 /// One worker's first pass takes a region of up to this size whole.
 const MAX_REGION_GATES: usize = 290_000;
@@ -58,6 +59,8 @@ pub struct Demand {
     pub share: f64,
     /// See `share`.
     pub workers: usize,
+    /// The same as a fraction, and also if the circuit is too small to be cut.
+    pub cores: f64,
     /// The size of the cluster, if there is one.
     pub nodes: Option<usize>,
     /// How many regions the user wants.
@@ -65,10 +68,8 @@ pub struct Demand {
 }
 
 /// What all rounds of one circuit follow.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Plan {
-    /// As in [`Demand`].
-    pub share: f64,
     workers: u32,
     regions: Option<u32>,
     /// What a change of rounds is expected to take.
@@ -83,9 +84,33 @@ fn opens_whole(gates: usize, end_ms: u64) -> bool {
 }
 
 impl Demand {
+    /// That of a circuit of so many `gates`, in a job with so many `others`, on so many search `threads`.
+    pub fn new(
+        (gates, others): (usize, u64),
+        threads: usize,
+        nodes: Option<usize>,
+        regions: Option<u32>,
+    ) -> Self {
+        let share = (gates as f64 + 1.0) / (gates as f64 + 1.0 + others as f64);
+        let workers = (share * threads as f64).round() as usize * usize::from(Self::may_pay(gates));
+        Self {
+            gates,
+            share,
+            cores: share * threads as f64,
+            workers,
+            nodes,
+            regions,
+        }
+    }
+
     /// Whether the number of workers can decide for regions.
-    pub fn may_pay(gates: usize) -> bool {
+    fn may_pay(gates: usize) -> bool {
         gates >= 4 * MIN_REGION_GATES
+    }
+
+    fn pause_ms(self) -> u64 {
+        let spreading = |nodes| CLUSTER_PAUSE_MS + PAUSE_MS_PER_NODE * nodes as u64;
+        PAUSE_MS + self.nodes.map_or(0, spreading) + self.gates as u64 / PAUSE_GATES_PER_MS
     }
 
     /// Whether the circuit is to be cut.
@@ -106,9 +131,7 @@ impl Demand {
 impl Plan {
     /// The plan for a search from `now_ms` to `end_ms`, unless the circuit is best left whole.
     pub fn new(demand: Demand, now_ms: u64, end_ms: u64) -> Option<Self> {
-        let spreading = |nodes| CLUSTER_PAUSE_MS + PAUSE_MS_PER_NODE * nodes as u64;
-        let pause_ms =
-            PAUSE_MS + demand.nodes.map_or(0, spreading) + demand.gates as u64 / PAUSE_GATES_PER_MS;
+        let pause_ms = demand.pause_ms();
         let time_ms = end_ms.saturating_sub(now_ms);
         let rounds = (1 + time_ms / pause_ms / PAUSES_PER_ROUND).clamp(2, MAX_ROUNDS);
         let left = |round| 1.0 - (round as f64 / rounds as f64).powf(LENGTHENING);
@@ -129,7 +152,6 @@ impl Plan {
             .filter(|end| end + PAUSES_AFTER_FIRST * pause_ms <= end_ms)
             .chain([end_ms]);
         demand.pays().then(|| Self {
-            share: demand.share,
             workers: demand.workers as u32,
             regions: demand.regions,
             pause_ms,
@@ -137,31 +159,33 @@ impl Plan {
         })
     }
 
-    /// The plan of a circuit that was not cut, and must move to another group.
-    pub fn whole(share: f64, end_ms: u64) -> Self {
+    /// For a circuit that stays whole, and needs a new group.
+    pub fn uncut(demand: Demand) -> Self {
         Self {
-            share,
             workers: 0,
             regions: Some(1),
-            pause_ms: 0,
-            ends_ms: vec![end_ms],
+            pause_ms: demand.pause_ms(),
+            ends_ms: Vec::new(),
         }
     }
 
-    /// Whether this is such a plan. Any other circuit's own group has no gates.
-    pub fn is_whole(&self) -> bool {
-        self.regions == Some(1)
-    }
-
     /// When the whole search ends.
-    pub fn end_ms(&self) -> u64 {
+    fn end_ms(&self) -> u64 {
         self.ends_ms.last().copied().unwrap_or(0)
     }
 
     /// When a round that is made at `now_ms` ends, unless too little time is left for one.
-    pub fn next_end_ms(&self, now_ms: u64) -> Option<u64> {
+    fn next_end_ms(&self, now_ms: u64) -> Option<u64> {
         let least_ms = now_ms.saturating_add(self.pause_ms.saturating_mul(2));
         self.ends_ms.iter().copied().find(|&end| end > least_ms)
+    }
+
+    /// When a round that opens at `now_ms` pauses for the next, unless it lasts until `end_ms`. That may
+    /// have been brought forward.
+    pub fn next_pause_ms(&self, now_ms: u64, end_ms: u64) -> Option<u64> {
+        let last_ms = end_ms.min(self.end_ms());
+        self.next_end_ms(now_ms)
+            .filter(|it| it + PAUSES_AFTER_FIRST * self.pause_ms / 2 < last_ms)
     }
 
     /// How many regions a circuit of `gates` gets. A seam through a first pass or an opening spoils
@@ -198,6 +222,7 @@ mod tests {
         Plan::new(
             Demand {
                 share: workers as f64 / 400.0,
+                cores: workers as f64,
                 gates,
                 workers,
                 nodes,

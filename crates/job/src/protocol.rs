@@ -78,8 +78,8 @@ pub struct Weighing {
     pub leads: bool,
     /// Whether that has workers, so that a review must wait.
     pub is_searching: bool,
-    /// Whether the group is being closed.
-    pub is_closing: bool,
+    /// Whether an earlier release has closed the group.
+    pub is_closed: bool,
 }
 
 /// A request that a [`Steward`](crate::Steward) answers. One that names a lease of an earlier
@@ -96,8 +96,6 @@ pub enum Call {
     Claim(Claim),
     /// Answered by [`Answer::Feed`].
     Feed(FeedCursor),
-    /// Answered by [`Answer::Holders`].
-    Holders,
     /// Answered by [`Answer::Ballast`] in its turn among requests for tiles, once so many saved
     /// `diffs` have been weighed and what came of them is saved.
     Probe {
@@ -224,8 +222,6 @@ pub enum Answer {
     Tally(Box<Tally>),
     /// Saved rewrites.
     Feed(FeedPage),
-    /// The workers that hold a lease.
-    Holders(Vec<u64>),
     /// The request is carried out.
     Done,
     /// Another worker has been given the tile. Nothing more is to be published from it.
@@ -238,7 +234,7 @@ pub enum Answer {
     Unreviewed(Bytes),
     /// The share of a core that the node has just spent on all but search.
     Vitals(f32),
-    /// The nodes that this one has tried to reach, and cannot.
+    /// The nodes that were down when this one last tried them.
     Unreached(Vec<NodeName>),
     /// The latest term that the replica knows of.
     Elsewhere(Term),

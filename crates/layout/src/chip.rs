@@ -18,7 +18,7 @@ const MAX_QUBITS: u32 = Site::MAX as u32;
 /// The part of a map on which routes are found. It takes milliseconds to make, so a job's circuits share it.
 pub struct Grid {
     /// The whole map.
-    pub(crate) pairs: Arc<Coupling>,
+    pub pairs: Arc<Coupling>,
     /// The qubits of those, rising.
     listed: Vec<u32>,
     /// Its largest connected part, or as much of that as a device may have.
@@ -55,6 +55,12 @@ fn largest_part(pairs: &[(u32, u32)]) -> Vec<u32> {
         Some(part)
     });
     parts.max_by_key(Vec::len).unwrap_or_default()
+}
+
+/// How many qubits a circuit of so many `qubits` has once it is placed on `pairs`.
+pub fn width_on(pairs: &Coupling, is_a_map: bool, qubits: u32) -> u32 {
+    let last = pairs.qubits().max().filter(|_| is_a_map);
+    last.map_or(qubits, |it| it.saturating_add(1))
 }
 
 impl Grid {
@@ -102,8 +108,7 @@ impl Grid {
 impl<'a> Chip<'a> {
     pub fn new(grid: &'a Grid, request: &Request) -> anyhow::Result<Self> {
         let qubits = request.input.frame.qubits();
-        let last = grid.listed.last().map(|it| it.saturating_add(1));
-        let width = last.filter(|_| request.is_on_a_map).unwrap_or(qubits);
+        let width = width_on(&grid.pairs, request.is_on_a_map, qubits);
         let sites = width.max(qubits);
         ensure!(
             sites <= MAX_QUBITS,

@@ -1,15 +1,18 @@
 //! A circuit as a router sees it, and the way back from a route to its gates.
 
-use std::collections::BTreeSet;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use regraft_check::{Move, Proved, busy_qubits, prove_steps};
-use regraft_circuit::{Circuit, Effects, Gate, Program, Relocation};
-use regraft_route::{self as route, Legs, Qubit, Site, Task, Trip, swaps_between};
+use regraft_circuit::{Circuit, Gate};
+use regraft_qasm::{Program, Relocation};
+use regraft_route::{self as route, Interaction, Legs, Qubit, Site, Task, Trip, swaps_between};
 use regraft_rules::Step;
+use regraft_search::Memory;
 
 use crate::Request;
 use crate::chip::Chip;
@@ -28,6 +31,10 @@ struct Stretch {
 /// See the module.
 pub(crate) struct Itinerary<'a> {
     program: &'a Program,
+    /// Its circuit with each `rzz` as two CNOTs, which may change places and merge with swaps.
+    expanded: Cow<'a, Circuit>,
+    /// The steps that lead there, and the number that they give each gate, unless that is its place.
+    expansion: (Vec<Step>, Vec<u32>),
     stretches: Vec<Stretch>,
     /// Those that interact, rising. The legs know each by its place here.
     pub qubits: Vec<u32>,
@@ -38,8 +45,15 @@ pub(crate) struct Itinerary<'a> {
     pub legs: Legs,
 }
 
-fn cut_out(program: &Program, gates: Range<usize>) -> Circuit {
-    program.circuit.gates[gates].iter().cloned().collect()
+fn cut_out(circuit: &Circuit, gates: Range<usize>) -> Circuit {
+    circuit.gates[gates].iter().cloned().collect()
+}
+
+/// Swaps whichever qubits are on two sites.
+fn swap(site_of: &mut [Site], [a, b]: [Site; 2]) {
+    for site in site_of.iter_mut().filter(|it| [a, b].contains(it)) {
+        *site = a + b - *site;
+    }
 }
 
 /// The control and the target of a gate, or of the gates in a statement of `file`.
@@ -52,7 +66,7 @@ fn pair_of(gate: &Gate, file: &Relocation) -> Option<[u32; 2]> {
 
 /// How many statements with a two-qubit gate follow the first of the measurements which end `input`.
 fn pairs_in_the_ending(input: &Program) -> anyhow::Result<usize> {
-    let (file, effects) = (Relocation::new(&input.frame)?, Effects::of(&input.frame));
+    let (file, effects) = (Relocation::new(&input.frame)?, input.frame.effects());
     let fences = input.circuit.gates.rsplit(|it| it.op.kind.is_gate()).next();
     let ending = (fences.into_iter().flatten())
         .skip_while(|gate| !effects.at(&gate.op).is_some_and(|it| it.measures));
@@ -60,18 +74,21 @@ fn pairs_in_the_ending(input: &Program) -> anyhow::Result<usize> {
 }
 
 impl<'a> Itinerary<'a> {
-    /// Gates of these `kinds` may change places where they commute.
-    pub fn new(
-        program: &'a Program,
-        kinds: Option<route::Kinds>,
-        chip: &Chip,
-    ) -> anyhow::Result<Self> {
-        let file = Relocation::new(&program.frame)?;
+    /// With the lemmas of a `memory`, gates may change places where they commute.
+    pub fn new(program: &'a Program, memory: Option<&Memory>, chip: &Chip) -> anyhow::Result<Self> {
+        let (file, kinds) = (
+            Relocation::new(&program.frame)?,
+            memory.and_then(Memory::routing_kinds),
+        );
         let may_commute = |gate: &Gate| {
             kinds.is_some_and(|it| [it.cnot, it.hadamard, it.rz, it.flip].contains(&gate.op.kind))
         };
+        let (expanded, expansion) = match memory.and_then(|it| it.expanded(&program.circuit)) {
+            Some((circuit, steps, numbers)) => (Cow::Owned(circuit), (steps, numbers)),
+            None => (Cow::Borrowed(&program.circuit), Default::default()),
+        };
         let mut interacts = vec![false; program.frame.qubits() as usize];
-        let gates = &program.circuit.gates;
+        let gates = &expanded.gates;
         let (mut stretches, mut end) = (Vec::new(), 0);
         let runs = gates.chunk_by(|a, b| may_commute(a) && may_commute(b));
         for run in runs.flat_map(|it| it.chunks(STRETCH_GATES)) {
@@ -81,7 +98,9 @@ impl<'a> Itinerary<'a> {
                 kinds.filter(|_| may_commute(&run[0])),
                 pair_of(&run[0], &file),
             ) {
-                (Some(kinds), _) => Task::new(&cut_out(program, gates.clone()), kinds, Vec::new()),
+                (Some(kinds), _) => {
+                    Task::new(&cut_out(&expanded, gates.clone()), kinds, Vec::new())
+                }
                 (None, Some(pair)) => Task::lone(pair.map(|it| it as Qubit)),
                 _ => continue,
             };
@@ -104,14 +123,16 @@ impl<'a> Itinerary<'a> {
         let mut legs = Legs::new(count);
         let number = |qubit: Qubit| qubits.partition_point(|&it| it < qubit.into()) as Qubit;
         stretches.iter().for_each(|it| legs.push(&it.task, number));
+        let statements = gates.iter().filter_map(|it| file.statement(&it.op));
+        let named = statements.flat_map(|it| it.qubits()).collect();
         Ok(Self {
             program,
+            expanded,
+            expansion,
             stretches,
             qubits,
             busy: busy_qubits(program),
-            named: (gates.iter().filter_map(|it| file.statement(&it.op)))
-                .flat_map(|it| it.qubits())
-                .collect(),
+            named,
             legs,
         })
     }
@@ -161,6 +182,45 @@ impl<'a> Itinerary<'a> {
         Some(swaps_between(&chip.grid.device, [&from, &to], rng))
     }
 
+    fn interactions(&self) -> impl Iterator<Item = &Interaction> {
+        self.stretches.iter().flat_map(|it| &it.task.interactions)
+    }
+
+    /// How many fewer two-qubit gates its circuit would have with each gadget as one `rzz`.
+    pub fn open_gadgets(&self) -> i64 {
+        self.interactions().filter(|it| it.is_rzz).count() as i64 - self.expansion.0.len() as i64
+    }
+
+    /// The numbers of the `interactions` in the order of `trip`, and whether each is written as one `rzz`. A gadget
+    /// is, unless it is bridged or the next swap merges with it.
+    fn order_of(&self, trip: &Trip, interactions: &[&Interaction]) -> Vec<(usize, bool)> {
+        let (mut order, mut site_of) = (Vec::<(usize, bool)>::new(), trip.start.clone());
+        // By site, the place in that order of its last interaction, unless a swap has followed.
+        let mut last = BTreeMap::<Site, usize>::new();
+        for &next in &trip.moves {
+            match next {
+                route::Move::Swap(a, b) => {
+                    if let [Some(at), Some(other)] = [a, b].map(|it| last.remove(&it))
+                        && at == other
+                    {
+                        order[at].1 = false;
+                    }
+                    swap(&mut site_of, [a, b]);
+                }
+                route::Move::Interact(number) | route::Move::Bridge(number, _) => {
+                    let own = interactions[number as usize];
+                    let sites = own.qubits.map(|it| site_of[self.place(it.into())]);
+                    last.extend(sites.map(|it| (it, order.len())));
+                    order.push((
+                        number as usize,
+                        own.is_rzz && matches!(next, route::Move::Interact(_)),
+                    ));
+                }
+            }
+        }
+        order
+    }
+
     /// The circuit in the order of `trip`, and that trip's swaps and bridges.
     pub fn along(
         &self,
@@ -168,19 +228,15 @@ impl<'a> Itinerary<'a> {
         request: &Request,
         chip: &Chip,
     ) -> anyhow::Result<(Proved, Vec<(u32, Move)>)> {
-        let order = Vec::from_iter(trip.moves.iter().filter_map(|next| match *next {
-            route::Move::Interact(number) | route::Move::Bridge(number, _) => Some(number as usize),
-            route::Move::Swap(..) => None,
-        }));
+        let interactions = Vec::from_iter(self.interactions());
+        let order = self.order_of(trip, &interactions);
         let (proved, spans) = self.sorted(&order, request)?;
         let number = |site| chip.grid.number(site);
         let mut ending = Some(pairs_in_the_ending(request.input)?).filter(|&it| it > 0);
         // A swap comes straight after the interaction before it, with which it may merge.
         let (mut moves, mut spans, mut end) = (Vec::new(), spans.into_iter(), 0);
         let mut site_of = trip.start.clone();
-        let interactions =
-            Vec::from_iter(self.stretches.iter().flat_map(|it| &it.task.interactions));
-        let mut interactions = order.iter().map(|&number| interactions[number]);
+        let mut interactions = order.iter().map(|&(number, _)| interactions[number]);
         for &next in &trip.moves {
             // No gate may follow the first of the final measurements, so all swaps come before it.
             if let Some(count) = ending.take_if(|it| *it == spans.len())
@@ -191,9 +247,7 @@ impl<'a> Itinerary<'a> {
             }
             if let route::Move::Swap(a, b) = next {
                 moves.push((end, Move::Swap([a, b].map(number))));
-                for site in site_of.iter_mut().filter(|it| [a, b].contains(it)) {
-                    *site = a + b - *site;
-                }
+                swap(&mut site_of, [a, b]);
                 continue;
             }
             let span = spans.next().expect("each interaction has one");
@@ -217,45 +271,52 @@ impl<'a> Itinerary<'a> {
     /// The circuit with its interactions in that `order`, and where the gates of each now stand.
     fn sorted(
         &self,
-        order: &[usize],
+        order: &[(usize, bool)],
         request: &Request,
     ) -> anyhow::Result<(Proved, Vec<Range<u32>>)> {
-        let (old, rules) = (&self.program.circuit, request.checker.library().rules());
-        let (mut circuit, mut steps, mut spans) = (Circuit::new(old.wires), Vec::new(), Vec::new());
-        let (mut numbered, mut copied) = (old.gates.len() as u32, 0);
+        let (old, rules) = (&*self.expanded, request.checker.library().rules());
+        let (mut steps, numbers) = (self.expansion.0.clone(), &self.expansion.1);
+        let number = |place: usize| numbers.get(place).copied().unwrap_or(place as u32);
+        let (mut circuit, mut spans) = (Circuit::new(old.wires), Vec::new());
+        // Each step so far has consumed one gate.
+        let (mut numbered, mut copied) = ((old.gates.len() + steps.len()) as u32, 0);
         for Stretch { gates, task } in &self.stretches {
             (circuit.gates).extend_from_slice(&old.gates[copied..gates.start]);
             copied = gates.end;
             let (offset, first) = (circuit.gates.len() as u32, spans.len());
-            let stretch = cut_out(self.program, gates.clone());
-            if let [only] = &task.interactions[..] {
+            let stretch = cut_out(old, gates.clone());
+            if let [only] = &task.interactions[..]
+                && !order[first].1
+            {
                 let last = only.gadget.map_or(only.gate, |[_, second]| second);
                 spans.push(offset + only.gate..offset + last + 1);
                 circuit.gates.extend(stretch.gates);
                 continue;
             }
-            let order = (order[first..][..task.interactions.len()].iter()).map(|it| it - first);
+            let order =
+                (order[first..][..task.interactions.len()].iter()).map(|it| (it.0 - first, it.1));
             let sorted = request.memory.sorted((&stretch, task), order.clone());
             let (sorted, own_steps) = sorted.context("its route could not be proved")?;
             let made = numbered;
             for Step { rule, anchor } in own_steps {
                 let late = anchor.checked_sub(gates.len() as u32);
-                let anchor = late.map_or(gates.start as u32 + anchor, |it| made + it);
+                let anchor =
+                    late.map_or_else(|| number(gates.start + anchor as usize), |it| made + it);
                 numbered += rules[rule.0 as usize].right.len() as u32;
                 steps.push(Step { rule, anchor });
             }
             let mut cnots = (offset..).zip(&sorted.gates).filter(|it| it.1.arity() == 2);
             let mut next = || cnots.next().expect("no CNOT has gone").0;
-            for number in order {
-                let start = next();
-                spans.push(start..task.interactions[number].gadget.map_or(start, |_| next()) + 1);
+            for (number, is_whole) in order {
+                let (start, gadget) = (next(), task.interactions[number].gadget);
+                spans.push(start..gadget.filter(|_| !is_whole).map_or(start, |_| next()) + 1);
             }
             circuit.gates.extend(sorted.gates);
         }
         circuit.gates.extend_from_slice(&old.gates[copied..]);
         let proof = match steps.is_empty() {
             true => Vec::new(),
-            false => prove_steps(request.checker, old, &steps)?,
+            false => prove_steps(request.checker, &self.program.circuit, &steps)?,
         };
         Ok((Proved { proof, circuit }, spans))
     }

@@ -21,12 +21,13 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
 use regraft_check::{Checker, Proved, Routing, pack_layout, without_swaps};
-use regraft_circuit::{Circuit, Coupling, Program, Relocation};
+use regraft_circuit::{Circuit, Coupling};
+use regraft_qasm::{Program, Relocation};
 use regraft_route::{Terms, embed};
 use regraft_search::Memory;
 
 use crate::chip::Chip;
-pub use crate::chip::Grid;
+pub use crate::chip::{Grid, width_on};
 use crate::itinerary::Itinerary;
 pub use crate::natives::NativeRoute;
 use crate::pace::Pace;
@@ -63,8 +64,8 @@ pub struct Plan {
     pub block: Vec<u8>,
     /// About how many gates the placed circuit has.
     pub gates: usize,
-    /// The cheapest form of the input that was met and that lies on the pairs with no qubit moved.
-    pub unmoved: Option<Circuit>,
+    /// The fewest two-qubit gates of any form of the input that was met and that lies on the pairs with no qubit moved.
+    pub unmoved: Option<i64>,
 }
 
 impl Request<'_> {
@@ -72,7 +73,7 @@ impl Request<'_> {
     /// round, they too must keep to the directions.
     pub fn renaming(&self, allowance: Allowance, turns_gates: bool) -> Option<Routing> {
         let chip = Chip::new(self.grid?, self).ok()?;
-        let itinerary = Itinerary::new(self.input, self.memory.routing_kinds(), &chip).ok()?;
+        let itinerary = Itinerary::new(self.input, Some(self.memory), &chip).ok()?;
         let work = match self.holds_gates {
             true => EMBEDDING_WORK,
             false => (Pace::new(allowance).tries()).clamp(LEAST_EMBEDDING_WORK, EMBEDDING_WORK),
@@ -86,16 +87,44 @@ impl Request<'_> {
         })
     }
 
+    /// See [`Plan::unmoved`]. Where a route would write a gadget as one `rzz`, it counts as one.
+    fn unmoved(
+        &self,
+        rivals: &[rivals::Rival],
+        chip: Option<&Chip>,
+        prover: Option<&Memory>,
+    ) -> Option<i64> {
+        let (library, circuits) = (self.checker.library(), rivals.iter().map(|it| &it.circuit));
+        let lies_on_pairs = |circuit: &&Circuit| {
+            (self.grid).is_none_or(|it| Coupling::of_circuit(*circuit).pairs_beyond(&it.pairs) == 0)
+        };
+        let cheapest =
+            (circuits.filter(lies_on_pairs)).min_by_key(|it| library.gate_set().cost_of(*it))?;
+        let has_rzz = prover
+            .and_then(Memory::routing_kinds)
+            .is_some_and(|it| it.has_rzz);
+        let gadgets = chip.filter(|_| has_rzz).and_then(|chip| {
+            let (circuit, frame) = (cheapest.clone(), self.input.frame.clone());
+            Some(
+                Itinerary::new(&Program { circuit, frame }, prover, chip)
+                    .ok()?
+                    .open_gadgets(),
+            )
+        });
+        let written = library.written(cheapest, &Default::default());
+        Some(library.gate_set().cost_of(&written).two_qubit - gadgets.unwrap_or(0))
+    }
+
     /// The cheapest placement that the `allowance` finds. It may overrun that for its first.
     pub fn plan(&self, allowance: Allowance) -> anyhow::Result<Plan> {
         let (gate_set, pace) = (self.checker.library().gate_set(), Pace::new(allowance));
         Relocation::new(&self.input.frame)?;
         let keeps_order = pace.is_late() && self.input.circuit.gates.len() < SMALL_GATES;
-        let kinds = self.memory.routing_kinds().filter(|_| !keeps_order);
+        let prover = Some(self.memory).filter(|_| !keeps_order);
         let chip = self.grid.map(|it| Chip::new(it, self)).transpose()?;
         if let Some(chip) = &chip {
             // What does not fit is refused before any search.
-            chip.layout(&Itinerary::new(self.input, kinds, chip)?, &[])?;
+            chip.layout(&Itinerary::new(self.input, prover, chip)?, &[])?;
         }
         let rivals = rivals::of(self, &pace)?;
         let unswap = |rival: &rivals::Rival| {
@@ -108,18 +137,14 @@ impl Request<'_> {
         };
         let unrouted = anyhow::Result::<Vec<_>>::from_par_iter(rivals.par_iter().map(unswap))?;
         let (unrouted, wires_of): (Vec<_>, Vec<_>) = unrouted.into_iter().unzip();
-        let lies_on_pairs = |circuit: &&Circuit| {
-            let mut own = Coupling::of_circuit(circuit).pairs().into_iter();
-            (self.grid).is_none_or(|it| own.all(|(a, b)| it.pairs.allows(a, b)))
-        };
+        let unmoved = self.unmoved(&rivals, chip.as_ref(), prover);
         let pack = |winner: usize, second: Proved, routing: Routing| {
             let gates = second.circuit.gates.len() + 3 * routing.moves.len();
             let circuits = [rivals[winner].proved()?, second];
-            let unmoved = rivals.iter().map(|it| &it.circuit).filter(lies_on_pairs);
             Ok(Plan {
                 block: pack_layout(circuits, &wires_of[winner], &routing)?,
                 gates,
-                unmoved: unmoved.min_by_key(|it| gate_set.cost_of(it)).cloned(),
+                unmoved,
             })
         };
         let as_it_is = |winner: usize| Proved {
@@ -133,7 +158,7 @@ impl Request<'_> {
             let routing = Routing::none(self.input.frame.qubits(), false);
             return pack(winner, as_it_is(winner), routing);
         };
-        let itineraries = (unrouted.iter()).map(|it| Itinerary::new(it, kinds, &chip));
+        let itineraries = (unrouted.iter()).map(|it| Itinerary::new(it, prover, &chip));
         let itineraries = anyhow::Result::<Vec<_>>::from_iter(itineraries)?;
         let (winner, second, moves, start) = if self.holds_gates || gate_set.kind("cx").is_none() {
             let rng = &mut SmallRng::seed_from_u64(self.seed);

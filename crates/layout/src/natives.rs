@@ -12,9 +12,8 @@ use std::ops::Range;
 
 use anyhow::{Context, ensure};
 use regraft_check::{Move, Proved, Routing, pack_layout};
-use regraft_circuit::{
-    Circuit, Directions, Effects, Gate, GateSet, NativeCalls, Program, read_qasm,
-};
+use regraft_circuit::{Circuit, Directions, Gate, GateSet};
+use regraft_qasm::{NativeCalls, Program, read_qasm};
 
 use crate::chip::Chip;
 use crate::itinerary::Itinerary;
@@ -129,7 +128,7 @@ fn among_folded(routing: &Routing, calls: &[Call]) -> Routing {
 /// Does [`put_off_last_fences`] in both readings, if any such fence comes before a two-qubit gate.
 fn put_off_measurements(input: &mut Program, natives: &mut NativeCalls) -> bool {
     let (old, mut new) = (&input.circuit.gates, input.circuit.clone());
-    put_off_last_fences(&mut new, &Effects::of(&input.frame));
+    put_off_last_fences(&mut new, &input.frame.effects());
     let last = old
         .iter()
         .rposition(|it| it.op.kind.is_gate() && it.arity() == 2);
@@ -144,7 +143,7 @@ fn put_off_measurements(input: &mut Program, natives: &mut NativeCalls) -> bool 
     }
     put_off_last_fences(
         &mut natives.program.circuit,
-        &Effects::of(&natives.program.frame),
+        &natives.program.frame.effects(),
     );
     input.circuit = new;
     true

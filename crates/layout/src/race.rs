@@ -28,6 +28,8 @@ const WORK_A_TRY: u64 = 3;
 const START_PART: u64 = 300;
 /// An entry's layout is routed to and fro so many times, and the best is kept.
 const RETURNS: usize = 2;
+/// With no more `cx` than this a route is quick, so a circuit gets its first one even after a stop.
+const QUICK_CNOTS: u64 = 20_000;
 
 /// A rival's number, and a way through it.
 type Entry = (usize, Trip);
@@ -140,10 +142,11 @@ impl Race<'_> {
     }
 
     fn route(&self, legs: &Legs, start: &[Site], width: usize, is_needed: bool) -> Option<Trip> {
+        let is_quick = legs.cnots() <= QUICK_CNOTS;
         legs.route(&self.chip.grid.device, start, width, |work, moves| {
             self.pace.spend(work / WORK_A_TRY);
             moves <= self.pace.allowance.gates / SWAP_COST as usize
-                && (!self.pace.is_late() || is_needed && !self.pace.is_stopped())
+                && (!self.pace.is_late() || is_needed && (is_quick || !self.pace.is_stopped()))
         })
     }
 }

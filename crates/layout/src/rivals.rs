@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use rayon::prelude::*;
-use regraft_check::{Chosen, Ledger, MemoryShelf, Proved, write_proof};
+use regraft_check::{Chosen, Ledger, MemoryShelf, Proved, write_proof_with_input};
 use regraft_circuit::{Circuit, Coupling, Effects, in_written_order};
 use regraft_diff::{Selection, Tile};
 use regraft_search::{Budget, Effort, Searcher};
@@ -26,6 +26,15 @@ const MEMORY_FACTOR: usize = 30;
 /// A search with more steps is not taken, since its proof might not fit in a column.
 const MAX_STEPS: usize = 20_000_000;
 
+/// What one search is for.
+#[derive(Clone, Copy, PartialEq)]
+enum Aim {
+    Fewest,
+    OwnPairs,
+    /// With each `rzz` as two.
+    FewestCnots,
+}
+
 /// A circuit that is equal to the input, with its measurements in that order.
 pub(crate) struct Rival {
     pub circuit: Circuit,
@@ -39,7 +48,7 @@ impl Rival {
         if let Some((ledger, selections)) = &self.history {
             let mut chosen = Chosen::new(ledger);
             (selections.iter()).try_for_each(|it| chosen.apply(ledger, it).map(drop))?;
-            write_proof(ledger, &chosen, &mut proof)?;
+            write_proof_with_input(ledger, &chosen, &mut proof)?;
         }
         Ok(Proved { proof, circuit })
     }
@@ -47,15 +56,17 @@ impl Rival {
 
 /// The input comes first.
 pub(crate) fn of(request: &Request, pace: &Pace) -> anyhow::Result<Vec<Rival>> {
-    let (input, effects) = (&request.input.circuit, Effects::of(&request.input.frame));
-    let mut couplings = Vec::new();
+    let (input, effects) = (&request.input.circuit, request.input.frame.effects());
+    let mut aims = Vec::new();
     let most_gates = MAX_GATES.min(pace.allowance.gates / MEMORY_FACTOR);
     if !request.holds_gates && input.gates.len() <= most_gates && !pace.is_late() {
-        couplings.push(None);
-        couplings.extend((request.grid).map(|_| Some(Arc::new(Coupling::of_circuit(input)))));
+        let has_rzz = (request.memory.routing_kinds()).is_some_and(|it| it.has_rzz);
+        aims.push(Aim::Fewest);
+        aims.extend(request.grid.map(|_| Aim::OwnPairs));
+        aims.extend(request.grid.filter(|_| has_rzz).map(|_| Aim::FewestCnots));
     }
-    let count = couplings.len();
-    let searches = (couplings.into_par_iter()).map(|it| search(request, it, pace, count));
+    let count = aims.len();
+    let searches = (aims.into_par_iter()).map(|it| search(request, it, pace, count));
     let mut rivals = vec![Rival {
         circuit: input.clone(),
         history: None,
@@ -71,12 +82,7 @@ pub(crate) fn of(request: &Request, pace: &Pace) -> anyhow::Result<Vec<Rival>> {
 }
 
 /// One of `count` searches.
-fn search(
-    request: &Request,
-    coupling: Option<Arc<Coupling>>,
-    pace: &Pace,
-    count: usize,
-) -> anyhow::Result<Vec<Rival>> {
+fn search(request: &Request, aim: Aim, pace: &Pace, count: usize) -> anyhow::Result<Vec<Rival>> {
     let (began, allowance) = (Instant::now(), pace.allowance);
     let turns = count.div_ceil(rayon::current_num_threads());
     let time = (allowance.time).map(|it| it.mul_f64(SHARE / turns as f64));
@@ -90,7 +96,8 @@ fn search(
     let mut chosen = Chosen::new(&ledger);
     let mut searcher = Searcher::new(Arc::new(request.memory.fresh()), request.seed);
     let gates = chosen.snapshot(&ledger)?;
-    let mut tile = searcher.open(Tile { gates }, coupling, Effort::default());
+    let coupling = (aim == Aim::OwnPairs).then(|| Coupling::of_circuit(&gates.circuit).into());
+    let mut tile = searcher.open(Tile::from(gates), coupling, Effort::default());
     tile.set_whole(true);
     let (mut selections, mut circuits) = (Vec::new(), Vec::new());
     let (mut done, mut steps) = (0.0, 0);
@@ -102,6 +109,9 @@ fn search(
             credits: u32::MAX,
             stop: allowance.stop,
         };
+        if aim == Aim::FewestCnots && stop == STOPS[0] {
+            tile.keep_to_cnots(&mut searcher, budget);
+        }
         pace.spend(tile.improve(&mut searcher, budget));
         let harvest = tile.harvest(&mut searcher, u32::MAX);
         steps += (harvest.diffs.iter().map(|it| it.rewrite.steps().len())).sum::<usize>();

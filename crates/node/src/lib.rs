@@ -6,7 +6,6 @@
 
 #![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod catalogue;
 mod client;
 mod cluster;
 mod host;
@@ -14,22 +13,30 @@ pub mod memory_limit;
 mod metrics;
 mod network;
 mod protocol;
+mod spec;
 mod status;
-mod testimony;
 #[doc(hidden)]
 pub mod testing;
 mod transport;
 
 pub use bytes::Bytes;
-pub use catalogue::{Catalogue, GroupSpec, Job, Listing};
-pub use client::{Berth, Borrowed, Client};
+pub use client::{Borrowed, Client};
 pub use cluster::{
-    Cluster, ClusterError, DEFAULT_PORT, MAX_NODES, Member, NodeName, parse_hosts, storing_machines,
+    Address, Cluster, ClusterError, DEFAULT_PORT, MAX_NODES, Member, NodeName, parse_hosts,
+    storing_machines,
 };
 pub use futures_util::future::BoxFuture;
-pub use host::{GroupHandle, Host, Service, StartError};
+#[doc(hidden)]
+pub use host::check_seats_file;
+pub use host::membership::{Import, Startup};
+#[doc(hidden)]
+pub use host::membership::{check_member_file, sample_member_files};
+pub use host::room::{plain_replica_bytes, replica_bytes};
+pub use host::{GroupHandle, Host, Service, StartError, jobs_to_undelete, remove_group_folder};
 pub use protocol::Error;
-pub use status::{Diffs, GroupStatus, HeldGroup, Holdings, NodeStatus, Reading};
+pub use regraft_control::{Kind, Purpose, Seating};
+pub use spec::GroupSpec;
+pub use status::{ControlStatus, GroupStatus, Holdings, NodeStatus, Reading};
 pub use transport::MAX_MESSAGE_BYTES;
 #[doc(hidden)]
 pub use transport::fuzz;

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
+use regraft_runtime::simulator::unless_simulated;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// A process is short of memory when less than one part in this many of its limit is left.
@@ -23,14 +24,14 @@ pub fn mapped_bytes() -> Option<u64> {
 /// Its limits on address space and on data.
 fn own_limits() -> [Option<u64>; 2] {
     let soft = |resource| Some(getrlimit(resource).ok()?.0).filter(|&it| it != RLIM_INFINITY);
-    [Resource::RLIMIT_AS, Resource::RLIMIT_DATA].map(soft)
+    [Resource::RLIMIT_AS, Resource::RLIMIT_DATA].map(|it| unless_simulated(|| soft(it)))
 }
 
 /// Its share, as one of so many `sharers`, of the machine's memory, or of its control group's limit.
 /// It shares a control group only if that has others in it. Swap does not count, since what is
 /// swapped out is not resident.
 pub fn resident_bytes(sharers: u64) -> Option<u64> {
-    let mut system = System::new().ok()?;
+    let mut system = unless_simulated(|| System::new().ok())?;
     system.refresh_memory();
     let machine = Some(system.total_memory()).filter(|&bytes| bytes > 0)?;
     let group = group_bytes(&mut system, sharers);

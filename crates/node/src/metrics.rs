@@ -10,9 +10,10 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
+use regraft_consensus::Role;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{GroupStatus, Host, NodeStatus, Reading};
+use crate::{ControlStatus, GroupStatus, Host, NodeStatus, Reading};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -45,6 +46,7 @@ fn render(status: NodeStatus) -> String {
     let groups = status.groups.iter().flat_map(group_readings).chain(stopped);
     for reading in node_readings(&status)
         .into_iter()
+        .chain(control_readings(&status.control))
         .chain(groups)
         .chain(status.readings)
     {
@@ -73,6 +75,26 @@ fn node_readings(status: &NodeStatus) -> [Reading; 9] {
         Reading::counter("sent_bytes", "Bytes sent, before encryption.", status.sent_bytes as f64),
         Reading::counter("received_bytes", "Bytes received, after decryption.", status.received_bytes as f64),
     ]
+}
+
+/// Only the leader has those of the whole cluster.
+#[rustfmt::skip]
+fn control_readings(ControlStatus { log, health, .. }: &ControlStatus) -> Vec<Reading> {
+    let votes = matches!(log.role, Role::Leader | Role::Follower);
+    let mut readings = vec![
+        Reading::gauge("control_leader", "1 if the node leads control.", (log.role == Role::Leader).into()),
+        Reading::gauge("control_voter", "1 if it votes there, and has caught up.", votes.into()),
+    ];
+    readings.extend(health.iter().flat_map(|health| [
+        Reading::gauge("control_voters", "Voters of control, up or not.", log.voters.len() as f64),
+        Reading::gauge("control_term", "Rises with each election.", log.term as f64),
+        Reading::gauge("short_groups", "Groups that lack a caught-up replica.", health.short_groups as f64),
+        Reading::gauge("groups_without_majority", "Groups that cannot save.", health.groups_without_majority as f64),
+        Reading::gauge("groups_in_one_zone", "Groups with most replicas in one zone.", health.groups_in_one_zone as f64),
+        Reading::gauge("repairs", "Replicas that are being copied.", health.repairs as f64),
+        Reading::gauge("lacking_zones", "Zones with no storing node up.", health.lacking_zones.len() as f64),
+    ]));
+    readings
 }
 
 fn replica_ready(is_caught_up: bool) -> Reading {
@@ -150,7 +172,7 @@ mod tests {
 
     #[test]
     fn a_stale_or_stopped_replica_is_not_ready_and_nor_is_its_node() {
-        let id = GroupId::CATALOGUE;
+        let id = GroupId([0; 16]);
         let readiness = |stale: Option<bool>| {
             let running = stale.map(|stale| GroupStatus {
                 ready: true,

@@ -1,73 +1,67 @@
 //! One process's links to the nodes of a cluster.
 
-use std::fs::Metadata;
-use std::os::unix::fs::MetadataExt;
-use std::sync::Arc;
+mod control;
+mod directory;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::Handle;
-use regraft_runtime::time::Instant;
+use tokio::time::{sleep, timeout};
 
+pub(crate) use self::control::{Channel, Line, Lines};
+use self::directory::Directory;
 use crate::cluster::{Keys, Role};
+use crate::host::membership::Ask;
 use crate::transport::{Health, Link, Traffic};
-use crate::{Cluster, ClusterError, Member, NodeName};
+use crate::{Address, Cluster, ClusterError, Member, NodeName};
+
+/// How often control is asked for the nodes that do not answer. It is this for each node of the cluster,
+/// and no less than the second, so that a dead zone costs the leader 200 calls a second at most.
+const SEARCH_GAP: (Duration, Duration) = (Duration::from_millis(5), Duration::from_secs(1));
 
 pub(crate) struct Network {
     pub keys: Keys,
     pub traffic: Arc<Traffic>,
     pub runtime: Handle,
-    file: Arc<Mutex<ClusterFile>>,
+    pub control: Arc<regraft_controller::Link>,
+    pub lines: Arc<Lines>,
+    dialer: Arc<Dialer>,
     links: Mutex<HashMap<NodeName, Arc<Link>>>,
 }
 
-/// How soon a changed file that could not be used is read again.
-const REREAD_PAUSE: Duration = Duration::from_millis(if cfg!(test) { 20 } else { 500 });
-
-/// What changes when a file is written, replaced, or made readable.
-type Stamp = (u64, u64, i64, i64);
-
-/// The cluster file, read again when it changes, so that nodes can be added to a running cluster.
-struct ClusterFile {
-    cluster: Arc<Cluster>,
-    /// The file's when it was last read.
-    stamp: Option<Stamp>,
-    /// When that was, if it was of no use.
-    failed: Option<Instant>,
+/// All that it takes to make a link.
+struct Dialer {
+    cluster_id: String,
+    keys: Keys,
+    traffic: Arc<Traffic>,
+    runtime: Handle,
+    directory: Mutex<Directory>,
 }
 
-impl ClusterFile {
-    fn new(cluster: &Cluster) -> Self {
-        Self {
-            cluster: Arc::new(cluster.clone()),
-            stamp: None,
-            failed: None,
-        }
+impl Dialer {
+    fn dial(self: &Arc<Self>, node: &NodeName, said: Option<Address>) -> Arc<Link> {
+        let (dialer, name) = (self.clone(), node.clone());
+        Link::new(
+            self.full_name(node),
+            self.size(),
+            Box::new(move || dialer.directory.lock().addresses(&name, said.as_ref())),
+            self.keys.clone(),
+            self.traffic.clone(),
+            self.runtime.clone(),
+        )
     }
 
-    fn current(&mut self) -> Arc<Cluster> {
-        let stamp = |file: Metadata| (file.ino(), file.len(), file.ctime(), file.ctime_nsec());
-        let stamp = self.cluster.path().metadata().ok().map(stamp);
-        let is_changed = std::mem::replace(&mut self.stamp, stamp) != stamp;
-        let is_due = self.failed.is_some_and(|at| at.elapsed() >= REREAD_PAUSE);
-        if stamp.is_some() && (is_changed || is_due) {
-            let outcome = self.read();
-            self.failed = outcome.is_err().then(Instant::now);
-            if let (Err(cause), true) = (outcome, is_changed) {
-                tracing::warn!(%cause, "ignoring the changed cluster file");
-            }
-        }
-        self.cluster.clone()
+    fn full_name(&self, node: &NodeName) -> String {
+        format!("{node} of cluster {}", self.cluster_id)
     }
 
-    fn read(&mut self) -> Result<(), ClusterError> {
-        let cluster = Cluster::load(self.cluster.path())?;
-        if cluster.id() != self.cluster.id() {
-            return Err(ClusterError::at(cluster.path(), "it is another cluster's"));
-        }
-        self.cluster = Arc::new(cluster);
-        Ok(())
+    fn size(&self) -> usize {
+        let mut directory = self.directory.lock();
+        (directory.members).unwrap_or_else(|| directory.cluster().members().len())
     }
 }
 
@@ -75,56 +69,138 @@ impl Network {
     /// Loads the key of `role`. Must be called within a runtime.
     pub fn new(cluster: &Cluster, role: Role) -> Result<Arc<Self>, ClusterError> {
         raise_open_file_limit();
-        Ok(Arc::new(Self {
+        let dialer = Arc::new(Dialer {
+            cluster_id: cluster.id().into(),
             keys: cluster.keys(role)?,
             traffic: Arc::default(),
             runtime: Handle::current(),
-            file: Arc::new(Mutex::new(ClusterFile::new(cluster))),
+            directory: Mutex::new(Directory::new(cluster)),
+        });
+        let lines = Lines::new(dialer.clone());
+        let contacts = cluster.contacts();
+        // A node must be able to join a cluster that is smaller than its file says.
+        let machines = match role {
+            Role::Client => crate::storing_machines(cluster.members()),
+            Role::Node => 0,
+        };
+        let network = Arc::new(Self {
+            keys: dialer.keys.clone(),
+            traffic: dialer.traffic.clone(),
+            runtime: dialer.runtime.clone(),
+            control: regraft_controller::Link::new(Channel(lines.clone(), Ask::Leader), contacts)
+                .expecting(machines)
+                .into(),
+            lines,
+            dialer,
             links: Mutex::default(),
-        }))
+        });
+        network
+            .runtime
+            .spawn(seek_silent_nodes(Arc::downgrade(&network)));
+        Ok(network)
     }
 
     pub fn cluster(&self) -> Arc<Cluster> {
-        self.file.lock().current()
+        self.dialer.directory.lock().cluster()
+    }
+
+    /// About how many nodes there are.
+    pub fn size(&self) -> usize {
+        self.dialer.size()
+    }
+
+    pub fn learn_size(&self, members: usize) {
+        self.dialer.directory.lock().members = Some(members);
+    }
+
+    /// Takes control's word for where `node` is.
+    pub fn learn(&self, node: &NodeName, address: Address) {
+        let has_moved = self.dialer.directory.lock().learn(node, address);
+        if has_moved && let Some(link) = self.links.lock().get(node) {
+            link.redial();
+        }
+    }
+
+    /// Takes anyone's word for where `node` is, unless it has had one.
+    pub fn suggest(&self, node: &NodeName, address: Address) {
+        (self.dialer.directory.lock().learnt.entry(node.clone())).or_insert(address);
+    }
+
+    /// Does [`Network::learn`] from text. What cannot be read is passed over, since nothing can be reached by it.
+    pub fn learn_text(&self, node: &str, address: &str) {
+        if let (Ok(node), Ok(address)) = (node.parse(), address.parse()) {
+            self.learn(&node, address);
+        }
+    }
+
+    /// All that it has been told so.
+    pub fn learnt(&self) -> BTreeMap<NodeName, Address> {
+        self.dialer.directory.lock().learnt.clone()
     }
 
     /// The link to `node`, which connects when it is first used.
     pub fn link(&self, node: &NodeName) -> Arc<Link> {
-        let make = || {
-            let (file, name) = (self.file.clone(), node.clone());
-            let locate = move || {
-                let cluster = file.lock().current();
-                address(&cluster, &name)
-            };
-            let (keys, traffic) = (self.keys.clone(), self.traffic.clone());
-            Link::new(
-                self.full_name(node),
-                self.cluster().members().len(),
-                Box::new(locate),
-                keys,
-                traffic,
-                self.runtime.clone(),
-            )
-        };
-        self.links
-            .lock()
-            .entry(node.clone())
-            .or_insert_with(make)
-            .clone()
+        let mut links = self.links.lock();
+        let link = links.entry(node.clone());
+        link.or_insert_with(|| self.dialer.dial(node, None)).clone()
+    }
+
+    /// The same, after asking control for a node of which no address is known.
+    pub async fn find(&self, node: &NodeName) -> Arc<Link> {
+        let is_new = !self.links.lock().contains_key(node);
+        if is_new
+            && self
+                .dialer
+                .directory
+                .lock()
+                .addresses(node, None)
+                .is_empty()
+        {
+            self.seek(vec![node.to_string()]).await;
+        }
+        self.link(node)
+    }
+
+    async fn seek(&self, nodes: Vec<String>) {
+        if let Ok(Ok(found)) = timeout(SEARCH_GAP.1, self.control.find(nodes)).await {
+            found
+                .iter()
+                .for_each(|(node, address)| self.learn_text(node, address));
+        }
+    }
+
+    /// A connection to `node` that nothing else shares.
+    pub fn line(&self, node: &NodeName) -> Line {
+        Line(self.dialer.dial(node, None))
     }
 
     /// What `node` answers to. Clusters may share their keys, and their nodes' names.
     pub fn full_name(&self, node: &NodeName) -> String {
-        format!("{node} of cluster {}", self.file.lock().cluster.id())
+        self.dialer.full_name(node)
     }
 
-    /// Ends the connections to the nodes that `new` has at another address than `old`, or not at all.
+    /// Ends the connections to the nodes that `new` has at another address than `old`.
     pub fn redial_moved(&self, old: &Cluster, new: &Cluster) {
+        let address =
+            |cluster: &Cluster, node: &NodeName| cluster.member(node).map(Member::address);
+        let has_moved = |node: &NodeName| {
+            address(old, node)
+                .zip(address(new, node))
+                .is_some_and(|it| it.0 != it.1)
+        };
         for (node, link) in self.links.lock().iter() {
-            if address(old, node) != address(new, node) {
+            if has_moved(node) {
                 link.redial();
             }
         }
+        self.lines.redial(has_moved);
+    }
+
+    /// The nodes that were down when they were last tried.
+    pub fn silent(&self) -> Vec<NodeName> {
+        let links = self.links.lock();
+        let silent = links.iter().filter(|it| it.1.health() == Health::Down);
+        silent.map(|it| it.0.clone()).collect()
     }
 
     /// What is known of `node`, without contacting it.
@@ -136,8 +212,17 @@ impl Network {
     }
 }
 
-fn address(cluster: &Cluster, node: &NodeName) -> Option<(String, u16)> {
-    cluster.member(node).map(Member::address)
+/// Asks control where the nodes are that are needed and do not answer, for as long as `network` is used.
+async fn seek_silent_nodes(network: Weak<Network>) -> Option<()> {
+    loop {
+        let size = network.upgrade()?.size() as u32;
+        sleep(SEARCH_GAP.1.max(SEARCH_GAP.0 * size)).await;
+        let network = network.upgrade()?;
+        let silent = Vec::from_iter(network.silent().iter().map(NodeName::to_string));
+        if !silent.is_empty() {
+            network.seek(silent).await;
+        }
+    }
 }
 
 /// The usual soft limit of 1,024 is less than a large cluster's connections and replicas need.

@@ -1,13 +1,13 @@
 //! What nodes and clients say to each other.
 
 use bytes::Bytes;
-use regraft_store::{
-    BlobId, Cursor, GroupId, Message, Refusal, Request, Response, Seat, StartId, Wire,
-};
+use regraft_control::{Refusal as ControlRefusal, Seating};
+use regraft_controller::Error as ControlError;
+use regraft_store::{GroupId, Message, Refusal, Request, Response, Seat, Wire};
 use serde::{Deserialize, Serialize};
 
-use crate::testimony::Testimony;
-use crate::{GroupStatus, HeldGroup, Listing, Member, NodeName, NodeStatus};
+use crate::host::membership::{Ask, Told};
+use crate::{GroupStatus, NodeName, NodeStatus};
 
 /// Why a client's request was not carried out, or is not known to have been.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -48,24 +48,21 @@ pub enum Error {
         /// What went wrong.
         cause: String,
     },
-    /// A new group would not fit in the memory of a node that it cannot do without.
-    #[error(
-        "{node} lacks the memory: this needs about {} MiB there, and {} of the {} MiB that it can spare \
-         are taken. Use more or larger machines, or run fewer circuits at once",
-        .needed.div_ceil(1 << 20), .taken >> 20, .capacity >> 20
-    )]
-    NoRoom {
-        /// The node.
-        node: NodeName,
-        /// The bytes that the group needs.
-        needed: u64,
-        /// Those that its other groups have.
-        taken: u64,
-        /// Those that it has for all.
-        capacity: u64,
-        /// Whether the unfinished groups that have their input leave enough. The rest may be given back.
-        may_pass: bool,
-    },
+    /// Control has refused, or has no leader within reach.
+    #[error(transparent)]
+    Control(ControlError),
+    /// The last node that was asked has the group's job hidden. Only control knows whether it still is.
+    #[error("the node takes the job for deleted")]
+    Hidden,
+}
+
+impl From<ControlError> for Error {
+    fn from(error: ControlError) -> Self {
+        match error {
+            ControlError::Refused(ControlRefusal::NoSuchJob) => Self::Deleted,
+            other => Self::Control(other),
+        }
+    }
 }
 
 /// Why a node that does not speak this version of the protocol cannot be reached.
@@ -78,15 +75,24 @@ fn list(nodes: &[NodeName]) -> String {
 impl Error {
     /// Whether the same request will fail again, whichever replica is asked and whenever.
     pub fn is_permanent(&self) -> bool {
+        use ControlRefusal::{NoRoom, NoSpace, TooFewMachines, Unfit};
+
+        if let Self::Control(ControlError::Refused(refusal)) = self {
+            return !matches!(refusal, NoRoom(_) | NoSpace(_) | TooFewMachines(_) | Unfit);
+        }
         matches!(
             self,
             Self::Refused(Refusal::Invalid(_) | Refusal::Halted)
                 | Self::Deleted
                 | Self::Protocol(_)
-                | Self::NoRoom {
-                    may_pass: false,
-                    ..
-                }
+        )
+    }
+
+    /// Whether too few nodes have the memory for a new group, for now.
+    pub fn lacks_memory(&self) -> bool {
+        matches!(
+            self,
+            Self::Control(ControlError::Refused(ControlRefusal::NoRoom(_)))
         )
     }
 
@@ -96,7 +102,7 @@ impl Error {
     }
 
     /// The same error, naming the `nodes` that are down if they may be to blame.
-    pub fn blaming(self, nodes: Vec<NodeName>) -> Self {
+    pub(crate) fn blaming(self, nodes: Vec<NodeName>) -> Self {
         match self {
             Self::Refused(Refusal::Unknown | Refusal::NoQuorum)
             | Self::Unreachable { .. }
@@ -118,86 +124,49 @@ impl Error {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Call {
-    /// Answered by [`Answer::Start`].
-    Start,
-    /// Opens a new group and passes it [`Request::Found`]. Answered by [`Answer::Store`].
-    Found(Listing, Vec<StartId>),
     /// Answered by [`Answer::Store`].
     Store(GroupId, Request),
-    /// Waits a while for the catalogue to have notes after the cursor, and then is
-    /// [`Request::Notes`] in a [`Call::Catalogue`] of so many seats. Answered by [`Answer::Store`].
-    AwaitCatalogue(usize, Option<Cursor>),
     /// Answered by [`Answer::Service`].
     Service(GroupId, Bytes),
     /// Answered by [`Answer::Status`].
     Status,
     /// Answered by [`Answer::GroupStatus`].
     GroupStatus(GroupId),
-    /// Answered by [`Answer::Greeting`]. The bytes only try the link.
-    Greet(Bytes),
-    /// Answered by [`Answer::Listing`].
-    Listing(GroupId),
-    /// Keeps so many bytes of memory for a new group, or none again. Answered by [`Answer::Fits`].
-    Claim(GroupId, u64),
-    /// Asks whether small groups of so many bytes in all would fit, and keeps none. Answered likewise.
-    Afford(u64),
-    /// As [`Call::Store`], for the catalogue, which the caller knows to have so many seats.
-    Catalogue(usize, Request),
-    /// Asks which of these nodes it seeks elsewhere, in vain. Answered by [`Answer::Misplaced`].
-    Misplaced(Vec<Member>),
-    /// Asks whether its disk has room for more of the catalogue than deletions. Answered by [`Answer::Fits`].
-    CatalogueRoom,
-    /// Turns the first claim into one of so many bytes for the second. Answered by [`Answer::Fits`].
-    Assign(GroupId, GroupId, u64),
-    /// Asks what its disk holds of the catalogue. Answered by [`Answer::Testimony`].
-    Testimony,
+    /// Asks what it knows of a group's seats. Answered by [`Answer::Seating`].
+    Seating(GroupId),
+    /// Answered by [`Answer::Done`].
+    Ping,
     /// Asks which groups of this job, or of any, it holds. Answered by [`Answer::Census`].
     Census(Option<String>),
-    /// Has it call its replicas' peers. Answered by [`Answer::Fits`].
+    /// Has it call its replicas' peers. Answered by [`Answer::Done`].
     TryLinks,
-    /// Asks after its replica of the catalogue. Answered by [`Answer::CatalogueStart`].
-    CatalogueStart,
-    /// As [`Call::Claim`], for room that is owed. Only the node's measured memory can refuse it.
-    ClaimOwed(GroupId, u64),
+    /// Answered by [`Answer::Membership`].
+    Membership(Ask),
 }
 
 impl Call {
-    /// The group or berth for which it claims memory, if it does.
-    pub fn claimed(&self) -> Option<GroupId> {
-        match *self {
-            Self::Claim(id, _) | Self::ClaimOwed(id, _) | Self::Assign(_, id, _) => Some(id),
-            _ => None,
-        }
-    }
-
-    /// The circuit's group whose replica answers it, if one does.
-    pub fn group(&self) -> Option<GroupId> {
+    /// Whether a holder of the clients' key may make it.
+    pub fn is_for_clients(&self) -> bool {
         match self {
-            Self::Found(listing, _) => Some(listing.spec.id),
-            Self::Store(group, _) | Self::GroupStatus(group) | Self::Listing(group) => Some(*group),
-            _ => None,
+            Self::Membership(ask) => ask.is_for_clients(),
+            // It logs entries under any replica's name.
+            Self::Store(_, Request::Adopt(_)) => false,
+            _ => true,
         }
-        .filter(|&group| group != GroupId::CATALOGUE)
     }
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Answer {
-    Start(StartId),
     /// Never [`Response::Refused`], which becomes an [`Error`].
     Store(Response),
     Service(Bytes),
-    Status(NodeStatus),
+    Status(Box<NodeStatus>),
     GroupStatus(GroupStatus),
-    /// With some of the libraries' blobs that the node has on disk.
-    Greeting(StartId, Vec<BlobId>),
-    Listing(Listing),
-    Fits,
-    Census(Vec<HeldGroup>),
-    Misplaced(Vec<Member>),
-    Testimony(Testimony),
-    /// The replica's start with all others that it knows of, and whether it has caught up.
-    CatalogueStart(Vec<StartId>, bool),
+    Seating(Seating),
+    Done,
+    Census(Vec<Seating>),
+    Membership(Told),
 }
 
 /// The body of a reply.

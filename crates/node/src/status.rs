@@ -8,8 +8,6 @@ use regraft_store::protocol::Vector;
 use regraft_store::{BestAnswer, GroupId, Stats};
 use serde::{Deserialize, Serialize};
 
-use crate::{Listing, NodeName};
-
 /// One node at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -29,28 +27,33 @@ pub struct NodeStatus {
     pub sent_bytes: u64,
     /// What it has received, after decryption.
     pub received_bytes: u64,
-    /// Whether it has read the catalogue since it started.
+    /// Whether it has had orders since it started.
     pub joined: bool,
-    /// How many replicas its own replica of the catalogue takes that to have; 0 if it has none.
-    pub catalogue_seats: usize,
-    /// Its replicas, the catalogue's included, in order of ID.
+    /// Its part in control.
+    pub control: ControlStatus,
+    /// Its replicas, in order of ID.
     pub groups: Vec<GroupStatus>,
+    /// Whether it has further logs, of groups that control does not know.
+    pub has_strays: bool,
+    /// A group of its own whose reads are stale, since a former holder may have more of it.
+    pub doubtful: Option<GroupId>,
+    /// The IDs of the jobs that an earlier release has stored in its folder, and that the import has not seen.
+    pub unimported_jobs: Vec<String>,
     /// Its replicas that have stopped, and why. They are not among `groups`.
     pub stopped: BTreeMap<GroupId, String>,
     /// Why its disk can take nothing more, if it is to store anything.
     pub disk_fault: Option<String>,
-    /// For each of its groups that has any, the replicas that its cluster file does not list.
-    pub strangers: BTreeMap<GroupId, Vec<NodeName>>,
-    /// A hash of the names and addresses in its cluster file.
-    pub addresses_digest: [u8; 32],
     /// What its [`Service`](crate::Service) adds.
     pub readings: Vec<Reading>,
 }
 
 impl NodeStatus {
-    /// Whether the node has read the catalogue, and all of its replicas run and have caught up.
+    /// Whether the node has had orders, and all of its replicas run and have caught up.
     pub fn is_ready(&self) -> bool {
-        self.joined && self.stopped.is_empty() && self.groups.iter().all(GroupStatus::is_caught_up)
+        self.joined
+            && self.control.obstacle.is_none()
+            && self.stopped.is_empty()
+            && self.groups.iter().all(GroupStatus::is_caught_up)
     }
 
     /// Its replica of `id`.
@@ -63,12 +66,13 @@ impl NodeStatus {
     pub fn of_process() -> Self {
         use nix::sys::resource::{UsageWho, getrusage};
         use nix::sys::time::TimeValLike;
+        use regraft_runtime::simulator::unless_simulated;
 
         let mut status = Self {
-            process: std::process::id(),
+            process: unless_simulated(|| Some(std::process::id())).unwrap_or(0),
             ..Self::default()
         };
-        if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+        if let Some(usage) = unless_simulated(|| getrusage(UsageWho::RUSAGE_SELF).ok()) {
             let unit = if cfg!(target_os = "macos") { 1 } else { 1024 };
             status.peak_memory_bytes = usage.max_rss() as u64 * unit;
             status.cpu_seconds =
@@ -79,24 +83,23 @@ impl NodeStatus {
     }
 }
 
-/// A group of which a node has a replica.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HeldGroup {
-    /// The node's own copy of its entry in the catalogue.
-    pub listing: Listing,
-    /// Whether it has been searched.
-    pub diffs: Diffs,
-}
-
-/// Whether a replica holds a diff. Of several, the greatest speaks for their group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Diffs {
-    /// It holds none.
-    Absent,
-    /// It has yet to read its log.
-    Unread,
-    /// It holds one.
-    Held,
+/// One node's part in control.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ControlStatus {
+    /// Why it has had no orders since it started, unless it has.
+    pub obstacle: Option<String>,
+    /// Its picture of the log's voters.
+    pub log: regraft_consensus::Status,
+    /// Whether it has read its own disk. Until then the rest says nothing.
+    pub has_read_log: bool,
+    /// How far its own copy of the log is committed, if it has one.
+    pub committed: Option<regraft_consensus::Stamp>,
+    /// Whether its folder has an earlier release's jobs, which no control has taken over.
+    pub awaits_import: bool,
+    /// The IDs of the jobs in its own copy of the log, while it knows of no leader.
+    pub jobs: std::collections::BTreeSet<String>,
+    /// How the cluster's groups stand, if it leads.
+    pub health: Option<regraft_control::Health>,
 }
 
 /// Which entries one replica has at one moment. Unlike counts, these can be compared between replicas.
@@ -110,6 +113,8 @@ pub struct Holdings {
     pub saved_diffs: u64,
     /// Whether those that it holds have a [halt](regraft_store::Halt) or a closure.
     pub is_halted: bool,
+    /// Its word is void if another's generations [replace](regraft_store::Generations::replaces) its seat.
+    pub generations: regraft_store::Generations,
 }
 
 /// One replica at one moment.
@@ -127,8 +132,6 @@ pub struct GroupStatus {
     pub version: u64,
     /// The cost of the input, once that is saved.
     pub input_cost: Option<Cost>,
-    /// Whether the node's disk has certainly never held the input, as a copy that is older than it.
-    pub predates_input: bool,
     /// The best selection that it knows to be saved.
     pub best: Option<Rank>,
     /// Its counters.
@@ -144,7 +147,6 @@ impl GroupStatus {
             cannot_save: false,
             version: 0,
             input_cost: None,
-            predates_input: false,
             best: None,
             stats: Stats::default(),
         }

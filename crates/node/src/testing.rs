@@ -1,8 +1,19 @@
-//! Ports for the tests of this crate and of those that use it.
+//! Ports and groups for the tests of this crate and of those that use it.
+
+mod bare_controller;
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use regraft_control::{Command, Purpose};
+use regraft_store::GroupId;
 use socket2::{Domain, Socket, Type};
+
+pub use self::bare_controller::BareController;
+use crate::client::Connections;
+use crate::cluster::Role;
+pub use crate::host::sample_seats_files;
+use crate::network::Network;
+use crate::{Client, GroupSpec};
 
 /// An address on this machine that a node can listen on, again and again, and that the system
 /// gives to nobody else until this process ends.
@@ -25,6 +36,43 @@ pub fn hold_port(port: u16) -> std::io::Result<std::net::TcpListener> {
 pub fn write_quick_keys(dir: &std::path::Path) -> Result<(), crate::ClusterError> {
     let new_key = || rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519);
     crate::cluster::keys::generate_with(&dir.join("keys"), new_key)
+}
+
+/// Founds the group `id` in the job named `job`, which no worker searches.
+pub async fn found(client: &Client, id: GroupId, purpose: Purpose) -> GroupSpec {
+    let founded = client.found_unowned(("job", "test"), id, purpose, 0).await;
+    founded.expect("the group is placed")
+}
+
+/// Deletes and [purges](purge_job) `job`.
+pub async fn delete_job(client: &Client, job: &str) {
+    let (key, _) = client.control().job(job).await.expect("it exists");
+    apply(client, Command::Delete(key.into())).await;
+    purge_job(client, job).await;
+}
+
+/// Has the deleted `job` purged, as a full disk would.
+pub async fn purge_job(client: &Client, job: &str) {
+    let Ok(regraft_control::Fate::Hidden(job)) = client.control().fate(job).await else {
+        panic!("{job} is not hidden");
+    };
+    let overview = client.control().overview().await.expect("control answers");
+    // No client's key may ask for that.
+    let as_node = client.cluster().map(|cluster| {
+        let network = Network::new(&cluster, Role::Node).expect("it has the nodes' key");
+        let control = network.control.clone();
+        Client::new(Connections::new(Some(network), control), None)
+    });
+    apply(
+        as_node.as_ref().unwrap_or(client),
+        Command::Purge(job, Some(overview.nodes[0].0)),
+    )
+    .await;
+}
+
+async fn apply(client: &Client, command: Command) {
+    let outcomes = client.control().propose(vec![command]).await;
+    (outcomes.expect("control answers").remove(0)).expect("it is applied");
 }
 
 #[cfg(test)]

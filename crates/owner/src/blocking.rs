@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use regraft_runtime::task::{block_in_place, spawn_blocking};
+use regraft_runtime::task::{JoinSet, block_in_place, spawn_blocking};
 
 /// Work on fewer gates is over before another thread could have taken the task's place.
 const LEAST_GATES: usize = 2_000;
@@ -29,4 +29,18 @@ pub fn in_background(gates: usize, work: impl FnOnce() + Send + 'static) {
         true => work(),
         false => drop(spawn_blocking(work)),
     }
+}
+
+/// Runs each of `all` in a task of its own, so that one that computes holds up no other. Returns their
+/// outputs in order.
+pub(crate) async fn side_by_side<T: Send + 'static>(
+    all: Vec<impl Future<Output = T> + Send + 'static>,
+) -> Vec<T> {
+    let numbered = all.into_iter().enumerate();
+    let tasks = JoinSet::from_iter(
+        numbered.map(|(place, it)| futures_util::FutureExt::map(it, move |it| (place, it))),
+    );
+    let mut outputs = tasks.join_all().await;
+    outputs.sort_by_key(|&(place, _)| place);
+    outputs.into_iter().map(|(_, output)| output).collect()
 }

@@ -1,15 +1,19 @@
 //! One circuit with its checked best, and the writing of that as a result.
 
+mod appraisal;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
 use rayon::prelude::*;
 use regraft_check::Draft;
-use regraft_circuit::{Circuit, Cost, Coupling, Held};
+use regraft_circuit::{Circuit, Cost, Coupling};
+use regraft_control::Best;
 use regraft_files::Staged;
 use regraft_job::{CheckedPage, Follower};
-use regraft_report::{CircuitReport, Counts, DiffCounts, GainCounts, Pairs, StopReason, Unchanged};
+use regraft_report::{CircuitReport, Counts, DiffCounts, StopReason, Unchanged};
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::thread::Pool;
 use regraft_store::{Batch, Follow, GroupId, Input};
 
 use crate::baseline::stage_baseline;
@@ -18,8 +22,6 @@ use crate::original::Original;
 use crate::pair::{Figures, Pair};
 use crate::proof_writer::ProofWriter;
 use crate::readback::stage_checked;
-use crate::regions::Freshness;
-use crate::stored_frame::StoredFrame;
 use crate::target::Target;
 
 /// For fewer gates, waking another thread takes longer than the work.
@@ -47,6 +49,8 @@ pub struct CheckedCircuit {
     input_pairs: OnceLock<Coupling>,
     /// Its proof so far.
     pub proof_writer: ProofWriter,
+    /// Where its checked records wait.
+    pub buffers: Buffers,
     lines: Mutex<Lines>,
     /// Whether the input has been staged in place of a cheaper graph.
     has_forgone_a_gain: AtomicBool,
@@ -58,8 +62,8 @@ struct Lines {
     cheaper: Option<Arc<Line>>,
     /// The two-qubit cost that has been shown.
     shown: i64,
-    /// The number of the latest round that has been followed.
-    rounds: u32,
+    /// The graph that is known to be [written cheapest](appraisal), and its line.
+    cheapest: Option<(Arc<Line>, Best)>,
 }
 
 impl Lines {
@@ -79,12 +83,13 @@ impl CheckedCircuit {
             followed,
             cheaper: None,
             shown: input_cost.two_qubit,
-            rounds: 0,
+            cheapest: None,
         };
         Self {
             name,
             proof_writer: ProofWriter::new(target.clone(), buffers.waiting_bytes),
             target,
+            buffers: buffers.clone(),
             input_cost,
             input_pairs: OnceLock::new(),
             lines: Mutex::new(lines),
@@ -95,12 +100,6 @@ impl CheckedCircuit {
     /// The pairs of qubits that the input uses.
     fn input_pairs(&self) -> &Coupling {
         (self.input_pairs).get_or_init(|| Coupling::of_circuit(&self.original().given().circuit()))
-    }
-
-    /// How many of these `pairs` share no gate in the input as it was given.
-    fn count_new(&self, pairs: &[(u32, u32)]) -> u64 {
-        let is_new = |&&(a, b): &&(u32, u32)| !self.input_pairs().allows(a, b);
-        pairs.iter().filter(is_new).count() as u64
     }
 
     /// Goes over the input for what its result will need. The search need not wait for that.
@@ -139,17 +138,7 @@ impl CheckedCircuit {
     pub fn adopt(&self, line: Arc<Line>) {
         let mut lines = self.lines.lock();
         lines.cheaper = Some(lines.best()).filter(|best| best.cost() < line.cost());
-        let number = line.round.as_ref().map_or(0, |(_, round)| round.number());
-        lines.rounds = lines.rounds.max(number);
         lines.followed = line;
-    }
-
-    /// Makes `line` the result for as long as it is the cheapest, without following it.
-    pub fn offer(&self, line: Arc<Line>) {
-        let mut lines = self.lines.lock();
-        if line.cost() < lines.best().cost() {
-            lines.cheaper = Some(line);
-        }
     }
 
     /// The cost of the best checked graph. It never rises.
@@ -177,21 +166,16 @@ impl CheckedCircuit {
         region.update(|follower| follower.take_checked(page))
     }
 
-    /// What its group holds as the frame.
-    pub fn encoded_frame(&self) -> Vec<u8> {
-        StoredFrame::encode(self.original())
-    }
-
     /// The circuit's group, and the records that begin it.
     pub fn pack(&self, salt: [u8; 16]) -> (GroupId, Vec<Batch>) {
         let original = self.original();
         Input {
             library: original.checker.library(),
             circuit: &original.searched(),
-            frame: &self.encoded_frame(),
+            frame: &[],
             coupling: original.coupling.as_deref(),
         }
-        .pack(salt)
+        .pack_within(original.depth.as_ref(), salt)
     }
 
     /// The graphs of `followers`, one after another.
@@ -202,7 +186,7 @@ impl CheckedCircuit {
         }
         let mut gates = Circuit::room_for(followers.iter().map(|it| it.size()).sum());
         // A few at a time, or every gate would be in memory once more.
-        for followers in followers.chunks(rayon::current_num_threads()) {
+        for followers in followers.chunks(Pool::shared().threads()) {
             for mut part in followers.par_iter().map(graph).collect::<Vec<_>>() {
                 gates.append(&mut part.gates);
             }
@@ -235,11 +219,11 @@ impl CheckedCircuit {
                 join(
                     size,
                     || Counts::of(&circuit, gates),
-                    || Coupling::of_circuit(&circuit).pairs(),
+                    || Coupling::of_circuit(&circuit),
                 )
             },
         );
-        written.map(|()| (file, after, self.count_new(&pairs)))
+        written.map(|()| (file, after, pairs.pairs_beyond(self.input_pairs()) as u64))
     }
 
     /// `proof` is asked for once the followers stand still, so that it holds all their rewrites.
@@ -252,18 +236,13 @@ impl CheckedCircuit {
         let guards: Vec<_> = line.regions.iter().map(|it| it.follower.read()).collect();
         let followers: Vec<&Follower> = guards.iter().map(|guard| &**guard).collect();
         let (mut draft, mut file) = proof()?;
+        draft.shallow_enough = self.original().shallow_enough();
         // Built here, since a thread that waits in `join` may take up the other half.
         followers
             .par_iter()
             .for_each(|follower| _ = follower.chosen());
-        let checker = &self.original().checker;
-        let joined = || {
-            let mut circuit = Self::joined(&followers);
-            Held::release(&mut circuit, checker.library().gate_set());
-            circuit
-        };
-        let directions = self.original().directions();
-        let spelt = file.append(|out| Ok(draft.spell(checker, joined, directions, out)?))?;
+        let joined = || self.original().released(Self::joined(&followers));
+        let spelt = file.append(|out| Ok(self.original().spell(&mut draft, joined, out)?))?;
         let write = || {
             let circuit = spelt.unwrap_or_else(joined);
             match self.objection_to(&circuit)? {
@@ -282,14 +261,7 @@ impl CheckedCircuit {
         let (circuit, proof) = join(self.size(), write, || file.append(end));
         let (circuit, after, new_qubit_pairs) = match circuit? {
             Ok(staged) => staged,
-            Err(objection) => {
-                let mut pair = stage_baseline(&*self.target, objection)?;
-                if pair.figures.layout.is_some() && !self.original().baseline.is_routed() {
-                    let placed = Coupling::of_circuit(&self.original().circuit());
-                    pair.figures.new_qubit_pairs = self.count_new(&placed.pairs());
-                }
-                return Ok(pair);
-            }
+            Err(objection) => return stage_baseline(&*self.target, objection),
         };
         let proof = proof?;
         let length = file.part().map(std::fs::metadata).transpose()?;
@@ -313,6 +285,17 @@ impl CheckedCircuit {
         self.has_forgone_a_gain.load(Ordering::Relaxed)
     }
 
+    /// What the user must be told of the result that has been staged.
+    pub fn warning(&self) -> Option<String> {
+        self.has_forgone_a_gain().then(|| {
+            format!(
+                "{}: its best result is not written, since the library cannot turn one of its gates to \
+                 the input's direction; add a rule that does, or optimise it with --coupling all",
+                self.name
+            )
+})
+    }
+
     /// Stages the best checked graph so far, with a copy of the proof.
     pub fn stage_copy(&self) -> anyhow::Result<Pair> {
         self.stage_with(|| self.proof_writer.fork())
@@ -329,67 +312,27 @@ impl CheckedCircuit {
         own: Figures,
         earlier: Option<Figures>,
         stopped: StopReason,
-        freshness: Freshness,
+        is_stale: bool,
     ) -> CircuitReport {
         tracing::debug!(name = self.name, "written");
         let (kept, chosen) = (
             earlier.as_ref().is_some_and(|it| !it.is_checkpoint),
             own.proof.diffs,
         );
-        let Figures {
-            after,
-            new_qubit_pairs,
-            proof,
-            unchanged,
-            mut layout,
-            ..
-        } = earlier.unwrap_or(own);
-        if self.has_forgone_a_gain() {
-            tracing::warn!(
-                "{}: its best result is not written, since the library cannot turn one of its gates to \
-                 the input's direction; add a rule that does, or optimise it with --coupling all",
-                self.name
-            );
-        }
-        let line = self.line();
-        let after = match unchanged {
-            Some(_) => self.original().baseline_counts(after),
-            None => after,
-        };
-        let given = self.original().given();
-        let before = match proof.steps == 0 && unchanged.is_some() {
-            true => after,
-            false => given.counts().expect("its result was compared with them"),
-        };
-        let without_calls = after.two_qubit;
-        let [before, after] = given.with_misread_calls([before, after]);
-        (layout.iter_mut()).for_each(|it| it.two_qubit += after.two_qubit - without_calls);
+        self.warning().inspect(|it| tracing::warn!("{it}"));
+        let (line, figures) = (self.line(), earlier.unwrap_or(own));
+        let report = (self.original()).report(&self.name, figures, self.input_pairs());
         CircuitReport {
-            name: self.name.clone(),
-            written: self.original().frame.written(),
-            library: self.original().checker.library().name(),
-            unchanged,
-            before,
-            after,
-            coupling: Pairs::of(self.original().coupling.as_ref(), self.input_pairs()),
-            new_qubit_pairs,
-            layout,
-            syndrome_gates: self.original().held.len() as u64,
             diffs: DiffCounts {
                 chosen,
                 ..DiffCounts::default()
             },
-            carried: 0,
-            gain: GainCounts::default(),
-            proof,
-            search_seconds: None,
-            stages: Default::default(),
-            rounds: self.lines.lock().rounds,
+            rounds: if line.is_uncut() { 0 } else { line.rounds },
             regions: line.regions.len() as u32,
             stopped,
-            stale: freshness.is_stale() || self.has_forgone_a_gain(),
+            stale: is_stale || self.has_forgone_a_gain(),
             kept,
-            fault: None,
+            ..report.expect("staging has counted its input")
         }
     }
 }

@@ -1,27 +1,59 @@
-//! Sees one circuit through: cuts it into regions, checks what they become, and writes the result.
+//! Sees one circuit through: lowers it, cuts it into regions, checks what they become, and writes the result.
 //!
 //! It trusts no replica, and knows nothing of a batch or its output folder.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
+
+mod account;
 mod baseline;
 pub mod blocking;
+mod capacity;
+pub mod carrying;
 mod checked;
+mod counters;
+mod cut;
+mod depth;
+mod device;
+pub mod earlier;
+mod following;
+mod hosting;
+pub mod huge;
+mod libraries;
 mod line;
+mod lowering;
 mod original;
+mod owner;
+pub mod pace;
 mod pair;
+mod picks;
 mod placement;
+mod placing;
 mod proof_writer;
 mod readback;
-pub mod regions;
-pub mod repair;
-pub mod stored_frame;
+mod recipe;
+mod reporting;
 mod target;
+mod track;
+pub mod weighing;
 
+pub use account::{Account, Counters};
 pub use baseline::Baseline;
+pub use capacity::Capacity;
 pub use checked::CheckedCircuit;
+pub use depth::MaxDepth;
+pub use device::Form;
+pub use following::{Following, Observer};
+pub use hosting::{Owners, stored_layout};
+pub use libraries::{JobLibraries, JobLibrary};
 pub use line::{Buffers, Line, Region};
+pub use lowering::{Lowered, lower, read_whole};
 pub use original::Original;
+pub use owner::{Mandate, Moments, Owner, Searched, Start, is_ample};
 pub use pair::{Figures, Pair};
-pub use placement::Placement;
+pub use picks::Picks;
+pub use placement::{ChosenLayout, Placement};
+pub use placing::{Placing, Room};
 pub use proof_writer::ProofWriter;
 pub use readback::stage_checked;
+pub use recipe::{CouplingChoice, LayoutChoice, Limit, Recipe, Syndromes};
 pub use target::Target;

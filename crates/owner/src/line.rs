@@ -1,24 +1,33 @@
-//! The client's checked copy of a circuit's regions, and the check of each change of rounds.
+//! An owner's checked copy of a circuit's regions, and the check of each change of rounds.
 
-use std::sync::atomic::AtomicU32;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use anyhow::{Context, ensure};
-use parking_lot::{Mutex, RwLock};
+use anyhow::Context;
 use rayon::prelude::*;
 use regraft_check::{Ledger, MemoryShelf, Numbered, Spill, Spliced};
 use regraft_circuit::{Circuit, Cost};
-use regraft_diff::Rank;
-use regraft_job::{Follower, Round, RoundId, Span};
+use regraft_control::{Pick, Round};
+use regraft_diff::{DepthBound, Rank};
+use regraft_job::Follower;
 use regraft_node::GroupSpec;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::thread::Pool;
 use regraft_store::GroupId;
 
+use crate::checked::CheckedCircuit;
 use crate::original::Original;
 use crate::proof_writer::ProofWriter;
 
+#[expect(
+    clippy::disallowed_types,
+    reason = "no holder waits for anything but a core"
+)]
+type RwLock<T> = parking_lot::RwLock<T>;
 type MakeFollower = Box<dyn FnOnce() -> RwLock<Follower> + Send>;
 
 /// Where checked records wait, for all the circuits of one process.
+#[derive(Clone)]
 pub struct Buffers {
     /// Takes the ledgers' entries that do not stay in memory.
     pub spill: Arc<Spill>,
@@ -34,22 +43,20 @@ pub struct Region {
     pub spec: OnceLock<GroupSpec>,
     /// Its gates before any diff, numbered as in the proof.
     pub root: Numbered,
-    root_cost: Cost,
+    pub(crate) root_cost: Cost,
+    /// Its share of the bound on depth.
+    pub(crate) depth: Option<DepthBound>,
     /// Made when it is first needed. That of a whole circuit which is cut at once never is.
     pub follower: LazyLock<RwLock<Follower>, MakeFollower>,
-    /// The follower's best and its cost, which can be read while it is busy.
-    reached: Mutex<(Option<Rank>, Cost)>,
-    /// How many roll calls in a row its group has missed, in whichever rounds.
-    pub missed_calls: AtomicU32,
-    /// At how many in a row it has answered, and been unable to save.
-    pub stuck_calls: AtomicU32,
+    /// The follower's best, its cost, and whether it has pages ahead, which can be read while it is busy.
+    reached: Mutex<(Option<Rank>, Cost, bool)>,
 }
 
 impl Region {
     /// At its bare `root`.
     pub fn new(
         spec: Option<GroupSpec>,
-        root: Numbered,
+        (root, depth): (Numbered, Option<DepthBound>),
         original: &Original,
         buffers: &Buffers,
     ) -> Arc<Self> {
@@ -68,10 +75,9 @@ impl Region {
             spec: spec.map_or_else(OnceLock::new, OnceLock::from),
             root,
             root_cost: cost,
+            depth,
             follower: LazyLock::new(Box::new(follower)),
-            reached: Mutex::new((None, cost)),
-            missed_calls: AtomicU32::new(0),
-            stuck_calls: AtomicU32::new(0),
+            reached: Mutex::new((None, cost, false)),
         })
     }
 
@@ -100,11 +106,15 @@ impl Region {
         self.reached.lock().1
     }
 
+    pub(crate) fn has_pages_ahead(&self) -> bool {
+        self.reached.lock().2
+    }
+
     /// Lets `work` move the follower.
     pub fn update<T>(&self, work: impl FnOnce(&mut Follower) -> T) -> T {
         let mut follower = self.follower.write();
         let outcome = work(&mut follower);
-        *self.reached.lock() = (follower.best(), follower.cost());
+        *self.reached.lock() = (follower.best(), follower.cost(), follower.has_pages_ahead());
         outcome
     }
 }
@@ -118,7 +128,7 @@ fn retire(
     let mut results: Vec<_> = regions.iter().map(|region| region.root.clone()).collect();
     let changed = Vec::from_iter((0..regions.len()).filter(|&place| picks[place].is_some()));
     // A few at a time, since the graph of a pick may be a copy.
-    for places in changed.chunks(rayon::current_num_threads()) {
+    for places in changed.chunks(Pool::shared().threads()) {
         let guards = Vec::from_iter(places.iter().map(|&place| regions[place].follower.read()));
         let mut placed = Vec::new();
         for (&place, follower) in places.iter().zip(&guards) {
@@ -137,8 +147,8 @@ fn retire(
 
 /// Regions that, one after another, equal the input.
 pub struct Line {
-    /// The round that lists them, or `None` for the circuit's own group.
-    pub round: Option<(RoundId, Arc<Round>)>,
+    /// How many rounds lead to them. Before the first, the input is the only region.
+    pub rounds: u32,
     /// The diffs that lead from the input to their roots, if there has been a round.
     spliced: Option<Spliced>,
     /// The groups that those diffs are from, each with its two-qubit gain.
@@ -150,18 +160,28 @@ pub struct Line {
 impl Line {
     /// The input as one region.
     pub fn whole(spec: Option<GroupSpec>, original: &Original, buffers: &Buffers) -> Self {
-        let root = Numbered::input(original.searched());
+        let root = (Numbered::input(original.searched()), original.depth.clone());
         Self {
-            round: None,
+            rounds: 0,
             spliced: None,
             picked: Vec::new(),
             regions: vec![Region::new(spec, root, original, buffers)],
         }
     }
 
-    /// The ID of its round, if it has one.
-    pub fn round_id(&self) -> Option<RoundId> {
-        self.round.as_ref().map(|&(id, _)| id)
+    /// The line of a first round that leaves the input whole.
+    pub fn uncut(&self) -> Self {
+        Self {
+            rounds: 1,
+            spliced: None,
+            picked: Vec::new(),
+            regions: self.regions.clone(),
+        }
+    }
+
+    /// Whether its only region is the input.
+    pub fn is_uncut(&self) -> bool {
+        self.spliced.is_none()
     }
 
     /// The cost of its regions' checked bests together.
@@ -187,41 +207,73 @@ impl Line {
         (self.spliced.clone()).unwrap_or_else(|| Spliced::new(&original.circuit(), gate_set))
     }
 
-    /// What `round`, which follows this line, does to its regions.
-    pub fn spans(&self, round: &Round) -> anyhow::Result<Vec<Span>> {
-        ensure!(
-            round.picks.len() == self.regions.len() && !round.part.circuits.is_empty(),
-            "a round does not fit its parent"
-        );
-        let groups: Vec<_> = self.regions.iter().map(|region| region.spec().id).collect();
-        Ok(round.spans(&groups))
+    /// The places of the regions that end in `round`, which follows this line, and their picks.
+    pub(crate) fn span_of(&self, round: &Round) -> anyhow::Result<(Range<usize>, Vec<Pick>)> {
+        if self.rounds == 0 {
+            return Ok((0..1, vec![None]));
+        }
+        let (groups, picks): (Vec<_>, Vec<_>) =
+            round.old.iter().map(|&(it, pick)| (Some(it), pick)).unzip();
+        let is_old =
+            |some: &[Arc<Region>]| some.iter().map(|it| it.group()).eq(groups.iter().copied());
+        let start = self.regions.windows(groups.len().max(1)).position(is_old);
+        let start = start.context("a round does not fit the one before it")?;
+        Ok((start..start + picks.len(), picks))
     }
 
-    /// Checks that the `roots` of the new regions of `round` are what its picks lead to, and returns
-    /// its line. `old` stands for this line's regions, and each must have reached its pick.
+    /// The bounds of the `roots` that take the place of `span`. The other regions keep theirs.
+    fn share_depth(
+        &self,
+        span: Range<usize>,
+        roots: &[Numbered],
+        original: &Original,
+    ) -> Vec<Option<DepthBound>> {
+        let old = self.regions[span.clone()]
+            .iter()
+            .filter_map(|it| it.depth.clone());
+        let whole = match span.len() == self.regions.len() {
+            true => original.depth.clone(),
+            false => old.reduce(|all, next| all.joined(&next)),
+        };
+        let Some(whole) = whole else {
+            return vec![None; roots.len()];
+        };
+        let roots = Vec::from_iter(roots.iter().map(Numbered::circuit));
+        let shares = whole.split(&roots, original.checker.library());
+        shares.into_iter().map(Some).collect()
+    }
+
+    /// The line after one more round. The regions in `span` end at their `picks`, which they must have
+    /// reached, and `cut` makes new roots of what they have become. It is not trusted. The new regions
+    /// have no groups yet.
     pub fn next(
         &self,
-        (id, round): (RoundId, Arc<Round>),
-        (old, roots): (&[Arc<Region>], Vec<Arc<Circuit>>),
-        (original, proof_writer, buffers): (&Original, &ProofWriter, &Buffers),
+        (span, picks): (Range<usize>, &[Pick]),
+        cut: impl FnOnce(&[&Arc<Circuit>]) -> Vec<Arc<Circuit>>,
+        checked: &CheckedCircuit,
     ) -> anyhow::Result<Self> {
-        let (mut spliced, mut roots) = (self.spliced(original), roots.into_iter());
-        let (mut regions, mut picked) = (Vec::new(), self.picked.clone());
-        for span in self.spans(&round)? {
-            let picks = &round.picks[span.old.clone()];
-            let left = old[span.old.clone()].iter().zip(picks);
-            picked.extend(left.map(|(region, &pick)| (region.group(), region.gain_at(pick))));
-            let results = retire(&old[span.old.clone()], picks, (proof_writer, &mut spliced))?;
-            let new = Numbered::recut(&results, roots.by_ref().take(span.new.len()).collect());
-            let new = new.context("a round's regions are not what its picks lead to")?;
-            let entries = round.part.circuits[span.new].par_iter().zip(new);
-            regions.par_extend(entries.map(|(entry, root)| {
-                Region::new(Some(entry.spec.clone()), root, original, buffers)
-            }));
-            regions.extend(old.get(span.old.end).cloned());
-        }
+        let (original, old) = (checked.original(), &self.regions[span.clone()]);
+        let (mut spliced, mut picked) = (self.spliced(original), self.picked.clone());
+        picked.extend(
+            old.iter()
+                .zip(picks)
+                .map(|(it, &pick)| (it.group(), it.gain_at(pick))),
+        );
+        checked.proof_writer.expect_cuts();
+        let results = retire(old, picks, (&checked.proof_writer, &mut spliced))?;
+        let roots = cut(&Vec::from_iter(results.iter().map(Numbered::circuit)));
+        let roots = Numbered::recut(&results, roots)
+            .context("a round's regions are not what its picks lead to")?;
+        let depths = self.share_depth(span.clone(), &roots, original);
+        let new: Vec<_> = (roots
+            .into_par_iter()
+            .zip(depths)
+            .map(|root| Region::new(None, root, original, &checked.buffers)))
+        .collect();
+        let mut regions = self.regions.clone();
+        regions.splice(span, new);
         Ok(Self {
-            round: Some((id, round)),
+            rounds: self.rounds + 1,
             spliced: Some(spliced),
             picked,
             regions,

@@ -4,12 +4,13 @@
 use std::sync::Arc;
 
 use anyhow::ensure;
-use regraft_check::{Checker, Draft, Layout, place};
-use regraft_circuit::codec::{Reader, put_bytes};
-use regraft_circuit::{Circuit, Coupling, Program};
+use regraft_check::{Draft, Layout, ProofError, layout_block, place};
+use regraft_circuit::SlicedCircuit;
+use regraft_qasm::Program;
+use regraft_store::Wire;
+use serde::{Deserialize, Serialize};
 
 use crate::original::Original;
-use crate::stored_frame::StoredFrame;
 
 /// How a placed circuit comes from its input.
 pub struct Placement {
@@ -17,6 +18,10 @@ pub struct Placement {
     pub input: Arc<Original>,
     /// Where the placed circuit has the qubits of that.
     pub layout: Layout,
+    /// Whether it is an earlier job's.
+    pub(crate) is_carried: bool,
+    /// Whether its block has no step, and adds no swap.
+    pub(crate) only_moves_qubits: bool,
     /// The part of a proof that leads from the one to the other. It has been checked.
     block: Arc<[u8]>,
 }
@@ -28,33 +33,11 @@ impl Placement {
         let placement = Self {
             input,
             layout: placed.layout,
+            is_carried: false,
+            only_moves_qubits: placed.steps == 0 && placed.moves == 0,
             block: block.into(),
         };
         Ok((placement, placed.program))
-    }
-
-    pub(crate) fn encoded(&self) -> Vec<u8> {
-        let mut out = Vec::new();
-        put_bytes(&mut out, &self.block);
-        put_bytes(&mut out, &StoredFrame::encode(&self.input));
-        self.input.circuit().encode(&mut out);
-        (self.input.coupling.iter()).for_each(|it| it.encode(&mut out));
-        out
-    }
-
-    /// Reads [`StoredFrame::placement`]: what the user gave, and the block that places it.
-    pub fn decode(bytes: &[u8], checker: Arc<Checker>) -> anyhow::Result<(Original, Vec<u8>)> {
-        let mut reader = Reader::new(bytes);
-        let block = reader.bytes()?.to_vec();
-        let StoredFrame {
-            baseline, frame, ..
-        } = StoredFrame::decode(reader.bytes()?)?;
-        let circuit = Circuit::decode(&mut reader)?;
-        let coupling = (!reader.is_empty()).then(|| Coupling::decode(&mut reader).map(Arc::new));
-        let mut input = Original::new(Program { circuit, frame }, checker, coupling.transpose()?);
-        input.baseline = baseline;
-        reader.finish()?;
-        Ok((input, block))
     }
 
     /// As [`Placement::new`], if the placed circuit is the `stored` one.
@@ -72,6 +55,25 @@ impl Placement {
     }
 }
 
+/// What placing has chosen for a circuit. With the input, that is all it takes to make the placed circuit again.
+#[derive(Serialize, Deserialize)]
+pub struct ChosenLayout {
+    /// The part of a proof that leads to the circuit which is searched.
+    pub(crate) block: Vec<u8>,
+    /// The text and the block of its baseline, if that has a route of its own.
+    pub(crate) own_route: Option<[Vec<u8>; 2]>,
+}
+
+impl Wire for ChosenLayout {}
+
+impl ChosenLayout {
+    /// The one that `proof` declares, if it has one.
+    pub fn of_proof(proof: &[u8]) -> Result<Option<Self>, ProofError> {
+        let own_route = None;
+        Ok(layout_block(proof)?.map(|block| Self { block, own_route }))
+    }
+}
+
 impl Original {
     /// What the user gave: itself, unless it has been placed.
     pub fn given(&self) -> &Original {
@@ -83,12 +85,33 @@ impl Original {
         self.placement.as_ref().map(|it| it.layout.clone())
     }
 
+    /// What [`Lowered::place_as`](crate::Lowered::place_as) makes it from, if it has been placed.
+    pub fn chosen_layout(&self) -> anyhow::Result<Option<ChosenLayout>> {
+        let own_route = match self.baseline.route() {
+            Some(block) => (self.text().transpose()?).map(|it| [it.to_vec(), block.into()]),
+            None => None,
+        };
+        let block = self.placement.as_ref().map(|it| it.block.to_vec());
+        Ok(block.map(|block| ChosenLayout { block, own_route }))
+    }
+
+    /// Whether it has been placed as an earlier job placed it.
+    pub fn has_carried_layout(&self) -> bool {
+        self.placement.as_ref().is_some_and(|it| it.is_carried)
+    }
+
     /// A copy of its gates and its frame.
     pub fn program(&self) -> Program {
         Program {
             frame: self.frame.clone(),
             circuit: Arc::unwrap_or_clone(self.circuit()),
         }
+    }
+
+    /// The same in a form that a [huge](Original::is_huge) one can afford.
+    pub fn sliced_program(&self) -> Program<SlicedCircuit> {
+        let (circuit, frame) = (self.sliced(), self.frame.clone());
+        Program { circuit, frame }
     }
 
     /// The beginning of a proof about it.

@@ -3,14 +3,15 @@
 //! A proof is about gates, and its result is a text. No ledger has seen the way from one to the other.
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{MeasurementOrder, ProofError, compare, unlisted_qubits};
-use regraft_circuit::{
-    Circuit, Coupling, Directions, Effects, Frame, GateSet, Program, in_written_order,
-    read_qasm_with_phase, write_qasm,
-};
+use regraft_check::{MeasurementOrder, ProofError, compare};
+use regraft_circuit::{Circuit, in_written_order};
 use regraft_files::{self as files, Staged};
+use regraft_qasm::{Basis, Frame, Program, read_qasm_with_phase, write_qasm};
 
+use crate::device::Form;
 use crate::original::Original;
+
+pub(crate) const WOULD_NOT_VERIFY: &str = "its result would not verify, and is not written";
 
 /// Writes `circuit` into `file`, with its measurements in the input's order. Fails unless the file then
 /// reads as that circuit in the input's frame, and runs on its device.
@@ -19,11 +20,16 @@ pub fn stage_checked(
     original: &Original,
     circuit: &Circuit,
 ) -> anyhow::Result<()> {
+    if original.is_piece {
+        let mut bytes = Vec::new();
+        circuit.encode(&mut bytes);
+        return file.append(|out| Ok(out.write_all(&bytes)?));
+    }
     let (frame, library) = (&original.frame, original.checker.library());
     let mut write = |it: &Circuit| {
         file.append(|mut out| Ok(write_qasm(frame, it, library.gate_set(), &mut out)?))
     };
-    let (effects, mut order) = (Effects::of(frame), None);
+    let (effects, mut order) = (frame.effects(), None);
     if effects.has_measurements() {
         let input = original.circuit();
         order = Some(MeasurementOrder::of(&input, &effects));
@@ -32,62 +38,23 @@ pub fn stage_checked(
         write(circuit)?;
     }
     let expected = (frame, circuit, library.result_gates());
-    let read = check(read_back(file)?, expected, order)
-        .context("its result would not verify, and is not written")?;
-    check_device(original, &read, original.directions()).context(OFF_ITS_DEVICE)
-}
-
-const OFF_ITS_DEVICE: &str = "its result would not run on its device, and is not written";
-
-/// Holds a `result` that has been read back to the pairs and the live qubits of `original`, its kept
-/// statements to the directions of that, and its gates to these `directions`.
-pub(crate) fn check_device(
-    original: &Original,
-    result: &Program,
-    directions: &Directions,
-) -> Result<(), ProofError> {
-    let Some(pairs) = &original.coupling else {
-        return Ok(());
-    };
-    let mut used = Coupling::of_circuit(&result.circuit).pairs().into_iter();
-    if let Some((a, b)) = used.find(|&(a, b)| !pairs.allows(a, b)) {
-        return Err(ProofError::Coupling(a, b));
-    }
-    let in_fences =
-        || (original.directions()).first_new_in_fences([&original.frame, &result.frame]);
-    if let Some([a, b]) = directions.first_against(&result.circuit).or_else(in_fences) {
-        return Err(ProofError::Direction(a, b));
-    }
-    // Only a layout moves a qubit.
-    if original.placement.is_some()
-        && let unlisted = unlisted_qubits(result, pairs)
-        && !unlisted.is_empty()
-        && let given = unlisted_qubits(&original.given().program(), pairs)
-        && let Some(&qubit) = unlisted.difference(&given).next()
-    {
-        return Err(ProofError::UnlistedQubit(qubit));
-    }
-    Ok(())
+    let read = check(read_back(file)?, expected, order).context(WOULD_NOT_VERIFY)?;
+    original.check_device(&read, Form::Lowered)
 }
 
 /// Writes an `input` in these `gates` into `file`: as it is `written` if that is given, and in its own
-/// order. The inner error says that the file does not read as that input.
+/// order. The inner error says that the file does not read as that input, or does not run on the device of `original`.
 pub(crate) fn stage_unlowered(
     file: &mut Staged,
     original: &Original,
     written: Option<Program>,
     input: &Program,
-    gates: &GateSet,
+    gates: &Basis,
 ) -> anyhow::Result<anyhow::Result<()>> {
     let Program { frame, circuit } = written.as_ref().unwrap_or(input);
     file.append(|mut out| Ok(write_qasm(frame, circuit, gates, &mut out)?))?;
-    // A gate that stands as it is written runs wherever it ran, whichever way it is lowered.
-    let directions = match written {
-        Some(_) => &Directions::default(),
-        None => original.directions(),
-    };
-    drop(written);
-    let effects = Effects::of(&input.frame);
+    let form = written.map_or(Form::Lowered, |_| Form::AsWritten);
+    let effects = input.frame.effects();
     let order =
         (effects.has_measurements()).then(|| MeasurementOrder::of(&input.circuit, &effects));
     let read = check(
@@ -95,7 +62,7 @@ pub(crate) fn stage_unlowered(
         (&input.frame, &input.circuit, gates),
         order,
     );
-    Ok(read.and_then(|read| check_device(original, &read, directions).context(OFF_ITS_DEVICE)))
+    Ok(read.and_then(|read| original.check_device(&read, form)))
 }
 
 fn read_back(file: &Staged) -> anyhow::Result<Vec<u8>> {
@@ -104,7 +71,7 @@ fn read_back(file: &Staged) -> anyhow::Result<Vec<u8>> {
 
 fn check(
     text: Vec<u8>,
-    (frame, circuit, gates): (&Frame, &Circuit, &GateSet),
+    (frame, circuit, gates): (&Frame, &Circuit, &Basis),
     order: Option<MeasurementOrder>,
 ) -> anyhow::Result<Program> {
     let read = read_qasm_with_phase(&text, gates);
@@ -123,7 +90,8 @@ mod tests {
     use std::sync::Arc;
 
     use regraft_check::Checker;
-    use regraft_circuit::{Frame, Program, read_qasm};
+    use regraft_circuit::Coupling;
+    use regraft_qasm::{Frame, Program, read_qasm};
     use regraft_rules::Library;
 
     use super::*;

@@ -19,4 +19,7 @@ pub trait Target: Send + Sync {
 
     /// Hears that the staged `proof` has grown.
     fn keep_up(&self, proof: &Staged);
+
+    /// Hears that the staged proof could not be written, and is lost.
+    fn spoil(&self) {}
 }

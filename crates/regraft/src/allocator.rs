@@ -11,6 +11,8 @@ use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 
 use mimalloc::MiMalloc;
+#[cfg(target_os = "linux")]
+use nix::sys::prctl;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use regraft_node::memory_limit;
@@ -164,6 +166,28 @@ pub fn give_back() {
     unsafe {
         nix::libc::malloc_trim(0)
     };
+}
+
+/// While it lives, the process gets no new huge page. In the background Linux otherwise makes one
+/// around any page that is in use, and so takes again most of what was [given back](give_back).
+pub struct NoHugePages(());
+
+impl NoHugePages {
+    /// `None` if it gets none anyway.
+    pub fn begin() -> Option<Self> {
+        #[cfg(target_os = "linux")]
+        if prctl::get_thp_disable() == Ok(false) && prctl::set_thp_disable(true).is_ok() {
+            return Some(Self(()));
+        }
+        None
+    }
+}
+
+impl Drop for NoHugePages {
+    fn drop(&mut self) {
+        #[cfg(target_os = "linux")]
+        let _only_slower = prctl::set_thp_disable(false);
+    }
 }
 
 /// Calls a method of the allocator that serves blocks of some size.

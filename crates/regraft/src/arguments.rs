@@ -4,8 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use regraft_circuit::{Angle, Coupling, Era, GateSet, Program, read_qasm_as_in};
+use regraft_circuit::Angle;
 use regraft_client::{CouplingChoice, LayoutChoice};
+use regraft_qasm::{Basis, Program, read_qasm_with_phase};
 use regraft_rules::Library;
 
 /// A count such as `5000`, `200k` or `2M`.
@@ -29,17 +30,12 @@ pub fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
 
 /// A lowered file, and the phase `p` for which `file = exp(i * p) * circuit`.
 pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, Angle)> {
-    lower(path, &read_file(path)?, library.gate_set(), Era::Current)
+    lower(path, &read_file(path)?, library.gate_set())
 }
 
-/// As [`read_program`], for the `text` of `path` and one gate set, as releases of this `era` did.
-pub fn lower(
-    path: &Path,
-    text: &[u8],
-    gates: &GateSet,
-    era: Era,
-) -> anyhow::Result<(Program, Angle)> {
-    read_qasm_as_in(text, gates, era).map_err(|error| anyhow!("{}: {error}", path.display()))
+/// As [`read_program`], for the `text` of `path` and one gate set.
+pub fn lower(path: &Path, text: &[u8], gates: &Basis) -> anyhow::Result<(Program, Angle)> {
+    read_qasm_with_phase(text, gates).map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 
 /// Reads a `--layout` argument.
@@ -52,19 +48,5 @@ pub fn layout_parser() -> impl TypedValueParser<Value = LayoutChoice> {
 
 /// What a `--coupling` argument stands for.
 pub fn read_coupling(path: &Path) -> anyhow::Result<CouplingChoice> {
-    match path.to_str() {
-        Some("auto") => return Ok(CouplingChoice::Auto),
-        Some("all") => return Ok(CouplingChoice::All),
-        Some("input") => return Ok(CouplingChoice::Input),
-        _ => {}
-    }
-    let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let coupling = Coupling::parse(&text).with_context(|| path.display().to_string())?;
-    anyhow::ensure!(
-        !coupling.pairs().is_empty(),
-        "the coupling map {} lists no pair of qubits",
-        path.display()
-    );
-    Ok(CouplingChoice::Fixed(coupling.into()))
+    CouplingChoice::read(path, "".as_ref())
 }

@@ -7,16 +7,17 @@ use std::process::ExitCode;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
+use comfy_table::{Table, presets};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use regraft_client::Standing;
-use regraft_report::Report;
+use regraft_report::{CircuitReport, Report, StopReason};
 use tokio::task::JoinHandle;
 
 use crate::outlet;
 pub use crate::outlet::note;
 
 /// Some inputs gave no result, or a fault kept them from being searched.
-const EXIT_SOME_FAILED: u8 = 1;
+pub const EXIT_SOME_FAILED: u8 = 1;
 const REDRAW: Duration = Duration::from_millis(100);
 /// The gap between progress lines in a log.
 const LOG_GAP: Duration = Duration::from_secs(10);
@@ -120,6 +121,19 @@ impl Line {
     }
 }
 
+/// Columns without rules between them.
+pub fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let mut table = Table::new();
+    table
+        .load_style(presets::NOTHING)
+        .set_header(header)
+        .add_rows(rows);
+    table
+        .column_iter_mut()
+        .for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
 /// Prints how a job ended, and returns the exit code for that.
 pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCode> {
     let mut notes = Vec::new();
@@ -129,8 +143,12 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
     for circuit in &report.circuits {
         if let Some(fault) = &circuit.fault {
             let (name, has_gained) = (&circuit.name, circuit.diffs.chosen > 0);
-            let extent = if has_gained { " to the end" } else { "" };
-            notes.push(format!("error: {name} was not searched{extent}: {fault}"));
+            let what = match has_gained {
+                true => "was not searched to the end",
+                false if circuit.stale && report.job.is_some() => "is written as it came",
+                false => "was not searched",
+            };
+            notes.push(format!("error: {name} {what}: {fault}"));
         }
     }
     let unsearched = report.circuits.iter().filter(|it| it.had_no_time());
@@ -142,7 +160,17 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
     }
     let has_faults = report.circuits.iter().any(|it| it.fault.is_some());
     let deleted = Some(regraft_node::Error::Deleted.to_string());
-    for circuit in report.circuits.iter().filter(|circuit| circuit.stale) {
+    let is_unfinished = |it: &&CircuitReport| it.stale && it.stopped == StopReason::Fetched;
+    let unfinished = report.circuits.iter().filter(is_unfinished).count();
+    if let Some(job) = report.job.as_ref().filter(|_| report.is_unfinished) {
+        notes.push(format!(
+            "warning: job {job} is unfinished: {unfinished} of {all} results are its best so far, and so are \
+             stale; `regraft wait {job}` waits for the final ones"
+        ));
+    }
+    for circuit in (report.circuits.iter())
+        .filter(|it| it.stale && !(report.is_unfinished && is_unfinished(it)))
+    {
         let better = match report.job.as_ref().filter(|_| circuit.fault != deleted) {
             Some(job) => format!("`regraft fetch {job}` may get a better one"),
             None => "may not be the best that was found".to_owned(),

@@ -42,7 +42,7 @@ pub fn load(path: &Path) -> Result<Arc<Library>, LibraryError> {
         let Some(entry) = entry.filter(holds) else {
             return Ok(library);
         };
-        let image = library.image(&Matcher::new(library.clone()).match_orders());
+        let image = library.image(&Matcher::new(library.clone()).image());
         let _made_again_next_time = entry.write(&image);
         Ok(Library::from_image(&image)
             .expect("it was just made")

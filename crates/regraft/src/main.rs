@@ -50,7 +50,15 @@ enum Command {
     Explain(commands::explain::Args),
     /// List what got better or worse between two output folders. Exits with 1 if any circuit is worse or missing
     Compare(commands::compare::Args),
-    /// Write the best results of a job on a cluster
+    /// Hand circuits to a cluster, print the job's ID and exit
+    Submit(commands::submit::Args),
+    /// List a cluster's jobs, or the circuits of one
+    Jobs(commands::jobs::ListArgs),
+    /// Wait until a job has finished. Exits with 1 if any input has no final result
+    Wait(commands::jobs::JobArgs),
+    /// Finish a job now, and keep its results
+    Stop(commands::jobs::JobArgs),
+    /// Check and write a job's results, or its best so far
     Fetch(commands::fetch::Args),
     /// Set up, start or stop a cluster
     Cluster(commands::cluster::Args),
@@ -75,7 +83,8 @@ fn main() -> ExitCode {
     allocator::heed_address_limit();
     images::set_builtin();
     let cli = Cli::parse();
-    let filter = EnvFilter::try_from_env("REGRAFT_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
+    let filter = EnvFilter::try_from_env("REGRAFT_LOG")
+        .unwrap_or_else(|_| EnvFilter::new("warn,openraft=off"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(|| outlet::Log)
@@ -87,6 +96,10 @@ fn main() -> ExitCode {
         Command::Verify(args) => commands::verify::run(args),
         Command::Explain(args) => start_pool().and_then(|()| commands::explain::run(args)),
         Command::Compare(args) => commands::compare::run(args),
+        Command::Submit(args) => start_pool().and_then(|()| commands::submit::run(args)),
+        Command::Jobs(args) => commands::jobs::list(args),
+        Command::Wait(args) => commands::jobs::wait(args),
+        Command::Stop(args) => commands::jobs::stop(args),
         Command::Fetch(args) => start_pool().and_then(|()| commands::fetch::run(args)),
         Command::Cluster(args) => commands::cluster::run(args),
         Command::Node(args) => start_pool().and_then(|()| commands::node::run(args)),

@@ -141,7 +141,7 @@ fn circuits(circuits: &[CircuitReport]) -> Markup {
         div.scroll { table {
             thead { tr {
                 th.text { "Circuit" } th { "Two-qubit written" } th { "Lowered" } th { "Left" } th { "Cut" }
-                th.text { "Where the gains fell" } th { "All gates" } th { "Depth" }
+                th.text { "Where the gains fell" } th { "All gates" } th { "Depth" } th { "Two-qubit depth" }
                 th { "T count" } th { "Other rotations" }
                 th.text { "Pairs allowed" } th { "New qubit pairs" } th { "Proof" } th.text { "Stopped" }
             } }
@@ -164,6 +164,7 @@ fn circuit_row(circuit: &CircuitReport) -> Markup {
         td.text { (charts::strip(&circuit.proof.cost_by_position, &circuit.proof.gain_by_position)) }
         td { (grouped(before.gates)) " → " (grouped(after.gates)) }
         td { (grouped(before.depth)) " → " (grouped(after.depth)) }
+        td { (grouped(before.two_qubit_depth)) " → " (grouped(after.two_qubit_depth)) }
         td { (grouped(before.non_clifford.t)) " → " (grouped(after.non_clifford.t)) }
         td { (grouped(before.non_clifford.other_rotations)) " → " (grouped(after.non_clifford.other_rotations)) }
         td.text { (pairs(circuit.coupling)) }

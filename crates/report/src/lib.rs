@@ -1,14 +1,17 @@
 //! `report.json`: what a job did to each circuit.
 
 mod html;
+mod part;
 mod words;
 
 use std::sync::Arc;
 
 pub use html::render_html;
+pub use part::Part;
 use regraft_check::Summary;
-use regraft_circuit::{Circuit, Cost, Coupling, Directions, GateSet, NonClifford, WrittenCounts};
+use regraft_circuit::{Cost, Coupling, Directions, GateSet, Gates, NonClifford, SlicedCircuit};
 pub use regraft_job::protocol::GainCounts;
+use regraft_qasm::WrittenCounts;
 use regraft_rules::{Library, StageOff};
 use serde::{Deserialize, Serialize};
 pub use words::grouped;
@@ -42,6 +45,9 @@ pub struct Report {
     /// Whether the library's costs are no count of two-qubit gates.
     #[serde(skip)]
     pub is_weighted: bool,
+    /// Whether it was fetched from a job that is not known to have finished.
+    #[serde(skip)]
+    pub is_unfinished: bool,
 }
 
 impl Report {
@@ -92,6 +98,8 @@ pub struct Counts {
     pub gates: i64,
     /// The longest chain of gates.
     pub depth: u64,
+    /// The most two-qubit gates in any chain.
+    pub two_qubit_depth: u64,
     /// The T count, and the other rotations that are not Clifford gates.
     #[serde(flatten)]
     pub non_clifford: NonClifford,
@@ -109,6 +117,8 @@ pub enum Unchanged {
     MoreRotations,
     /// It has a gate in a direction that the device may lack, which the library cannot turn round.
     AgainstADirection,
+    /// It is deeper than its bound allows.
+    TooDeep,
 }
 
 /// The pairs of qubits that a result was allowed.
@@ -179,6 +189,8 @@ pub struct CircuitReport {
     pub coupling: Pairs,
     /// Pairs of qubits that share a gate in the result, and none in the input.
     pub new_qubit_pairs: u64,
+    /// The two-qubit depth that the result was allowed, if there was a bound.
+    pub max_two_qubit_depth: Option<u64>,
     /// Where the result has the input's qubits. Without one, each starts and ends on its own.
     pub layout: Option<regraft_check::Layout>,
     /// The two-qubit gates that were left in their order because they extract syndromes.
@@ -237,12 +249,13 @@ pub struct WorkerReport {
 
 impl Counts {
     /// Counts the gates of `circuit`.
-    pub fn of(circuit: &Circuit, gates: &GateSet) -> Self {
-        let cost = gates.cost_of(circuit);
+    pub fn of(circuit: &impl Gates, gates: &GateSet) -> Self {
+        let (cost, [depth, two_qubit_depth]) = (gates.cost_of(circuit), circuit.depths());
         Self {
             two_qubit: cost.two_qubit,
             gates: cost.gates,
-            depth: circuit.depth(),
+            depth,
+            two_qubit_depth,
             non_clifford: NonClifford::of(circuit, gates),
         }
     }
@@ -253,8 +266,8 @@ impl Counts {
     }
 
     /// Counts a lowered input as a result would be spelt, but with every rotation that it came with.
-    pub fn of_input(circuit: &Circuit, library: &Library, directions: &Directions) -> Self {
-        let written = library.written(circuit, directions);
+    pub fn of_input(circuit: &SlicedCircuit, library: &Library, directions: &Directions) -> Self {
+        let written = library.written_in_slices(circuit.clone(), directions);
         Self {
             non_clifford: NonClifford::of(circuit, library.gate_set()),
             ..Self::of(&written, library.gate_set())

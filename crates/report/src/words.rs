@@ -6,6 +6,8 @@ use crate::{CircuitReport, Pairs, Report, Unchanged};
 
 /// A sentence names at most this many circuits.
 const NAMES_SHOWN: usize = 5;
+/// A result is much deeper if it has over so many layers for each hundred of its input.
+const MUCH_DEEPER_PERCENT: u64 = 125;
 
 /// `1234567` as `1,234,567`.
 pub fn grouped(number: impl Into<i128>) -> String {
@@ -21,6 +23,10 @@ pub fn grouped(number: impl Into<i128>) -> String {
 }
 
 impl CircuitReport {
+    fn is_much_deeper(&self) -> bool {
+        100 * self.after.two_qubit_depth > MUCH_DEEPER_PERCENT * self.before.two_qubit_depth
+    }
+
     /// Whether the result has more two-qubit gates than the file, which had no wider ones.
     fn rose(&self) -> bool {
         self.unchanged.is_none()
@@ -100,6 +106,11 @@ impl Report {
                 "returned unchanged, since the best result has more T gates or other rotations",
                 |circuit| circuit.unchanged == Some(Unchanged::MoreRotations),
             ),
+            self.naming(
+                "returned unchanged, since the best result is deeper than --max-depth allows",
+                |circuit| circuit.unchanged == Some(Unchanged::TooDeep),
+            ),
+            self.deepened(),
             self.naming("in a device's gates", |circuit| {
                 Library::builtin_names().skip(1).any(|name| name == circuit.library)
             }),
@@ -132,9 +143,27 @@ impl Report {
         self.naming(&what, |circuit| circuit.carried > 0)
     }
 
+    /// The circuits that got much deeper, the worst first.
+    fn deepened(&self) -> Option<String> {
+        let depths = |it: &CircuitReport| [it.before, it.after].map(|it| it.two_qubit_depth);
+        let mut circuits = Vec::from_iter(self.circuits.iter().filter(|it| it.is_much_deeper()));
+        circuits.sort_by_key(|it| 1000 * depths(it)[0] / depths(it)[1]);
+        let named = circuits.into_iter().map(|it| {
+            let [before, after] = depths(it).map(grouped);
+            format!("{} ({before} -> {after})", it.name)
+        });
+        Self::listing(
+            "much deeper in two-qubit gates (see --max-depth)",
+            named.collect(),
+        )
+    }
+
     fn naming(&self, what: &str, is_so: impl Fn(&CircuitReport) -> bool) -> Option<String> {
         let circuits = self.circuits.iter().filter(|circuit| is_so(circuit));
-        let names: Vec<&str> = circuits.map(|circuit| circuit.name.as_str()).collect();
+        Self::listing(what, circuits.map(|it| it.name.clone()).collect())
+    }
+
+    fn listing(what: &str, names: Vec<String>) -> Option<String> {
         let (shown, rest) = names.split_at(names.len().min(NAMES_SHOWN));
         let more = match rest.len() {
             0 => String::new(),

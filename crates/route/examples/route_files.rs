@@ -10,7 +10,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use regraft_circuit::{Coupling, GateSet, read_qasm};
+use regraft_circuit::Coupling;
+use regraft_qasm::{Basis, read_qasm};
 use regraft_route::{Beam, Device, Kinds, Task, Unrouted};
 
 #[derive(Parser)]
@@ -23,13 +24,14 @@ struct Args {
 }
 
 fn main() -> Result<()> {
-    let (args, set) = (Args::parse(), GateSet::nam());
+    let (args, set) = (Args::parse(), Basis::nam());
     let [cnot, hadamard, rz, flip] = ["cx", "h", "rz", "x"].map(|name| set.kind(name).unwrap());
     let kinds = Kinds {
         cnot,
         hadamard,
         rz,
         flip,
+        has_rzz: false,
     };
     println!("file                                    cx in unrouted   routed  seconds ns a swap");
     for file in &args.files {

@@ -19,7 +19,7 @@ use self::history::History;
 use self::outlook::{Forecast, UNIT};
 use self::state::{State, StateMut, Summary};
 use crate::tokens::{shorten, swap_tokens};
-use crate::{Device, MERGED_SWAP_COST, Move, Route, SWAP_COST, Site, Task};
+use crate::{Device, Move, Route, SWAP_COST, Site, Task};
 
 /// The most interactions that a routing tries next.
 const CHOICES: usize = 4;
@@ -218,11 +218,10 @@ impl Beam {
             let words = &mut new[summaries.len() * self.words..];
             let mut state = StateMut { words, sites };
             for &next in &self.brood.moves[child.moves.start as usize..child.moves.end as usize] {
-                let qubits = |at: u32| self.task.interactions[at as usize].qubits;
                 match next {
                     Move::Swap(a, b) => state.swap(a, b),
-                    Move::Interact(at) => state.interact(at, qubits(at), None),
-                    Move::Bridge(at, middle) => state.interact(at, qubits(at), Some(middle)),
+                    Move::Interact(at) => state.interact(&self.task, at, None),
+                    Move::Bridge(at, middle) => state.interact(&self.task, at, Some(middle)),
                 }
                 trail = self.history.push(trail, next);
             }
@@ -273,8 +272,7 @@ impl Beam {
         let (words, sites) = (&mut self.words_of(routing).to_vec(), self.device.sites());
         let mut cnots = self.task.cnots() + self.summaries[routing].cost;
         for &[a, b] in swaps {
-            let merges = State::new(words, sites).merges(a, b);
-            cnots += if merges { MERGED_SWAP_COST } else { SWAP_COST };
+            cnots += State::new(words, sites).swap_cost(a, b);
             StateMut { words, sites }.swap(a, b);
         }
         cnots

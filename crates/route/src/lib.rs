@@ -37,6 +37,12 @@ pub const MERGED_SWAP_COST: u32 = 1;
 /// What a bridge adds to its CNOT.
 pub const BRIDGE_COST: u32 = 3;
 
+/// What a swap adds straight after an interaction on the same pair. With an `rzz` it makes three CNOTs.
+#[inline]
+fn merged_swap_cost(is_rzz: bool) -> u32 {
+    MERGED_SWAP_COST + u32::from(is_rzz)
+}
+
 /// The gates that routing knows. Nothing commutes with any other.
 #[derive(Clone, Copy, Debug)]
 pub struct Kinds {
@@ -48,6 +54,8 @@ pub struct Kinds {
     pub rz: Kind,
     /// X.
     pub flip: Kind,
+    /// Whether a phase gadget is to become one `rzz`, and so counts as one CNOT.
+    pub has_rzz: bool,
 }
 
 /// One step of a routed circuit.

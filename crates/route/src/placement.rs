@@ -44,6 +44,7 @@ impl Task {
             qubits,
             gate: 0,
             gadget: Some([0; 2]),
+            is_rzz: false,
             runs: [0..1, 0..1],
         };
         Self {

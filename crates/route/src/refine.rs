@@ -14,8 +14,8 @@ use smallvec::SmallVec;
 use crate::annealing::{Annealing, LEAST_WORK_A_MOVE};
 use crate::neighbourhood::Neighbourhood;
 use crate::{
-    BRIDGE_COST, Beam, Device, Interaction, MERGED_SWAP_COST, Move, Route, SWAP_COST, Site, Task,
-    Unrouted,
+    BRIDGE_COST, Beam, Device, Interaction, Move, Route, SWAP_COST, Site, Task, Unrouted,
+    merged_swap_cost,
 };
 
 /// The most sites of a neighbourhood, and its most interactions, lie in these ranges.
@@ -70,7 +70,7 @@ impl Refinement {
         seed: u64,
     ) -> Self {
         let mut moves = placed(&task, route);
-        let cost = cost(&device, &moves);
+        let cost = cost(&task, &moves);
         let closing =
             moves.split_off(moves.len() - if may_open { 0 } else { route.closing_swaps() });
         let rng = SmallRng::seed_from_u64(seed);
@@ -130,7 +130,7 @@ impl Refinement {
             return annealing.work() - before;
         };
         let moves = placed(&self.task, &Route { moves, cnots: 0 });
-        let cost = cost(&self.device, moves.iter().chain(&self.closing));
+        let cost = cost(&self.task, moves.iter().chain(&self.closing));
         let goes_on = cost <= self.cost + self.cost / TOLERATED_PART;
         if cost < self.cost {
             (self.moves, self.cost) = (moves, cost);
@@ -168,7 +168,7 @@ impl Refinement {
             &self.moves[span.end..],
             &self.closing,
         ];
-        let cost = cost(&self.device, parts.into_iter().flatten());
+        let cost = cost(&self.task, parts.into_iter().flatten());
         if cost <= self.cost {
             self.moves.splice(span, middle);
             self.cost = cost;
@@ -280,9 +280,10 @@ fn placed(task: &Task, route: &Route) -> Vec<Placed> {
 }
 
 /// The CNOTs that the swaps and bridges add.
-fn cost<'a>(device: &Device, moves: impl IntoIterator<Item = &'a Placed>) -> u32 {
+fn cost<'a>(task: &Task, moves: impl IntoIterator<Item = &'a Placed>) -> u32 {
     // For each site, the other site of its last move, if that was an interaction.
-    let mut partners = vec![None; device.sites()];
+    let mut partners = vec![None; task.goals.len()];
+    let mut is_rzz = vec![false; partners.len()];
     let cost = |Placed(next, sites): &Placed| {
         let [a, b] = [sites[0], sites[1]].map(usize::from);
         let merges = partners[a] == Some(b) && partners[b] == Some(a);
@@ -290,10 +291,11 @@ fn cost<'a>(device: &Device, moves: impl IntoIterator<Item = &'a Placed>) -> u32
             .iter()
             .for_each(|&site| partners[usize::from(site)] = None);
         match next {
-            Move::Swap(..) if merges => MERGED_SWAP_COST,
+            Move::Swap(..) if merges => merged_swap_cost(is_rzz[a]),
             Move::Swap(..) => SWAP_COST,
             Move::Bridge(..) => BRIDGE_COST,
-            Move::Interact(_) => {
+            &Move::Interact(at) => {
+                [is_rzz[a], is_rzz[b]] = [task.interactions[at as usize].is_rzz; 2];
                 (partners[a], partners[b]) = (Some(b), Some(a));
                 0
             }

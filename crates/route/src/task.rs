@@ -18,6 +18,8 @@ pub struct Interaction {
     pub gate: u32,
     /// For a gadget, the places of its Rz and its second CNOT.
     pub gadget: Option<[u32; 2]>,
+    /// Whether it is a gadget that [counts as one](Kinds::has_rzz).
+    pub is_rzz: bool,
     /// On each of its qubits, the *run* that it is in, as places among that qubit's interactions.
     /// All the gates of a run keep one axis of the qubit, so they commute there.
     pub(crate) runs: [Range<u32>; 2],
@@ -96,6 +98,7 @@ impl Task {
                     qubits: gate.wires.map(|wire| wire as Qubit),
                     gate: at as u32,
                     gadget,
+                    is_rzz: kinds.has_rzz && gadget.is_some(),
                     runs: Default::default(),
                 });
             } else if kind == kinds.hadamard {
@@ -142,7 +145,7 @@ impl Task {
 
     /// The CNOTs of the circuit, before any routing.
     pub fn cnots(&self) -> u32 {
-        let cnots = |it: &Interaction| 1 + u32::from(it.gadget.is_some());
+        let cnots = |it: &Interaction| 1 + u32::from(it.gadget.is_some() && !it.is_rzz);
         self.interactions.iter().map(cnots).sum()
     }
 }

@@ -5,20 +5,22 @@ use std::sync::Arc;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use regraft_circuit::{Circuit, Gate, GateSet, Op};
+use regraft_circuit::{Circuit, Gate, Op};
+use regraft_qasm::Basis;
 use regraft_route::{
     BRIDGE_COST, Beam, Device, Kinds, MERGED_SWAP_COST, Move, Refinement, Route, SWAP_COST, Site,
     Task, Unrouted,
 };
 
 fn kinds() -> Kinds {
-    let set = GateSet::nam();
+    let set = Basis::nam();
     let [cnot, hadamard, rz, flip] = ["cx", "h", "rz", "x"].map(|name| set.kind(name).unwrap());
     Kinds {
         cnot,
         hadamard,
         rz,
         flip,
+        has_rzz: false,
     }
 }
 

@@ -8,10 +8,8 @@
 //! 4. that of the gates in its fences;
 //! 5. with no map, the order in which its first swap is written.
 
-use regraft_circuit::{
-    Angle, Circuit, Coupling, Directions, Frame, Gate, NO_WIRE, Op, Program, QasmError,
-    WrittenDirections,
-};
+use regraft_circuit::{Angle, Circuit, Coupling, Directions, Gate, Gates, NO_WIRE, Op};
+use regraft_qasm::{Frame, Program, QasmError, WrittenDirections};
 
 use crate::{Library, Step};
 
@@ -31,7 +29,7 @@ impl Library {
         &self,
         pairs: &Coupling,
         source: &[u8],
-        lowered: &Program,
+        lowered: &Program<impl Gates>,
     ) -> Result<DirectedPairs, QasmError> {
         let gates = self.gate_set();
         let asymmetric = || gates.kinds().filter(|&kind| gates.is_asymmetric(kind));
@@ -78,11 +76,16 @@ impl Library {
 
     /// The directions that a result must not have, given the pairs that are [`DirectedPairs::kept`] for a
     /// lowered input. The pairs of a stored job may leave out those that its lowered gates show.
-    pub fn directions_on(&self, kept: &Coupling, circuit: &Circuit, frame: &Frame) -> Directions {
+    pub fn directions_on(
+        &self,
+        kept: &Coupling,
+        circuit: &impl Gates,
+        frame: &Frame,
+    ) -> Directions {
         if self.hides_directions() {
             return kept.directions().clone();
         }
-        let shown = Directions::on_map(circuit, frame, kept);
+        let shown = frame.directions_on(kept, circuit);
         // Only release 0.2.0 left them all out, and it did not store which gates were swaps either.
         match kept.directions().is_empty() && !shown.is_empty() && self.turns_lowered_gates() {
             true => shown.and(&Directions::outside_swaps(circuit)),
@@ -130,7 +133,7 @@ impl Library {
 
 #[cfg(test)]
 mod tests {
-    use regraft_circuit::read_qasm;
+    use regraft_qasm::read_qasm;
 
     use super::*;
 

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use regraft_circuit::Angle;
+use serde::{Deserialize, Serialize};
 
 /// The most angle variables that one rule may have.
 pub const MAX_VARIABLES: usize = 8;
@@ -14,7 +15,9 @@ pub(crate) const VARIABLE_NAMES: [char; MAX_VARIABLES] = ['a', 'b', 'c', 'd', 'e
 pub(crate) const PI: u64 = 1 << 63;
 
 /// `constant + coefficients[0]*a + coefficients[1]*b + ...`, modulo 2*pi.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct AngleExpr<Multiple = i8> {
     /// In turns: 2^64 is 2*pi.
     pub constant: u64,

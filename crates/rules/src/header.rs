@@ -3,6 +3,7 @@
 use std::fmt::{self, Write};
 
 use regraft_circuit::{GateSet, Kind, Part};
+use regraft_qasm::Basis;
 
 use crate::meaning::Meaning;
 use crate::rule::display_side;
@@ -15,6 +16,9 @@ const SWAPS: [&str; 2] = ["swap", "iswap"];
 
 /// The gates that the search works in. Rules may name those of them that are only defined.
 pub(crate) const SEARCH_GATES: [&str; 4] = ["h", "x", "rz", "cx"];
+
+/// How inputs reach `rzz`, where the search works in that too.
+const BY_RZZ: &str = "gate rxx(a) c,q { h c; h q; rzz(a) c,q; h c; h q; }";
 
 /// How a standard gate outside the gate set is written in it.
 #[derive(Clone, Debug)]
@@ -44,6 +48,8 @@ pub(crate) struct Header {
     pub meanings: Vec<&'static Meaning>,
     /// Of the declared gates.
     costs: Vec<u32>,
+    /// The declared gates that [have a range](GateSet::has_range).
+    pub ranged: Vec<Kind>,
     pub definitions: Vec<Definition>,
 }
 
@@ -66,10 +72,15 @@ impl Header {
         usize::from(kind.0) < self.costs.len()
     }
 
-    /// The definitions of [`SEARCH_GATES`], in the order of the kinds that they get.
+    /// The definitions of [`SEARCH_GATES`], in the order of the kinds that they get. That of `rzz` comes
+    /// last, if it is one two-qubit gate.
     fn nameable(&self) -> impl Iterator<Item = &Definition> {
         let all = self.definitions.iter();
-        all.filter(|definition| SEARCH_GATES.contains(&definition.name()))
+        let is_one_gate =
+            |it: &Definition| it.body.iter().filter(|it| it.arity() == 2).count() == 1;
+        let rzz = (all.clone()).filter(move |it| it.name() == "rzz" && is_one_gate(it));
+        all.filter(|it| SEARCH_GATES.contains(&it.name()))
+            .chain(rzz)
     }
 
     /// Gives the defined [`SEARCH_GATES`] kinds, or takes those away.
@@ -173,20 +184,15 @@ impl Header {
     }
 
     /// The gate set. Files are lowered into its declared gates or, `for_search`, into
-    /// [`SEARCH_GATES`]. A defined gate costs what its body does, and has its rotations.
-    pub fn gate_set(&self, for_search: bool) -> Result<GateSet, String> {
+    /// [`SEARCH_GATES`] and any `rzz`. A defined gate costs what its body does, and has its rotations.
+    pub fn gate_set(&self, for_search: bool) -> Result<Basis, String> {
         let names: Vec<_> = self.meanings.iter().map(|meaning| meaning.name).collect();
         let cost = |gate: &Pattern| self.costs[usize::from(gate.kind.0)];
         let defined = self.nameable().map(|gate| gate.body.iter().map(cost).sum());
         let costs = self.costs.iter().copied().chain(defined);
         let gates: Vec<_> = names.iter().copied().zip(costs).collect();
         let definitions = fmt::from_fn(|f| self.write_qasm_definitions(f)).to_string();
-        let mut set = GateSet::new(&gates, "")
-            .and_then(|set| match for_search {
-                true => set.lowering_into(&SEARCH_GATES, ""),
-                false => set.lowering_into(&names[..self.costs.len()], &definitions),
-            })
-            .map_err(|error| error.to_string())?;
+        let mut set = GateSet::new(&gates).map_err(|error| error.to_string())?;
         let part = |gate: &Pattern| Part {
             kind: gate.kind,
             turns: gate.angle.constant,
@@ -194,8 +200,21 @@ impl Header {
         };
         for rule in self.unfoldings() {
             set.spell(rule.left[0].kind, rule.right.iter().map(part));
+            let has_range =
+                |it: &Pattern| self.ranged.contains(&it.kind) && it.angle == rule.left[0].angle;
+            if rule.right.iter().any(has_range) {
+                set.set_range(rule.left[0].kind);
+            }
         }
-        Ok(set)
+        self.ranged.iter().for_each(|&kind| set.set_range(kind));
+        let basis = match for_search {
+            true if names.contains(&"rzz") && names.contains(&"h") => {
+                Basis::lowering_into(set, &[&SEARCH_GATES[..], &["rzz"]].concat(), BY_RZZ)
+            }
+            true => Basis::lowering_into(set, &SEARCH_GATES, ""),
+            false => Basis::lowering_into(set, &names[..self.costs.len()], &definitions),
+        };
+        basis.map_err(|error| error.to_string())
     }
 
     /// Whether a definition has a gate that goes against the one it defines. Swaps have no direction.
@@ -246,8 +265,9 @@ impl Header {
 
     /// Writes the `gate` and `define` lines of a library file.
     pub fn write(&self, gates: &GateSet, out: &mut impl Write) -> fmt::Result {
-        for (meaning, cost) in self.meanings.iter().zip(&self.costs) {
-            writeln!(out, "gate {} cost {cost}", meaning.name)?;
+        for ((meaning, cost), kind) in self.meanings.iter().zip(&self.costs).zip(0..) {
+            let range = ["", " within pi/2"][usize::from(self.ranged.contains(&Kind(kind)))];
+            writeln!(out, "gate {} cost {cost}{range}", meaning.name)?;
         }
         for definition in &self.definitions {
             let body = display_side(&definition.body, gates);

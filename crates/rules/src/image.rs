@@ -7,7 +7,7 @@
 //! "regraft-image" VERSION
 //! the two IDs; the `gate` and `define` lines; each distinct gate of a rule, as text
 //! the rules, as numbers of those gates; the lemmas' steps; moves and fusions
-//! the stages that are off; the compressed text; the match orders
+//! the stages that are off; the compressed text; the walks' matcher
 //! ```
 
 use itertools::Itertools;
@@ -126,8 +126,8 @@ fn appendix(reader: &mut Reader, rules: usize) -> Decoded<Appendix> {
 
 impl Library {
     /// The image of a library [with lemmas](Library::with_lemmas), whose steps must hold. It also keeps
-    /// the walks' [`match_orders`](Library::match_orders).
-    pub fn image(&self, match_orders: &[u8]) -> Vec<u8> {
+    /// the walks' [`matcher_image`](Library::matcher_image).
+    pub fn image(&self, matcher_image: &[u8]) -> Vec<u8> {
         let mut image = [MAGIC, &[VERSION], &self.id().0, &self.listed_id().0].concat();
         let out = &mut image;
         put_bytes(out, self.header.text(self.gate_set(), &[]).as_bytes());
@@ -150,7 +150,7 @@ impl Library {
         out.extend(rules);
         put_appendix(out, &self.appendix, &self.moves());
         let stages_off = serde_json::to_vec(&self.stages_off()).expect("they are plain text");
-        for part in [&stages_off[..], self.compressed_text(), match_orders] {
+        for part in [&stages_off[..], self.compressed_text(), matcher_image] {
             put_bytes(out, part);
         }
         image
@@ -174,7 +174,7 @@ impl Library {
         let stages_off = serde_json::from_slice::<Vec<_>>(reader.bytes()?);
         library.stages_off = stages_off.map_err(invalid("a stage"))?.into();
         library.compressed_text = reader.bytes()?.to_vec().into();
-        library.match_orders = reader.bytes()?.into();
+        library.matcher_image = reader.bytes()?.into();
         library.unproved = library.rules().len();
         reader.finish().map(|()| library)
     }
@@ -192,8 +192,8 @@ impl Library {
         })
     }
 
-    /// The orders in which walks match the moves, in their own encoding. Only an image has any.
-    pub fn match_orders(&self) -> &[u8] {
-        &self.match_orders
+    /// The walks' compiled matcher, in its own encoding. It is empty unless the library is from an image.
+    pub fn matcher_image(&self) -> &[u8] {
+        &self.matcher_image
     }
 }

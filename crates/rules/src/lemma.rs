@@ -1,4 +1,4 @@
-//! Lemmas, and the appendix that lists them after a library's rules. `docs/proofs.md` gives its text.
+//! Lemmas, and the appendix that lists them after a library's rules. `docs/proof-format.md` gives its text.
 
 use std::fmt::Write;
 

@@ -17,6 +17,7 @@ mod normal;
 mod order;
 mod rule;
 pub mod sample;
+mod shallow;
 mod sound;
 mod source;
 mod spell;

@@ -5,7 +5,8 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use regraft_circuit::{Circuit, GateSet, Kind, Vocabulary};
+use regraft_circuit::{Circuit, Kind};
+use regraft_qasm::{Basis, Vocabulary};
 
 use crate::header::Header;
 use crate::lemma::Appendix;
@@ -71,8 +72,8 @@ impl fmt::Display for LibraryId {
 /// were proved by whoever made it, so the checker [proves them again](Library::confirms).
 pub struct Library {
     pub(crate) header: Header,
-    gate_set: GateSet,
-    result_gates: GateSet,
+    gate_set: Basis,
+    result_gates: Basis,
     rules: Vec<Rule>,
     pub(crate) appendix: Appendix,
     /// A library from an image writes it only if it is asked for.
@@ -83,10 +84,10 @@ pub struct Library {
     listed: OnceLock<Arc<Library>>,
     /// The rule or lemma for each need, once one has been asked for.
     pub(crate) needs: OnceLock<Vec<Option<RuleIx>>>,
-    pub(crate) stages_off: OnceLock<Vec<StageOff>>,
     pub(crate) reversals: OnceLock<Vec<RuleIx>>,
+    pub(crate) stages_off: OnceLock<Vec<StageOff>>,
     pub(crate) compressed_text: OnceLock<Vec<u8>>,
-    pub(crate) match_orders: Vec<u8>,
+    pub(crate) matcher_image: Vec<u8>,
     pub(crate) unproved: usize,
 }
 
@@ -141,10 +142,10 @@ impl Library {
             id,
             listed: OnceLock::new(),
             needs: OnceLock::new(),
-            stages_off: OnceLock::new(),
             reversals: OnceLock::new(),
+            stages_off: OnceLock::new(),
             compressed_text: OnceLock::new(),
-            match_orders: Vec::new(),
+            matcher_image: Vec::new(),
             unproved: 0,
         })
     }
@@ -287,13 +288,13 @@ impl Library {
     }
 
     /// The gates, their costs, and how other gates are lowered into them.
-    pub fn gate_set(&self) -> &GateSet {
+    pub fn gate_set(&self) -> &Basis {
         &self.gate_set
     }
 
     /// The gate set by which a result is read: one that lowers into the declared gates, even if
     /// inputs are [lowered for the search](Library::is_lowered_for_search).
-    pub fn result_gates(&self) -> &GateSet {
+    pub fn result_gates(&self) -> &Basis {
         &self.result_gates
     }
 
@@ -304,8 +305,13 @@ impl Library {
                 .kind(name)
                 .is_some_and(|it| self.header.is_declared(it))
         };
-        let is_for_device = matches!(gates.device_gates(), Some(&[_, turn, .., entangler])
-            if (is_declared(turn) || is_declared("sx")) && is_declared(entangler));
+        let is_for_device = gates.device_gates().is_some_and(|names| {
+            let has_sx = is_declared("sx");
+            // A device with `cz` is still one without its `rzz`, and `sx` can stand for its `rx`.
+            let can_lack = |name| names.contains("cz") && (name == "rzz" || name == "rx" && has_sx);
+            (names.split('-'))
+                .all(|name| matches!(name, "rz" | "x") || is_declared(name) || can_lack(name))
+        });
         self.is_lowered_for_search() && (is_for_device || gates.is_within(&self.result_gates))
     }
 

@@ -4,17 +4,29 @@ use std::sync::{LazyLock, OnceLock};
 
 use itertools::Itertools;
 use regraft_circuit::{Kind, list_items};
+use regraft_qasm::Basis;
 use rustc_hash::FxHashMap;
 
 use crate::header::{Header, SEARCH_GATES};
 use crate::normal::Sides;
 use crate::{Library, Pattern, Rule, RuleIx, text};
 
-/// The gates that only the spelling's needs name. Their kinds follow those of [`SEARCH_GATES`].
-const SPELLING_GATES: [&str; 4] = ["sx", "cz", "ecr", "rx"];
+/// The gates that only the needs of some libraries name. Their kinds follow those of [`SEARCH_GATES`].
+const SPELLING_GATES: [&str; 6] = ["rzz", "sx", "cz", "ecr", "rx", "rxx"];
 
 pub(crate) static NEEDS: LazyLock<Needs> = LazyLock::new(|| {
-    Needs::parse(include_str!("../libraries/needs.txt")).unwrap_or_else(|cause| panic!("{cause}"))
+    let files = [
+        ("needs.txt", include_str!("../libraries/needs.txt")),
+        (
+            "native-needs.txt",
+            include_str!("../libraries/native-needs.txt"),
+        ),
+        (
+            "grid-needs.txt",
+            include_str!("../libraries/grid-needs.txt"),
+        ),
+    ];
+    Needs::parse(files).unwrap_or_else(|cause| panic!("{cause}"))
 });
 
 #[derive(Default)]
@@ -27,6 +39,8 @@ pub(crate) struct Needs {
     pub stages: Vec<Stage>,
     /// The places of the rules that shorten a spelling, each of which helps by itself.
     pub spelling: Vec<usize>,
+    /// The same for its second pass.
+    pub rx_spelling: Vec<usize>,
 }
 
 pub(crate) struct Stage {
@@ -43,20 +57,47 @@ impl Needs {
         (self.rules).get_or_init(|| self.sides.iter().cloned().map(prove).collect())
     }
 
-    fn parse(text: &'static str) -> Result<Self, String> {
+    fn parse(files: [(&str, &'static str); 3]) -> Result<Self, String> {
         let mut needs = Self::default();
         for name in SEARCH_GATES.iter().chain(&SPELLING_GATES) {
             needs.header.declare(name, 0)?;
         }
-        for (line, number) in list_items(text) {
-            let read = needs.read(line.trim());
-            read.map_err(|cause| format!("needs.txt, line {number}: {cause}"))?;
+        for (file, text) in files {
+            for (line, number) in list_items(text) {
+                let read = needs.read(line.trim());
+                read.map_err(|cause| format!("{file}, line {number}: {cause}"))?;
+            }
         }
-        let spelling = needs
-            .stages
-            .extract_if(.., |stage| stage.name == "spelling");
-        needs.spelling = spelling.flat_map(|stage| stage.needs).collect();
+        [needs.spelling, needs.rx_spelling] = ["spelling", "rx_spelling"].map(|name| {
+            let parts = needs.stages.extract_if(.., |stage| stage.name == name);
+            parts.flat_map(|stage| stage.needs).collect()
+        });
         Ok(needs)
+    }
+
+    /// The gates that the needs name.
+    pub fn gate_set(&self) -> Basis {
+        self.header.gate_set(false).expect("they are standard")
+    }
+
+    /// The places of the needs of the stage with this name.
+    pub fn of_stage(&self, name: &str) -> &[usize] {
+        let stage = self.stages.iter().find(|stage| stage.name == name);
+        &stage.expect("it is a stage").needs
+    }
+
+    /// Whether `stage` is of use with the gates of `header`.
+    pub fn concerns(&self, stage: &Stage, header: &Header) -> bool {
+        match stage.name.strip_suffix("_range") {
+            Some(gate) => (header.kind(gate)).is_some_and(|it| header.ranged.contains(&it)),
+            None => self.is_general(stage) || header.kind("rzz").is_some(),
+        }
+    }
+
+    /// Whether the needs of `stage` name only [`SEARCH_GATES`].
+    pub fn is_general(&self, stage: &Stage) -> bool {
+        let sides = stage.needs.iter().flat_map(|&need| &self.sides[need]);
+        (sides.flatten()).all(|gate| usize::from(gate.kind.0) < SEARCH_GATES.len())
     }
 
     fn read(&mut self, line: &'static str) -> Result<(), String> {
@@ -86,9 +127,10 @@ impl Needs {
     }
 }
 
-/// The needs of every stage, over the gates of [`crate::sample::HEADER`].
+/// The needs of the stages that have only the gates of [`crate::sample::HEADER`].
 pub fn needed_rules() -> impl Iterator<Item = &'static Rule> {
-    let places = NEEDS.stages.iter().flat_map(|stage| &stage.needs);
+    let stages = NEEDS.stages.iter().filter(|it| NEEDS.is_general(it));
+    let places = stages.flat_map(|stage| &stage.needs);
     places.sorted().dedup().map(|&place| &NEEDS.rules()[place])
 }
 
@@ -116,6 +158,11 @@ impl SearchKinds {
         self.search.contains(&Some(kind))
     }
 
+    /// Whether it is `rzz`, which a graph may hold beside those.
+    pub fn is_rzz(self, kind: Kind) -> bool {
+        self.spelling[0] == Some(kind)
+    }
+
     /// Two sides of a need in the library's kinds, if it has those.
     pub fn translate(self, [left, right]: [&[Pattern]; 2]) -> Option<Sides> {
         let side = |gates: &[Pattern]| -> Option<Vec<Pattern>> {
@@ -131,6 +178,11 @@ impl SearchKinds {
 }
 
 impl Library {
+    /// The name of every need, in no order.
+    pub fn need_names() -> impl Iterator<Item = &'static str> {
+        NEEDS.places.keys().copied()
+    }
+
     /// The rule or lemma for the need with this name in `libraries/needs.txt`. It has just the gates
     /// that are written there, in that order and on those wires.
     ///
@@ -163,7 +215,7 @@ impl Library {
     pub fn kinds_by_use(&self) -> impl Iterator<Item = Kind> {
         let search = SearchKinds::of(&self.header);
         let is_searched = |kind| search.contains(kind) && self.may_hold(kind);
-        (self.gate_set().kinds()).sorted_by_key(|&kind| !is_searched(kind))
+        (self.gate_set().kinds()).sorted_by_key(|&kind| (!is_searched(kind), !search.is_rzz(kind)))
     }
 
     /// The rule or lemma for each need.

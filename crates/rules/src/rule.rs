@@ -4,6 +4,7 @@ use std::fmt;
 
 use itertools::Itertools;
 use regraft_circuit::{Angle, Circuit, Cost, Gate, GateSet, Kind, NO_WIRE, Op};
+use serde::{Deserialize, Serialize};
 
 use crate::{AngleExpr, Phase};
 
@@ -14,7 +15,9 @@ pub const MAX_WIRES: usize = 6;
 pub const MAX_GATES: usize = 32;
 
 /// A rule's place in its library, where lemmas follow the listed rules. Proofs name rules by it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct RuleIx(pub u32);
 
 /// One use of a rule or a lemma.

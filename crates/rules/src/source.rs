@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use regraft_circuit::Vocabulary;
+use regraft_qasm::Vocabulary;
 
 use crate::{Library, LibraryError, LibraryId, generate};
 
@@ -39,12 +39,16 @@ macro_rules! builtin {
 }
 
 /// The default comes first.
-static BUILTINS: [Builtin; 5] = [
+static BUILTINS: [Builtin; 9] = [
     builtin!("h-x-rz-cx"),
     builtin!("rz-sx-x-cz"),
     builtin!("rz-sx-x-ecr"),
     builtin!("rz-sx-x-cx"),
     builtin!("rz-rx-cz"),
+    builtin!("rz-sx-x-cz-rzz"),
+    builtin!("rz-sx-x-rx-cz-rzz"),
+    builtin!("rz-rx-rzz"),
+    builtin!("rz-rx-rxx"),
 ];
 
 impl Builtin {
@@ -109,7 +113,7 @@ impl RulesChoice {
 
     /// The library by which a circuit in these gates is searched.
     pub fn for_circuit(&self, gates: &Vocabulary) -> Arc<Library> {
-        let for_device = |gates: &[&str]| Builtin::named(gates.join("-").as_ref());
+        let for_device = |gates: &str| Builtin::named(gates.as_ref());
         match self {
             Self::Auto => (gates.device_gates().and_then(for_device))
                 .unwrap_or(&BUILTINS[0])

@@ -3,12 +3,14 @@
 //! One pass unfolds each defined gate. The one-qubit gates since a wire's last other gate wait on a
 //! stack, whose top is shortened while any rule fits. What commutes is carried on past the next
 //! two-qubit gate, where it may merge again. A gate in a direction that the device may lack is first
-//! turned round.
+//! turned round, and an angle that is out of range is folded into it. Where `rx` may have any angle, a
+//! second pass makes one of each two quarter turns.
 
 use std::borrow::Cow;
 
 use regraft_circuit::{
-    Angle, Circuit, DenseWires, Directions, Gate, Kind, NO_WIRE, NonClifford, Op,
+    Angle, Circuit, Cost, DenseWires, Directions, Gate, GateSet, Gates, Kind, NO_WIRE, NonClifford,
+    Op, OutOfRange, SlicedCircuit,
 };
 
 use crate::needs::NEEDS;
@@ -16,6 +18,8 @@ use crate::{Library, Pattern, Rule, RuleIx, Step};
 
 /// The most gates that wait on a wire. No rule looks so far back.
 const MAX_WAITING: usize = 16;
+/// The gates that go through one pass before the next takes them.
+const BATCH_GATES: usize = 1024;
 /// A gate whose angle has a longer encoding stays where it is. Each merge copies the whole sum, so
 /// merges without a bound take quadratic time.
 const MAX_MOVED_ANGLE_BYTES: usize = 256;
@@ -82,7 +86,18 @@ struct Trail<F> {
     record: F,
 }
 
+/// One pass of shortening.
+struct Pass {
+    /// By the kind of their last gate.
+    rules: Vec<Vec<Known>>,
+    /// By wire.
+    waiting: Vec<Vec<Numbered>>,
+}
+
 struct Speller<'a, F> {
+    gates: &'a GateSet,
+    /// For each kind that has a range and each way to miss it, the rule that folds the angle.
+    folds: Vec<(OutOfRange, Known)>,
     directions: &'a Directions,
     /// The gates are on its dense numbers, and `directions` on the original ones.
     wires: &'a DenseWires,
@@ -90,15 +105,13 @@ struct Speller<'a, F> {
     reversals: Vec<Option<Known>>,
     /// By kind, whether a gate's definition has a gate that goes the other way.
     is_defined_reversed: Vec<bool>,
-    /// By the kind of their last gate.
-    rules: Vec<Vec<Known>>,
     /// By kind, for the gates that are only defined.
     unfoldings: Vec<Option<Known>>,
     /// Room to encode an angle in.
     scratch: Vec<u8>,
-    waiting: Vec<Vec<Numbered>>,
     trail: Trail<F>,
-    spelt: Vec<Gate>,
+    /// The gates that are through the present pass.
+    released: Vec<Numbered>,
 }
 
 impl Library {
@@ -110,24 +123,48 @@ impl Library {
         directions: &Directions,
         record: impl FnMut(Step, u32),
     ) -> Circuit {
+        let spelt = Vec::with_capacity(2 * circuit.gates.len());
+        self.spell_into(spelt, (circuit, directions), record, |_| {})
+    }
+
+    /// What [`Library::spell`] would make of `circuit` costs.
+    pub fn cost_once_spelt(&self, circuit: &impl Gates, directions: &Directions) -> Cost {
+        let mut cost = Cost::ZERO;
+        let mut count = |gates: &mut Vec<Gate>| {
+            let (wires, gates) = (circuit.width(), std::mem::take(gates));
+            cost += self.gate_set().cost_of(&Circuit { wires, gates });
+        };
+        let mut rest = self.spell_into(Vec::new(), (circuit, directions), |_, _| {}, &mut count);
+        count(&mut rest.gates);
+        cost
+    }
+
+    /// Appends to `spelt`, which `drain` may empty after each slice.
+    fn spell_into(
+        &self,
+        mut spelt: Vec<Gate>,
+        (circuit, directions): (&impl Gates, &Directions),
+        record: impl FnMut(Step, u32),
+        mut drain: impl FnMut(&mut Vec<Gate>),
+    ) -> Circuit {
         let wires = DenseWires::of(circuit);
-        let circuit = wires.narrow(circuit);
         let kinds = || self.gate_set().kinds();
+        let known = |index: RuleIx| Known::new(index, &self.rules()[index.0 as usize]);
         let mut speller = Speller {
+            gates: self.gate_set(),
+            folds: self.folds().map(|(how, rule)| (how, known(rule))).collect(),
             directions,
             wires: &wires,
             reversals: kinds().map(|_| None).collect(),
             is_defined_reversed: kinds().map(|_| false).collect(),
-            rules: kinds().map(|_| Vec::new()).collect(),
             unfoldings: kinds().map(|_| None).collect(),
             scratch: Vec::new(),
-            waiting: vec![Vec::new(); circuit.wires as usize],
             trail: Trail {
                 due: Vec::new(),
-                numbered: circuit.gates.len() as u32,
+                numbered: circuit.size() as u32,
                 record,
             },
-            spelt: Vec::with_capacity(2 * circuit.gates.len()),
+            released: Vec::new(),
         };
         for rule in self.header.unfoldings() {
             // A proof's library has only the lemmas that it uses, and its spelling needs no steps.
@@ -142,28 +179,43 @@ impl Library {
             let rule = &self.rules()[index.0 as usize];
             speller.reversals[usize::from(rule.left[0].kind.0)] = Some(Known::new(index, rule));
         }
-        for index in self.shortenings() {
-            let known = Known::new(index, &self.rules()[index.0 as usize]);
-            speller.rules[usize::from(known.left[known.left.len() - 1].0.0)].push(known);
-        }
-        for gate in circuit.gates.iter().cloned().zip(0..) {
-            speller.take(gate);
-            while let Some(made) = speller.trail.due.pop() {
-                speller.take(made);
+        let pass = |needs| {
+            let mut rules = Vec::from_iter(kinds().map(|_| Vec::new()));
+            for rule in self.shortenings(needs).map(known) {
+                rules[usize::from(rule.left[rule.left.len() - 1].0.0)].push(rule);
             }
+            let waiting = vec![Vec::new(); wires.count() as usize];
+            Pass { rules, waiting }
+        };
+        let mut passes = vec![pass(&NEEDS.spelling)];
+        passes.extend(
+            Some(self.second_pass())
+                .filter(|it| !it.is_empty())
+                .map(pass),
+        );
+        let dense = |wire| wires.dense(wire).expect("a wire with a gate has a number");
+        let mut numbers = 0..;
+        for slice in circuit.slices() {
+            for gates in slice.chunks(BATCH_GATES) {
+                let gates = (gates.iter().map(|it| it.map_wires(dense))).zip(&mut numbers);
+                spelt.extend(speller.run(&mut passes, gates.collect(), false));
+            }
+            drain(&mut spelt);
         }
-        (0..circuit.wires).for_each(|wire| speller.release(wire));
+        spelt.extend(speller.run(&mut passes, Vec::new(), true));
         wires.widen(Circuit {
-            wires: circuit.wires,
-            gates: speller.spelt,
+            wires: wires.count(),
+            gates: spelt,
         })
     }
 
     /// For each kind of gate, the shortest rule or lemma that turns it round with one-qubit
     /// Clifford gates.
     pub fn reversals(&self) -> impl Iterator<Item = RuleIx> {
-        let found = || self.find_reversals().collect();
-        self.reversals.get_or_init(found).iter().copied()
+        let found = self
+            .reversals
+            .get_or_init(|| self.find_reversals().collect());
+        found.iter().copied()
     }
 
     fn find_reversals(&self) -> impl Iterator<Item = RuleIx> {
@@ -232,15 +284,59 @@ impl Library {
         }
     }
 
+    /// The same for a circuit that may be huge.
+    pub fn written_in_slices(
+        &self,
+        circuit: SlicedCircuit,
+        directions: &Directions,
+    ) -> SlicedCircuit {
+        let directions = match directions.first_against(&circuit) {
+            Some(_) => directions,
+            None if self.is_lowered_for_search() => &Directions::default(),
+            None => return circuit,
+        };
+        if let Some(listed) = circuit.as_listed() {
+            return self.spell(listed, directions, |_, _| {}).into();
+        }
+        let mut parts = Vec::new();
+        let mut pack = |gates: &mut Vec<Gate>| {
+            let (wires, gates) = (circuit.width(), std::mem::take(gates));
+            parts.push(SlicedCircuit::packed(&Circuit { wires, gates }));
+        };
+        let mut rest = self.spell_into(Vec::new(), (&circuit, directions), |_, _| {}, &mut pack);
+        pack(&mut rest.gates);
+        SlicedCircuit::joined(parts)
+    }
+
     /// The rules and lemmas that [`Library::spell`] may use. With fewer it would leave more gates.
     pub fn spelling_rules(&self) -> impl Iterator<Item = RuleIx> {
         let unfoldings = self.header.unfoldings();
-        (unfoldings.filter_map(|rule| self.place_of(&rule))).chain(self.shortenings())
+        (unfoldings.filter_map(|rule| self.place_of(&rule)))
+            .chain(self.shortenings(&NEEDS.spelling))
+            .chain(self.shortenings(self.second_pass()))
+            .chain(self.folds().map(|(_, rule)| rule))
     }
 
-    /// The rules and lemmas that merge or move declared gates.
-    fn shortenings(&self) -> impl Iterator<Item = RuleIx> {
-        let helps = (NEEDS.spelling.iter()).filter_map(|&need| self.met_needs()[need]);
+    /// The rules and lemmas that fold angles, each with the way in which those miss their range.
+    fn folds(&self) -> impl Iterator<Item = (OutOfRange, RuleIx)> {
+        let needs = [
+            (OutOfRange::Negative, "negate_rzz"),
+            (OutOfRange::Negative, "negate_rxx"),
+            (OutOfRange::Obtuse, "shift_rzz"),
+            (OutOfRange::Obtuse, "shift_rxx"),
+        ];
+        (needs.into_iter()).filter_map(|(how, name)| Some((how, self.need(name)?)))
+    }
+
+    /// The needs of the second pass, if there is one.
+    fn second_pass(&self) -> &'static [usize] {
+        let join = self.need("join_sx").or(self.need("join_rx"));
+        join.map_or(&[], |_| &NEEDS.rx_spelling)
+    }
+
+    /// The rules and lemmas for `needs` that merge or move declared gates.
+    fn shortenings(&self, needs: &[usize]) -> impl Iterator<Item = RuleIx> {
+        let helps = (needs.iter()).filter_map(|&need| self.met_needs()[need]);
         helps.filter(|index| self.header.is_native(&self.rules()[index.0 as usize]))
     }
 
@@ -254,6 +350,28 @@ impl Library {
 }
 
 impl<F: FnMut(Step, u32)> Speller<'_, F> {
+    /// Takes `gates` through each pass, and gives those that wait no longer. After the last, none does.
+    fn run(
+        &mut self,
+        passes: &mut [Pass],
+        mut gates: Vec<Numbered>,
+        is_last: bool,
+    ) -> impl Iterator<Item = Gate> {
+        for pass in passes {
+            for gate in gates.drain(..) {
+                self.take(pass, gate);
+                while let Some(made) = self.trail.due.pop() {
+                    self.take(pass, made);
+                }
+            }
+            if is_last {
+                self.released.extend(pass.waiting.drain(..).flatten());
+            }
+            std::mem::swap(&mut gates, &mut self.released);
+        }
+        gates.into_iter().map(|(gate, _)| gate)
+    }
+
     fn is_movable(&mut self, angle: &Angle) -> bool {
         angle.as_turns().is_some() || {
             self.scratch.clear();
@@ -271,7 +389,7 @@ impl<F: FnMut(Step, u32)> Speller<'_, F> {
         }
     }
 
-    fn take(&mut self, taken: Numbered) {
+    fn take(&mut self, pass: &mut Pass, taken: Numbered) {
         if let Some(Some(reversal)) = self.reversals.get(usize::from(taken.0.op.kind.0))
             && self.would_go_against(&taken.0)
             && self.trail.apply(reversal, &[], &taken)
@@ -283,10 +401,16 @@ impl<F: FnMut(Step, u32)> Speller<'_, F> {
             let is_unfolded = self.trail.apply(unfolding, &[], &taken);
             return assert!(is_unfolded, "a definition fits its gate");
         }
+        if let Some(miss) = self.gates.out_of_range(&gate.op)
+            && (self.folds.iter())
+                .any(|(how, rule)| *how == miss && self.trail.apply(rule, &[], &taken))
+        {
+            return;
+        }
         let is_movable = self.is_movable(&gate.op.angle);
-        let rules = self.rules.get(kind).filter(|_| is_movable);
+        let rules = pass.rules.get(kind).filter(|_| is_movable);
         for rule in rules.into_iter().flatten() {
-            let word = &mut self.waiting[gate.wires[rule.port] as usize];
+            let word = &mut pass.waiting[gate.wires[rule.port] as usize];
             if let Some(first) = (word.len() + 1).checked_sub(rule.left.len())
                 && self.trail.apply(rule, &word[first..], &taken)
             {
@@ -294,20 +418,17 @@ impl<F: FnMut(Step, u32)> Speller<'_, F> {
             }
         }
         if is_movable && gate.op.kind.is_gate() && gate.arity() == 1 {
-            let word = &mut self.waiting[gate.wires[0] as usize];
+            let word = &mut pass.waiting[gate.wires[0] as usize];
             word.push(taken);
             if word.len() > MAX_WAITING {
-                self.spelt.push(word.remove(0).0);
+                self.released.push(word.remove(0));
             }
         } else {
-            gate.wires().iter().for_each(|&wire| self.release(wire));
-            self.spelt.push(taken.0);
+            for &wire in gate.wires() {
+                self.released.append(&mut pass.waiting[wire as usize]);
+            }
+            self.released.push(taken);
         }
-    }
-
-    fn release(&mut self, wire: u32) {
-        let word = self.waiting[wire as usize].drain(..);
-        self.spelt.extend(word.map(|(gate, _)| gate));
     }
 }
 
@@ -361,7 +482,7 @@ impl<F: FnMut(Step, u32)> Trail<F> {
 
 #[cfg(test)]
 mod tests {
-    use regraft_circuit::read_qasm;
+    use regraft_qasm::read_qasm;
 
     use super::*;
 

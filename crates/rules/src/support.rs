@@ -3,11 +3,11 @@
 //! `libraries/lemmas.rules` derives every need, and the moves of the built-in library, from a short
 //! *basis*. So only the basis is searched for in a user's rules, and the other derivations are copied.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::LazyLock;
 
-use regraft_circuit::GateSet;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ const ENUMERATED_GATES: usize = 6;
 
 /// The gates that are lowered to one `cx`.
 const LIKE_CX: [&str; 5] = ["cx", "cy", "cz", "ch", "ecr"];
+/// Those that are lowered to one `rzz`, if the search has that.
+const LIKE_RZZ: [&str; 3] = ["rzz", "rxx", "ryy"];
 
 static STORED: LazyLock<Stored> = LazyLock::new(|| {
     let (listed, appendix) = Appendix::split(include_str!("../libraries/lemmas.rules"));
@@ -170,7 +172,8 @@ impl<'a> Support<'a> {
     }
 
     /// Whether the search should work in its own gates though some are only defined: they are enough
-    /// for most moves, and no gate costs less than the `cx` or `rz` that it is lowered to.
+    /// for most moves, and no gate costs less than the `cx`, `rz` or `rzz` that it is lowered to. Angles
+    /// too are brought into their range only by the spelling.
     fn should_lower_for_search(&self) -> bool {
         let header = &self.deriver.header;
         let gates = header
@@ -180,14 +183,17 @@ impl<'a> Support<'a> {
         let Some((cx, rz)) = kinds.filter(|_| self.kinds.are_complete()) else {
             return false;
         };
+        let is_met = |&need: &usize| self.needs[need].is_some();
+        let rzz = (header.kind("rzz")).filter(|_| NEEDS.of_stage("rzz").iter().all(is_met));
         let lowers_well = |kind| {
             let covers = |part| gates.cost(part).two_qubit <= gates.cost(kind).two_qubit;
             match gates.arity(kind) {
                 1 => self.kinds.contains(kind) || covers(rz),
+                _ if LIKE_RZZ.contains(&gates.name(kind)) => rzz.is_some_and(covers),
                 _ => LIKE_CX.contains(&gates.name(kind)) && covers(cx),
             }
         };
-        gates.kinds().any(|kind| !header.is_declared(kind))
+        (gates.kinds()).any(|kind| !header.is_declared(kind) || gates.has_range(kind))
             && gates.kinds().all(lowers_well)
             && 2 * self.learned_moves().len() > STORED.moves().len()
     }
@@ -197,7 +203,7 @@ impl<'a> Support<'a> {
     fn moves(&self, library: &Library, is_lowered_for_search: bool) -> Vec<RuleIx> {
         let (header, learned) = (&self.deriver.header, self.learned_moves());
         let is_usable = |gate: &Pattern| match is_lowered_for_search {
-            true => self.kinds.contains(gate.kind),
+            true => self.kinds.contains(gate.kind) || self.kinds.is_rzz(gate.kind),
             false => header.is_declared(gate.kind),
         };
         let listed = library.listed_rules().len() as u32;
@@ -217,7 +223,9 @@ impl<'a> Support<'a> {
             !(is_outdone || (is_long && basis.contains(&Some(*index))))
         };
         let moves = (0..listed).map(RuleIx).filter(is_wanted).chain(learned);
+        let with_rzz = NEEDS.of_stage("rzz_moves").iter();
         moves
+            .chain(with_rzz.filter_map(|&need| self.needs[need]))
             .filter(|index| rule(index).gates().all(is_usable))
             .collect()
     }
@@ -287,7 +295,8 @@ impl Library {
                 None => [place].into(),
             });
         }
-        let show = |rule: &Rule| rule.display(&GateSet::nam()).to_string();
+        let gates = NEEDS.gate_set();
+        let show = |rule: &Rule| rule.display(&gates).to_string();
         let off =
             |stage: &str, title: &str, basis: BTreeSet<usize>, others: Vec<String>| StageOff {
                 stage: stage.into(),
@@ -299,7 +308,7 @@ impl Library {
                 .collect(),
             };
         let mut stages = Vec::new();
-        for stage in &NEEDS.stages {
+        for stage in (NEEDS.stages.iter()).filter(|it| NEEDS.concerns(it, &self.header)) {
             let unmet = stage
                 .needs
                 .iter()
@@ -374,8 +383,18 @@ impl Library {
                 added = fewer;
             }
         }
+        // The needs that name other gates have no stored derivation, and so no basis.
+        let stages = NEEDS.stages.iter();
+        let stages = stages.filter(|it| !NEEDS.is_general(it) && NEEDS.concerns(it, &header));
+        let needs = Vec::from_iter(stages.flat_map(|it| it.needs.iter().copied()));
+        let first_unmet = |library: &Library| {
+            let support = LazyCell::new(|| Support::new(library));
+            let mut unmet = needs.iter().filter(|&&need| support.needs[need].is_none());
+            unmet.find_map(|&need| translate(&NEEDS.rules()[need]))
+        };
         // A load searches in another order, and must find the rest.
-        while let Some(rule) = lacking(&with(&added)?).into_iter().next() {
+        let next = |it: &Library| lacking(it).into_iter().next().or_else(|| first_unmet(it));
+        while let Some(rule) = next(&with(&added)?) {
             added.push(rule);
         }
         Ok((with(&added)?, added.len()))

@@ -77,14 +77,21 @@ fn check_version(line: &str) -> Result<(), String> {
 }
 
 fn parse_gate(header: &mut Header, rest: &str) -> Result<(), String> {
-    let [name, "cost", cost] = rest.split_whitespace().collect::<Vec<_>>()[..] else {
-        return Err("expected `gate NAME cost NUMBER`".into());
+    let (name, cost, has_range) = match rest.split_whitespace().collect::<Vec<_>>()[..] {
+        [name, "cost", cost] => (name, cost, false),
+        [name @ ("rzz" | "rxx"), "cost", cost, "within", "pi/2"] => (name, cost, true),
+        [_, "cost", _, "within", ..] => {
+            return Err("the only range is `within pi/2`, for `rzz` or `rxx`".into());
+        }
+        _ => return Err("expected `gate NAME cost NUMBER`".into()),
     };
     let cost = cost.parse().ok().filter(|&cost| cost <= MAX_COST);
     header.declare(
         name,
         cost.ok_or(format!("a cost is a whole number from 0 to {MAX_COST}"))?,
-    )
+    )?;
+    (header.ranged).extend(header.kind(name).filter(|_| has_range));
+    Ok(())
 }
 
 fn parse_definition(header: &mut Header, rest: &str) -> Result<(), String> {

@@ -5,6 +5,7 @@
 
 use std::fs::{self, DirEntry, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -30,4 +31,13 @@ pub fn read_dir(path: &Path) -> io::Result<Vec<DirEntry>> {
 /// When a file was last written.
 pub fn modified(path: &Path) -> io::Result<SystemTime> {
     simulator::current().map_or_else(|| fs::metadata(path)?.modified(), |it| it.modified(path))
+}
+
+/// A number that stays the same while a file is left alone, and that no copy of it has: its inode, and when
+/// that last changed. Those would differ from run to run, so in a simulation all files have the same.
+pub fn identity(path: &Path) -> io::Result<u128> {
+    let found = fs::metadata(path)?;
+    let changed_ns = (found.ctime().wrapping_mul(1_000_000_000)).wrapping_add(found.ctime_nsec());
+    let real = u128::from(found.ino()) << 64 | u128::from(changed_ns as u64);
+    Ok(simulator::current().map_or(real, |_| 0))
 }

@@ -40,7 +40,7 @@ pub trait Simulator: Sync {
     /// The time of day on this machine.
     fn wall_clock(&self) -> SystemTime;
 
-    /// Whether a task may be polled now. None may while its process is paused.
+    /// Whether a task may be polled now. If not, it is woken again.
     fn poll_turn(&self, context: &mut Context<'_>) -> Poll<()>;
     /// Starts a thread.
     fn spawn_thread(&self, work: Box<dyn FnOnce() + Send>);
@@ -87,6 +87,12 @@ pub fn install(simulator: Option<&'static dyn Simulator>) {
 #[inline]
 pub(crate) fn current() -> Option<&'static dyn Simulator> {
     CURRENT.get()
+}
+
+/// What `read` finds out about the real machine or process. A simulated one does not tell, so that its run
+/// depends on no limit or load of the real one.
+pub fn unless_simulated<T>(read: impl FnOnce() -> Option<T>) -> Option<T> {
+    current().map_or_else(read, |_| None)
 }
 
 /// [`Simulator::block_on`], for a future with an output.

@@ -13,6 +13,9 @@ use tokio::time::timeout_at;
 use crate::simulator::{self, Simulator};
 use crate::time::Instant;
 
+/// A mutex for a `static`, which simulations on several real threads share. Its holder must wait for nothing.
+pub type SharedMutex<T> = parking_lot::Mutex<T>;
+
 /// A lock that no panic poisons.
 #[derive(Debug, Default)]
 pub struct Mutex<T>(parking_lot::Mutex<T>);

@@ -1,4 +1,4 @@
-//! Tasks, which stand still while their simulated process is paused, and the work that would block one.
+//! Tasks, which in a simulation belong to the process that starts them, and the work that would block one.
 
 use std::panic::resume_unwind;
 use std::pin::Pin;
@@ -7,30 +7,35 @@ use std::task::{Context, Poll, ready};
 use tokio::sync::oneshot;
 pub use tokio::task::{AbortHandle, JoinError, JoinHandle};
 
-use crate::{simulator, thread};
+use crate::simulator::{self, BoxFuture};
+use crate::thread;
 
-pin_project_lite::pin_project! {
-    /// A future that is polled only when a simulator, if there is one, gives it a turn.
-    struct Task<F> {
-        #[pin]
-        future: F,
+/// A future that is polled only when the simulator gives it a turn.
+struct Task<T>(BoxFuture<'static, T>);
+
+impl<T> Task<T> {
+    fn boxed(future: impl Future<Output = T> + Send + 'static) -> Self {
+        Self(Box::pin(future))
     }
 }
 
-impl<F: Future> Future for Task<F> {
-    type Output = F::Output;
+impl<T> Future for Task<T> {
+    type Output = T;
 
-    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<F::Output> {
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
         if let Some(simulator) = simulator::current() {
             ready!(simulator.poll_turn(context));
         }
-        self.project().future.poll(context)
+        self.0.as_mut().poll(context)
     }
 }
 
 /// Starts a task. Must be called within a runtime.
 pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
-    tokio::spawn(Task { future })
+    match simulator::current() {
+        Some(_) => tokio::task::spawn_local(Task::boxed(future)),
+        None => tokio::spawn(future),
+    }
 }
 
 /// Does `work` on a thread that may block. Must be called within a runtime.
@@ -76,7 +81,10 @@ impl Handle {
         &self,
         future: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<T> {
-        self.0.spawn(Task { future })
+        match simulator::current() {
+            Some(_) => spawn(future),
+            None => self.0.spawn(future),
+        }
     }
 
     /// Blocks until `future` is done. Must not be called from a task.
@@ -106,7 +114,10 @@ impl<T: Send + 'static> JoinSet<T> {
 
     /// Starts a task. Must be called within a runtime.
     pub fn spawn(&mut self, future: impl Future<Output = T> + Send + 'static) -> AbortHandle {
-        self.0.spawn(Task { future })
+        match simulator::current() {
+            Some(_) => self.0.spawn_local(Task::boxed(future)),
+            None => self.0.spawn(future),
+        }
     }
 
     /// How many tasks have not been joined.
@@ -142,6 +153,8 @@ impl<T: Send + 'static> JoinSet<T> {
 
 impl<T: Send + 'static, F: Future<Output = T> + Send + 'static> FromIterator<F> for JoinSet<T> {
     fn from_iter<I: IntoIterator<Item = F>>(futures: I) -> Self {
-        Self(futures.into_iter().map(|future| Task { future }).collect())
+        let mut set = Self::new();
+        futures.into_iter().for_each(|it| drop(set.spawn(it)));
+        set
     }
 }

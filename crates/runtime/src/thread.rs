@@ -15,6 +15,19 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()>
     Ok(())
 }
 
+/// The same with a stack of `stack_bytes`, since all of that counts against a limit on address space.
+pub fn spawn_with_stack(
+    name: &str,
+    stack_bytes: usize,
+    work: impl FnOnce() + Send + 'static,
+) -> io::Result<()> {
+    let builder = std::thread::Builder::new().stack_size(stack_bytes);
+    match simulator::current() {
+        Some(_) => spawn(name, work),
+        None => builder.name(name.into()).spawn(work).map(drop),
+    }
+}
+
 /// Blocks for `time`.
 pub fn sleep(time: Duration) {
     match simulator::current() {

@@ -11,12 +11,15 @@
 //! | Finding them where wires are free | `tables`, `renaming` |
 //! | Finding them under a coupling | `paths`, `answers` |
 //! | The circuit and its moves | `web`, `block`, `shuffle`, `permutation` |
-//! | Annealing | `trek` |
-//! | Regions that repeat | `program`, `passage`, `periods` |
+//! | Annealing | `trek`, `interlude` |
+//! | Annealing under a coupling, by moves of any reach | `sweep` |
+//! | Regions that repeat | `program`, `passage`, `periods`, `synthesis`, `instalments` |
 
 mod answers;
 mod block;
 mod frames;
+mod instalments;
+mod interlude;
 mod passage;
 mod paths;
 mod periods;
@@ -27,10 +30,14 @@ mod question;
 mod region;
 mod renaming;
 mod shuffle;
+mod sweep;
+mod synthesis;
 mod tables;
 mod trek;
 mod web;
 
+pub use instalments::Instalments;
 pub use periods::Periods;
 pub use region::{Neighbours, Part, Region, Stretch};
+pub use sweep::Sweeps;
 pub use trek::{Course, Permuting, Scout, Trek};

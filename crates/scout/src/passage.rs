@@ -3,24 +3,19 @@
 use crate::frames::Local;
 use crate::region::Part;
 
+/// For each wire of what follows, the wire that leads to it, and from its axes to that one's.
+pub(crate) type Exits = Vec<(u32, Local)>;
+
 #[derive(Clone)]
 pub(crate) struct Passage {
     /// In time order.
     pub parts: Vec<Part>,
-    /// For each wire of what follows, the wire that leads to it, and from its axes to that one's.
-    pub exits: Vec<(u32, Local)>,
+    pub exits: Exits,
 }
 
 /// A part of what follows, in the names that hold before these `exits`.
 fn renamed(part: Part, exits: &[(u32, Local)]) -> Part {
-    let port = |wire: u32, axis| (exits[wire as usize].0, exits[wire as usize].1.of(axis));
-    match part {
-        Part::Rotation(wire, axis) => Part::Rotation(port(wire, axis).0, port(wire, axis).1),
-        Part::Entangler(wires, axes) => {
-            let ports = [0, 1].map(|side| port(wires[side], axes[side]));
-            Part::Entangler(ports.map(|it| it.0), ports.map(|it| it.1))
-        }
-    }
+    part.renamed(|wire, axis| (exits[wire as usize].0, exits[wire as usize].1.of(axis)))
 }
 
 impl Passage {

@@ -14,6 +14,8 @@ use crate::program::{Program, Quota};
 use crate::region::{Neighbours, Part};
 use crate::trek::{Course, Permuting, Scout, Trek};
 
+/// Finding the entanglers that lead to a frame takes two bytes for each pair of wires.
+const MAX_WIRES: usize = 4_096;
 /// The fewest periods that are worth a mirror,
 const LEAST_PERIODS: u32 = 4;
 /// the periods in a ring, and the fewest that it must stand for to make up for its two ends.
@@ -34,9 +36,11 @@ const HOSTED: f32 = 0.9;
 const MOST_UNROLLED: usize = 32;
 /// The share of the old cost that a trial must come below, if annealing has gained nothing and if it has.
 const LEADS: [f32; 2] = [0.995, 1.015];
-/// With fewer steps for each entangler a ring's ends stay rough, so it must come below this share.
-const SHORT_RING: (f32, f32) = (10_000.0, 0.9);
-/// The last trek has this part of the steps, up to so many for each entangler.
+/// What a ring's ends add to the result: entanglers for each wire, and a share of the ring.
+const RING_ENDS: (f32, f32) = (2.0, 0.4);
+/// The share by which a ring that has gained is expected to shrink for each doubling of its trial's steps.
+const GAIN_A_DOUBLING: f32 = 0.008;
+/// The last trek has this part of the steps or that of one period, up to so many for each entangler.
 const CLOSING_PART: u64 = 25;
 const MOST_CLOSING: u64 = 500;
 /// The steps for each entangler of a trek that only cancels gates,
@@ -50,6 +54,8 @@ const MOST_LENGTH: u64 = 250_000;
 const TRIAL: (f32, f32) = (0.2, 1.0);
 const HALF: (f32, f32) = (1.0, 1.0);
 const RING: (f32, f32) = (0.7, 1.0);
+/// In a long region the ring has more, and leaves its ends the share that so many periods have.
+const ENDS_PERIODS: f32 = 5.0;
 const ENTRY: (f32, f32) = (0.05, 0.5);
 const UNROLLED: (f32, f32) = (1.0, 0.5);
 
@@ -151,6 +157,7 @@ impl Periods {
     pub fn new(wires: usize, parts: Vec<Part>, neighbours: Neighbours, steps: u64) -> Option<Self> {
         let mut program = Program::new(Passage::new(wires, parts));
         let periods = program.repeats();
+        (wires <= MAX_WIRES).then_some(())?;
         // The permutation that a router has left would be dear to make again.
         (neighbours.is_none() || 2 * program.strayed <= wires).then_some(())?;
         (periods >= LEAST_PERIODS).then(|| program.find_clashes())??;
@@ -197,11 +204,16 @@ impl Periods {
         Some(search)
     }
 
+    /// How often the region repeats.
+    pub fn count(&self) -> usize {
+        self.periods as usize
+    }
+
     /// Plans for so many more `steps` instead, unless its long treks have begun.
     pub fn plan(&mut self, steps: u64) {
         if let Task::Tidying(_) | Task::Trial(..) = self.task {
-            self.closing_steps =
-                (steps / CLOSING_PART).min(MOST_CLOSING * self.program.old.cost() as u64);
+            self.closing_steps = (steps / CLOSING_PART.max(self.periods.into()))
+                .min(MOST_CLOSING * self.program.old.cost() as u64);
             self.steps = steps - self.closing_steps;
         }
     }
@@ -239,6 +251,9 @@ impl Periods {
             if is_ring {
                 let start = passage.split_off_start((SHIFT * passage.parts.len() as f32) as usize);
                 self.entry = self.entry.clone().then(&start.skeleton());
+                if self.neighbours.is_none() {
+                    self.entry = self.entry.shortened();
+                }
                 self.trek.go_on_with(passage.then(&start));
             } else {
                 self.trek.go_on_with(passage.trimmed());
@@ -312,19 +327,27 @@ impl Periods {
             Shape::Half => self.periods / 2,
         };
         let (old, cost) = (&self.program.old, found.cost() as f32);
-        let expected = cost * self.periods as f32 / periods as f32 + self.program.strayed as f32;
+        let mut expected =
+            cost * self.periods as f32 / periods as f32 + self.program.strayed as f32;
         let has_gained = found.cost() < tidied;
-        let lead = match shape {
-            Shape::Ring if (self.steps as f32) < SHORT_RING.0 * cost => SHORT_RING.1,
-            _ => LEADS[usize::from(has_gained)],
-        };
-        if expected > lead * old.cost() as f32 {
+        if let Shape::Ring = shape {
+            let doublings = (self.steps as f32 / cost / TRIAL_LENGTH).log2().max(0.0);
+            expected *= 1.0 - GAIN_A_DOUBLING * doublings * f32::from(has_gained);
+            expected += RING_ENDS.0 * old.exits.len() as f32 + RING_ENDS.1 * cost;
+        }
+        if expected > LEADS[usize::from(has_gained)] * old.cost() as f32 {
             return self.give_up();
         } else if !has_gained {
             self.steps = self.steps.min(4 * TIDYING_LENGTH * old.cost() as u64);
         }
         let (task, (share, heat)) = match shape {
-            Shape::Ring => (Task::Ring, RING),
+            Shape::Ring => (
+                Task::Ring,
+                (
+                    1.0 - (ENDS_PERIODS / self.periods as f32).min(1.0 - RING.0),
+                    RING.1,
+                ),
+            ),
             Shape::Half => (Task::Half, HALF),
         };
         let steps = share * self.steps as f32;
@@ -344,7 +367,11 @@ impl Periods {
 
     /// The old entanglers, with the rotations that are not `done`.
     fn rest(&self, done: &[u32]) -> Passage {
-        self.program.old_with(|class, at| at >= done[class])
+        let rest = self.program.old_with(|class, at| at >= done[class]);
+        match self.neighbours {
+            None => rest.with_short_start(),
+            Some(_) => rest,
+        }
     }
 
     fn closing(&self, whole: Passage) -> Trek {

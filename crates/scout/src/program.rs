@@ -34,16 +34,30 @@ pub(crate) type Quota = Vec<u32>;
 
 /// For each wire and axis, a hash of the product that lies there. The hash of a product of two is the
 /// exclusive or of theirs.
-struct Hashes(Vec<[u64; 4]>);
+#[derive(Clone)]
+pub(crate) struct Hashes(Vec<[u64; 4]>);
 
 impl Hashes {
-    fn new(wires: usize) -> Self {
+    pub fn new(wires: usize) -> Self {
         let hash = |seed: u64| {
             let mix = |it: u64| (it ^ it >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             mix(mix(mix(!seed)))
         };
         let axes = (0..wires as u64).map(|wire| [hash(2 * wire), hash(2 * wire + 1)]);
         Self(axes.map(|[x, z]| [0, x, z, x ^ z]).collect())
+    }
+
+    pub fn wires(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Passes an entangler, or returns the product of a rotation.
+    pub fn follow(&mut self, part: Part) -> Option<u64> {
+        match part {
+            Part::Entangler(wires, axes) => self.pass(wires, axes),
+            Part::Rotation(wire, axis) => return Some(self.0[wire as usize][usize::from(axis)]),
+        }
+        None
     }
 
     fn pass(&mut self, wires: [u32; 2], axes: [Axis; 2]) {

@@ -1,7 +1,7 @@
 //! What a trek starts from, and what it ends with.
 
 use crate::frames::{Axis, Local};
-use crate::passage::Passage;
+use crate::passage::{Exits, Passage};
 use crate::web::{PortIx, TIMELESS, Web};
 
 /// A gate without the local Cliffords around it. An axis is 1 for `X`, 2 for `Z` and 3 for `Y`, as they
@@ -20,7 +20,19 @@ impl Part {
         matches!(self, Part::Entangler(..))
     }
 
-    pub(crate) fn wires(&self) -> &[u32] {
+    /// With another wire and axis for each of its own.
+    pub fn renamed(self, port: impl Fn(u32, u8) -> (u32, u8)) -> Self {
+        match self {
+            Part::Rotation(wire, axis) => Part::Rotation(port(wire, axis).0, port(wire, axis).1),
+            Part::Entangler(wires, axes) => {
+                let ports = [0, 1].map(|side| port(wires[side], axes[side]));
+                Part::Entangler(ports.map(|it| it.0), ports.map(|it| it.1))
+            }
+        }
+    }
+
+    /// Its one wire or two.
+    pub fn wires(&self) -> &[u32] {
         match self {
             Part::Entangler(wires, _) => wires,
             Part::Rotation(wire, _) => std::slice::from_ref(wire),
@@ -98,11 +110,15 @@ impl Web {
             parts: (0..).zip(passage.parts).collect(),
             neighbours: None,
         };
+        Self::leading(&region, passage.exits)
+    }
+
+    /// That of a region whose wires lead to the `exits` of a [`Passage`].
+    pub fn leading(region: &Region, exits: Exits) -> Self {
         let mut web = region.web();
         let last = |&(wire, _): &(u32, Local)| web[2 * wire + 1].beside[0];
-        let lasts = Vec::from_iter(passage.exits.iter().map(last));
-        for ((last, (_, local)), end) in lasts.into_iter().zip(passage.exits).zip((1..).step_by(2))
-        {
+        let lasts = Vec::from_iter(exits.iter().map(last));
+        for ((last, (_, local)), end) in lasts.into_iter().zip(exits).zip((1..).step_by(2)) {
             web[last].exit = local.inverse();
             web.join(last, end);
         }
@@ -111,6 +127,13 @@ impl Web {
 
     /// Each port must know its wire.
     pub fn passage(&self) -> Passage {
+        let (region, exits) = self.region();
+        let parts = region.parts.into_iter().map(|it| it.1).collect();
+        Passage { parts, exits }
+    }
+
+    /// The same with the bounds of its wires, and no coupling.
+    pub fn region(&self) -> (Region, Exits) {
         // For each wire, its latest port, and the way from the axes there to those at the start.
         let mut fronts =
             Vec::from_iter((0..self.wires() as PortIx).map(|wire| (2 * wire, Local::IDENTITY)));
@@ -129,20 +152,32 @@ impl Web {
                 parts.push(Part::Rotation(wire, axis));
             }
         };
-        for first in self
-            .order()
-            .into_iter()
-            .filter(|&port| self.is_entangler(port))
-        {
-            let wires = [first, first + 1].map(|port| self[port].wire.into());
-            let axes = wires.map(|wire| reach(&mut parts, wire));
-            parts.push(Part::Entangler(wires, axes));
+        // A part's time is its place in the high half. That leaves room for the bounds in their order.
+        let mut wires = vec![Stretch::default(); self.wires()];
+        for (first, place) in self.order().into_iter().zip(1..) {
+            if self.is_entangler(first) {
+                let wires = [first, first + 1].map(|port| self[port].wire.into());
+                let axes = wires.map(|wire| reach(&mut parts, wire));
+                parts.push(Part::Entangler(wires, axes));
+            } else if first % 2 == 0 {
+                wires[first as usize / 2].after = Some((parts.len() as u64) << 32 | place);
+            } else {
+                reach(&mut parts, first / 2);
+                wires[first as usize / 2].before = Some((parts.len() as u64) << 32 | place);
+            }
         }
-        (0..self.wires() as u32).for_each(|wire| _ = reach(&mut parts, wire));
-        let mut passage = Passage::new(self.wires(), parts);
+        for (wire, _) in (0..).zip(&wires).filter(|it| it.1.before.is_none()) {
+            reach(&mut parts, wire);
+        }
+        let mut exits = Passage::new(self.wires(), Vec::new()).exits;
         for (wire, (end, back)) in (0..).zip(fronts) {
-            passage.exits[end as usize / 2] = (wire, back);
+            exits[end as usize / 2] = (wire, back);
         }
-        passage
+        let region = Region {
+            wires,
+            parts: (1..).map(|place| place << 32).zip(parts).collect(),
+            neighbours: None,
+        };
+        (region, exits)
     }
 }

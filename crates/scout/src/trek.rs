@@ -35,10 +35,10 @@ const FREE: Mix = Mix {
 const COUPLED: Mix = Mix {
     shuffles: 110,
     lengths: [3, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 5, 5, 6],
-    turn_strain: 0.0,
+    turn_strain: 0.3,
 };
-const COUPLED_HEAT: f32 = 5.0;
-/// Without a coupling, a block of a region ends where it would have so many more guests than entanglers.
+const COUPLED_HEAT: f32 = 3.0;
+/// A block of a region ends where it would have so many more guests than entanglers.
 /// Few such blocks have another way. See `journal/scout-clusters.md`.
 const SPARE_GUESTS: usize = 3;
 /// The ways of a block that are tried before it is left as it is.
@@ -67,6 +67,11 @@ const STEPS_A_ROUND: usize = 16;
 const BATCH: usize = 256;
 /// The least number of rounds in a trek.
 const LEAST_ROUNDS: u64 = 64;
+/// The steps for each entangler between two interludes, and those of one for each gate, which make four sweeps.
+const INTERLUDE_GAP: u64 = 30;
+const INTERLUDE_LENGTH: f32 = 1.3;
+/// With dozens of neighbours for each wire they take so many times as long as on a device.
+const INTERLUDE_SLOWNESS: u64 = 3;
 /// The frames that a search for paths visits in the time of one step.
 const VISITS_A_STEP: u64 = 8;
 
@@ -145,6 +150,8 @@ pub struct Trek {
     /// The share of steps that add an entangler now.
     heat: f32,
     steps: u64,
+    /// Those since the last interlude, if it has interludes.
+    unswept: Option<u64>,
     /// By entangler, a count that rises while the blocks from it have no other way.
     idleness: Vec<u8>,
     /// The entanglers that this round has yet to come to, by their first ports, last first.
@@ -155,11 +162,11 @@ pub struct Trek {
 impl Trek {
     /// Starts from the region as it is.
     pub fn new(region: &Region, course: Course) -> Self {
-        let mut trek = Self::through(region.web(), region.neighbours.clone(), course);
-        if region.neighbours.is_none() {
-            trek.spare_guests = SPARE_GUESTS;
+        Self {
+            spare_guests: SPARE_GUESTS,
+            unswept: region.neighbours.is_none().then_some(0),
+            ..Self::through(region.web(), region.neighbours.clone(), course)
         }
-        trek
     }
 
     pub(crate) fn over(passage: Passage, neighbours: Neighbours, course: Course) -> Self {
@@ -179,6 +186,7 @@ impl Trek {
             },
             heat: course.heat,
             steps: 0,
+            unswept: None,
             idleness: Vec::new(),
             agenda: Vec::new(),
             spare_guests: MAX_GUESTS,
@@ -233,6 +241,10 @@ impl Trek {
     /// Goes on for some milliseconds, and returns the steps that this has taken.
     pub fn advance(&mut self, scout: &mut Scout) -> u64 {
         if self.agenda.is_empty() {
+            if let Some(steps) = self.interlude(&mut scout.rng) {
+                self.steps += steps;
+                return steps;
+            }
             self.begin_round();
         }
         let batch = (self.agenda).split_off(self.agenda.len().saturating_sub(BATCH));
@@ -243,7 +255,20 @@ impl Trek {
         (0..count).for_each(|_| _ = self.step(scout, &batch));
         let steps = count + (scout.answers.visits - visits) / VISITS_A_STEP;
         self.steps += steps;
+        self.unswept = self.unswept.map(|earlier| earlier + steps);
         steps
+    }
+
+    /// Has an [interlude](crate::interlude) if one is due, and returns the steps that this has taken.
+    fn interlude(&mut self, rng: &mut SmallRng) -> Option<u64> {
+        (self.unswept? > INTERLUDE_GAP * self.cost() as u64).then_some(())?;
+        self.unswept = Some(0);
+        let gates = self.cost() + (self.web.entanglers - self.web.rotations) as usize;
+        let steps = (INTERLUDE_LENGTH * gates as f32) as u64;
+        Permutation::of(&mut self.web);
+        self.web = self.web.swept(steps, rng)?;
+        self.idleness.clear();
+        Some(INTERLUDE_SLOWNESS * steps)
     }
 
     fn begin_round(&mut self) {

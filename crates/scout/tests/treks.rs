@@ -2,7 +2,9 @@
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use regraft_scout::{Course, Part, Periods, Permuting, Region, Scout, Stretch, Trek};
+use regraft_scout::{
+    Course, Instalments, Part, Periods, Permuting, Region, Scout, Stretch, Sweeps, Trek,
+};
 
 /// A Pauli product on up to 32 wires, two bits for each.
 type Product = u64;
@@ -151,6 +153,90 @@ fn a_stretch_that_ends_stays_before_one_that_begins() {
     }
 }
 
+/// On a device whose wires are joined to those at most `reach` away.
+fn on_band(region: Region, reach: u32) -> Region {
+    let wires = region.wires.len() as u32;
+    let near = |wire: u32| {
+        Vec::from_iter((0..wires).filter(|it| (1..=reach).contains(&it.abs_diff(wire))))
+    };
+    Region {
+        neighbours: Some((0..wires).map(near).collect()),
+        ..region
+    }
+}
+
+fn sweep(region: &Region, steps: u64, warmth: f32, seed: u64) -> Vec<Part> {
+    let mut sweeps = Sweeps::new(region, steps, warmth, SmallRng::seed_from_u64(seed)).unwrap();
+    while !sweeps.is_over() {
+        sweeps.advance();
+    }
+    sweeps.finish()
+}
+
+#[test]
+fn sweeps_keep_the_meaning_and_the_coupling_at_any_heat() {
+    let mut costs = [0; 2];
+    for seed in 0..60 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (wires, reach) = (rng.random_range(2..33), rng.random_range(1..4));
+        // One in ten has several slices.
+        let count = if seed % 10 == 0 {
+            7_000
+        } else {
+            rng.random_range(0..300)
+        };
+        let old = random(wires, reach, count, &mut rng);
+        let region = on_band(region(wires as usize, &old), reach);
+        let new = sweep(&region, 20_000 + 15 * count as u64, (seed % 4) as f32, seed);
+        assert_eq!(meaning(&old, 32), meaning(&new, 32), "seed {seed}");
+        let is_far = |it: &Part| matches!(it, Part::Entangler([a, b], _) if a.abs_diff(*b) > reach);
+        assert!(!new.iter().any(is_far), "seed {seed}");
+        costs = [costs[0] + cost(&old), costs[1] + cost(&new)];
+    }
+    assert!(5 * costs[1] < 4 * costs[0], "{costs:?}");
+}
+
+#[test]
+fn a_sweep_finds_twins_that_swaps_have_carried_across_the_device() {
+    let cnot = |a, b| Part::Entangler([a, b], [2, 1]);
+    let swap = |a| [cnot(a, a + 1), cnot(a + 1, a), cnot(a, a + 1)];
+    let shift = (0..18)
+        .flat_map(|wire| [swap(wire + 1), swap(wire)])
+        .flatten();
+    let around = |middle: &[Part]| {
+        let (first, last) = ([cnot(0, 1)], [cnot(18, 19)]);
+        [&first[..], &Vec::from_iter(shift.clone()), middle, &last].concat()
+    };
+    // The second rotation does not commute with them.
+    for (middle, gain) in [(Part::Rotation(18, 2), 2), (Part::Rotation(19, 2), 0)] {
+        let old = around(&[middle]);
+        let new = sweep(&on_band(region(20, &old), 1), 1, 0.0, 1);
+        assert_eq!(meaning(&old, 20), meaning(&new, 20));
+        assert_eq!(cost(&old).saturating_sub(cost(&new)), gain);
+    }
+}
+
+#[test]
+fn sweeps_keep_a_stretch_that_ends_before_one_that_begins() {
+    for seed in 0..12 {
+        // The wire 3 becomes the wire 4 halfway, as if a measurement stood there.
+        let mut old = random(4, 1, 80, &mut SmallRng::seed_from_u64(seed));
+        for part in &mut old[40..] {
+            let (Part::Rotation(wire, _) | Part::Entangler([wire, _], _)) = part;
+            *wire += u32::from(*wire == 3);
+        }
+        let mut region = region(5, &old);
+        region.neighbours = Some(vec![vec![1], vec![0, 2], vec![1, 3, 4], vec![2], vec![2]]);
+        (region.wires[3].before, region.wires[4].after) = (Some(79), Some(79));
+        let new = sweep(&region, 20_000, 1.0, seed);
+        assert_eq!(meaning(&old, 5), meaning(&new, 5));
+        assert!(cost(&new) < cost(&old));
+        let on = |wire| move |part: &Part| part.wires().contains(&wire);
+        let (last, first) = (new.iter().rposition(on(3)), new.iter().position(on(4)));
+        assert!(first.is_none() || last < first, "seed {seed}");
+    }
+}
+
 /// So many steps of evolution on a random graph. Each has a layer of gadgets about each of the `axes`, and
 /// then a rotation about the axis 1 on every wire.
 fn evolution(wires: u32, axes: &[u8], periods: usize, rng: &mut SmallRng) -> Vec<Part> {
@@ -195,6 +281,26 @@ fn periods_keep_their_meaning_and_lose_a_seventh() {
             cost(&new),
             cost(&old)
         );
+    }
+}
+
+#[test]
+fn an_instalment_does_what_its_old_gates_do_and_the_rest_completes_the_result() {
+    let mut scout = Scout::new(6);
+    for seed in 0..20 {
+        let old = random(8, 8, 300, &mut SmallRng::seed_from_u64(seed));
+        let result = trek(&region(8, &old), course(seed), &mut scout);
+        for end in (50..300).step_by(50) {
+            let (step, later) = Instalments::new(8, result.clone()).next(&old[..end]);
+            assert_eq!(
+                meaning(&old[..end], 8),
+                meaning(&step.concat(), 8),
+                "seed {seed}"
+            );
+            let whole = [&step[0], later.rest()].concat();
+            assert_eq!(meaning(&old, 8), meaning(&whole, 8), "seed {seed}");
+            assert_eq!(cost(&whole), cost(&result));
+        }
     }
 }
 

@@ -13,8 +13,9 @@ use std::sync::atomic::AtomicBool;
 use anyhow::Result;
 use clap::Parser;
 use rayon::prelude::*;
-use regraft_circuit::{Circuit, Coupling, read_qasm};
+use regraft_circuit::{Circuit, Coupling};
 use regraft_diff::{Fuser, Snapshot, Step, Tile, root_id};
+use regraft_qasm::read_qasm;
 use regraft_rules::{Fusion, Library, RuleIx};
 use regraft_search::{Budget, Effort, Memory, Searcher};
 
@@ -53,6 +54,7 @@ fn search(file: &Path, library: &Arc<Library>, tries: u64) -> Result<Sample> {
     let coupling = Some(Coupling::of_circuit(&circuit)).filter(Coupling::could_be_a_device);
     let root = root_id(&circuit, library.id());
     let tile = Tile {
+        depth: None,
         gates: Snapshot::of_root(circuit, root),
     };
     let mut searcher = Searcher::new(Arc::new(Memory::new(library.clone())), 1);

@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Parser;
-use regraft_circuit::{Cost, read_qasm};
+use regraft_circuit::Cost;
 use regraft_diff::{Placed, RewriteId, Snapshot, Tile, root_id};
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use regraft_search::{Budget, Effort, Harvest, Memory, Searcher, StageWork, Stages};
 
@@ -94,6 +95,7 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
     let cost = library.gate_set().cost_of(&circuit);
     let root = root_id(&circuit, library.id());
     let tile = Tile {
+        depth: None,
         gates: Snapshot::of_root(circuit, root),
     };
     let mut searcher = Searcher::new(Arc::new(Memory::new(library.clone())), args.seed);

@@ -61,6 +61,8 @@ pub(crate) struct Meter<'a> {
     pub room_bytes: Option<u64>,
     /// The proofs that have failed.
     pub unproved: u64,
+    /// Is told the tries so far at each look at the stop signal.
+    pub progress: &'a dyn Fn(u64),
 }
 
 impl<'a> Meter<'a> {
@@ -73,11 +75,18 @@ impl<'a> Meter<'a> {
             win_bytes: 0,
             room_bytes: None,
             unproved: 0,
+            progress: &|_| (),
         }
     }
 
     /// Whether even work that has begun must stop.
     pub fn is_late(&self) -> bool {
+        self.is_late_after(0)
+    }
+
+    /// The same, within work whose `uncounted` tries are added only at its end.
+    pub fn is_late_after(&self, uncounted: u64) -> bool {
+        (self.progress)(self.tries + uncounted);
         let Budget { until, stop, .. } = self.budget;
         stop.load(Ordering::Relaxed) || until.is_some_and(|until| Instant::now() >= until.latest)
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Cost, Coupling, Kind};
 use regraft_diff::graph::{Node, node_table};
-use regraft_diff::{GateId, Rewrite, Snapshot};
+use regraft_diff::{GateId, Rewrite, Snapshot, Timing};
 use regraft_rules::Library;
 use rustc_hash::FxHashMap;
 
@@ -18,6 +18,8 @@ use crate::sums;
 
 /// What placing a walk's win costs, here and downstream, in tries: this much, and one for each gate.
 const PLACING_TRIES: u64 = 30;
+/// The gates whose depth is measured in the time of one try.
+const VISITS_A_TRY: u64 = 8;
 
 pub(crate) struct Draft {
     pub library: Arc<Library>,
@@ -36,8 +38,14 @@ pub(crate) struct Draft {
     pub is_engaged: bool,
     /// Where the gates stand in their routing.
     pub routing: Standing,
+    /// The kind of `rzz`, if this is a copy in which each is two CNOTs and none may be made.
+    pub expanded: Option<Kind>,
+    /// Whether that copy is to be contracted as it stands, with no routing between.
+    pub keeps_gadgets: bool,
     pub backlog: Backlog,
     pub rotations: SpareRotations,
+    /// What keeps the tile within its bound on depth, if it has one.
+    pub timing: Option<Timing>,
     /// How many windows each gate has been in.
     pub wear: Vec<u32>,
     /// Built at first use, which spares the first pass its upkeep.
@@ -71,7 +79,10 @@ impl Draft {
             stay: 0,
             is_engaged: false,
             routing: Standing::default(),
+            expanded: None,
+            keeps_gadgets: false,
             rotations: SpareRotations::new(),
+            timing: None,
             wear: node_table(0, nodes.len()),
             backlog: Backlog::new(library.clone(), Public::new(public, placed)),
             tile,
@@ -81,7 +92,7 @@ impl Draft {
     }
 
     /// Places `rewrite` on the distinct gates `consumed`, and returns the gates that it makes.
-    /// Changes nothing if it does not fit there, breaks the coupling, closes a cycle, adds
+    /// Changes nothing if it does not fit there, breaks the coupling or the bound on depth, closes a cycle, adds
     /// [rotations](crate::rotations) or makes too long a [sum](crate::sums).
     pub fn place(
         &mut self,
@@ -91,13 +102,17 @@ impl Draft {
         meter: &mut Meter<'_>,
     ) -> Option<Vec<Node>> {
         self.keeps_coupling(rewrite, consumed).then_some(())?;
+        let makes = |kind| rewrite.after().gates.iter().any(|it| it.op.kind == kind);
+        (!self.expanded.is_some_and(makes)).then_some(())?;
         meter.tries += match finder {
             Finder::Pass => 4 + consumed.len() as u64 / 2,
             Finder::Walk => PLACING_TRIES + consumed.len() as u64,
         };
         sums::are_affordable(rewrite, self.cost.gates).then_some(())?;
         let spare = (self.rotations).inherit(rewrite, consumed, self.library.gate_set())?;
-        let (placeholders, made) = self.tile.replace(rewrite, consumed)?;
+        let replaced = (self.tile).replace_within(rewrite, consumed, self.timing.as_mut());
+        meter.tries += self.timing.as_mut().map_or(0, Timing::take_visits) / VISITS_A_TRY;
+        let (placeholders, made) = replaced?;
         self.rotations.settle(spare, &made);
         let held_bytes = self.backlog.bytes();
         self.cost -= (self.backlog).record(rewrite, finder, [consumed, &placeholders, &made]);
@@ -108,6 +123,11 @@ impl Draft {
 
     pub fn coupling(&self) -> Option<&Coupling> {
         self.coupling.as_deref()
+    }
+
+    /// The same, for a copy of the whole tile.
+    pub fn shared_coupling(&self) -> Option<Arc<Coupling>> {
+        self.coupling.clone()
     }
 
     /// Whether gates may join only some pairs of qubits.

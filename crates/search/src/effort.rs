@@ -61,6 +61,8 @@ const ROOMY_WINDOW: f32 = 8.5;
 
 /// The steps of proof that each unit of cost removed pays for. A step takes about two bytes.
 const STEPS_A_GAIN: f32 = 150.0;
+/// About the steps that a first pass leaves unused for each gate.
+const USUAL_SPARE_STEPS: f32 = 30.0;
 /// A tile smaller than this cannot make enough diffs or steps to matter.
 pub(crate) const SMALL_TILE_GATES: i64 = 1000;
 /// The steps for each unit of gain at which a win is worth half, while there are steps to spare.
@@ -173,6 +175,14 @@ impl Plan {
 }
 
 impl Effort {
+    /// That of a circuit of which it is only known that each gate has had so many `tries`.
+    pub fn of_age(tries: f32) -> Self {
+        let mut effort = Self::default();
+        (effort.age, effort.yields.age) = (tries, tries);
+        effort.spare_steps = USUAL_SPARE_STEPS;
+        effort
+    }
+
     /// A copy for [`Effort::merge`], with the lessons since the last one.
     pub(crate) fn report(&mut self) -> Effort {
         Effort {
@@ -209,7 +219,7 @@ impl Effort {
 
     /// Takes in how far another lease has routed a circuit of so many `gates`.
     pub fn merge_routing(&mut self, other: &Effort, gates: usize) {
-        self.routing.merge(&other.routing, gates, self.age);
+        self.routing.merge(&other.routing, gates);
     }
 
     /// Whether the circuit is due to be routed anew, which small tiles cannot do well.

@@ -30,6 +30,7 @@ mod pieces;
 mod place;
 pub(crate) mod rules;
 mod runs;
+pub(crate) mod rzz;
 mod sets;
 mod shallow;
 mod share;
@@ -59,6 +60,7 @@ const PREFETCH_GATES: usize = 24;
 /// they are whole, and what rebuilds stretches of CNOTs comes once rotations have left them.
 const STAGES: &[(&str, Start)] = &[
     ("entanglers", entanglers::start),
+    ("entanglers", rzz::lower_cliffords),
     ("entanglers", entanglers::shorten),
     ("entanglers", blocks::start),
     ("frames", frames::start),
@@ -74,6 +76,7 @@ const STAGES: &[(&str, Start)] = &[
     ("toffoli_pairs", pair::start),
     ("phase_folding", phase_folding::start),
     ("carrying", peephole::again),
+    ("rzz", rzz::start),
     ("braids", runs::start),
     ("braids", braid::start),
     ("parity_networks", runs::start),
@@ -85,6 +88,7 @@ const STAGES: &[(&str, Start)] = &[
     ("known_rewrites", give_way),
     ("linear_regions", linear::start),
     ("linear_regions", swaps::take_out_again),
+    ("pauli_networks", network::stretch::start),
     ("syndrome_decoding", syndrome::start),
     ("sharing", share::start),
     ("periods", periods::start),
@@ -162,6 +166,11 @@ impl FirstPass {
         STAGES.get(self.place).map(|stage| stage.0)
     }
 
+    /// Whether the stage with this name is through.
+    pub fn has_passed(&self, name: &str) -> bool {
+        STAGES[..self.place].iter().any(|stage| stage.0 == name)
+    }
+
     /// Takes one stage a little further.
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
         self.notes.began.get_or_insert(placer.draft.cost);
@@ -181,6 +190,7 @@ impl FirstPass {
                 None
             }
             Some((stage, _)) => stage.finish(setting),
+            None if rzz::rules_out(STAGES[self.place].0, draft) => None,
             None => STAGES[self.place].1(setting),
         };
         let is_late =

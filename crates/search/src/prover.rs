@@ -47,6 +47,9 @@ pub(crate) struct Proposal<'a> {
     pub replacement: Outline,
     /// The longest proof that it is worth.
     pub most_steps: usize,
+    /// Whether the next proposal builds on it. It is then placed whole even if it gains nothing, and its
+    /// gates have exactly this outline, since no rotation takes in a neighbour.
+    pub is_instalment: bool,
 }
 
 /// What has come of a proposal.
@@ -103,8 +106,15 @@ impl Placer<'_, '_> {
             proposal.most_steps.min(MAX_REWRITE_STEPS),
         );
         let rules = rules.network.as_ref().ok_or(Unproved::LacksRules);
-        let steps =
-            rules.and_then(|rules| clifford::prove(rules, &old, &proposal.replacement, most_steps));
+        let steps = rules.and_then(|rules| {
+            clifford::prove(
+                rules,
+                &old,
+                &proposal.replacement,
+                most_steps,
+                !proposal.is_instalment,
+            )
+        });
         let mut placed = Placed {
             steps: steps.as_ref().map_or(most_steps, Vec::len),
             ..Placed::default()
@@ -114,7 +124,8 @@ impl Placer<'_, '_> {
             return placed;
         };
         // The best part is refused if it needs others that gain nothing. All then become one.
-        for fold in &[fold_steps, fold_whole][usize::from(region.len() > MAX_SPLIT_GATES)..] {
+        let is_whole = proposal.is_instalment || region.len() > MAX_SPLIT_GATES;
+        for fold in &[fold_steps, fold_whole][usize::from(is_whole)..] {
             let wins = self
                 .meter
                 .proved(fold(&library, &old, &steps))
@@ -123,7 +134,7 @@ impl Placer<'_, '_> {
             let mut wins = Vec::from_iter(
                 wins.into_iter()
                     .map(Instance::from)
-                    .filter(|win| gain(win) > 0),
+                    .filter(|win| proposal.is_instalment || gain(win) > 0),
             );
             wins.sort_by_key(|win| Reverse(gain(win)));
             for win in wins {

@@ -5,9 +5,13 @@
 //! take out again, so that only the last must pay for them.
 
 mod attempt;
+mod entry;
+mod ladders;
 mod plans;
 mod proof;
 mod region;
+mod rehearsal;
+mod room;
 mod rules;
 mod schedule;
 mod venture;
@@ -144,15 +148,17 @@ impl Lap {
             is_compiled: draft.routing.is_compiled,
             style: self.style,
             debt: venture.debt,
-            may_borrow: is_cut && venture.may_borrow(nodes.len()),
+            // A bound on depth knows only the draft's gates.
+            may_borrow: is_cut && draft.timing.is_none() && venture.may_borrow(nodes.len()),
         };
         self.late_stay = draft.stay / LATE_PART;
         match Attempt::new(
             &self.rules,
             (&venture.tile, &nodes),
-            draft.coupling()?,
+            (draft.coupling()?, draft.timing.as_ref()),
             terms,
             searcher,
+            meter,
         ) {
             Some(attempt) => self.current = Some((nodes, attempt)),
             None => {

@@ -1,5 +1,6 @@
 //! The search of one tile, from the first pass to long walks.
 
+mod expansion;
 mod laps;
 mod pace;
 mod race;
@@ -20,11 +21,12 @@ use regraft_anneal::Annealer;
 use regraft_circuit::{Circuit, Cost, Coupling, DenseWires, Gate};
 use regraft_diff::graph::Node;
 use regraft_diff::spare::SURE_BYTES;
-use regraft_diff::{Placed, Tile};
+use regraft_diff::{Placed, Tile, Timing};
 use regraft_rules::Library;
 use regraft_scout::Scout;
 use rustc_hash::FxHashSet;
 
+use self::expansion::Expansions;
 use self::laps::Laps;
 use self::pace::Pace;
 use self::race::Race;
@@ -94,6 +96,7 @@ pub struct TileSearch {
     is_whole: bool,
     race: Option<Race>,
     laps: Option<Laps>,
+    expansions: Option<Expansions>,
     pace: Pace,
     /// The tries that the tile has ahead of it, if the caller has ever said.
     time: Option<u64>,
@@ -119,6 +122,11 @@ pub struct TileSearch {
 impl Searcher {
     pub(crate) fn library(&self) -> &Arc<Library> {
         &self.memory.library
+    }
+
+    /// Whether the library has an `rzz` that is cheaper than two CNOTs.
+    pub fn has_rzz(&self) -> bool {
+        self.memory.pass_rules.rzz.is_some()
     }
 
     /// Searchers that share a memory should have different seeds.
@@ -153,13 +161,16 @@ impl Searcher {
         let coupling =
             coupling.filter(|it| !(joins_all_wires(it, &tile.gates.circuit) && may_turn_gates()));
         let nodes = layout(&tile.gates.circuit);
-        let draft = Draft::new(self.memory.library.clone(), tile.gates, &nodes, coupling);
+        let mut draft = Draft::new(self.memory.library.clone(), tile.gates, &nodes, coupling);
+        draft.timing = (tile.depth)
+            .map(|it| Timing::new(&it, &draft.library, &draft.tile.graph, (&nodes, &wires)));
         effort.yields.begin(draft.cost.gates, &mut self.rng);
         let mut heard = 0;
         self.memory.news(&mut heard);
         TileSearch {
             heard,
             laps: draft.is_coupled().then(Laps::default),
+            expansions: self.has_rzz().then(Expansions::default),
             ..TileSearch::new(draft, effort)
         }
     }
@@ -186,6 +197,7 @@ impl TileSearch {
             is_whole: false,
             race: None,
             laps: None,
+            expansions: None,
             may_scout: true,
             pauses_after_first_pass: false,
             pauses_when_full: false,
@@ -240,7 +252,12 @@ impl TileSearch {
     /// Whether the worker should stay: the tile is being rebuilt as a whole, or is about to be.
     pub fn is_engaged(&self) -> bool {
         let is_routing = self.laps.as_ref().is_some_and(Laps::claims_stay);
-        (self.draft.is_engaged || is_routing || self.scouting.is_some()) && self.draft.stay > 0
+        let is_expanded = self
+            .expansions
+            .as_ref()
+            .is_some_and(Expansions::is_under_way);
+        (self.draft.is_engaged || is_routing || is_expanded || self.scouting.is_some())
+            && self.draft.stay > 0
     }
 
     /// Whether any of the search since the last call has gone to a race.
@@ -251,6 +268,17 @@ impl TileSearch {
     /// Searches in private until the budget is spent or nothing is left to try. A later call goes on
     /// from here. Returns the tries that it made.
     pub fn improve(&mut self, searcher: &mut Searcher, budget: Budget<'_>) -> u64 {
+        self.improve_with_progress(searcher, budget, &|_| ())
+    }
+
+    /// The same, but tells `progress` the tries so far as it goes, also within a walk. That happens
+    /// every few hundred tries, so it must be cheap.
+    pub fn improve_with_progress(
+        &mut self,
+        searcher: &mut Searcher,
+        budget: Budget<'_>,
+        progress: &dyn Fn(u64),
+    ) -> u64 {
         self.tally.exhausted = false;
         // The time may end while the first walk waits for its matcher. Earlier wins are published first.
         let pauses_for_walks =
@@ -260,6 +288,7 @@ impl TileSearch {
             searcher,
             meter: Meter::new(budget),
         };
+        run.meter.progress = progress;
         run.meter.room_bytes = run.tile.pauses_when_full.then_some(SURE_BYTES);
         let had_given_way = run.tile.has_given_way;
         let pauses = run.tile.pauses_after_first_pass && !run.tile.has_had_first_pass;
@@ -388,6 +417,9 @@ impl<'b> Run<'_, 'b> {
         self.tile.effort.account(gain, 0, cost.gates);
         self.tile.round.0 += self.meter.tries - tries;
         self.tile.round.1 += gain;
+        if let Some(expansions) = &mut self.tile.expansions {
+            expansions.tries += self.meter.tries - tries;
+        }
     }
 
     /// Does the next piece of work: a trek that is under way, routing, a race or tidying when one is
@@ -396,8 +428,12 @@ impl<'b> Run<'_, 'b> {
     fn advance(&mut self) -> &'static str {
         if let Some(scouting) = self.tile.scouting.take() {
             self.scout(scouting)
+        } else if self.advance_expansion().is_some() {
+            "expansions"
         } else if self.route().is_some() {
             "routing"
+        } else if self.begin_expansion().is_some() {
+            "expansions"
         } else if let Some(race) = self.tile.race.take_if(|_| self.tile.has_had_first_pass) {
             self.tile.race = self.race(race);
             "races"

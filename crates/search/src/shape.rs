@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use regraft_circuit::{Circuit, Kind, Op};
 use regraft_diff::graph::{Graph, Node, Port, node_table};
-use regraft_diff::{MAX_PLACEHOLDERS, Rewrite};
+use regraft_diff::{MAX_PLACEHOLDERS, Rewrite, Timing};
 
 /// What a shape keeps of an operation: its kind, and its angle if that is whole quarter turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -89,12 +89,23 @@ impl Tokened {
         rewrite: &Rewrite,
         consumed: &[Node],
     ) -> Option<(Vec<Node>, Vec<Node>)> {
+        self.replace_within(rewrite, consumed, None)
+    }
+
+    /// The same, unless `timing` finds it too deep.
+    pub fn replace_within(
+        &mut self,
+        rewrite: &Rewrite,
+        consumed: &[Node],
+        timing: Option<&mut Timing>,
+    ) -> Option<(Vec<Node>, Vec<Node>)> {
         let (graph, before) = (&mut self.graph, rewrite.before());
         let placeholders = graph.inner_placeholders(before, consumed)?;
         let mut pairs = before.gates.iter().zip(consumed);
         let fits = pairs.all(|(gate, &node)| gate.op == *graph.op(node));
         (fits && placeholders.len() <= MAX_PLACEHOLDERS).then_some(())?;
-        let made = graph.replace(before, consumed, rewrite.made()).ok()?;
+        let made = graph.splice(before, consumed, rewrite.made()).to_vec();
+        graph.commit_within(timing).then_some(())?;
         self.note(&made);
         Some((placeholders, made))
     }

@@ -41,6 +41,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             generations: Default::default(),
             are_seats_confirmed: true,
             is_disk_new: true,
+            is_counted: false,
+            holds_files: false,
             start,
             libraries,
             limits,

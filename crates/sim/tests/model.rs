@@ -262,3 +262,51 @@ mod reseating {
         assert!(!after(bounds, &actions, Reseating::THREE_COPIES));
     }
 }
+
+mod succession {
+    use regraft_sim::model::Succession;
+    use stateright::{Checker, Model};
+
+    fn rules(survivors: usize) -> Succession {
+        Succession {
+            survivors,
+            ..Succession::default()
+        }
+    }
+
+    fn fails(rules: Succession) {
+        rules
+            .checker()
+            .spawn_dfs()
+            .join()
+            .assert_any_discovery(Succession::FRESH_READ);
+    }
+
+    #[test]
+    fn a_successor_is_fresh_only_with_all_that_was_saved() {
+        for survivors in [1, 2] {
+            let checker = rules(survivors).checker().threads(4).spawn_dfs().join();
+            println!(
+                "{survivors} survivors: {} states",
+                checker.unique_state_count()
+            );
+            checker.assert_properties();
+        }
+    }
+
+    #[test]
+    fn every_former_holder_must_be_heard() {
+        fails(Succession {
+            ignored: 1,
+            ..rules(2)
+        });
+    }
+
+    #[test]
+    fn every_survivor_must_be_copied() {
+        fails(Succession {
+            awaits_one: true,
+            ..rules(2)
+        });
+    }
+}

@@ -11,9 +11,11 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempPath;
 
 /// All that a file or a folder holds. By default, an empty folder.
@@ -32,18 +34,6 @@ impl Default for Image {
 }
 
 impl Image {
-    /// The bytes of the file at `path`, if there is one.
-    pub fn file(&self, path: &Path) -> Option<&[u8]> {
-        let found = path.iter().try_fold(self, |image, name| match image {
-            Self::Folder(entries) => entries.get(name),
-            Self::File(_) => None,
-        });
-        match found? {
-            Self::File(bytes) => Some(bytes),
-            Self::Folder(_) => None,
-        }
-    }
-
     fn read(path: &Path) -> io::Result<Self> {
         if !path.is_dir() {
             return fs::read(path).map(Self::File);
@@ -72,7 +62,22 @@ impl Image {
     }
 }
 
-type Inode = u64;
+/// An inode's number, and when it was made if the file system tells. A removed folder's number is used again.
+type Inode = (u64, Option<SystemTime>);
+
+fn inode_of(found: &Metadata) -> Inode {
+    (found.ino(), found.created().ok())
+}
+
+/// Returns once whatever is made from now on is younger than `born`. File systems go by a clock that ticks
+/// every few milliseconds.
+fn await_tick_after(born: SystemTime) {
+    let now =
+        || Duration::try_from(clock_gettime(ClockId::RealtimeCoarse)).map(|it| UNIX_EPOCH + it);
+    while now().is_ok_and(|now| now <= born) {
+        std::thread::sleep(Duration::from_micros(200));
+    }
+}
 
 #[derive(Clone)]
 enum Contents {
@@ -80,17 +85,23 @@ enum Contents {
     Folder(BTreeMap<OsString, Inode>),
 }
 
-/// Keeps a file or a folder readable after its removal, and its inode from being used again.
+/// Keeps a file or a folder readable, and nothing else from passing for it after its removal.
 enum Handle {
     /// A second name, outside the disk. Unlike an open file, it counts against no limit.
     Link(TempPath),
-    /// For what cannot be linked: a folder, or a file with no name.
+    /// Where a folder was last seen. It cannot be linked, but it is known by its birth, and empty once removed.
+    Folder(PathBuf),
+    /// For a file with no name, or a folder with no time of birth.
     Open(File),
 }
 
 impl Handle {
     /// For what was `found` at `path`. A link is made in the folder `links`.
     fn new(path: &Path, found: &Metadata, links: &Path) -> io::Result<Self> {
+        if let (true, Ok(born)) = (found.is_dir() && found.nlink() > 0, found.created()) {
+            await_tick_after(born);
+            return path.canonicalize().map(Self::Folder);
+        }
         if found.is_dir() || found.nlink() == 0 {
             return File::open(path).map(Self::Open);
         }
@@ -102,6 +113,7 @@ impl Handle {
     fn path(&self) -> PathBuf {
         match self {
             Self::Link(path) => path.to_path_buf(),
+            Self::Folder(path) => path.clone(),
             Self::Open(file) => path_of(file),
         }
     }
@@ -194,19 +206,37 @@ impl Disk {
     }
 
     fn track_as(&mut self, found: Metadata, path: impl Fn() -> PathBuf) -> io::Result<Inode> {
-        if let std::collections::btree_map::Entry::Vacant(place) = self.tracked.entry(found.ino()) {
-            let synced = match found.is_dir() {
-                true => Contents::Folder(BTreeMap::new()),
-                false => Contents::File(Vec::new()),
-            };
-            let (handle, sync) = (Handle::new(&path(), &found, &self.parent)?, 0);
-            place.insert(Tracked {
-                handle,
-                synced,
-                sync,
-            });
+        let inode = inode_of(&found);
+        match self.tracked.get_mut(&inode).map(|it| &mut it.handle) {
+            // It may have been renamed.
+            Some(Handle::Folder(last)) if found.nlink() > 0 => *last = path().canonicalize()?,
+            Some(_) => {}
+            None => {
+                let synced = match found.is_dir() {
+                    true => Contents::Folder(BTreeMap::new()),
+                    false => Contents::File(Vec::new()),
+                };
+                let (handle, sync) = (Handle::new(&path(), &found, &self.parent)?, 0);
+                let tracked = Tracked {
+                    handle,
+                    synced,
+                    sync,
+                };
+                self.tracked.insert(inode, tracked);
+            }
         }
-        Ok(found.ino())
+        Ok(inode)
+    }
+
+    /// Notes where `folder` and all folders in it are now.
+    fn track_folders(&mut self, folder: &Path) -> io::Result<Inode> {
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            if entry.file_type()?.is_dir() {
+                self.track_folders(&entry.path())?;
+            }
+        }
+        self.track(folder)
     }
 
     /// What `inode` holds now.
@@ -215,8 +245,11 @@ impl Disk {
         if let Contents::File(_) = synced {
             return fs::read(handle.path()).map(Contents::File);
         }
-        let mut names = BTreeMap::new();
-        for entry in fs::read_dir(handle.path())? {
+        let (mut names, path) = (BTreeMap::new(), handle.path());
+        if !path.metadata().is_ok_and(|it| inode_of(&it) == inode) {
+            return Ok(Contents::Folder(names));
+        }
+        for entry in fs::read_dir(path)? {
             let entry = entry?;
             names.insert(
                 entry.file_name(),
@@ -226,9 +259,27 @@ impl Disk {
         Ok(Contents::Folder(names))
     }
 
+    /// Whether the file at `path` is there, with its name synced, and with `bytes` in its synced part.
+    pub fn has_synced(&self, path: &Path, bytes: &[u8]) -> bool {
+        let synced = |inode: &Inode| Some(&self.tracked.get(inode)?.synced);
+        let root = self
+            .folder()
+            .metadata()
+            .ok()
+            .and_then(|it| synced(&inode_of(&it)));
+        let file = root.and_then(|root| {
+            path.iter().try_fold(root, |folder, name| match folder {
+                Contents::Folder(names) => synced(names.get(name)?),
+                Contents::File(_) => None,
+            })
+        });
+        matches!(file, Some(Contents::File(all)) if memchr::memmem::find(all, bytes).is_some())
+            && self.folder().join(path).exists()
+    }
+
     /// What a loss of power might leave. With no `luck`, that is only what has been synced.
     pub fn remains(&mut self, luck: Option<u64>) -> io::Result<Image> {
-        let root = self.track(&self.folder())?;
+        let root = self.track_folders(&self.folder())?;
         self.remains_of(root, luck)
     }
 

@@ -1,7 +1,10 @@
 //! A machine, which outlasts the processes that run on it.
 
 use std::cell::{Cell, RefCell};
+use std::path::PathBuf;
 use std::time::Duration;
+
+use futures_util::future::LocalBoxFuture;
 
 use crate::disk::Disk;
 
@@ -50,7 +53,7 @@ pub(crate) struct Machine {
     pub name: String,
     pub hardware: Cell<Hardware>,
     pub disk: RefCell<Disk>,
-    pub is_running: Cell<bool>,
+    pub program: Box<dyn Fn(PathBuf) -> LocalBoxFuture<'static, anyhow::Result<()>>>,
     pub is_paused: Cell<bool>,
     /// Without it, nothing answers the packets that are sent to it.
     pub has_power: Cell<bool>,

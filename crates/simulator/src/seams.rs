@@ -2,22 +2,19 @@
 
 use std::fs::File;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
-use futures_util::FutureExt;
 use rand::Rng;
 use regraft_runtime::random::random_range;
 use regraft_runtime::simulator::{BoxFuture, Listener, Simulator, Stream};
 use tokio::time::sleep;
-use turmoil::net::{TcpListener, TcpStream};
 
-use crate::connection::Connection;
-use crate::process::Process;
+use crate::connection::{Connection, Port};
+use crate::process::{Process, poll_turn};
 use crate::threads::Thread;
 use crate::{Hardware, state};
 
@@ -42,11 +39,13 @@ impl Simulator for Seams {
     }
 
     fn wall_clock(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + BEGINNING + state::elapsed() + hardware().clock_lead
+        // What sets a world up runs on no machine, and has the true time.
+        let lead = Process::try_current().map_or_else(Default::default, |_| hardware().clock_lead);
+        SystemTime::UNIX_EPOCH + BEGINNING + state::elapsed() + lead
     }
 
     fn poll_turn(&self, context: &mut Context<'_>) -> Poll<()> {
-        Process::current().poll_turn(context)
+        poll_turn(context)
     }
 
     fn spawn_thread(&self, work: Box<dyn FnOnce() + Send>) {
@@ -110,16 +109,11 @@ impl Simulator for Seams {
     }
 
     fn connect(&self, host: String, port: u16) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        Box::pin(async move {
-            // Turmoil's errors name the address, where a system's say what has happened.
-            let stream = TcpStream::connect((host, port)).await;
-            Connection::boxed(stream.map_err(|error| error.kind())?)
-        })
+        Box::pin(Connection::open(host, port))
     }
 
     fn bind(&self, port: u16) -> io::Result<Box<dyn Listener>> {
-        let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).now_or_never();
-        Ok(Box::new(Port(listener.expect("binding never waits")?)))
+        Ok(Box::new(Port::bind(port)?))
     }
 
     fn sync(&self, file: &File) -> io::Result<()> {
@@ -146,16 +140,5 @@ impl Simulator for Seams {
     /// Real times would differ from run to run, so all files are equally old.
     fn modified(&self, path: &Path) -> io::Result<SystemTime> {
         path.metadata().map(|_| SystemTime::UNIX_EPOCH + BEGINNING)
-    }
-}
-
-struct Port(TcpListener);
-
-impl Listener for Port {
-    fn accept(&self) -> BoxFuture<'_, io::Result<(Box<dyn Stream>, SocketAddr)>> {
-        Box::pin(async {
-            let (stream, caller) = self.0.accept().await?;
-            Ok((Connection::boxed(stream)?, caller))
-        })
     }
 }

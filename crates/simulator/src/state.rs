@@ -1,15 +1,18 @@
 //! What the world on this thread shares with the code that runs in it.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash};
+use std::path::Path;
 use std::rc::Rc;
 use std::sync::Once;
 use std::time::Duration;
 
-use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, SeedableRng};
 
-use crate::process::Process;
+use crate::machine::Machine;
+use crate::network::Network;
 
 pub(crate) struct State {
     pub seed: u64,
@@ -19,7 +22,8 @@ pub(crate) struct State {
     pub trace: DefaultHasher,
     /// How often tasks and threads have run in this step.
     pub turns: u64,
-    pub processes: Vec<Rc<Process>>,
+    pub network: Network,
+    pub machines: Vec<Rc<Machine>>,
     /// The first panic, even if a program has caught it.
     pub panic: Option<String>,
 }
@@ -32,16 +36,18 @@ thread_local! {
 pub(crate) struct Installed(());
 
 impl Installed {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, longest_latency: Duration) -> Self {
         static HOOK: Once = Once::new();
         HOOK.call_once(note_panics);
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let earlier = STATE.replace(Some(State {
             seed,
-            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            network: Network::new(random.next_u64(), longest_latency),
+            random,
             elapsed: Duration::ZERO,
             trace: DefaultHasher::new(),
             turns: 0,
-            processes: Vec::new(),
+            machines: Vec::new(),
             panic: None,
         }));
         assert!(earlier.is_none(), "a thread has one world at a time");
@@ -77,6 +83,14 @@ pub(crate) fn with<T>(work: impl FnOnce(&mut State) -> T) -> T {
 /// The time since this thread's world began, on no machine's clock. Zero if there is none.
 pub fn elapsed() -> Duration {
     STATE.with_borrow(|state| state.as_ref().map_or(Duration::ZERO, |it| it.elapsed))
+}
+
+/// The machines whose file at `path` has these `bytes` somewhere, and would keep them in any loss of power.
+pub fn synced_copies(path: &Path, bytes: &[u8]) -> BTreeSet<String> {
+    with(|state| {
+        let holders = (state.machines.iter()).filter(|it| it.disk.borrow().has_synced(path, bytes));
+        holders.map(|it| it.name.clone()).collect()
+    })
 }
 
 /// Adds `event`, and its time, to the [hash of the trace](crate::World::trace_hash).

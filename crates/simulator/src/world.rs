@@ -8,18 +8,27 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::rc::Rc;
-use std::task::ready;
+use std::sync::Arc;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
-use regraft_runtime::random::random;
+use anyhow::{Context, Result, bail};
+use futures_util::FutureExt;
+use futures_util::task::AtomicWaker;
+use rand::seq::IteratorRandom;
+use regraft_runtime::random::{random, rng};
 use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::sleep;
 
 use crate::disk::Disk;
 use crate::machine::Machine;
-use crate::process::Process;
+use crate::network::Passage;
+use crate::process::{Process, poll_turn};
 use crate::state::{self, Installed};
 use crate::{Hardware, Image, MachineId};
+
+const STEP: Duration = Duration::from_millis(1);
 
 /// How two machines fail to reach each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,8 +46,13 @@ pub enum Cut {
 ///
 /// Nothing happens but in [`World::step`]. Faults come between two steps.
 pub struct World {
-    network: turmoil::Sim<'static>,
+    /// It has the one clock and all timers. Each process has its own tasks.
+    runtime: Runtime,
+    /// That of the step that is under way.
+    waker: Arc<AtomicWaker>,
     machines: Vec<Rc<Machine>>,
+    /// That of each machine.
+    processes: Vec<Option<Rc<Process>>>,
     /// By the lesser machine and the greater.
     cuts: BTreeMap<(MachineId, MachineId), Cut>,
     folder: TempDir,
@@ -48,19 +62,17 @@ pub struct World {
 impl World {
     /// One with no machine yet, whose packets take any time up to `longest_latency`.
     pub fn new(seed: u64, longest_latency: Duration) -> Result<Self> {
-        let network = turmoil::Builder::new()
-            .rng_seed(seed)
-            .enable_random_order()
-            .min_message_latency(Duration::ZERO)
-            .max_message_latency(longest_latency)
-            .tcp_capacity(1 << 12)
-            .build();
+        let mut runtime = Builder::new_current_thread();
+        #[cfg(tokio_unstable)]
+        runtime.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
         Ok(Self {
-            network,
+            runtime: runtime.enable_time().start_paused(true).build()?,
+            waker: Arc::default(),
+            processes: Vec::new(),
             machines: Vec::new(),
             cuts: BTreeMap::new(),
             folder: TempDir::with_prefix("regraft-world-")?,
-            _installed: Installed::new(seed),
+            _installed: Installed::new(seed, longest_latency),
         })
     }
 
@@ -83,37 +95,21 @@ impl World {
             name: name.into(),
             hardware: Cell::new(hardware),
             disk: RefCell::new(Disk::new(self.folder.path().join("disks").join(name))?),
-            is_running: Cell::new(true),
+            program: Box::new(move |folder| program(folder).boxed_local()),
             is_paused: Cell::new(false),
             has_power: Cell::new(true),
             exit: RefCell::default(),
         });
         self.machines.push(machine.clone());
-        let program = Rc::new(program);
-        self.network.host(name, move || {
-            let (machine, program) = (machine.clone(), program.clone());
-            async move {
-                if !machine.is_running.get() {
-                    return std::future::pending().await;
-                }
-                let process = Process::begin(machine.clone());
-                let folder = machine.disk.borrow().folder();
-                let mut main = pin!(program(folder));
-                let exit = poll_fn(|context| {
-                    ready!(process.poll_turn(context));
-                    main.as_mut().poll(context)
-                });
-                machine.exit.replace(Some(exit.await));
-                std::future::pending().await
-            }
-        });
-        self.wire_all(id);
+        self.processes.push(None);
+        state::with(|state| state.machines.push(machine));
+        self.start(id);
         Ok(id)
     }
 
     /// The time since it began.
     pub fn elapsed(&self) -> Duration {
-        self.network.elapsed()
+        state::elapsed()
     }
 
     /// A hash of which machine has run a task or a thread when, and of all that was [recorded](crate::record).
@@ -123,15 +119,18 @@ impl World {
 
     /// Lets 1 ms pass. It fails if a program has, or has panicked, even if it has caught that.
     pub fn step(&mut self) -> Result<()> {
-        let outcome = catch_unwind(AssertUnwindSafe(|| self.network.step()));
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.runtime.block_on(self.run_tasks())));
         let panic = state::with(|state| {
-            (state.elapsed, state.turns) = (self.network.elapsed(), 0);
+            (state.elapsed, state.turns) = (state.elapsed + STEP, 0);
+            state.network.advance(state.elapsed);
             state.panic.take()
         });
-        match (outcome, panic) {
-            (Ok(outcome), None) => outcome.map_err(|error| anyhow!("{error}"))?,
-            (_, panic) => bail!("{}", panic.unwrap_or("a panic".into())),
-        };
+        if outcome.is_err() || panic.is_some() {
+            bail!("{}", panic.unwrap_or("a panic".into()));
+        }
+        if self.runtime.metrics().num_alive_tasks() > 0 {
+            bail!("a task belongs to no process, since `regraft_runtime` did not start it");
+        }
         for id in (0..self.machines.len()).map(MachineId) {
             if let Some(exit) = self.machines[id.0].exit.take() {
                 self.kill(id);
@@ -141,6 +140,24 @@ impl World {
         Ok(())
     }
 
+    /// Runs the processes, in any order, until all wait. Tokio's clock then moves on by itself.
+    async fn run_tasks(&self) {
+        let mut end = pin!(sleep(STEP));
+        poll_fn(|context| {
+            if end.as_mut().poll(context).is_ready() {
+                return Poll::Ready(());
+            }
+            self.waker.take();
+            let runnable = || (self.processes.iter().flatten()).filter(|it| it.is_runnable());
+            while let Some(process) = runnable().choose(&mut rng()) {
+                process.run();
+            }
+            self.waker.register(context.waker());
+            Poll::Pending
+        })
+        .await;
+    }
+
     /// Takes steps for `time`.
     pub fn run_for(&mut self, time: Duration) -> Result<()> {
         (0..time.as_millis()).try_for_each(|_| self.step())
@@ -148,44 +165,36 @@ impl World {
 
     /// Whether it has been started since its process last ended.
     pub fn is_running(&self, machine: MachineId) -> bool {
-        self.machines[machine.0].is_running.get()
+        self.processes[machine.0].is_some()
     }
 
     /// Starts the program again, unless it is running.
     pub fn start(&mut self, id: MachineId) {
-        let machine = &self.machines[id.0];
-        if !machine.is_running.replace(true) {
-            machine.has_power.set(true);
-            self.network.bounce(&*machine.name);
-            self.wire_all(id);
+        if self.is_running(id) {
+            return;
         }
+        let machine = self.machines[id.0].clone();
+        machine.has_power.set(true);
+        let process = Process::new(machine.clone(), self.waker.clone(), async move {
+            let folder = machine.disk.borrow().folder();
+            let mut main = (machine.program)(folder);
+            let exit = poll_fn(|context| {
+                ready!(poll_turn(context));
+                main.as_mut().poll(context)
+            });
+            machine.exit.replace(Some(exit.await));
+        });
+        self.processes[id.0] = Some(process);
+        self.wire_all(id);
     }
 
     /// Ends the process, as SIGKILL does. Its connections are closed, and its writes stay, synced or not.
     pub fn kill(&mut self, id: MachineId) {
-        let machine = &self.machines[id.0];
-        machine.is_running.set(false);
-        machine.is_paused.set(false);
-        let process = Process::find(|process| process.machine.id == id);
-        // Tasks are dropped in no fixed order, so what they draw meanwhile must not count.
-        let random = state::with(|state| state.random.clone());
-        let kill_threads = || {
-            if let Some(process) = &process {
-                let _within = process.runtime.enter();
-                process.threads.kill();
-            }
-        };
-        kill_threads();
-        let within = process.as_ref().map(|process| process.runtime.enter());
-        // After turmoil's `crash` the machine would not even refuse connections.
-        self.network.bounce(&*machine.name);
-        drop(within);
-        // Those that were started as its tasks were dropped.
-        kill_threads();
-        state::with(|state| {
-            state.processes.retain(|it| it.machine.id != id);
-            state.random = random;
-        });
+        self.machines[id.0].is_paused.set(false);
+        if let Some(process) = self.processes[id.0].take() {
+            let _within = self.runtime.enter();
+            process.kill();
+        }
     }
 
     /// Ends the process without a word to its peers, and loses some of what has not been synced.
@@ -225,9 +234,6 @@ impl World {
     /// Stops the process as SIGSTOP does, or lets it go on. Its clock runs meanwhile.
     pub fn set_paused(&mut self, id: MachineId, is_paused: bool) {
         (self.machines[id.0].is_paused).set(is_paused && self.is_running(id));
-        if let Some(process) = Process::find(|it| it.machine.id == id).filter(|_| !is_paused) {
-            process.wake_held();
-        }
     }
 
     /// Changes what a machine is like.
@@ -253,18 +259,16 @@ impl World {
     /// Gives the link between two machines the state that their power and cuts call for.
     fn wire(&self, a: MachineId, b: MachineId) {
         let cut = self.cuts.get(&(a.min(b), a.max(b)));
-        let (a, b) = (&self.machines[a.0], &self.machines[b.0]);
-        let have_power = a.has_power.get() && b.has_power.get();
-        match cut {
-            _ if a.id == b.id => {}
-            Some(Cut::Rejecting) => self.network.partition(&*a.name, &*b.name),
-            Some(&Cut::OneWay(mute)) if have_power => {
-                let (from, to) = if mute == a.id { (a, b) } else { (b, a) };
-                self.network.release(&*a.name, &*b.name);
-                self.network.partition_oneway(&*from.name, &*to.name);
-            }
-            None if have_power => self.network.release(&*a.name, &*b.name),
-            _ => self.network.hold(&*a.name, &*b.name),
+        let have_power = [a, b].iter().all(|it| self.machines[it.0].has_power.get());
+        for (from, to) in [(a, b), (b, a)] {
+            let passage = match cut {
+                _ if a == b => Passage::Open,
+                Some(Cut::Rejecting) => Passage::Lost,
+                Some(&Cut::OneWay(mute)) if have_power && mute == from => Passage::Lost,
+                None | Some(Cut::OneWay(_)) if have_power => Passage::Open,
+                _ => Passage::Held,
+            };
+            state::with(|state| state.network.set_passage(from, to, passage));
         }
     }
 }

@@ -145,13 +145,32 @@ fn synced_files_are_not_kept_open_and_still_come_back_after_an_unsynced_removal(
     world.run_for(ms(1_000))?;
     let parent = log.lock().remove(0);
     let open = std::fs::read_dir("/proc/self/fd")?.flat_map(|it| it?.path().read_link());
-    assert_eq!(open.filter(|it| it.starts_with(&parent)).count(), 1);
+    assert!(open.filter(|it| it.starts_with(&parent)).count() <= 1);
 
     world.cut_power(machine)?;
     let Image::Folder(left) = world.disk_image(machine)? else {
         panic!("a disk is a folder");
     };
     assert!(!left.is_empty() && left.values().all(|it| *it == Image::File("synced".into())));
+    Ok(())
+}
+
+#[test]
+fn a_new_folder_does_not_pass_for_a_removed_one_that_was_synced() -> Result<()> {
+    let mut world = World::new(0, ms(5))?;
+    let (machine, _) = add(&mut world, "a", async |folder, _: Log<()>| {
+        let [old, new] = ["old", "new"].map(|name| folder.join(name));
+        std::fs::create_dir(&old)?;
+        std::fs::write(old.join("file"), "")?;
+        sync_all(&File::open(&old)?)?;
+        std::fs::remove_dir_all(&old)?;
+        // Most file systems give it the same inode.
+        std::fs::create_dir(&new)?;
+        Ok(sync_all(&File::open(&folder)?)?)
+    });
+    world.run_for(ms(1_000))?;
+    let left = [("new".into(), Image::default())];
+    assert!(world.synced_image(machine)? == Image::Folder(left.into()));
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Context;
 use regraft_job::cpu::SearchClocks;
 use regraft_job::protocol::{Answer, Ask, Call, Quote, Term, Weighing};
-use regraft_node::{Client, GroupHandle, GroupSpec, NodeName, Reading};
+use regraft_node::{Client, GroupHandle, Reading};
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::cpu;
 use regraft_runtime::sync::Mutex;
@@ -132,21 +132,11 @@ impl Stewards {
                 Answer::Elsewhere(mailbox.notices.lock().term)
             }
             (Ok(Ask::Vitals), _) => Answer::Vitals(self.service_share().await),
-            (Ok(Ask::Unreached), _) => Answer::Unreached(self.unreached()),
+            (Ok(Ask::Unreached), _) => Answer::Unreached(self.resources.client.unreached()),
             (Ok(ask), Some(mailbox)) => return mailbox.answer(ask).await,
             _ => Answer::Elsewhere(Term::default()),
         };
         answer.to_bytes()
-    }
-
-    fn unreached(&self) -> Vec<NodeName> {
-        let client = &self.resources.client;
-        let cluster = client.cluster();
-        let members = cluster.iter().flat_map(|cluster| cluster.members());
-        client.absent(&GroupSpec {
-            id: GroupId::CATALOGUE,
-            replicas: members.map(|member| member.name.clone()).collect(),
-        })
     }
 
     async fn service_share(&self) -> f32 {
@@ -185,7 +175,7 @@ impl Mailbox {
             reviewed: notices.reviewed,
             leads: notices.leads,
             is_searching: notices.is_searching,
-            is_closing: status.stats.is_closing,
+            is_closed: status.stats.is_closed,
         })
     }
 

@@ -14,8 +14,11 @@ pub struct Config {
     /// What its node knows of the seats' generations. That of its own seat is the one that it was given.
     pub generations: Generations,
     /// Whether those were current at some moment after `start` was drawn. Until they are known to
-    /// be, [now or later](crate::Replica::reseat), it catches up only from caught-up peers.
+    /// be, [now or later](crate::Replica::confirm_seats), it catches up only from caught-up peers.
     pub are_seats_confirmed: bool,
+    /// Whether control counts this holder as caught up. Its disk is then an old one, though its log may
+    /// not have its generation yet: a recovery raises that, and moves nothing.
+    pub is_counted: bool,
     /// The machines of the group's replicas.
     pub machines: Machines,
     /// What tells this cluster's catalogue from another's, since they have one group ID.
@@ -26,6 +29,9 @@ pub struct Config {
     /// Whether its disk is empty, or was so and has yet to be filled from the peers. It then never
     /// goes on without one of them.
     pub is_disk_new: bool,
+    /// Whether the group holds only blobs and notes, and never a root. Its blobs then take no memory,
+    /// and a replica serves all that it holds, caught up or not.
+    pub holds_files: bool,
     /// This start.
     pub start: StartId,
     /// The process's libraries.

@@ -39,6 +39,11 @@ impl Depot {
         own.map(|&(id, _)| file_name(id)).collect()
     }
 
+    pub fn blobs_of(&self, group: GroupId) -> Vec<BlobId> {
+        let own = self.users.iter().filter(|(_, user)| *user == Some(group));
+        own.map(|&(id, _)| id).collect()
+    }
+
     /// The blob `id`, if it is on disk and no more than one bit of it is damaged. It is kept
     /// for as long as `user` lives.
     pub fn get(&mut self, id: BlobId, user: Option<GroupId>) -> io::Result<Option<Arc<[u8]>>> {

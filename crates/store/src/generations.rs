@@ -32,6 +32,13 @@ impl Generations {
         self
     }
 
+    /// A majority of a group that its reader takes to have `size` seats. One that is added later
+    /// begins in generation 1, so these may show that there are more.
+    pub fn quorum(&self, size: usize) -> usize {
+        let last = self.0.iter().rposition(|&generation| generation > 0);
+        crate::quorum(last.map_or(size, |last| size.max(last + 1)))
+    }
+
     /// Adds what `other` knows.
     pub fn join(&mut self, other: &Self) {
         self.0 = std::array::from_fn(|seat| self.0[seat].max(other.0[seat]));

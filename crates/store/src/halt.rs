@@ -1,8 +1,7 @@
-//! The note that ends a group's diffs, so that all of them can be weighed before it is closed.
+//! The note that ends a group's diffs, so that all of them can be weighed.
 //!
-//! A diff is confirmed only if a majority held it before they held this note or a
-//! [closure](crate::Closure). So any majority that holds the note holds every diff that was, or ever
-//! will be, confirmed.
+//! A diff is confirmed only if a majority held it before they held this note. So any majority that holds
+//! the note holds every diff that was, or ever will be, confirmed.
 
 use crate::{Batch, Record};
 

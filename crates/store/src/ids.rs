@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// The most replicas that a group has.
 pub const MAX_REPLICAS: usize = 5;
 
-/// Names a group: one circuit of one job, or the catalogue, on its replicas.
+/// Names a group: one circuit of one job, or its files, on its replicas.
 ///
 /// A circuit's group is named by the hash of its [`Root`](crate::Root), so two replicas can never
 /// accept different roots.

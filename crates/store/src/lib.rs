@@ -1,6 +1,6 @@
 //! The replica as a state machine without I/O, and its disk.
 //!
-//! A *group* holds one circuit's [`Record`]s, or the catalogue's, as a grow-only set on up to five
+//! A *group* holds one circuit's [`Record`]s, or a job's files, as a grow-only set on up to five
 //! [`Replica`]s. There is no master: a [`Batch`] may enter at any replica, and is *saved* once a
 //! majority has checked it and synced it. The caller supplies the clock, the network and a [`Disk`].
 
@@ -9,7 +9,6 @@ mod batch;
 mod chores;
 mod closure;
 mod config;
-mod deferral;
 mod depot;
 mod disk;
 mod frame;
@@ -54,7 +53,7 @@ pub use message::Message;
 pub use prover::{Proofs, Prover};
 pub use read::{Best, BestRead, better};
 pub use record::{MAX_BLOB_BYTES, Record, RecordId};
-pub use replica::{Extent, Output, Replica, Stats, Stop};
+pub use replica::{Output, Replica, Stats, Stop};
 pub use request::{
     BestAnswer, Cursor, Digest, Follow, Followed, Listed, Merge, Merges, Page, Receipt, Refusal,
     Request, Response, Token,

@@ -96,6 +96,18 @@ impl Libraries {
         self.depot().files_of(group)
     }
 
+    /// The blobs of those files.
+    pub fn blobs_of(&self, group: GroupId) -> Vec<BlobId> {
+        self.depot().blobs_of(group)
+    }
+
+    /// Whether all these `blobs` are intact. They are then kept and scrubbed for `group`.
+    pub fn keep_for(&self, group: GroupId, blobs: &[BlobId]) -> bool {
+        blobs
+            .iter()
+            .all(|&id| matches!(self.depot().get(id, Some(group)), Ok(Some(_))))
+    }
+
     /// Forgets the libraries of deleted groups. While no replica can take one up, `remove` has the names
     /// of the files that were in use, and of those that still are. Every group that lives must have
     /// read its root since the start.
@@ -134,8 +146,7 @@ impl Libraries {
         if let Some((_, checker)) = kept.iter().find(|(known, _)| *known == ids) {
             return Ok(checker.clone());
         }
-        let library = unpack(blobs).map_err(|error| format!("the rule library: {error}"))?;
-        let checker = Arc::new(Checker::new(library));
+        let checker = unpack(blobs).map_err(|error| format!("the rule library: {error}"))?;
         if let Some((number, cause)) = checker.refused_lemma() {
             return Err(format!("the rule library: lemma {number}: {cause}"));
         }
@@ -171,7 +182,7 @@ impl Libraries {
     }
 }
 
-fn unpack(blobs: &[u8]) -> Result<Arc<Library>, Box<dyn Error>> {
+fn unpack(blobs: &[u8]) -> Result<Arc<Checker>, Box<dyn Error>> {
     let mut text = String::new();
     let length = zstd::Decoder::new(blobs)?
         .take(MAX_TEXT_BYTES)
@@ -179,7 +190,10 @@ fn unpack(blobs: &[u8]) -> Result<Arc<Library>, Box<dyn Error>> {
     if length as u64 == MAX_TEXT_BYTES {
         return Err(format!("its text is over {MAX_TEXT_BYTES} bytes").into());
     }
-    Ok(Arc::new(Library::parse(&text)?))
+    match Checker::find_shared(|library| library.text() == text) {
+        Some(checker) => Ok(checker),
+        None => Ok(Checker::shared(&Library::parse(&text)?.into())),
+    }
 }
 
 #[cfg(test)]

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use regraft_diff::Rank;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -23,14 +22,14 @@ impl Message {
         self.from.seat
     }
 
+    /// The start of its sender.
+    pub fn start(&self) -> crate::StartId {
+        self.from.start
+    }
+
     /// Whether it only tells what its sender holds, which is quickly taken in.
     pub fn is_status(&self) -> bool {
         matches!(self.body, Body::Status { .. })
-    }
-
-    /// The start of its sender, if it asks for entries.
-    pub fn fetcher(&self) -> Option<Stream> {
-        matches!(self.body, Body::Fetch { .. }).then_some(self.from)
     }
 
     /// About how many bytes the message takes.
@@ -54,12 +53,8 @@ pub(crate) enum Body {
         checksum: u32,
         abridgement: Abridgement,
         answer_wanted: bool,
-        /// Whether the sender holds a closure.
-        is_closed: bool,
-        /// Whether it holds that or a halt.
+        /// Whether the sender holds a halt.
         is_halted: bool,
-        /// The sender's [ceiling](crate::Closure), unless one of its closures names that.
-        unnamed: Option<Rank>,
         /// The seats that the sender takes to be on its machine.
         neighbours: Neighbours,
     },
@@ -97,7 +92,6 @@ pub struct Status {
     /// Whether the disk holds more entries, which wait for one that damage has taken.
     pub stranded: bool,
     /// Whether the disk may hold more, in sectors that gave read errors, and it has not caught up.
-    /// So may one that it has replaced and never copied.
     pub unreadable: bool,
     /// Whether the disk was empty at this start, and it has not caught up.
     pub is_new: bool,

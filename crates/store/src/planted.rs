@@ -27,6 +27,18 @@ pub enum Bug {
     CountFormerHolders,
     /// Go on without three caught-up peers, though control has not said who holds the seats.
     SkipSeatConfirmation,
+    /// A former holder removes its log without merging it.
+    DiscardFormerLog,
+    /// Control takes a former holder's word that it has caught up for that of the new one.
+    InheritCatchUp,
+    /// Control obeys an owner that it has deposed.
+    AcceptOldEpoch,
+    /// Control lets a later `Finish` replace the first.
+    FinishAgain,
+    /// Control submits a job again as it deletes it.
+    ReviveDeletedJob,
+    /// An owner does not wait for its result to be saved.
+    FinishBeforeSave,
     /// A client takes one replica's best for fresh.
     TrustOneReplica,
     /// A host keeps the replicas of a deleted job.
@@ -35,6 +47,8 @@ pub enum Bug {
     DropSelections,
     /// A worker does not search while it waits for a lease.
     IdleWithoutLease,
+    /// An owner panics.
+    PanicInOwner,
 }
 
 #[cfg(debug_assertions)]

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::vector::Vector;
-use crate::{Adoption, Batch, BlobId, Closure, Generations, RecordId, Root, Seat, StartId};
+use crate::{Adoption, Batch, BlobId, Generations, RecordId, Root, Seat, StartId};
 
 /// The caller's name for a request. Each request gets exactly one reply, under its token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,7 +24,7 @@ pub enum Request {
     Found(Vec<StartId>),
     /// Answered by [`Response::Saved`] once every record is saved.
     Save(Batch),
-    /// Answered by [`Response::Best`] or [`Response::ClosingBest`]. See [`BestRead`](crate::BestRead).
+    /// Answered by [`Response::Best`]. See [`BestRead`](crate::BestRead).
     Best,
     /// Answered by [`Response::Root`].
     Root,
@@ -41,7 +41,8 @@ pub enum Request {
     Merges,
     /// Answered by [`Response::Digest`] or [`Response::StaleDigest`].
     Digest,
-    /// Answered by [`Response::Notes`] at once, with those that the replica knows to be saved.
+    /// Answered by [`Response::Notes`] at once, with those that the replica knows to be saved. In a
+    /// group of [files](crate::Config::holds_files), with all that it holds.
     SavedNotes(Option<Cursor>),
     /// Answered by [`Response::Adopted`] at once. See [`FormerLog`](crate::FormerLog).
     Adopt(Adoption),
@@ -85,19 +86,12 @@ pub enum Response {
     Refused(Refusal),
     /// The digest of a replica that [may lack saved records](crate::Replica::is_stale).
     StaleDigest(Digest),
-    /// Takes the place of [`Response::Best`] once the replica knows of a [`Closure`].
-    ClosingBest {
-        /// If it is settled, `ceiling` is as good as any selection that the replica held in time.
-        answer: BestAnswer,
-        /// A saved selection, which counts if a majority's ceilings are as good.
-        ceiling: Option<Rank>,
-        /// What the saved closures say, if there is one. Only another can then raise the ceiling.
-        closure: Option<Closure>,
-    },
     /// The replica has taken what it can of a former holder's entries.
     Adopted {
         /// What it holds now.
         held: Vector,
+        /// The blobs of the root's library that it must have first.
+        lacking: Vec<BlobId>,
         /// Whether three holders have acknowledged the whole of that log.
         is_saved: bool,
         /// The generations of those holders.
@@ -138,6 +132,8 @@ pub struct Receipt {
     pub duplicate_diffs: u32,
     /// The replicas known to have all of it on disk: at least a majority.
     pub holders: Vec<Seat>,
+    /// The generations under which they hold their seats.
+    pub generations: Generations,
 }
 
 /// One replica's answer to [`Request::Best`].

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use regraft_circuit::codec::{DecodeError, Reader};
 use regraft_circuit::{Circuit, Coupling};
-use regraft_diff::content_hash;
+use regraft_diff::{DepthBound, content_hash};
 use regraft_rules::{Library, LibraryId};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,8 @@ pub struct Root {
     pub circuit: Vec<BlobId>,
     /// What a client needs to write the circuit out again. It means nothing to the store.
     pub frame: Vec<BlobId>,
-    /// The encoded pairs of qubits that gates may use, or nothing if any pair will do.
+    /// The encoded pairs of qubits that gates may use, or nothing if any pair will do. With a bound on depth
+    /// there is always a list of pairs, then a byte that says whether it counts, and then the bound.
     pub coupling: Vec<BlobId>,
 }
 
@@ -62,11 +63,23 @@ impl Root {
 
     /// Decodes the joined blobs of [`Root::coupling`].
     pub fn decode_coupling(bytes: &[u8]) -> Result<Option<Coupling>, DecodeError> {
+        Ok(Self::decode_bounds(bytes)?.0)
+    }
+
+    /// The same, with the bound on depth.
+    pub fn decode_bounds(
+        bytes: &[u8],
+    ) -> Result<(Option<Coupling>, Option<DepthBound>), DecodeError> {
         let mut reader = Reader::new(bytes);
         let coupling = (!bytes.is_empty())
             .then(|| Coupling::decode(&mut reader))
             .transpose()?;
-        reader.finish().map(|()| coupling)
+        if reader.is_empty() {
+            return Ok((coupling, None));
+        }
+        let (has_pairs, depth) = (reader.byte()? != 0, DepthBound::decode(&mut reader)?);
+        reader.finish()?;
+        Ok((coupling.filter(|_| has_pairs), Some(depth)))
     }
 }
 
@@ -87,6 +100,11 @@ impl Input<'_> {
     /// The group's name, and the batches to save in it. The last ends with the library and the root.
     /// `salt` must be fresh.
     pub fn pack(self, salt: [u8; 16]) -> (GroupId, Vec<Batch>) {
+        self.pack_within(None, salt)
+    }
+
+    /// The same, for a group whose extractors are to keep to a bound on `depth`.
+    pub fn pack_within(self, depth: Option<&DepthBound>, salt: [u8; 16]) -> (GroupId, Vec<Batch>) {
         let mut records = Vec::new();
         let mut chunk = |bytes: &[u8]| -> Vec<BlobId> {
             records.extend(
@@ -98,8 +116,12 @@ impl Input<'_> {
         };
         let (mut circuit, mut coupling) = (Vec::new(), Vec::new());
         self.circuit.encode(&mut circuit);
-        if let Some(pairs) = self.coupling {
+        if let Some(pairs) = self.coupling.or(depth.and(Some(&Coupling::default()))) {
             pairs.encode(&mut coupling);
+        }
+        if let Some(depth) = depth {
+            coupling.push(self.coupling.is_some().into());
+            depth.encode(&mut coupling);
         }
         let library = packed(self.library);
         let root = Root {

@@ -24,6 +24,8 @@ pub struct Roster {
     generations: Generations,
     /// See [`Config::are_seats_confirmed`](crate::Config).
     are_seats_confirmed: bool,
+    /// The seats that it need only copy from, a bit for each, if it [succeeds](Roster::succeed).
+    survivors: Option<u8>,
     own: Status,
     /// Whether it has waited long enough for its last peer.
     is_impatient: bool,
@@ -70,6 +72,7 @@ impl Roster {
             generation: 0,
             generations: Generations::default(),
             are_seats_confirmed: true,
+            survivors: None,
             own,
             is_impatient: false,
             peers: vec![None; machines.size()],
@@ -216,6 +219,13 @@ impl Roster {
             .for_each(|heard| heard.target = None);
     }
 
+    /// Declares that this start is older than its generation, in which the group goes on from what the
+    /// `survivors` hold. No earlier start can have acknowledged anything that counts now.
+    pub fn succeed(&mut self, survivors: &[Seat]) {
+        let others = survivors.iter().filter(|&&seat| seat != self.me.seat);
+        self.survivors = Some(others.fold(0, |all, seat| all | 1 << seat.0));
+    }
+
     /// Lets the replica acknowledge once it has copied from all peers but one. What it then
     /// acknowledges is truly on its disk. But it may lack what only that peer still has, so until it
     /// has caught up, its reads are stale and no peer may rely on copying from it.
@@ -360,8 +370,11 @@ impl Roster {
             return;
         }
         let (mut copied, mut trusted, mut recent) = (0, 0, 0);
-        let mut disks = vec![&self.own];
-        for target in self.current().filter_map(|heard| heard.target.as_ref()) {
+        let (mut awaited, mut disks) = (self.survivors, vec![&self.own]);
+        for heard in self.current() {
+            let Some(target) = &heard.target else {
+                continue;
+            };
             // What this replica holds may free a peer's stranded entries, so that peer must have it.
             let is_all = !target.stranded || target.synced.holds_all(&self.own.synced);
             let is_copied = self.own.synced.covers(&target.synced)
@@ -369,6 +382,7 @@ impl Roster {
             if is_all && !target.is_short && is_copied {
                 let knows_all = self.knows_all(target);
                 copied += 1;
+                awaited = awaited.map(|seats| seats & !(1 << heard.from.seat.0));
                 disks.push(target);
                 recent += usize::from(knows_all || Bug::MixCopiesOfAnyAge.is_planted());
                 trusted += usize::from(target.caught_up || Bug::CopyFromAnyThree.is_planted());
@@ -381,7 +395,7 @@ impl Roster {
         let may_be_elsewhere =
             (is_unreadable || has_moved) && disks.len() >= SAVED_COPIES.min(size);
         let has_seen_all = recent == size - 1 && self.trusts_seats() && !may_be_elsewhere;
-        if trusted > size - quorum(size) || has_seen_all {
+        if trusted > size - quorum(size) || has_seen_all || awaited == Some(0) {
             self.found();
         } else if self.may_go_on_with(copied) {
             self.own.acknowledges = true;

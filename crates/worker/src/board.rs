@@ -1,339 +1,206 @@
-//! The jobs that a node has read from the catalogue, and those of their circuits that are open.
+//! The regions that control has posted to this node. While control is away they stay open until their ends.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use regraft_job::Rounds;
-use regraft_job::announcement::{Announcement, Part};
-use regraft_job::clock::{JobClock, is_clients, overdue_reading};
-use regraft_job::protocol::Experience;
-use regraft_node::{Catalogue, Client};
-use regraft_runtime::collections::{HashMap, HashSet};
-use regraft_store::{GroupId, Wire};
+use regraft_control::{JobKey, JobRegister, Opening, Postings};
+use regraft_controller::{Activity, Orders};
+use regraft_node::Client;
+use regraft_runtime::collections::HashSet;
+use regraft_store::GroupId;
+use tokio::time::timeout;
 
-use crate::circuit::{CircuitHandle, OpenJob};
-use crate::starts::Times;
+use crate::circuit::CircuitHandle;
+use crate::job::OpenJob;
+use crate::pool::WorkerPool;
+use crate::shortlist::put_largest_first;
 
-/// A job that has opened no circuit after so long may have lost its client while that saved them.
-const OPENING_MS: u64 = 60_000;
+/// How often circuits whose time is over are forgotten, and workers sent to their priorities.
+const SWEEP: Duration = Duration::from_secs(2);
+/// How long control has to tell of new regions, before it is asked again.
+const PATIENCE: Duration = Duration::from_secs(5);
 
-/// What has been read of one job.
-struct Posting {
-    id: Arc<str>,
-    /// How many of its announcements.
-    read: usize,
-    clock: Arc<JobClock>,
-    /// The highest reading of its time that is saved, and when its last search ends.
-    saved_ms: u64,
-    end_ms: u64,
-    /// The highest reading that its client has saved.
-    client_ms: u64,
-    is_closed: bool,
-    /// Its time by the [node's own clock](super::starts), from a restart until its client is heard.
-    recalled: Option<JobClock>,
-    /// The groups that have ended early. Notes come in any order, so one may be opened after that.
-    ended: HashSet<GroupId>,
-    open: Option<Arc<OpenJob>>,
-    /// Those of each circuit that has any.
-    rounds: HashMap<GroupId, Rounds>,
-}
-
-type Circuits = BTreeMap<GroupId, Arc<CircuitHandle>>;
-
-impl Posting {
-    /// Opens the circuits of `part`, or keeps them open until its end.
-    fn open(
-        &mut self,
-        client: &Client,
-        mut part: Part,
-        experience: Option<Experience>,
-        circuits: &mut Circuits,
-    ) {
-        let (id, clock, end_ms) = (self.id.clone(), self.clock.clone(), part.end_ms());
-        let job = (self.open).get_or_insert_with(|| OpenJob::new(id, &part, clock).into());
-        self.end_ms = self.end_ms.max(end_ms);
-        job.end_ms.store(self.end_ms, Relaxed);
-        let mut entries = std::mem::take(&mut part.circuits);
-        entries.retain(|entry| !self.ended.contains(&entry.spec.id));
-        for entry in entries {
-            let circuit = circuits.entry(entry.spec.id).or_insert_with(|| {
-                CircuitHandle::new(client, job.clone(), (&part, entry), experience.clone()).into()
-            });
-            circuit.search_period.lock().extend(end_ms);
-        }
-    }
-
-    /// Leaves open just the current round of each circuit that has rounds.
-    fn open_rounds(&mut self, client: &Client, circuits: &mut Circuits) {
-        let mut current = Vec::new();
-        for (home, rounds) in &self.rounds {
-            let (going, ended) = match self.ended.contains(home) {
-                true => (None, rounds.current()),
-                false => (rounds.current(), None),
-            };
-            let ended = ended.into_iter().flat_map(|round| round.regions());
-            let over = rounds.superseded().chain(ended.map(|(spec, _)| spec.id));
-            for circuit in over.filter_map(|group| circuits.get(&group)) {
-                circuit.end();
-            }
-            current.extend(going.cloned());
-        }
-        for round in current {
-            let experience = Experience::from_bytes(&round.experience).ok();
-            self.open(client, round.part.clone(), experience, circuits);
-            for region in (round.regions()).filter_map(|(spec, _)| circuits.get(&spec.id)) {
-                (region.search_period.lock())
-                    .expect_round(round.plan.pause_ms, round.plan.end_ms());
-            }
-        }
-    }
+/// The latest that orders have said.
+#[derive(Clone, Default)]
+pub(crate) struct News {
+    pub postings: Arc<Postings>,
+    jobs: Option<Arc<JobRegister>>,
 }
 
 #[derive(Default)]
-pub(crate) struct Board {
-    jobs: HashMap<String, Posting>,
-    pub circuits: Circuits,
-    /// The clocks of the jobs from before a restart that have yet to be read.
-    recalled: HashMap<String, JobClock>,
+struct Board {
+    jobs: BTreeMap<JobKey, Weak<OpenJob>>,
+    /// Each region, with the count of changes that it is known to.
+    circuits: BTreeMap<GroupId, (u64, Arc<CircuitHandle>)>,
 }
 
 impl Board {
-    /// For a node that remembers jobs of these `ages`.
-    pub fn recalling(ages: Times) -> Self {
-        let clock = |(job, age_ms)| {
-            let clock = JobClock::start();
-            clock.hear(age_ms);
-            (job, clock)
-        };
-        Self {
-            recalled: ages.into_iter().map(clock).collect(),
-            ..Self::default()
-        }
-    }
-
-    /// What to remember over a restart.
-    pub fn ages(&self) -> Times {
-        let is_running = |job: &Posting| !job.is_closed && job.clock.now_ms() < job.end_ms;
-        let running = self.jobs.iter().filter(|(_, job)| is_running(job));
-        let clocks = running.map(|(id, job)| (id, job.recalled.as_ref().unwrap_or(&job.clock)));
-        let clocks = clocks.chain(&self.recalled);
-        clocks
-            .map(|(id, clock)| (id.clone(), clock.now_ms()))
-            .collect()
-    }
-
-    /// The jobs that are not searched any more, whether or not a client has closed their groups.
-    pub fn ended_jobs(&self) -> HashSet<Arc<str>> {
-        let has_ended = |job: &&Posting| {
-            let end_ms = job.open.as_ref().map_or(OPENING_MS, |_| job.end_ms);
-            let clock = job.recalled.as_ref().unwrap_or(&job.clock);
-            // One with no announcement is not for search, and has no end.
-            job.read > 0 && (job.is_closed || clock.now_ms() >= end_ms)
-        };
-        let ended = self.jobs.values().filter(has_ended);
-        ended.map(|job| job.id.clone()).collect()
-    }
-
-    pub fn read(&mut self, client: &Client, catalogue: &Catalogue) {
-        for (id, job) in catalogue.jobs() {
-            let unread = self.jobs.get(id).map_or(0, |posting| posting.read);
-            let notes = job.announcements.iter().skip(unread);
-            let notes = notes.filter_map(|bytes| Announcement::from_bytes(bytes).ok());
-            let notes = notes.chain(job.deleted.then_some(Announcement::Closed));
-            self.take(client, id, notes).read = job.announcements.len();
-        }
-        // One that only the node's own clock has closed may open again.
-        let is_closed = |job: &str| self.jobs.get(job).is_none_or(|it| it.is_closed);
-        (self.circuits).retain(|_, it| !it.life_left().is_zero() && !is_closed(&it.job.id));
-    }
-
-    /// Whether `catalogue` says more of some job. Most of its entries only list a group.
-    pub fn is_behind(&self, catalogue: &Catalogue) -> bool {
-        catalogue.jobs().iter().any(|(id, job)| {
-            self.jobs.get(id).is_none_or(|posting| {
-                posting.read < job.announcements.len() || (job.deleted && !posting.is_closed)
-            })
-        })
-    }
-
-    fn take(
-        &mut self,
-        client: &Client,
-        id: &str,
-        notes: impl Iterator<Item = Announcement>,
-    ) -> &mut Posting {
-        let posting = self.jobs.entry(id.to_owned()).or_insert_with(|| Posting {
-            id: id.into(),
-            client_ms: 0,
-            read: 0,
-            clock: Arc::new(JobClock::start()),
-            saved_ms: 0,
-            end_ms: 0,
-            is_closed: false,
-            recalled: self.recalled.remove(id),
-            ended: HashSet::default(),
-            open: None,
-            rounds: HashMap::default(),
+    /// The regions to ask about. One that is no longer posted may have ended, or be left to other nodes,
+    /// and a worker that has it `in_hand` should lose its tile only in the first case.
+    fn questions(&self, postings: &Postings, in_hand: &[Arc<CircuitHandle>]) -> Vec<GroupId> {
+        let mut unposted =
+            Vec::from_iter(in_hand.iter().filter(|it| it.is_live()).map(|it| it.group));
+        let changed = postings.regions.iter().filter(|posting| {
+            unposted.retain(|&it| it != posting.region);
+            (self.circuits.get(&posting.region)).is_none_or(|(known, _)| *known != posting.changed)
         });
-        let (mut has_news, client_ms) = (false, posting.client_ms);
-        for note in notes {
-            has_news |= matches!(
-                note,
-                Announcement::Open(_) | Announcement::Round(_) | Announcement::Ended(_)
-            );
-            match note {
-                Announcement::Open(part) => posting.open(client, part, None, &mut self.circuits),
-                Announcement::Elapsed(reading_ms) => {
-                    posting.clock.hear(reading_ms);
-                    if is_clients(reading_ms) {
-                        posting.client_ms = posting.client_ms.max(reading_ms);
-                    }
-                    posting.saved_ms = posting.saved_ms.max(reading_ms);
-                }
-                Announcement::Round(round) => {
-                    posting.clock.hear(round.made_ms);
-                    posting.end_ms = posting.end_ms.max(round.plan.end_ms());
-                    (posting.rounds.entry(round.home.spec.id).or_default()).learn(*round);
-                }
-                Announcement::Closed => posting.is_closed = true,
-                Announcement::Ended(groups) => {
-                    for circuit in groups.iter().filter_map(|id| self.circuits.get(id)) {
-                        circuit.end();
-                    }
-                    posting.ended.extend(groups);
-                }
-                Announcement::Inputs(_)
-                | Announcement::Founded(..)
-                | Announcement::Spare(_)
-                | Announcement::Reached(_)
-                | Announcement::Final(_)
-                | Announcement::Read(_)
-                | Announcement::Staged(_)
-                | Announcement::Unsaved(_)
-                | Announcement::Carrying(_)
-                | Announcement::Carried(..)
-                | Announcement::Written(_) => {}
+        [Vec::from_iter(changed.map(|it| it.region)), unposted].concat()
+    }
+
+    fn job(&mut self, client: &Client, opening: &Opening) -> Arc<OpenJob> {
+        let known = self.jobs.entry(opening.circuit.job).or_default();
+        let job = (known.upgrade()).unwrap_or_else(|| OpenJob::new(client, opening).into());
+        *known = Arc::downgrade(&job);
+        job
+    }
+
+    /// Takes `postings`, and the `answers` to its [questions](Board::questions).
+    fn take(&mut self, client: &Client, postings: &Postings, answers: &[Opening]) {
+        let mut open = HashSet::default();
+        for opening in answers {
+            let job = self.job(client, opening);
+            open.insert(opening.region.group);
+            (self.circuits.entry(opening.region.group))
+                .and_modify(|(_, circuit)| circuit.renew(client, opening))
+                .or_insert_with(|| (0, CircuitHandle::new(client, job, opening).into()));
+        }
+        for posting in &postings.regions {
+            if let Some((known, circuit)) = self.circuits.get_mut(&posting.region) {
+                open.insert(posting.region);
+                (*known, *circuit.warden.lock()) = (posting.changed, posting.warden);
+                circuit.retime(posting.until_ms, posting.end_ms);
             }
         }
-        if has_news {
-            posting.open_rounds(client, &mut self.circuits);
+        for (_, (_, circuit)) in self
+            .circuits
+            .extract_if(.., |group, _| !open.contains(group))
+        {
+            circuit.end();
         }
-        // A live client knows better than a clock that may have been set.
-        (posting.recalled).take_if(|_| (1..posting.client_ms).contains(&client_ms));
-        let is_overdue =
-            (posting.recalled.as_ref()).is_some_and(|it| it.now_ms() >= posting.end_ms);
-        if let Some(job) = &posting.open {
-            job.closed.store(posting.is_closed || is_overdue, Relaxed);
-            job.client_ms.store(posting.client_ms, Relaxed);
-        }
-        posting
+        self.jobs.retain(|_, job| job.strong_count() > 0);
     }
 
-    /// The jobs whose clients have stopped saving readings of their time, each with the one to save.
-    pub fn overdue_readings(&self) -> impl Iterator<Item = (String, u64)> {
-        let running = self.jobs.iter().filter(|(_, job)| !job.is_closed);
-        running.filter_map(|(id, job)| {
-            let reading_ms = overdue_reading(job.saved_ms, job.clock.now_ms(), job.end_ms)?;
-            Some((id.clone(), reading_ms))
-        })
+    fn close_jobs(&self, is_closed: impl Fn(JobKey) -> bool) {
+        for job in self.jobs.values().filter_map(Weak::upgrade) {
+            job.closed.fetch_or(is_closed(job.key), Relaxed);
+        }
+    }
+
+    fn live(&self) -> Vec<Arc<CircuitHandle>> {
+        let all = self.circuits.values().map(|(_, circuit)| circuit);
+        all.filter(|it| it.is_live()).cloned().collect()
+    }
+}
+
+impl WorkerPool {
+    /// Takes the answer to a heartbeat.
+    pub fn hear(&self, orders: &Orders) {
+        let (postings, jobs) = (&orders.postings, &orders.assignment.jobs);
+        if postings.is_some() || jobs.is_some() {
+            self.news.send_modify(|news| {
+                news.postings = postings.clone().map_or(news.postings.clone(), Arc::new);
+                news.jobs = jobs.clone().map(Arc::new).or(news.jobs.take());
+            });
+        }
+    }
+
+    /// What a heartbeat says of the workers.
+    pub fn activity(&self) -> Activity {
+        let mut threads = BTreeMap::new();
+        for job in self.jobs_on_cores() {
+            *threads.entry(job.key).or_default() += 1;
+        }
+        Activity {
+            threads: threads.into_iter().collect(),
+        }
+    }
+
+    /// Keeps the pool's circuits up with its orders, until the node stops.
+    pub(crate) async fn follow_orders(self: Arc<Self>) {
+        let mut board = Board::default();
+        tokio::select! {
+            () = self.keep_up(&mut board) => {}
+            _ = self.host.stopped() => {}
+        }
+        board.close_jobs(|_| true);
+        self.set_circuits(None);
+    }
+
+    async fn keep_up(self: &Arc<Self>, board: &mut Board) {
+        let (mut news, mut taken) = (self.news.subscribe(), Arc::default());
+        loop {
+            let News { postings, jobs } = news.borrow_and_update().clone();
+            board.close_jobs(|job| jobs.as_ref().is_some_and(|it| it.is_deleted(job)));
+            if !Arc::ptr_eq(&postings, &taken)
+                && let Some(answers) = self
+                    .openings(board.questions(&postings, &self.in_hand()))
+                    .await
+            {
+                board.take(&self.client, &postings, &answers);
+                self.shares.lock().follow(&postings.priorities);
+                taken = postings;
+            }
+            let mut circuits = board.live();
+            put_largest_first(&mut circuits);
+            self.set_circuits(Some(circuits));
+            self.summon_to_priorities();
+            let ends = self.in_hand().into_iter().map(|it| it.time_left());
+            let pause = ends.filter(|it| !it.is_zero()).fold(SWEEP, Duration::min);
+            let _no_news = timeout(pause, news.changed()).await;
+        }
+    }
+
+    async fn openings(&self, regions: Vec<GroupId>) -> Option<Vec<Opening>> {
+        match regions.is_empty() {
+            true => Some(Vec::new()),
+            false => timeout(PATIENCE, self.client.control().openings(regions))
+                .await
+                .ok()?
+                .ok(),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::{SystemTime, UNIX_EPOCH};
-
-    use regraft_job::announcement::Entry;
-    use regraft_node::{GroupSpec, Host, NodeName};
+    use regraft_control::Posting;
+    use regraft_node::Host;
 
     use super::*;
+    use crate::fixture::{HOUR_MS, opening};
 
-    const HOUR_MS: u64 = 3_600_000;
-
-    /// The minutes that a node which has just started gives a job of 20.
-    fn minutes_left(submitted_ms: u64, readings_ms: &[u64]) -> u64 {
-        let entry = Entry {
-            name: "a".into(),
-            spec: GroupSpec {
-                id: GroupId([1; 16]),
-                replicas: vec![NodeName::local()],
-            },
-            cost: Default::default(),
-            has_rewrites: false,
+    fn postings(regions: &[(u8, u64)]) -> Postings {
+        let posting = |&(id, end_ms)| Posting {
+            region: GroupId([id; 16]),
+            changed: 1,
+            until_ms: end_ms,
+            end_ms,
+            warden: None,
         };
-        let open = Announcement::Open(Part {
-            submitted_ms,
-            until_ms: submitted_ms + HOUR_MS / 3,
-            seed: 0,
-            job_circuits: 1,
-            job_gates: 1,
-            circuits: vec![entry],
-        });
-        let readings = readings_ms.iter().copied().map(Announcement::Elapsed);
-        let mut board = Board::default();
-        board.take(
-            &Host::in_process().client(),
-            "night",
-            readings.chain([open]),
+        Postings {
+            regions: regions.iter().map(posting).collect(),
+            ..Postings::default()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_region_closes_when_its_end_moves_or_it_is_not_posted_unless_it_is_open_and_in_hand()
+    {
+        let (mut board, client) = (Board::default(), Host::in_process().client());
+        let first = postings(&[1, 2, 3, 4].map(|id| (id, HOUR_MS)));
+        assert_eq!(board.questions(&first, &[]).len(), 4);
+        board.take(&client, &first, &[1, 2, 3, 4].map(|id| opening("a", id)));
+        let all = board.live();
+        assert!(board.questions(&first, &all).is_empty());
+
+        let second = postings(&[(1, HOUR_MS), (2, 0)]);
+        assert_eq!(board.questions(&second, &all[3..]), [GroupId([4; 16])]);
+        board.take(&client, &second, &[opening("a", 4)]);
+        assert_eq!(
+            Vec::from_iter(all.iter().map(|it| it.is_open())),
+            [true, false, false, true]
         );
-        let circuit = board.circuits.values().next().unwrap();
-        circuit.time_left().as_secs().div_ceil(60)
-    }
-
-    #[test]
-    fn a_circuit_that_has_ended_early_is_closed_whichever_note_comes_first() {
-        let open = Announcement::Open(Part {
-            until_ms: HOUR_MS,
-            circuits: vec![entry(1), entry(2)],
-            ..Part::default()
-        });
-        let mut notes = [open, Announcement::Ended(vec![GroupId([1; 16])])];
-        for _ in 0..2 {
-            let (mut board, client) = (Board::default(), Host::in_process().client());
-            board.take(&client, "night", notes.clone().into_iter());
-            let open = board.circuits.iter().filter(|(_, it)| it.is_open());
-            assert!(open.map(|(id, _)| *id).eq([GroupId([2; 16])]));
-            notes.reverse();
-        }
-    }
-
-    fn entry(id: u8) -> Entry {
-        let mut entry = Entry::unsaved("a".into(), Default::default());
-        entry.spec.id = GroupId([id; 16]);
-        entry
-    }
-
-    #[test]
-    fn a_job_whose_deadline_passed_in_a_power_cut_stays_closed_unless_its_client_speaks() {
-        let open = Announcement::Open(Part {
-            until_ms: HOUR_MS,
-            circuits: vec![entry(1)],
-            ..Part::default()
-        });
-        let client = Host::in_process().client();
-        let is_open = |board: &Board| board.circuits.values().any(|it| it.is_open());
-        for (age_ms, has_time) in [(HOUR_MS / 2, true), (2 * HOUR_MS, false)] {
-            let mut board = Board::recalling(Times::from([("night".into(), age_ms)]));
-            let notes = [open.clone(), Announcement::Elapsed(1_001)];
-            board.take(&client, "night", notes.into_iter());
-            assert_eq!(is_open(&board), has_time);
-            assert!(board.ages()["night"] >= age_ms);
-            board.take(&client, "night", [Announcement::Elapsed(2_001)].into_iter());
-            assert!(is_open(&board));
-        }
-    }
-
-    #[test]
-    fn the_time_left_depends_on_no_wall_clock_and_outlasts_a_restart() {
-        let unix_ms = SystemTime::now()
-            .duration_since(UNIX_EPOCH)
-            .unwrap()
-            .as_millis() as u64;
-        for submitted_ms in [0, unix_ms - HOUR_MS, unix_ms, unix_ms + HOUR_MS] {
-            assert_eq!(minutes_left(submitted_ms, &[]), 20);
-            assert_eq!(minutes_left(submitted_ms, &[HOUR_MS / 4, 9]), 5);
-            assert_eq!(minutes_left(submitted_ms, &[HOUR_MS / 3]), 0);
-        }
     }
 }

@@ -1,19 +1,17 @@
 //! What the workers of one process know about one circuit.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use regraft_check::Checker;
-use regraft_circuit::Coupling;
+use regraft_circuit::{Cost, Coupling};
+use regraft_control::{CircuitId, Opening};
 use regraft_diff::RewriteId;
-use regraft_job::announcement::{Entry, Part};
-use regraft_job::clock::{JobClock, is_client_gone};
 use regraft_job::link::{Need, StewardLink};
 use regraft_job::pace::turn_ms;
 use regraft_job::protocol::{Answer, Ask, Experience, FeedCursor, FeedPage, Grant, Quote};
-use regraft_node::{Client, GroupSpec};
-use regraft_rules::LibraryId;
+use regraft_node::{Client, GroupSpec, NodeName};
 use regraft_runtime::collections::HashSet;
 use regraft_runtime::random::random_range;
 use regraft_runtime::sync::Mutex;
@@ -21,11 +19,12 @@ use regraft_runtime::task::AbortHandle;
 use regraft_runtime::time::Instant;
 use regraft_search::Memory;
 use regraft_steward::untouched_rate;
-use regraft_store::Record;
+use regraft_store::{GroupId, Record, Wire};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::choice::Prospect;
+use crate::job::OpenJob;
 use crate::search_period::SearchPeriod;
 
 /// When this many rewrites are known to be saved, they are forgotten, and sent again if needed.
@@ -43,45 +42,6 @@ const LATE_TILE_LIFE: Duration = Duration::from_secs(5);
 /// memory while the circuit's replicas are away.
 const MAX_UNSAVED: usize = 4;
 
-/// A group whose notes hold rewrites, and their library once that is known.
-type RewriteHolder = (GroupSpec, Arc<tokio::sync::OnceCell<Option<LibraryId>>>);
-
-/// A job that has been announced.
-pub(crate) struct OpenJob {
-    pub id: Arc<str>,
-    pub seed: u64,
-    pub clock: Arc<JobClock>,
-    pub closed: AtomicBool,
-    /// When its last search ends.
-    pub end_ms: AtomicU64,
-    /// The latest reading of its time that its client has saved.
-    pub client_ms: AtomicU64,
-    /// The groups that hold the rewrites that the job starts from.
-    pub rewrite_holders: Mutex<Vec<RewriteHolder>>,
-    /// The libraries for which those have been asked for.
-    pub primed: Mutex<HashSet<LibraryId>>,
-}
-
-impl OpenJob {
-    pub fn is_orphan(&self) -> bool {
-        let (client_ms, end_ms) = (self.client_ms.load(Relaxed), self.end_ms.load(Relaxed));
-        is_client_gone(client_ms, self.clock.now_ms(), end_ms)
-    }
-
-    pub fn new(id: Arc<str>, part: &Part, clock: Arc<JobClock>) -> Self {
-        Self {
-            id,
-            client_ms: AtomicU64::new(0),
-            seed: part.seed,
-            clock,
-            closed: AtomicBool::new(false),
-            end_ms: AtomicU64::new(0),
-            rewrite_holders: Mutex::default(),
-            primed: Mutex::default(),
-        }
-    }
-}
-
 /// What it takes to search a circuit's tiles.
 #[derive(Clone)]
 pub(crate) struct Setting {
@@ -93,7 +53,15 @@ pub(crate) struct Setting {
 /// A circuit that may be searched.
 pub(crate) struct CircuitHandle {
     pub job: Arc<OpenJob>,
-    pub entry: Entry,
+    /// The input that it is a region of.
+    circuit: CircuitId,
+    pub group: GroupId,
+    pub name: String,
+    /// That of its root.
+    pub cost: Cost,
+    spec: Mutex<GroupSpec>,
+    /// This node's place among its [wardens](crate::wards), if it is one.
+    pub warden: Mutex<Option<u8>>,
     pub link: StewardLink,
     /// Stands in for a slow link, which one process lacks.
     #[cfg(test)]
@@ -104,7 +72,7 @@ pub(crate) struct CircuitHandle {
     weight: f64,
     /// What search has learnt about its gates in another group.
     pub experience: Option<Experience>,
-    pub search_period: Mutex<SearchPeriod>,
+    search_period: Mutex<SearchPeriod>,
     pub setting: OnceCell<Setting>,
     /// When this process heard of it, and when it last asked whether it has been searched.
     pub opened: Instant,
@@ -139,41 +107,39 @@ struct State {
 }
 
 impl CircuitHandle {
-    /// For one of the circuits of `part`.
-    pub fn new(
-        client: &Client,
-        job: Arc<OpenJob>,
-        (part, entry): (&Part, Entry),
-        experience: Option<Experience>,
-    ) -> Self {
-        let size = entry.cost.gates.max(0) as f64 + 1.0;
-        let mean_gates = part.job_gates as f64 / f64::from(part.job_circuits.max(1));
-        // A job's gates are guessed from the sizes of its files.
-        let is_alone = part.job_circuits <= 1 && !entry.name.contains('/');
-        if entry.has_rewrites {
+    pub fn new(client: &Client, job: Arc<OpenJob>, opening: &Opening) -> Self {
+        let (Opening { region, terms, .. }, spec) = (opening, client.learn(&opening.seating));
+        let size = region.cost.gates.max(0) as f64 + 1.0;
+        let mean_gates = opening.job_gates as f64 / f64::from(opening.job_circuits.max(1));
+        if region.has_rewrites {
             job.rewrite_holders
                 .lock()
-                .push((entry.spec.clone(), Arc::default()));
+                .push((spec.clone(), Arc::default()));
         }
+        let (until_ms, end_ms) = (job.time_at(terms.until_ms), job.time_at(terms.end_ms));
+        job.end_ms.fetch_max(end_ms, Relaxed);
         Self {
             job,
-            link: StewardLink::new(client, &entry.spec),
+            circuit: opening.circuit,
+            group: region.group,
+            name: opening.seating.name.clone(),
+            cost: region.cost,
+            link: StewardLink::new(client, &spec),
+            spec: Mutex::new(spec),
+            warden: Mutex::default(),
             #[cfg(test)]
             is_slow: false.into(),
-            share: if is_alone {
-                1.0
-            } else {
-                (size / part.job_gates as f64).min(1.0)
+            // A job's gates are guessed from the sizes of its files.
+            share: match opening.job_circuits <= 1 && !opening.has_siblings {
+                true => 1.0,
+                false => (size / opening.job_gates as f64).min(1.0),
             },
-            weight: 1.0
-                + if entry.name.contains('/') {
-                    0.0
-                } else {
-                    MEAN_CUT_WEIGHT * mean_gates / size
-                },
-            entry,
-            experience,
-            search_period: Mutex::default(),
+            weight: match opening.has_siblings {
+                true => 1.0,
+                false => 1.0 + MEAN_CUT_WEIGHT * mean_gates / size,
+            },
+            experience: Experience::from_bytes(&terms.experience).ok(),
+            search_period: Mutex::new(SearchPeriod::new(until_ms, terms.pause_ms, end_ms)),
             setting: OnceCell::new(),
             opened: Instant::now(),
             asked_after: Mutex::default(),
@@ -185,29 +151,38 @@ impl CircuitHandle {
     }
 
     pub fn size(&self) -> f64 {
-        self.entry.cost.gates.max(0) as f64 + 1.0
+        self.cost.gates.max(0) as f64 + 1.0
     }
 
-    /// Whether both are regions of one input, whose names are the input's, a slash and more.
+    /// Takes a later word on its seats and its end.
+    pub fn renew(&self, client: &Client, opening: &Opening) {
+        *self.spec.lock() = client.learn(&opening.seating);
+        self.retime(opening.terms.until_ms, opening.terms.end_ms);
+    }
+
+    /// Its group, as it was last posted.
+    pub fn spec(&self) -> GroupSpec {
+        self.spec.lock().clone()
+    }
+
+    pub fn is_stored_on(&self, node: &NodeName) -> bool {
+        self.spec.lock().replicas.contains(node)
+    }
+
+    /// Whether they are two regions of one input.
     pub fn is_sibling_of(&self, other: &Self) -> bool {
-        let inputs = self
-            .entry
-            .name
-            .split_once('/')
-            .zip(other.entry.name.split_once('/'));
-        inputs.is_some_and(|(ours, theirs)| ours.0 == theirs.0 && ours.1 != theirs.1)
-            && Arc::ptr_eq(&self.job, &other.job)
+        self.circuit == other.circuit && self.group != other.group
     }
 
     /// How long it stays open for leases.
     pub fn time_left(&self) -> Duration {
-        Duration::from_millis(self.search_period.lock().open_ms(self.job.clock.now_ms()))
+        Duration::from_millis(self.search_period.lock().open_ms(self.job.now_ms()))
     }
 
     /// How long it may still be searched, if no next round comes.
     pub fn life_left(&self) -> Duration {
         let last_ms = self.search_period.lock().last_ms();
-        Duration::from_millis(last_ms.saturating_sub(self.job.clock.now_ms()))
+        Duration::from_millis(last_ms.saturating_sub(self.job.now_ms()))
     }
 
     /// Whether it is open, or waits for a next round.
@@ -215,9 +190,16 @@ impl CircuitHandle {
         !self.job.closed.load(Relaxed) && !self.life_left().is_zero()
     }
 
+    /// Takes the ends of its round and of its search, in the cluster's time.
+    pub fn retime(&self, until_ms: u64, end_ms: u64) {
+        let (until_ms, end_ms) = (self.job.time_at(until_ms), self.job.time_at(end_ms));
+        self.job.end_ms.fetch_max(end_ms, Relaxed);
+        self.search_period.lock().retime(until_ms, end_ms);
+    }
+
     /// Ends its search now.
     pub fn end(&self) {
-        self.search_period.lock().end(self.job.clock.now_ms());
+        self.search_period.lock().end(self.job.now_ms());
     }
 
     pub fn is_open(&self) -> bool {
@@ -228,7 +210,7 @@ impl CircuitHandle {
     pub fn is_over(&self, grace: Duration) -> bool {
         let last_ms =
             (self.search_period.lock().last_ms()).saturating_add(grace.as_millis() as u64);
-        self.job.clock.now_ms() > last_ms || self.job.closed.load(Relaxed)
+        self.job.now_ms() > last_ms || self.job.closed.load(Relaxed)
     }
 
     /// Asks the steward how the circuit is doing, and tells whether it answered.
@@ -300,8 +282,7 @@ impl CircuitHandle {
             || (!is_current && self.is_first_pass_arriving())
             || (!is_current && !self.is_searched() && state.late_until > Some(now))
             || unsaved >= MAX_UNSAVED;
-        let rate =
-            quote.map(|quote| quote.map_or_else(|| untouched_rate(self.entry.cost), |it| it.rate));
+        let rate = quote.map(|quote| quote.map_or_else(|| untouched_rate(self.cost), |it| it.rate));
         let rate = rate.map(|mut rate| {
             rate.seconds += ARRIVAL_S * f64::from(state.arriving);
             rate

@@ -119,6 +119,11 @@ impl Cycle {
         self.opening = Some(two_qubit);
     }
 
+    /// Whether it stays on for as long as that pays, whatever its lease.
+    pub fn is_opening(&self) -> bool {
+        self.is_leased() && self.opening.is_some()
+    }
+
     pub fn is_leased(&self) -> bool {
         self.terms.is_some()
     }

@@ -1,16 +1,18 @@
-//! One more search thread, for a new job that no worker can be called away to.
+//! One more search thread, for a new or urgent job that no worker can be called away to.
 //!
 //! A first pass may take minutes, and one that is cut short is mostly lost. So a node whose workers
 //! are all busy in that way lets an *extra worker* share their cores, until one of them is done with its tile.
-//! Jobs for which it lacks the memory to start one share those that it has.
+//! An urgent job gets one *beside* each such worker that it has a right to, with most of that worker's core.
+//! New jobs for which the node lacks the memory to start one share those that are beside nobody.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use regraft_runtime::time::Instant;
 
-use crate::circuit::{CircuitHandle, OpenJob};
-use crate::pool::WorkerPool;
+use crate::circuit::CircuitHandle;
+use crate::job::OpenJob;
+use crate::pool::{Post, WorkerPool};
 
 /// The most that a node has at once if it is short of memory. Each holds a tile.
 const SURE_EXTRA_WORKERS: usize = 4;
@@ -25,19 +27,45 @@ pub(crate) fn is_among<'a>(
     jobs.into_iter().any(|it| Arc::ptr_eq(it, job))
 }
 
-/// What an extra worker is for. Dropping it makes room for another.
+/// What an extra worker is for.
+#[derive(Clone)]
+pub(crate) struct Purpose {
+    pub job: Arc<OpenJob>,
+    /// The worker whose core that job has a right to, if it is urgent.
+    pub beside: Option<Arc<Post>>,
+}
+
+impl Purpose {
+    /// Whether an extra worker for this makes one for `other` needless.
+    fn covers(&self, other: &Self) -> bool {
+        match (&self.beside, &other.beside) {
+            (_, None) => Arc::ptr_eq(&self.job, &other.job),
+            (Some(own), Some(post)) => {
+                Arc::ptr_eq(own, post) && self.job.priority >= other.job.priority
+            }
+            (None, Some(_)) => false,
+        }
+    }
+}
+
+/// The seat of an extra worker. Dropping it makes room for another.
 pub(crate) struct ExtraWorker {
     pool: Arc<WorkerPool>,
-    pub job: Arc<OpenJob>,
+    pub purpose: Purpose,
     pub seat: usize,
     /// How often the node's own workers had chosen a circuit at its start.
     choices: u64,
 }
 
 impl ExtraWorker {
-    /// Whether the node's own workers are choosing circuits again, and no ward of its job waits.
+    /// Whether the worker beside it owes its job no core any more. With none, whether the node's own
+    /// workers are choosing circuits again, and no ward of its job waits.
     pub fn is_needless(&self) -> bool {
-        self.pool.choices.load(Relaxed) > self.choices && !self.pool.has_waiting_ward(&self.job)
+        let (pool, Purpose { job, beside }) = (&self.pool, &self.purpose);
+        match beside {
+            Some(post) => pool.priority_owed(post) != Some(job.priority),
+            None => pool.choices.load(Relaxed) > self.choices && !pool.has_waiting_ward(job),
+        }
     }
 }
 
@@ -54,9 +82,11 @@ impl Drop for ExtraWorker {
 impl WorkerPool {
     /// Calls one of the extra workers away to `job`, unless that has its own.
     pub(crate) fn share_extra_workers(&self, job: &Arc<OpenJob>) {
-        if is_among(job, self.extra_workers.lock().iter().flatten()) {
+        let extra_workers = self.extra_workers.lock();
+        if is_among(job, extra_workers.iter().flatten().map(|it| &it.job)) {
             return;
         }
+        drop(extra_workers);
         let circuits = self.circuits();
         let mut unseated = self.unseated_jobs.lock();
         unseated
@@ -66,10 +96,11 @@ impl WorkerPool {
         self.summon(Instant::now(), true);
     }
 
-    /// The jobs whose `circuits` the extra worker of `own` chooses among. Those that nobody has turned to come first.
+    /// The jobs whose `circuits` the extra worker for this `purpose` chooses among. Those that nobody has
+    /// turned to come first.
     pub(crate) fn jobs_of_extra_worker(
         &self,
-        own: &Arc<OpenJob>,
+        purpose: &Purpose,
         circuits: &[Arc<CircuitHandle>],
     ) -> Vec<Arc<OpenJob>> {
         let waits = |job: &Arc<OpenJob>| {
@@ -80,20 +111,23 @@ impl WorkerPool {
                 .all(|it| !it.is_touched() && !it.has_arrivals())
                 && open.any(|it| it.prospect(0, false).is_some())
         };
-        let mut jobs = self.unseated_jobs.lock().clone();
+        let mut jobs = match purpose.beside {
+            Some(_) => Vec::new(),
+            None => self.unseated_jobs.lock().clone(),
+        };
         let waiting = Vec::from_iter(jobs.iter().filter(|it| waits(it)).cloned());
-        jobs.push(own.clone());
+        jobs.push(purpose.job.clone());
         if waiting.is_empty() { jobs } else { waiting }
     }
 
-    /// A seat for an extra worker of `job`, unless it has one or there is no room.
+    /// A seat for an extra worker, unless there is one for that `purpose`, or no room.
     pub(crate) fn seat_extra_worker(
         self: &Arc<Self>,
-        job: &Arc<OpenJob>,
+        purpose: Purpose,
         spare_bytes: u64,
     ) -> Option<ExtraWorker> {
         let mut extra_workers = self.extra_workers.lock();
-        let has_one = is_among(job, extra_workers.iter().flatten());
+        let has_one = extra_workers.iter().flatten().any(|it| it.covers(&purpose));
         let has_room = |&seat: &usize| {
             seat < SURE_EXTRA_WORKERS.max((spare_bytes / EXTRA_WORKER_BYTES) as usize)
         };
@@ -105,10 +139,10 @@ impl WorkerPool {
         if seat == extra_workers.len() {
             extra_workers.push(None);
         }
-        extra_workers[seat] = Some(job.clone());
+        extra_workers[seat] = Some(purpose.clone());
         Some(ExtraWorker {
             pool: self.clone(),
-            job: job.clone(),
+            purpose,
             seat,
             choices: self.choices.load(Relaxed),
         })
@@ -119,26 +153,25 @@ impl WorkerPool {
 mod tests {
     use futures_util::FutureExt;
     use regraft_circuit::Cost;
-    use regraft_job::announcement::{Announcement, Entry, Part};
-    use regraft_job::clock::JobClock;
-    use regraft_node::{Host, NodeName};
-    use regraft_store::{GroupId, Wire};
+    use regraft_node::Host;
 
     use super::*;
-    use crate::fixture::Fixture;
-    use crate::pool::Post;
+    use crate::fixture::{Fixture, opening};
     use crate::scheduler::{Asker, Standpoint};
 
     /// How many of so many new `jobs` get an extra worker, on a node with so many MiB spare.
     fn relieved(jobs: usize, mib: u64) -> usize {
         let pool = Fixture::new(&Host::in_process(), 1).pool;
-        let job = |_| OpenJob::new("new".into(), &Part::default(), JobClock::start().into());
-        let jobs = Vec::from_iter((0..jobs).map(job).map(Arc::new));
+        let job = |_| Purpose {
+            job: OpenJob::new(&pool.client, &opening("a", 1)).into(),
+            beside: None,
+        };
+        let jobs = Vec::from_iter((0..jobs).map(job));
         let extra_workers = Vec::from_iter(
             jobs.iter()
-                .filter_map(|job| pool.seat_extra_worker(job, mib << 20)),
+                .filter_map(|job| pool.seat_extra_worker(job.clone(), mib << 20)),
         );
-        assert!(pool.seat_extra_worker(&jobs[0], mib << 20).is_none());
+        assert!(pool.seat_extra_worker(jobs[0].clone(), mib << 20).is_none());
         extra_workers.len()
     }
 
@@ -155,75 +188,74 @@ mod tests {
     #[tokio::test]
     #[should_panic(expected = "a new job waits")]
     async fn known_issue_a_fifth_new_job_waits_for_first_passes_on_a_node_short_of_memory() {
-        let (pool, extra_workers, fifth) = five_new_jobs(&Host::in_process()).await;
-        let posts = Vec::from_iter(extra_workers.iter().map(|_| at_work(&pool, true)));
-        let has_seat = pool.seat_extra_worker(&fifth, 0).is_some();
-        pool.share_extra_workers(&fifth);
+        let (pool, extra_workers, fifth) = five_new_jobs(&Host::in_process());
+        let posts = Vec::from_iter(extra_workers.iter().map(|it| at_work(it, true)));
+        let has_seat = pool.seat_extra_worker(fifth.clone(), 0).is_some();
+        pool.share_extra_workers(&fifth.job);
         let is_called = posts.iter().any(|it| it.summons.lock().is_some());
         assert!(has_seat || is_called, "a new job waits");
     }
 
     /// A node with no memory to spare, the extra workers of four jobs, and a fifth job with a far smaller circuit.
-    async fn five_new_jobs(host: &Host) -> (Arc<WorkerPool>, Vec<ExtraWorker>, Arc<OpenJob>) {
+    fn five_new_jobs(host: &Host) -> (Arc<WorkerPool>, Vec<ExtraWorker>, Purpose) {
         let pool = Fixture::new(host, 1).pool;
-        for number in 1..=5 {
-            let mut entry = Entry::unsaved("a".into(), Cost::new(0, i64::from(number < 5) << 30));
-            (entry.spec.id, entry.spec.replicas) = (GroupId([number; 16]), vec![NodeName::local()]);
-            let open = Announcement::Open(Part {
-                until_ms: 3_600_000,
-                circuits: vec![entry],
-                ..Part::default()
-            });
-            (pool
-                .client
-                .announce(&number.to_string(), open.to_bytes().into())
-                .await)
-                .unwrap();
-        }
-        while pool.circuits().len() < 5 {
-            pool.next_reading().await;
-        }
-        let mut jobs = Vec::from_iter(pool.circuits().iter().map(|it| it.job.clone()));
-        jobs.sort_by_key(|it| it.id.clone());
-        let fifth = jobs.pop().unwrap();
-        let seated = jobs
-            .iter()
-            .map(|it| pool.seat_extra_worker(it, 0).unwrap())
-            .collect();
-        (pool, seated, fifth)
+        let circuits = [1, 2, 3, 4, 5].map(|number| {
+            let mut opening = opening("a", number);
+            opening.circuit.job.number = number.into();
+            opening.region.cost = Cost::new(0, i64::from(number < 5) << 30);
+            let job = OpenJob::new(&pool.client, &opening);
+            Arc::new(CircuitHandle::new(&pool.client, job.into(), &opening))
+        });
+        let [four @ .., fifth] = circuits.each_ref().map(|it| Purpose {
+            job: it.job.clone(),
+            beside: None,
+        });
+        pool.set_circuits(Some(circuits.into()));
+        let seated = four.map(|it| pool.seat_extra_worker(it, 0).unwrap());
+        (pool, seated.into(), fifth)
     }
 
-    /// The post of an extra worker that has a tile.
-    fn at_work(pool: &WorkerPool, is_in_first_pass: bool) -> Arc<Post> {
-        let post = pool.enlist(true);
-        *post.circuit.lock() = pool.circuits().first().cloned();
+    /// The post of `extra_worker`, with a tile.
+    fn at_work(extra_worker: &ExtraWorker, is_in_first_pass: bool) -> Arc<Post> {
+        let post = extra_worker.pool.enlist(Some(&extra_worker.purpose));
+        *post.circuit.lock() = extra_worker.pool.circuits().first().cloned();
         post.is_in_first_pass.store(is_in_first_pass, Relaxed);
         post
     }
 
     #[tokio::test]
     async fn a_fifth_new_job_calls_an_extra_worker_away_and_is_the_first_that_it_asks() {
-        let (pool, extra_workers, fifth) = five_new_jobs(&Host::in_process()).await;
-        let posts = [true, false].map(|is_in_first_pass| at_work(&pool, is_in_first_pass));
-        assert!(pool.seat_extra_worker(&fifth, 0).is_none());
-        pool.share_extra_workers(&fifth);
+        let (pool, extra_workers, fifth) = five_new_jobs(&Host::in_process());
+        let posts = [0, 1].map(|at| at_work(&extra_workers[at], at == 0));
+        assert!(pool.seat_extra_worker(fifth.clone(), 0).is_none());
+        pool.share_extra_workers(&fifth.job);
         assert_eq!(posts.map(|it| it.summons.lock().is_some()), [false, true]);
 
         let asker = Asker {
             worker: 0,
-            only: Some(extra_workers[1].job.clone()),
+            only: Some(extra_workers[1].purpose.clone()),
+            priority: None,
             core_share: None,
             has_peers: false,
             is_downloading: |_| false,
             asks: Arc::default(),
         };
-        assert!(
-            pool.next_lease(asker, Standpoint::Idle)
-                .now_or_never()
-                .is_none()
-        );
+        let leased = pool.next_lease(asker, Standpoint::Idle);
+        assert!(leased.now_or_never().is_none());
         for circuit in pool.circuits().iter() {
-            assert_eq!(circuit.has_arrivals(), Arc::ptr_eq(&circuit.job, &fifth));
+            let is_fifth = Arc::ptr_eq(&circuit.job, &fifth.job);
+            assert_eq!(circuit.has_arrivals(), is_fifth);
         }
+    }
+
+    #[tokio::test]
+    async fn an_urgent_job_does_not_share_its_extra_worker() {
+        let (pool, mut extra_workers, fifth) = five_new_jobs(&Host::in_process());
+        extra_workers[0].purpose.beside = Some(pool.enlist(None));
+        let (urgent, post) = (&extra_workers[0].purpose, at_work(&extra_workers[0], false));
+        pool.share_extra_workers(&fifth.job);
+        assert!(post.summons.lock().is_none());
+        let jobs = pool.jobs_of_extra_worker(urgent, &pool.circuits());
+        assert!(jobs.len() == 1 && is_among(&urgent.job, &jobs));
     }
 }

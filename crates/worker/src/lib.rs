@@ -12,15 +12,16 @@ mod extra_worker;
 #[cfg(test)]
 mod fixture;
 mod holding;
-mod orphans;
+mod job;
 mod outbox;
 mod pool;
+mod priorities;
 mod reserve;
 mod run;
 mod scheduler;
+mod search_counts;
 mod search_period;
 mod shortlist;
-mod starts;
 mod thread;
 mod wards;
 
@@ -33,13 +34,14 @@ use regraft_steward::Stewards;
 
 pub use self::pool::WorkerPool;
 
-/// Starts `threads` workers, which take part in every job that `host` hears of.
+/// Starts `threads` workers, which take part in the jobs that they [hear](WorkerPool::hear) of.
 pub fn start(
     host: &Host,
     stewards: Arc<Stewards>,
     threads: usize,
 ) -> anyhow::Result<Arc<WorkerPool>> {
     let pool = WorkerPool::new(host, stewards, threads);
+    pool.start();
     for number in 0..threads {
         thread::spawn(&pool, format!("{}/{number}", host.name()), None)
             .with_context(|| format!("cannot start {threads} search threads"))?;

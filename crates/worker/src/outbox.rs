@@ -27,6 +27,8 @@ use crate::pool::WorkerPool;
 const GRACE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(250);
 const MOST_PATIENCE: Duration = Duration::from_secs(30);
+/// One that takes so long is logged, which shows when a group has saved again after a fault.
+const SLOW_SAVE: Duration = Duration::from_secs(2);
 /// What a busy replica on a slow machine checks.
 const STEPS_A_MS: u64 = 500;
 /// A small diff costs a replica about as much as this many steps of a new rewrite.
@@ -116,7 +118,7 @@ impl Outbox {
         circuit.note_unsaved(self.worker);
         self.pool.outbox_bytes.fetch_add(bytes, Relaxed);
         let ((done, delivery), mut lanes) = (oneshot::channel(), self.lanes.lock());
-        let lane = lanes.entry(circuit.entry.spec.id).or_insert_with(|| {
+        let lane = lanes.entry(circuit.group).or_insert_with(|| {
             let courier = Courier {
                 outbox: self.clone(),
                 circuit,
@@ -154,7 +156,7 @@ impl Courier {
                 && !circuit.is_over(Duration::ZERO)
                 && !matches!(cause, Error::Deleted | Error::Refused(Refusal::Halted))
             {
-                tracing::warn!(%cause, circuit = circuit.entry.name, "a harvest was dropped");
+                tracing::warn!(%cause, circuit = circuit.name, "a harvest was dropped");
                 pool.report_fault(circuit, &format!("its diffs were refused: {cause}"));
             }
             for (_, bytes, _done) in queued {
@@ -166,7 +168,7 @@ impl Courier {
 
     /// What is waiting, or `None` if there is nothing left to do, and the lane is closed.
     fn take(&self) -> Option<Vec<Queued>> {
-        let (id, mut lanes) = (self.circuit.entry.spec.id, self.outbox.lanes.lock());
+        let (id, mut lanes) = (self.circuit.group, self.outbox.lanes.lock());
         let queued = std::mem::take(lanes.get_mut(&id)?);
         if queued.is_empty() && (self.reports.is_empty() || self.circuit.is_over(GRACE)) {
             lanes.remove(&id);
@@ -202,7 +204,16 @@ impl Courier {
                 sleep(RETRY).await;
             }
             let (diffs, saved) = (batch.records.len(), began.elapsed());
-            tracing::trace!(circuit = circuit.entry.name, diffs, ?admitted, ?saved);
+            match saved >= SLOW_SAVE {
+                true => tracing::info!(
+                    circuit = circuit.name,
+                    diffs,
+                    ?admitted,
+                    ?saved,
+                    "a save was slow"
+                ),
+                false => tracing::trace!(circuit = circuit.name, diffs, ?admitted, ?saved),
+            }
             circuit.holds(batch.records.iter().filter_map(|record| match record {
                 Record::Rewrite(rewrite) => Some(rewrite.id()),
                 _ => None,
@@ -224,9 +235,13 @@ impl Courier {
 
     async fn save(&self, batch: Batch, patience: Duration) -> Result<(), Error> {
         let client = &self.outbox.pool.client;
-        let patience = client.cluster().map_or(Duration::MAX, |_| patience);
+        let patience = if client.has_cluster() {
+            patience
+        } else {
+            Duration::MAX
+        };
         let client = client.with_patience(patience);
-        client.save(&self.circuit.entry.spec, batch).await.map(drop)
+        client.save(&self.circuit.spec(), batch).await.map(drop)
     }
 
     /// Hands in the reports, and waits for as long as a steward holds the shipment back. Saving

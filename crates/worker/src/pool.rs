@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use regraft_check::Checker;
-use regraft_job::announcement::Announcement;
 use regraft_job::builtin;
 use regraft_job::learned;
 use regraft_job::protocol::{Ask, Term, WORKERS_READING};
@@ -20,24 +19,25 @@ use regraft_runtime::thread::lower_priority;
 use regraft_runtime::time::Instant;
 use regraft_search::Memory;
 use regraft_steward::Stewards;
-use regraft_store::{Libraries, Root, Wire};
+use regraft_store::{Libraries, Root};
 use tokio::sync::watch;
 
-use crate::board::Board;
-use crate::circuit::{CircuitHandle, OpenJob, Setting};
+use crate::board::News;
+use crate::circuit::{CircuitHandle, Setting};
+use crate::extra_worker::Purpose;
+use crate::job::OpenJob;
+use crate::priorities::Shares;
 use crate::reserve::Reserve;
-use crate::shortlist::put_largest_first;
-use crate::starts::JobStarts;
+use crate::search_counts::SearchCounts;
 
 /// On a node, saving must never wait for a search thread.
 const NODE_NICENESS: i32 = 15;
+/// An urgent job's extra worker gets five sixths of a core that it shares with a worker. The rest is
+/// enough for that one's first pass not to count as starved.
+const URGENT_NICENESS: i32 = NODE_NICENESS - 7;
 /// In a run of its own, enough to let the store and the client keep up, without giving the machine
 /// away to other programs.
 const LOCAL_NICENESS: i32 = 4;
-/// How often circuits whose time is over are forgotten.
-const SWEEP: Duration = Duration::from_secs(2);
-/// Each reading of the catalogue goes over all open circuits, so it is followed by this pause for each.
-const READING_PER_CIRCUIT: Duration = Duration::from_micros(2);
 /// About what a first pass takes of a worker's memory.
 pub(crate) const BYTES_A_TILE_GATE: u64 = 450;
 /// A worker takes a tile of this size however little memory its node has left.
@@ -54,8 +54,12 @@ fn knowledge(checker: Arc<Checker>) -> Knowledge {
 /// What others know of one worker.
 #[derive(Default)]
 pub(crate) struct Post {
+    /// Its place among the node's workers.
+    pub number: usize,
     /// Whether it is an [extra worker](crate::extra_worker).
     is_extra: bool,
+    /// That of the worker whose core it takes, if it is an urgent job's extra worker.
+    pub beside: Option<usize>,
     /// That of its tile.
     pub circuit: Mutex<Option<Arc<CircuitHandle>>>,
     /// Makes it stop searching, and look at how things stand.
@@ -64,8 +68,18 @@ pub(crate) struct Post {
     pub summons: Mutex<Option<Instant>>,
     /// Whether an interruption would spoil its tile's first pass.
     pub is_in_first_pass: AtomicBool,
+    /// Whether it is in the opening of a circuit that repeats, which no summons ends.
+    pub is_in_opening: AtomicBool,
     /// The size of its tile.
     pub gates: AtomicUsize,
+}
+
+impl Post {
+    /// Tells it to have ended its lease or its stay by `end`.
+    pub fn summon(&self, end: Instant) {
+        *self.summons.lock() = Some(end);
+        self.interrupt.store(true, Relaxed);
+    }
 }
 
 /// See the module.
@@ -78,15 +92,16 @@ pub struct WorkerPool {
     pub(crate) threads: usize,
     /// The circuits that are open, or `None` once the node has stopped.
     circuits: watch::Sender<Option<Arc<Vec<Arc<CircuitHandle>>>>>,
+    pub(crate) news: watch::Sender<News>,
+    pub(crate) shares: Mutex<Shares>,
     libraries: Arc<Libraries>,
     memories: tokio::sync::Mutex<HashMap<[u8; 16], Knowledge>>,
     pub(crate) outbox_bytes: AtomicUsize,
-    search_us: AtomicU64,
-    tries: AtomicU64,
+    pub(crate) searched: SearchCounts,
     pub(crate) diffs: AtomicU64,
     posts: Mutex<Vec<Arc<Post>>>,
-    /// The job that each extra worker works for.
-    pub(crate) extra_workers: Mutex<Vec<Option<Arc<OpenJob>>>>,
+    /// What each extra worker is for.
+    pub(crate) extra_workers: Mutex<Vec<Option<Purpose>>>,
     /// The jobs that have found no seat, and so share the extra workers of others.
     pub(crate) unseated_jobs: Mutex<Vec<Arc<OpenJob>>>,
     pub(crate) reserve: Reserve,
@@ -101,9 +116,9 @@ pub struct WorkerPool {
 }
 
 impl WorkerPool {
-    /// For `threads` workers. It follows the jobs that `host` hears of.
+    /// For `threads` workers.
     pub(crate) fn new(host: &Host, stewards: Arc<Stewards>, threads: usize) -> Arc<Self> {
-        let pool = Arc::new(Self {
+        Arc::new(Self {
             runtime: Handle::current(),
             host: host.clone(),
             client: host.client(),
@@ -114,8 +129,7 @@ impl WorkerPool {
             libraries: host.libraries().clone(),
             memories: Default::default(),
             outbox_bytes: AtomicUsize::new(0),
-            search_us: AtomicU64::new(0),
-            tries: AtomicU64::new(0),
+            searched: SearchCounts::default(),
             diffs: AtomicU64::new(0),
             posts: Mutex::default(),
             extra_workers: Mutex::default(),
@@ -125,27 +139,33 @@ impl WorkerPool {
             sampled: Mutex::new(Instant::now()),
             lots: AtomicUsize::new(0),
             chore: watch::Sender::new(|| ()),
-        });
-        spawn(pool.clone().follow_catalogue(host.clone()));
-        if threads > 0 && pool.client.cluster().is_some() {
-            spawn(pool.clone().prepare_builtin());
-            spawn(pool.clone().watch_wards());
-        }
-        if pool.client.cluster().is_some() {
-            spawn(pool.clone().watch_orphans());
-        }
-        pool
+            news: watch::Sender::default(),
+            shares: Mutex::new(Shares::new()),
+        })
     }
 
-    /// Takes on the calling thread as a worker.
-    pub(crate) fn enlist(&self, is_extra: bool) -> Arc<Post> {
-        self.give_way();
+    /// Begins to follow the node's orders.
+    pub(crate) fn start(self: &Arc<Self>) {
+        spawn(self.clone().follow_orders());
+        if self.threads > 0 && self.client.has_cluster() {
+            spawn(self.clone().prepare_builtin());
+            spawn(self.clone().watch_wards());
+        }
+    }
+
+    /// Takes on the calling thread as a worker, which is an extra one if it has a `purpose`.
+    pub(crate) fn enlist(&self, purpose: Option<&Purpose>) -> Arc<Post> {
+        let beside = purpose.and_then(|it| Some(it.beside.as_ref()?.number));
+        self.give_way(beside.is_some());
+        self.stewards.search_clocks.join();
+        let mut posts = self.posts.lock();
         let post = Arc::new(Post {
-            is_extra,
+            number: posts.len(),
+            is_extra: purpose.is_some(),
+            beside,
             ..Post::default()
         });
-        self.stewards.search_clocks.join();
-        self.posts.lock().push(post.clone());
+        posts.push(post.clone());
         post
     }
 
@@ -160,19 +180,47 @@ impl WorkerPool {
         self.chore.send_replace(chore);
     }
 
-    /// Ends the searches of circuits that have closed.
-    fn interrupt_closed(&self) {
+    /// Takes the `circuits` that are open now, or `None` for good, and ends the searches of the others.
+    pub(crate) fn set_circuits(&self, circuits: Option<Vec<Arc<CircuitHandle>>>) {
         for post in self.posts.lock().iter() {
             if post.circuit.lock().as_ref().is_some_and(|it| !it.is_open()) {
                 post.interrupt.store(true, Relaxed);
             }
         }
+        self.circuits.send_replace(circuits.map(Arc::new));
     }
 
-    /// The job of each worker that has a tile.
+    pub(crate) fn posts(&self) -> Vec<Arc<Post>> {
+        self.posts.lock().clone()
+    }
+
+    /// The circuit of each worker that has a tile.
+    pub(crate) fn in_hand(&self) -> Vec<Arc<CircuitHandle>> {
+        self.posts
+            .lock()
+            .iter()
+            .filter_map(|it| it.circuit.lock().clone())
+            .collect()
+    }
+
+    /// Likewise its job.
     pub(crate) fn jobs_in_hand(&self) -> Vec<Arc<OpenJob>> {
-        let job = |post: &Arc<Post>| Some(post.circuit.lock().as_ref()?.job.clone());
-        self.posts.lock().iter().filter_map(job).collect()
+        self.in_hand().iter().map(|it| it.job.clone()).collect()
+    }
+
+    /// The job that has most of each core which searches.
+    pub(crate) fn jobs_on_cores(&self) -> Vec<Arc<OpenJob>> {
+        let job =
+            |post: &Arc<Post>| Some((post.clone(), post.circuit.lock().as_ref()?.job.clone()));
+        let busy = Vec::from_iter(self.posts().iter().filter_map(job));
+        let is_displaced = |post: &Post, job: &OpenJob| {
+            busy.iter().any(|(other, its_job)| match post.beside {
+                Some(_) => other.beside == post.beside && its_job.priority > job.priority,
+                None => other.beside == Some(post.number),
+            })
+        };
+        let leading = busy.iter().filter(|(post, job)| !is_displaced(post, job));
+        leading.map(|(_, job)| job.clone()).collect()
     }
 
     /// The largest tile of `circuit` that the node has the memory for, if that is less than all of it.
@@ -203,14 +251,14 @@ impl WorkerPool {
     }
 
     /// Tells one worker to have ended its lease or its stay by `end`, unless all are in first passes.
-    /// It `is_extra`, or else one of the node's own.
+    /// It `is_extra`, or else one of the node's own. That of an urgent job is never called away.
     pub(crate) fn summon(&self, end: Instant, is_extra: bool) {
         let posts = self.posts.lock();
-        let mut free = (posts.iter())
-            .filter(|it| it.is_extra == is_extra && !it.is_in_first_pass.load(Relaxed));
+        let mut free = posts.iter().filter(|it| {
+            it.is_extra == is_extra && it.beside.is_none() && !it.is_in_first_pass.load(Relaxed)
+        });
         if let Some(post) = free.find(|post| post.circuit.lock().is_some()) {
-            *post.summons.lock() = Some(end);
-            post.interrupt.store(true, Relaxed);
+            post.summon(end);
         }
     }
 
@@ -222,64 +270,26 @@ impl WorkerPool {
     }
 
     /// Lowers the calling thread's priority, if it could hold up the store.
-    fn give_way(&self) {
+    fn give_way(&self, is_urgent: bool) {
         let spare_core = cpu::cores() > self.threads;
-        let niceness = match self.client.cluster() {
-            Some(_) => NODE_NICENESS,
-            None if spare_core => 0,
-            None => LOCAL_NICENESS,
+        let niceness = match self.client.has_cluster() {
+            true if is_urgent => URGENT_NICENESS,
+            true => NODE_NICENESS,
+            false if spare_core => 0,
+            false => LOCAL_NICENESS,
         };
         if let Err(cause) = lower_priority(niceness) {
             tracing::debug!(%cause, "search runs at the process's own priority");
         }
     }
 
-    async fn follow_catalogue(self: Arc<Self>, host: Host) {
-        let folder = host.data_path().filter(|_| self.threads > 0);
-        let (mut starts, ages) = folder.map(JobStarts::open).unzip();
-        let (mut catalogue, mut board) = (
-            self.client.catalogue(),
-            Board::recalling(ages.unwrap_or_default()),
-        );
-        loop {
-            board.read(&self.client, &catalogue.borrow_and_update());
-            self.interrupt_closed();
-            host.set_ended_jobs(board.ended_jobs());
-            starts
-                .iter_mut()
-                .for_each(|starts| starts.keep(&board.ages()));
-            if self.keeps_time() {
-                for (job, reading_ms) in board.overdue_readings() {
-                    let (client, note) = (self.client.clone(), Announcement::Elapsed(reading_ms));
-                    spawn(async move { client.announce(&job, note.to_bytes().into()).await });
-                }
-            }
-            let mut circuits = Vec::from_iter(board.circuits.values().cloned());
-            put_largest_first(&mut circuits);
-            let pause = READING_PER_CIRCUIT * circuits.len() as u32;
-            self.circuits.send_replace(Some(Arc::new(circuits)));
-            if pause >= Duration::from_millis(1) {
-                tokio::time::sleep(pause).await;
-            }
-            tokio::select! {
-                _ = catalogue.wait_for(|catalogue| board.is_behind(catalogue)) => {}
-                () = tokio::time::sleep(SWEEP) => {}
-                _ = host.stopped() => break,
-            }
-        }
-        board
-            .circuits
-            .values()
-            .for_each(|circuit| circuit.job.closed.store(true, Relaxed));
-        self.interrupt_closed();
-        self.circuits.send_replace(None);
-    }
-
-    /// Whether this node saves the readings of a job whose client has gone. If the catalogue can
-    /// save at all, most of its nodes are running.
-    fn keeps_time(&self) -> bool {
-        let cluster = self.client.cluster();
-        cluster.is_some_and(|cluster| cluster.catalogue_replicas().contains(&self.node))
+    /// The place of this node's thread `number` among all of the cluster, and their count, as if every
+    /// node had as many. A node's places lie far apart.
+    pub(crate) fn place_of(&self, number: usize) -> Option<(usize, usize)> {
+        let (place, nodes) = self.news.borrow().postings.place;
+        let (place, nodes) = (place as usize, nodes as usize);
+        (nodes > 0 && number < self.threads)
+            .then_some((number * nodes + place, nodes * self.threads))
     }
 
     /// The circuits that were open a moment ago.
@@ -305,7 +315,7 @@ impl WorkerPool {
 
     /// Fetches the library and the coupling of a circuit, the first time that they are needed.
     pub(crate) async fn setting(&self, circuit: &CircuitHandle) -> anyhow::Result<Setting> {
-        let spec = &circuit.entry.spec;
+        let spec = &circuit.spec();
         let fetch = || async {
             let root = self.client.root(spec).await?;
             let coupling = Root::decode_coupling(&self.client.blobs(spec, &root.coupling).await?)?;
@@ -390,14 +400,9 @@ impl WorkerPool {
         }
     }
 
-    pub(crate) fn count_search(&self, tries: u64, search_s: f64) {
-        self.tries.fetch_add(tries, Relaxed);
-        self.search_us.fetch_add((search_s * 1e6) as u64, Relaxed);
-    }
-
     /// Numbers for the node's status and metrics.
     pub fn readings(&self) -> Vec<Reading> {
-        let search_s = self.search_us.load(Relaxed) as f64 / 1e6;
+        let search_s = self.searched.seconds();
         vec![
             Reading::gauge(WORKERS_READING, "Search threads", self.threads as f64),
             Reading::gauge(
@@ -407,10 +412,11 @@ impl WorkerPool {
             ),
             Reading::counter("search_seconds", "Processor time spent searching", search_s),
             Reading::counter(
-                "tries",
-                "Tries of the search",
-                self.tries.load(Relaxed) as f64,
+                "service_seconds",
+                "Processor time of all but the search threads",
+                self.stewards.search_clocks.service_seconds(),
             ),
+            Reading::counter("tries", "Tries of the search", self.searched.tries() as f64),
             Reading::counter(
                 "found_diffs",
                 "Diffs found",

@@ -96,7 +96,7 @@ impl WorkerPool {
         let (first, others) = circuits.split_first()?;
         others.iter().find(|it| !it.is_sibling_of(first))?;
         let is_fit = |it: &&Arc<CircuitHandle>| {
-            lasts(it.entry.cost) && it.is_open() && it.time_left() > RESERVE_AFTER
+            lasts(it.cost) && it.is_open() && it.time_left() > RESERVE_AFTER
         };
         let fit = Vec::from_iter(circuits.iter().filter(is_fit));
         Some(Arc::clone(

@@ -18,6 +18,7 @@ use crate::cycle::Facts;
 use crate::holding::Holding;
 use crate::outbox::Parcel;
 use crate::pool::{BYTES_A_TILE_GATE, SURE_TILE_GATES};
+use crate::search_counts::SearchCounts;
 
 /// A search pauses after this many wins, so that a flood of them can be published as it comes.
 const MAX_RUN_WINS: u32 = 16_384;
@@ -66,7 +67,7 @@ impl TileRun {
     /// For a tile of this `cost` that has just come, under no lease.
     pub fn unleased(circuit: Arc<CircuitHandle>, search: TileSearch, cost: Cost) -> Self {
         Self {
-            began_ms: circuit.job.clock.now_ms(),
+            began_ms: circuit.job.now_ms(),
             circuit,
             search,
             holding: None,
@@ -110,13 +111,14 @@ impl TileRun {
         bytes > OVERGROWN_BYTES && spare::bytes() == 0
     }
 
-    /// Searches for at most `time`, and returns its tries and the processor time that they took.
+    /// Searches for at most `time`, adding to `counts` as it goes, and returns the processor time taken.
     pub fn search(
         &mut self,
         searcher: &mut Searcher,
         time: Duration,
         stop: &AtomicBool,
-    ) -> (u64, f64) {
+        counts: &SearchCounts,
+    ) -> f64 {
         let (now, left) = match self.holding {
             Some(_) => (Instant::now(), self.circuit.time_left()),
             None => (Instant::now(), self.circuit.life_left()),
@@ -126,7 +128,7 @@ impl TileRun {
         self.search
             .allow_stay((stay_ms as u64).saturating_mul(TRIES_PER_MS));
         let grace = MAX_GRACE.min(GRACE_LEASES * self.lease);
-        let age = Duration::from_millis(self.circuit.job.clock.now_ms());
+        let age = Duration::from_millis(self.circuit.job.now_ms());
         let stretch = stretch(left, age).min(time);
         let tries = cpu::tries_in(stretch);
         let budget = Budget {
@@ -138,8 +140,8 @@ impl TileRun {
             credits: MAX_RUN_WINS,
             stop,
         };
-        let (tries, search_s) = timed(|| {
-            let tries = self.search.improve(searcher, budget);
+        let search_s = counts.count(|progress| {
+            let tries = (self.search).improve_with_progress(searcher, budget, progress);
             cpu::spend(tries, stop);
             tries
         });
@@ -151,7 +153,7 @@ impl TileRun {
         {
             holding.end_first_pass();
         }
-        (tries, search_s)
+        search_s
     }
 
     /// The diffs to save and their report, unless the tile is under no lease.

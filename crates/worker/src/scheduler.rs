@@ -16,15 +16,17 @@ use regraft_job::protocol::{Answer, Ask, Call, Grant, LeaseAsk, Offer, Quote};
 use regraft_node::Client;
 use regraft_runtime::random::{random, rng};
 use regraft_runtime::time::Instant;
+use regraft_store::MAX_REPLICAS;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::asks::Asks;
 use crate::choice::{Prospect, choose};
-use crate::circuit::{CircuitHandle, OpenJob, Setting};
-use crate::extra_worker::is_among;
+use crate::circuit::{CircuitHandle, Setting};
+use crate::extra_worker::{Purpose, is_among};
 use crate::holding::{Holding, call};
 use crate::outbox::Delivery;
 use crate::pool::WorkerPool;
+use crate::priorities::keep_priority;
 use crate::shortlist::shortlist;
 
 /// How long a worker waits for the diffs of a whole circuit to be saved, before it asks all the same.
@@ -59,8 +61,10 @@ const KEPT_BACK: u32 = 5;
 /// A worker that wants a tile.
 pub(crate) struct Asker {
     pub worker: u64,
-    /// The job that it was started for, if it is an extra worker.
-    pub only: Option<Arc<OpenJob>>,
+    /// What it was started for, if it is an extra worker.
+    pub only: Option<Purpose>,
+    /// The [priority](crate::priorities) that it serves first, if there are several.
+    pub priority: Option<i32>,
     /// See [`LeaseAsk::core_share`].
     pub core_share: Option<f32>,
     /// Whether one steward can be stuck while others are not. In one process they share their threads.
@@ -152,7 +156,7 @@ impl WorkerPool {
             Standpoint::Waiting(circuit) => (None, Some(circuit)),
             Standpoint::Holding(held) => (Some(held), None),
         };
-        let own = (held.as_ref().map(|held| held.holding.circuit.clone())).or(home.clone());
+        let own = (held.as_ref().map(|it| it.holding.circuit.clone())).or_else(|| home.clone());
         // Between two rounds of one job, a crowd's standbys would be of no use a moment later.
         let lacks_work = |asked: &CircuitHandle| {
             (own.as_ref()).is_none_or(|own| !own.is_live() && !Arc::ptr_eq(&own.job, &asked.job))
@@ -161,9 +165,12 @@ impl WorkerPool {
         let (worker, mut refusals) = (asker.worker, 0);
         loop {
             let mut circuits = self.circuits();
-            if let Some(job) = &asker.only {
-                let jobs = self.jobs_of_extra_worker(job, &circuits);
+            if let Some(purpose) = &asker.only {
+                let jobs = self.jobs_of_extra_worker(purpose, &circuits);
                 Arc::make_mut(&mut circuits).retain(|it| is_among(&it.job, &jobs));
+            } else if let Some(priority) = asker.priority {
+                keep_priority(&mut circuits, priority, worker);
+                home.take_if(|home| !circuits.iter().any(|it| Arc::ptr_eq(it, home)));
             }
             // A worker that has a tile keeps it between two rounds, in case the next does not come.
             let is_left = |it: &Arc<CircuitHandle>| it.is_open() || (!is_idle && it.is_live());
@@ -266,7 +273,7 @@ impl WorkerPool {
         if is_new && began.elapsed() >= STEWARD_PATIENCE.0 {
             circuit.note_late_tile();
         }
-        tracing::trace!(circuit = circuit.entry.name, is_new, "asked");
+        tracing::trace!(circuit = circuit.name, is_new, "asked");
         circuit.note_outcome(leased.as_ref().map(|leased| &leased.grant));
         leased
     }
@@ -274,7 +281,7 @@ impl WorkerPool {
     /// Whether `circuit` has a crowd, and no more than its share.
     fn is_worth_a_wait(&self, worker: u64, circuit: &CircuitHandle) -> bool {
         let share = self.share_of_workers(circuit);
-        self.client.cluster().is_some()
+        self.client.has_cluster()
             && share >= CROWD
             && circuit.crowd() as f64 <= 1.5 * share
             && circuit.prospect(worker, false).is_some()
@@ -290,9 +297,9 @@ impl WorkerPool {
         let prospect = |circuit: &Arc<CircuitHandle>| {
             // A process always knows how the circuits that it extracts are doing, so each circuit
             // has workers that will notice if it has had no first pass.
-            let is_stored = circuit.entry.spec.replicas.contains(&self.node);
+            let is_stored = circuit.is_stored_on(&self.node);
             if let Some(quote) = is_stored
-                .then(|| self.stewards.quote(circuit.entry.spec.id))
+                .then(|| self.stewards.quote(circuit.group))
                 .flatten()
             {
                 circuit.hear(quote);
@@ -308,7 +315,9 @@ impl WorkerPool {
             .filter_map(|circuit| Some((circuit, prospect(circuit)?)))
             .unzip();
         let is_crowd = current.is_none() && refusals == 0 && self.all_workers() >= 2 * usable.len();
-        let lot = is_crowd.then(|| self.even_lot()).flatten();
+        let lot = (is_crowd && self.client.has_cluster())
+            .then(|| self.even_lot())
+            .flatten();
         let (at, would_wait) = choose(&prospects, refusals, lot.unwrap_or_else(random))?;
         Some((usable[at].clone(), would_wait))
     }
@@ -316,12 +325,9 @@ impl WorkerPool {
     /// A lot from this node's own stretches of them, so that a crowd spreads more evenly than by
     /// chance. They lie far apart, or a region would lose all its workers with one node.
     fn even_lot(&self) -> Option<f64> {
-        let cluster = self.client.cluster()?;
-        let mut searchers = cluster.members().iter().filter(|it| it.search);
-        let count = searchers.clone().count();
-        let place = searchers.position(|it| it.name == self.node)?;
-        let stretch = self.lots.fetch_add(1, Relaxed) % self.threads * count + place;
-        Some((stretch as f64 + random::<f64>()) / (count * self.threads) as f64)
+        let number = self.lots.fetch_add(1, Relaxed).checked_rem(self.threads)?;
+        let (place, threads) = self.place_of(number)?;
+        Some((place as f64 + random::<f64>()) / threads as f64)
     }
 
     /// Asks, in the background, how one circuit drawn by size and one drawn evenly are doing, and
@@ -345,12 +351,12 @@ impl WorkerPool {
         ];
         let others = drawn.into_iter().flatten().filter(|it| !is_sibling(it));
         let is_unknown = |it: &&Arc<CircuitHandle>| {
-            !Arc::ptr_eq(it, own) && self.stewards.quote(it.entry.spec.id).is_none()
+            !Arc::ptr_eq(it, own) && self.stewards.quote(it.group).is_none()
         };
         for circuit in others.chain(sibling).filter(is_unknown) {
             self.ask_quote(circuit.clone());
         }
-        let sibling = sibling.filter(|_| self.client.cluster().is_some());
+        let sibling = sibling.filter(|_| self.client.has_cluster());
         if let Some((sibling, setting)) = sibling.cloned().zip(own.setting.get().cloned()) {
             self.runtime.spawn(timeout(FEED_PATIENCE, async move {
                 let ask = Ask::Call(Call::Feed(sibling.feed_cursor()));
@@ -365,11 +371,8 @@ impl WorkerPool {
         self.runtime.spawn(async move { circuit.ask_quote().await });
     }
 
-    /// As if every node that searches had as many as this one.
     fn all_workers(&self) -> usize {
-        let cluster = self.client.cluster();
-        let nodes = cluster.map_or(1, |it| it.members().iter().filter(|it| it.search).count());
-        nodes * self.threads
+        (self.news.borrow().postings.threads as usize).max(self.threads)
     }
 
     /// How many workers a circuit would have if they were shared out by size.
@@ -378,12 +381,13 @@ impl WorkerPool {
     }
 
     /// Whether a replica of an open circuit may take this worker's core, and most workers have none.
+    /// That is known only if this node has heard of most of a job's gates.
     fn shares_core_with_store(&self) -> bool {
         let circuits = self.circuits();
-        let replicas = || circuits.iter().flat_map(|it| &it.entry.spec.replicas);
         self.threads <= 2
-            && 2 * replicas().count() * self.threads <= self.all_workers()
-            && replicas().any(|node| *node == self.node)
+            && 2 * MAX_REPLICAS * circuits.len() * self.threads <= self.all_workers()
+            && circuits.iter().map(|it| it.share).sum::<f64>() > 0.5
+            && circuits.iter().any(|it| it.is_stored_on(&self.node))
     }
 
     /// The setting of `circuit`, if it comes soon. A group that is out of reach must not keep a worker
@@ -435,7 +439,7 @@ impl WorkerPool {
             max_gates: self.max_gates(circuit),
             left_ms,
             job_ms: circuit.job.end_ms.load(Relaxed),
-            feed: self.client.cluster().map(|_| circuit.feed_cursor()),
+            feed: self.client.has_cluster().then(|| circuit.feed_cursor()),
             ..ask
         };
         let holdings = holding.as_slice();
@@ -483,30 +487,17 @@ impl WorkerPool {
 
 #[cfg(test)]
 mod tests {
-    use regraft_job::announcement::{Entry, Part};
-    use regraft_job::clock::JobClock;
     use regraft_job::protocol::LeaseTerms;
-    use regraft_node::{Host, NodeName};
+    use regraft_node::Host;
     use regraft_runtime::task::spawn;
-    use regraft_steward::Stewards;
-    use regraft_store::GroupId;
 
     use super::*;
+    use crate::fixture::Fixture;
 
     #[tokio::test]
     async fn a_first_turn_is_brief_only_while_time_is_short_and_another_circuit_has_had_none() {
-        let (client, part) = (Host::in_process().client(), Part::default());
-        let job = Arc::new(OpenJob::new(
-            "night".into(),
-            &part,
-            JobClock::start().into(),
-        ));
-        let all = ["a", "b"].map(|name| {
-            let entry = Entry::unsaved(name.into(), Cost::ZERO);
-            let circuit = CircuitHandle::new(&client, job.clone(), (&part, entry), None);
-            circuit.search_period.lock().extend(3_600_000);
-            Arc::new(circuit)
-        });
+        let fixture = Fixture::new(&Host::in_process(), 0);
+        let all = ["a", "b"].map(|name| fixture.circuit(name));
         let is_brief = |is_fresh, share| {
             let grant = Grant::New {
                 lease: Default::default(),
@@ -536,15 +527,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_circuit_whose_setting_does_not_come_is_left_for_others() {
-        let host = Host::in_process();
-        let stewards = Stewards::new(host.client(), 0).unwrap();
-        let pool = WorkerPool::new(&host, stewards.into(), 0);
-        let (part, mut entry) = (Part::default(), Entry::unsaved("a".into(), Cost::ZERO));
-        (entry.spec.id, entry.spec.replicas) = (GroupId([1; 16]), vec![NodeName::local()]);
-        let job = OpenJob::new("night".into(), &part, JobClock::start().into());
-        let circuit = CircuitHandle::new(&pool.client, job.into(), (&part, entry), None);
-        circuit.search_period.lock().extend(3_600_000);
-        let circuit = Arc::new(circuit);
+        let fixture = Fixture::new(&Host::in_process(), 0);
+        let (pool, circuit) = (&fixture.pool, fixture.circuit("a"));
         let fetching = circuit.clone();
         spawn(async move { _ = fetching.setting.get_or_init(std::future::pending).await });
         assert!(circuit.prospect(0, false).is_some());

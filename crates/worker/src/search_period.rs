@@ -8,25 +8,26 @@ const OVERDUE_PAUSES: u64 = 3;
 const OVERDUE_MS: u64 = 5_000;
 
 /// See the module.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct SearchPeriod {
     until_ms: u64,
-    resumes_ms: u64,
+    overdue_ms: u64,
     last_ms: u64,
 }
 
 impl SearchPeriod {
-    /// Keeps it open until `until_ms` at least.
-    pub fn extend(&mut self, until_ms: u64) {
-        self.until_ms = self.until_ms.max(until_ms);
-        self.last_ms = self.last_ms.max(until_ms);
+    /// Open until `until_ms`, when a round should follow after `pause_ms`, in a search that ends at `last_ms`.
+    pub fn new(until_ms: u64, pause_ms: u64, last_ms: u64) -> Self {
+        let overdue_ms = (pause_ms.saturating_mul(OVERDUE_PAUSES)).saturating_add(OVERDUE_MS);
+        Self {
+            until_ms: until_ms.min(last_ms),
+            overdue_ms,
+            last_ms,
+        }
     }
 
-    /// Notes that a round should follow after `pause_ms`, in a search that ends at `last_ms`.
-    pub fn expect_round(&mut self, pause_ms: u64, last_ms: u64) {
-        let overdue_ms = (pause_ms.saturating_mul(OVERDUE_PAUSES)).saturating_add(OVERDUE_MS);
-        self.resumes_ms = self.until_ms.saturating_add(overdue_ms);
-        self.last_ms = self.last_ms.max(last_ms);
+    pub fn retime(&mut self, until_ms: u64, last_ms: u64) {
+        (self.until_ms, self.last_ms) = (until_ms.min(last_ms), last_ms);
     }
 
     pub fn end(&mut self, now_ms: u64) {
@@ -35,7 +36,7 @@ impl SearchPeriod {
 
     /// How long it stays open from `now_ms`.
     pub fn open_ms(&self, now_ms: u64) -> u64 {
-        let is_resumed = now_ms >= self.resumes_ms.max(self.until_ms);
+        let is_resumed = now_ms >= self.until_ms.saturating_add(self.overdue_ms);
         let end_ms = if is_resumed {
             self.last_ms
         } else {
@@ -56,9 +57,7 @@ mod tests {
 
     #[test]
     fn a_region_opens_again_unless_the_next_round_comes() {
-        let mut search_period = SearchPeriod::default();
-        search_period.extend(20_000);
-        search_period.expect_round(1_000, 60_000);
+        let mut search_period = SearchPeriod::new(20_000, 1_000, 60_000);
         let open = |search_period: &SearchPeriod| {
             [19, 20, 27, 28, 60].map(|s| search_period.open_ms(1_000 * s))
         };

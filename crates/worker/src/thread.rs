@@ -13,10 +13,10 @@ use regraft_runtime::thread;
 use regraft_runtime::time::Instant;
 use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats, room_for_wins};
 
-use crate::circuit::OpenJob;
 use crate::cycle::{Cycle, Step};
-use crate::extra_worker::ExtraWorker;
+use crate::extra_worker::{ExtraWorker, Purpose};
 use crate::holding::Holding;
+use crate::job::OpenJob;
 use crate::outbox::{Delivery, Outbox};
 use crate::pool::{Post, WorkerPool};
 use crate::reserve::RESERVE_AFTER;
@@ -47,14 +47,24 @@ struct Worker {
 }
 
 impl WorkerPool {
-    /// Starts an extra worker for `job`, if it gets a seat, and else lets it share the others.
-    pub(crate) fn start_extra_worker(self: &Arc<Self>, job: &Arc<OpenJob>) {
-        let Some(extra_worker) = self.seat_extra_worker(job, self.host.spare_bytes()) else {
-            return self.share_extra_workers(job);
+    /// Starts an extra worker for `job`, perhaps `beside` a worker, if it gets a seat. A new job that
+    /// gets none shares the others.
+    pub(crate) fn start_extra_worker(
+        self: &Arc<Self>,
+        job: Arc<OpenJob>,
+        beside: Option<Arc<Post>>,
+    ) {
+        let purpose = Purpose { job, beside };
+        let seat = self.seat_extra_worker(purpose.clone(), self.host.spare_bytes());
+        let Some(extra_worker) = seat else {
+            if purpose.beside.is_none() {
+                self.share_extra_workers(&purpose.job);
+            }
+            return;
         };
         let name = format!("{}/{}", self.node, self.threads + extra_worker.seat);
         if let Err(cause) = spawn(self, name, Some(extra_worker)) {
-            tracing::debug!(%cause, "cannot start a search thread for a new job");
+            tracing::debug!(%cause, "cannot start an extra search thread");
         }
     }
 }
@@ -76,7 +86,7 @@ fn work(pool: &Arc<WorkerPool>, name: &str, extra_worker: Option<ExtraWorker>) {
         pool: pool.clone(),
         name: name.into(),
         id,
-        post: pool.enlist(extra_worker.is_some()),
+        post: pool.enlist(extra_worker.as_ref().map(|it| &it.purpose)),
         epoch: Instant::now(),
         searcher: None,
         outbox: Outbox::new(pool.clone(), id),
@@ -116,12 +126,10 @@ impl Worker {
     fn asker(&self) -> Asker {
         Asker {
             worker: self.id,
-            only: self
-                .extra_worker
-                .as_ref()
-                .map(|extra_worker| extra_worker.job.clone()),
+            only: self.extra_worker.as_ref().map(|it| it.purpose.clone()),
+            priority: self.pool.priority_of(&self.post),
             core_share: self.core_share.measured(),
-            has_peers: self.pool.client.cluster().is_some(),
+            has_peers: self.pool.client.has_cluster(),
             is_downloading: regraft_node::Client::is_downloading,
             asks: self.asks.clone(),
         }
@@ -209,7 +217,7 @@ impl Worker {
             .gate_set()
             .unheld_cost_of(&tile.gates.circuit);
         if terms.is_some_and(|it| it.is_fresh) {
-            let (name, ms) = (&circuit.entry.name, circuit.job.clock.now_ms());
+            let (name, ms) = (&circuit.name, circuit.job.now_ms());
             let is_brief = leased.is_brief;
             tracing::debug!(
                 name,
@@ -306,12 +314,9 @@ impl Worker {
             facts.is_full = is_overgrown || !facts.is_clear && self.is_full(&run);
             let is_in_first_pass = cycle.is_leased() && !facts.has_had_first_pass;
             self.post.is_in_first_pass.store(is_in_first_pass, Relaxed);
+            (self.post.is_in_opening).store(cycle.is_opening(), Relaxed);
             let step = cycle.next(facts, self.now_ms());
-            tracing::trace!(
-                circuit = run.circuit.entry.name,
-                ?step,
-                gates = run.cost.gates
-            );
+            tracing::trace!(circuit = run.circuit.name, ?step, gates = run.cost.gates);
             match step {
                 Step::Rest(ms) => {
                     self.search(&mut run, Duration::ZERO, &interrupt);
@@ -357,9 +362,8 @@ impl Worker {
     fn search(&mut self, run: &mut TileRun, time: Duration, stop: &AtomicBool) {
         if let Some((_, searcher)) = &mut self.searcher {
             let began = Instant::now();
-            let (tries, search_s) = run.search(searcher, time, stop);
+            let search_s = run.search(searcher, time, stop, &self.pool.searched);
             self.core_share.note(search_s, began.elapsed());
-            self.pool.count_search(tries, search_s);
         }
     }
 
@@ -370,8 +374,7 @@ impl Worker {
         let Some((run, searcher)) = open else {
             return time;
         };
-        let (tries, search_s) = run.search(searcher, time, &self.post.interrupt);
-        self.pool.count_search(tries, search_s);
+        run.search(searcher, time, &self.post.interrupt, &self.pool.searched);
         Duration::ZERO
     }
 

@@ -1,29 +1,29 @@
 //! Sees to it that no circuit waits for its first pass while others are searched for seconds.
 //!
 //! A worker knows only the few circuits that it samples. So each circuit is the *ward* of one node
-//! that searches, which asks after it until its first search is reported, since a lease's holder may
+//! that control names, which asks after it until its first search is reported, since a lease's holder may
 //! starve or die. More do so later, in case that node is
-//! away or busy, and in the end all do. A ward of another job than the node's workers have calls one of them away, or else
+//! away or busy, and in the end all that hear of it. A ward of another job than the node's workers have calls one of them away, or else
 //! gets an [extra worker](super::extra_worker).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use regraft_control::WARDENS;
 use regraft_job::pace::repeat_ms;
-use regraft_node::{GroupSpec, Member, NodeName};
 use regraft_runtime::task::spawn;
 use regraft_runtime::time::Instant;
 use tokio::time::{sleep, timeout};
 
-use crate::circuit::{CircuitHandle, OpenJob};
+use crate::circuit::CircuitHandle;
+use crate::job::OpenJob;
 use crate::pool::WorkerPool;
 
 /// The bounds on the time between two rounds of questions.
 const ROUND: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(250));
 /// The wards that are asked after in one round, for each search thread.
 const WARDS_A_THREAD: usize = 8;
-const WARDENS: usize = 12;
 /// A ward's notice is one part in this many of its time, up to a limit. Each warden comes one notice
 /// after the last. A worker that is called away has one, and an extra worker starts after two.
 const NOTICE_PART: u32 = 40;
@@ -35,24 +35,10 @@ const NOTICES_WHILE_AT_WORK: u32 = 8;
 /// A round goes over all open circuits, so it is followed by this pause for each.
 const ROUND_PER_CIRCUIT: Duration = Duration::from_micros(500);
 
-/// The `searchers`, which are sorted, in the order in which they look after `group`. The first is the
-/// node of the first steward, if that searches.
-pub(crate) fn wardens<'a>(
-    group: &GroupSpec,
-    searchers: &'a [NodeName],
-) -> impl Iterator<Item = &'a NodeName> + use<'a> {
-    let drawn = u128::from_le_bytes(group.id.0).checked_rem(searchers.len() as u128);
-    let steward = (group.replicas.first()).and_then(|node| searchers.binary_search(node).ok());
-    let (before, after) = searchers.split_at(steward.unwrap_or(drawn.unwrap_or(0) as usize));
-    after.iter().chain(before).take(WARDENS)
-}
-
-/// The place of `node` among the wardens of `group`, if it searches. All that are not
-/// [named](wardens) share the last, since those may all be dead.
-fn rank(group: &GroupSpec, searchers: &[NodeName], node: &NodeName) -> Option<u32> {
-    searchers.binary_search(node).ok()?;
-    let place = wardens(group, searchers).position(|it| it == node);
-    Some(place.unwrap_or(WARDENS) as u32)
+/// This node's place among the wardens of `ward`. All that control has not named share the last, since
+/// the others may die while control is away.
+fn rank(ward: &CircuitHandle) -> u32 {
+    ward.warden.lock().map_or(WARDENS as u32, u32::from)
 }
 
 fn notice(ward: &CircuitHandle) -> Duration {
@@ -102,38 +88,22 @@ impl WorkerPool {
 
     /// Drops those `wards` that this node shares with all others, and has asked after lately.
     fn keep_to_pace_of_crowd(&self, wards: &mut Vec<(Arc<CircuitHandle>, bool)>) {
-        let searchers = std::cell::LazyCell::new(|| self.searchers());
+        let (_, searchers) = self.news.borrow().postings.place;
+        let gap = Duration::from_millis(repeat_ms(searchers as usize));
         wards.retain(|(ward, _)| {
-            let gap = Duration::from_millis(repeat_ms(searchers.len()));
-            wardens(&ward.entry.spec, &searchers).any(|it| *it == self.node)
+            ward.warden.lock().is_some()
                 || ward.asked_after.lock().is_none_or(|at| at.elapsed() >= gap)
         });
     }
 
-    /// The nodes that search, sorted. This one may do so against the cluster file.
-    pub(crate) fn searchers(&self) -> Vec<NodeName> {
-        let cluster = self.client.cluster();
-        let members = cluster.iter().flat_map(|cluster| cluster.members());
-        let searches = |it: &&Member| it.search || (self.threads > 0 && it.name == self.node);
-        let mut searchers = Vec::from_iter(members.filter(searches).map(|it| it.name.clone()));
-        searchers.sort_unstable();
-        searchers
-    }
-
     /// The open wards that may have had no search, and whether this node's turn with each has come.
     fn waiting_wards(&self) -> Vec<(Arc<CircuitHandle>, bool)> {
-        let (circuits, searchers) = (
-            self.circuits(),
-            std::cell::LazyCell::new(|| self.searchers()),
-        );
-        let ranked = |circuit: &Arc<CircuitHandle>| {
-            let rank = rank(&circuit.entry.spec, &searchers, &self.node)?;
-            Some((circuit.clone(), rank))
-        };
+        let circuits = self.circuits();
         let waiting = circuits
             .iter()
             .filter(|it| !it.is_searched() && it.is_open());
-        with_turns(waiting.filter_map(ranked).collect(), &self.jobs_in_hand())
+        let ranked = waiting.map(|it| (it.clone(), rank(it)));
+        with_turns(ranked.collect(), &self.jobs_in_hand())
     }
 
     pub(crate) fn has_waiting_ward(&self, job: &Arc<OpenJob>) -> bool {
@@ -152,7 +122,7 @@ impl WorkerPool {
                     self.summon(ward.opened + notice, false);
                 }
                 if waited >= 2 * notice {
-                    self.start_extra_worker(&ward.job);
+                    self.start_extra_worker(ward.job.clone(), None);
                 }
             }
         }
@@ -162,24 +132,21 @@ impl WorkerPool {
 
 #[cfg(test)]
 mod tests {
-    use regraft_job::announcement::{Entry, Part};
-    use regraft_job::clock::JobClock;
     use regraft_job::protocol::{Quote, Rate};
-    use regraft_node::{Host, parse_hosts};
-    use regraft_store::GroupId;
+    use regraft_node::Host;
 
     use super::*;
+    use crate::fixture::opening;
 
     #[tokio::test]
     async fn a_warden_whose_nearer_wards_have_leases_turns_to_the_next_and_back_if_a_lease_is_lost()
     {
-        let (client, part) = (Host::in_process().client(), Part::default());
-        let job = Arc::new(OpenJob::new("a".into(), &part, JobClock::start().into()));
+        let client = Host::in_process().client();
+        let job = Arc::new(OpenJob::new(&client, &opening("a", 1)));
         // A notice is a second, and five have passed.
         let wards = [0, 2].map(|rank| {
-            let entry = Entry::unsaved("a".into(), Default::default());
-            let mut ward = CircuitHandle::new(&client, job.clone(), (&part, entry), None);
-            ward.search_period.lock().extend(35_000);
+            let mut ward = CircuitHandle::new(&client, job.clone(), &opening("a", 1));
+            ward.retime(35_000, 35_000);
             ward.opened -= Duration::from_secs(5);
             (Arc::new(ward), rank)
         });
@@ -196,39 +163,18 @@ mod tests {
 
     #[tokio::test]
     async fn every_searcher_looks_after_a_circuit_that_has_waited_for_a_twelfth_of_its_time() {
-        let hosts = String::from_iter((100..200).map(|number| format!("host{number}\n")));
-        let searchers = Vec::from_iter(parse_hosts(&hosts).unwrap().into_iter().map(|it| it.name));
-        let (client, part) = (Host::in_process().client(), Part::default());
-        let job = Arc::new(OpenJob::new("a".into(), &part, JobClock::start().into()));
-        let wardens_after = |seconds| {
-            let entry = Entry::unsaved("a".into(), Default::default());
-            let mut ward = CircuitHandle::new(&client, job.clone(), (&part, entry), None);
-            ward.search_period.lock().extend(1_000 * (90 - seconds));
+        let client = Host::in_process().client();
+        let job = Arc::new(OpenJob::new(&client, &opening("a", 1)));
+        let is_due = |place: u8, seconds| {
+            let mut ward = CircuitHandle::new(&client, job.clone(), &opening("a", 1));
+            ward.retime(1_000 * (90 - seconds), 1_000 * (90 - seconds));
             ward.opened -= Duration::from_secs(seconds);
-            let ward = Arc::new(ward);
-            let ranks = searchers
-                .iter()
-                .filter_map(|node| rank(&ward.entry.spec, &searchers, node));
-            let jobs = std::slice::from_ref(&job);
-            ranks
-                .filter(|&rank| with_turns(vec![(ward.clone(), rank)], jobs)[0].1)
-                .count()
+            *ward.warden.lock() = Some(place).filter(|&it| usize::from(it) < WARDENS);
+            let rank = rank(&ward);
+            with_turns(vec![(ward.into(), rank)], std::slice::from_ref(&job))[0].1
         };
+        let wardens_after = |seconds| (0..100).filter(|&place| is_due(place, seconds)).count();
         assert!(wardens_after(1) <= WARDENS);
         assert_eq!(wardens_after(7), 100);
-    }
-
-    #[test]
-    fn every_circuit_has_one_warden_of_each_rank_and_a_steward_that_searches_is_the_first() {
-        let members = parse_hosts("a:1\nb:1\nc:1\nd:1\ne:1\nstore:1").unwrap();
-        let names = Vec::from_iter(members.into_iter().map(|it| it.name));
-        for (count, id, steward) in [(0, 0, 5), (1, 0, 5), (2, 7, 5), (5, 3, 5), (5, 9, 4)] {
-            let (searchers, replicas) = (&names[..count], vec![names[steward].clone()]);
-            let id = GroupId([id; 16]);
-            let mut wardens = Vec::from_iter(wardens(&GroupSpec { id, replicas }, searchers));
-            assert_eq!(wardens.first() == Some(&&names[steward]), steward < count);
-            wardens.sort_unstable();
-            assert!(wardens.into_iter().eq(searchers));
-        }
     }
 }

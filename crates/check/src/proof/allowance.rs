@@ -1,13 +1,17 @@
 //! The memory and the work that checking one proof may take. A few compressed bytes can spell any number
 //! of valid steps, on angles of any length.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use regraft_circuit::Circuit;
+use hashbrown::HashSet;
 use regraft_circuit::codec::Reader;
+use regraft_circuit::real::Atom;
+use regraft_circuit::{Circuit, Gates};
 
 use super::ProofError;
+use super::format::MAX_NUMBERED_GATES;
 use crate::error::TooMuchWork;
+use crate::replay::Replay;
 
 const FREE_BYTES: usize = 512 << 20;
 const FREE_WORK: u64 = 1 << 30;
@@ -17,8 +21,12 @@ const WORK_AN_ITEM: u64 = 1 << 18;
 /// Each item also pays for so many sums of all the input's angles. The angles of an honest proof are
 /// made of those.
 const SUMS_AN_ITEM: u64 = 16;
+/// The most that those sums add. They would else grow with the square of the input.
+const MAX_SUMS_WORK: u64 = 1 << 36;
 /// How much work a thread does before it tells the others.
 const UNSETTLED_WORK: u64 = 1 << 20;
+/// Memory that is paid ahead, so that threads seldom meet.
+const ADVANCE_BYTES: usize = 4096;
 
 /// The memory that a proof of so many bytes may take, for an input of so many gates.
 pub(super) fn allowed_bytes(proof_bytes: usize, input_gates: usize) -> usize {
@@ -47,36 +55,95 @@ pub(super) fn decode_within(reader: &mut Reader, room: &mut usize) -> Result<Cir
     })
 }
 
-/// The work that is left for all the threads that check one proof. Whether it lasts does not depend on
-/// their timing.
-pub(super) struct Budget(AtomicU64);
+/// The memory and the work that are left for all the threads that check one proof. Nothing is given back, so
+/// whether they last does not depend on the threads' timing.
+pub(super) struct Allowance {
+    /// All of the memory. The angles of any one rewrite may take as much.
+    pub all_bytes: usize,
+    bytes: AtomicUsize,
+    work: AtomicU64,
+    /// The symbols and formulas of the input.
+    atoms: HashSet<Atom>,
+    /// What is left of `work` without the sums of the input's angles, for rewrites that have other atoms.
+    foreign_work: AtomicU64,
+}
 
-impl Budget {
-    pub fn new(proof_bytes: usize, input: &Circuit) -> Self {
-        let items = (proof_bytes + input.gates.len()) as u64;
-        let each = (SUMS_AN_ITEM.saturating_mul(work_of(input))).saturating_add(WORK_AN_ITEM);
-        Self(items.saturating_mul(each).saturating_add(FREE_WORK).into())
+impl Allowance {
+    pub fn new(proof_bytes: usize, input: &impl Gates) -> Self {
+        let all_bytes = allowed_bytes(proof_bytes, input.size());
+        let items = (proof_bytes + input.size()) as u64;
+        let (mut sum_work, mut atoms) = (0_u64, HashSet::new());
+        input.each_gate(|gate| {
+            sum_work += gate.op.angle.work();
+            (gate.op.angle.atoms()).for_each(|it| _ = atoms.get_or_insert_with(it, Atom::clone));
+        });
+        let plain = FREE_WORK + WORK_AN_ITEM * items;
+        let sums = sum_work.saturating_mul(SUMS_AN_ITEM * items);
+        Self {
+            all_bytes,
+            bytes: all_bytes.into(),
+            work: (plain + sums.min(MAX_SUMS_WORK)).into(),
+            atoms,
+            foreign_work: plain.into(),
+        }
     }
 
-    pub fn spend(&self, work: u64) -> Result<(), TooMuchWork> {
-        if work > 0 {
-            let spent = (self.0).fetch_update(Relaxed, Relaxed, |left| left.checked_sub(work));
-            spent.map_err(|_| TooMuchWork)?;
+    pub fn spend_bytes(&self, bytes: usize) -> Result<(), ProofError> {
+        let spent = (self.bytes).try_update(Relaxed, Relaxed, |left| left.checked_sub(bytes));
+        spent.map(drop).map_err(|_| ProofError::TooLarge)
+    }
+
+    /// Pays for what something that takes `bytes` has grown beyond `paid_bytes`.
+    #[inline]
+    pub fn spend_up_to(&self, bytes: usize, paid_bytes: &mut usize) -> Result<(), ProofError> {
+        if bytes > *paid_bytes {
+            self.spend_bytes(bytes + ADVANCE_BYTES - *paid_bytes)?;
+            *paid_bytes = bytes + ADVANCE_BYTES;
         }
         Ok(())
     }
 
-    pub fn meter(&self) -> Meter<'_> {
+    /// The same for a `graph`.
+    #[inline]
+    pub fn spend_on(&self, graph: &Replay, paid_bytes: &mut usize) -> Result<(), ProofError> {
+        match graph.numbered() > MAX_NUMBERED_GATES {
+            true => Err(ProofError::TooLarge),
+            false => self.spend_up_to(graph.memory_bytes(), paid_bytes),
+        }
+    }
+
+    pub fn spend_work(&self, work: u64) -> Result<(), TooMuchWork> {
+        take(&self.work, work)
+    }
+
+    /// Whether `circuit` has a symbol or a formula that the input lacks. No step makes a new one.
+    pub fn is_foreign(&self, circuit: &Circuit) -> bool {
+        let mut atoms = circuit.gates.iter().flat_map(|it| it.op.angle.atoms());
+        atoms.any(|it| !self.atoms.contains(it))
+    }
+
+    /// For work on circuits that are [foreign](Self::is_foreign), or on others.
+    pub fn meter(&self, is_foreign: bool) -> Meter<'_> {
         Meter {
-            budget: self,
+            allowance: self,
+            is_foreign,
             unsettled: 0,
         }
     }
 }
 
+fn take(left: &AtomicU64, work: u64) -> Result<(), TooMuchWork> {
+    if work > 0 {
+        let spent = left.try_update(Relaxed, Relaxed, |left| left.checked_sub(work));
+        spent.map_err(|_| TooMuchWork)?;
+    }
+    Ok(())
+}
+
 /// Gathers one thread's small expenses.
 pub(super) struct Meter<'a> {
-    budget: &'a Budget,
+    allowance: &'a Allowance,
+    is_foreign: bool,
     unsettled: u64,
 }
 
@@ -91,6 +158,28 @@ impl Meter<'_> {
     }
 
     pub fn settle(&mut self) -> Result<(), TooMuchWork> {
-        self.budget.spend(std::mem::take(&mut self.unsettled))
+        let work = std::mem::take(&mut self.unsettled);
+        take(
+            &self.allowance.foreign_work,
+            work * u64::from(self.is_foreign),
+        )?;
+        self.allowance.spend_work(work)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_circuit::{Gate, Kind, Op};
+
+    use super::*;
+
+    #[test]
+    fn no_angles_of_an_input_add_more_than_their_cap() {
+        let sum = Vec::from_iter((0..5000).map(|symbol| format!("t{symbol}"))).join("+");
+        let op = Op::new(Kind(2), regraft_qasm::read_angle(&sum).unwrap());
+        let allowance = Allowance::new(20_000, &Circuit::from_iter(vec![Gate::one(op, 0); 100]));
+        assert_eq!(allowance.spend_work(MAX_SUMS_WORK), Ok(()));
+        // Ten more seconds. With no cap, these angles would allow nine hours.
+        assert_eq!(allowance.spend_work(10_000_000_000), Err(TooMuchWork));
     }
 }

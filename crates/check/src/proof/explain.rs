@@ -2,13 +2,15 @@
 
 use std::fmt::Write;
 
-use regraft_circuit::{Circuit, Gate, GateSet, Op};
+use regraft_circuit::{Circuit, Gate, GateSet, Gates, Op};
 use regraft_rules::{RuleIx, Step};
 
-use super::ProofError;
-use super::format::{Placement, ProofFile, Stated, total};
+use super::allowance::Allowance;
+use super::format::{Placement, Stated, total};
+use super::history::History;
 use super::rewrites::Rewrites;
 use super::verify::{Placer, open};
+use super::{ProofError, regions};
 use crate::checker::{Checker, Matched, symbols, wires_of};
 
 /// Describes diff `number` of a proof: where it stands, what it consumes and makes, and each step.
@@ -20,10 +22,25 @@ pub fn explain(
     number: usize,
     wire_name: impl Fn(u32) -> String,
 ) -> Result<String, ProofError> {
-    let (file, own) = open(checker, input, proof)?;
-    let checker = own.as_ref().unwrap_or(checker);
-    let rewrites = Rewrites::new(checker, input, &file, file.bytes);
-    let site = rewrites.prove_during(|| locate(&rewrites, input, &file, number))?;
+    let (mut file, own) = open(checker, input, proof)?;
+    let (library, checker) = (checker.library(), own.as_ref().unwrap_or(checker));
+    let mut history = None;
+    if !file.changes.is_empty() {
+        let allowance = Allowance::new(file.bytes, input);
+        let rewrites = Rewrites::new(checker, &file, &allowance);
+        rewrites.prove_during(|| regions::follow(&file, &rewrites, input.to_sliced()))?;
+        let diffs = History::read(library, input, proof)?.diffs.into_iter();
+        history = Some(Vec::from_iter(diffs.map(|(rewrite, consumed)| Placement {
+            rewrite,
+            anchor: consumed[0],
+        })));
+        file.pool_rewrites()?;
+    }
+    let count = history.as_ref().map_or(total(&file.diffs), Vec::len);
+    let allowance = Allowance::new(file.bytes, input);
+    let rewrites = Rewrites::new(checker, &file, &allowance);
+    let site = rewrites.prove_during(|| locate(&rewrites, input, history.as_deref(), number))?;
+    let site = site.ok_or(ProofError::NoSuchDiff(count))?;
     let rewrite = site.diff.rewrite as usize;
     let mut text = String::new();
     for block in file
@@ -34,7 +51,7 @@ pub fn explain(
         block.for_each(
             checker.library(),
             &file,
-            rewrites.allowed_bytes,
+            allowance.all_bytes,
             |position, stated| {
                 if position == rewrite {
                     text = describe(checker, &site, &stated, &wire_name);
@@ -43,7 +60,7 @@ pub fn explain(
             },
         )?;
     }
-    Ok(format!("diff {number} of {}: {text}", total(&file.diffs)))
+    Ok(format!("diff {number} of {count}: {text}"))
 }
 
 /// Describes lemma `number` of a proof: the steps that lead from its two sides to one circuit.
@@ -84,37 +101,41 @@ struct Site {
     consumed: Vec<(String, [u32; 2])>,
 }
 
+/// Places all the diffs: those of the `history` of a proof that is cut, or else the file's.
 fn locate(
     rewrites: &Rewrites,
     input: &Circuit,
-    file: &ProofFile,
+    history: Option<&[Placement]>,
     wanted: usize,
-) -> Result<Site, ProofError> {
+) -> Result<Option<Site>, ProofError> {
     let mut placer = Placer::new(input, rewrites);
     // The number of the first gate that each diff makes.
     let mut firsts = Vec::new();
     let mut site = None;
-    for block in &file.diffs {
-        block.for_each(|number, diff| {
-            if number > wanted {
-                return placer.place(number, diff, |_| {});
-            }
+    let mut place = |number, diff| {
+        if number <= wanted {
             firsts.push(placer.replay.numbered() as u32);
-            placer.place(number, diff, |replay| {
-                let origin = |gate: u32| match firsts.partition_point(|&first| first <= gate) {
-                    0 => format!("input gate {gate}"),
-                    after => format!("made by diff {}", after - 1),
-                };
-                if number == wanted {
-                    site = Some(Site {
-                        diff,
-                        consumed: replay.numbers().map(origin).zip(replay.wires()).collect(),
-                    });
-                }
-            })
-        })?;
+        }
+        placer.place(number, diff, |replay| {
+            let origin = |gate: u32| match firsts.partition_point(|&first| first <= gate) {
+                0 => format!("input gate {gate}"),
+                after => format!("made by diff {}", after - 1),
+            };
+            if number == wanted {
+                site = Some(Site {
+                    diff,
+                    consumed: replay.numbers().map(origin).zip(replay.wires()).collect(),
+                });
+            }
+        })
+    };
+    match history {
+        Some(diffs) => (0..)
+            .zip(diffs)
+            .try_for_each(|(number, &diff)| place(number, diff))?,
+        None => (rewrites.file.diffs.iter()).try_for_each(|block| block.for_each(&mut place))?,
     }
-    site.ok_or(ProofError::NoSuchDiff(total(&file.diffs)))
+    Ok(site)
 }
 
 fn spell(gate_set: &GateSet, op: &Op, wires: impl Iterator<Item = String>) -> String {

@@ -6,20 +6,25 @@ use std::cmp::Reverse;
 use std::io::{self, Read};
 use std::sync::{Mutex, PoisonError};
 
-use regraft_circuit::Circuit;
+use rayon::prelude::*;
 use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_signed, put_varint};
+use regraft_circuit::{Circuit, FileBytes, Releaser};
 use regraft_diff::{DiffId, MAX_REWRITE_GATES, MAX_REWRITE_STEPS, Rewrite, Step};
 use regraft_rules::{Library, LibraryId, MAX_RULES, RuleIx};
 
 use super::ProofError;
 use super::allowance::decode_within;
+use super::changes::{Change, Part};
 use super::layout::LayoutBlock;
 use super::lemmas::Lemmas;
 
 pub(super) const MAGIC: &[u8] = b"regraft proof\n";
-/// The version that is written. It has a block of lemmas, if only an empty one. Since version 5, a layout may
-/// leave idle qubits out and have longer columns.
-const VERSION: u64 = 5;
+/// The latest version, and the first that may have cuts and parts. No other proof is written in it, so that
+/// earlier releases can check those.
+pub(super) const VERSION_WITH_CUTS: u64 = 6;
+/// The version of a proof that is not cut. It has a block of lemmas, if only an empty one. Since this version,
+/// a layout may leave idle qubits out and have longer columns.
+pub(super) const VERSION_WITHOUT_CUTS: u64 = 5;
 /// The first version whose output has its measurements in the input's order, and that may have a layout.
 const VERSION_WITH_ORDER: u64 = 4;
 /// An earlier version, which has neither lemmas nor a spelling.
@@ -30,17 +35,23 @@ pub(super) const MAX_COLUMN_BYTES: u64 = 64 << 20;
 /// Only one block of rewrites at a time may have a longer column than this, so memory does not follow
 /// the threads. The writer ends a block at less, unless a single rewrite takes it there.
 const LARGE_COLUMN_BYTES: u64 = 4 << 20;
+/// Whoever holds it must hand no work to the pool of threads. It could take up another block while it waits.
 static LARGE_BLOCK: Mutex<()> = Mutex::new(());
+/// The most regions at any one time.
+pub(super) const MAX_REGIONS: usize = 1 << 16;
 /// The most gates that the input and the diffs may number. Ports then fit in 32 bits.
 pub(super) const MAX_NUMBERED_GATES: usize = 2_000_000_000;
+const DIFF_BLOCK_DIFFS: usize = 1 << 17;
 const COMPRESSION_LEVEL: i32 = 3;
 
-const REWRITES: u8 = 1;
-const DIFFS: u8 = 2;
+pub(super) const REWRITES: u8 = 1;
+pub(super) const DIFFS: u8 = 2;
 pub(super) const LEMMAS: u8 = 3;
 pub(super) const SPELLING: u8 = 4;
 pub(super) const LAYOUT: u8 = 5;
 pub(super) const INPUT: u8 = 6;
+pub(super) const CUT: u8 = 7;
+pub(super) const PART: u8 = 8;
 const END: u8 = 0;
 
 const OVERSIZED: DecodeError = DecodeError::Invalid("a rewrite over its size limit");
@@ -53,10 +64,10 @@ pub(super) struct Placement {
     pub anchor: u32,
 }
 
-pub(super) fn header(library: &Library, root: DiffId) -> Vec<u8> {
+pub(super) fn header(version: u64, library: LibraryId, root: DiffId) -> Vec<u8> {
     let mut out = MAGIC.to_vec();
-    put_varint(&mut out, VERSION);
-    out.extend(library.id().0.iter().chain(&root.0));
+    put_varint(&mut out, version);
+    out.extend(library.0.iter().chain(&root.0));
     out
 }
 
@@ -95,6 +106,7 @@ pub(super) fn pack_loosely(
 }
 
 /// A block whose columns are still compressed.
+#[derive(Clone)]
 pub(super) struct Block<'a, const COLUMNS: usize> {
     /// How many items the blocks of this kind hold before this one.
     pub first: usize,
@@ -116,6 +128,13 @@ impl<'a, const COLUMNS: usize> Block<'a, COLUMNS> {
         })
     }
 
+    /// Appends it as it stood in its file.
+    pub fn copy(&self, tag: u8, out: &mut Vec<u8>) {
+        out.push(tag);
+        put_varint(out, self.count as u64);
+        self.columns.iter().for_each(|it| put_bytes(out, it));
+    }
+
     pub fn packed_bytes(&self) -> usize {
         self.columns.iter().map(|it| it.len()).sum()
     }
@@ -129,6 +148,7 @@ impl<'a, const COLUMNS: usize> Block<'a, COLUMNS> {
         for (column, packed) in columns.iter_mut().zip(self.columns) {
             let unpacked = zstd::Decoder::with_buffer(packed)
                 .and_then(|decoder| decoder.take(column_bytes + 1).read_to_end(column));
+            FileBytes::release(packed);
             if !unpacked.is_ok_and(|bytes| bytes as u64 <= column_bytes) {
                 return Err(DecodeError::Invalid(
                     "a column that does not unpack within its limit",
@@ -158,7 +178,10 @@ pub(super) struct ProofFile<'a> {
     pub root: DiffId,
     pub rewrites: Vec<RewriteBlock<'a>>,
     pub diffs: Vec<DiffBlock<'a>>,
+    /// The cuts and parts, which come after `diffs`. Each names regions that there are by then.
+    pub changes: Vec<Change<'a>>,
     pub lemmas: Option<Lemmas>,
+    pub lemma_block: Option<Block<'a, 2>>,
     /// Columns: rules; anchors.
     pub spelling: Vec<Block<'a, 2>>,
     /// The pieces of a copy of the input, if there is one.
@@ -170,18 +193,34 @@ impl<'a> ProofFile<'a> {
     pub fn read(bytes: &'a [u8]) -> Result<Self, ProofError> {
         let mut reader = Reader::new(bytes.strip_prefix(MAGIC).ok_or(ProofError::NotAProof)?);
         let version = reader.varint()?;
-        if !(VERSION_WITHOUT_LEMMAS..=VERSION).contains(&version) {
+        if !(VERSION_WITHOUT_LEMMAS..=VERSION_WITH_CUTS).contains(&version) {
             return Err(ProofError::Version(version));
         }
         let (library, root) = (LibraryId(reader.array()?), DiffId(reader.array()?));
-        let (mut rewrites, mut diffs, mut lemmas) = (Vec::new(), Vec::new(), None);
+        let (mut rewrites, mut diffs, mut lemma_block) = (Vec::new(), Vec::new(), None);
         let (mut spelling, mut layout, mut input) = (Vec::new(), None, Vec::new());
+        let (mut changes, mut regions, mut releaser) = (Vec::new(), 1, Releaser::new(bytes));
         loop {
+            releaser.reach(bytes.len() - reader.rest().len());
             match reader.byte()? {
                 REWRITES => rewrites.push(Block::read(&mut reader, &rewrites)?),
                 DIFFS => diffs.push(Block::read(&mut reader, &diffs)?),
-                LEMMAS if lemmas.is_none() => {
-                    lemmas = Some(Lemmas::read(&Block::read(&mut reader, &[])?)?)
+                LEMMAS if lemma_block.is_none() => {
+                    lemma_block = Some(Block::read(&mut reader, &[])?)
+                }
+                tag @ (CUT | PART) if version >= VERSION_WITH_CUTS => {
+                    let change = Change::read(tag, &mut reader)?;
+                    if change.regions.end > regions {
+                        return Err(DecodeError::Invalid(
+                            "a change of regions that the proof lacks",
+                        )
+                        .into());
+                    }
+                    regions = regions - change.regions.len() + change.made()?;
+                    if regions > MAX_REGIONS {
+                        return Err(DecodeError::Invalid("too many regions").into());
+                    }
+                    changes.push(change);
                 }
                 SPELLING if version > VERSION_WITHOUT_LEMMAS => {
                     spelling.push(Block::read(&mut reader, &spelling)?)
@@ -197,6 +236,7 @@ impl<'a> ProofFile<'a> {
             }
         }
         reader.finish()?;
+        let lemmas = lemma_block.as_ref().map(Lemmas::read).transpose()?;
         if lemmas.is_some() != (version > VERSION_WITHOUT_LEMMAS) {
             return Err(DecodeError::Invalid("lemmas that do not go with the version").into());
         }
@@ -207,11 +247,22 @@ impl<'a> ProofFile<'a> {
             root,
             rewrites,
             diffs,
+            changes,
             lemmas,
+            lemma_block,
             spelling,
             layout,
             input,
         })
+    }
+
+    /// The diffs and the spelling that are in no part.
+    pub fn uncut(&self) -> Part<'a> {
+        Part {
+            diffs: self.diffs.clone(),
+            spelling: self.spelling.clone(),
+            ..Part::default()
+        }
     }
 
     /// The place in `library`, which has just the proof's lemmas, of the rule that steps name so.
@@ -358,7 +409,13 @@ impl RewriteBlock<'_> {
     }
 }
 
+/// As many blocks as `diffs` need.
 pub(super) fn pack_diffs(diffs: &[Placement]) -> io::Result<Vec<u8>> {
+    let blocks = diffs.par_chunks(DIFF_BLOCK_DIFFS).map(pack_diff_block);
+    Ok(blocks.collect::<io::Result<Vec<_>>>()?.concat())
+}
+
+fn pack_diff_block(diffs: &[Placement]) -> io::Result<Vec<u8>> {
     let mut columns = [const { Vec::new() }; 2];
     let [rewrites, anchors] = &mut columns;
     let (mut fresh, mut last) = (0, 0);
@@ -372,7 +429,7 @@ pub(super) fn pack_diffs(diffs: &[Placement]) -> io::Result<Vec<u8>> {
                 u64::from(diff.rewrite) + 1
             },
         );
-        fresh = fresh.max(diff.rewrite + 1);
+        fresh = fresh.max(diff.rewrite.saturating_add(1));
         put_signed(anchors, i64::from(diff.anchor) - last);
         last = diff.anchor.into();
     }

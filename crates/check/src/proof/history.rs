@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use hashbrown::HashMap;
-use regraft_circuit::Circuit;
 use regraft_circuit::codec::{DecodeError, Reader};
+use regraft_circuit::{Circuit, Cut, Gate};
 use regraft_diff::{DiffId, Rewrite, Step};
 use regraft_rules::{Library, LibraryId, Rule, RuleIx};
 
 use super::ProofError;
 use super::allowance::allowed_bytes;
-use super::format::{MAGIC, ProofFile};
+use super::changes::Part;
+use super::format::{CUT, MAGIC, ProofFile, total};
 use super::lemmas::checker_for;
 use super::verify::edition_for;
-use crate::error::Mismatch;
+use crate::error::{Difference, Mismatch};
 use crate::replay::Replay;
 use crate::shape::Shape;
 
@@ -25,6 +26,7 @@ pub struct History {
     pub rewrites: Vec<Arc<Rewrite>>,
     /// Parents first: each diff's rewrite, and the number of each gate that it consumes. The input's
     /// gates are numbered from zero, and each diff numbers those of its rewrite's `after` next.
+    /// That holds through all cuts and parts.
     pub diffs: Vec<(u32, Box<[u32]>)>,
 }
 
@@ -65,8 +67,12 @@ impl Outline {
             let _wires = reader.varint()?;
             input_gates = Some(reader.u32()?.into());
         }
+        let mut diffs = total(&file.diffs);
+        for change in file.changes.iter().filter(|it| it.tag != CUT) {
+            diffs += total(&change.part()?.diffs);
+        }
         Ok(Self {
-            has_diffs: file.diffs.iter().any(|block| block.count > 0),
+            has_diffs: diffs > 0,
             has_layout: file.layout.is_some(),
             input_gates,
         })
@@ -86,27 +92,175 @@ impl History {
             checker_for(&edition, &file)?.map_or(edition, |it| it.library().clone())
         };
         let mut room = allowed_bytes(file.bytes, input.gates.len());
+        let firsts = file.pool_rewrites()?;
         let rewrites = read_rewrites(&file, [&own, library], &mut room)?;
-        let (mut replay, mut diffs) = (Replay::new(input, 0), Vec::new());
-        for block in &file.diffs {
-            block.for_each(|number, diff| {
-                let rewrite = rewrites.get(diff.rewrite as usize).ok_or(MALFORMED)?;
+        let numbered = input.gates.len() as u32;
+        let history = Self {
+            rewrites,
+            diffs: Vec::new(),
+        };
+        let mut walk = Walk {
+            history,
+            numbered,
+            room,
+        };
+        let (graph, numbers) = walk.place(&file.uncut(), 0, input, (0..numbered).collect())?;
+        if file.changes.is_empty() {
+            return Ok(walk.history);
+        }
+        // A region that has been spelt is followed no further.
+        let mut row = vec![Some(Region::of(graph, &numbers)?)];
+        for (change, first) in file.changes.iter().zip(firsts) {
+            let old: Option<Vec<_>> = row[change.regions.clone()]
+                .iter_mut()
+                .map(Option::take)
+                .collect();
+            let gates = old.iter().flatten().map(|it| it.numbers.len()).sum();
+            walk.room = walk.room.checked_sub(gates).ok_or(ProofError::TooLarge)?;
+            let new = match old {
+                Some(old) if change.tag == CUT => Region::cut(old, &change.cut(gates)?)?,
+                Some(mut old) => {
+                    let (Region { circuit, numbers }, part) = (old.remove(0), change.part()?);
+                    let (graph, numbers) = walk.place(&part, first, &circuit, numbers)?;
+                    Vec::from_iter(
+                        part.spelling
+                            .is_empty()
+                            .then(|| Region::of(graph, &numbers))
+                            .transpose()?,
+                    )
+                }
+                None => Vec::new(),
+            };
+            let mut new = new.into_iter();
+            row.splice(
+                change.regions.clone(),
+                (0..change.made()?).map(|_| new.next()),
+            );
+        }
+        Ok(walk.history)
+    }
+}
+
+impl ProofFile<'_> {
+    /// Appends the rewrites of the parts to the file's. Returns, for each change, the number that its
+    /// rewrite 0 then has.
+    pub fn pool_rewrites(&mut self) -> Result<Vec<usize>, DecodeError> {
+        let mut firsts = Vec::new();
+        for change in &self.changes {
+            let own = if change.tag == CUT {
+                Vec::new()
+            } else {
+                change.part()?.rewrites
+            };
+            firsts.push(if own.is_empty() {
+                0
+            } else {
+                total(&self.rewrites)
+            });
+            for mut block in own {
+                block.first = total(&self.rewrites);
+                self.rewrites.push(block);
+            }
+        }
+        Ok(firsts)
+    }
+}
+
+/// Some gates, with the number that a [`History`] gives each.
+#[derive(Clone)]
+struct Region {
+    circuit: Circuit,
+    numbers: Vec<u32>,
+}
+
+impl Region {
+    /// `numbers` has the history's number for each of the graph's.
+    fn of(graph: Replay, numbers: &[u32]) -> Result<Self, ProofError> {
+        Ok(Self {
+            circuit: graph
+                .circuit()
+                .ok_or(ProofError::Output(Difference::Cycle))?,
+            numbers: graph
+                .order()
+                .into_iter()
+                .map(|it| numbers[it as usize])
+                .collect(),
+        })
+    }
+
+    fn cut(old: Vec<Self>, cut: &Cut) -> Result<Vec<Self>, ProofError> {
+        let empty = Self {
+            circuit: Circuit::new(old[0].circuit.wires),
+            numbers: Vec::new(),
+        };
+        let (mut labels, mut new) = (cut.labels(), vec![empty; cut.regions.len() + 1]);
+        for (gate, number) in old
+            .into_iter()
+            .flat_map(|it| it.circuit.gates.into_iter().zip(it.numbers))
+        {
+            let region = &mut new[labels.next(&gate)?];
+            region.circuit.gates.push(gate);
+            region.numbers.push(number);
+        }
+        labels.finish()?;
+        Ok(new)
+    }
+}
+
+/// A history so far.
+struct Walk {
+    history: History,
+    /// How many gates it has numbered.
+    numbered: u32,
+    /// The memory that it may still take.
+    room: usize,
+}
+
+impl Walk {
+    /// Adds the diffs of `part`, whose rewrites count from `first`, on a `region` whose gates have these
+    /// `numbers`. Returns the graph, and the history's number for each of that graph's.
+    fn place(
+        &mut self,
+        part: &Part,
+        first: usize,
+        region: &Circuit,
+        mut numbers: Vec<u32>,
+    ) -> Result<(Replay, Vec<u32>), ProofError> {
+        let History { rewrites, diffs } = &mut self.history;
+        let (mut replay, anchors) = (Replay::new(region, 0), part.anchors(region));
+        let start_bytes = replay.memory_bytes();
+        for block in &part.diffs {
+            block.for_each(|_, diff| {
+                let (number, place) = (diffs.len(), first + diff.rewrite as usize);
+                let rewrite = rewrites.get(place).ok_or(MALFORMED)?;
                 let (before, after) = (rewrite.before(), rewrite.after());
                 let shape = Shape::of(before, after).ok_or(MALFORMED)?;
                 let mismatch = |cause| ProofError::Diff { number, cause };
-                replay.find(&shape, diff.anchor).map_err(mismatch)?;
-                if !(before.gates.iter().enumerate()).all(|(at, gate)| *replay.op(at) == gate.op) {
+                replay
+                    .find(&shape, anchors(diff.anchor))
+                    .map_err(mismatch)?;
+                let fits = |(at, gate): (usize, &Gate)| {
+                    replay.has_op(at, &gate.op) && replay.arity(at) == gate.arity()
+                };
+                if !before.gates.iter().enumerate().all(fits) {
                     return Err(mismatch(Mismatch::Op));
                 }
-                let consumed: Box<[u32]> = replay.numbers().collect();
-                room = room.saturating_sub(size_of_val(&*consumed));
-                diffs.push((diff.rewrite, consumed));
+                let consumed: Box<[u32]> =
+                    replay.numbers().map(|it| numbers[it as usize]).collect();
+                self.room = self.room.saturating_sub(size_of_val(&*consumed));
+                diffs.push((place as u32, consumed));
                 replay.replace(&shape, |at, _| after.gates[at].op.clone());
-                let fits = replay.memory_bytes() <= room;
-                fits.then_some(()).ok_or(ProofError::TooLarge)
+                let next = self.numbered.checked_add(after.gates.len() as u32);
+                let next = (next.filter(|_| replay.memory_bytes() <= self.room))
+                    .ok_or(ProofError::TooLarge)?;
+                numbers.extend(std::mem::replace(&mut self.numbered, next)..next);
+                Ok(())
             })?;
         }
-        Ok(Self { rewrites, diffs })
+        self.room = self
+            .room
+            .saturating_sub(replay.memory_bytes() - start_bytes);
+        Ok((replay, numbers))
     }
 }
 

@@ -1,9 +1,9 @@
 //! A proof's copy of its lowered input, by which a later job can tell what the diffs were placed on.
 
-use std::io;
+use std::io::{self, Write};
 
-use regraft_circuit::Circuit;
 use regraft_circuit::codec::{DecodeError, Reader};
+use regraft_circuit::{Circuit, Gates, encode_in_pieces};
 
 use super::ProofError;
 use super::format::{INPUT, ProofFile, pack};
@@ -13,14 +13,20 @@ const BLOCK_BYTES: usize = 16 << 20;
 
 const FALSE_COPY: DecodeError = DecodeError::Invalid("a copy of the input that is not the input");
 
-/// The blocks that hold `input`.
-pub(super) fn pack_input(input: &Circuit) -> io::Result<Vec<u8>> {
-    let (mut bytes, mut blocks) = (Vec::new(), Vec::new());
-    input.encode(&mut bytes);
-    for piece in bytes.chunks(BLOCK_BYTES) {
-        blocks.extend(pack(INPUT, piece.len(), &[piece.into()])?);
-    }
-    Ok(blocks)
+/// Writes the blocks that hold `input`.
+pub(super) fn write_input(input: &impl Gates, out: &mut impl Write) -> io::Result<()> {
+    let mut write = |bytes: &[u8]| {
+        let mut pieces = bytes.chunks(BLOCK_BYTES);
+        pieces.try_for_each(|piece| out.write_all(&pack(INPUT, piece.len(), &[piece.into()])?))
+    };
+    let (mut rest, mut written) = (Vec::new(), Ok(()));
+    encode_in_pieces(input, &mut rest, |bytes| {
+        let full = bytes.drain(..bytes.len() / BLOCK_BYTES * BLOCK_BYTES);
+        if written.is_ok() {
+            written = write(full.as_slice());
+        }
+    });
+    written.and_then(|()| write(&rest))
 }
 
 impl ProofFile<'_> {

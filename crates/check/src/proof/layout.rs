@@ -7,7 +7,8 @@
 use std::io;
 
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
-use regraft_circuit::{Angle, Circuit, Kind, Program};
+use regraft_circuit::{Angle, Circuit, Gates, Kind};
+use regraft_qasm::Program;
 use serde::{Deserialize, Serialize};
 
 use super::ProofError;
@@ -15,7 +16,7 @@ use super::allowance::{allowed_bytes, angle_bytes, decode_within};
 use super::format::{Block, LAYOUT, MAX_COLUMN_BYTES, ProofFile, pack_loosely};
 use super::lemmas::checker_for;
 use super::swaps::{Move, Routing, without_swaps};
-use super::verify::{check_order, refuse_a_layout, replay};
+use super::verify::{check_order, listed, refuse_a_layout, replay};
 use crate::checker::Checker;
 
 /// Columns: a proof and the circuit that it leads to, twice; the routing. If the first four are empty, the
@@ -60,6 +61,8 @@ pub struct Placed {
     pub layout: Layout,
     /// The steps that were replayed.
     pub steps: u64,
+    /// The swaps and bridges that were added.
+    pub moves: usize,
 }
 
 /// The block for these two circuits, and the `routing` of the second. `wire_of` is what
@@ -114,8 +117,23 @@ fn pack_routing(
     pack_loosely(LAYOUT, routing.moves.len(), &columns, least_bytes)
 }
 
+/// A circuit of at `most` so many gates, whose angles may take `room` bytes.
+pub(super) fn read_circuit(
+    column: &[u8],
+    most: usize,
+    mut room: usize,
+) -> Result<Circuit, ProofError> {
+    let (mut reader, mut sizes) = (Reader::new(column), Reader::new(column));
+    if sizes.u32().and_then(|_wires| sizes.u32())? as usize > most {
+        return Err(ProofError::TooLarge);
+    }
+    let circuit = decode_within(&mut reader, &mut room)?;
+    reader.finish()?;
+    Ok(circuit)
+}
+
 /// Also returns the sites on which the qubits are said to end.
-fn read_routing(
+pub(super) fn read_routing(
     column: &[u8],
     moves: usize,
     most: usize,
@@ -153,10 +171,19 @@ pub fn place(checker: &Checker, input: &Program, block: &[u8]) -> Result<Placed,
     block.place(checker, input)
 }
 
+/// The block of layout of a `proof`, as [`place`] takes it, if it has one.
+pub fn layout_block(proof: &[u8]) -> Result<Option<Vec<u8>>, ProofError> {
+    Ok(ProofFile::read(proof)?.layout.map(|block| {
+        let mut bytes = Vec::new();
+        block.copy(LAYOUT, &mut bytes);
+        bytes
+    }))
+}
+
 /// The circuit that the diffs of a `proof` start from, unless that is its `input`.
 pub fn placed_by(
     checker: &Checker,
-    input: &Program,
+    input: &Program<impl Gates>,
     proof: &[u8],
 ) -> Result<Option<Placed>, ProofError> {
     let file = ProofFile::read(proof)?;
@@ -164,31 +191,34 @@ pub fn placed_by(
         return Ok(None);
     };
     let own = checker_for(checker.library(), &file)?;
+    let input = &Program {
+        circuit: listed(&input.circuit)?.into_owned(),
+        frame: input.frame.clone(),
+    };
     block
         .place(own.as_ref().unwrap_or(checker), input)
         .map(Some)
 }
 
 impl LayoutBlock<'_> {
+    /// How many gates, sites or moves it may state, for an input of this `size`.
+    pub(super) fn most_items(&self, size: usize) -> usize {
+        FREE_ITEMS + ITEMS_A_BYTE * (self.packed_bytes() + size)
+    }
+
+    pub(super) fn columns(&self) -> Result<[Vec<u8>; 5], DecodeError> {
+        self.unpack_within(MAX_COLUMN_BYTES + (COLUMN_BYTES_A_BYTE * self.packed_bytes()) as u64)
+    }
+
     pub(super) fn place(&self, checker: &Checker, input: &Program) -> Result<Placed, ProofError> {
-        let size = self.packed_bytes() + input.circuit.gates.len() + input.circuit.wires as usize;
-        let (most, gate_set) = (
-            FREE_ITEMS + ITEMS_A_BYTE * size,
-            checker.library().gate_set(),
-        );
-        let column_bytes = MAX_COLUMN_BYTES + (COLUMN_BYTES_A_BYTE * self.packed_bytes()) as u64;
-        let [first_proof, first, second_proof, second, routing] =
-            &self.unpack_within(column_bytes)?;
+        let size = input.circuit.gates.len() + input.circuit.wires as usize;
+        let (most, gate_set) = (self.most_items(size), checker.library().gate_set());
+        let [first_proof, first, second_proof, second, routing] = &self.columns()?;
         let (mut phase, mut steps) = (Angle::ZERO, 0);
         let mut follow = |from: &Program, proof: &[u8], column: &[u8]| {
-            let (mut reader, mut sizes) = (Reader::new(column), Reader::new(column));
-            if sizes.u32().and_then(|_wires| sizes.u32())? as usize > most {
-                return Err(ProofError::TooLarge);
-            }
-            let mut room = angle_bytes(&from.circuit)
+            let room = angle_bytes(&from.circuit)
                 + allowed_bytes(self.packed_bytes(), from.circuit.gates.len());
-            let (circuit, frame) = (decode_within(&mut reader, &mut room)?, from.frame.clone());
-            reader.finish()?;
+            let (circuit, frame) = (read_circuit(column, most, room)?, from.frame.clone());
             if !(circuit.gates.iter()).all(|it| it.op.kind == Kind::FENCE || gate_set.admits(it)) {
                 return Err(DecodeError::Invalid("a gate that the library lacks").into());
             }
@@ -197,7 +227,7 @@ impl LayoutBlock<'_> {
             } else {
                 refuse_a_layout(proof)?;
                 let packed = (proof, proof.len().min(self.packed_bytes()));
-                let verified = replay(checker, [&from.circuit, &circuit], packed, None)?;
+                let verified = replay(checker, (&from.circuit, &circuit), packed, None)?;
                 (phase, steps) = (&phase + &verified.phase, steps + verified.steps);
             }
             let to = Program { circuit, frame };
@@ -231,6 +261,7 @@ impl LayoutBlock<'_> {
             phase: &phase + &routing_phase,
             layout,
             steps,
+            moves: self.count,
         })
     }
 }

@@ -17,7 +17,7 @@ pub(super) struct Lemmas {
     /// The library whose rules they follow from.
     pub listed: LibraryId,
     /// The number by which rewrites name each. The job's library may have had more lemmas.
-    numbers: Vec<RuleIx>,
+    pub numbers: Vec<RuleIx>,
     /// An appendix to that library.
     pub text: String,
 }

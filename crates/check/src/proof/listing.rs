@@ -43,23 +43,28 @@ impl Listing {
     pub fn diffs<'a, S: Shelf>(
         &mut self,
         (root, ledger, chosen): (&'a Numbered, &Ledger<S>, &Chosen),
-        Spliced {
+        spliced: &mut Spliced,
+        mut list: impl FnMut(&mut Self, RewriteIx, RewriteId) -> Result<u32, CheckError>,
+    ) -> Result<Numbering<'a>, CheckError> {
+        let Spliced {
             diffs,
             runs,
             summary,
-        }: &mut Spliced,
-        mut list: impl FnMut(&mut Self, RewriteIx, RewriteId) -> Result<u32, CheckError>,
-    ) -> Result<Numbering<'a>, CheckError> {
+            ..
+        } = spliced;
+        // By so much the whole proof's numbers for new gates are above the region's own.
+        let (shift, mut own) = ((runs.len() - root.circuit().gates.len()) as u32, Vec::new());
         let firsts = vec![0; ledger.diff_count() as usize];
         let (mut gates, mut consumed) = (Numbering { root, firsts }, Vec::new());
         let mut numbers = vec![None; ledger.rewrite_count() as usize];
         for ix in chosen.diffs() {
             consumed.clear();
-            let (mut parent, mut merged) = (None, false);
+            let (mut parent, mut merged, mut first) = (None, false, None);
             let rewrite = ledger.for_each_spent(ix, |spent| {
                 let diff = spent.gate.diff;
                 merged |= diff != DiffIx::ROOT && *parent.get_or_insert(diff) != diff;
                 if spent.placeholder_on.is_none() {
+                    first.get_or_insert(spent.gate);
                     consumed.push(gates.number(spent.gate));
                 }
             })?;
@@ -73,6 +78,9 @@ impl Listing {
             };
             let anchor = consumed[0];
             diffs.push(Placement { rewrite, anchor });
+            let of_root = first.filter(|it| it.diff == DiffIx::ROOT);
+            let anchor = of_root.map_or_else(|| anchor - shift, |it| it.index);
+            own.push(Placement { rewrite, anchor });
             if runs.len() > MAX_NUMBERED_GATES {
                 return Err(Invalid::Full.into());
             }
@@ -81,6 +89,7 @@ impl Listing {
             summary.attribute(runs, &consumed, listed.made as usize, listed.gain.into());
             summary.merged += u64::from(merged);
         }
+        spliced.add_part(root, own);
         Ok(gates)
     }
 }

@@ -3,59 +3,71 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use regraft_circuit::Angle;
 use regraft_circuit::codec::DecodeError;
-use regraft_circuit::{Angle, AngleSum, Circuit};
-use regraft_rules::{Phase, RuleIx};
+use regraft_rules::Phase;
 
 use super::ProofError;
-use super::allowance::{Budget, allowed_bytes, work_of};
-use super::format::{MAX_NUMBERED_GATES, ProofFile, RewriteBlock, total};
-use super::lemmas::steps_of;
+use super::allowance::{Allowance, Meter, angle_bytes, work_of};
+use super::format::{ProofFile, RewriteBlock, total};
+use super::verify::Tally;
 use crate::checker::Checker;
-use crate::replay::Replay;
 
 /// A block of rewrites whose steps have been replayed.
 #[derive(Default)]
 struct Proved {
     /// Every rewrite's two sides, still encoded: a long proof has millions.
     sides: Vec<u8>,
-    /// For each rewrite, where its sides start, and its phase.
-    rewrites: Vec<(usize, Angle)>,
+    rewrites: Vec<Entry>,
     steps: u64,
+}
+
+/// What is kept of a proved rewrite.
+pub(super) struct Entry {
+    /// Where its sides start.
+    start: u32,
+    /// The memory that their angles take once they are decoded, rounded up.
+    angle_kib: u32,
+    pub phase: Angle,
+}
+
+impl Entry {
+    pub fn angle_bytes(&self) -> usize {
+        (self.angle_kib as usize) << 10
+    }
 }
 
 /// Hands out the sides of a rewrite only once its steps have been replayed.
 pub(super) struct Rewrites<'a> {
-    checker: &'a Checker,
-    file: &'a ProofFile<'a>,
+    pub checker: &'a Checker,
+    pub file: &'a ProofFile<'a>,
+    pub allowance: &'a Allowance,
     blocks: &'a [RewriteBlock<'a>],
     proved: Vec<OnceLock<Result<Proved, ProofError>>>,
     /// The first block that no thread has turned to.
     next: AtomicUsize,
-    pub allowed_bytes: usize,
-    pub budget: Budget,
-    kept_bytes: AtomicUsize,
-    graph_bytes: AtomicUsize,
 }
 
 impl<'a> Rewrites<'a> {
-    /// `packed_bytes` is the size of `file`, or less if it came compressed.
-    pub fn new(
-        checker: &'a Checker,
-        input: &Circuit,
-        file: &'a ProofFile,
-        packed_bytes: usize,
-    ) -> Self {
+    /// Those of `file` that are in no part.
+    pub fn new(checker: &'a Checker, file: &'a ProofFile, allowance: &'a Allowance) -> Self {
         Self {
             checker,
             file,
+            allowance,
             blocks: &file.rewrites,
             proved: file.rewrites.iter().map(|_| OnceLock::new()).collect(),
             next: AtomicUsize::new(0),
-            allowed_bytes: allowed_bytes(packed_bytes, input.gates.len()),
-            budget: Budget::new(packed_bytes, input),
-            kept_bytes: AtomicUsize::new(0),
-            graph_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    /// Those in the `blocks` of one of its parts.
+    pub fn of_part<'b>(&'b self, blocks: &'b [RewriteBlock]) -> Rewrites<'b> {
+        Rewrites {
+            blocks,
+            proved: blocks.iter().map(|_| OnceLock::new()).collect(),
+            next: AtomicUsize::new(0),
+            ..*self
         }
     }
 
@@ -95,10 +107,12 @@ impl<'a> Rewrites<'a> {
     }
 
     fn prove(&self, block: &RewriteBlock) -> Result<Proved, ProofError> {
-        let (mut proved, mut meter) = (Proved::default(), self.budget.meter());
-        let library = self.checker.library();
-        block.for_each(library, self.file, self.allowed_bytes, |number, stated| {
+        let mut proved = Proved::default();
+        let mut meters = [false, true].map(|is_foreign| self.allowance.meter(is_foreign));
+        let (library, room) = (self.checker.library(), self.allowance.all_bytes);
+        block.for_each(library, self.file, room, |number, stated| {
             let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
+            let meter = &mut meters[usize::from(self.allowance.is_foreign(before))];
             meter.spend(work_of(before) + work_of(after))?;
             let replayed = self.checker.replay(before, after, stated.steps, |step| {
                 meter.spend(step.work())?;
@@ -112,38 +126,24 @@ impl<'a> Rewrites<'a> {
                 Ok(())
             });
             replayed.map_err(|cause| ProofError::Rewrite { number, cause })?;
-            // The placer also counts each rewrite's placements.
-            let bytes =
-                size_of::<(usize, Angle, u64)>() + stated.side_bytes.len() + phase.heap_bytes();
-            self.kept_bytes.fetch_add(bytes, Relaxed);
-            self.allow()?;
-            proved.rewrites.push((proved.sides.len(), phase));
+            let bytes = size_of::<Entry>() + stated.side_bytes.len() + phase.heap_bytes();
+            self.allowance.spend_bytes(bytes)?;
+            proved.rewrites.push(Entry {
+                start: proved.sides.len() as u32,
+                angle_kib: (angle_bytes(before) + angle_bytes(after)).div_ceil(1 << 10) as u32,
+                phase,
+            });
             proved.sides.extend_from_slice(stated.side_bytes);
             proved.steps += stated.steps.len() as u64;
             Ok(())
         })?;
-        meter.settle()?;
+        meters.iter_mut().try_for_each(Meter::settle)?;
         proved.sides.shrink_to_fit();
         Ok(proved)
     }
 
-    fn allow(&self) -> Result<(), ProofError> {
-        (self.kept_bytes.load(Relaxed) + self.graph_bytes.load(Relaxed) <= self.allowed_bytes)
-            .then_some(())
-            .ok_or(ProofError::TooLarge)
-    }
-
-    /// Fails if the graph that the diffs have made is too large to go on with.
-    pub fn allow_graph(&self, replay: &Replay) -> Result<(), ProofError> {
-        if replay.numbered() > MAX_NUMBERED_GATES {
-            return Err(ProofError::TooLarge);
-        }
-        self.graph_bytes.store(replay.memory_bytes(), Relaxed);
-        self.allow()
-    }
-
-    /// Bytes that start with the two sides of a proved rewrite.
-    pub fn sides(&self, number: u32) -> Result<&[u8], ProofError> {
+    /// Bytes that start with the two sides of a proved rewrite, and the rest of what is kept.
+    pub fn get(&self, number: u32) -> Result<(&[u8], &Entry), ProofError> {
         let number = number as usize;
         let block = (self.blocks).partition_point(|block| block.first + block.count <= number);
         let lacking = DecodeError::Invalid("a diff names a rewrite that the proof lacks");
@@ -151,27 +151,17 @@ impl<'a> Rewrites<'a> {
         // Rather than wait for the thread that has this block, check another.
         while self.proved[block].get().is_none() && self.prove_next() {}
         let proved = self.block(block)?;
-        Ok(&proved.sides[proved.rewrites[number - first].0..])
+        let entry = &proved.rewrites[number - first];
+        Ok((&proved.sides[entry.start as usize..], entry))
     }
 
-    /// The blocks, which must all have been proved.
-    fn all(&self) -> impl Iterator<Item = &Proved> {
-        (0..self.blocks.len()).map(|block| self.block(block).expect("it was proved"))
-    }
-
-    pub fn steps(&self) -> u64 {
-        let library = self.checker.library();
-        let lemmas =
-            (library.listed_rules().len()..library.rules().len()).map(|at| RuleIx(at as u32));
-        steps_of(library, lemmas) + self.all().map(|block| block.steps).sum::<u64>()
-    }
-
-    /// The sum of the rewrites' phases, each as often as it was placed.
-    pub fn phase(&self, placements: &[u64]) -> Angle {
-        let mut sum = AngleSum::default();
-        for ((_, phase), &times) in self.all().flat_map(|block| &block.rewrites).zip(placements) {
-            sum.add(&phase.times(times as i64));
+    /// Their number and their steps. They must all have been proved.
+    pub fn tally(&self) -> Tally {
+        let blocks = (0..self.blocks.len()).map(|block| self.block(block).expect("it was proved"));
+        Tally {
+            rewrites: self.count() as u64,
+            steps: blocks.map(|block| block.steps).sum(),
+            ..Tally::default()
         }
-        sum.total()
     }
 }

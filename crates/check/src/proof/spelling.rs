@@ -1,14 +1,15 @@
 //! The end of a proof that was found in gates which the library only defines: steps on the whole
 //! circuit, which spell it in the declared ones.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
-use regraft_circuit::{Angle, AngleSum, Circuit, Cost, Directions};
+use regraft_circuit::{Angle, AngleSum, Circuit, Cost, Directions, Gates};
 use regraft_rules::{Library, Phase, RuleIx, Step};
 
 use super::ProofError;
-use super::format::{ProofFile, SPELLING, pack, total};
+use super::format::{Block, SPELLING, pack, total};
 use super::rewrites::Rewrites;
 use crate::checker::Checker;
 use crate::error::{Difference, Invalid};
@@ -91,50 +92,95 @@ pub(super) fn blocks_of(
     packed.blocks()
 }
 
-/// Each step is checked as it is taken, since no ledger has seen it.
+/// A circuit under steps, each of which is checked as it is taken, since no ledger has seen it.
+struct Stepper<'a> {
+    checker: &'a Checker,
+    graph: Replay,
+    steps: Steps,
+    checked: Result<(), Invalid>,
+}
+
+impl Stepper<'_> {
+    fn take(&mut self, step: Step) {
+        if self.checked.is_ok() {
+            let number = self.steps.count;
+            self.steps.push(step, self.graph.numbered() as u32);
+            self.checked = (self.checker).step(&mut self.graph, number, step, &mut |_| Ok(()));
+        }
+    }
+
+    /// Puts commuting gates in a shallower order, if one is found. Also returns the rules that it has used.
+    fn reorder(&mut self) -> Option<(Circuit, BTreeSet<RuleIx>)> {
+        self.checked.as_ref().ok()?;
+        let (sorted, steps) = self.checker.library().shallower(&self.graph.circuit()?)?;
+        let numbers = self.graph.order();
+        let gone = (self.graph.numbered() - numbers.len()) as u32;
+        for &Step { rule, anchor } in &steps {
+            let anchor = (numbers.get(anchor as usize)).map_or(anchor + gone, |&it| it);
+            self.take(Step { rule, anchor });
+        }
+        Some((sorted, steps.iter().map(|it| it.rule).collect()))
+    }
+}
+
+/// Spells `circuit` for some `directions`, unless it needs no spelling, and then `reorders` it if it may.
 pub(super) fn spell(
     checker: &Checker,
     circuit: &Circuit,
-    directions: &Directions,
+    directions: Option<&Directions>,
+    reorders: bool,
 ) -> io::Result<Spelt> {
     let library = checker.library();
     let ordered = Replay::new(circuit, 0).circuit();
-    let ordered = ordered.expect("a list of gates has no cycle");
-    let mut steps = Steps::after(ordered.gates.len());
-    let (mut graph, mut checked) = (Replay::new(&ordered, 0), Ok(()));
-    let circuit = library.spell(&ordered, directions, |Step { rule, anchor }, numbered| {
-        if checked.is_ok() {
-            checked = checker.step(&mut graph, steps.count, Step { rule, anchor }, &mut |_| {
-                Ok(())
-            });
-        }
-        steps.push(Step { rule, anchor }, numbered);
-    });
-    let checked = checked.and_then(|()| graph.compare(&circuit).map_err(Invalid::Result));
+    let mut circuit = ordered.expect("a list of gates has no cycle");
+    let mut stepper = Stepper {
+        checker,
+        graph: Replay::new(&circuit, 0),
+        steps: Steps::after(circuit.gates.len()),
+        checked: Ok(()),
+    };
+    let mut used = Vec::new();
+    if let Some(directions) = directions {
+        circuit = library.spell(&circuit, directions, |step, _| stepper.take(step));
+        used.extend(library.spelling_rules());
+        used.extend(library.reversals().filter(|_| !directions.is_empty()));
+    }
+    if reorders && let Some((sorted, rules)) = stepper.reorder() {
+        circuit = sorted;
+        used.extend(rules);
+    }
+    let compared = |()| stepper.graph.compare(&circuit).map_err(Invalid::Result);
+    let checked = stepper.checked.and_then(compared);
     checked.map_err(|cause| io::Error::other(ProofError::Spelling(cause)))?;
     Ok(Spelt {
         circuit,
-        blocks: steps.blocks()?,
-        steps: steps.count as u64,
-        used: (library.spelling_rules())
-            .chain(library.reversals().filter(|_| !directions.is_empty()))
-            .map(|it| it.0 as usize)
-            .collect(),
+        blocks: stepper.steps.blocks()?,
+        steps: stepper.steps.count as u64,
+        used: used.into_iter().map(|it| it.0 as usize).collect(),
     })
 }
 
 /// What `circuit` costs in the gates that a result would be written in.
-pub(super) fn spelt_cost(library: &Library, circuit: &Circuit) -> Cost {
-    library.gate_set().cost_of(&library.spelt(circuit))
+pub(super) fn spelt_cost(library: &Library, circuit: &impl Gates) -> Cost {
+    match library.is_lowered_for_search() {
+        true => library.cost_once_spelt(circuit, &Directions::default()),
+        false => library.gate_set().cost_of(circuit),
+    }
 }
 
-/// Applies the spelling's steps to the graph that the diffs have left, and returns their phase.
+/// Applies the steps in `blocks` to the graph that the diffs have left, and returns their phase.
 pub(super) fn replay(
-    checker: &Checker,
-    (file, rewrites): (&ProofFile, &Rewrites),
+    blocks: &[Block<2>],
+    Rewrites {
+        checker,
+        file,
+        allowance,
+        ..
+    }: &Rewrites,
     graph: &mut Replay,
+    mut watch: impl FnMut(Step),
 ) -> Result<Angle, ProofError> {
-    if total(&file.spelling) == 0 {
+    if total(blocks) == 0 {
         return Ok(Angle::ZERO);
     }
     let ordered = graph
@@ -142,12 +188,12 @@ pub(super) fn replay(
         .ok_or(ProofError::Output(Difference::Cycle))?;
     *graph = Replay::new(&ordered, 0);
     let (mut phase, mut last_old) = (AngleSum::default(), 0_i64);
-    let mut meter = rewrites.budget.meter();
-    for block in &file.spelling {
+    let (mut paid_bytes, mut meter) = (graph.memory_bytes(), allowance.meter(false));
+    for block in blocks {
         let columns = block.unpack()?;
         let [mut rules, mut anchors] = columns.each_ref().map(|column| Reader::new(column));
         for number in block.first..block.first + block.count {
-            rewrites.allow_graph(graph)?;
+            allowance.spend_on(graph, &mut paid_bytes)?;
             let rule = file.renumber(checker.library(), RuleIx(rules.u32()?))?;
             let code = anchors.varint()?;
             let anchor = match code % 2 {
@@ -167,6 +213,7 @@ pub(super) fn replay(
                 meter.spend(step.work())
             });
             applied.map_err(ProofError::Spelling)?;
+            watch(Step { rule, anchor });
         }
         rules.finish().and(anchors.finish())?;
     }

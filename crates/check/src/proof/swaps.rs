@@ -7,9 +7,8 @@
 //! ```
 
 use regraft_circuit::codec::DecodeError;
-use regraft_circuit::{
-    Angle, Audit, Frame, Gate, GateSet, Kind, Op, Program, Relocation, read_qasm_with_phase,
-};
+use regraft_circuit::{Angle, Gate, Kind, Op};
+use regraft_qasm::{Audit, Basis, Frame, Program, Relocation, read_qasm_with_phase};
 
 use super::ProofError;
 
@@ -49,7 +48,7 @@ struct Track<'a> {
 }
 
 impl<'a> Track<'a> {
-    fn new(old: &'a Frame, file: Relocation<'a>, sites: u32, gate_set: &GateSet) -> Self {
+    fn new(old: &'a Frame, file: Relocation<'a>, sites: u32, gate_set: &Basis) -> Self {
         Self {
             audit: Audit::new(old, file.width()),
             file,
@@ -88,7 +87,7 @@ impl<'a> Track<'a> {
     }
 
     /// Lowers each `cx`, if the library only defines it. Returns φ, where `before = exp(i φ) * after`.
-    fn lower(&mut self, gate_set: &GateSet) -> Result<Angle, DecodeError> {
+    fn lower(&mut self, gate_set: &Basis) -> Result<Angle, DecodeError> {
         const CX: &[u8] = b"OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; cx q[0],q[1];";
         let mut total = Angle::ZERO;
         if !self.gates.iter().any(|it| self.is_cx(it)) {
@@ -114,7 +113,7 @@ impl<'a> Track<'a> {
     }
 
     /// The file, whose qubits end on `site_of`.
-    fn finish(self, site_of: &[u32], gate_set: &GateSet) -> Result<Program, ProofError> {
+    fn finish(self, site_of: &[u32], gate_set: &Basis) -> Result<Program, ProofError> {
         let moved = self.file.finish(self.gates, site_of, gate_set)?;
         self.audit.confirm(&moved)?;
         Ok(moved)
@@ -132,7 +131,7 @@ impl<'a> Track<'a> {
 pub fn without_swaps(
     program: &Program,
     is_for_a_map: bool,
-    gate_set: &GateSet,
+    gate_set: &Basis,
 ) -> Result<(Program, Vec<u32>), ProofError> {
     let (mut file, qubits) = (Relocation::new(&program.frame)?, program.frame.qubits());
     if is_for_a_map && file.needs_one_register() {
@@ -194,14 +193,14 @@ impl Routing {
     pub(super) fn apply(
         &self,
         program: &Program,
-        gate_set: &GateSet,
+        gate_set: &Basis,
     ) -> Result<(Program, Angle), ProofError> {
         let (track, site_of, phase) = self.follow(program, gate_set)?;
         Ok((track.finish(&site_of, gate_set)?, phase))
     }
 
     /// The text of the routed file. It is not read back, so its fences may be calls that reading lowers.
-    pub fn text_of(&self, program: &Program, gate_set: &GateSet) -> Result<Vec<u8>, ProofError> {
+    pub fn text_of(&self, program: &Program, gate_set: &Basis) -> Result<Vec<u8>, ProofError> {
         let (track, site_of, _) = self.follow(program, gate_set)?;
         Ok(track.file.text(track.gates, &site_of, gate_set)?)
     }
@@ -210,7 +209,7 @@ impl Routing {
     fn follow<'a>(
         &self,
         program: &'a Program,
-        gate_set: &GateSet,
+        gate_set: &Basis,
     ) -> Result<(Track<'a>, Vec<u32>, Angle), ProofError> {
         let (qubits, sites) = (program.frame.qubits(), self.initial.len() as u32);
         let (mut site_of, mut qubit_at) = (self.initial.clone(), self.starters());

@@ -5,14 +5,15 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Angle, Coupling, Frame, GateSet, Program};
+use regraft_circuit::{Angle, Circuit, Coupling, Gates};
 use regraft_diff::root_id;
+use regraft_qasm::{Basis, Frame, Program};
 use regraft_rules::Library;
 
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
 use super::format::ProofFile;
 use super::layout::placed_by;
-use super::readers::check_read_alike;
+use super::readers::{check_defined, check_read_alike};
 use super::sites::{check_fences, check_placed, unlisted_qubits};
 use super::spelling::spelt_cost;
 use super::verify::verify_placed;
@@ -20,9 +21,9 @@ use super::{ProofError, Verified, edition_for, lowering_for};
 use crate::checker::Checker;
 
 /// An input, lowered in one way.
-pub struct Lowered {
+pub struct Lowered<G = Circuit> {
     /// Its gates and its frame.
-    pub program: Program,
+    pub program: Program<G>,
     /// `file = exp(i * phase) * circuit`.
     pub phase: Angle,
     /// The pairs of qubits that its result must keep to.
@@ -44,13 +45,13 @@ pub enum LayoutTerms {
 }
 
 /// What a file shows if one of its proofs holds.
-pub struct Accepted<'a> {
+pub struct Accepted<'a, G = Circuit> {
     /// With the phase between the two files, in place of that between their lowered circuits.
     pub verified: Verified,
     /// The proof that holds: the file, or a part of a bridge.
     pub proof: &'a [u8],
     /// The input as that proof takes it.
-    pub input: Lowered,
+    pub input: Lowered<G>,
     /// Whether kept statements have the same phases in both files. If not, no one phase is between them.
     pub has_phase: bool,
     /// Why the tool that reads the input takes the output for another program, if it does. Such an output
@@ -76,25 +77,37 @@ pub struct Refused {
 /// What a proof shows, then [`Accepted::read_alike`], and the three flags of [`Accepted`] in their order.
 type Examined = (Verified, Result<(), ProofError>, [bool; 3]);
 
-/// Checks one proof.
-fn examine(
+/// Follows a proof from the circuit that its diffs `start` from. Also returns [`Accepted::read_alike`].
+fn lead(
     checker: &Checker,
-    input: &Lowered,
-    output: &Program,
+    (start, output): (&Program<impl Gates>, &Program<impl Gates>),
+    (proof, coupling, is_early): (&[u8], Option<&Coupling>, bool),
+) -> Result<(Verified, Result<(), ProofError>), ProofError> {
+    let verified = verify_placed(checker, (start, output), proof, coupling)?;
+    Ok((verified, check_read_alike(start, output, is_early)))
+}
+
+/// Checks one proof.
+fn examine<G: Gates>(
+    checker: &Checker,
+    input: &Lowered<G>,
+    output: &Program<G>,
     proof: &[u8],
 ) -> Result<Examined, ProofError> {
     let (placed, no_frame) = (placed_by(checker, &input.program, proof)?, Frame::default());
     // The last is the frame whose kept statements may go against a direction.
     let (start, coupling, given) = match (&placed, &input.layout) {
         (None, LayoutTerms::Free(map)) if input.is_on_a_map => {
-            (&input.program, map.as_deref(), &no_frame)
+            (&input.program.frame, map.as_deref(), &no_frame)
         }
         (None, _) => (
-            &input.program,
+            &input.program.frame,
             input.coupling.as_deref(),
             &input.program.frame,
         ),
-        (Some(placed), LayoutTerms::Free(pairs)) => (&placed.program, pairs.as_deref(), &no_frame),
+        (Some(placed), LayoutTerms::Free(pairs)) => {
+            (&placed.program.frame, pairs.as_deref(), &no_frame)
+        }
         (Some(_), LayoutTerms::Kept) => return Err(ProofError::FreeLayout),
     };
     let map = coupling.filter(|_| input.is_on_a_map || placed.is_some());
@@ -102,12 +115,16 @@ fn examine(
     let is_early = ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
     let two_way = (coupling.filter(|_| map.is_none() && is_early)).map(Coupling::undirected);
     let coupling = two_way.as_ref().or(coupling);
-    let mut verified = verify_placed(checker, [start, output], proof, coupling)?;
+    let terms = (proof, coupling, is_early);
+    let (mut verified, read_alike) = match &placed {
+        None => lead(checker, (&input.program, output), terms)?,
+        Some(placed) => lead(checker, (&placed.program, output), terms)?,
+    };
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
-    let read_alike = check_read_alike(start, output, is_early);
+    let read_alike = read_alike.and(check_defined(&input.program.frame, &output.frame));
     let flags = [
-        start.frame.has_phases_of(&output.frame),
-        read_alike.is_ok() && start.frame.is_written_like(&output.frame),
+        start.has_phases_of(&output.frame),
+        read_alike.is_ok() && start.is_written_like(&output.frame),
         is_early,
     ];
     if let (LayoutTerms::Free(Some(device)), true) = (&input.layout, input.is_on_a_map) {
@@ -126,11 +143,7 @@ fn examine(
                 &lowering_for(checker.library(), proof),
                 &input.program.circuit,
             ),
-            new_pairs: new
-                .pairs()
-                .iter()
-                .filter(|it| !old.allows(it.0, it.1))
-                .count() as u64,
+            new_pairs: new.pairs_beyond(&old) as u64,
             steps: placed.steps + verified.steps,
             phase: &placed.phase + &verified.phase,
             layout: Some(placed.layout),
@@ -144,12 +157,12 @@ fn examine(
 /// each library whose gates it is lowered into, of which there are at most two.
 ///
 /// The outer error is one of reading, and means that there is no verdict.
-pub fn judge<'a, E: Send>(
+pub fn judge<'a, G: Gates + Send, E: Send>(
     library: &Arc<Library>,
     file: &'a [u8],
-    read_input: impl Fn(&Library) -> Result<Lowered, E> + Sync,
-    read_output: impl FnOnce(&GateSet) -> Result<(Program, Angle), E> + Send,
-) -> Result<Result<Accepted<'a>, Refused>, E> {
+    read_input: impl Fn(&Library) -> Result<Lowered<G>, E> + Sync,
+    read_output: impl FnOnce(&Basis) -> Result<(Program<G>, Angle), E> + Send,
+) -> Result<Result<Accepted<'a, G>, Refused>, E> {
     let library = library.listed();
     let libraries = |proof| {
         let edition = edition_for(library.clone(), proof);

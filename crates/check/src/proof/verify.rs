@@ -1,31 +1,35 @@
 //! Checks a proof file against an input and an output.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use hashbrown::HashSet;
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Angle, Circuit, Cost, Coupling, Effects, Era, Gate, Kind, Program};
+use regraft_circuit::{
+    Angle, AngleSum, Circuit, Cost, Coupling, Gate, Gates, Kind, SlicedCircuit, limits,
+};
 use regraft_diff::root_id;
-use regraft_rules::{Library, LibraryId};
+use regraft_qasm::{Era, Program};
+use regraft_rules::{Library, LibraryId, RuleIx};
 
 use super::ProofError;
-use super::allowance::{angle_bytes, work_of};
+use super::allowance::{Allowance, angle_bytes, work_of};
+use super::changes::Part;
 use super::format::{Placement, ProofFile, decode_sides, total};
 use super::layout::Layout;
-use super::lemmas::checker_for;
+use super::lemmas::{checker_for, steps_of};
 use super::measurements::MeasurementOrder;
 use super::rewrites::Rewrites;
 use super::sites::check_gates;
-use super::spelling;
+use super::{regions, spelling};
 use crate::checker::Checker;
 use crate::error::Mismatch;
 use crate::replay::Replay;
 use crate::shape::Shape;
 
-/// How many rewrites are kept ready to place, and the most gates that they may hold. Angles count as the
-/// gates that would take their memory.
+/// How many rewrites are kept ready to place. They may hold as many gates as their region, within these bounds.
+/// Angles count as the gates that would take their memory.
 const READY_REWRITES: usize = 1 << 13;
-const READY_GATES: usize = 1 << 21;
+const READY_GATES: [usize; 2] = [1 << 18, 1 << 21];
 
 /// What a valid proof shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,23 +54,50 @@ pub struct Verified {
     pub layout: Option<Layout>,
 }
 
+/// What some of a proof adds to [`Verified`].
+#[derive(Default)]
+pub(super) struct Tally {
+    pub diffs: u64,
+    pub rewrites: u64,
+    pub steps: u64,
+    pub phase: AngleSum,
+}
+
+impl Tally {
+    pub fn add(&mut self, more: &Self) {
+        self.diffs += more.diffs;
+        self.rewrites += more.rewrites;
+        self.steps += more.steps;
+        self.phase.add(&more.phase.total());
+    }
+}
+
 /// A proved rewrite in the form that placing it needs.
 struct Ready {
     number: u32,
     sides: [Circuit; 2],
     shape: Shape,
-    /// That of decoding its angles and comparing them.
+    phase: Angle,
+    /// That of decoding its angles, comparing them and adding its phase.
     work: u64,
 }
 
-/// The input, with the proof's diffs applied so far.
+/// The input or a region, with the proof's diffs applied so far.
 pub(super) struct Placer<'a> {
     pub replay: Replay,
     rewrites: &'a Rewrites<'a>,
-    /// How often each rewrite has been placed, as far as the highest so far.
-    placements: Vec<u64>,
+    /// The sum of the phases of those diffs.
+    phase: AngleSum,
+    paid_bytes: usize,
+    /// For the angles of the largest rewrite so far.
+    paid_angle_bytes: usize,
+    /// By a rewrite's number, modulo their count. The last is for one that is placed for the first time,
+    /// since most never are again.
     ready: Vec<Option<Ready>>,
+    /// Likewise, the latest that was placed.
+    seen: Vec<Option<u32>>,
     ready_gates: usize,
+    most_ready_gates: usize,
 }
 
 /// The listed library that a proof names, if it can be read.
@@ -104,59 +135,73 @@ pub fn lowering_for(library: &Arc<Library>, proof: &[u8]) -> Arc<Library> {
 /// proof's lemmas, also returns one that has.
 pub(super) fn open<'a>(
     checker: &Checker,
-    input: &Circuit,
+    input: &impl Gates,
     proof: &'a [u8],
 ) -> Result<(ProofFile<'a>, Option<Checker>), ProofError> {
     let file = ProofFile::read(proof)?;
     let own = checker_for(checker.library(), &file)?;
     let library = own.as_ref().unwrap_or(checker).library();
-    let well_formed = input
-        .gates
-        .iter()
-        .all(|gate| gate.op.kind == Kind::FENCE || library.gate_set().admits(gate));
-    if !well_formed || file.root != root_id(input, file.library) {
+    let is_known = |gate: &Gate| gate.op.kind == Kind::FENCE || library.gate_set().admits(gate);
+    let (is_named, (well_formed, copy)) = rayon::join(
+        || file.root == root_id(input, file.library),
+        || {
+            (
+                input.slices().all(|slice| slice.iter().all(is_known)),
+                file.check_input(|_| Ok(())),
+            )
+        },
+    );
+    if !(well_formed && is_named) {
         return Err(ProofError::OtherInput);
     }
-    file.check_input(|_| Ok(()))?;
+    copy?;
     Ok((file, own))
 }
 
 impl<'a> Placer<'a> {
     pub fn new(input: &Circuit, rewrites: &'a Rewrites<'a>) -> Self {
         let slots = READY_REWRITES.min(rewrites.count()).max(1);
+        let replay = Replay::new(input, 0);
         Self {
-            replay: Replay::new(input, 0),
+            paid_bytes: replay.memory_bytes(),
+            paid_angle_bytes: 0,
+            replay,
             rewrites,
-            placements: Vec::new(),
-            ready: (0..slots).map(|_| None).collect(),
+            phase: AngleSum::default(),
+            ready: (0..=slots).map(|_| None).collect(),
+            seen: vec![None; slots],
             ready_gates: 0,
+            most_ready_gates: input.gates.len().clamp(READY_GATES[0], READY_GATES[1]),
         }
     }
 
     fn make_ready(&mut self, number: u32) -> Result<usize, ProofError> {
-        let position = number as usize % self.ready.len();
-        if self.ready[position]
-            .as_ref()
-            .is_some_and(|ready| ready.number == number)
-        {
+        let (own, spare) = (number as usize % self.seen.len(), self.seen.len());
+        let holds_it = |&position: &usize| {
+            (self.ready[position].as_ref()).is_some_and(|it| it.number == number)
+        };
+        if let Some(position) = [own, spare].into_iter().find(holds_it) {
             return Ok(position);
         }
-        if self.ready_gates > READY_GATES {
+        let is_kept = self.seen[own].replace(number) == Some(number);
+        let position = if is_kept { own } else { spare };
+        if self.ready_gates > self.most_ready_gates {
             self.ready.fill_with(|| None);
             self.ready_gates = 0;
         }
-        let mut reader = Reader::new(self.rewrites.sides(number)?);
-        let sides = decode_sides(&mut reader, self.rewrites.allowed_bytes)?;
+        let ((sides, entry), allowance) = (self.rewrites.get(number)?, self.rewrites.allowance);
+        // Parts are followed side by side, and each may decode the same long angles.
+        allowance.spend_up_to(entry.angle_bytes(), &mut self.paid_angle_bytes)?;
+        let sides = decode_sides(&mut Reader::new(sides), entry.angle_bytes())?;
         let shape = Shape::of(&sides[0], &sides[1]).expect("a proved rewrite is connected");
-        let known = self.placements.len().max(number as usize + 1);
-        self.placements.resize(known, 0);
-        self.ready_gates += sides[0].gates.len() + sides[1].gates.len();
-        self.ready_gates += sides.iter().map(angle_bytes).sum::<usize>() / size_of::<Gate>();
+        let size = |it: &Circuit| it.gates.len() + angle_bytes(it) / size_of::<Gate>();
+        self.ready_gates += usize::from(is_kept) * sides.iter().map(size).sum::<usize>();
         self.ready[position] = Some(Ready {
             number,
-            work: sides.iter().map(work_of).sum(),
+            work: sides.iter().map(work_of).sum::<u64>() + entry.phase.work(),
             sides,
             shape,
+            phase: entry.phase.clone(),
         });
         Ok(position)
     }
@@ -168,16 +213,16 @@ impl<'a> Placer<'a> {
         diff: Placement,
         watch: impl FnOnce(&Replay),
     ) -> Result<(), ProofError> {
-        self.rewrites.allow_graph(&self.replay)?;
+        (self.rewrites.allowance).spend_on(&self.replay, &mut self.paid_bytes)?;
         let position = self.make_ready(diff.rewrite)?;
-        self.placements[diff.rewrite as usize] += 1;
         let Ready {
             sides: [before, after],
             shape,
+            phase,
             work,
             ..
         } = self.ready[position].as_ref().expect("it was made ready");
-        self.rewrites.budget.spend(*work)?;
+        self.rewrites.allowance.spend_work(*work)?;
         let replay = &mut self.replay;
         replay
             .find(shape, diff.anchor)
@@ -186,7 +231,7 @@ impl<'a> Placer<'a> {
             .gates
             .iter()
             .enumerate()
-            .all(|(position, gate)| *replay.op(position) == gate.op)
+            .all(|(position, gate)| replay.has_op(position, &gate.op))
         {
             return Err(ProofError::Diff {
                 number,
@@ -194,28 +239,59 @@ impl<'a> Placer<'a> {
             });
         }
         watch(replay);
+        self.phase.add(phase);
         replay.replace(shape, |position, _| after.gates[position].op.clone());
         Ok(())
     }
 }
 
-/// The pairs of qubits that share a gate, the lower first.
-fn pairs(circuit: &Circuit) -> impl Iterator<Item = (u32, u32)> {
-    let gates = circuit
-        .gates
-        .iter()
-        .filter(|gate| gate.op.kind.is_gate() && gate.arity() == 2);
-    gates.map(|gate| {
-        (
-            gate.wires[0].min(gate.wires[1]),
-            gate.wires[0].max(gate.wires[1]),
-        )
-    })
+/// The gates of `region` in one list, unless they are too many for that.
+pub(super) fn listed(region: &impl Gates) -> Result<Cow<'_, Circuit>, ProofError> {
+    let fits = region.size() <= limits::MAX_GATES;
+    fits.then(|| region.whole()).ok_or(ProofError::LargeRegion)
+}
+
+/// The graph that the diffs and the spelling of `part` make of `region`. The diffs name `rewrites`.
+pub(super) fn follow_part(
+    part: &Part,
+    region: &impl Gates,
+    rewrites: &Rewrites,
+) -> Result<(Replay, Tally), ProofError> {
+    let region = listed(region)?;
+    let (mut placer, anchors) = (Placer::new(&region, rewrites), part.anchors(&region));
+    drop(region);
+    for block in &part.diffs {
+        block.for_each(|number, diff| {
+            let anchor = anchors(diff.anchor);
+            placer.place(number, Placement { anchor, ..diff }, |_| {})
+        })?;
+    }
+    let Placer {
+        mut replay,
+        mut phase,
+        ..
+    } = placer;
+    phase.add(&spelling::replay(
+        &part.spelling,
+        rewrites,
+        &mut replay,
+        |_| {},
+    )?);
+    let tally = Tally {
+        diffs: total(&part.diffs) as u64,
+        rewrites: 0,
+        steps: total(&part.spelling) as u64,
+        phase,
+    };
+    Ok((replay, tally))
 }
 
 /// Checks the order of the measurements of an `output` that has the fences of `input`.
-pub(super) fn check_order(input: &Program, output: &Program) -> Result<(), ProofError> {
-    let effects = Effects::of(&input.frame);
+pub(super) fn check_order(
+    input: &Program<impl Gates>,
+    output: &Program<impl Gates>,
+) -> Result<(), ProofError> {
+    let effects = input.frame.effects();
     match effects.has_measurements() {
         true => MeasurementOrder::of(&input.circuit, &effects).check(&output.circuit),
         false => Ok(()),
@@ -226,13 +302,13 @@ pub(super) fn check_order(input: &Program, output: &Program) -> Result<(), Proof
 /// their measurements are in one order if the proof's version promises that.
 pub fn verify(
     checker: &Checker,
-    input: &Program,
-    output: &Program,
+    input: &Program<impl Gates>,
+    output: &Program<impl Gates>,
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     refuse_a_layout(proof)?;
-    verify_placed(checker, [input, output], proof, coupling)
+    verify_placed(checker, (input, output), proof, coupling)
 }
 
 /// Only [`judge`](super::judge) follows a layout.
@@ -243,14 +319,14 @@ pub(super) fn refuse_a_layout(proof: &[u8]) -> Result<(), ProofError> {
 /// As [`verify`], for the `input` that the proof's layout has made, if it has one.
 pub(super) fn verify_placed(
     checker: &Checker,
-    [input, output]: [&Program; 2],
+    (input, output): (&Program<impl Gates>, &Program<impl Gates>),
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     if !input.frame.matches(&output.frame) {
         return Err(ProofError::Frame);
     }
-    let circuits = [&input.circuit, &output.circuit];
+    let circuits = (&input.circuit, &output.circuit);
     let verified = replay(checker, circuits, (proof, proof.len()), coupling)?;
     match check_order(input, output) {
         Err(error) if ProofFile::read(proof)?.orders_measurements => Err(error),
@@ -265,45 +341,65 @@ pub(super) fn verify_placed(
 /// `output` keeps to `coupling`. Every gate's wires must be in range.
 pub fn verify_circuits(
     checker: &Checker,
-    input: &Circuit,
-    output: &Circuit,
+    input: &impl Gates,
+    output: &impl Gates,
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     refuse_a_layout(proof)?;
-    replay(checker, [input, output], (proof, proof.len()), coupling)
+    replay(checker, (input, output), (proof, proof.len()), coupling)
 }
 
 /// The limits are those of a proof of `packed_bytes`.
 pub(super) fn replay(
     checker: &Checker,
-    [input, output]: [&Circuit; 2],
+    (input, output): (&impl Gates, &impl Gates),
     (proof, packed_bytes): (&[u8], usize),
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     let (file, own) = open(checker, input, proof)?;
     let checker = own.as_ref().unwrap_or(checker);
-    let rewrites = Rewrites::new(checker, input, &file, packed_bytes);
-    let (placements, spelling_phase) = rewrites.prove_during(|| {
-        let mut placer = Placer::new(input, &rewrites);
-        for block in &file.diffs {
-            block.for_each(|number, diff| placer.place(number, diff, |_| {}))?;
+    let (library, allowance) = (checker.library(), Allowance::new(packed_bytes, input));
+    let (rewrites, uncut) = (Rewrites::new(checker, &file, &allowance), file.uncut());
+    // A huge circuit that comes back unchanged needs no graph.
+    let is_huge_and_unchanged = input.size() > SlicedCircuit::MAX_LISTED_GATES
+        && uncut.diffs.len() + uncut.spelling.len() == 0;
+    let follow = || {
+        if !file.changes.is_empty() || is_huge_and_unchanged {
+            let (row, tally) = regions::follow(&file, &rewrites, input.to_sliced())?;
+            regions::compare_regions(row, output.to_sliced()).map_err(ProofError::Output)?;
+            return Ok(tally);
         }
-        let phase = spelling::replay(checker, (&file, &rewrites), &mut placer.replay)?;
-        placer.replay.compare(output).map_err(ProofError::Output)?;
-        Ok((placer.placements, phase))
-    })?;
-    let gate_set = checker.library().gate_set();
+        let (graph, tally) = follow_part(&uncut, input, &rewrites)?;
+        graph.compare(output).map_err(ProofError::Output)?;
+        Ok(tally)
+    };
+    let gate_set = library.gate_set();
+    let measure = || {
+        rayon::join(
+            || {
+                (
+                    spelling::spelt_cost(library, input),
+                    Coupling::of_circuit(input),
+                )
+            },
+            || (gate_set.cost_of(output), Coupling::of_circuit(output)),
+        )
+    };
+    let (tally, ((before, old_pairs), (after, pairs))) =
+        rayon::join(|| rewrites.prove_during(follow), measure);
+    let mut tally = tally?;
+    tally.add(&rewrites.tally());
     coupling.map_or(Ok(()), |it| check_gates(it, output, gate_set))?;
-    let mut seen: HashSet<_> = pairs(input).collect();
+    let lemmas = (library.listed_rules().len()..library.rules().len()).map(|at| RuleIx(at as u32));
     Ok(Verified {
-        before: spelling::spelt_cost(checker.library(), input),
-        after: gate_set.cost_of(output),
-        diffs: total(&file.diffs) as u64,
-        rewrites: rewrites.count() as u64,
-        steps: rewrites.steps() + total(&file.spelling) as u64,
-        new_pairs: pairs(output).filter(|&pair| seen.insert(pair)).count() as u64,
-        phase: &rewrites.phase(&placements) + &spelling_phase,
+        before,
+        after,
+        diffs: tally.diffs,
+        rewrites: tally.rewrites,
+        steps: tally.steps + steps_of(library, lemmas),
+        new_pairs: pairs.pairs_beyond(&old_pairs) as u64,
+        phase: tally.phase.total(),
         reorders_measurements: false,
         layout: None,
     })

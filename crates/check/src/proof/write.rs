@@ -27,7 +27,6 @@ use crate::shelf::Shelf;
 const BLOCK_BYTES: usize = 3 << 20;
 /// How much of a ledger's own rewrites is decoded at once.
 const DECODED_BYTES: usize = 32 * BLOCK_BYTES;
-const DIFF_BLOCK_DIFFS: usize = 1 << 17;
 
 /// Writes a proof that the graph of `chosen` equals the ledger's root. Equal ledgers and sets give
 /// equal bytes. Failures of `out` are reported like those of the shelf.
@@ -37,6 +36,17 @@ pub fn write_proof<S: Shelf>(
     out: impl Write,
 ) -> Result<Summary, CheckError> {
     Draft::new(ledger.library().clone(), ledger.root_id()).finish(ledger, chosen, out)
+}
+
+/// Like [`write_proof`], with a copy of the root.
+pub fn write_proof_with_input<S: Shelf>(
+    ledger: &Ledger<S>,
+    chosen: &Chosen,
+    out: impl Write,
+) -> Result<Summary, CheckError> {
+    let mut draft = Draft::new(ledger.library().clone(), ledger.root_id());
+    draft.copy_input(ledger.root())?;
+    draft.finish(ledger, chosen, out)
 }
 
 /// The proof that is just these `steps` on the whole of `circuit`. They are not checked.
@@ -58,6 +68,8 @@ pub fn prove_steps(
 /// region, and each rewrite is written once. After an error the draft is of no further use.
 #[derive(Clone)]
 pub struct Draft {
+    /// If set, [`Draft::spell`] puts the commuting gates of a circuit with more two-qubit depth in a shallow order.
+    pub shallow_enough: Option<u64>,
     /// With the order of their arrival.
     waiting: HashMap<RewriteId, (usize, Arc<Rewrite>)>,
     arrivals: usize,
@@ -72,6 +84,7 @@ pub struct Draft {
 struct Written {
     library: Arc<Library>,
     input: DiffId,
+    version: u64,
     /// The blocks of a copy of the input, until they are written.
     copy: Vec<u8>,
     bytes: u64,
@@ -88,6 +101,7 @@ impl Draft {
     /// For the input whose root ID is `input`.
     pub fn new(library: Arc<Library>, input: DiffId) -> Self {
         Self {
+            shallow_enough: None,
             waiting: HashMap::new(),
             arrivals: 0,
             waiting_bytes: 0,
@@ -96,6 +110,7 @@ impl Draft {
             written: Written {
                 library,
                 input,
+                version: format::VERSION_WITHOUT_CUTS,
                 copy: Vec::new(),
                 bytes: 0,
                 steps: 0,
@@ -106,6 +121,14 @@ impl Draft {
         }
     }
 
+    /// Lets the proof have cuts and parts, unless some of it has been written: its header must say so. Without
+    /// them, all its diffs are written as those of the whole input.
+    pub fn allow_cuts(&mut self) {
+        if self.written.bytes == 0 {
+            self.written.version = format::VERSION_WITH_CUTS;
+        }
+    }
+
     /// Says that its input is what this `block` of layout makes of the user's.
     pub fn set_layout(&mut self, block: &Arc<[u8]>) {
         self.layout = block.clone();
@@ -113,8 +136,8 @@ impl Draft {
 
     /// Gives the proof a copy of its `input`, by which a later job can carry the diffs to another.
     pub fn copy_input(&mut self, input: &Circuit) -> io::Result<()> {
-        self.written.copy = super::input::pack_input(input)?;
-        Ok(())
+        self.written.copy.clear();
+        super::input::write_input(input, &mut self.written.copy)
     }
 
     /// Takes a rewrite that is new to a ledger, which then needs only its outline.
@@ -186,14 +209,19 @@ impl Draft {
     ) -> io::Result<Option<Circuit>> {
         let written = &mut self.written;
         let is_lowered = written.library.is_lowered_for_search();
-        if !is_lowered && directions.is_empty() {
+        if !is_lowered && directions.is_empty() && self.shallow_enough.is_none() {
             return Ok(None);
         }
         let circuit = circuit();
-        if !is_lowered && directions.first_against(&circuit).is_none() {
+        let spells = is_lowered || directions.first_against(&circuit).is_some();
+        let reorders = self
+            .shallow_enough
+            .is_some_and(|it| regraft_circuit::Gates::depths(&circuit)[1] > it);
+        let spelt = (spells || reorders)
+            .then(|| spell(checker, &circuit, spells.then_some(directions), reorders));
+        let Some(spelt) = spelt.transpose()?.filter(|it| spells || it.steps > 0) else {
             return Ok(Some(circuit));
-        }
-        let spelt = spell(checker, &circuit, directions)?;
+        };
         written.rewrites(&[], &mut out)?;
         written.emit(&spelt.blocks, &mut out)?;
         written.used.extend(spelt.used);
@@ -218,10 +246,9 @@ impl Draft {
 
     /// Writes the diffs, which this draft must have placed, and the proof's end.
     pub fn end(mut self, spliced: Spliced, mut out: impl Write) -> Result<Summary, CheckError> {
-        let (diffs, written) = (spliced.diffs, &mut self.written);
+        let (diffs, written) = (&spliced.diffs, &mut self.written);
         written.rewrites(&[], &mut out)?;
-        let blocks = diffs.par_chunks(DIFF_BLOCK_DIFFS).map(format::pack_diffs);
-        for block in blocks.collect::<io::Result<Vec<_>>>()? {
+        for block in spliced.blocks(written.version == format::VERSION_WITH_CUTS)? {
             written.emit(&block, &mut out)?;
         }
         let (lemmas, steps) = Lemmas::pack(&written.library, written.used.drain())?;
@@ -266,7 +293,7 @@ impl Written {
     fn rewrites(&mut self, rewrites: &[Arc<Rewrite>], out: &mut impl Write) -> io::Result<()> {
         let library = &self.library.clone();
         if self.bytes == 0 {
-            self.emit(&format::header(library, self.input), out)?;
+            self.emit(&format::header(self.version, library.id(), self.input), out)?;
         }
         let copy = std::mem::take(&mut self.copy);
         self.emit(&copy, out)?;

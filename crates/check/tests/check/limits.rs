@@ -1,8 +1,9 @@
 //! Short proofs that would take any amount of memory or time.
 
 use regraft_check::{Checker, Invalid};
-use regraft_circuit::{Angle, Circuit, Gate, Op};
+use regraft_circuit::{Circuit, Gate, Op};
 use regraft_diff::{MAX_REWRITE_STEPS, Rewrite, Step};
+use regraft_qasm::read_angle;
 use regraft_rules::{RuleIx, sample};
 
 /// Checks a rewrite of one `rz(angle)` whose steps all apply `rule`, each at the last gate made.
@@ -12,7 +13,7 @@ fn apply_again_and_again(rule: &str, angle: &str, steps: usize) -> Invalid {
     let rz = library.gate_set().kind("rz").unwrap();
     let side = Circuit {
         wires: 1,
-        gates: vec![Gate::one(Op::new(rz, angle.parse::<Angle>().unwrap()), 0)],
+        gates: vec![Gate::one(Op::new(rz, read_angle(angle).unwrap()), 0)],
     };
     let step = |number| Step {
         rule: RuleIx(0),

@@ -11,3 +11,4 @@ mod released;
 mod rewrites;
 mod selections;
 mod setting;
+mod slices;

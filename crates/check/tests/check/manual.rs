@@ -1,11 +1,12 @@
-//! The worked examples of `docs/proofs.md`, against what the program writes and reads.
+//! The worked examples of `docs/proof-format.md`, against what the program writes and reads.
 
+use regraft_circuit::Angle;
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Angle, GateSet, read_qasm};
+use regraft_qasm::{Basis, read_angle, read_qasm};
 
 /// The two quoted cells of each row of the table whose head starts with `head`.
 fn examples(head: &str) -> Vec<(&'static str, Vec<u8>)> {
-    let page = include_str!("../../../../docs/proofs.md").lines();
+    let page = include_str!("../../../../docs/proof-format.md").lines();
     let rows = page.skip_while(|line| !line.starts_with(head)).skip(2);
     let example = |row: &'static str| {
         let cells = Vec::from_iter(row.split('`'));
@@ -20,7 +21,7 @@ fn angles_have_the_bytes_that_the_manual_gives() {
     let examples = examples("| Angle | Bytes |");
     assert!(examples.len() >= 6);
     for (text, bytes) in examples {
-        let (angle, mut written) = (text.parse::<Angle>().unwrap(), Vec::new());
+        let (angle, mut written) = (read_angle(text).unwrap(), Vec::new());
         angle.encode(&mut written);
         assert_eq!(written, bytes, "{text}");
         assert_eq!(Angle::decode(&mut Reader::new(&bytes)), Ok(angle));
@@ -34,7 +35,7 @@ fn circuits_and_fences_have_the_bytes_that_the_manual_gives() {
     for (body, bytes) in examples {
         let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; {body}");
         let mut written = Vec::new();
-        let program = read_qasm(text.as_bytes(), &GateSet::nam()).unwrap();
+        let program = read_qasm(text.as_bytes(), &Basis::nam()).unwrap();
         program.circuit.encode(&mut written);
         assert_eq!(written, bytes, "{body}");
     }

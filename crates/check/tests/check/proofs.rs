@@ -1,4 +1,4 @@
-//! Proof files: forged ones, written from `docs/proofs.md` alone, and damaged real ones.
+//! Proof files: forged ones, written from `docs/proof-format.md` alone, and damaged real ones.
 
 mod allowance;
 

@@ -307,6 +307,7 @@ fn regions_that_are_cut_anew_have_one_proof() {
         let input = Arc::new(random_circuit(rng));
         let (library, wires) = (CHECKER.library(), input.wires);
         let mut draft = Draft::new(library.clone(), root_id(&input, library.id()));
+        draft.allow_cuts();
         let (mut spliced, mut proof) = (Spliced::new(&input, library.gate_set()), Vec::new());
         let mut parts = vec![Numbered::input(input.clone())];
         let joined = |parts: &[Numbered]| {

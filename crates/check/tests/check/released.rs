@@ -1,7 +1,7 @@
 //! A proof that the first release wrote, with the tests' own library. These files never change.
 
 use regraft_check::verify;
-use regraft_circuit::read_qasm;
+use regraft_qasm::read_qasm;
 
 use crate::setting::{CHECKER, gate_set};
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use regraft_check::{Checker, Difference, Invalid, Mismatch};
 use regraft_circuit::{Angle, Circuit, Gate, Kind, Op};
 use regraft_diff::{Rewrite, Step};
+use regraft_qasm::read_angle;
 use regraft_rules::{RuleIx, sample};
 
 use crate::setting::*;
@@ -219,7 +220,7 @@ fn a_variable_that_stands_twice_on_the_left_must_agree_with_itself() {
 #[test]
 fn angles_that_only_round_or_hash_alike_are_not_equal() {
     let rz = |angle: &Angle| Gate::one(Op::new(gate_set().kind("rz").unwrap(), angle.clone()), 0);
-    let [a, b] = ["0.3", "sqrt(2)"].map(|text| text.parse::<Angle>().unwrap());
+    let [a, b] = ["0.3", "sqrt(2)"].map(|text| read_angle(text).unwrap());
     let sum = &a + &b;
     let check = |merged: &Angle| {
         let (before, after) = ([rz(&a), rz(&b)], [rz(merged)]);
@@ -230,8 +231,8 @@ fn angles_that_only_round_or_hash_alike_are_not_equal() {
     assert_eq!(check(&sum), Ok(()));
     for other in [
         Angle::from_turns(sum.shadow()),
-        sum.radians().to_string().parse().unwrap(),
-        &sum + &"1e-400".parse().unwrap(),
+        read_angle(&sum.radians().to_string()).unwrap(),
+        &sum + &read_angle("1e-400").unwrap(),
     ] {
         assert_eq!(check(&other), Err(Invalid::Result(Difference::Gate(0))));
     }

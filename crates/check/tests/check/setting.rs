@@ -3,8 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use regraft_check::{CheckError, Checker, Chosen, Invalid, Ledger, MemoryShelf};
-use regraft_circuit::{Angle, Circuit, Cost, Gate, GateSet, NO_WIRE, Op};
+use regraft_circuit::{Angle, Circuit, Cost, Gate, NO_WIRE, Op};
 use regraft_diff::{DiffId, GateId, Placed, Rewrite, Selection, Step};
+use regraft_qasm::Basis;
 use regraft_rules::{RuleIx, sample};
 
 pub const RULES: &str = "\
@@ -39,7 +40,7 @@ pub const CYCLE_TRAP: &str = "cx 0 1; cx 2 3; h 1; h 3; cx 2 1; cx 0 3";
 pub static CHECKER: LazyLock<Arc<Checker>> =
     LazyLock::new(|| Arc::new(Checker::new(sample::library(RULES))));
 
-pub fn gate_set() -> &'static GateSet {
+pub fn gate_set() -> &'static Basis {
     CHECKER.library().gate_set()
 }
 

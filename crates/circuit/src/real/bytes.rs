@@ -1,20 +1,16 @@
 //! The one byte encoding of an exact number.
 
-use super::formula::MAX_DEPTH;
-use super::{Atom, Function, Rational, Real};
+use super::number::{Atom, Function, MAX_DEPTH, Real};
+use super::rational::{NOT_CANONICAL, Rational};
 use crate::codec::{DecodeError, Reader, put_bytes, put_varint};
-use crate::qasm::is_identifier;
 
 const PI: u8 = 0;
 const SYMBOL: u8 = 1;
 const PARAMETER: u8 = 2;
 const FIRST_FUNCTION: u8 = 3;
 
-pub(super) const NOT_CANONICAL: DecodeError =
-    DecodeError::Invalid("a number that is not in its simplest form");
-
 impl Real {
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         self.rational.encode(out);
         put_varint(out, self.terms.len() as u64);
         for (atom, coefficient) in &self.terms {
@@ -24,7 +20,7 @@ impl Real {
     }
 
     /// Reads a number that has no parameter of a gate definition in it.
-    pub fn decode(reader: &mut Reader) -> Result<Real, DecodeError> {
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Real, DecodeError> {
         read_real(reader, MAX_DEPTH)
     }
 }
@@ -93,4 +89,10 @@ fn read_atom(reader: &mut Reader, depth_left: u32) -> Result<Atom, DecodeError> 
         }
         _ => Err(NOT_CANONICAL),
     }
+}
+
+/// Whether `name` has only letters, digits, `_` and characters outside ASCII, and no digit first.
+fn is_identifier(name: &str) -> bool {
+    let is_letter = |it: char| it.is_ascii_alphabetic() || it == '_' || !it.is_ascii();
+    name.starts_with(is_letter) && name.chars().all(|it| is_letter(it) || it.is_ascii_digit())
 }

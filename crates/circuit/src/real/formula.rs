@@ -5,46 +5,14 @@ use std::sync::Arc;
 use dashu_base::BitTest;
 use dashu_ratio::RBig;
 
-use super::{Atom, MAX_BITS, Rational, Real, RealError};
+use super::number::{Atom, Formula, Function, MAX_DEPTH, MAX_WEIGHT, Real, RealError};
+use super::rational::{MAX_BITS, Rational};
+use super::sum::RealSum;
 
-/// The most formulas inside one another.
-pub(super) const MAX_DEPTH: u32 = 24;
-/// The most terms in a formula, written out.
-pub(super) const MAX_WEIGHT: usize = 1000;
 /// Whole powers up to this one are written as products.
 const MAX_REPEATED_FACTORS: usize = 16;
 
-/// What a formula computes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Function {
-    Product,
-    Quotient,
-    Power,
-    Sin,
-    Cos,
-    Tan,
-    Exp,
-    Ln,
-    Sqrt,
-    Arcsin,
-    Arccos,
-    Arctan,
-    Abs,
-}
-
 impl Function {
-    /// Every function, in the order of its code in the byte encoding.
-    pub(super) const ALL: [Function; 13] = {
-        use Function::*;
-        [
-            Product, Quotient, Power, Sin, Cos, Tan, Exp, Ln, Sqrt, Arcsin, Arccos, Arctan, Abs,
-        ]
-    };
-
-    pub(super) fn arity(self) -> usize {
-        if self <= Function::Power { 2 } else { 1 }
-    }
-
     /// The function applied to [`Function::arity`] operands.
     pub fn apply(self, operands: &[Real]) -> Result<Real, RealError> {
         let exact = match (self, operands) {
@@ -59,15 +27,6 @@ impl Function {
             None => Ok(Atom::Formula(Arc::new(Formula::new(self, operands)?)).into()),
         }
     }
-}
-
-/// A function with its operands.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Formula {
-    pub(super) function: Function,
-    pub(super) operands: Box<[Real]>,
-    depth: u32,
-    weight: usize,
 }
 
 impl Formula {
@@ -95,11 +54,7 @@ impl Formula {
         Ok(formula)
     }
 
-    pub(super) fn is_constant(&self) -> bool {
-        self.operands.iter().all(Real::is_constant)
-    }
-
-    pub(super) fn substitute(&self, arguments: &[Real]) -> Result<Real, RealError> {
+    fn substitute(&self, arguments: &[Real]) -> Result<Real, RealError> {
         let operands = self
             .operands
             .iter()
@@ -107,25 +62,32 @@ impl Formula {
         self.function
             .apply(&operands.collect::<Result<Vec<_>, _>>()?)
     }
+}
 
-    pub(super) fn approximate(&self) -> f64 {
-        let x = self.operands[0].approximate();
-        let y = || self.operands[1].approximate();
-        match self.function {
-            Function::Product => x * y(),
-            Function::Quotient => x / y(),
-            Function::Power => x.powf(y()),
-            Function::Sin => x.sin(),
-            Function::Cos => x.cos(),
-            Function::Tan => x.tan(),
-            Function::Exp => x.exp(),
-            Function::Ln => x.ln(),
-            Function::Sqrt => x.sqrt(),
-            Function::Arcsin => x.asin(),
-            Function::Arccos => x.acos(),
-            Function::Arctan => x.atan(),
-            Function::Abs => x.abs(),
+impl Real {
+    /// The value with `arguments` in place of the parameters.
+    pub fn substitute(&self, arguments: &[Real]) -> Result<Real, RealError> {
+        self.substitute_freely(arguments)?.bounded()
+    }
+
+    /// As [`Real::substitute`], with no limit on bits: for a phase, which no file has to hold.
+    pub fn substitute_freely(&self, arguments: &[Real]) -> Result<Real, RealError> {
+        let term = |(atom, coefficient): &(Atom, Rational)| {
+            Ok(match atom {
+                Atom::Parameter(position) => arguments[*position as usize].scaled(coefficient),
+                Atom::Formula(formula) => formula.substitute(arguments)?.scaled(coefficient),
+                _ => Real::from_parts(Rational::ZERO, [(atom.clone(), coefficient.clone())]),
+            })
+        };
+        if let ([only], true) = (self.terms(), self.rational.is_zero()) {
+            return term(only);
         }
+        let mut sum = RealSum::default();
+        sum.add(&self.rational.clone().into());
+        for each in &self.terms {
+            sum.add(&term(each)?);
+        }
+        Ok(sum.total())
     }
 }
 

@@ -6,8 +6,13 @@ use dashu_base::{BitTest, Inverse, Sign, UnsignedAbs};
 use dashu_int::{IBig, UBig};
 use dashu_ratio::RBig;
 
-use super::MAX_BITS;
 use crate::codec::{DecodeError, Reader, put_bytes, put_signed, put_varint};
+
+/// The most bits in a numerator or a denominator.
+pub const MAX_BITS: usize = 1 << 15;
+
+pub(super) const NOT_CANONICAL: DecodeError =
+    DecodeError::Invalid("a number that is not in its simplest form");
 
 /// The largest size of an exponent in the short form.
 const MAX_EXPONENT: u64 = 1100;
@@ -16,7 +21,7 @@ const MAX_SHORT_BITS: usize = 128 + 4 * MAX_EXPONENT as usize;
 
 /// A rational number, with one representation. The order is arbitrary, not that of size.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Rational(Form);
+pub struct Rational(Form);
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Form {
@@ -40,7 +45,9 @@ struct Factors {
 }
 
 impl Rational {
+    /// 0.
     pub const ZERO: Rational = Rational::unit(0);
+    /// 1.
     pub const ONE: Rational = Rational::unit(1);
 
     const fn unit(unit: i128) -> Rational {
@@ -108,7 +115,7 @@ impl Rational {
         }
     }
 
-    pub fn to_big(&self) -> RBig {
+    pub(crate) fn to_big(&self) -> RBig {
         match &self.0 {
             Form::Short { .. } => self.factors().into_big(),
             Form::Long(big) => (**big).clone(),
@@ -172,11 +179,13 @@ impl Rational {
         Some(odd.unbounded_shl((twos + 63) as u32))
     }
 
+    /// Whether it is zero.
     #[inline]
     pub fn is_zero(&self) -> bool {
         matches!(self.as_short(), Some((0, ..)))
     }
 
+    /// Whether it is below zero.
     pub fn is_negative(&self) -> bool {
         self.as_short().map_or_else(
             || self.to_big().sign() == Sign::Negative,
@@ -184,6 +193,7 @@ impl Rational {
         )
     }
 
+    /// Whether it is an integer.
     pub fn is_whole(&self) -> bool {
         self.magnitude().1.is_one()
     }
@@ -207,7 +217,7 @@ impl Rational {
     }
 
     #[inline]
-    pub fn negated(&self) -> Rational {
+    pub(crate) fn negated(&self) -> Rational {
         self * &Rational::unit(-1)
     }
 
@@ -244,11 +254,11 @@ impl Rational {
         self.as_short().is_none()
     }
 
-    pub fn approximate(&self) -> f64 {
+    pub(crate) fn approximate(&self) -> f64 {
         self.to_big().to_f64().value()
     }
 
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         let sign = u64::from(self.is_negative());
         match self.as_short() {
             Some((0, ..)) => out.push(ZERO_HEAD),
@@ -269,7 +279,7 @@ impl Rational {
     }
 
     /// Reads what [`Rational::encode`] wrote, and no other spelling of the number.
-    pub fn decode(reader: &mut Reader) -> Result<Rational, DecodeError> {
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Rational, DecodeError> {
         let head = reader.byte()?;
         let number = match head & !1 {
             _ if head == ZERO_HEAD => Some(Rational::ZERO),
@@ -281,7 +291,7 @@ impl Rational {
                 reader.signed()?,
             ),
         };
-        let number = number.ok_or(super::bytes::NOT_CANONICAL)?;
+        let number = number.ok_or(NOT_CANONICAL)?;
         Ok(if head & 1 == 0 {
             number
         } else {

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use super::{Atom, Rational, Real};
+use super::number::{Atom, Real};
+use super::rational::Rational;
 
 /// A running sum. Adding to it does not slow down as terms pile up.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct RealSum {
+pub struct RealSum {
     rational: Rational,
     /// With no zero coefficient.
     terms: BTreeMap<Atom, Rational>,
@@ -33,10 +34,13 @@ impl RealSum {
         fits
     }
 
+    /// The number of atoms.
+    #[inline]
     pub fn terms(&self) -> usize {
         self.terms.len()
     }
 
+    /// The sum of all that was added.
     pub fn total(self) -> Real {
         Real::from_parts(self.rational, self.terms)
     }

@@ -7,8 +7,8 @@ use dashu_base::BitTest;
 use dashu_int::{IBig, UBig};
 use dashu_ratio::RBig;
 
-use super::{Atom, Formula, Function, MAX_BITS, Rational, Real, RealError};
-use crate::Version;
+use super::number::{Atom, Formula, Function, Real, RealError};
+use super::rational::{MAX_BITS, Rational};
 
 /// How close, as a share of its size, a decimal must be to a simple multiple of π to be read as it.
 const CLOSENESS: f64 = 1e-15;
@@ -36,33 +36,13 @@ impl Real {
         Real::from(exact_decimal(text).ok_or(RealError::TooManyBits)?).bounded()
     }
 
-    /// The number as an expression of that version of OpenQASM.
-    pub fn text(&self, version: Version) -> impl Display {
-        let (pi, euler) = ("pi", "euler");
-        fmt::from_fn(move |f| write_sum(f, self, Style { version, pi, euler }))
-    }
-
-    /// The same number, as the most readers understand it.
-    ///
-    /// PyZX takes any expression with `pi` to be in half turns, so that `pi/2+0.3` is 0.8π. Such a number
-    /// has the float that readers put for `pi`, which [reads back](Real::from_literal) as π itself.
-    /// PennyLane has `ℇ` and no `euler`.
-    pub fn portable_text(&self, version: Version) -> impl Display {
-        let is_multiple = self.rational.is_zero() && matches!(self.terms(), [(Atom::Pi, _)]);
-        let is_misread = !is_multiple && self.is_arithmetic();
-        let (pi, euler) = (
-            if is_misread {
-                "3.141592653589793"
-            } else {
-                "pi"
-            },
-            "ℇ",
-        );
-        fmt::from_fn(move |f| write_sum(f, self, Style { version, pi, euler }))
+    /// The number as an expression.
+    pub fn text(&self, style: Notation) -> impl Display {
+        fmt::from_fn(move |f| write_sum(f, self, style))
     }
 
     /// Whether its text has only numbers, π and the four operations.
-    fn is_arithmetic(&self) -> bool {
+    pub fn is_arithmetic(&self) -> bool {
         self.terms.iter().all(|(atom, _)| match atom {
             Atom::Pi => true,
             Atom::Formula(formula) => {
@@ -74,48 +54,45 @@ impl Real {
     }
 }
 
-/// The language of an expression, and its words for the two constants.
+/// The words and signs of an expression.
 #[derive(Clone, Copy)]
-struct Style {
-    version: Version,
-    pi: &'static str,
-    euler: &'static str,
+pub struct Notation {
+    /// What stands for π.
+    pub pi: &'static str,
+    /// What stands for e, if not `exp(1.0)`.
+    pub euler: Option<&'static str>,
+    /// As [`Function::spelling`].
+    pub spelling: fn(Function) -> &'static str,
+}
+
+impl Notation {
+    /// That in which an angle is displayed.
+    pub const PLAIN: Self = Self {
+        pi: "pi",
+        euler: None,
+        spelling: Function::spelling,
+    };
 }
 
 impl Function {
     /// The name of a function of one operand, or the sign between two.
-    pub fn spelling(self, version: Version) -> &'static str {
-        match (self, version) {
-            (Function::Product, _) => "*",
-            (Function::Quotient, _) => "/",
-            (Function::Power, Version::Two) => "^",
-            (Function::Power, Version::Three) => "**",
-            (Function::Sin, _) => "sin",
-            (Function::Cos, _) => "cos",
-            (Function::Tan, _) => "tan",
-            (Function::Exp, _) => "exp",
-            (Function::Ln, Version::Two) => "ln",
-            (Function::Ln, Version::Three) => "log",
-            (Function::Sqrt, _) => "sqrt",
-            (Function::Abs, _) => "abs",
-            (Function::Arcsin, Version::Two) => "asin",
-            (Function::Arccos, Version::Two) => "acos",
-            (Function::Arctan, Version::Two) => "atan",
-            (Function::Arcsin, Version::Three) => "arcsin",
-            (Function::Arccos, Version::Three) => "arccos",
-            (Function::Arctan, Version::Three) => "arctan",
+    #[inline]
+    pub fn spelling(self) -> &'static str {
+        match self {
+            Function::Product => "*",
+            Function::Quotient => "/",
+            Function::Power => "^",
+            Function::Sin => "sin",
+            Function::Cos => "cos",
+            Function::Tan => "tan",
+            Function::Exp => "exp",
+            Function::Ln => "ln",
+            Function::Sqrt => "sqrt",
+            Function::Abs => "abs",
+            Function::Arcsin => "asin",
+            Function::Arccos => "acos",
+            Function::Arctan => "atan",
         }
-    }
-
-    /// The function of one operand that either version calls `name`.
-    pub fn named(name: &str) -> Option<Function> {
-        let spells = |function: &Function| {
-            function.spelling(Version::Two) == name || function.spelling(Version::Three) == name
-        };
-        Function::ALL
-            .into_iter()
-            .filter(|function| function.arity() == 1)
-            .find(spells)
     }
 }
 
@@ -166,7 +143,7 @@ fn exact_decimal(text: &str) -> Option<Rational> {
     )
 }
 
-fn write_sum(f: &mut Formatter, real: &Real, style: Style) -> fmt::Result {
+fn write_sum(f: &mut Formatter, real: &Real, style: Notation) -> fmt::Result {
     let sign = |number: &Rational, first| match (number.is_negative(), first) {
         (true, _) => "-",
         (false, true) => "",
@@ -184,7 +161,7 @@ fn write_sum(f: &mut Formatter, real: &Real, style: Style) -> fmt::Result {
 }
 
 /// Writes a term without its sign.
-fn write_term(f: &mut Formatter, atom: &Atom, factor: &Rational, style: Style) -> fmt::Result {
+fn write_term(f: &mut Formatter, atom: &Atom, factor: &Rational, style: Notation) -> fmt::Result {
     let atom = fmt::from_fn(|f| match atom {
         Atom::Pi => f.write_str(style.pi),
         Atom::Symbol(name) => f.write_str(name),
@@ -212,16 +189,15 @@ fn write_term(f: &mut Formatter, atom: &Atom, factor: &Rational, style: Style) -
     Ok(())
 }
 
-fn write_formula(f: &mut Formatter, formula: &Formula, style: Style) -> fmt::Result {
-    let name = formula.function.spelling(style.version);
+fn write_formula(f: &mut Formatter, formula: &Formula, style: Notation) -> fmt::Result {
+    let name = (style.spelling)(formula.function);
     let operand =
         |position: usize| fmt::from_fn(move |f| write_sum(f, &formula.operands[position], style));
     let is_euler = formula.function == Function::Exp
         && formula.operands[0].as_rational() == Some(&Rational::ONE);
-    match formula.function.arity() {
-        // Qiskit's reader of OpenQASM 3 has the constant and no functions.
-        1 if is_euler && style.version == Version::Three => f.write_str(style.euler),
-        1 => write!(f, "{name}({})", operand(0)),
+    match (formula.function.arity(), style.euler) {
+        (_, Some(euler)) if is_euler => f.write_str(euler),
+        (1, _) => write!(f, "{name}({})", operand(0)),
         _ => write!(f, "(({}){name}({}))", operand(0), operand(1)),
     }
 }

@@ -9,7 +9,7 @@ use super::qubit::{Qubit, couple, couple_by};
 use super::signs::ancillas;
 use super::steps::{Step, each_step};
 use crate::simulate::matrix;
-use crate::{Circuit, Effect, Effects, Gate, GateSet, NonClifford};
+use crate::{Effect, Effects, Gate, GateSet, Gates, NonClifford};
 
 /// A compiler spells any block in so many two-qubit gates. A longer one with a rotation inside is not
 /// fused: the powers of phase estimation may add up to a Clifford gate.
@@ -60,7 +60,7 @@ struct Blocks<'a> {
 ///
 /// A reset is no sign here: in a routed circuit that resets every qubit first, it would hold many swaps.
 pub(super) fn extraction_by_blocks(
-    circuit: &Circuit,
+    circuit: &impl Gates,
     gates: &GateSet,
     effects: &Effects,
     stretches: Stretches,
@@ -75,16 +75,16 @@ pub(super) fn extraction_by_blocks(
         stretches,
         follows_swaps,
         swaps: Vec::new(),
-        wires: (0..circuit.wires).map(wire).collect(),
-        qubits: vec![Qubit::default(); circuit.wires as usize],
-        positions: vec![Positions::default(); circuit.wires as usize],
+        wires: (0..circuit.width()).map(wire).collect(),
+        qubits: vec![Qubit::default(); circuit.width() as usize],
+        positions: vec![Positions::default(); circuit.width() as usize],
     };
     each_step(circuit, effects, |step| match step {
         _ if blocks.stretches == (Stretches::OneEach { left: 0 }) => {}
         Step::Gate(position, rest) => blocks.add(position, &rest[0]),
         Step::Statement(wire, effect) => blocks.undergo(wire, effect),
     });
-    (0..circuit.wires).for_each(|wire| blocks.close(wire));
+    (0..circuit.width()).for_each(|wire| blocks.close(wire));
     let all = blocks.positions.into_iter().zip(ancillas(&blocks.qubits));
     let found = all.filter(|it| it.1).flat_map(|it| it.0.measured);
     (found.collect(), blocks.swaps)

@@ -9,12 +9,14 @@
 //! | may have been edited, or is cheaper and will not do | `.unproved-N`, which is the user's to remove |
 //! | may have gain that no result has | [`.uncarried-N`](crate::uncarried), until one has |
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, ensure};
 use regraft_circuit::{Cost, NonClifford};
 use regraft_files::{self as files, Staged, Synced};
+use regraft_owner::carrying::Claim;
 use regraft_owner::{Figures, Pair};
 use regraft_report::Counts;
 
@@ -28,17 +30,19 @@ use crate::uncarried;
 
 /// A pair of fewer bytes is verified in a moment.
 const SMALL_PAIR_BYTES: u64 = 64 << 10;
+/// Other results would queue while a larger one is weighed. So if that has not begun when its successor comes, it is copied.
+const LARGE_PAIR_BYTES: u64 = 4 << 20;
 
 impl Destination {
     /// Applies the rule to the `earlier` pair, whose lock is held. Returns its figures if it stays, and
-    /// otherwise the `new` result may take its names.
+    /// otherwise the new `pair`, of cost `own`, may take its names.
     pub(super) fn make_way(
         &self,
         examination: &Examination,
         earlier: &Earlier,
-        pair: &Pair,
+        (pair, own): (&Pair, Cost),
     ) -> anyhow::Result<Option<Figures>> {
-        let (new, own) = (&pair.figures, pair.figures.after.cost());
+        let new = &pair.figures;
         let edit = || match seal::check(&self.proof, &self.circuit) {
             Seal::Intact => None,
             Seal::Broken => Some("has been edited"),
@@ -47,7 +51,9 @@ impl Destination {
                 (!is_own && !self.has_bytes_of(&pair.circuit)).then_some("may have been edited")
             }
         };
-        let may_be_cheaper = examination.claimed.get().is_none_or(|&there| there < own);
+        // One in the library's gates is of use to a device that lacks the input's own.
+        let lowered = own.max(new.after.cost());
+        let may_be_cheaper = (examination.claimed.get()).is_none_or(|&there| there < lowered);
         let reason_to_copy = match earlier {
             Earlier::Nothing => return Ok(None),
             Earlier::Valid(figures, _)
@@ -97,6 +103,29 @@ impl Destination {
         Ok(None)
     }
 
+    /// What a result with these `figures` costs. One that has its input's `rzz` or the like is counted in those.
+    pub(super) fn cost_of(&self, figures: &Figures) -> anyhow::Result<Cost> {
+        let original = &self.original;
+        Ok(
+            match figures.unchanged.is_some() && original.surplus() > 0 {
+                true => original
+                    .baseline_counts(figures.after, original.frame.written())?
+                    .cost(),
+                false => figures.after.cost(),
+            },
+        )
+    }
+
+    fn source(&self, proof: &Path) -> Option<Source> {
+        Source::at(proof, &self.stem, &self.headroom)
+    }
+
+    /// Whether the pair shows without being verified that it is [`Earlier::OfAnotherInput`].
+    pub(super) fn is_of_another_input(&self) -> bool {
+        (self.source(&self.proof))
+            .is_some_and(|it| earlier::is_of_another_input(&self.original, &self.circuit, &it))
+    }
+
     /// Whether the circuit of an `earlier` pair that has no seal is, byte for byte, what is written for its gates.
     pub(super) fn is_plain(&self, earlier: &Earlier) -> bool {
         matches!(
@@ -129,7 +158,7 @@ impl Destination {
         let (earlier, new) = (earlier.non_clifford, new.non_clifford);
         earlier.exceeds(new) && {
             let gates = self.original.checker.library().gate_set();
-            let input = NonClifford::of(&self.original.given().circuit(), gates);
+            let input = NonClifford::of(&self.original.given().sliced(), gates);
             earlier.exceeds(input) && !new.exceeds(input)
         }
     }
@@ -152,9 +181,12 @@ impl Destination {
         Ok(())
     }
 
-    /// Keeps copies of the earlier pair for the next `--from`, unless its `proof` has no gain at all.
+    /// Keeps copies of the earlier pair for the next `--from`, unless its `proof` has nothing for any other input.
     fn keep_uncarried(&self, proof: Stamp) -> anyhow::Result<()> {
-        if Source::at(self.proof.clone()).is_none_or(|it| !it.is_bare()) {
+        if self
+            .source(&self.proof)
+            .is_none_or(|it| it.claim_unplaced() != Claim::NOTHING)
+        {
             let [circuit, copy] = files::set_aside(self.paths(), uncarried::WORD)?;
             let _costs_at_most_a_copy = seal::put(&copy, &circuit);
             self.uncarried.note_copy(proof, copy);
@@ -172,10 +204,10 @@ impl Destination {
         let paths = [self.proof.clone()]
             .into_iter()
             .chain(self.uncarried.copies_of(&self.stem));
-        let mut sources = Vec::from_iter(paths.filter_map(Source::at));
+        let mut sources = Vec::from_iter(paths.filter_map(|it| self.source(&it)));
         sources.retain(|it| !self.uncarried.is_source(it.stamp));
         for source in sources {
-            let (claim, _) = source.carry_to(&self.original, &self.headroom, is_wanted);
+            let claim = source.carry_to(&self.original, is_wanted).claim;
             self.uncarried.claim(&self.stem, source.stamp, claim);
         }
     }
@@ -197,6 +229,11 @@ impl Destination {
         if let Some(figures) = vouched.clone().filter(|it| it.after.cost() >= own) {
             return Ok(Earlier::Valid(figures, None));
         }
+        let bytes: u64 = examination.stamps.iter().flatten().map(|it| it.bytes).sum();
+        let is_late = self.deadline.time().is_some() && !examination.is_begun.load(Relaxed);
+        if is_late && bytes > LARGE_PAIR_BYTES && self.is_of_another_input() {
+            return Ok(Earlier::OfAnotherInput);
+        }
         let wait = |task| {
             let mut pause = GLANCE / 100;
             while examination.verdict.get().is_none() {
@@ -205,7 +242,7 @@ impl Destination {
                     let (this, examination) = (self.clone(), examination.clone());
                     self.examiner.spawn(move || this.carry_out(&examination));
                 }
-                std::thread::sleep(pause);
+                regraft_runtime::thread::sleep(pause);
                 pause = (2 * pause).min(GLANCE);
             }
             Ok::<_, &str>(())
@@ -213,10 +250,9 @@ impl Destination {
         if let Err(cause) = wait(Task::Wait) {
             if let Some(figures) = vouched {
                 return Ok(Earlier::Valid(figures, None));
-            } else if earlier::is_of_another_input(&self.original, self.paths()) {
+            } else if self.is_of_another_input() {
                 return Ok(Earlier::OfAnotherInput);
             }
-            let bytes: u64 = examination.stamps.iter().flatten().map(|it| it.bytes).sum();
             if bytes > SMALL_PAIR_BYTES || wait(Task::SmallWait).is_err() {
                 // The examination may be far back in its queue.
                 let count = || earlier::least_cost(&self.original, self.paths());

@@ -2,7 +2,7 @@ use std::fs::{self, File};
 use std::time::Duration;
 
 use regraft_check::{Checker, proofs_in};
-use regraft_circuit::read_qasm;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use tempfile::TempDir;
 

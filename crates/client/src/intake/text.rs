@@ -6,8 +6,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::Context;
-use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::inputs::InputFile;

@@ -3,6 +3,13 @@
 //! It names where that is: proofs, or whole folders, each ended by a zero byte. A `--from` of the marked
 //! folder reads those too. A run names its folders before anything else, so that a kill loses nothing, and
 //! at its end leaves only the proofs that it has not carried.
+//!
+//! ```text
+//! /results/monday                    a whole folder
+//! /results/monday/a.proof            one proof, with its copies
+//! /results/monday/./sub/a.proof      one in a subfolder: its name begins after the dot
+//! ./a.proof                          one in the marked folder itself, which may be moved
+//! ```
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -16,55 +23,93 @@ use crate::uncarried::stem_of;
 
 const NAME: &str = ".regraft-uncarried";
 
-/// What a mark names. Folders go by their real paths.
-#[derive(Default)]
-pub(crate) struct Mark(BTreeSet<PathBuf>);
-
-/// The name in a mark of the proof at `path`. Its copies have the same, since it may become one.
-fn entry(path: &Path) -> Option<PathBuf> {
-    Some(path.with_file_name(format!("{}.proof", stem_of(path)?)))
+/// One thing that a mark names.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Entry {
+    /// The real path of an output folder.
+    pub folder: PathBuf,
+    /// The name of one of its circuits, unless all are meant.
+    stem: Option<String>,
 }
 
+impl Entry {
+    pub fn proof(folder: &Path, stem: &str) -> Self {
+        Self {
+            folder: folder.into(),
+            stem: Some(stem.into()),
+        }
+    }
+
+    fn whole(folder: PathBuf) -> Self {
+        Self { folder, stem: None }
+    }
+
+    /// Reads one of the mark of the `marked` folder.
+    fn parse(bytes: &[u8], marked: &Path) -> Option<Self> {
+        let as_path = |bytes| Path::new(OsStr::from_bytes(bytes));
+        let (path, dot) = (as_path(bytes), bytes.windows(3).position(|it| it == b"/./"));
+        let (folder, name) = match (bytes.strip_prefix(b"./"), dot) {
+            (Some(name), _) => (marked, as_path(name)),
+            (_, Some(dot)) => (as_path(&bytes[..dot]), as_path(&bytes[dot + 3..])),
+            _ if path.is_dir() => (path, Path::new("")),
+            _ => (path.parent()?, Path::new(path.file_name()?)),
+        };
+        match name.as_os_str().is_empty() {
+            true => Some(Self::whole(folder.into())),
+            false => Some(Self::proof(folder, &stem_of(name)?)),
+        }
+    }
+
+    fn to_bytes(&self, marked: &Path) -> Vec<u8> {
+        let name = self
+            .stem
+            .as_ref()
+            .map_or_else(String::new, |it| format!("{it}.proof"));
+        let (folder, joint) = match &*name {
+            _ if self.folder == marked => (Path::new("."), "/"),
+            "" => (&*self.folder, ""),
+            _ => (&*self.folder, if name.contains('/') { "/./" } else { "/" }),
+        };
+        [
+            folder.as_os_str().as_bytes(),
+            joint.as_bytes(),
+            name.as_bytes(),
+            &[0],
+        ]
+        .concat()
+    }
+}
+
+/// What a mark names.
+#[derive(Default)]
+pub(crate) struct Mark(pub BTreeSet<Entry>);
+
 impl Mark {
-    fn read(folder: &Path) -> Self {
+    pub fn read(folder: &Path) -> Self {
         let read = || {
             let folder = folder.canonicalize().ok()?;
             let bytes = fs::read(folder.join(NAME)).ok()?;
-            let paths = bytes.split(|&byte| byte == 0).filter(|it| !it.is_empty());
-            Some(paths.map(|it| folder.join(OsStr::from_bytes(it))).collect())
+            let entries = bytes.split(|&byte| byte == 0).filter(|it| !it.is_empty());
+            Some(entries.filter_map(|it| Entry::parse(it, &folder)).collect())
         };
         Self(read().unwrap_or_default())
     }
 
-    /// Whether it names the proof at `path`, or its folder.
-    pub fn has(&self, path: &Path) -> bool {
-        let names = entry(path).into_iter().chain(path.parent().map(Into::into));
-        names.into_iter().any(|it| self.0.contains(&it))
+    /// Whether it names `proof`, or its folder.
+    pub fn has(&self, proof: &Entry) -> bool {
+        self.0.contains(proof) || self.0.contains(&Entry::whole(proof.folder.clone()))
     }
 
     /// The folders of all that it names.
     pub fn folders(&self) -> BTreeSet<&Path> {
-        let paths = self.0.iter();
-        (paths.filter_map(|it| {
-            if it.is_dir() {
-                Some(&**it)
-            } else {
-                it.parent()
-            }
-        }))
-        .collect()
+        self.0.iter().map(|it| &*it.folder).collect()
     }
 
     /// Gives it to `out`. The next sync of that folder serves its name too.
-    fn write(&self, out: &Path) {
+    pub fn write(&self, out: &Path) {
         let write = || {
-            let (out, mut bytes) = (out.canonicalize()?, Vec::new());
-            for path in &self.0 {
-                // What is in the folder itself moves with it.
-                let path =
-                    (path.strip_prefix(&out)).map_or(path.clone(), |it| Path::new(".").join(it));
-                bytes.extend([path.as_os_str().as_bytes(), &[0]].concat());
-            }
+            let out = out.canonicalize()?;
+            let bytes = Vec::from_iter(self.0.iter().flat_map(|it| it.to_bytes(&out)));
             let mut file = Staged::new(&out.join(NAME));
             file.append(|out| Ok(out.write_all(&bytes)?))?;
             file.start_sync();
@@ -90,20 +135,52 @@ pub(crate) struct Marks {
 }
 
 impl Marks {
-    /// Marks `out` as going on `from` a folder, and from whatever that has yet to carry.
-    pub fn begin(out: &Path, from: &Path) -> Self {
+    /// Marks `out` as going on `from` a folder, if it does, and from whatever that has yet to carry.
+    pub fn begin(out: &Path, from: Option<&Path>) -> Self {
+        let Some(from) = from else {
+            return Self::default();
+        };
         let (of_from, of_out) = (Mark::read(from), Mark::read(out));
         let earlier = of_from.0.union(&of_out.0).cloned();
-        Mark(earlier.chain(from.canonicalize()).collect()).write(out);
+        Mark(
+            earlier
+                .chain(from.canonicalize().map(Entry::whole))
+                .collect(),
+        )
+        .write(out);
         Self {
             is_begun: true,
             of_from,
             of_out,
         }
     }
+}
 
-    /// Leaves these `proofs` as all that the mark of `out` names.
-    pub fn end<'a>(out: &Path, proofs: impl Iterator<Item = &'a Path>) {
-        Mark(proofs.filter_map(entry).collect()).write(out);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_tells_a_subfolder_from_a_folder_and_moves_with_its_own() {
+        let desk = tempfile::tempdir().unwrap();
+        let [other, out, moved] =
+            ["other", "out", "moved"].map(|it| desk.path().canonicalize().unwrap().join(it));
+        [&other, &out]
+            .into_iter()
+            .try_for_each(fs::create_dir)
+            .unwrap();
+        let entries = |own: &Path| {
+            let of = |it: &Path| {
+                [
+                    Entry::whole(it.into()),
+                    Entry::proof(it, "a"),
+                    Entry::proof(it, "sub/a"),
+                ]
+            };
+            BTreeSet::from_iter([of(own), of(&other)].concat())
+        };
+        Mark(entries(&out)).write(&out);
+        fs::rename(&out, &moved).unwrap();
+        assert!(Mark::read(&moved).0 == entries(&moved));
     }
 }

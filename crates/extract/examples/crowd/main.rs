@@ -13,8 +13,9 @@ mod trace;
 use std::path::Path;
 
 use clap::Parser;
-use regraft_circuit::{Circuit, Kind, read_qasm};
+use regraft_circuit::{Circuit, Kind};
 use regraft_diff::{DiffId, Tile, root_id};
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 
 #[global_allocator]

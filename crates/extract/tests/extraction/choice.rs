@@ -6,8 +6,9 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Circuit, Cost, Gate};
-use regraft_diff::{GateId, MAX_SELECTION_DIFFS, Placed, Rewrite, Snapshot, root_id};
+use regraft_diff::{GateId, MAX_SELECTION_DIFFS, Placed, Rewrite, Snapshot, Step, root_id};
 use regraft_extract::Extractor;
+use regraft_rules::RuleIx;
 
 use crate::world::{View, World, circuit, library, random_circuit};
 
@@ -263,6 +264,31 @@ fn the_best_of_many_overlapping_lines_wins() {
             );
         }
     }
+}
+
+#[test]
+fn instalments_of_a_long_proof_are_kept_until_they_pay_though_they_outgrow_the_pool() {
+    let gates_left = |steps: usize| {
+        let (mut gates, extractor) = one_wire(1_000);
+        let mut extractor = extractor.with_pool_bytes(300_000);
+        for length in (1_001..1_020).chain([900]) {
+            let run = |length: usize| Circuit {
+                wires: 1,
+                ..circuit(&"h 0;".repeat(length))
+            };
+            let (rule, anchor) = (RuleIx(0), 0);
+            let rewrite = Rewrite::new(
+                run(gates.len()),
+                run(length),
+                vec![Step { rule, anchor }; steps],
+            );
+            let placed = Placed::new(Arc::new(rewrite.unwrap()), gates, Vec::new());
+            gates = placed.made().collect();
+            extractor.offer(placed);
+        }
+        extractor.gate_count()
+    };
+    assert_eq!([1 << 16, 10].map(gates_left), [900, 1_000]);
 }
 
 #[test]

@@ -234,3 +234,22 @@ fn the_rewrites_of_a_library_that_no_input_has_are_passed_on_undecoded() {
         assert!(packed.contains(&(unused.listed_id(), twice(saved_meanwhile))));
     }
 }
+
+#[test]
+fn what_is_sent_to_nodes_has_the_rewrites_whether_or_not_they_were_decoded() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("rewrites");
+    let libraries = ["h-x-rz-cx", "rz-sx-x-cx"].map(|it| Library::named(it).unwrap());
+    let section = |it: &Arc<Library>| file_of(it, &[step_by(it, RuleIx(0))]);
+    std::fs::write(&path, joined(libraries.iter().map(section).collect())).unwrap();
+    let (mut learned, checkers) = (
+        Learned::load(&path, &RulesChoice::Auto).unwrap(),
+        libraries.map(Checker::new),
+    );
+    for decoded in &checkers {
+        for checker in &checkers {
+            assert_eq!(usable_in(&learned.encoded(), checker, || true).len(), 1);
+        }
+        learned.check(decoded, || true);
+    }
+}

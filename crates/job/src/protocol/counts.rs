@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use regraft_circuit::Cost;
 use regraft_diff::DiffId;
+use regraft_runtime::simulator::unless_simulated;
 use regraft_search::{Effort, Harvest, Stages};
 use serde::{Deserialize, Serialize};
 
@@ -64,13 +65,18 @@ impl Work {
     const MAX_SAMPLES: usize = 4;
 
     fn of(harvest: &Harvest, search_s: f64) -> Self {
+        // A search times its stages by the real clock.
+        let mut stages = harvest.stages.clone();
+        for work in stages.0.values_mut() {
+            work.seconds = unless_simulated(|| Some(work.seconds)).unwrap_or(0.0);
+        }
         Self {
             began_ms: 0,
             search_s,
             diffs: harvest.diffs.len() as u64,
             folded: harvest.folded,
             reused: harvest.reused,
-            stages: harvest.stages.clone(),
+            stages,
             samples: harvest
                 .diffs
                 .last()

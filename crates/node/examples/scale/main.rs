@@ -16,7 +16,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
-use regraft_node::{Client, Cluster};
+use regraft_control::Purpose;
+use regraft_node::{Client, Cluster, replica_bytes, testing};
 use regraft_runtime::random::random;
 use regraft_sim::load::{Load, Shape};
 
@@ -98,7 +99,14 @@ async fn main() -> anyhow::Result<()> {
     let load = Load::new(args.shape());
     let (id, batches) = load.pack(random());
     let job = format!("scale-{}", &id.to_string()[..12]);
-    let spec = client.found(&job, "load", id).await?;
+    let spec = client
+        .found_unowned(
+            (&job, "load"),
+            id,
+            Purpose::Bare,
+            replica_bytes(&load.circuit),
+        )
+        .await?;
     for batch in batches {
         client.save(&spec, batch).await?;
     }
@@ -116,7 +124,7 @@ async fn main() -> anyhow::Result<()> {
     };
     let outcome = outcome.await;
     if !run.args.keep {
-        client.delete_job(&job).await?;
+        testing::delete_job(&client, &job).await;
     }
     outcome
 }

@@ -1,123 +1,71 @@
-//! Reading a group's best selection, and making it final.
+//! Reading a group's best selection.
 
-use std::time::Duration;
+use std::sync::atomic::AtomicBool;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use regraft_diff::Rank;
-use regraft_runtime::sync::Mutex;
-use regraft_runtime::time::Instant;
-use regraft_store::{Best, BestRead, Closure, Record, Refusal, Request, Response, better};
+use regraft_store::{Best, BestRead, Refusal, Request, Response};
 use tokio::time::timeout;
 
 use super::Client;
-use super::failover::Backoff;
+use super::retries::Backoff;
 use crate::{Error, GroupSpec, NodeName};
-
-/// How long the last replicas have to agree with a final best, before that is confirmed for them.
-const STRAGGLING: Duration = Duration::from_millis(100);
 
 impl Client {
     /// Asks every replica once for the best selection. The result is never worse than `seen`, and
     /// is stale unless a majority vouched for it. Fails if none answers.
+    ///
+    /// A successor's majority vouches only for what that has, which is what an owner goes on from.
     pub async fn read_best(&self, group: &GroupSpec, seen: Option<Rank>) -> Result<Best, Error> {
-        let read = self.read_best_in_full(group, seen).await;
-        read.map(|read| read.best())
+        self.majority_best(group, seen).await.map(|it| it.best())
     }
 
-    /// Like [`Client::read_best`], with all that the answers have shown.
-    pub async fn read_best_in_full(
+    /// The same, but also stale if a better one may be on disks that a successor has gone on without.
+    pub async fn read_best_ever(
+        &self,
+        group: &GroupSpec,
+        seen: Option<Rank>,
+    ) -> Result<Best, Error> {
+        let first = self.majority_best(group, seen).await?;
+        let (Best { rank, stale }, generations) = (first.best(), first.generations());
+        // A succession raises every generation.
+        if stale || generations.0[0] == 0 {
+            return Ok(first.best());
+        }
+        let seating = self
+            .seating(group)
+            .await
+            .ok()
+            .filter(|it| !it.may_lack_saved);
+        let Some(whole) = seating.as_ref().map(crate::spec::generations_of) else {
+            return Ok(Best { rank, stale: true });
+        };
+        // The last merge may have come after the first read.
+        Ok(match self.majority_best(group, rank).await {
+            Ok(read)
+                if whole.covers(&read.generations()) && read.generations().covers(&generations) =>
+            {
+                read.best()
+            }
+            _ => Best { rank, stale: true },
+        })
+    }
+
+    async fn majority_best(
         &self,
         group: &GroupSpec,
         seen: Option<Rank>,
     ) -> Result<BestRead, Error> {
-        let is_fresh = |read: &BestRead| !read.best().stale;
-        let mut read = (self.poll_best(group, seen, self.patience, is_fresh)).await?;
-        if read.has_majority()
-            && !read.is_lasting()
-            && (self.save_closure(group, read.best().rank, false).await).is_err()
-        {
-            read.doubt();
+        let poll = |group: GroupSpec| async move { self.poll_best(&group, seen).await };
+        let (asked, has_failed) = (self.current(group), AtomicBool::new(false));
+        let mut read = self.following_moves(group, &has_failed, poll).await;
+        let is_sound =
+            |it: &BestRead| !it.best().stale && self.knows_seats(group.id, &it.generations());
+        if !read.as_ref().is_ok_and(is_sound) && self.refresh(group).await? != asked {
+            read = poll(self.current(group)).await.or(read);
         }
-        Ok(read)
-    }
-
-    /// How long it takes to hear from most replicas of the catalogue, once they are connected.
-    pub async fn round_trip(&self) -> Result<Duration, Error> {
-        let catalogue = self.catalogue_spec();
-        let time = async || {
-            let began = Instant::now();
-            let read = self.read_best(&catalogue, None).await;
-            read.map(|_| began.elapsed())
-        };
-        Ok(time().await?.min(time().await?))
-    }
-
-    /// Closes `group`, and returns a best that no replica can ever beat. **Call it only once for a
-    /// group**: a second call could raise what the first has returned.
-    pub async fn close(&self, group: &GroupSpec) -> Result<Option<Rank>, Error> {
-        // A closure that was sent may be saved at any later time, so no later one names less.
-        let named = Mutex::new(None);
-        // A replica may answer before it knows that the closure is saved. Asking it again does without
-        // those that are silent, and the longer wait lets one that is slow make up the majority.
-        let next_straggling = Mutex::new(STRAGGLING);
-        let attempt = || async {
-            let straggling = *next_straggling.lock();
-            *next_straggling.lock() = straggling.saturating_mul(2);
-            let (mut least, mut has_saved) = (*named.lock(), false);
-            loop {
-                let is_enough = |read: &BestRead| match has_saved {
-                    true => read.is_final() || read.ceiling().is_some_and(|it| it != least),
-                    false => read.ceiling().is_some(),
-                };
-                let read = self.poll_best(group, least, straggling, is_enough).await?;
-                if read.is_final() && (has_saved || least.is_none()) {
-                    return Ok(read);
-                }
-                let ceiling = read.ceiling().filter(|&it| !has_saved || it != least);
-                least = better(least, ceiling.ok_or(Refusal::NoQuorum)?);
-                *named.lock() = least;
-                self.save_closure(group, least, false).await?;
-                has_saved = true;
-            }
-        };
-        let read = self.persist(attempt).await;
-        let read = read.map_err(|error| error.blaming(self.absent(group)))?;
-        let best = read.best().rank;
-        self.confirm(group, best).await.map(|()| best)
-    }
-
-    /// Closes `group` at what a majority shows, unless it is closed. Anyone may, at any time.
-    pub async fn begin_closing(&self, group: &GroupSpec) -> Result<(), Error> {
-        let read = self.read_best_in_full(group, None).await?;
-        match read.best() {
-            _ if read.is_final() => Ok(()),
-            Best { stale: true, .. } => Err(Refusal::NoQuorum.into()),
-            Best { rank, .. } => self.save_closure(group, rank, false).await,
-        }
-    }
-
-    /// A replica that is away may hold a better selection, which others that lose their disks could
-    /// copy before the closure. They could also copy `best` after it, unless it is named. So `best` is not final until this has succeeded.
-    async fn confirm(&self, group: &GroupSpec, best: Option<Rank>) -> Result<(), Error> {
-        let is_unanimous = |read: &BestRead| {
-            read.closed() == group.replicas.len() && read.best().rank == best && read.is_lasting()
-        };
-        let hasty = self.with_patience(STRAGGLING);
-        match hasty.poll_best(group, best, STRAGGLING, is_unanimous).await {
-            Ok(read) if is_unanimous(&read) => Ok(()),
-            _ => self.save_closure(group, best, true).await,
-        }
-    }
-
-    async fn save_closure(
-        &self,
-        group: &GroupSpec,
-        best: Option<Rank>,
-        is_confirmed: bool,
-    ) -> Result<(), Error> {
-        let record = Record::from(Closure { best, is_confirmed });
-        self.save(group, record.into()).await.map(drop)
+        read
     }
 
     /// Waits for its turn if `node` has too many calls, as when all regions of a circuit are read.
@@ -134,28 +82,18 @@ impl Client {
         (timeout(self.patience, attempts).await).unwrap_or(Err(Error::TimedOut))
     }
 
-    /// Asks every replica once, and takes answers until the read `is_enough` or no more will come.
-    /// Once a majority has answered, each further answer has so much time for `straggling`.
-    async fn poll_best(
-        &self,
-        group: &GroupSpec,
-        seen: Option<Rank>,
-        straggling: Duration,
-        is_enough: impl Fn(&BestRead) -> bool,
-    ) -> Result<BestRead, Error> {
+    /// Asks every replica once, and takes answers until the read is fresh or no more will come.
+    async fn poll_best(&self, group: &GroupSpec, seen: Option<Rank>) -> Result<BestRead, Error> {
         let mut read = BestRead::new(group.replicas.len(), seen);
         let (mut heard, mut shown) = (Err(Error::wrong_answer()), Vec::new());
         let ask = |(seat, node)| async move { (seat, self.ask_best(node, group).await) };
         let mut answers: FuturesUnordered<_> = group.seats().map(ask).collect();
-        while !is_enough(&read) {
-            let next = match read.has_majority() {
-                true => timeout(straggling, answers.next()).await.ok().flatten(),
-                false => answers.next().await,
-            };
-            let Some((seat, response)) = next else { break };
+        while read.best().stale
+            && let Some((seat, response)) = answers.next().await
+        {
             if let Ok(response) = &response {
                 read.take(seat, response);
-                if let Response::Best(answer) | Response::ClosingBest { answer, .. } = response {
+                if let Response::Best(answer) = response {
                     shown.push((seat.index(), answer.best));
                 }
             }
@@ -171,6 +109,3 @@ impl Client {
         heard.map(|()| read)
     }
 }
-
-#[cfg(test)]
-mod tests;

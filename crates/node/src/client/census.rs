@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use regraft_runtime::collections::HashMap;
-use regraft_store::{GroupId, Wire, quorum};
+use regraft_control::Seating;
+use regraft_store::quorum;
 
 use super::Client;
-use super::jobs::without_stragglers;
-use crate::catalogue::Entry;
+use super::retries::without_stragglers;
 use crate::protocol::{Answer, Call};
-use crate::{Error, HeldGroup, NodeName};
+use crate::spec::generations_of;
+use crate::{Error, NodeName};
 
 /// How long nodes have to answer while most of them are silent.
 const CENSUS_PATIENCE: Duration = Duration::from_secs(3);
@@ -18,29 +18,27 @@ impl Client {
     /// Long enough for a silent link to count as down.
     pub(crate) const LINK_PATIENCE: Duration = Duration::from_secs(7);
 
-    /// The groups of `job`, or of all jobs, on the nodes that answer promptly.
-    ///
-    /// [`Client::catalogue`] lists them all from then on, even if the saved catalogue has lost them.
-    pub async fn census(&self, job: Option<&str>) -> Vec<HeldGroup> {
-        let Some(cluster) = self.cluster() else {
-            return Vec::new();
-        };
+    /// The groups of `job`, or of all jobs, on the nodes that answer promptly, in order of ID. It needs no
+    /// control, and finds those too that control has forgotten.
+    pub async fn census(&self, job: Option<&str>) -> Vec<Seating> {
+        self.census_of(&self.known_nodes().await, job).await
+    }
+
+    pub(crate) async fn census_of(&self, nodes: &[NodeName], job: Option<&str>) -> Vec<Seating> {
         let client = self.with_patience(self.patience.min(CENSUS_PATIENCE));
-        let (members, call) = (cluster.members(), Call::Census(job.map(Into::into)));
-        let calls = members.iter().map(|it| client.call(&it.name, call.clone()));
-        let mut groups = HashMap::<GroupId, HeldGroup>::default();
-        for answer in without_stragglers(calls, quorum(members.len())).await {
-            let Ok(Answer::Census(held)) = answer else {
-                continue;
-            };
-            for group in held {
-                let (id, diffs) = (group.listing.spec.id, group.diffs);
-                let known = groups.entry(id).or_insert(group);
-                known.diffs = known.diffs.max(diffs);
+        let calls = nodes
+            .iter()
+            .map(|it| client.call(it, Call::Census(job.map(Into::into))));
+        let mut groups = Vec::new();
+        for answer in without_stragglers(calls, quorum(nodes.len())).await {
+            if let Ok(Answer::Census(held)) = answer {
+                groups.extend(held);
             }
         }
-        self.learn((groups.values()).map(|it| Entry::Circuit(it.listing.clone()).to_bytes()));
-        groups.into_values().collect()
+        groups.sort_by_key(|it| (it.group, std::cmp::Reverse(generations_of(it).0)));
+        groups.dedup_by_key(|it| it.group);
+        groups.iter().for_each(|it| _ = self.learn_seats(it));
+        groups
     }
 
     /// Has `node` try its links to its replicas' peers, so that its status tells of any that are cut.

@@ -4,15 +4,18 @@
 //! is asked as well, and the first answer wins.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use regraft_runtime::random::{random_range, rng};
+use regraft_runtime::sync::Mutex;
 use regraft_store::{Record, Refusal, Request, Response, Wire, quorum};
 use tokio::time::{sleep, timeout};
 
+use super::retries::Backoff;
 use super::{Client, store_response};
 use crate::protocol::Call;
 use crate::transport::Health;
@@ -24,36 +27,19 @@ const HEDGE_SHARE: u32 = 3;
 /// A request that is small both ways costs little twice, and its node may be waiting for a disk.
 const SMALL_HEDGE: Duration = Duration::from_millis(500);
 const SMALL_NOTE_BYTES: usize = 64 << 10;
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LAST_PAUSE: Duration = Duration::from_millis(500);
 const MAX_FAVOURITES: usize = 4096;
 
-/// Growing, jittered pauses between attempts.
-pub(super) struct Backoff(Duration);
-
-impl Backoff {
-    pub fn new() -> Self {
-        Self(FIRST_PAUSE)
-    }
-
-    pub async fn pause(&mut self) {
-        sleep(self.0.mul_f64(random_range(0.5..1.0))).await;
-        self.0 = LAST_PAUSE.min(self.0 * 2);
-    }
-}
-
 /// A request on its way round a group.
-struct Errand<'a> {
-    group: &'a GroupSpec,
+struct Pending {
     call: Call,
     encoded: OnceLock<Bytes>,
 }
 
-impl Errand<'_> {
+impl Pending {
     fn is_small(&self) -> bool {
         match &self.call {
             Call::Store(_, Request::Root) => true,
-            Call::Store(_, Request::Save(batch)) | Call::Catalogue(_, Request::Save(batch)) => {
+            Call::Store(_, Request::Save(batch)) => {
                 matches!(&batch.records[..], [Record::Note(note)] if note.len() <= SMALL_NOTE_BYTES)
             }
             _ => false,
@@ -67,29 +53,31 @@ impl Client {
         group: &GroupSpec,
         request: Request,
     ) -> Result<Response, Error> {
-        self.call_any(group, self.store_call(group.id, request))
-            .await
-    }
-
-    /// `call` must be one that the store answers.
-    pub(super) async fn call_any(&self, group: &GroupSpec, call: Call) -> Result<Response, Error> {
-        let errand = Errand {
-            group,
-            call,
+        let pending = &Pending {
+            call: Call::Store(group.id, request),
             encoded: OnceLock::new(),
         };
-        let mut backoff = Backoff::new();
-        let mut last = Error::TimedOut;
-        let rounds = async {
+        let last = &Mutex::new(Error::TimedOut);
+        let has_failed = &AtomicBool::new(false);
+        let rounds = |group: GroupSpec| async move {
+            let mut backoff = Backoff::new();
             loop {
-                if let Some(outcome) = self.go_round(&errand, &mut backoff, &mut last).await {
+                if let Some(outcome) = self.go_round(&group, pending, &mut backoff, last).await {
                     return outcome;
                 }
+                has_failed.store(*last.lock() != Refusal::Busy.into(), Relaxed);
                 backoff.pause().await;
             }
         };
-        let outcome = timeout(self.patience, rounds).await;
-        outcome.unwrap_or_else(|_| Err(last.blaming(self.absent(group))))
+        let outcome = timeout(
+            self.patience,
+            self.following_moves(group, has_failed, rounds),
+        )
+        .await;
+        outcome.unwrap_or_else(|_| {
+            let absent = self.absent(&self.current(group));
+            Err(last.lock().clone().blaming(absent))
+        })
     }
 
     /// The nodes of `group` that were down when this client last tried them.
@@ -98,35 +86,31 @@ impl Client {
         group.replicas.iter().filter(is_down).cloned().collect()
     }
 
-    /// Whether those leave `group` a majority.
-    pub fn reaches(&self, group: &GroupSpec) -> bool {
-        let size = group.replicas.len();
-        size - self.absent(group).len() >= quorum(size)
-    }
-
-    /// The same for the catalogue.
-    pub fn reaches_catalogue(&self) -> bool {
-        self.reaches(&self.catalogue_spec())
+    /// All nodes that were down when this client last tried them.
+    pub fn unreached(&self) -> Vec<NodeName> {
+        let network = self.shared.network.as_ref();
+        network.map_or(Vec::new(), |it| it.silent())
     }
 
     /// Asks each replica at most once. `None` if all failed in a way that may pass.
     async fn go_round(
         &self,
-        errand: &Errand<'_>,
+        group: &GroupSpec,
+        pending: &Pending,
         backoff: &mut Backoff,
-        last: &mut Error,
+        last: &Mutex<Error>,
     ) -> Option<Result<Response, Error>> {
-        let group = errand.group;
         let mut seats = self.seats_in_order(group).into_iter();
         let mut attempts = FuturesUnordered::new();
         let mut missing = 0;
         loop {
             let next = seats.next();
-            attempts
-                .extend(next.map(|seat| async move { (seat, self.attempt(errand, seat).await) }));
+            attempts.extend(next.map(|seat| async move {
+                (seat, self.attempt(pending, &group.replicas[seat]).await)
+            }));
             let stalled = async {
                 match next {
-                    Some(seat) => self.stalls(&group.replicas[seat], errand).await,
+                    Some(seat) => self.stalls(&group.replicas[seat], pending).await,
                     None => std::future::pending().await,
                 }
             };
@@ -149,32 +133,33 @@ impl Client {
                     }
                 }
                 // What a replica says tells more than that another is down.
-                Err(Error::Unreachable { .. }) if matches!(last, Error::Refused(_)) => {}
+                Err(Error::Unreachable { .. })
+                    if matches!(*last.lock(), Error::Refused(_) | Error::Hidden) => {}
                 Err(error @ Error::Refused(Refusal::Busy)) => {
-                    *last = error;
+                    *last.lock() = error;
                     backoff.pause().await;
                 }
-                Err(error) => *last = error,
+                Err(error) => *last.lock() = error,
             }
         }
     }
 
-    async fn attempt(&self, errand: &Errand<'_>, seat: usize) -> Result<Response, Error> {
-        let node = &errand.group.replicas[seat];
+    async fn attempt(&self, pending: &Pending, node: &NodeName) -> Result<Response, Error> {
         let answer = match self.local(node) {
-            Some(host) => host.carry_out(errand.call.clone()).await,
+            Some(host) => host.carry_out(pending.call.clone()).await,
             None => {
-                let body = errand.encoded.get_or_init(|| errand.call.to_bytes().into());
-                self.call_remote(node, errand.call.group(), body.clone())
-                    .await
+                let body = pending
+                    .encoded
+                    .get_or_init(|| pending.call.to_bytes().into());
+                self.call_remote(node, body.clone()).await
             }
         };
         store_response(answer?)
     }
 
     /// Waits until it is worth asking another node than `node`.
-    async fn stalls(&self, node: &NodeName, errand: &Errand<'_>) {
-        let longest = if errand.is_small() {
+    async fn stalls(&self, node: &NodeName, pending: &Pending) {
+        let longest = if pending.is_small() {
             SMALL_HEDGE
         } else {
             Duration::MAX
@@ -209,10 +194,7 @@ impl Client {
         let mut seats: Vec<_> = (0..size).map(|step| (first + step) % size).collect();
         // Writers that leave a dead replica spread over the others.
         rand::seq::SliceRandom::shuffle(seats.get_mut(1..).unwrap_or_default(), &mut rng());
-        seats.sort_by_cached_key(|&seat| {
-            let node = &group.replicas[seat];
-            (self.health(node), self.is_narrow(node) == Some(true))
-        });
+        seats.sort_by_cached_key(|&seat| self.health(&group.replicas[seat]));
         if favourite.is_none() {
             self.set_favourite(group, first % size.max(1));
         }
@@ -220,7 +202,7 @@ impl Client {
     }
 
     /// Turns to one of `seats`, unless the favourite is among them.
-    pub(super) fn favour_one_of(&self, group: &GroupSpec, seats: &[usize]) {
+    pub fn favour_one_of(&self, group: &GroupSpec, seats: &[usize]) {
         let favourite = self.shared.favourites.lock().get(&group.id).copied();
         // The first seat also extracts, so it has the least time to spare.
         if let Some(&seat) = seats.iter().find(|&&seat| seat > 0).or(seats.first())

@@ -2,13 +2,33 @@
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use regraft_store::{Batch, Receipt, Record, Refusal, Request};
+use regraft_control::JobKey;
+use regraft_runtime::collections::HashSet;
+use regraft_store::{Batch, BlobId, Receipt, Record, Refusal, Request};
 
 use super::{BLOBS_UNDER_WAY, Client};
 use crate::{Error, GroupSpec, NodeName};
 
 /// An input up to this weight goes in one piece to one replica: the least work for the group.
 const SMALL_INPUT_WEIGHT: usize = 64 << 10;
+
+/// Each node with each blob of a library that it was seen to have, in the latest job to found a group.
+///
+/// A node removes a library with the last job that has it, and a root that comes without one waits for
+/// seconds at each replica. So nothing is taken over from another job.
+#[derive(Default)]
+pub(super) struct LibraryHolders {
+    job: Option<JobKey>,
+    known: HashSet<(NodeName, BlobId)>,
+}
+
+impl LibraryHolders {
+    pub fn turn_to(&mut self, job: JobKey) {
+        if self.job.replace(job) != Some(job) {
+            self.known.clear();
+        }
+    }
+}
 
 impl Client {
     /// Saves the batches that [`Input::pack`](regraft_store::Input::pack) made.
@@ -19,6 +39,7 @@ impl Client {
         let Some(Record::Root(root)) = records.last() else {
             return Err(Error::Protocol("an input must end with its root".into()));
         };
+        let group = &self.current(group);
         let ids = root.library_text.clone();
         let is_small = records.iter().map(Record::weight).sum::<usize>() <= SMALL_INPUT_WEIGHT;
         let last = records.split_off(if is_small { 0 } else { records.len() - 1 });
@@ -29,7 +50,8 @@ impl Client {
             .await?;
 
         let lacks = |node: &NodeName| {
-            self.acquaintance(node, |known| !ids.iter().all(|id| known.blobs.contains(id)))
+            let known = &self.shared.library_holders.lock().known;
+            !ids.iter().all(|&id| known.contains(&(node.clone(), id)))
         };
         let last = |with_library: bool| Batch {
             records: [if with_library { &library[..] } else { &[] }, &last].concat(),
@@ -53,7 +75,8 @@ impl Client {
             never = offers => never,
         };
         for (_, node) in group.seats().filter(|(seat, _)| holders.contains(seat)) {
-            self.acquaintance(node, |known| known.blobs.extend(&ids));
+            (self.shared.library_holders.lock().known)
+                .extend(ids.iter().map(|&id| (node.clone(), id)));
         }
         Ok(())
     }

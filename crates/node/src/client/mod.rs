@@ -1,15 +1,14 @@
 //! The store's client: the same code for a cluster and for one process.
 
-mod berth;
 mod best;
+mod borrowing;
 mod census;
-mod claims;
-mod deletion;
 mod failover;
-mod greeting;
 mod input;
-mod jobs;
+mod nodes;
 mod notes;
+mod retries;
+mod seats;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -21,23 +20,17 @@ use futures_util::{StreamExt, TryStreamExt};
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::sync::Mutex;
 use regraft_store::{
-    Batch, BlobId, Cursor, Follow, Followed, GroupId, Receipt, Record, Refusal, Request, Response,
-    Root, Wire,
+    Batch, BlobId, Follow, Followed, GroupId, Receipt, Record, Refusal, Request, Response, Root,
+    Wire,
 };
-use tokio::sync::watch;
 
-pub use self::berth::Berth;
-use self::berth::Vacancy;
-pub use self::claims::Borrowed;
-use self::greeting::Acquaintance;
+pub use self::borrowing::Borrowed;
+use self::seats::KnownSeats;
 use crate::cluster::Role;
 use crate::network::Network;
 use crate::protocol::{Answer, Call, Outcome};
 use crate::transport::{Arrivals, Health, LinkError};
-use crate::{
-    Catalogue, Cluster, ClusterError, Error, GroupSpec, GroupStatus, Host, Member, NodeName,
-    NodeStatus,
-};
+use crate::{Cluster, ClusterError, Error, GroupSpec, GroupStatus, Host, NodeName, NodeStatus};
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 /// How many blobs of one circuit are sent or fetched at once.
@@ -47,29 +40,23 @@ const BLOBS_UNDER_WAY: usize = 4;
 pub(crate) struct Connections {
     /// `None` without a cluster.
     pub network: Option<Arc<Network>>,
-    catalogue: watch::Sender<Catalogue>,
-    catalogue_cursor: Mutex<Option<Cursor>>,
-    /// How far each replica of the catalogue has been read, apart from that.
-    replica_cursors: Mutex<HashMap<NodeName, Cursor>>,
-    /// For each of those cursors, the listings that it has passed on its way to the last page.
-    held_listings: Mutex<HashMap<Option<NodeName>, Vec<Vec<u8>>>>,
+    control: Arc<regraft_controller::Link>,
+    pub seats: KnownSeats,
     /// For each group lately used, the seat that answered last.
     favourites: Mutex<HashMap<GroupId, usize>>,
-    nodes: Mutex<HashMap<NodeName, Acquaintance>>,
+    library_holders: Mutex<input::LibraryHolders>,
     /// The bytes of all that is [`Borrowed`].
     borrowed: AtomicU64,
 }
 
 impl Connections {
-    pub fn new(network: Option<Arc<Network>>) -> Arc<Self> {
+    pub fn new(network: Option<Arc<Network>>, control: Arc<regraft_controller::Link>) -> Arc<Self> {
         Arc::new(Self {
             network,
-            catalogue: watch::Sender::default(),
-            catalogue_cursor: Mutex::default(),
-            replica_cursors: Mutex::default(),
-            held_listings: Mutex::default(),
+            control,
+            seats: KnownSeats::default(),
             favourites: Mutex::default(),
-            nodes: Mutex::default(),
+            library_holders: Mutex::default(),
             borrowed: AtomicU64::new(0),
         })
     }
@@ -82,25 +69,20 @@ impl Connections {
 /// makes one attempt. Dropping a future abandons the request, which may be carried out all the same.
 #[derive(Clone)]
 pub struct Client {
-    shared: Arc<Connections>,
-    host: Option<Host>,
+    pub(crate) shared: Arc<Connections>,
+    pub(crate) host: Option<Host>,
     patience: Duration,
     /// Present if it is [apart](Client::apart).
     arrivals: Option<Arrivals>,
-    /// Present if it was [given one](Client::with_berth).
-    berth: Option<Vacancy>,
-    /// See [`Client::waiting_for_room`].
-    waits_for_room: bool,
 }
 
 impl Client {
     /// A client with the cluster's client key. It connects to a node when it first needs to. Must
     /// be called within a runtime.
     pub fn connect(cluster: &Cluster) -> Result<Self, ClusterError> {
-        Ok(Self::new(
-            Connections::new(Some(Network::new(cluster, Role::Client)?)),
-            None,
-        ))
+        let network = Network::new(cluster, Role::Client)?;
+        let control = network.control.clone();
+        Ok(Self::new(Connections::new(Some(network), control), None))
     }
 
     pub(crate) fn new(shared: Arc<Connections>, host: Option<Host>) -> Self {
@@ -115,8 +97,6 @@ impl Client {
             host,
             patience,
             arrivals: None,
-            berth: None,
-            waits_for_room: true,
         }
     }
 
@@ -146,6 +126,14 @@ impl Client {
         (self.shared.network.as_ref()).is_some_and(|network| network.traffic.is_downloading())
     }
 
+    /// How many bytes this process has sent to nodes.
+    pub fn sent_bytes(&self) -> u64 {
+        let traffic = self.shared.network.as_ref().map(|it| &it.traffic);
+        traffic.map_or(0, |it| {
+            it.sent_bytes.load(std::sync::atomic::Ordering::Relaxed)
+        })
+    }
+
     /// The same client, whose answers [`Client::is_being_answered`] tells from those of this one.
     /// Its patience with a node does not end while one of them is arriving.
     pub fn apart(&self) -> Self {
@@ -171,7 +159,14 @@ impl Client {
     /// [`Refusal::Missing`] when a majority has waited for the missing record in vain.
     pub async fn save(&self, group: &GroupSpec, batch: Batch) -> Result<Receipt, Error> {
         match self.ask_any(group, Request::Save(batch)).await? {
-            Response::Saved(receipt) => Ok(receipt),
+            Response::Saved(receipt) => {
+                if !self.knows_seats(group.id, &receipt.generations) {
+                    // While those that it knows are still there to tell.
+                    let (client, group) = (self.clone(), group.clone());
+                    regraft_runtime::task::spawn(async move { client.refresh(&group).await });
+                }
+                Ok(receipt)
+            }
             _ => Err(Error::wrong_answer()),
         }
     }
@@ -219,16 +214,9 @@ impl Client {
         group: GroupId,
         request: Request,
     ) -> Result<Response, Error> {
-        self.call(node, self.store_call(group, request))
+        self.call(node, Call::Store(group, request))
             .await
             .and_then(store_response)
-    }
-
-    fn store_call(&self, group: GroupId, request: Request) -> Call {
-        match group {
-            GroupId::CATALOGUE => Call::Catalogue(self.catalogue_spec().replicas.len(), request),
-            _ => Call::Store(group, request),
-        }
     }
 
     /// Passes `request` to the [`Service`](crate::Service) of `node`.
@@ -247,27 +235,7 @@ impl Client {
     /// What `node` says about itself.
     pub async fn status(&self, node: &NodeName) -> Result<NodeStatus, Error> {
         match self.call(node, Call::Status).await? {
-            Answer::Status(status) => Ok(status),
-            _ => Err(Error::wrong_answer()),
-        }
-    }
-
-    /// The nodes that `node`, of this `status`, cannot reach where its cluster file has them, while
-    /// this client's has them elsewhere.
-    pub async fn misplaced(
-        &self,
-        node: &NodeName,
-        status: &NodeStatus,
-    ) -> Result<Vec<Member>, Error> {
-        let differs = |it: &Arc<Cluster>| it.addresses_digest() != status.addresses_digest;
-        let Some(cluster) = self.cluster().filter(differs) else {
-            return Ok(Vec::new());
-        };
-        match self
-            .call(node, Call::Misplaced(cluster.members().to_vec()))
-            .await?
-        {
-            Answer::Misplaced(members) => Ok(members),
+            Answer::Status(status) => Ok(*status),
             _ => Err(Error::wrong_answer()),
         }
     }
@@ -288,22 +256,13 @@ impl Client {
         let answer = async {
             match self.local(node) {
                 Some(host) => host.carry_out(call).await,
-                None => {
-                    self.call_remote(node, call.group(), call.to_bytes().into())
-                        .await
-                }
+                None => self.call_remote(node, call.to_bytes().into()).await,
             }
         };
         (self.within(self.patience, answer).await).unwrap_or(Err(Error::TimedOut))
     }
 
-    /// `body` is a call, and `group` [its group](Call::group).
-    async fn call_remote(
-        &self,
-        node: &NodeName,
-        group: Option<GroupId>,
-        body: Bytes,
-    ) -> Result<Answer, Error> {
+    async fn call_remote(&self, node: &NodeName, body: Bytes) -> Result<Answer, Error> {
         let unreachable = |cause| Error::Unreachable {
             node: node.clone(),
             cause,
@@ -314,7 +273,8 @@ impl Client {
             .as_ref()
             .ok_or_else(|| unreachable("there is no cluster".into()))?;
         let reply = network
-            .link(node)
+            .find(node)
+            .await
             .call(body, &self.arrivals.clone().unwrap_or_default())
             .await
             .map_err(|error| match error {
@@ -324,10 +284,7 @@ impl Client {
             })?;
         let unreadable =
             |cause| Error::Protocol(format!("cannot read the answer of {node}: {cause}"));
-        match (Outcome::from_bytes(&reply).map_err(unreadable)?.0, group) {
-            (Err(Error::Deleted), Some(group)) => Err(self.check_deletion(node, group).await),
-            (outcome, _) => outcome,
-        }
+        Outcome::from_bytes(&reply).map_err(unreadable)?.0
     }
 
     /// This process's host, if it is `node`.

@@ -4,7 +4,7 @@ use regraft_circuit::list_items;
 
 use super::{ClusterError, DEFAULT_PORT, Member};
 
-/// Reads lines of the form `HOST[:PORT] [name=NAME] [machine=NAME] [store=no] [search=no] [threads=N]`.
+/// Reads lines of the form `HOST[:PORT] [name=NAME] [machine=NAME] [zone=NAME] [store=no] [search=no] [threads=N]`.
 /// `#` starts a comment, and an IPv6 address goes in brackets.
 pub fn parse_hosts(text: &str) -> Result<Vec<Member>, ClusterError> {
     let member = |(line, number)| {
@@ -17,19 +17,15 @@ fn parse_member(line: &str) -> Result<Member, String> {
     let mut options = line.split_whitespace();
     let address = options.next().unwrap_or_default();
     let bad_address = || format!("{address:?} is not HOST or HOST:PORT");
-    let authority: hyper::http::uri::Authority = address.parse().map_err(|_| bad_address())?;
-    let host = authority.host().trim_matches(['[', ']']);
-    let port = authority.port_u16();
-    if port.is_none() && authority.host() != address || address.contains('@') || host.is_empty() {
-        return Err(bad_address());
-    }
+    let (host, port) = super::address::split(address).ok_or_else(bad_address)?;
     let mut name = port.map_or(host.to_owned(), |port| format!("{host}-{port}"));
     let (mut store, mut search, mut threads) = (true, true, None);
-    let mut machine = None;
+    let (mut machine, mut zone) = (None, None);
     for option in options {
         match option.split_once('=') {
             Some(("name", value)) => name = value.to_owned(),
             Some(("machine", value)) if !value.is_empty() => machine = Some(value.to_owned()),
+            Some(("zone", value)) if !value.is_empty() => zone = Some(value.to_owned()),
             Some(("store", value @ ("yes" | "no"))) => store = value == "yes",
             Some(("search", value @ ("yes" | "no"))) => search = value == "yes",
             Some(("threads", value)) => {
@@ -37,8 +33,8 @@ fn parse_member(line: &str) -> Result<Member, String> {
             }
             _ => {
                 return Err(format!(
-                    "{option:?} is not name=NAME, machine=NAME, store=yes|no, search=yes|no or \
-                     threads=N"
+                    "{option:?} is not name=NAME, machine=NAME, zone=NAME, store=yes|no, \
+                     search=yes|no or threads=N"
                 ));
             }
         }
@@ -49,6 +45,7 @@ fn parse_member(line: &str) -> Result<Member, String> {
         host: host.to_owned(),
         port,
         machine,
+        zone,
         store,
         search,
         threads,

@@ -14,14 +14,14 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::{ClusterError, write_private};
 
 /// The ALPN name of this version of the wire protocol.
-pub(crate) const PROTOCOL: &[u8] = b"regraft/10";
+pub(crate) const PROTOCOL: &[u8] = b"regraft/11";
 const AUTHORITY_FILE: &str = "ca.pem";
 /// The start of 2026. No key was made before.
 const EARLIEST_TIME: Duration = Duration::from_secs(1_767_225_600);
@@ -66,9 +66,12 @@ impl Role {
 
 type NewKey = fn() -> Result<KeyPair, rcgen::Error>;
 
-/// Writes a fresh set of keys into `dir`.
+/// Writes a fresh set of keys into `dir`. With the default curve, P-384, a handshake takes ten times as long,
+/// and a new leader makes one with every node.
 pub(super) fn generate(dir: &Path) -> Result<(), ClusterError> {
-    generate_with(dir, KeyPair::generate)
+    generate_with(dir, || {
+        KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+    })
 }
 
 /// The same, with each key made by `new_key`.
@@ -82,7 +85,7 @@ pub(crate) fn generate_with(dir: &Path, new_key: NewKey) -> Result<(), ClusterEr
         let path = dir.join(name);
         write_private(&path, text.as_bytes()).map_err(|e| ClusterError::at(&path, e))?;
     }
-    Ok(())
+    super::token::issue(dir).map_err(|e| ClusterError::at(dir, e))
 }
 
 fn key_files(new_key: NewKey) -> Result<Vec<(&'static str, String)>, rcgen::Error> {
@@ -153,8 +156,12 @@ impl Keys {
             deprecated,
             reason = "ring lacks post-quantum key exchange, but builds in seconds"
         )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut client = ClientConfig::builder_with_details(provider.clone(), clock.clone())
+        let provider = rustls::crypto::ring::default_provider();
+        // Here too a node would choose P-384, if that were offered.
+        let mut offer = provider.clone();
+        (offer.kx_groups).retain(|it| it.name() == NamedGroup::X25519);
+        let provider = Arc::new(provider);
+        let mut client = ClientConfig::builder_with_details(offer.into(), clock.clone())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;

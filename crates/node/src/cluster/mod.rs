@@ -1,8 +1,12 @@
-//! The cluster file: which nodes there are, where they listen and what they do.
+//! The cluster file: the cluster's ID and settings, and the nodes through which it is founded and found.
+//! Who is a member is for control to say.
 
+mod address;
+mod contacts;
 mod hosts;
 pub(crate) mod keys;
-mod placement;
+mod token;
+
 #[cfg(test)]
 mod tests;
 
@@ -12,28 +16,31 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
+use regraft_control::Settings;
 use regraft_runtime::collections::HashSet;
 use regraft_runtime::fs::{read_dir, sync_all};
 use regraft_runtime::net::resolve;
 use regraft_runtime::random::random;
-use regraft_store::{MAX_REPLICAS, Machines, SAVED_COPIES};
+use regraft_store::SAVED_COPIES;
 use serde::{Deserialize, Serialize};
 
+pub use address::Address;
 pub use hosts::parse_hosts;
 pub(crate) use keys::{Keys, PROTOCOL, Role};
-pub(crate) use placement::Fitness;
-use placement::{choose_replicas, widen};
 
 /// The port of a node whose line in the hosts file names none.
 pub const DEFAULT_PORT: u16 = 7411;
 /// The most nodes that a cluster may have.
 pub const MAX_NODES: usize = 10_000;
 
-const CATALOGUE_KEY: &[u8] = b"catalogue";
 const FILE_NAME: &str = "cluster.toml";
-/// Version 2 is the same without `allow_few_hosts`, and version 1 without `machine` too.
-const FORMAT_VERSION: u32 = 3;
+/// Version 3 is the same without `repair_after` and `zone`, version 2 without `allow_few_hosts` too, and
+/// version 1 without `machine`.
+const FORMAT_VERSION: u32 = 4;
+/// Longer than a restart or a short partition, and far shorter than a job.
+const DEFAULT_REPAIR_AFTER: Duration = Duration::from_secs(60);
 
 /// Why a cluster's files could not be read or made.
 #[derive(Debug, thiserror::Error)]
@@ -120,7 +127,9 @@ pub struct Member {
     pub port: u16,
     /// The machine that it runs on, where `host` does not tell.
     pub machine: Option<String>,
-    /// Whether new groups are placed on it.
+    /// The machines that may all be lost with its own.
+    pub zone: Option<String>,
+    /// Whether it holds replicas.
     #[serde(default = "yes")]
     pub store: bool,
     /// Whether it runs search threads.
@@ -147,8 +156,16 @@ impl Member {
     }
 
     /// Where the others reach it.
-    pub fn address(&self) -> (String, u16) {
-        (self.host.clone(), self.port)
+    pub fn address(&self) -> Address {
+        Address {
+            host: self.host.clone(),
+            port: self.port,
+        }
+    }
+
+    /// How control's callers name it.
+    pub(crate) fn contact(&self) -> String {
+        regraft_controller::peer_of(self.name.as_str(), &self.address().to_string()).address
     }
 
     /// Whether only its own machine can reach it.
@@ -184,6 +201,14 @@ struct Contents {
     id: String,
     #[serde(default)]
     allow_few_hosts: bool,
+    #[serde(
+        default,
+        with = "humantime_serde",
+        skip_serializing_if = "Option::is_none"
+    )]
+    repair_after: Option<Duration>,
+    /// Only in a cluster that an earlier release made.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     catalogue: Vec<NodeName>,
     #[serde(rename = "node")]
     members: Vec<Member>,
@@ -222,9 +247,8 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// The cluster of `members` in `dir`, not yet written. One that is already there keeps its ID,
-    /// its leave to save on few hosts and its catalogue's replicas, to which new machines are added
-    /// up to five. So this is also how nodes are added or readdressed.
+    /// The cluster of `members` in `dir`, not yet written. One that is already there keeps its ID
+    /// and settings.
     pub fn plan(
         dir: &Path,
         members: Vec<Member>,
@@ -236,14 +260,16 @@ impl Cluster {
                 version: FORMAT_VERSION,
                 id: old.id,
                 allow_few_hosts: allow_few_hosts || old.allow_few_hosts,
-                catalogue: widen(&members, CATALOGUE_KEY, old.catalogue),
+                repair_after: old.repair_after,
+                catalogue: old.catalogue,
                 members,
             },
             None => Contents {
                 version: FORMAT_VERSION,
                 id: format!("{:016x}", random::<u64>()),
                 allow_few_hosts,
-                catalogue: choose_replicas(&members, CATALOGUE_KEY, &[], |_| Fitness::Prompt),
+                repair_after: None,
+                catalogue: Vec::new(),
                 members,
             },
         };
@@ -296,6 +322,50 @@ impl Cluster {
         self.contents.allow_few_hosts
     }
 
+    /// What it asks of control.
+    pub fn settings(&self) -> Settings {
+        let repair_after = self.contents.repair_after.unwrap_or(DEFAULT_REPAIR_AFTER);
+        Settings {
+            repair_after_ms: repair_after.as_millis().try_into().unwrap_or(u64::MAX),
+            allows_few_hosts: self.allows_few_hosts(),
+        }
+    }
+
+    /// The same cluster, not yet written, in which a dead node's seats go to others after `time`, if given.
+    pub fn repairing_after(mut self, time: Option<Duration>) -> Self {
+        self.contents.repair_after = time.or(self.contents.repair_after);
+        self
+    }
+
+    /// A node that the file does not list. It shares the machine of the listed nodes on its host, unless
+    /// each of those stands for a machine of its own, as after `cluster up`.
+    pub fn newcomer(&self, name: NodeName, Address { host, port }: Address) -> Member {
+        let mut member = Member {
+            name,
+            host,
+            port,
+            machine: None,
+            zone: None,
+            store: true,
+            search: true,
+            threads: None,
+        };
+        let is_near = |it: &&Member| {
+            it.host == member.host || (it.is_on_loopback() && member.is_on_loopback())
+        };
+        let near = Vec::from_iter(self.members().iter().filter(is_near));
+        let machines = HashSet::from_iter(near.iter().map(|it| it.machine()));
+        let are_apart = machines.len() == near.len() && near.iter().all(|it| it.machine.is_some());
+        member.machine = match near.first() {
+            Some(_) if are_apart && member.is_on_loopback() => Some(member.name.to_string()),
+            _ => near
+                .iter()
+                .find(|it| it.host == member.host)
+                .map(|it| it.machine()),
+        };
+        member
+    }
+
     /// Whether an earlier release wrote the file, and could not read it once this one has.
     pub fn has_earlier_format(&self) -> bool {
         self.contents.version < FORMAT_VERSION
@@ -316,42 +386,14 @@ impl Cluster {
         &self.contents.members
     }
 
-    /// The same for two files that give the same nodes the same addresses.
-    pub(crate) fn addresses_digest(&self) -> [u8; 32] {
-        let line = |it: &Member| format!("{} {} {}\n", it.name, it.host, it.port);
-        blake3::hash(String::from_iter(self.members().iter().map(line)).as_bytes()).into()
-    }
-
     /// The node of that name.
     pub fn member(&self, name: &NodeName) -> Option<&Member> {
         self.members().iter().find(|member| member.name == *name)
     }
 
-    /// The nodes that hold the catalogue.
+    /// The nodes on which an earlier release kept its list of jobs, if one made the cluster.
     pub fn catalogue_replicas(&self) -> &[NodeName] {
         &self.contents.catalogue
-    }
-
-    /// Whether [`Cluster::plan`] would add replicas to the catalogue.
-    pub fn can_widen_catalogue(&self) -> bool {
-        let seats = self.catalogue_replicas();
-        widen(self.members(), CATALOGUE_KEY, seats.to_vec()) != seats
-    }
-
-    /// The nodes for a new group with the ID `key`, by rendezvous hashing over the storing nodes.
-    /// Those of a worse `fitness` are taken only to make up the number.
-    pub(crate) fn replicas(
-        &self,
-        key: &[u8],
-        fitness: impl Fn(&NodeName) -> Fitness,
-    ) -> Vec<NodeName> {
-        choose_replicas(self.members(), key, self.catalogue_replicas(), fitness)
-    }
-
-    /// The machines of a group's `nodes`. A node that has left the file counts as one of its own.
-    pub fn machines_of(&self, nodes: &[NodeName]) -> Machines {
-        let machine = |node| self.member(node).map(Member::machine).ok_or(node);
-        Machines::named(&Vec::from_iter(nodes.iter().map(machine)))
     }
 
     pub(crate) fn keys(&self, role: Role) -> Result<Keys, ClusterError> {
@@ -401,15 +443,7 @@ impl Contents {
         if !self.members.iter().any(|member| member.store) {
             return Err("at least one node must store".into());
         }
-        if !(1..=MAX_REPLICAS).contains(&self.catalogue.len()) {
-            return Err(format!("the catalogue needs 1 to {MAX_REPLICAS} replicas"));
-        }
-        match self.catalogue.iter().find(|name| !names.remove(name)) {
-            Some(name) => Err(format!(
-                "{name} holds the catalogue, so it must be among the nodes, and hold it only once"
-            )),
-            None => Ok(()),
-        }
+        Ok(())
     }
 }
 

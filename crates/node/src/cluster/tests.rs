@@ -7,7 +7,7 @@ fn members(count: usize) -> Vec<Member> {
 }
 
 #[test]
-fn adding_nodes_keeps_the_keys_and_the_catalogue() {
+fn adding_nodes_keeps_the_keys_and_the_id() {
     let dir = tempfile::tempdir().unwrap();
     let key_file = dir.path().join("keys/node.pem");
     let small = Cluster::init(dir.path(), members(6)).unwrap();
@@ -16,7 +16,7 @@ fn adding_nodes_keeps_the_keys_and_the_catalogue() {
 
     let large = Cluster::load(small.path()).unwrap();
     assert_eq!(large.members().len(), 60);
-    assert_eq!(large.catalogue_replicas(), small.catalogue_replicas());
+    assert_eq!(large.id(), small.id());
     assert_eq!(std::fs::read(&key_file).unwrap(), key);
     assert_eq!(
         key_file.metadata().unwrap().permissions().mode() & 0o777,
@@ -25,15 +25,26 @@ fn adding_nodes_keeps_the_keys_and_the_catalogue() {
 }
 
 #[test]
-fn a_holder_of_the_catalogue_cannot_be_dropped() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = Cluster::init(dir.path(), members(5)).unwrap();
-    let error = Cluster::init(dir.path(), members(4)).unwrap_err();
-    assert!(
-        error.to_string().contains("m4 holds the catalogue"),
-        "{error}"
-    );
-    assert_eq!(Cluster::load(cluster.path()).unwrap().members().len(), 5);
+fn a_newcomer_is_a_machine_of_its_own_only_where_the_listed_nodes_of_its_host_are() {
+    for (hosts, address, machine) in [
+        (
+            "127.0.0.1:1 machine=a\n127.0.0.1:2 machine=b",
+            "localhost:3",
+            "new",
+        ),
+        ("127.0.0.1:1\n127.0.0.1:2", "127.0.0.1:3", "localhost"),
+        ("127.0.0.2:1\n127.0.0.3:1", "127.0.0.2:3", "127.0.0.2"),
+        ("x machine=box\ny", "x:3", "box"),
+        ("x machine=box\ny", "[2001:db8::1]:3", "2001:db8::1"),
+    ] {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = Cluster::plan(dir.path(), parse_hosts(hosts).unwrap(), true).unwrap();
+        let newcomer = cluster.newcomer("new".parse().unwrap(), address.parse().unwrap());
+        assert_eq!(
+            (newcomer.machine(), newcomer.address().to_string()),
+            (machine.into(), address.into())
+        );
+    }
 }
 
 #[test]
@@ -42,7 +53,6 @@ fn spellings_of_one_address_are_one_machine() {
     let dir = tempfile::tempdir().unwrap();
     let cluster = Cluster::init(dir.path(), parse_hosts(text).unwrap()).unwrap();
     assert_eq!(storing_machines(cluster.members()), 3);
-    assert_eq!(cluster.catalogue_replicas().len(), 3);
 }
 
 #[test]
@@ -53,8 +63,15 @@ fn a_file_of_version_1_opens_and_its_shared_hosts_count_once() {
     let text = head + &node("a", "x", 1) + &node("b", "x", 2) + &node("c", "y", 1);
     std::fs::write(Cluster::file_in(dir.path()), text).unwrap();
     let cluster = Cluster::load(&Cluster::file_in(dir.path())).unwrap();
-    let machines = cluster.machines_of(cluster.catalogue_replicas());
-    assert_eq!(machines, Machines::named(b"xxy"));
+    assert_eq!(storing_machines(cluster.members()), 2);
+    let rewritten = Cluster::init(dir.path(), members(5)).unwrap();
+    assert_eq!(
+        Cluster::load(rewritten.path())
+            .unwrap()
+            .catalogue_replicas()
+            .len(),
+        3
+    );
 }
 
 #[test]
@@ -65,18 +82,6 @@ fn only_nodes_reached_from_outside_listen_beyond_loopback() {
         .map(|m| m.listen_address().ip().is_loopback())
         .collect();
     assert_eq!(ips, [true, true, false]);
-}
-
-#[test]
-fn added_machines_widen_a_small_catalogue_and_move_no_seat() {
-    for first in 1..=5 {
-        let dir = tempfile::tempdir().unwrap();
-        let small = Cluster::init(dir.path(), members(first)).unwrap();
-        let large = Cluster::init(dir.path(), members(8)).unwrap();
-        let seats = large.catalogue_replicas();
-        assert!(seats.starts_with(small.catalogue_replicas()));
-        assert_eq!((seats.len(), large.machines_of(seats).count()), (5, 5));
-    }
 }
 
 #[test]

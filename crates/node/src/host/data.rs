@@ -1,12 +1,8 @@
 //! A node's data folder: a lock, the name of its owner, the libraries, and a folder for each replica.
 
-mod catalogue;
-mod deleted;
-mod inputs;
-mod jobs;
 mod libraries;
-mod listing;
 mod reserve;
+mod seats;
 
 use std::cmp::Reverse;
 use std::fs::{self, File};
@@ -14,81 +10,72 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use nix::unistd::{AccessFlags, access};
 use regraft_runtime::fs::{modified, read_dir, sync_all};
 use regraft_runtime::sync::Mutex;
 use regraft_store::{
-    ClusterTag, Disk, Folder, GroupId, Libraries, adopt_catalogue, catalogue_owner, first_seat,
-    is_unmarked_catalogue,
+    BlobId, ClusterTag, Disk, Folder, FormerLog, Generations, GroupId, Libraries, Wire,
+    adopt_catalogue, catalogue_owner, first_seat, is_unmarked_catalogue,
 };
 
-use self::inputs::Inputs;
 pub(super) use self::reserve::no_room;
+pub(super) use self::seats::SeatsFile;
+pub use self::seats::{check_seats_file, sample_seats_files};
 use super::owner;
 use super::stall::{self, Stopwatch};
+use super::tenure::Tenure;
 use crate::cluster::write_private;
-use crate::{Cluster, Listing, NodeName};
+use crate::{Cluster, GroupSpec, NodeName};
 
 const LOCK_FILE: &str = "lock";
-const OWNER_FILE: &str = "owner";
-/// Stands in a folder that began empty, until all of its replicas have caught up.
-const COPYING_FILE: &str = "copying";
+pub(super) const OWNER_FILE: &str = "owner";
+pub(super) const MEMBER_FILE: &str = "member";
+pub(super) const CONTROL_FOLDER: &str = "control";
+/// An operator's list of jobs that the next start is to undelete.
+const UNDELETE_FILE: &str = "undelete";
 const GROUPS_FOLDER: &str = "groups";
 const LIBRARIES_FOLDER: &str = "libraries";
 
 const LOG_FILE: &str = "log";
-/// Stands in the folder of a replica that has caught up while others are still copying.
-const COPIED_FILE: &str = "copied";
-/// In the catalogue's folder, if an older node has gained that seat and is yet to catch up in it.
-const ADDED_FILE: &str = "added";
+/// That of a group's folder while it is being removed.
+const REMOVED_EXTENSION: &str = "removed";
 
 pub(super) struct DataFolder {
     path: PathBuf,
     groups: PathBuf,
-    /// Where deleted groups are set aside. It is locked while anything enters or leaves.
-    deleted: Mutex<PathBuf>,
     /// The contents of its `owner` file.
     owner: String,
     pub cluster: ClusterTag,
     pub libraries: Arc<Libraries>,
-    pub inputs: Inputs,
     /// It times the calls that all replicas depend on.
     pub stopwatch: Stopwatch,
-    is_copying: AtomicBool,
     lock: Mutex<File>,
 }
 
 impl DataFolder {
-    /// Claims the folder at `path`. It refuses one that is in use, or is another node's.
+    /// Claims the folder at `path`. It refuses one that is in use, or is another node's. It tidies nothing,
+    /// since the folder may yet be refused as another history's.
     pub fn open(path: &Path, cluster: &Cluster, name: &NodeName) -> io::Result<Self> {
         fs::create_dir_all(path)?;
         let lock = take_lock(path)?;
+        reserve::release_if_full(path, reserve::free_bytes(path))?;
         let mut data = Self {
             path: path.to_owned(),
             groups: path.join(GROUPS_FOLDER),
-            deleted: Mutex::new(path.join(deleted::FOLDER)),
             owner: owner::contents(name, cluster),
             cluster: ClusterTag::of(cluster.id()),
             libraries: Arc::default(),
-            inputs: Inputs::read(path),
             stopwatch: Stopwatch::default(),
-            is_copying: AtomicBool::new(path.join(COPYING_FILE).exists()),
             lock: Mutex::new(lock),
         };
-        reserve::release_if_full(path, reserve::free_bytes(path))?;
         data.claim(cluster, name)?;
-        data.purge_for_room();
-        let is_emptied = cluster.catalogue_replicas().contains(name)
-            && read_dir(&data.groups).is_ok_and(|groups| groups.is_empty());
-        if is_emptied || !data.groups.exists() {
-            data.begin_copying()?;
-        }
+        Folder::open(&data.groups)?;
         let libraries = data
             .stopwatch
             .watch(Folder::open(path.join(LIBRARIES_FOLDER))?);
         data.libraries = Arc::new(Libraries::default().on(libraries));
+        Folder::open(path.join(CONTROL_FOLDER))?;
         data.make_private()?;
         sync_all(&File::open(path)?)?;
         sync_all(&File::open(path.join(".."))?)?;
@@ -110,16 +97,21 @@ impl DataFolder {
         // A log that cannot be read is its replica's trouble, and not the node's.
         let named = (self.log(GroupId::CATALOGUE).ok().flatten())
             .and_then(|log| catalogue_owner(&*log).ok()?);
-        if named.is_some_and(|named| named != self.cluster) {
+        let member = super::membership::cluster_of(&self.path).map(|id| ClusterTag::of(&id));
+        if named
+            .iter()
+            .chain(&member)
+            .any(|named| *named != self.cluster)
+        {
             return Err(io::Error::other(
-                "its catalogue belongs to another cluster. Restore this node's own folder, or start \
-                 with an empty one",
+                "it belongs to another cluster. Restore this node's own folder, or start with an \
+                 empty one",
             ));
         }
         if is_current {
             return Ok(());
         }
-        if found.is_none() && named.is_none() && self.may_be_anothers()? {
+        if found.is_none() && named.or(member).is_none() && self.may_be_anothers()? {
             return Err(io::Error::other(format!(
                 "its file `{OWNER_FILE}` is missing, so it may be another cluster's. Restore that \
                  file, or start with an empty folder. If the folder is certainly this node's, an \
@@ -150,20 +142,26 @@ impl DataFolder {
             return Ok(false);
         }
         let is_doubtful = |folder: &PathBuf| {
-            folder.join(LOG_FILE).exists() && !listing::is_of(folder, self.cluster)
+            folder.join(LOG_FILE).exists() && SeatsFile::read(folder, self.cluster).is_none()
         };
         Ok((read_dir(&self.groups)?.iter()).any(|entry| is_doubtful(&entry.path())))
     }
 
-    /// The node that began the logs.
+    /// The node that began the logs of the first release, whose `owner` file may not tell.
     fn author(&self) -> Option<NodeName> {
-        self.listings().ok()?.into_iter().find_map(|listing| {
-            let seat = first_seat(&*self.log(listing.spec.id).ok()??).ok()??;
-            listing.spec.replicas.get(seat.index()).cloned()
+        #[derive(serde::Serialize, serde::Deserialize)]
+        struct Listing(String, String, GroupSpec, BlobId);
+        impl Wire for Listing {}
+
+        read_dir(&self.groups).ok()?.into_iter().find_map(|folder| {
+            let bytes = fs::read(folder.path().join("listing")).ok()?;
+            let Listing(_, _, spec, _) = Listing::from_bytes(&bytes).ok()?;
+            let seat = first_seat(&*self.log(spec.id).ok()??).ok()??;
+            spec.replicas.get(seat.index()).cloned()
         })
     }
 
-    fn log(&self, group: GroupId) -> io::Result<Option<Box<dyn regraft_store::File>>> {
+    pub fn log(&self, group: GroupId) -> io::Result<Option<Box<dyn regraft_store::File>>> {
         let open = || Folder::open(self.path_of(group))?.open(LOG_FILE);
         let exists = self.path_of(group).join(LOG_FILE).try_exists()?;
         exists.then(open).transpose()
@@ -175,18 +173,17 @@ impl DataFolder {
         let own = [
             LOCK_FILE,
             OWNER_FILE,
-            COPYING_FILE,
             reserve::FILE,
-            inputs::FILE,
-            jobs::FOLDER,
-            deleted::FOLDER,
-            deleted::UNDELETE_FILE,
+            MEMBER_FILE,
+            CONTROL_FOLDER,
             GROUPS_FOLDER,
             LIBRARIES_FOLDER,
+            UNDELETE_FILE,
         ];
         let is_own = |entry: fs::DirEntry| own.iter().any(|name| entry.file_name() == *name);
         let is_all_own = read_dir(&self.path)?.into_iter().all(is_own);
-        let parts = [GROUPS_FOLDER, LIBRARIES_FOLDER].map(|name| self.path.join(name));
+        let parts =
+            [CONTROL_FOLDER, GROUPS_FOLDER, LIBRARIES_FOLDER].map(|name| self.path.join(name));
         for folder in parts.iter().chain(is_all_own.then_some(&self.path)) {
             let mode = fs::metadata(folder)?.permissions().mode();
             if mode & 0o077 != 0
@@ -199,44 +196,6 @@ impl DataFolder {
         Ok(())
     }
 
-    fn begin_copying(&self) -> io::Result<()> {
-        self.is_copying.store(true, Relaxed);
-        private_file(&self.path.join(COPYING_FILE))?;
-        Folder::open(&self.groups).map(drop)
-    }
-
-    /// Whether the folder began empty, and not all of its replicas have caught up since.
-    pub fn is_copying(&self) -> bool {
-        self.is_copying.load(Relaxed)
-    }
-
-    /// Whether that holds of the replica of `group`. It does of a seat that the catalogue has gained.
-    pub fn is_new_to(&self, group: GroupId) -> bool {
-        let has = |file| self.path_of(group).join(file).exists();
-        (self.is_copying() && !has(COPIED_FILE)) || (group == GroupId::CATALOGUE && has(ADDED_FILE))
-    }
-
-    /// Notes that the replica of `group` has caught up. A note that is lost only costs a wait.
-    pub fn note_copied(&self, group: GroupId) {
-        if group == GroupId::CATALOGUE {
-            let _mostly_absent = fs::remove_file(self.path_of(group).join(ADDED_FILE));
-        }
-        if self.is_copying()
-            && let Err(cause) = private_file(&self.path_of(group).join(COPIED_FILE))
-        {
-            tracing::warn!(%group, %cause, "cannot note that a replica has caught up");
-        }
-    }
-
-    /// Likewise for all of the node's replicas.
-    pub fn end_copying(&self) {
-        if self.is_copying.swap(false, Relaxed)
-            && let Err(cause) = fs::remove_file(self.path.join(COPYING_FILE))
-        {
-            tracing::warn!(%cause, "cannot note that the node has caught up");
-        }
-    }
-
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -246,38 +205,58 @@ impl DataFolder {
         self.path_of(group).join(LOG_FILE).exists()
     }
 
-    /// The groups that have a folder here with an intact listing, the newest first.
-    pub fn listings(&self) -> io::Result<Vec<Listing>> {
-        let mut listings = Vec::new();
+    /// The groups that have a folder here whose seats are intact, the newest first. A summary is left
+    /// out unless the log is at least as long as it says.
+    pub fn stored_groups(&self) -> io::Result<Vec<SeatsFile>> {
+        let mut stored = Vec::new();
         for entry in read_dir(&self.groups)? {
             let folder = entry.path();
-            let made = modified(&folder.join(listing::FILE));
-            listings.extend(made.ok().zip(listing::read(&folder, self.cluster)));
+            if let Some(mut file) = SeatsFile::read(&folder, self.cluster) {
+                let log = folder.join(LOG_FILE);
+                (file.summary).take_if(|it| {
+                    !log.metadata()
+                        .is_ok_and(|log| log.is_file() && log.len() >= it.log_bytes)
+                });
+                stored.push((modified(&folder.join(seats::FILE)).ok(), file));
+            }
         }
-        listings.sort_by_key(|(made, _)| Reverse(*made));
-        Ok(listings.into_iter().map(|(_, listing)| listing).collect())
+        stored.sort_by_key(|(written, _)| Reverse(*written));
+        Ok(stored.into_iter().map(|(_, file)| file).collect())
     }
 
-    /// The folder of a group's replica, made if need be.
-    pub fn folder(&self, listing: &Listing) -> io::Result<Folder> {
+    /// The folder of a group's replica, made if need be, and what that now says of the seats.
+    pub fn folder(&self, tenure: &Arc<Tenure>) -> io::Result<(Folder, SeatsFile)> {
         self.hold_on()?;
-        if !self.groups.try_exists()? {
-            self.begin_copying()?;
-        }
-        if listing.spec.id != GroupId::CATALOGUE {
-            self.bring_back(listing.spec.id)?;
-            self.keep_reserve()?;
-        }
-        let path = self.path_of(listing.spec.id);
+        self.keep_reserve()?;
+        let path = self.path_of(tenure.spec.id);
         let folder = Folder::open(&path)?;
-        if listing::read(&path, self.cluster).is_none() {
-            let id = listing.spec.id;
-            if id == GroupId::CATALOGUE && !self.is_copying() && !self.has_log(id) {
-                private_file(&path.join(ADDED_FILE))?;
-            }
-            listing::write(&path, listing, self.cluster)?;
+        let is_current =
+            |it: &SeatsFile| it.tenure.has_seats_of(tenure) && self.has_log(tenure.spec.id);
+        if let Some(stored) = SeatsFile::read(&path, self.cluster).filter(is_current) {
+            return Ok((folder, stored));
         }
-        Ok(folder)
+        let file = SeatsFile {
+            tenure: tenure.clone(),
+            summary: None,
+        };
+        file.write(&path, self.cluster).map(|()| (folder, file))
+    }
+
+    pub fn store_seats(&self, file: &SeatsFile) -> io::Result<()> {
+        self.hold_on()?;
+        file.write(&self.path_of(file.tenure.spec.id), self.cluster)
+    }
+
+    /// The log of `group`, if there is one, whose seat has moved by these `generations`.
+    pub fn former_log(
+        &self,
+        group: GroupId,
+        generations: Generations,
+    ) -> io::Result<Option<FormerLog>> {
+        self.check()?;
+        let open = || FormerLog::open(&mut Folder::open(self.path_of(group))?, group, generations);
+        let exists = self.path_of(group).join(LOG_FILE).try_exists()?;
+        exists.then(open).transpose()
     }
 
     /// Fails unless the node's folder is at its path, or a copy of one that is no more. It is never
@@ -324,35 +303,77 @@ impl DataFolder {
     }
 
     fn keep_reserve(&self) -> io::Result<()> {
-        self.purge_for_room();
         reserve::check_inodes(&self.path)?;
         reserve::keep(&self.path, reserve::free_bytes(&self.path))
     }
 
+    /// Gives the room that is kept back to control's log, if that needs it.
+    pub fn release_reserve_if_full(&self) {
+        let _tried_again = reserve::release_if_full(&self.path, reserve::free_bytes(&self.path));
+    }
+
     /// Whether its disk is not nearly full.
     pub fn has_room(&self) -> bool {
-        self.can_spare(0)
+        let free_bytes = || reserve::free_bytes(&self.path);
+        !self.stopwatch.has_stalled()
+            && reserve::is_ample(&self.path, self.stopwatch.time(free_bytes))
     }
 
-    /// Whether that would hold with so many more `bytes` on it.
-    pub fn can_spare(&self, bytes: u64) -> bool {
-        let free_bytes = || Some(reserve::free_bytes(&self.path)?.saturating_sub(bytes));
-        !self.stopwatch.has_stalled() && reserve::is_ample(self.stopwatch.time(free_bytes))
+    /// Whether its disk has too little room to keep deleted jobs.
+    pub fn is_short_of_room(&self) -> bool {
+        !self.stopwatch.has_stalled() && self.stopwatch.time(|| reserve::is_short(&self.path))
     }
 
-    /// Whether little is left of the room that was kept back.
-    pub fn is_reserve_nearly_spent(&self) -> bool {
-        let look = || reserve::is_nearly_spent(&self.path);
-        !self.stopwatch.has_stalled() && self.stopwatch.time(look)
+    /// The IDs in the file `undelete`, if there is one.
+    pub fn jobs_to_undelete(&self) -> io::Result<Option<Vec<String>>> {
+        jobs_to_undelete(&self.path)
     }
 
-    /// Gives up the room that is kept back, and tells whether there was any.
-    pub fn release_reserve(&self) -> bool {
-        fs::remove_file(self.path.join(reserve::FILE)).is_ok()
+    pub fn end_undeleting(&self) -> io::Result<()> {
+        fs::remove_file(self.path.join(UNDELETE_FILE))
+    }
+
+    /// Finishes the removals that a kill has cut short.
+    pub fn finish_removals(&self) {
+        let folders = read_dir(&self.groups)
+            .into_iter()
+            .flatten()
+            .map(|it| it.path());
+        (folders.filter(|it| it.extension() == Some(REMOVED_EXTENSION.as_ref())))
+            .for_each(|it| remove_group_folder(&it));
+    }
+
+    /// Removes a group's folder, if it is there.
+    pub fn remove(&self, group: GroupId) {
+        if self.path_of(group).exists() {
+            self.release_library(group);
+        }
+        remove_group_folder(&self.path_of(group));
     }
 
     fn path_of(&self, group: GroupId) -> PathBuf {
         self.groups.join(group.to_string())
+    }
+}
+
+/// The IDs in the file `undelete` of the `data` folder, if there is one.
+pub fn jobs_to_undelete(data: &Path) -> io::Result<Option<Vec<String>>> {
+    match fs::read_to_string(data.join(UNDELETE_FILE)) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        text => Ok(Some(text?.split_whitespace().map(Into::into).collect())),
+    }
+}
+
+/// Removes a group's `folder`, if it is there. It is renamed first: a kill could else leave a log without
+/// the file that tells whose it is, and nothing would ever remove that.
+pub fn remove_group_folder(folder: &Path) {
+    let doomed = folder.with_extension(REMOVED_EXTENSION);
+    // A full disk may lack the room for the new name.
+    let folder = fs::rename(folder, &doomed).map_or(folder, |()| &doomed);
+    if let Err(cause) = fs::remove_dir_all(folder)
+        && cause.kind() != io::ErrorKind::NotFound
+    {
+        tracing::warn!(folder = %folder.display(), %cause, "cannot remove a deleted group's folder");
     }
 }
 

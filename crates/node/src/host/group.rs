@@ -1,149 +1,193 @@
-//! The handle by which others reach one replica, and the loop that drives it.
+//! The handle by which others reach one replica.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use regraft_runtime::collections::HashMap;
+use regraft_control::{Kind, Stage};
 use regraft_runtime::sync::{Mutex, MutexGuard};
 use regraft_runtime::time::Instant;
 use regraft_store::protocol::Vector;
 use regraft_store::{
-    Batch, GroupId, MAX_REPLICAS, Output, Proofs, Prover, Receipt, Refusal, Replica, Request,
-    Response, SAVED_COPIES, Seat, StartId, Stop, Token, Wire,
+    Batch, Generations, GroupId, Proofs, Prover, Receipt, Refusal, Replica, Request, Response,
+    SAVED_COPIES, Seat, Stop,
 };
 use tokio::sync::{oneshot, watch};
 
 use super::Host;
-use super::data::DataFolder;
 use super::inbox::{Inbox, Input};
-use super::pool::Alarm;
-use super::running::Opening;
-use super::siting::Siting;
+use super::plan::Post;
+use super::room::plain_replica_bytes;
 use super::stall::Stopwatch;
+use super::tenure::Tenure;
 use crate::protocol::PeerMessage;
-use crate::transport::Link;
-use crate::{Error, GroupSpec, GroupStatus, Holdings, Listing};
+use crate::{Error, GroupSpec, GroupStatus, Holdings};
 
-/// How long a replica keeps its thread for the next input, if there are threads to spare.
-const LINGER: Duration = Duration::from_millis(20);
-
-/// How long a new replica waits for its founder, who spares it catching up.
-const FOUNDER_WAIT: Duration = Duration::from_millis(250);
-
-/// A round with more inputs than one save brings shows that many are writing.
-const CROWDED_ROUND: usize = 6;
-/// The least time from the start of such a round to the next. Each costs a sync and eight packets,
-/// however little it holds.
-const CROWDED_PACE: Duration = Duration::from_millis(6);
+/// For so long after a group is founded, its peers' start IDs are taken for their nodes'.
+const YOUTH: Duration = Duration::from_secs(1);
 
 /// A replica cannot save if it has held unsaved records for so long, and seen nothing saved meanwhile.
 const SAVING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// One of this node's replicas.
 #[derive(Clone)]
-pub struct GroupHandle(Arc<Shared>);
+pub struct GroupHandle(pub(super) Arc<Shared>);
 
-struct Shared {
-    host: Host,
-    listing: Listing,
-    /// By their number, the seats that the catalogue has grown to.
-    widened: [OnceLock<GroupSpec>; MAX_REPLICAS + 1],
-    seat: Seat,
-    start: StartId,
-    /// Whether the group may be younger than this start. One that the node knew of before it gave
-    /// its start ID to any founder is not.
-    may_be_founded: bool,
+/// Why a replica has been opened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Occasion {
+    /// Its group is younger than the node's start.
+    Founding,
+    /// It had rested since the start, and is needed now.
+    Demand,
+    Other,
+}
+
+/// What a handle shares with its [driver](super::driver).
+pub(super) struct Shared {
+    pub host: Host,
+    /// It always gives this node the same post.
+    tenure: Mutex<Arc<Tenure>>,
+    post: Post,
+    occasion: Occasion,
+    opened: Instant,
+    /// Whether control has confirmed the generations since then.
+    is_confirmed: AtomicBool,
+    /// Whether it began with no log.
+    pub was_empty: AtomicBool,
+    /// What it held when it was first asked whether that is saved.
+    first_held: OnceLock<regraft_store::protocol::Vector>,
     /// What a reader of the replica has met, for the driver to stop at.
-    failure: OnceLock<Stop>,
-    inbox: Inbox,
+    pub failure: OnceLock<Stop>,
+    pub inbox: Inbox,
     /// `None` until the log has been read, and again once the group is closed.
-    replica: Mutex<Option<Replica>>,
+    pub replica: Mutex<Option<Replica>>,
     /// The replica's, within reach while that is busy.
-    prover: OnceLock<Prover>,
+    pub prover: OnceLock<Prover>,
     status: watch::Receiver<GroupStatus>,
-    holdings: Mutex<Holdings>,
+    pub holdings: Mutex<Holdings>,
     stopwatch: Stopwatch,
     /// Since when it has held unsaved records and seen nothing saved.
-    stuck: Mutex<Option<Instant>>,
-    /// When it last had a request or a reader.
-    used: Mutex<Instant>,
-    /// When a client or a peer last called it or its service.
-    called: Mutex<Instant>,
-    /// The gates of its input that the node counts as in memory.
-    counted: Mutex<Option<u64>>,
+    pub stuck: Mutex<Option<Instant>>,
+    /// When it or its service last had a caller or a reader.
+    used: Mutex<Option<Instant>>,
+    /// The memory that the node counts for it.
+    counted_bytes: Mutex<u64>,
 }
 
 impl GroupHandle {
-    /// A handle, and the loop that must be run for it.
+    /// A handle, and the way for its driver to publish its status.
     pub(super) fn new(
         host: Host,
-        listing: Listing,
-        seat: Seat,
-        opening: Opening,
-    ) -> (Self, Driver) {
-        let (sender, status) = watch::channel(GroupStatus::opening(listing.spec.id));
-        let peers = listing
-            .spec
-            .replicas
-            .iter()
-            .map(|node| host.link_to_peer(node))
-            .collect();
-        let (inbox, replica) = (Inbox::new(), Mutex::new(None));
+        tenure: Arc<Tenure>,
+        post: Post,
+        occasion: Occasion,
+    ) -> (Self, watch::Sender<GroupStatus>) {
+        let (sender, status) = watch::channel(GroupStatus::opening(tenure.spec.id));
         let group = Self(Arc::new(Shared {
-            stopwatch: Stopwatch::default(),
-            used: Mutex::new(Instant::now()),
-            called: Mutex::new(Instant::now()),
-            counted: Mutex::default(),
-            stuck: Mutex::default(),
-            start: host.start_for(opening),
-            may_be_founded: host.has_joined() && !matches!(opening, Opening::Again(_)),
-            failure: OnceLock::new(),
             host,
-            listing,
-            widened: Default::default(),
-            seat,
-            inbox,
-            replica,
+            tenure: Mutex::new(tenure),
+            post,
+            occasion,
+            opened: Instant::now(),
+            is_confirmed: AtomicBool::new(occasion == Occasion::Founding),
+            was_empty: AtomicBool::new(false),
+            first_held: OnceLock::new(),
+            failure: OnceLock::new(),
+            inbox: Inbox::new(),
+            replica: Mutex::new(None),
             prover: OnceLock::new(),
-            holdings: Mutex::default(),
             status,
+            holdings: Mutex::default(),
+            stopwatch: Stopwatch::default(),
+            stuck: Mutex::default(),
+            used: Mutex::default(),
+            counted_bytes: Mutex::default(),
         }));
-        let driver = Driver {
-            group: group.clone(),
-            status: sender,
-            peers,
-            siting: None,
-            callers: HashMap::default(),
-            next_token: 0,
-            epoch: Instant::now(),
-            introduced: false,
-            is_to_sleep: opening == Opening::Copying,
-            opening,
-            due: Some(Instant::now() + FOUNDER_WAIT * u32::from(opening == Opening::Listed)),
-            alarm: None,
-        };
-        (group, driver)
+        (group, sender)
     }
 
     /// The group.
     pub fn id(&self) -> GroupId {
-        self.spec().id
+        self.0.tenure.lock().spec.id
     }
 
-    /// The group and its replicas.
-    pub fn spec(&self) -> &GroupSpec {
-        let widest = self.0.widened.iter().rev().find_map(OnceLock::get);
-        widest.unwrap_or(&self.0.listing.spec)
-    }
-
-    /// The group's job and name.
-    pub fn listing(&self) -> &Listing {
-        &self.0.listing
+    /// The group and its replicas, as they are now. Other seats than its own may move, and more may come.
+    pub fn spec(&self) -> Arc<GroupSpec> {
+        self.0.tenure.lock().spec.clone()
     }
 
     /// This replica's place among the group's.
     pub fn seat(&self) -> Seat {
-        self.0.seat
+        self.0.post.0
+    }
+
+    pub(super) fn post(&self) -> Post {
+        self.0.post
+    }
+
+    pub(super) fn tenure(&self) -> Arc<Tenure> {
+        self.0.tenure.lock().clone()
+    }
+
+    pub(super) fn set_tenure(&self, tenure: Arc<Tenure>) {
+        let old = std::mem::replace(&mut *self.0.tenure.lock(), tenure.clone());
+        let retires = tenure.stage == Stage::Retired && old.stage != Stage::Retired;
+        if retires {
+            // Its last notes are yet to come.
+            self.note_use();
+        }
+        let as_before = Tenure {
+            stage: old.stage,
+            job_id: old.job_id.clone(),
+            ..Tenure::clone(&tenure)
+        };
+        if retires || as_before != *old {
+            self.stir();
+        }
+    }
+
+    pub(super) fn is_retired(&self) -> bool {
+        self.0.tenure.lock().stage == Stage::Retired
+    }
+
+    /// Takes the `generations` that control had at some moment after this was made.
+    pub(super) fn confirm(&self, generations: Generations) {
+        // Otherwise it may not know of all seats, and its orders are on their way.
+        if self.tenure().generations.covers(&generations) {
+            self.0.is_confirmed.store(true, SeqCst);
+            self.stir();
+        }
+    }
+
+    /// Whether all of the log that it began with is saved.
+    pub(super) fn has_been_settled(&self) -> bool {
+        let holdings = self.0.holdings.lock();
+        self.0.was_empty.load(SeqCst)
+            || holdings
+                .saved
+                .holds_all(self.0.first_held.get_or_init(|| holdings.held.clone()))
+    }
+
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.0.is_confirmed.load(SeqCst)
+    }
+
+    /// When it was opened, if those who called it then had no way to wait for that.
+    pub(super) fn opened_for_callers(&self) -> Option<Instant> {
+        (self.0.occasion != Occasion::Other).then_some(self.0.opened)
+    }
+
+    /// Whether a replica that has not caught up has more cause for that than its start.
+    pub(super) fn is_known_to_lack(&self) -> bool {
+        let stats = self.status().stats;
+        let is_hindered = stats.is_held_back || stats.has_lost_saved || stats.lacking_blobs > 0;
+        is_hindered || self.has_stalled() || self.0.was_empty.load(SeqCst)
+    }
+
+    /// Gives its driver a turn.
+    pub(super) fn stir(&self) {
+        let _has_one_coming = self.inbox().push(Input::Woken);
     }
 
     /// The replica's status after its last round, but not ready while its disk stalls or it is held
@@ -183,10 +227,10 @@ impl GroupHandle {
         let mut guard = self.0.replica.lock();
         let replica = guard.as_mut().ok_or(Error::Deleted)?;
         if replica.is_asleep() {
-            let _ = self.inbox().push(Input::Woken);
+            self.stir();
         }
         let outcome = replica.wake().and_then(|()| read(replica));
-        *self.0.used.lock() = Instant::now();
+        self.note_use();
         MutexGuard::unlock_fair(guard);
         outcome.map_err(|stop| {
             if stop.lacks_memory().is_some() {
@@ -197,38 +241,40 @@ impl GroupHandle {
         })
     }
 
-    pub(super) fn note_call(&self) {
-        *self.0.called.lock() = Instant::now();
+    pub(super) fn note_use(&self) {
+        *self.0.used.lock() = Some(Instant::now());
     }
 
-    pub(super) fn since_call(&self) -> Duration {
-        self.0.called.lock().elapsed()
+    pub(super) fn last_use(&self) -> Option<Instant> {
+        *self.0.used.lock()
     }
 
-    /// Has the replica give back its memory, if it has been `unused` for so long.
+    /// Has the replica and its service give back their memory, if they have been `unused` for so long.
     pub(super) fn sleep_if_unused(&self, unused: Duration) {
-        if let Some(replica) = self.0.replica.lock().as_mut()
-            && self.0.used.lock().elapsed() >= unused
+        if let Some(replica) = self.0.replica.lock().as_mut().filter(|it| !it.is_asleep())
+            && self.last_use().is_none_or(|it| it.elapsed() >= unused)
         {
+            self.host().withdraw(self.id());
             replica.sleep();
             self.count_memory(Some(replica));
-            let _ = self.inbox().push(Input::Woken);
+            self.stir();
         }
     }
 
     /// Tells the node if the `replica` has got its input, slept, woken or gone.
-    fn count_memory(&self, replica: Option<&Replica>) {
+    pub(super) fn count_memory(&self, replica: Option<&Replica>) {
         let cost = (replica.filter(|it| !it.is_asleep())).and_then(Replica::input_cost);
-        let gates = cost.map(|cost| cost.gates as u64);
-        if std::mem::replace(&mut *self.0.counted.lock(), gates) != gates {
-            self.host().note_gates(self.id(), gates);
+        let bytes = cost.map_or(0, |cost| plain_replica_bytes(cost.gates as u64));
+        let before = std::mem::replace(&mut *self.0.counted_bytes.lock(), bytes);
+        if before != bytes {
+            self.host().0.room.count_awake(before, bytes);
         }
     }
 
     /// Stops the replica before its next round.
     pub(super) fn fail(&self, stop: Stop) {
         self.0.failure.get_or_init(|| stop);
-        let _ = self.inbox().push(Input::Woken);
+        self.stir();
     }
 
     /// The replica's status, after a look at its log. It does not wait for a replica that is busy,
@@ -253,28 +299,22 @@ impl GroupHandle {
     /// See [`GroupStatus::cannot_save`].
     fn cannot_save(&self) -> bool {
         let dispensable = self.spec().replicas.len().saturating_sub(SAVED_COPIES);
-        self.host().client().absent(self.spec()).len() > dispensable
+        self.host().client().absent(&self.spec()).len() > dispensable
             || (self.0.stuck.lock()).is_some_and(|since| since.elapsed() >= SAVING_PATIENCE)
-    }
-
-    pub(super) fn may_be_founded(&self) -> bool {
-        self.0.may_be_founded
     }
 
     /// Whether it is a circuit's that is older than this start, and has found no input. One whose logs
     /// are all gone cannot be told from one that was never sent any, so that is no fresh answer.
     pub(super) fn may_have_lost_input(&self) -> bool {
-        !self.may_be_founded()
-            && self.id() != GroupId::CATALOGUE
+        self.0.occasion != Occasion::Founding
+            && self.tenure().kind != Kind::Files
             && self.status().input_cost.is_none()
     }
 
     /// What the replica knows to be saved and the size of that log, if it has been opened.
     pub(super) fn saved_entries(&self) -> Option<(Vector, u64)> {
-        let replica = self.0.replica.lock();
-        replica
-            .as_ref()
-            .map(|at| (at.saved_entries().clone(), at.entries_log_size()))
+        let saved = |at: &Replica| (at.saved_entries().clone(), at.entries_log_size());
+        self.0.replica.lock().as_ref().map(saved)
     }
 
     /// Saves `batch` through this replica, in one attempt.
@@ -287,7 +327,7 @@ impl GroupHandle {
 
     /// Queues a peer's message. The peer sends again whatever a full inbox loses.
     ///
-    /// Nodes whose cluster files give the catalogue different seats must not count each other.
+    /// It is dropped if either node has yet to hear of a move.
     pub(super) fn hear(
         &self,
         PeerMessage {
@@ -295,18 +335,14 @@ impl GroupHandle {
         }: PeerMessage,
     ) {
         if to != self.seat() || self.spec().seat_of(&from) != Some(message.sender()) {
-            return tracing::warn!(group = %self.id(), %from, "a peer has other seats for a group");
+            return tracing::debug!(group = %self.id(), %from, "a peer has other seats for a group");
         }
-        if self.id() == GroupId::CATALOGUE
-            && let Some(peer) = message.fetcher()
-            && !self.host().is_vetted_for(self, peer)
-        {
-            let group = self.clone();
-            return self.host().spawn(async move {
-                if group.host().vet_for(&group, peer).await {
-                    let _ = group.queue(Input::Message(message), None);
-                }
-            });
+        if self.0.occasion == Occasion::Founding && self.0.opened.elapsed() < YOUTH {
+            self.host()
+                .0
+                .peer_starts
+                .lock()
+                .insert(from, message.start());
         }
         let proofs = Proofs::of_message(&message);
         let _ = self.queue(Input::Message(message), proofs);
@@ -323,7 +359,7 @@ impl GroupHandle {
     }
 
     pub(super) async fn request(&self, request: Request) -> Result<Response, Error> {
-        *self.0.used.lock() = Instant::now();
+        self.note_use();
         let (sender, response) = oneshot::channel();
         let proofs = Proofs::of_request(&request);
         self.queue(Input::Request(request, sender), proofs)?;
@@ -362,7 +398,7 @@ impl GroupHandle {
         replica.rest();
         if findings(replica) != before {
             tracing::warn!(group = %self.id(), "the scrub has found damage in a log");
-            let _ = self.inbox().push(Input::Woken);
+            self.stir();
         }
         outcome
     }
@@ -371,291 +407,7 @@ impl GroupHandle {
         &self.0.host
     }
 
-    pub(super) fn start(&self) -> StartId {
-        self.0.start
-    }
-
     pub(super) fn inbox(&self) -> &Inbox {
         &self.0.inbox
-    }
-}
-
-/// The loop that feeds a replica, commits, and sends what comes out.
-pub(super) struct Driver {
-    group: GroupHandle,
-    status: watch::Sender<GroupStatus>,
-    /// By seat; `None` for our own.
-    peers: Vec<Option<Arc<Link>>>,
-    /// `None` without a cluster, and until the replica is opened.
-    siting: Option<Siting>,
-    callers: HashMap<Token, oneshot::Sender<Response>>,
-    next_token: u64,
-    epoch: Instant,
-    introduced: bool,
-    /// Whether the replica is to sleep as soon as it has copied all that there is.
-    pub is_to_sleep: bool,
-    opening: Opening,
-    /// When the replica's timers must next run, if ever.
-    due: Option<Instant>,
-    alarm: Option<Alarm>,
-}
-
-/// Why a driver has let go of its thread.
-pub(super) enum Pause {
-    /// It goes on at the next input, which may be there already.
-    Idle,
-    Closed,
-}
-
-impl Driver {
-    pub fn group(&self) -> &GroupHandle {
-        &self.group
-    }
-
-    pub fn opening(&self) -> Opening {
-        self.opening
-    }
-
-    pub fn age(&self) -> Duration {
-        self.epoch.elapsed()
-    }
-
-    /// Opens the replica if need be, and runs it while it has work and no other waits for a thread.
-    pub fn run(&mut self) -> Result<Pause, Stop> {
-        let shared = self.group.0.clone();
-        self.cancel_alarm();
-        if shared.prover.get().is_none() {
-            self.siting = Siting::new(&shared.host, self.group.spec());
-            let machines = self.siting.as_ref().map(|siting| siting.machines);
-            let replica = (shared.host).open_replica(&self.group, self.opening, machines)?;
-            shared.prover.get_or_init(|| replica.prover().clone());
-            *shared.replica.lock() = Some(replica);
-            if self.opening == Opening::Asleep {
-                // Its place in the background is for reading logs, and others wait for it.
-                return Ok(self.pause());
-            }
-        }
-        let mut linger = Duration::ZERO;
-        loop {
-            let until = Instant::now() + linger;
-            let Some(inputs) = shared
-                .inbox
-                .take_round(self.due.unwrap_or(until).min(until))
-            else {
-                return Ok(Pause::Closed);
-            };
-            let began = Instant::now();
-            if inputs.is_empty() && self.due.is_none_or(|due| began < due) {
-                break;
-            }
-            let crowded = inputs.len() >= CROWDED_ROUND && shared.host.network().is_some();
-            self.round(inputs)?;
-            if shared.host.pool().has_waiting() {
-                break;
-            }
-            let has_room = shared.host.pool().has_room();
-            if crowded && has_room && !shared.inbox.is_backed_up() {
-                self.pace(began + CROWDED_PACE)?;
-            }
-            linger = LINGER * u32::from(has_room && self.due.is_some());
-        }
-        Ok(self.pause())
-    }
-
-    /// Lets records gather `until` the next round. Acknowledgements cost no sync, so they do not wait.
-    fn pace(&mut self, until: Instant) -> Result<(), Stop> {
-        while Instant::now() < until {
-            match self.group.inbox().take_statuses(until) {
-                statuses if statuses.is_empty() => break,
-                statuses => self.round(statuses)?,
-            }
-        }
-        Ok(())
-    }
-
-    fn pause(&mut self) -> Pause {
-        let shared = self.group.0.clone();
-        shared.replica.lock().iter_mut().for_each(Replica::rest);
-        let wake = move || _ = shared.inbox.push(Input::Woken);
-        let pool = self.group.host().pool();
-        self.alarm = self.due.map(|due| pool.set_alarm(due, wake));
-        Pause::Idle
-    }
-
-    fn cancel_alarm(&mut self) {
-        if let Some(alarm) = self.alarm.take() {
-            self.group.host().pool().cancel(alarm);
-        }
-    }
-
-    /// Takes on the seats that the cluster file has added to the catalogue.
-    fn widen(&mut self) {
-        if self.group.id() != GroupId::CATALOGUE {
-            return;
-        }
-        let (host, known) = (self.group.host(), &self.group.spec().replicas);
-        let spec = host.client().catalogue_spec();
-        if let Some(added @ [_, ..]) = spec.replicas.strip_prefix(&known[..]) {
-            (self.peers).extend(added.iter().map(|node| host.link_to_peer(node)));
-            host.watch_peers(&mut host.0.groups.lock(), added);
-            self.group.0.widened[spec.replicas.len()].get_or_init(|| spec.clone());
-        }
-    }
-
-    fn round(&mut self, inputs: Vec<Input>) -> Result<(), Stop> {
-        let shared = self.group.0.clone();
-        let mut guard = shared.replica.lock();
-        if let Some(stop) = shared.failure.get() {
-            return Err(stop.clone());
-        }
-        let replica = guard.as_mut().expect("only its driver takes it away");
-        let now_ms = self.epoch.elapsed().as_millis() as u64;
-        self.widen();
-        if let Some(siting) = &mut self.siting
-            && siting.update(&shared.host, self.group.spec())
-        {
-            replica.relocate(siting.machines);
-        }
-        replica.tick(now_ms);
-        for input in inputs {
-            self.feed(replica, input);
-        }
-        self.send_outputs(replica);
-        replica.sync()?;
-        if let Some(data) = &shared.host.0.data
-            && replica.stats().disk_bytes != self.status.borrow().stats.disk_bytes
-        {
-            // Its own folder may be all that is left of the node's, and then no start will find it.
-            data.hold_on()?;
-        }
-        if self.is_to_sleep && (replica.is_ready() || replica.stats().awaits_peers) {
-            replica.sleep();
-            self.is_to_sleep = !(replica.is_asleep() && replica.is_ready());
-        }
-        self.group.count_memory(Some(replica));
-        let is_wanted = self.publish_status(replica).is_serving() && !replica.is_asleep();
-        self.send_outputs(replica);
-        let due = self.epoch + Duration::from_millis(replica.next_tick_ms());
-        self.due = (!replica.is_dormant()).then_some(due);
-        if shared.inbox.is_empty() {
-            replica.prover().forget();
-        }
-        MutexGuard::unlock_fair(guard);
-        if is_wanted && !self.is_to_sleep && !std::mem::replace(&mut self.introduced, true) {
-            shared.host.introduce(&self.group);
-        }
-        Ok(())
-    }
-
-    fn feed(&mut self, replica: &mut Replica, input: Input) {
-        match input {
-            Input::Request(_, caller) if caller.is_closed() => {}
-            Input::Request(request, caller) => {
-                self.next_token += 1;
-                self.callers.insert(Token(self.next_token), caller);
-                replica.request(Token(self.next_token), request);
-            }
-            Input::Message(message) => replica.receive(message),
-            Input::Nudge(seat) => replica.nudge(seat),
-            Input::Woken => {}
-        }
-    }
-
-    fn send_outputs(&mut self, replica: &mut Replica) {
-        let group = self.group.id();
-        let topic = u128::from_be_bytes(group.0) as u64;
-        for output in replica.take_outputs() {
-            match output {
-                Output::Send(seat, message) => {
-                    if let Some(Some(peer)) = self.peers.get(seat.index()) {
-                        let (from, to) = (self.group.host().name().clone(), seat);
-                        let message = PeerMessage {
-                            group,
-                            from,
-                            to,
-                            message,
-                        };
-                        peer.tell(topic, message.to_bytes().into());
-                    }
-                }
-                Output::Reply(token, response) => {
-                    if let Some(caller) = self.callers.remove(&token) {
-                        let _ = caller.send(response);
-                    }
-                }
-            }
-        }
-    }
-
-    fn publish_status(&self, replica: &Replica) -> GroupStatus {
-        let mut holdings = self.group.0.holdings.lock();
-        holdings.held.copy_from(replica.held_entries());
-        holdings.saved.copy_from(replica.saved_entries());
-        holdings.saved_diffs = replica.saved_diffs().into();
-        holdings.is_halted = replica.is_halted();
-        drop(holdings);
-        let old = *self.status.borrow();
-        let mut stats = replica.stats();
-        stats.pushed_back += self.group.inbox().pushed_back();
-        let never_had = |data: &DataFolder| data.inputs.never_had(old.id);
-        let data = self.group.host().0.data.as_ref();
-        let new = GroupStatus {
-            id: old.id,
-            ready: replica.is_ready(),
-            stale: replica.is_stale(),
-            cannot_save: false,
-            version: replica.version(),
-            input_cost: replica.input_cost(),
-            predates_input: replica.input_cost().is_none() && data.is_none_or(never_had),
-            best: replica.best(),
-            stats,
-        };
-        if new != old {
-            let mut stuck = self.group.0.stuck.lock();
-            let since = stuck.filter(|_| new.version == old.version);
-            *stuck =
-                (new.ready && stats.unsaved_bytes > 0).then(|| since.unwrap_or_else(Instant::now));
-            drop(stuck);
-            self.note_changes(&old, &new);
-            self.status.send_replace(new);
-        }
-        new
-    }
-
-    fn note_changes(&self, old: &GroupStatus, new: &GroupStatus) {
-        let (group, is_fresh) = (new.id, |at: &GroupStatus| at.ready && !at.stale);
-        if is_fresh(new) && !is_fresh(old) {
-            self.group.stopwatch().time(|| {
-                if let Some(data) = &self.group.host().0.data {
-                    data.note_copied(group);
-                    data.forget_missed(group);
-                }
-            });
-        }
-        if group == GroupId::CATALOGUE && new.ready && (!old.ready || new.stale != old.stale) {
-            (self.group.stopwatch()).time(|| self.group.host().end_vetting(&self.group, new));
-        }
-        if let (None, Some(_), Some(data)) =
-            (old.input_cost, new.input_cost, &self.group.host().0.data)
-        {
-            self.group.stopwatch().time(|| data.inputs.note(group));
-        }
-        if new.stats.lost_records > old.stats.lost_records {
-            let records = new.stats.lost_records;
-            tracing::error!(%group, records, "records are lost: no replica has what they descend from");
-        }
-        if new.stats.faulty_peers > old.stats.faulty_peers {
-            tracing::error!(%group, "a peer has sent an invalid record");
-        }
-    }
-}
-
-impl Drop for Driver {
-    fn drop(&mut self) {
-        self.cancel_alarm();
-        self.group.inbox().close();
-        self.status.send_modify(|status| status.ready = false);
-        *self.group.0.replica.lock() = None;
-        self.group.count_memory(None);
     }
 }

@@ -1,7 +1,7 @@
 //! Holding back the replicas that a node lacks the memory for.
 //!
-//! [Claims](super::room) keep most groups from such a node. But it may have been away when a group was
-//! placed, have replaced a larger machine, or be outgrown. A replica that is opening or catching up
+//! Control keeps most groups from such a node. But it may have replaced a larger machine, or be
+//! outgrown. A replica that is opening or catching up
 //! then stops, with its log intact, and is opened again once there is room. One that has caught up never
 //! stops, since it would need more peers to catch up again than to go on. It answers `Busy` to what does
 //! not fit, and copies nothing while its peers' records do not.
@@ -9,11 +9,10 @@
 use std::time::Duration;
 
 use regraft_runtime::time::Instant;
-use regraft_store::{Memory, Reservation};
+use regraft_store::{GroupId, Memory, Reservation};
 
-use super::running::Opening;
+use super::slots::State;
 use super::{GroupHandle, Host};
-use crate::{Error, Listing};
 
 /// Why a running replica is not ready.
 pub(super) const CAUSE: &str = "the node lacks the memory to copy more of it";
@@ -39,36 +38,22 @@ impl Memory for Host {
 }
 
 impl Host {
-    /// Opens a stopped replica again once `bytes` fit. Each try would cost its peers a sync, and a
-    /// place in every acknowledgement.
-    pub(super) fn open_with_room(&self, listing: Listing, opening: Opening, bytes: u64) {
-        let is_due = self
-            .0
-            .groups
-            .lock()
-            .held_back
-            .contains_key(&listing.spec.id);
-        if !is_due || self.is_stopped() || self.set_aside(bytes).is_some() {
-            return self.open(&listing, opening);
-        }
-        let host = self.clone();
-        self.pool().set_alarm(Instant::now() + LOOK_GAP, move || {
-            host.open_with_room(listing, opening, bytes);
+    /// Opens the replica that has been stopped `since` then again, once any `bytes` that it lacked fit. Each try
+    /// would cost its peers a sync, and a place in every acknowledgement.
+    pub(super) fn retry(&self, id: GroupId, since: Instant, bytes: Option<u64>) {
+        let fits = bytes.is_none_or(|bytes| self.set_aside(bytes).is_some());
+        self.edit_slot(id, |slot| {
+            match slot.stoppage().is_some_and(|it| it.since == since) {
+                true if fits => slot.state = State::Closed,
+                true => {
+                    let host = self.clone();
+                    self.pool().set_alarm(Instant::now() + LOOK_GAP, move || {
+                        host.retry(id, since, bytes)
+                    });
+                }
+                false => {}
+            }
         });
-    }
-
-    /// A node that cannot hold what it has may stay so for long. Its `refusal` of a new group then
-    /// makes it count as down, lest it keep the cluster from taking any.
-    pub(super) fn excuse(&self, refusal: Error) -> Error {
-        let groups = self.0.groups.lock();
-        let lags = |group: &GroupHandle| group.status().stats.is_held_back;
-        if groups.held_back.is_empty() && !groups.open.values().any(lags) {
-            return refusal;
-        }
-        Error::Stopped {
-            node: self.name().clone(),
-            cause: refusal.to_string(),
-        }
     }
 }
 

@@ -74,6 +74,7 @@ impl Input {
         OVERHEAD
             + match self {
                 Self::Request(Request::Save(batch), _) => batch.weight(),
+                Self::Request(Request::Adopt(adoption), _) => adoption.weight(),
                 Self::Request(
                     Request::Blob(_) | Request::Follow(_) | Request::Contents(_) | Request::Merges,
                     _,
@@ -196,6 +197,10 @@ impl Inbox {
     /// Whether it is open and nothing waits.
     pub fn is_empty(&self) -> bool {
         is_idle(&self.lanes.lock())
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.lanes.lock().is_none()
     }
 
     /// Does `act`, which must be brief, once there is an input or the inbox is closed.

@@ -7,9 +7,9 @@ use std::io;
 
 use crate::{Cluster, NodeName};
 
-/// Earlier releases refuse any later format. In format 1 the line stands once, and before format 3
-/// the catalogue's log does not name its cluster. Since format 4 it can undo a deletion.
-const FORMAT: u32 = 4;
+/// Earlier releases refuse any later format. In format 1 the line stands once, before format 3 the
+/// catalogue's log does not name its cluster, and before format 5 there is no control.
+const FORMAT: u32 = 5;
 
 /// What the file of the node `name` holds.
 pub(super) fn contents(name: &NodeName, cluster: &Cluster) -> String {

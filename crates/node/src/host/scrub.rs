@@ -3,10 +3,12 @@
 use std::io;
 use std::time::Duration;
 
+use regraft_runtime::time::Instant;
+use regraft_store::GroupId;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::data::DataFolder;
+use super::running::Urgency;
 use super::{GroupHandle, Host};
 
 /// How much is read at a time, and the pause after it: 4 MiB or 500 small logs a second at most.
@@ -17,6 +19,10 @@ const LOG_PAUSE: Duration = Duration::from_millis(2);
 /// has waited for besides, such as a busy replica or a paused node, earns no rest.
 const REST_FACTOR: u32 = 10;
 const LEAST_REST: Duration = Duration::from_millis(if cfg!(test) { 100 } else { 10_000 });
+/// Resting logs are read with this many times as long between them. Their peers then read theirs too.
+const READING_REST_FACTOR: u32 = 10;
+/// No log holds up the next for longer, whatever its peers do.
+const READING_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Host {
     /// Removes the libraries that no job has, once every replica has shown which it needs.
@@ -24,20 +30,33 @@ impl Host {
         let Some(data) = self.0.data.as_ref().filter(|_| self.has_joined()) else {
             return Ok(());
         };
-        let groups = self.0.groups.lock();
-        let has_shown = |group: &GroupHandle| {
-            let status = group.status();
-            status.is_caught_up() && (status.predates_input || !group.may_have_lost_input())
-        };
-        if !groups.stopped.is_empty() || !groups.open.values().all(has_shown) {
-            return Ok(());
+        let slots = self.0.slots.lock();
+        let has_shown = |it: &&GroupHandle| it.status().is_caught_up() && !it.may_have_lost_input();
+        let shown = Vec::from_iter(slots.open().filter(has_shown).map(GroupHandle::id));
+        drop(slots);
+        data.prune_libraries(|id| !self.0.slots.lock().groups.contains_key(&id), &shown)
+    }
+
+    /// Opens the logs among `groups` that have rested since the start, one by one. Damage that they have come by
+    /// is then found, and they are ready before their peers restart too.
+    pub(super) async fn read_resting(self, groups: Vec<GroupId>) {
+        sleep(3 * LEAST_REST).await;
+        for id in groups {
+            let began = Instant::now();
+            if self.end_rest(id, Urgency::InBackground)
+                && let Ok(group) = self.group(id)
+            {
+                let mut status = group.watch();
+                let _or_stopped = timeout(
+                    READING_PATIENCE,
+                    status.wait_for(|it| it.stats.disk_bytes > 0),
+                )
+                .await
+                .is_ok();
+                // A node that was paused meanwhile earns no more rest than a slow log.
+                sleep(READING_REST_FACTOR * began.elapsed().min(READING_PATIENCE)).await;
+            }
         }
-        let (deleted, open) = (
-            groups.deleted.clone(),
-            Vec::from_iter(groups.open.keys().copied()),
-        );
-        drop(groups);
-        data.prune_libraries(&deleted, &open)
     }
 
     pub(super) async fn scrub(self) {
@@ -47,7 +66,6 @@ impl Host {
             let mut pauses = Duration::ZERO;
             let host = self.clone();
             self.pool().run_in_background(move || {
-                host.0.data.iter().for_each(DataFolder::purge_expired);
                 host.note_room();
                 if let Err(cause) = host.tend_libraries(|| host.libraries().scrub()) {
                     tracing::warn!(%cause, "cannot scrub the rule libraries");
@@ -56,7 +74,7 @@ impl Host {
                     tracing::warn!(%cause, "cannot remove unused rule libraries");
                 }
             });
-            let groups: Vec<GroupHandle> = self.0.groups.lock().open.values().cloned().collect();
+            let groups: Vec<GroupHandle> = self.0.slots.lock().open().cloned().collect();
             for group in groups {
                 // What is written meanwhile waits for the next pass, or a busy log would hold up all.
                 let slices = group.status().stats.disk_bytes / SLICE_BYTES + 1;

@@ -1,8 +1,5 @@
 //! A host as a member of a cluster: its listeners and its background tasks.
 
-mod following;
-mod relisting;
-
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -11,23 +8,27 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use regraft_runtime::net::TcpListener;
-use regraft_store::{GroupId, Wire};
+use regraft_store::Wire;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::Host;
-use super::claimant::Claimant;
 use super::data::DataFolder;
 use super::inbox::Input;
-use super::running::{AWAKE_AT_START, Opening};
+use super::membership::{Membership, Startup};
+use super::running::Urgency;
+use super::slots::Slots;
+use super::{GroupHandle, Host};
+use crate::client::Connections;
 use crate::cluster::Role;
 use crate::network::Network;
 use crate::protocol::{Call, Outcome, PeerMessage};
-use crate::transport::{self, Handler, Link};
-use crate::{Cluster, ClusterError, Error, MAX_MESSAGE_BYTES, NodeName, metrics};
+use crate::transport::{self, Caller, Handler, Link};
+use crate::{Cluster, ClusterError, Error, GroupSpec, MAX_MESSAGE_BYTES, NodeName, metrics};
 
 /// The longest that a call holds its place on a connection.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// How often a node looks at the cluster file, besides whenever it is about to use it.
+const FILE_POLL: Duration = Duration::from_millis(250);
 
 /// Why a node could not start.
 #[derive(Debug, thiserror::Error)]
@@ -46,27 +47,32 @@ impl Host {
     pub fn start(cluster: &Cluster, name: &NodeName, data: &Path) -> Result<Self, StartError> {
         let unknown = || ClusterError::at(cluster.path(), format!("no node is named {name}"));
         let member = cluster.member(name).ok_or_else(unknown)?;
-        let network = Network::new(cluster, Role::Node)?;
-        let folder =
-            DataFolder::open(data, cluster, name).map_err(|e| ClusterError::at(data, e))?;
-        let listings = folder.listings().map_err(|e| ClusterError::at(data, e))?;
+        let threads = member.threads.unwrap_or(1) * usize::from(member.search);
+        Self::start_with(
+            cluster,
+            data,
+            Startup {
+                member: member.clone(),
+                threads,
+                import: None,
+            },
+        )
+    }
+
+    /// The same for any node, listed or not.
+    pub fn start_with(
+        cluster: &Cluster,
+        data: &Path,
+        startup: Startup,
+    ) -> Result<Self, StartError> {
+        let (member, at_data) = (startup.member.clone(), |e| ClusterError::at(data, e));
+        let (network, name) = (Network::new(cluster, Role::Node)?, &member.name);
+        let folder = DataFolder::open(data, cluster, name).map_err(at_data)?;
+        let membership = Membership::stored(startup, data, &network.keys).map_err(at_data)?;
         let listener = listen(member.listen_address())?;
 
-        let host = Self::new(name.clone(), Some(network.clone()), Some(folder));
-        let circuits = listings
-            .iter()
-            .filter(|listing| listing.spec.id != GroupId::CATALOGUE);
-        for (place, listing) in circuits.enumerate() {
-            let is_recent = place < AWAKE_AT_START;
-            host.open(
-                listing,
-                if is_recent {
-                    Opening::Awake
-                } else {
-                    Opening::Asleep
-                },
-            );
-        }
+        let connections = Connections::new(Some(network.clone()), network.control.clone());
+        let host = Self::new(Some(member.clone()), connections, membership, Some(folder));
         let (keys, traffic) = (network.keys.clone(), network.traffic.clone());
         host.spawn(transport::serve(
             listener,
@@ -75,11 +81,8 @@ impl Host {
             traffic,
             host.clone(),
         ));
-        host.spawn(host.clone().follow_cluster_file(network.clone()));
-        host.spawn(host.clone().poll_catalogue(network));
-        host.spawn(host.clone().join());
-        host.spawn(host.clone().copy_jobs());
-        host.spawn(host.clone().scrub());
+        host.spawn(Self::follow_cluster_file(network));
+        host.take_part();
         Ok(host)
     }
 
@@ -106,20 +109,47 @@ impl Host {
                 _ = host.stopped() => {}
             }
         };
-        if let Some(network) = self.network() {
-            network.runtime.spawn(task);
+        self.0.runtime.spawn(task);
+    }
+
+    /// The links to a group's replicas, by seat.
+    pub(super) fn links_to(&self, spec: &GroupSpec) -> Vec<Option<Arc<Link>>> {
+        spec.replicas
+            .iter()
+            .map(|it| self.link_to_peer(it))
+            .collect()
+    }
+
+    pub(super) fn watch_peers(&self, slots: &mut Slots, peers: &[NodeName]) {
+        for peer in peers {
+            if slots.watched.insert(peer.clone()) {
+                self.nudge_on_return(peer);
+            }
+        }
+    }
+
+    /// Acts on changes to the cluster file even while the node is idle.
+    async fn follow_cluster_file(network: Arc<Network>) {
+        let mut known = network.cluster();
+        loop {
+            sleep(FILE_POLL).await;
+            let cluster = network.cluster();
+            if !Arc::ptr_eq(&cluster, &known) {
+                network.redial_moved(&known, &cluster);
+                known = cluster;
+            }
         }
     }
 
     /// The link to `node`, unless it is this one.
-    pub(super) fn link_to_peer(&self, node: &NodeName) -> Option<Arc<Link>> {
+    fn link_to_peer(&self, node: &NodeName) -> Option<Arc<Link>> {
         self.network()
             .filter(|_| node != self.name())
             .map(|network| network.link(node))
     }
 
     /// Messages for a peer that is down are dropped, so its groups speak up when it is back.
-    pub(super) fn nudge_on_return(&self, peer: &NodeName) {
+    fn nudge_on_return(&self, peer: &NodeName) {
         let Some(link) = self.link_to_peer(peer) else {
             return;
         };
@@ -127,7 +157,13 @@ impl Host {
         self.spawn(async move {
             loop {
                 link.returns().await;
-                for group in host.0.groups.lock().open.values() {
+                // The others would have it read all of its old logs at once.
+                let has_word = |it: &&GroupHandle| {
+                    !it.is_retired()
+                        || !it.status().is_caught_up()
+                        || it.status().stats.unsaved_bytes > 0
+                };
+                for group in host.0.slots.lock().open().filter(has_word) {
                     if let Some(seat) = group.spec().seat_of(&peer) {
                         let _ = group.inbox().push(Input::Nudge(seat));
                     }
@@ -142,24 +178,27 @@ fn listen(address: SocketAddr) -> Result<TcpListener, StartError> {
 }
 
 impl Handler for Host {
-    type Caller = Claimant;
-
-    async fn answer(&self, body: Bytes, caller: Arc<Claimant>) -> Bytes {
+    async fn answer(&self, body: Bytes, caller: Caller) -> Bytes {
         let call = Call::from_bytes(&body);
         drop(body);
-        // Other calls let go of the caller here, since they may be held for long after it has gone.
-        let claim = call.as_ref().ok().and_then(Call::claimed).zip(Some(caller));
         let outcome = match call {
-            Ok(call) => timeout(CALL_TIMEOUT, self.carry_out(call))
-                .await
-                .unwrap_or(Err(Error::TimedOut)),
+            Ok(call) if caller.role != Role::Node && !call.is_for_clients() => {
+                Err(Error::Protocol("only a node's key may ask that".into()))
+            }
+            Ok(call) => {
+                // That is how a leader learns at once that the node of a held heartbeat has died.
+                let is_for_leader =
+                    matches!(call, Call::Membership(super::membership::Ask::Leader(_)));
+                tokio::select! {
+                    biased;
+                    outcome = timeout(CALL_TIMEOUT, self.carry_out(call)) => outcome.unwrap_or(Err(Error::TimedOut)),
+                    () = caller.hangs_up(), if is_for_leader => Err(Error::TimedOut),
+                }
+            }
             Err(cause) => Err(Error::Protocol(format!(
                 "a node could not read the request: {cause}"
             ))),
         };
-        if let Some((group, caller)) = claim {
-            caller.own(self, group);
-        }
         let bytes = Outcome(outcome).to_bytes();
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Outcome(Err(Error::Protocol(
@@ -173,7 +212,11 @@ impl Handler for Host {
 
     fn hear(&self, body: Bytes) {
         match PeerMessage::from_bytes(&body) {
-            Ok(message) => _ = self.group(message.group).map(|group| group.hear(message)),
+            Ok(message) => {
+                _ = self
+                    .needed_group(message.group, Urgency::InBackground)
+                    .map(|group| group.hear(message))
+            }
             Err(cause) => tracing::warn!(%cause, "cannot read a peer's message"),
         }
     }

@@ -2,15 +2,16 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use regraft_control::Purpose;
 use regraft_sim::load::{Load, Shape};
-use regraft_store::{Digest, Folder, Response};
+use regraft_store::{Digest, Folder, GroupId, Refusal, Request, Response};
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::testing::reserved_address;
-use crate::{Cluster, GroupSpec, parse_hosts};
+use crate::protocol::Call;
+use crate::testing::{delete_job, found, reserved_address};
+use crate::{Cluster, Error, GroupSpec, parse_hosts};
 
-mod berths;
 mod growth;
 mod holding;
 mod identity;
@@ -31,13 +32,18 @@ fn cluster_of(count: usize, dir: &Path) -> Cluster {
     Cluster::init(dir, hosts).unwrap()
 }
 
-async fn until(condition: impl Fn() -> bool) {
-    let wait = async {
+#[track_caller]
+fn until(condition: impl Fn() -> bool) -> impl Future<Output = ()> {
+    let place = std::panic::Location::caller();
+    let wait = async move {
         while !condition() {
             sleep(Duration::from_millis(10)).await;
         }
     };
-    timeout(Duration::from_secs(30), wait).await.unwrap();
+    async move {
+        let outcome = timeout(Duration::from_secs(30), wait).await;
+        assert!(outcome.is_ok(), "never happened: {place}");
+    }
 }
 
 async fn digest(host: &Host, group: GroupId) -> Digest {
@@ -47,31 +53,51 @@ async fn digest(host: &Host, group: GroupId) -> Digest {
     }
 }
 
-/// A folder for [`start`] with the groups in a folder of `testdata`.
-fn stored(name: &str) -> tempfile::TempDir {
-    let dir = tempfile::tempdir().unwrap();
-    let released = Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata");
-    for group in fs::read_dir(released.join(name))
+/// A node that has been given the circuit's group whose log is in a folder of `testdata`.
+async fn stored(name: &str, dir: &Path) -> (Host, GroupId) {
+    let (host, released) = (
+        start(dir),
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata"),
+    );
+    let group = fs::read_dir(released.join(name))
         .unwrap()
-        .map(Result::unwrap)
+        .flatten()
+        .max_by_key(fs::DirEntry::file_name)
+        .unwrap();
+    let folder = dir.join("data/groups").join(group.file_name());
+    Folder::open(&folder).unwrap();
+    fs::copy(group.path().join("log"), folder.join("log")).unwrap();
+    let id = group.file_name().to_str().unwrap().parse().unwrap();
+    found(&host.client(), id, Purpose::Bare).await;
+    until(|| host.group(id).is_ok_and(|it| it.status().is_serving())).await;
+    (host, id)
+}
+
+/// Shuts down the node in `dir`, and starts it in `copy` without the parts that are `lost`.
+fn restart(host: &Host, [dir, copy]: [&Path; 2], lost: &[&str]) -> Host {
+    host.shut_down();
+    fs::create_dir(copy.join("data")).unwrap();
+    let data = [
+        "data/owner",
+        "data/member",
+        "data/control",
+        "data/groups",
+        "data/libraries",
+    ];
+    for name in ["cluster.toml", "keys"]
+        .iter()
+        .chain(&data)
+        .filter(|it| !lost.contains(it))
     {
-        let folder = dir.path().join("data/groups").join(group.file_name());
-        Folder::open(&folder).unwrap();
-        for name in ["log", "listing"] {
-            fs::copy(group.path().join(name), folder.join(name)).unwrap();
-        }
+        fs::rename(dir.join(name), copy.join(name)).unwrap();
     }
-    let cluster =
-        Cluster::init(dir.path(), parse_hosts("127.0.0.1:1 name=node0").unwrap()).unwrap();
-    let owner = format!("node node0 of cluster {}, format 1\n", cluster.id());
-    fs::write(dir.path().join("data/owner"), owner).unwrap();
-    dir
+    start(copy)
 }
 
 /// A new group on `host` that holds a hundred diffs.
 async fn fill(host: &Host, salt: u8) -> GroupSpec {
     let (id, mut batches) = load().pack([salt; 16]);
-    let spec = host.client().found("job", "load", id).await.unwrap();
+    let spec = found(&host.client(), id, Purpose::Bare).await;
     batches.push(load().writer(0).batch(100));
     for batch in batches {
         host.client().save(&spec, batch).await.unwrap();
@@ -92,13 +118,8 @@ fn load() -> Arc<Load> {
 /// selection of all three.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_first_releases_data_opens_whole() {
-    let dir = stored("groups-0.1.0");
-    let host = start(dir.path());
-    until(|| host.status().is_ready()).await;
-    let catalogue = host.client().catalogue();
-    let id = catalogue.borrow().jobs()["store-d5d48fc00de6"].circuits[0]
-        .spec
-        .id;
+    let dir = tempfile::tempdir().unwrap();
+    let (host, id) = stored("groups-0.1.0", dir.path()).await;
     let written = Digest {
         diffs: 3,
         diff_sum: 0xedfca9c0505d0da78dcadbeab0cae612,
@@ -125,16 +146,7 @@ async fn idle_groups_let_go_of_their_threads_and_serve_again() {
     until(|| is_dormant(&host, &specs[0])).await;
 
     let copy = tempfile::tempdir().unwrap();
-    host.shut_down();
-    fs::create_dir(copy.path().join("data")).unwrap();
-    for name in ["cluster.toml", "keys"] {
-        fs::rename(dir.path().join(name), copy.path().join(name)).unwrap();
-    }
-    let groups = [&dir, &copy].map(|dir| dir.path().join("data/groups"));
-    fs::rename(&groups[0], &groups[1]).unwrap();
-    let libraries = [&dir, &copy].map(|dir| dir.path().join("data/libraries"));
-    fs::rename(&libraries[0], &libraries[1]).unwrap();
-    let host = start(copy.path());
+    let host = restart(&host, [dir.path(), copy.path()], &[]);
     until(|| host.status().is_ready()).await;
     for spec in &specs {
         let status = host.group(spec.id).unwrap().status();
@@ -144,19 +156,23 @@ async fn idle_groups_let_go_of_their_threads_and_serve_again() {
     }
 
     until(|| specs.iter().all(|spec| is_dormant(&host, spec))).await;
-    host.client().delete_job("job").await.unwrap();
-    until(|| fs::read_dir(&groups[1]).unwrap().count() == 1).await;
+    delete_job(&host.client(), "job").await;
+    until(|| {
+        fs::read_dir(copy.path().join("data/groups"))
+            .unwrap()
+            .count()
+            == 0
+    })
+    .await;
 }
 
 /// An earlier release acknowledged a rewrite with an angle over the limit, and could not start again.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_with_a_record_that_cannot_be_read_opens() {
-    let dir = stored("unreadable-record");
-    let host = start(dir.path());
-    until(|| host.status().is_ready()).await;
+    let dir = tempfile::tempdir().unwrap();
+    let (host, id) = stored("unreadable-record", dir.path()).await;
     let status = host.status();
-    assert!(status.stopped.is_empty());
-    assert!(status.groups[1].is_serving() && status.groups[1].stats.damaged_bytes > 0);
+    assert!(status.stopped.is_empty() && status.group(id).unwrap().stats.damaged_bytes > 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -234,7 +250,7 @@ async fn idle_groups_hold_no_file_and_no_thread() {
     let host = start(dir.path());
     for salt in 0..100 {
         let id = GroupId([salt + 1; 16]);
-        host.client().found("job", "empty", id).await.unwrap();
+        found(&host.client(), id, Purpose::Bare).await;
     }
     let entries = |folder| fs::read_dir(folder).unwrap().flatten().map(|at| at.path());
     let is_log = |path: &std::path::PathBuf| path.starts_with(dir.path()) && path.ends_with("log");
@@ -251,7 +267,11 @@ async fn a_client_cannot_hand_in_entries_as_a_replica() {
     let mut other = Folder::open(dir.path().join("other")).unwrap();
     let mut log = regraft_store::FormerLog::open(&mut other, group, Default::default()).unwrap();
     let client = Client::connect(&host.client().cluster().unwrap()).unwrap();
-    let answer = client.ask(host.name(), group, log.request(0).unwrap());
+    let answer = client.ask(
+        host.name(),
+        group,
+        log.request(0, host.libraries()).unwrap(),
+    );
     assert!(matches!(answer.await, Err(Error::Protocol(_))));
     host.shut_down();
 }

@@ -54,7 +54,7 @@ fn decodes<T: Wire>(body: &[u8]) -> bool {
 
 /// Two connections that carry the store's messages. The second has one of several chunks.
 pub fn connection_seeds(request: Request, response: Response, message: Message) -> Vec<Vec<u8>> {
-    let group = GroupId::CATALOGUE;
+    let group = GroupId([0; 16]);
     let long = Call::Service(group, vec![7; CHUNK_BYTES].into());
     let messages = [
         (Kind::Hello, CONTROL_LANE, b"node".into()),

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::select_ok;
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::net::TcpStream;
 use regraft_runtime::sync::Mutex;
@@ -22,6 +23,7 @@ use super::frame::{CONTROL_LANE, Frame, FrameReader, Kind, Lane};
 use super::outbox::Outbox;
 use super::pulse::Pulse;
 use super::{MAX_MESSAGE_BYTES, Traffic};
+use crate::Address;
 use crate::cluster::Keys;
 
 const TICK: Duration = Duration::from_millis(25);
@@ -35,6 +37,8 @@ const DOWN_TICKS: u32 = 58;
 const CLOSE_TICKS: u32 = 320;
 const FIRST_RETRY: Duration = Duration::from_millis(25);
 const LAST_RETRY: Duration = Duration::from_millis(500);
+/// How much later a peer's second address is tried than its first.
+const HEAD_START: Duration = Duration::from_millis(250);
 /// How long an unused connection stays open.
 const IDLE: Duration = Duration::from_secs(60);
 /// How often a wait that is over its time looks whether its answer is still arriving.
@@ -106,8 +110,8 @@ impl Waiting {
     }
 }
 
-/// Looks up a peer's host and port, anew for each attempt to connect.
-pub(crate) type Locate = Box<dyn Fn() -> Option<(String, u16)> + Send + Sync>;
+/// Looks up where a peer may be, the likeliest first, anew for each attempt to connect.
+pub(crate) type Locate = Box<dyn Fn() -> Vec<Address> + Send + Sync>;
 
 /// The way to one peer.
 pub(crate) struct Link {
@@ -126,6 +130,9 @@ pub(crate) struct Link {
     /// Says that a ping is due sooner.
     wanted: Notify,
     moved: Notify,
+    /// How often another node has answered. That passes the head start on to the next address.
+    misdialled: AtomicUsize,
+    is_closed: AtomicBool,
 }
 
 /// One attempt to connect, and the connection if it succeeds. Nothing is sent on two sessions.
@@ -160,6 +167,8 @@ impl Link {
             pulse: Mutex::new(Pulse::new(nodes, Instant::now())),
             wanted: Notify::new(),
             moved: Notify::new(),
+            misdialled: AtomicUsize::new(0),
+            is_closed: AtomicBool::new(false),
         })
     }
 
@@ -205,9 +214,20 @@ impl Link {
         }
     }
 
+    /// See [`Pulse::expect_holds`].
+    pub fn expect_holds(&self) {
+        self.pulse.lock().expect_holds();
+    }
+
     /// Ends the connection, if there is one, since the peer has another address.
     pub fn redial(&self) {
         self.moved.notify_waiters();
+    }
+
+    /// Ends the connection, and makes no other.
+    pub fn close(&self) {
+        self.is_closed.store(true, Relaxed);
+        self.moved.notify_one();
     }
 
     /// What is known of the peer, without contacting it.
@@ -284,7 +304,9 @@ impl Link {
 
     fn retire_if_idle(self: &Arc<Self>) -> bool {
         let mut slot = self.session.lock();
-        let idle = self.last_used.lock().elapsed() >= IDLE || Arc::strong_count(self) == 1;
+        let idle = self.last_used.lock().elapsed() >= IDLE
+            || Arc::strong_count(self) == 1
+            || self.is_closed.load(Relaxed);
         if idle {
             *slot = None;
             self.set_health(Health::Up);
@@ -292,11 +314,25 @@ impl Link {
         idle
     }
 
+    async fn connect(&self) -> io::Result<TcpStream> {
+        let mut addresses = (self.locate)();
+        let turn = self.misdialled.load(Relaxed).checked_rem(addresses.len());
+        addresses.rotate_left(turn.ok_or_else(|| io::Error::other("its address is not known"))?);
+        let attempt = |(Address { host, port }, place): (Address, u32)| {
+            Box::pin(async move {
+                if place > 0 {
+                    sleep(HEAD_START * place).await;
+                }
+                TcpStream::connect((host, port)).await
+            })
+        };
+        let attempts = Vec::from_iter(addresses.into_iter().zip(0..).map(attempt));
+        Ok(select_ok(attempts).await?.0)
+    }
+
     async fn converse(&self, session: &Session) -> io::Result<()> {
-        let address =
-            (self.locate)().ok_or_else(|| io::Error::other("it is not in the cluster file"))?;
-        let socket = TcpStream::connect(address).await?;
-        let stream = self.keys.connect(socket).await;
+        let stream = self.keys.connect(self.connect().await?).await;
+        self.misdialled.fetch_add(stream.is_err().into(), Relaxed);
         let (source, sink) = tokio::io::split(stream.map_err(naming_another_release)?);
         let _open = self.traffic.opened();
         tokio::select! {
@@ -318,6 +354,7 @@ impl Link {
             }) = &frame
             {
                 let name = String::from_utf8_lossy(body);
+                self.misdialled.fetch_add(1, Relaxed);
                 return Err(io::Error::other(format!(
                     "the node at its address is named {name}"
                 )));

@@ -20,7 +20,7 @@ use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 
 pub(crate) use link::{Arrivals, Health, Link, LinkError};
-pub(crate) use server::{Handler, accept_all, serve};
+pub(crate) use server::{Caller, Handler, accept_all, serve};
 
 /// The largest call, reply or one-way message.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;

@@ -22,6 +22,7 @@ const MAX_GRACE: Duration = Duration::from_secs(5);
 
 /// What one link expects of its peer.
 pub(super) struct Pulse {
+    min_gap: Duration,
     max_gap: Duration,
     cold_grace: Duration,
     /// When to ping, unless the peer is heard first.
@@ -36,6 +37,7 @@ impl Pulse {
     /// For a peer in a cluster of `nodes`.
     pub fn new(nodes: usize, now: Instant) -> Self {
         Self {
+            min_gap: MIN_GAP,
             max_gap: (GAP_PER_NODE * nodes as u32).clamp(MAX_GAPS.0, MAX_GAPS.1),
             cold_grace: MAX_GRACE.min(GRACE_PER_NODE * nodes as u32),
             due: None,
@@ -43,6 +45,11 @@ impl Pulse {
             last_call: now,
             latency: Duration::ZERO,
         }
+    }
+
+    /// From now on no ping is due within the time for which control's leader holds a heartbeat in a large cluster.
+    pub fn expect_holds(&mut self) {
+        self.min_gap = self.max_gap / 3;
     }
 
     /// When to ping, if anything is expected of the peer.
@@ -82,7 +89,9 @@ impl Pulse {
     }
 
     fn first_gap(&self) -> Duration {
-        (2 * self.latency).clamp(MIN_GAP, self.max_gap.min(MAX_FIRST_GAP))
+        (2 * self.latency)
+            .min(MAX_FIRST_GAP)
+            .clamp(self.min_gap, self.max_gap)
     }
 
     fn expect_by(&mut self, due: Instant) -> bool {
@@ -116,6 +125,18 @@ mod tests {
         assert_eq!(pulse.due(), Some(start + MINUTE + MIN_GAP));
         pulse.heard(start + MINUTE, false);
         assert_eq!(pulse.due(), None);
+    }
+
+    #[test]
+    fn the_heartbeats_of_a_large_cluster_cost_no_pings() {
+        for nodes in [400, 1_000] {
+            let start = Instant::now();
+            let mut pulse = Pulse::new(nodes, start);
+            pulse.expect_holds();
+            pulse.called(start);
+            let hold = Duration::from_millis(regraft_control::Heartbeat::gap_ms(nodes));
+            assert!(pulse.due() > Some(start + hold));
+        }
     }
 
     #[test]

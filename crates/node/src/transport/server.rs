@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use regraft_runtime::net::{TcpListener, TcpStream};
+use regraft_runtime::simulator::unless_simulated;
 use regraft_runtime::task::{JoinSet, spawn};
 use regraft_runtime::time::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -31,12 +32,24 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(150);
 /// Each piece of a chunk that takes longer is answered, lest the caller take this node for down.
 const SLOW_CHUNK: Duration = Duration::from_millis(100);
 
+/// Whoever is at the other end of a connection.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    /// Whose key it holds.
+    pub role: Role,
+    connection: tokio::sync::watch::Receiver<()>,
+}
+
+impl Caller {
+    pub async fn hangs_up(mut self) {
+        let _closed = self.connection.changed().await;
+    }
+}
+
 /// What a server does with the bytes that reach it.
 pub(crate) trait Handler: Clone + Send + Sync + 'static {
-    /// What it keeps for one connection. That is dropped once the connection and its calls are done with it.
-    type Caller: Default + Send + Sync;
     /// Answers a call.
-    fn answer(&self, body: Bytes, caller: Arc<Self::Caller>) -> impl Future<Output = Bytes> + Send;
+    fn answer(&self, body: Bytes, caller: Caller) -> impl Future<Output = Bytes> + Send;
     /// Takes a one-way message, which only a holder of the nodes' key can send. Must not block.
     fn hear(&self, body: Bytes);
     /// Serves a caller that holds a key but speaks HTTP.
@@ -83,7 +96,8 @@ pub(crate) async fn accept_all<F>(
 where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
-    let files = getrlimit(RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+    let limits = unless_simulated(|| getrlimit(RLIMIT_NOFILE).ok());
+    let files = limits.map_or(u64::MAX, |(soft, _)| soft);
     let room = Arc::new(Semaphore::new((files / 4).clamp(1, MAX_STRANGERS) as usize));
     let mut strangers = VecDeque::<(Weak<_>, AbortHandle)>::new();
     let mut connections = JoinSet::new();
@@ -152,7 +166,8 @@ impl<H: Handler> Server<H> {
         let mut reader = FrameReader::new(source, &self.traffic);
         let calls = Arc::new(Semaphore::new(MAX_CALLS_PER_CONNECTION));
         let own_name = self.name.as_bytes();
-        let (caller, mut greeted) = (Arc::<H::Caller>::default(), false);
+        let (_open, connection) = tokio::sync::watch::channel(());
+        let (caller, mut greeted) = (Caller { role, connection }, false);
         loop {
             // On a narrow link the caller's ping is far behind its bulk, which is a sign of life too.
             let pong = || {
@@ -193,7 +208,7 @@ impl<H: Handler> Server<H> {
     fn start_call(
         &self,
         call: Frame,
-        caller: Arc<H::Caller>,
+        caller: Caller,
         outbox: Arc<Outbox>,
         permit: OwnedSemaphorePermit,
     ) {

@@ -18,9 +18,7 @@ use crate::cluster::{Cluster, Keys, Role, parse_hosts};
 struct Echo(mpsc::Sender<Bytes>);
 
 impl Handler for Echo {
-    type Caller = ();
-
-    async fn answer(&self, body: Bytes, _: Arc<()>) -> Bytes {
+    async fn answer(&self, body: Bytes, _: Caller) -> Bytes {
         body
     }
 
@@ -76,7 +74,7 @@ impl Fixture {
 
     fn link(&self, name: &str, keys: Keys) -> Arc<Link> {
         let port = self.listener.local_addr().unwrap().port();
-        let locate = Box::new(move || Some(("127.0.0.1".to_owned(), port)));
+        let locate = Box::new(move || vec![format!("127.0.0.1:{port}").parse().unwrap()]);
         Link::new(
             name.parse().unwrap(),
             1,
@@ -176,7 +174,7 @@ async fn a_peer_is_not_down_while_a_chunk_of_its_answer_trickles_in() {
 }
 
 #[tokio::test]
-async fn nor_is_it_while_a_chunk_of_the_call_trickles_out() {
+async fn a_peer_is_not_down_while_a_chunk_of_the_call_trickles_out() {
     call_through_a_narrow_link(true).await;
 }
 

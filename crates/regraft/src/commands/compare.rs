@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use regraft_circuit::WrittenCounts;
+use regraft_qasm::WrittenCounts;
 use regraft_report::{REPORT_VERSION, grouped};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};

@@ -4,15 +4,16 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::anyhow;
 use regraft_check::{
     Checker, ProofError, edition_for, eras_of, explain, explain_lemma, library_of, lowering_for,
     placed_by, proofs_in,
 };
-use regraft_circuit::Program;
+use regraft_qasm::{Program, read_qasm_as_in};
 use regraft_rules::RulesChoice;
 
 use super::verify::{EXIT_INVALID, complain};
-use crate::arguments::{lower, read_file};
+use crate::arguments::read_file;
 use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
@@ -51,7 +52,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut text = Err(ProofError::OtherInput);
     for &era in eras_of(proof) {
         if matches!(text, Err(ProofError::OtherInput)) {
-            text = explained(lower(&args.input, &source, lowering.gate_set(), era)?.0);
+            let read = read_qasm_as_in(&source, lowering.gate_set(), era);
+            let (input, _) = read.map_err(|error| anyhow!("{}: {error}", args.input.display()))?;
+            text = explained(input);
         }
     }
     match text {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Instant;
 
-use regraft_client::{JobFiles, Standing};
+use regraft_client::{JobFiles, Standing, remote};
 
 use super::cluster::Target;
 use super::optimize::{interrupt_on_signal, sum_up};
@@ -14,7 +14,7 @@ use crate::arguments::read_coupling;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The job, as `optimize` and `status` print it
+    /// The job, as `submit`, `optimize` and `jobs` print it
     job: String,
     #[command(flatten)]
     target: Target,
@@ -46,7 +46,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let standing = Arc::new(Standing::new(Instant::now()));
     args.target.run(async |client| {
         let signals = tokio::spawn(interrupt_on_signal(standing.clone())?);
-        let report = (standing.fetch(&client, &args.job, &files, (&args.out, args.force))).await;
+        let report = remote::fetch(
+            &client,
+            &args.job,
+            &files,
+            (&args.out, args.force),
+            standing,
+        )
+        .await;
         // Here, while signals are still heard.
         sum_up(report, signals.is_finished(), &args.out, args.json)
     })

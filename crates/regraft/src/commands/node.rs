@@ -1,16 +1,18 @@
 //! `regraft node`.
 
+mod idle;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::sync::Arc;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
+use regraft_import::Upgrade;
 use regraft_node::memory_limit::Gauge;
-use regraft_node::{Cluster, Host, NodeName, NodeStatus};
-use regraft_service::Serving;
+use regraft_node::{Address, Cluster, Host, Member, NodeName, Startup};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::allocator::{collect, give_back, unmap_when_freed};
+use crate::allocator::unmap_when_freed;
 use crate::display::note;
 
 #[derive(clap::Args)]
@@ -18,9 +20,21 @@ pub struct Args {
     /// The cluster file, with the folder `keys` beside it
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
-    /// This node's name in the cluster file
+    /// This node's name: one of the cluster file, a dead node's to replace that, or a new one
     #[arg(long)]
     name: NodeName,
+    /// Where the others reach it [default: as the cluster file says]
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<Address>,
+    /// The machines that may all be lost with this one [default: as the cluster file says]
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    zone: Option<String>,
+    /// The machine that it runs on, if that has several addresses [default: its host]
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    machine: Option<String>,
+    /// Hold no replicas
+    #[arg(long)]
+    no_store: bool,
     /// The folder for this node's replicas
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -30,6 +44,34 @@ pub struct Args {
     /// Also serve /metrics in plain HTTP on this port of 127.0.0.1
     #[arg(long, value_name = "PORT")]
     metrics_port: Option<u16>,
+    /// Go on after SIGTERM. Give this where a scheduler sends that to the client too, so that the client still gets its results
+    // Off, since service managers stop a node with that signal. See journal/bugs/slurm-cancel-lost-the-gain.md.
+    #[arg(long)]
+    ignore_sigterm: bool,
+}
+
+impl Args {
+    /// The node's entry in the cluster file, if it has one, as the options change it.
+    fn member(&self, cluster: &Cluster) -> anyhow::Result<Member> {
+        let (name, file) = (&self.name, cluster.path().display());
+        let placed = self
+            .address
+            .clone()
+            .map(|it| cluster.newcomer(name.clone(), it));
+        let mut member = cluster.member(name).or(placed.as_ref()).cloned().with_context(|| {
+            format!("{file}: no node is named {name}. To join under that name, give --address HOST:PORT")
+        })?;
+        if let Some(placed) = placed {
+            if placed.host != member.host {
+                member.machine = placed.machine;
+            }
+            (member.host, member.port) = (placed.host, placed.port);
+        }
+        member.machine = self.machine.clone().or(member.machine);
+        member.zone = self.zone.clone().or(member.zone);
+        member.store &= !self.no_store;
+        Ok(member)
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -47,32 +89,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     outcome
 }
 
-/// Gives back freed memory whenever the node has been nearly idle. A busy one would soon need it again.
-async fn give_back_memory(serving: Serving) {
-    const GAP: Duration = Duration::from_secs(10);
-    const HOLD: Duration = Duration::from_millis(3);
-    const IDLE_CORES: f64 = 0.1;
-
-    loop {
-        let before = NodeStatus::of_process().cpu_seconds;
-        tokio::time::sleep(GAP).await;
-        if NodeStatus::of_process().cpu_seconds - before < IDLE_CORES * GAP.as_secs_f64() {
-            // A thread's freed blocks keep their pages until that very thread looks.
-            serving.on_each_thread(collect);
-            rayon::spawn_broadcast(|_| collect());
-            for _ in 0..tokio::runtime::Handle::current().metrics().num_workers() {
-                // Each holds its thread for a moment, so that the next must take another.
-                tokio::spawn(async {
-                    collect();
-                    std::thread::sleep(HOLD);
-                });
-            }
-            tokio::time::sleep(4 * HOLD).await;
-            give_back();
-        }
-    }
-}
-
 /// Search takes only what the node's replicas leave, and what is left of the process's own limits.
 fn follow_spare_memory(host: &Host) {
     let (host, client, gauge) = (host.clone(), host.client(), Gauge::of_process());
@@ -84,26 +100,42 @@ fn follow_spare_memory(host: &Host) {
 
 async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
-    let host = Host::start(cluster, &args.name, &args.data)?;
+    let member = args.member(cluster)?;
+    let listed = member.threads.unwrap_or(cores) * usize::from(member.search);
+    let threads = args.threads.map_or(listed, usize::from);
+    let import = Arc::new(Upgrade::new(cluster, &member.name, &args.data)?);
+    let host = Host::start_with(
+        cluster,
+        &args.data,
+        Startup {
+            member,
+            threads,
+            import: Some(import),
+        },
+    )?;
     follow_spare_memory(&host);
     if let Some(port) = args.metrics_port {
         host.serve_metrics(port)?;
     }
-    let searcher = cluster.member(&args.name).filter(|member| member.search);
-    let listed = searcher.map_or(0, |member| member.threads.unwrap_or(cores));
-    let threads = args.threads.map_or(listed, usize::from);
     let serving = regraft_service::serve(&host, threads)?;
     note(format_args!(
         "node {} is running with {threads} search threads",
         args.name
     ));
 
-    tokio::spawn(give_back_memory(serving));
+    tokio::spawn(idle::give_back_memory(serving));
 
     // Nothing is flushed on the way out: whatever was acknowledged is on disk already.
     tokio::select! {
-        cause = host.stopped() => bail!("node {} stopped: {cause}", args.name),
-        _ = terminate.recv() => Ok(ExitCode::SUCCESS),
+        cause = host.stopped() => {
+            let words = format!("node {} stopped: {cause}", args.name);
+            if cause != Host::REMOVED {
+                bail!(words);
+            }
+            note(format_args!("{words}"));
+            Ok(ExitCode::SUCCESS)
+        }
+        _ = terminate.recv(), if !args.ignore_sigterm => Ok(ExitCode::SUCCESS),
         _ = tokio::signal::ctrl_c() => Ok(ExitCode::SUCCESS),
     }
 }

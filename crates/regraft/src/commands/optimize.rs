@@ -7,28 +7,27 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
-use regraft_client::{LayoutChoice, Limit, Options, Place, Salvage, Standing, Syndromes};
-use regraft_node::Cluster;
+use regraft_client::{Limit, Options, Salvage, Standing, remote};
+use regraft_node::{Client, Cluster};
 use regraft_report::Report;
 use regraft_rules::RulesChoice;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::arguments::{layout_parser, parse_count, read_coupling};
+use super::batch::{MAX_TIME, RecipeArgs, TermsArgs, parse_time};
+use crate::arguments::parse_count;
 use crate::signals::{EXIT_INTERRUPTED, interruption};
 use crate::watcher::Watcher;
-use crate::{allocator, display, exhaustion, images, outlet};
+use crate::{allocator, display, exhaustion, outlet};
 
 /// However short the time, loading the files that the options name gets this long.
 const LEAST_LOADING_TIME: Duration = Duration::from_secs(2);
 const NO_TIME_TO_LOAD: &str =
     "--time ran out before the rule library, the cluster file and the coupling map were loaded";
-const MAX_TIME: Duration = Duration::from_secs(30 * 24 * 3_600);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// OpenQASM files, or folders of them
+    /// OpenQASM files, folders of them with their subfolders, or a .toml manifest that gives each its own options
     #[arg(required = true, value_name = "INPUT")]
     inputs: Vec<PathBuf>,
     /// The folder for results, proofs and reports
@@ -38,46 +37,21 @@ pub struct Args {
     #[arg(long, default_value = "20m", value_parser = parse_time)]
     time: Duration,
     /// Instead of a time: tries for each circuit, such as 20M, with results that repeat byte for byte
-    #[arg(long, value_name = "N", value_parser = parse_count, conflicts_with_all = ["time", "cluster"])]
+    #[arg(long, value_name = "N", value_parser = parse_count, conflicts_with_all = ["time", "cluster", "regions"])]
     tries: Option<usize>,
-    /// A rule library: a file, or the name of a built-in one. With `auto`, a circuit in a device's gates
-    /// comes back in them, and none comes back worse than it was written
-    #[arg(long, value_name = "FILE|NAME|auto", default_value = "auto")]
-    rules: PathBuf,
     /// Run on the cluster that this file describes
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
-    /// Append the job's ID to this file before the job begins, for a later `fetch` or `cluster delete`
-    #[arg(long, value_name = "FILE", requires = "cluster")]
-    job_list: Option<PathBuf>,
+    #[command(flatten)]
+    terms: TermsArgs,
     /// The cores to use on this machine [default: all]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
-    /// Seeds the search
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    seed: u64,
-    /// The qubit pairs that gates may act on: those in a file, those that each `input` uses, or `all`.
-    /// With `auto`, an input that may be routed stays on its own pairs
-    #[arg(long, value_name = "FILE|input|all|auto", default_value = "auto")]
-    coupling: PathBuf,
-    /// Whether each qubit starts and ends where it did. With `free` a circuit is placed and routed on
-    /// the map, and may end in a permutation; the report has its layout
-    #[arg(long, value_name = "keep|free", default_value = "keep", value_parser = layout_parser())]
-    layout: LayoutChoice,
-    /// Whether syndrome extraction keeps its two-qubit gates in their order. With `free` they are
-    /// optimised like any others, and a code may lose its distance
-    #[arg(long, value_name = "keep|free", default_value = "keep", value_parser = syndromes_parser())]
-    syndromes: Syndromes,
-    /// Go on from the results in this earlier output folder, as far as they hold for the new inputs.
-    /// Circuits are matched by content
-    #[arg(long, value_name = "DIR")]
-    from: Option<PathBuf>,
+    #[command(flatten)]
+    recipe: RecipeArgs,
     /// Start from the rewrites in this file, and leave the best ones there for the next run
     #[arg(long, value_name = "FILE")]
     rewrites: Option<PathBuf>,
-    /// Cut each circuit into this many regions; 1 leaves it whole [default: where that pays]
-    #[arg(long, value_name = "N", conflicts_with = "tries", value_parser = clap::value_parser!(u32).range(1..=1024))]
-    regions: Option<u32>,
     /// Replace what is in DIR, even a cheaper result or a file that regraft did not write, and do not go on from it
     #[arg(long)]
     force: bool,
@@ -86,29 +60,14 @@ pub struct Args {
     json: bool,
 }
 
-fn syndromes_parser() -> impl TypedValueParser<Value = Syndromes> {
-    PossibleValuesParser::new(["keep", "free"]).map(|word| match &*word {
-        "free" => Syndromes::Free,
-        _ => Syndromes::Keep,
-    })
-}
-
-fn parse_time(text: &str) -> Result<Duration, String> {
-    let time = humantime::parse_duration(text)
-        .map_err(|error| format!("{error}; write a time such as 30s or 20m"))?;
-    (time <= MAX_TIME)
-        .then_some(time)
-        .ok_or_else(|| "the limit is 30 days".into())
-}
-
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allocator::unmap_when_freed();
     allocator::wait_when_refused(args.tries.is_none().then(|| Instant::now() + args.time));
-    let standing = Standing::new(Instant::now()).listed_in(args.job_list.clone());
     let salvage = Salvage::new(&args.inputs, &args.out, args.force);
     // SAFETY: no thread has been started yet.
     let (_watcher, journal) = unsafe { Watcher::start(salvage, &args.out, args.json) }.unzip();
-    run_job(args, standing.journaled_in(journal).into()).inspect_err(|_| exhaustion::end_if_spent())
+    let standing = Standing::new(Instant::now()).listed_in(args.terms.job_list.clone());
+    run_job(args, standing.recorded_in(journal).into()).inspect_err(|_| exhaustion::end_if_spent())
 }
 
 fn run_job(args: Args, standing: Arc<Standing>) -> anyhow::Result<ExitCode> {
@@ -182,66 +141,53 @@ async fn see_through(
 ) -> anyhow::Result<(anyhow::Result<Report>, bool)> {
     let mut signals = tokio::spawn(interrupt_on_signal(standing.clone())?);
     let time = args.tries.is_none().then_some(args.time);
+    let terms = args.terms.terms();
     let loading = async {
         // Only a file can stall or be huge. A built-in library is late just if the machine is busy.
-        let (rules, began) = (args.rules.clone(), Instant::now());
-        let builtin = spawn_blocking(move || RulesChoice::builtin_with_lemmas(&rules)).await?;
+        let (recipe, began) = (args.recipe.clone(), Instant::now());
+        let builtin = spawn_blocking(move || recipe.builtin_rules()).await?;
         let left = time.unwrap_or(MAX_TIME).saturating_sub(began.elapsed());
         let rest = spawn_blocking(move || load(args, builtin, threads));
         let loaded = timeout(left.max(LEAST_LOADING_TIME), rest).await;
         loaded.ok().context(NO_TIME_TO_LOAD)??
     };
-    let options = tokio::select! {
+    let (options, cluster) = tokio::select! {
         loaded = loading => loaded?,
         _ = &mut signals => return Ok((Err(anyhow!("interrupted before the job began")), true)),
     };
+    let client = cluster.as_ref().map(Client::connect).transpose()?;
     let progress = display::Progress::show(standing.clone(), time);
-    let report = regraft_client::optimize(options, standing).await;
+    let report = match client {
+        Some(client) => remote::optimize(&client, (options, terms), standing).await,
+        None => regraft_client::optimize(options, standing).await,
+    };
     progress.finish();
     Ok((report, signals.is_finished()))
 }
 
 /// Reads the files that the options name.
-fn load(args: Args, builtin: Option<RulesChoice>, threads: usize) -> anyhow::Result<Options> {
-    if let Some(from) = &args.from {
+fn load(
+    args: Args,
+    builtin: Option<RulesChoice>,
+    threads: usize,
+) -> anyhow::Result<(Options, Option<Cluster>)> {
+    if let Some(from) = &args.recipe.from {
         regraft_client::link_folders(&args.out, from);
     }
-    let rules = match builtin {
-        Some(rules) => rules,
-        None => RulesChoice::Named(images::load(&args.rules)?),
-    };
+    let cluster = args.cluster.as_deref().map(Cluster::load).transpose()?;
     let options = Options {
         inputs: args.inputs,
         out: args.out,
-        rules,
-        place: match &args.cluster {
-            Some(path) => Place::Cluster(Box::new(Cluster::load(path)?)),
-            None => Place::Here,
-        },
         limit: args
             .tries
             .map_or(Limit::Time(args.time), |tries| Limit::Tries(tries as u64)),
         threads,
-        seed: args.seed,
-        coupling: read_coupling(&args.coupling)?,
-        layout: args.layout,
-        syndromes: args.syndromes,
-        from: args.from,
+        recipe: args.recipe.load(builtin)?,
+        from: args.recipe.from,
         rewrites: args.rewrites,
         force: args.force,
-        regions: args.regions,
     };
-    if let RulesChoice::Named(library) = &options.rules
-        && let stages_off = library.stages_off()
-        && !stages_off.is_empty()
-    {
-        let stages = super::rules::list_stages_off(&stages_off);
-        display::note(format_args!(
-            "warning: the library cannot support the whole search\n{}",
-            stages.trim_end()
-        ));
-    }
-    Ok(options)
+    Ok((options, cluster))
 }
 
 /// Ends once Ctrl-C, a hangup or a scheduler's request to terminate has been passed on to the job.

@@ -9,11 +9,11 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
-use regraft_circuit::{Program, read_input};
+use anyhow::{Context, bail, ensure};
+use regraft_client::remote::Named;
 use regraft_diff::root_id;
-use regraft_node::{Client, GroupSpec, NodeName};
-use regraft_owner::regions::UNSEARCHED_JOB;
+use regraft_node::{Client, Error, GroupSpec, NodeName, Purpose, replica_bytes};
+use regraft_qasm::{Program, read_input};
 use regraft_rules::Library;
 use regraft_store::{GroupId, Input};
 use serde_json::{Value, json};
@@ -98,7 +98,7 @@ impl Rules {
 
 #[derive(clap::Args)]
 struct Group {
-    /// A group's ID, or ID@NODE,NODE,... as `store create` prints it, which spares the catalogue
+    /// A group's ID, or ID@NODE,NODE,... as `store create` prints it, which needs no control
     group: String,
     #[command(flatten)]
     target: Target,
@@ -107,19 +107,29 @@ struct Group {
 impl Group {
     fn run<T>(
         &self,
-        work: impl AsyncFnOnce(Client, GroupSpec) -> anyhow::Result<T>,
+        work: impl AsyncFnOnce(Client, Named) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         self.target.run(async |client| {
-            let spec = self.spec(&client).await?;
-            work(client, spec).await
+            let named = self.named(&client).await?;
+            work(client, named).await
         })
     }
 
     async fn spec(&self, client: &Client) -> anyhow::Result<GroupSpec> {
+        match self.named(client).await? {
+            Named::Group(spec) => Ok(spec),
+            Named::Cut(..) => bail!(
+                "{} is a circuit that is cut into regions: give one of those",
+                self.group
+            ),
+        }
+    }
+
+    async fn named(&self, client: &Client) -> anyhow::Result<Named> {
         (self.resolve(client).await).with_context(|| format!("group {:?}", self.group))
     }
 
-    async fn resolve(&self, client: &Client) -> anyhow::Result<GroupSpec> {
+    async fn resolve(&self, client: &Client) -> anyhow::Result<Named> {
         if let Some((id, names)) = self.group.split_once('@') {
             let replicas = names
                 .split(',')
@@ -133,26 +143,9 @@ impl Group {
                 spec.is_valid(),
                 "a group has one to five replicas, on different nodes"
             );
-            return Ok(spec);
+            return Ok(Named::Group(spec));
         }
-        let id: GroupId = self.group.parse()?;
-        let whole = client.read_catalogue().await;
-        let catalogue = client.catalogue();
-        if whole.is_ok() && catalogue.borrow().circuits().all(|it| it.spec.id != id) {
-            client.census(None).await;
-        }
-        let catalogue = catalogue.borrow();
-        let mut listings = catalogue.jobs().values().flat_map(|job| &job.circuits);
-        let listing = listings.find(|it| it.spec.id == id);
-        if listing.is_none() {
-            whole.context("cannot read the catalogue")?;
-        }
-        let listing = listing.context("it is not in the catalogue")?;
-        ensure!(
-            !catalogue.is_deleted(&listing.job),
-            regraft_node::Error::Deleted
-        );
-        Ok(listing.spec.clone())
+        Ok(Named::find(client, self.group.parse()?).await?)
     }
 }
 
@@ -163,6 +156,19 @@ struct OneReplica {
     /// The replica's node
     #[arg(long, value_name = "NAME")]
     node: NodeName,
+}
+
+impl OneReplica {
+    fn run(
+        &self,
+        read: impl AsyncFnOnce(&Client, &NodeName, GroupId) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let Self { group, node } = self;
+        group.target.run(async |client| {
+            client.reach(node).await;
+            read(&client, node, group.spec(&client).await?.id).await
+        })
+    }
 }
 
 /// Exits with 1 if the cluster refused a request or could not be reached.
@@ -177,31 +183,28 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Action::Id(rules) => return save::name(&*rules.load()?),
         Action::Save { group, node, rules } => {
             let library = rules.load()?;
-            return group
-                .target
-                .run(async |client| save::save(&client, &group, node.as_ref(), library).await);
+            return group.target.run(async |client| {
+                if let Some(node) = &node {
+                    client.reach(node).await;
+                }
+                save::save(&client, &group, node.as_ref(), library).await
+            });
         }
-        Action::Contents(one) => one
-            .group
-            .run(async |client, spec| read::contents(&client, &one.node, spec.id).await),
-        Action::Merges(one) => one
-            .group
-            .run(async |client, spec| read::merges(&client, &one.node, spec.id).await),
-        Action::Digest(one) => one
-            .group
-            .run(async |client, spec| read::digest(&client, &one.node, spec.id).await),
+        Action::Contents(one) => one.run(read::contents),
+        Action::Merges(one) => one.run(read::merges),
+        Action::Digest(one) => one.run(read::digest),
         Action::Best { group, every } => {
-            group.run(async |client, spec| read::best(&client, &spec, every).await)
+            group.run(async |client, named| read::best(&client, named, every).await)
         }
         Action::Export {
             group,
             files,
             rules,
-        } => group.run(async |client, spec| {
-            export::export(&client, &spec, &files, rules.rules.as_deref()).await
+        } => group.run(async |client, named| {
+            export::export(&client, named, &files, rules.rules.as_deref()).await
         }),
     };
-    match outcome.map_err(anyhow::Error::downcast::<regraft_node::Error>) {
+    match outcome.map_err(anyhow::Error::downcast::<Error>) {
         Ok(()) => Ok(ExitCode::SUCCESS),
         Err(Ok(error)) => print(&failure(&error)).map(|()| ExitCode::FAILURE),
         Err(Err(other)) => Err(other),
@@ -209,6 +212,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()> {
+    super::start_pool()?;
     let read = read_input(&read_file(path)?, library.gate_set());
     let Program { circuit, frame } = read.with_context(|| path.display().to_string())?;
     let mut frame_bytes = Vec::new();
@@ -220,11 +224,18 @@ fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()>
         coupling: None,
     };
     let (id, batches) = input.pack(rand::random());
-    let job = format!("{UNSEARCHED_JOB}{}", &id.to_string()[..24]);
-    let name = path.file_stem().unwrap_or_default().to_string_lossy();
+    let job = format!("store-{}", &id.to_string()[..24]);
     let spec = target.run(async |client| {
-        client.begin_job(&job).await?;
-        Ok(client.create(&job, &name, &circuit, (id, batches)).await?)
+        let (name, bytes) = (
+            path.file_stem().unwrap_or_default().to_string_lossy(),
+            replica_bytes(&circuit),
+        );
+        let spec = client
+            .found_unowned((&job, &name), id, Purpose::Bare, bytes)
+            .await?;
+        client.save_input(&spec, batches).await?;
+        client.attest(id, None).await?;
+        Ok(spec)
     })?;
     let names: Vec<_> = spec.replicas.iter().map(NodeName::as_str).collect();
     print(&json!({
@@ -237,6 +248,7 @@ fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()>
 }
 
 fn gates(path: &Path, library: &Library) -> anyhow::Result<()> {
+    super::start_pool()?;
     let circuit = read_program(path, library)?.0.circuit;
     let (root, kinds) = (root_id(&circuit, library.id()), library.gate_set());
     let listed = circuit
@@ -256,20 +268,23 @@ fn gates(path: &Path, library: &Library) -> anyhow::Result<()> {
 }
 
 /// The line that says why the cluster did not carry out a request.
-fn failure(error: &regraft_node::Error) -> Value {
+fn failure(error: &Error) -> Value {
     use regraft_node::Error::{
-        Absent, Deleted, NoRoom, Protocol, Refused, Stopped, TimedOut, Unreachable,
+        Absent, Control, Deleted, Hidden, Protocol, Refused, Stopped, TimedOut, Unreachable,
     };
     use regraft_store::Refusal;
 
     let status = match error {
         Refused(Refusal::Invalid(_)) | Protocol(_) => "invalid",
         Refused(Refusal::Missing(_)) => "missing",
-        Refused(Refusal::Busy) | NoRoom { .. } => "busy",
+        Refused(Refusal::Busy) => "busy",
+        Control(_) if error.lacks_memory() => "busy",
         Refused(Refusal::Unknown | Refusal::NoQuorum)
+        | Control(_)
         | Unreachable { .. }
         | Stopped { .. }
         | Absent { .. }
+        | Hidden
         | TimedOut => "unknown",
         Refused(Refusal::Halted) => "ended",
         Deleted => "deleted",

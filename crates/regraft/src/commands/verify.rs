@@ -1,25 +1,23 @@
 //! `regraft verify`.
 
+mod batch;
+mod verdict;
+
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
 
-use anyhow::{anyhow, ensure};
-use regraft_check::{
-    Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, compare, edition_for,
-    eras_of, judge, library_of, lowering_for, proofs_in,
-};
-use regraft_circuit::{
-    Angle, Cost, Directions, Era, GateSet, Program, WrittenDirections, read_as_written, read_qasm,
-    read_qasm_as_in, read_with_vocabulary,
-};
-use regraft_client::{CouplingChoice, LayoutChoice};
-use regraft_rules::{Library, RulesChoice};
+use regraft_check::{ProofError, Verified};
+use regraft_circuit::Angle;
+use regraft_client::LayoutChoice;
+use regraft_rules::RulesChoice;
 use serde_json::json;
 
-use crate::arguments::{layout_parser, lower, read_coupling, read_file};
+use self::verdict::Valid;
+pub use self::verdict::verdict;
+use crate::arguments::{layout_parser, read_coupling};
+use crate::display::note;
 use crate::outlet::Stdout;
 
 /// The exit code for a proof that does not hold.
@@ -27,12 +25,12 @@ pub const EXIT_INVALID: u8 = 1;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The circuit that was optimised
+    /// The circuit that was optimised, or a folder or a manifest of them
     input: PathBuf,
-    /// The result
+    /// The result, or the folder of results
     output: PathBuf,
-    /// The proof that they are equal
-    proof: PathBuf,
+    /// The proof that they are equal. Leave it out for a folder of results
+    proof: Option<PathBuf>,
     /// The rule library that the job used: a file, or the name of a built-in one. With `auto`, the
     /// built-in one that the proof names
     #[arg(long, value_name = "FILE|NAME|auto", default_value = "auto")]
@@ -53,308 +51,98 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let threads = args.threads.map_or(0, NonZeroUsize::get);
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(threads)
-        .build()?
-        .install(|| check(&args))
-}
-
-/// The verdict on three files, and whether its phase is the one between them.
-pub fn verdict(
-    rules: &RulesChoice,
-    [input, output, proof]: [&Path; 3],
-    terms: (&CouplingChoice, LayoutChoice),
-) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
-    let (file, text) = (read_file(proof)?, read_file(input)?);
-    // The two ends of a bridge may have been found with different built-in libraries.
-    let proofs = proofs_in(&file).take(MAX_BRIDGED_PROOFS);
-    let mut libraries = Vec::from_iter(proofs.map(|it| rules.for_proof(library_of(it))));
-    libraries.dedup_by_key(|it| it.id());
-    let result = read_file(output)?;
-    let circuits = [(input, &*text), (output, &*result)];
-    let eras = eras_of(proofs_in(&file).next().unwrap_or_default());
-    let by = |library: &Arc<Library>| {
-        let mut verdicts =
-            (eras.iter()).map(|&it| verdict_by((library, it), circuits, &file, terms));
-        let current = verdicts.next().expect("there is a current era");
-        let may_be_earlier = matches!(
-            current,
-            Err(_) | Ok(Err(ProofError::OtherInput | ProofError::Frame))
-        );
-        let earlier = may_be_earlier.then(|| verdicts.find(|it| matches!(it, Ok(Ok(_)))));
-        earlier.flatten().unwrap_or(current)
-    };
-    let latest = by(&libraries[0]);
-    if let Ok(Ok(_)) = latest {
-        return latest;
-    }
-    let earlier = libraries[1..]
-        .iter()
-        .map(by)
-        .find(|it| matches!(it, Ok(Ok(_))));
-    earlier.unwrap_or(latest)
-}
-
-/// The same by one `library` and `era`, for the paths and texts of the circuits and the bytes of the proof.
-fn verdict_by(
-    (library, era): (&Arc<Library>, Era),
-    [(input, text), (output, result)]: [(&Path, &[u8]); 2],
-    file: &[u8],
-    (coupling, layout): (&CouplingChoice, LayoutChoice),
-) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
-    let pairs_for = |program: &Program, lowering: &Library| {
-        let pairs = coupling.for_input(program, lowering, text);
-        pairs.map_err(|error| anyhow!("{}: {error}", input.display()))
-    };
-    let read_input = |lowering: &Library, is_directed| {
-        let (program, phase) = lower(input, text, lowering.gate_set(), era)?;
-        Ok(Lowered {
-            coupling: pairs_for(&program, lowering)?.map(|it| match is_directed {
-                true => it.required.into(),
-                false => it.required.undirected().into(),
-            }),
-            layout: match (layout, coupling) {
-                (LayoutChoice::Keep, _) => LayoutTerms::Kept,
-                (_, CouplingChoice::Fixed(map)) if !is_directed => {
-                    LayoutTerms::Free(Some(map.undirected().into()))
-                }
-                (_, CouplingChoice::Fixed(map)) => LayoutTerms::Free(Some(map.clone())),
-                _ => LayoutTerms::Free(pairs_for(&program, lowering)?.map(|it| it.required.into())),
-            },
-            is_on_a_map: matches!(coupling, CouplingChoice::Fixed(_)),
-            program,
-            phase,
-        })
-    };
-    let read_output = |gates: &_| {
-        let read = lower(output, result, gates, era)?;
-        ensure!(
-            era == Era::Current || is_beyond_doubt([text, result, file], gates)?,
-            "{}: earlier releases read it otherwise",
-            output.display()
-        );
-        Ok(read)
-    };
-    let judged = |is_directed| judge(library, file, |it| read_input(it, is_directed), read_output);
-    let is_the_input = || {
-        let [ours, theirs] =
-            [text, result].map(|it| read_as_written(it, library.result_gates()).ok());
-        ours.zip(theirs)
-            .is_some_and(|(a, b)| a.circuit == b.circuit && a.frame.is_written_like(&b.frame))
-    };
-    let verdict = match judged(true)? {
-        // The input in its own gates runs wherever it ran, though a `swap` in it lowers to both directions.
-        Err(it) if matches!(it.error, ProofError::Direction(..)) && is_the_input() => {
-            judged(false)?
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+    match &args.proof {
+        Some(proof) => pool.build()?.install(|| check(&args, proof)),
+        None => {
+            pool.build_global()?;
+            batch::check(&args)
         }
-        verdict => verdict,
-    };
-    let mut accepted = match verdict {
-        Ok(Accepted {
-            read_alike: Err(error),
-            ..
-        }) => return Ok(Err(error)),
-        Ok(accepted) => accepted,
-        Err(refused) => return Ok(Err(refused.error)),
-    };
-    let edition = edition_for(library.listed(), accepted.proof);
-    let lowering = lowering_for(&edition, accepted.proof);
-    let program = &accepted.input.program;
-    let pairs = pairs_for(program, &lowering)?;
-    let required = match (coupling, layout) {
-        (CouplingChoice::Fixed(map), LayoutChoice::Free) => Some(&**map),
-        (CouplingChoice::Auto | CouplingChoice::Input, _) if accepted.is_of_an_earlier_release => {
-            None
-        }
-        _ => pairs.as_ref().map(|it| &it.required),
-    };
-    if let Some(required) = required
-        && let Some([a, b]) = first_run_against(required.directions(), result, library)?
-    {
-        return Ok(Err(ProofError::Direction(a, b)));
     }
-    let on = |pairs: &_| lowering.directions_on(pairs, &program.circuit, &program.frame);
-    let own = pairs.map(|it| on(&it.kept)).unwrap_or_default();
-    let (directions, text) = match (coupling, layout, &accepted.verified.layout) {
-        // It is turned to the map where it lies, and so does not stand as it is written.
-        (CouplingChoice::Fixed(map), LayoutChoice::Free, None)
-            if map.directions().clone().and(&own) != own =>
-        {
-            (on(map), None)
-        }
-        _ => (own, Some(text)),
-    };
-    let is_no_dearer = accepted.verified.before == accepted.verified.after;
-    accepted.verified.before = reported_cost([&edition, &lowering], &accepted, &directions, text);
-    if accepted.verified.steps == 0
-        || accepted.verified.diffs == 0 && accepted.verified.layout.is_some()
-    {
-        // Such an output may have its input's own gates.
-        let (output, gates) = read_with_vocabulary(result, edition.result_gates())?;
-        let verified = &mut accepted.verified;
-        let cost = output.frame.written().cost(verified.after, gates.surplus);
-        if verified.before == verified.after || is_no_dearer && cost != verified.after {
-            verified.before = cost;
-        }
-        verified.after = cost;
-        (verified.layout.iter_mut()).for_each(|it| it.two_qubit -= gates.surplus as i64);
-    }
-    let Program { circuit, frame } = &accepted.input.program;
-    let kept = frame.cost_of_misread_calls(circuit, edition.result_gates());
-    accepted.verified.before += kept;
-    accepted.verified.after += kept;
-    (accepted.verified.layout.iter_mut()).for_each(|it| it.two_qubit += kept.two_qubit);
-    Ok(Ok((accepted.verified, accepted.has_phase)))
 }
 
-/// Whether an earlier era may vouch for a `result`. Today it must read as it did in the second, or else
-/// be its `input`.
-fn is_beyond_doubt([input, result, file]: [&[u8]; 3], gates: &GateSet) -> anyhow::Result<bool> {
-    let today = read_qasm(result, gates)?;
-    // The first era wrote a library's own `cp` under that name, even for Quantinuum.
-    if gates.kind("cp").is_some() && eras_of(file).contains(&Era::First) {
-        return Ok(true);
-    }
-    let is_it = |it: Program| {
-        it.frame.matches(&today.frame) && compare(&it.circuit, &today.circuit).is_ok()
-    };
-    Ok(is_it(read_qasm_as_in(result, gates, Era::Second)?.0) || is_it(read_qasm(input, gates)?))
-}
-
-/// A pair that a `result` runs against `directions`, if each gate that it defines counts as its body.
-fn first_run_against(
-    directions: &Directions,
-    result: &[u8],
-    library: &Library,
-) -> anyhow::Result<Option<[u32; 2]>> {
-    let gates = library.result_gates();
-    if directions.is_empty() {
-        return Ok(None);
-    }
-    let against = WrittenDirections::read(result, gates)?.first_directed_gate_against(directions);
-    let is_symmetric = |kind| gates.arity(kind) == 2 && !gates.is_asymmetric(kind);
-    if against.is_none() || !gates.kinds().any(is_symmetric) {
-        return Ok(against);
-    }
-    // The usual definition of a symmetric gate has directions that the device's own gate has not. So only
-    // a result that calls other gates than the library's is held to its definitions.
-    let (Program { circuit, frame }, _) = read_with_vocabulary(result, gates)?;
-    Ok(against.filter(|_| frame.written().gates < gates.cost_of(&circuit).gates as u64))
-}
-
-/// What the input, whose file has this `text`, costs as a report counts it: in the declared gates if
-/// it is written for those or is cheaper in them, and else turned to `directions`.
-fn reported_cost(
-    [edition, lowering]: [&Library; 2],
-    accepted: &Accepted,
-    directions: &Directions,
-    text: Option<&[u8]>,
-) -> Cost {
-    let (input, unturned) = (&accepted.input.program, accepted.verified.before);
-    if accepted.verified.steps == 0 && accepted.verified.layout.is_none() {
-        return unturned;
-    }
-    let keeps_to_them = |it: &Program| directions.first_against(&it.circuit).is_none();
-    if lowering.is_lowered_for_search()
-        && let Some(text) = text
-        && let Ok((declared, gates)) = read_with_vocabulary(text, lowering.result_gates())
-        && let cost = lowering.result_gates().cost_of(&declared.circuit)
-        && (lowering.respells(&gates)
-            || lowering.may_lower_at_a_loss() && cost < unturned && keeps_to_them(&declared))
-    {
-        return cost;
-    }
-    if keeps_to_them(input) {
-        return unturned;
-    }
-    // A proof has no lemma that turns a gate, unless its result needed one.
-    let whole = edition.with_lemmas();
-    let is_alike = whole.is_lowered_for_search() == lowering.is_lowered_for_search();
-    let turner = if is_alike { &whole } else { lowering };
-    let turned = turner.spell(&input.circuit, directions, |_, _| {});
-    turner.gate_set().cost_of(&turned)
-}
-
-fn check(args: &Args) -> anyhow::Result<ExitCode> {
+fn check(args: &Args, proof: &Path) -> anyhow::Result<ExitCode> {
     let rules = RulesChoice::resolve(&args.rules)?;
-    let files = [&args.input, &args.output, &args.proof].map(PathBuf::as_path);
+    let files = [&*args.input, &args.output, proof];
     let verdict = verdict(
         &rules,
         files,
         (&read_coupling(&args.coupling)?, args.layout),
     )?;
 
-    let mut out = Stdout;
     match &verdict {
-        Ok((verified, has_phase)) if args.json => {
-            writeln!(out, "{:#}", as_json(verified, *has_phase))?
-        }
-        Ok((
-            Verified {
-                before,
-                after,
-                diffs,
-                rewrites,
-                steps,
-                new_pairs,
-                ..
-            },
-            _,
-        )) => writeln!(
-            out,
-            "valid: two-qubit gates {} -> {}, all gates {} -> {}, new qubit pairs {new_pairs} \
-             ({diffs} diffs, {rewrites} rewrites, {steps} steps)",
-            before.two_qubit, after.two_qubit, before.gates, after.gates,
-        )?,
+        Ok(valid) if args.json => writeln!(Stdout, "{:#}", as_json(valid))?,
+        Ok(valid) => print(&valid.verified)?,
         Err(error) if args.json => writeln!(
-            out,
+            Stdout,
             "{:#}",
             json!({ "valid": false, "error": error.to_string() })
         )?,
         Err(error) => complain(error),
     }
-    if let (
-        Ok((
-            Verified {
-                layout: Some(it), ..
-            },
-            _,
-        )),
-        false,
-    ) = (&verdict, args.json)
-    {
-        writeln!(
-            out,
-            "the qubits start on {:?}
-and end on {:?}",
-            it.initial, it.r#final
-        )?;
+    for caveat in verdict.iter().flat_map(caveats) {
+        note(format_args!("{caveat}"));
     }
-    if matches!(&verdict, Ok((it, _)) if it.reorders_measurements) {
-        crate::display::note(format_args!(
-            "the measurements are not in the input's order, which a proof before version 4 allows"
-        ));
+    Ok(verdict.map_or(EXIT_INVALID.into(), |_| ExitCode::SUCCESS))
+}
+
+fn print(verified: &Verified) -> std::io::Result<()> {
+    let Verified {
+        before,
+        after,
+        diffs,
+        rewrites,
+        steps,
+        new_pairs,
+        layout,
+        ..
+    } = verified;
+    writeln!(
+        Stdout,
+        "valid: two-qubit gates {} -> {}, all gates {} -> {}, new qubit pairs {new_pairs} \
+         ({diffs} diffs, {rewrites} rewrites, {steps} steps)",
+        before.two_qubit, after.two_qubit, before.gates, after.gates,
+    )?;
+    if let Some(layout) = layout {
+        writeln!(Stdout, "the qubits start on {:?}", layout.initial)?;
+        writeln!(Stdout, "and end on {:?}", layout.r#final)?;
     }
-    Ok(if verdict.is_ok() {
-        ExitCode::SUCCESS
-    } else {
-        EXIT_INVALID.into()
-    })
+    Ok(())
+}
+
+/// What a user may expect of a valid result, and this one does not have.
+fn caveats(valid: &Valid) -> impl Iterator<Item = &'static str> {
+    let order =
+        "the measurements are not in the input's order, which a proof before version 4 allows";
+    let directions = "warning: the map is taken to have no directions, since the input has a gate \
+                      against the listed order; the result may have such gates too";
+    let all = [
+        (valid.verified.reorders_measurements, order),
+        (valid.drops_directions, directions),
+    ];
+    all.into_iter()
+        .filter_map(|(applies, text)| applies.then_some(text))
 }
 
 /// Says on standard error why a proof does not hold.
 pub fn complain(error: &ProofError) {
+    note(format_args!("invalid: {}", advised(error)));
+}
+
+/// Why a proof does not hold, and what may help.
+fn advised(error: &ProofError) -> String {
     let advice = match error {
         ProofError::OtherLibrary => "; give the --rules that `optimize` was given",
         ProofError::FreeLayout => "; give --layout free to accept that",
         _ => "",
     };
-    crate::display::note(format_args!("invalid: {error}{advice}"));
+    format!("{error}{advice}")
 }
 
-fn as_json(verified: &Verified, has_phase: bool) -> serde_json::Value {
-    let phase = has_phase.then_some(&verified.phase);
-    json!({
+fn as_json(valid: &Valid) -> serde_json::Value {
+    let verified = &valid.verified;
+    let phase = valid.has_phase.then_some(&verified.phase);
+    let mut json = json!({
         "valid": true,
         "before": verified.before,
         "after": verified.after,
@@ -365,5 +153,9 @@ fn as_json(verified: &Verified, has_phase: bool) -> serde_json::Value {
         "layout": verified.layout,
         "global_phase": phase.map(Angle::to_string),
         "global_phase_radians": phase.filter(|it| it.is_constant()).map(Angle::radians),
-    })
+    });
+    if valid.drops_directions {
+        json["directions_dropped"] = true.into();
+    }
+    json
 }

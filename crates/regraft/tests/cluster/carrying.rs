@@ -1,11 +1,12 @@
 //! What is carried from an earlier result is saved like any other gain.
 
 mod faults;
-mod nights;
+mod folder;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, Node, regraft, succeed};
+use crate::harness::{Cluster, regraft, succeed};
+use crate::jobs::submitted::{Submitted, generate, json};
 
 #[test]
 fn a_job_and_its_fetch_have_the_carried_gain_whether_or_not_the_circuit_is_cut() {
@@ -44,22 +45,21 @@ fn a_job_and_its_fetch_have_the_carried_gain_whether_or_not_the_circuit_is_cut()
 }
 
 #[test]
-fn a_job_whose_client_dies_before_it_opens_a_carried_group_has_lost_nothing() {
+fn a_job_whose_nodes_all_die_while_it_opens_a_carried_group_has_lost_nothing() {
     let cluster = Cluster::new(5);
-    let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
-    succeed(
+    generate(&cluster, "a.qasm", "6000");
+    let (inputs, old) = (cluster.path("in"), cluster.path("old"));
+    let earlier = json(&succeed(
         regraft()
-            .args(["generate", "--gates=6000", "--out"])
-            .arg(&input),
+            .args(["optimize", "--tries=100k", "--json", "--out"])
+            .args([&old, &inputs]),
+    ));
+    let job = Submitted::new(
+        &cluster,
+        &["--time=1m", "--regions=8", "--from", old.to_str().unwrap()],
     );
-    succeed(
-        regraft()
-            .args(["optimize", "--tries=100k", "--out"])
-            .args([&out, &input]),
-    );
-    let mut job = cluster.command(&["optimize", "--time=1m", "--regions=8"]);
-    let mut client = Node::spawn(job.arg("--out").args([&out, &input]));
-    // The catalogue and the opening come first. The next group follows the carried diffs.
+    // The files and the opening come first. The next group follows the carried diffs.
+    let began = std::time::Instant::now();
     while cluster
         .path("node0/data/groups")
         .read_dir()
@@ -67,9 +67,16 @@ fn a_job_whose_client_dies_before_it_opens_a_carried_group_has_lost_nothing() {
         .count()
         < 3
     {
-        assert!(client.0.try_wait().unwrap().is_none());
+        assert!(began.elapsed().as_secs() < 60, "the circuit is never cut");
         std::thread::sleep(std::time::Duration::from_micros(200));
     }
-    drop(client);
+    (0..5).for_each(|node| cluster.kill(&format!("node{node}")));
+    cluster.up(5);
     succeed(&mut cluster.command(&["status", "--wait=30s"]));
+    assert!(job.run("stop").status.success() && job.run("wait").status.success());
+    let fetched = json(&job.fetch("out"));
+    assert_eq!(
+        fetched["totals"]["two_qubit_after"],
+        earlier["totals"]["two_qubit_after"]
+    );
 }

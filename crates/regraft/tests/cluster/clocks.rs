@@ -1,11 +1,10 @@
 //! Real nodes whose clocks jump while they run a job.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 use std::time::SystemTime;
 
-use crate::harness::{Cluster, Node, eventually, succeed};
+use crate::harness::{Cluster, Node, succeed};
 use crate::jobs::{Job, best};
 
 const NODES: [&str; 5] = ["node0", "node1", "node2", "node3", "node4"];
@@ -23,22 +22,23 @@ fn build_shifter(cluster: &Cluster) {
 fn run(cluster: &Cluster, node: &str) -> Node {
     let mut command = cluster.command(&["node", "--threads", "1", "--name", node]);
     command.arg("--data").arg(cluster.path(node).join("data"));
-    command.env("LD_PRELOAD", cluster.path(SHIFTER));
-    Node::spawn(command.env("CLOCK_SHIFT", cluster.path(node).join("shift")))
+    Node::spawn(shiftable(cluster, node, &mut command))
 }
 
-/// Sets the clock of `node` so many `seconds` from the true time, and waits until the node's note
-/// of the job's start shows that it has seen that.
+fn shiftable<'a>(cluster: &Cluster, node: &str, command: &'a mut Command) -> &'a mut Command {
+    command.env("LD_PRELOAD", cluster.path(SHIFTER));
+    command.env("CLOCK_SHIFT", cluster.path(node).join("shift"))
+}
+
+/// Sets the clock of `node` so many `seconds` from the true time, and checks that a program which is
+/// started as the node was sees that.
 fn shift(cluster: &Cluster, node: &str, seconds: i64) {
-    let folder = cluster.path(node);
+    let (folder, mut date) = (cluster.path(node), Command::new("date"));
     fs::write(folder.join("next"), seconds.to_string()).unwrap();
     fs::rename(folder.join("next"), folder.join("shift")).unwrap();
-    let expected = now() + seconds;
-    eventually("a node sees its clock jump", || {
-        let bytes = fs::read(folder.join("data/job-starts")).unwrap_or_default();
-        let starts: BTreeMap<String, i64> = serde_json::from_slice(&bytes).unwrap_or_default();
-        (starts.values()).any(|ms| (ms / 1_000 - expected).abs() < 3_600)
-    });
+    let said = succeed(shiftable(cluster, node, date.arg("+%s"))).stdout;
+    let seen: i64 = String::from_utf8(said).unwrap().trim().parse().unwrap();
+    assert!((seen - now() - seconds).abs() < 3_600);
 }
 
 fn now() -> i64 {
@@ -57,6 +57,8 @@ fn a_job_goes_on_while_the_nodes_clocks_jump_by_decades() {
     let mut shifts = [-now(), 30 * YEAR, -20 * YEAR, 86_400, 100 * YEAR];
     for _ in 0..2 {
         std::iter::zip(NODES, shifts).for_each(|(node, by)| shift(&cluster, node, by));
+        // Longer than a node may be silent.
+        std::thread::sleep(std::time::Duration::from_secs(5));
         shifts.rotate_left(1);
     }
     let after_the_jumps = best(&job.improves_on(i64::MAX));
@@ -64,5 +66,5 @@ fn a_job_goes_on_while_the_nodes_clocks_jump_by_decades() {
     succeed(&mut cluster.command(&["status", "--wait", "1m"]));
     job.interrupt();
     job.verified();
-    job.fetch_at_least(&circuit);
+    job.fetch_at_least(&circuit, false);
 }

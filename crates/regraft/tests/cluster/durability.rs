@@ -6,6 +6,9 @@ use serde_json::json;
 
 use crate::harness::{Cluster, Group, eventually};
 
+/// Ample time for a node to notice a change and tell control, and for that to tell the others.
+const NEWS: std::time::Duration = std::time::Duration::from_secs(4);
+
 /// Has the cluster file say that `node` is on `machine`.
 fn place(cluster: &Cluster, node: &str, machine: &str) {
     let path = cluster.path("cluster.toml");
@@ -42,6 +45,7 @@ fn running_nodes_count_machines_as_the_cluster_file_has_them() {
     ["node3", "node4"]
         .iter()
         .for_each(|node| place(&cluster, node, "shared"));
+    std::thread::sleep(NEWS);
     fail_to_save(&group, 1, "3s");
     place(&cluster, "node4", "apart");
     saved.extend(group.save(&group.cancellations(1..2)));
@@ -74,6 +78,7 @@ fn four_intact_disks_save_though_two_have_never_seen_the_group() {
         .iter()
         .for_each(|node| cluster.kill(node));
     let group = cluster.create_pairs(1);
+    assert_eq!(group.replicas().len(), 5);
     cluster.kill("node0");
     let _running = ["node3", "node4"].map(|node| cluster.run(node));
     group.save(&group.cancellations(0..1));
@@ -98,16 +103,16 @@ fn a_wiped_disk_waits_for_the_fifth_however_often_it_is_started() {
 #[test]
 fn a_node_that_cannot_store_a_circuit_is_given_none() {
     let cluster = Cluster::new(8);
-    let file = fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-    let catalogue = file.split_once("[[node]]").unwrap().0;
-    let mut names = (0..8).map(|number| format!("node{number}"));
-    let broken = names.find(|name| !catalogue.contains(name)).unwrap();
-    let groups = cluster.path(&broken).join("data/groups");
+    let groups = cluster.path("node7/data/groups");
     fs::remove_dir_all(&groups).unwrap();
     fs::write(groups, "").unwrap();
+    eventually("it has noticed", || {
+        cluster.status()["nodes"][7]["state"] == "full"
+    });
+    std::thread::sleep(NEWS);
     for pairs in 1..12 {
         let group = cluster.create_pairs(pairs);
-        assert!(!group.replicas().contains(&broken.as_str()));
+        assert!(!group.replicas().contains(&"node7"));
     }
 }
 

@@ -156,6 +156,15 @@ fn another_file_or_another_map_is_refused() {
 }
 
 #[test]
+fn fetch_says_for_which_input_it_drops_the_directions_of_the_map() {
+    let stored = Stored::by(D82D189);
+    fs::write(stored.cluster.path("map"), "0 1\n1 2\n").unwrap();
+    let said = stored.fetch(FILES, 0);
+    assert!(said.contains("no directions for swap.qasm"), "{said}");
+    assert!(!said.contains("no directions for delay.qasm"), "{said}");
+}
+
+#[test]
 fn a_job_of_0_2_0_needs_no_files() {
     let stored = Stored::by(D82D189);
     for options in ["", "--inputs inputs", FILES] {

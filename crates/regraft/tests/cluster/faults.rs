@@ -1,5 +1,8 @@
 //! Nodes that die, pause, lose their disks and come back.
 
+mod deaths;
+mod healing;
+
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use serde_json::json;
 
@@ -35,13 +38,13 @@ fn restarting_every_node_loses_nothing() {
 }
 
 #[test]
-fn a_damaged_log_and_listing_are_repaired_from_peers() {
+fn a_damaged_log_and_its_seats_are_repaired_from_peers_and_control() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(100);
     let saved = group.save(&group.cancellations(0..100));
     group.expect_contents(&["node0"], &saved);
     cluster.kill("node0");
-    for name in ["log", "listing"] {
+    for name in ["log", "seats"] {
         let path = group.folder("node0").join(name);
         let mut bytes = std::fs::read(&path).unwrap();
         let middle = bytes.len() / 2;
@@ -171,9 +174,9 @@ fn four_go_on_after_a_power_cut_that_the_fifth_does_not_survive() {
     assert_eq!(group.best()["stale"], true);
     let digest = group.store("digest", &["--node", "node1"], &[]);
     assert_eq!(digest[0]["stale"], true);
-    let advice =
-        "start or replace node4: without it reads are stale in the catalogue and 1 circuit";
-    assert_eq!(cluster.status()["advice"], json!([advice]));
+    let advice = "start or replace node4: without it reads are stale in 1 group";
+    assert!(crate::harness::strings(&cluster.status()["advice"]).contains(&advice));
+    crate::harness::succeed(&mut cluster.command(&["cluster", "recover"]));
     assert_eq!(cluster.create_pairs(2).best()["stale"], false);
 
     std::fs::remove_dir_all(cluster.path("node4/data")).unwrap();

@@ -1,8 +1,7 @@
 //! What is called fresh, and what ends a job.
 
-mod catalogue;
-mod closing;
 pub mod distance;
+mod ending;
 mod records;
 mod spelling;
 
@@ -19,11 +18,6 @@ use crate::jobs::Job;
 
 const PAIRS: &str = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[2];\n\
     cx q[0],q[1];\ncx q[0],q[1];\nh q[0];\ncx q[0],q[1];\n";
-
-fn catalogue_nodes(cluster: &Cluster) -> Vec<String> {
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    Vec::from_iter(file.catalogue_replicas().iter().map(ToString::to_string))
-}
 
 fn report(cluster: &Cluster, args: &[&str], out: &str) -> Value {
     let mut command = cluster.command(args);
@@ -107,9 +101,10 @@ fn best(cluster: &Cluster, group: &str) -> Value {
 }
 
 #[test]
-fn a_job_with_no_fault_ends_fresh_and_its_group_takes_no_further_selection() {
+fn a_job_with_no_fault_ends_fresh_and_no_later_selection_changes_its_result() {
     let cluster = Cluster::searching(5);
-    let result = &exhaust(&cluster)["circuits"][0];
+    let run = exhaust(&cluster);
+    let result = &run["circuits"][0];
     assert_eq!(
         (&result["after"]["two_qubit"], &result["stale"]),
         (&json!(1), &json!(false))
@@ -119,14 +114,27 @@ fn a_job_with_no_fault_ends_fresh_and_its_group_takes_no_further_selection() {
     let last = best(&cluster, group);
     let late = json!({"added": [], "parent": last["selection"], "number": last["number"].as_u64().unwrap() + 1, "cost": last["cost"]});
     let answer = exchange(&mut cluster.command(&["store", "save", group]), &[late]).remove(0);
-    assert_eq!(answer["status"], "ended", "{answer}");
+    assert_eq!(answer["status"], "saved", "{answer}");
     assert_eq!(best(&cluster, group), last);
+    report(&cluster, &["fetch", run["job"].as_str().unwrap()], "late");
+    for name in ["a.qasm", "a.proof"] {
+        let [first, later] =
+            ["out", "late"].map(|it| std::fs::read(cluster.path(it).join(name)).unwrap());
+        assert_eq!(first, later);
+    }
+}
+
+/// Kills most voters of eight nodes, but at most two of the `spared`.
+fn kill_control(cluster: &Cluster, spared: &[&str]) {
+    let (mut voters, _) = cluster.voters_and_others();
+    voters.sort_by_key(|it| spared.contains(&it.as_str()));
+    cluster.kill_all(&voters[..4]);
 }
 
 #[test]
-fn nothing_is_fresh_without_the_catalogue_and_all_is_once_that_is_back() {
+fn without_control_a_final_result_is_fetched_and_its_reads_are_stale_until_that_is_back() {
     let cluster = Cluster::searching(8);
-    let job = exhaust(&cluster)["job"].take();
+    let run = exhaust(&cluster);
     let circuit = cluster.status()["circuits"][0].take();
     let (id, replicas) = (
         circuit["group"].as_str().unwrap(),
@@ -134,8 +142,9 @@ fn nothing_is_fresh_without_the_catalogue_and_all_is_once_that_is_back() {
     );
     let named = format!("{id}@{}", replicas.join(","));
     let marks = |turn: usize, timeout: &str| {
-        let fetch = ["fetch", job.as_str().unwrap(), timeout];
-        let fetched = report(&cluster, &fetch, "fetched")["circuits"][0].take();
+        let fetch = ["fetch", run["job"].as_str().unwrap(), timeout];
+        let fetched = report(&cluster, &fetch, &format!("fetched{turn}"))["circuits"][0].take();
+        assert_eq!(fetched["after"], run["circuits"][0]["after"]);
         let files = [
             "a.qasm".into(),
             format!("{turn}.qasm"),
@@ -143,33 +152,29 @@ fn nothing_is_fresh_without_the_catalogue_and_all_is_once_that_is_back() {
         ];
         let mut export = cluster.command(&["store", "export", id, timeout]);
         let exported = exchange(export.args(files.map(|it| cluster.path(&it))), &[]).remove(0);
-        [
-            fetched,
-            exported,
-            best(&cluster, id),
-            best(&cluster, &named),
-        ]
-        .map(|it| it["stale"] == true)
+        let lines = [exported, best(&cluster, id), best(&cluster, &named)];
+        assert!(
+            lines.iter().all(|it| it["cost"]["two_qubit"] == 1),
+            "{lines:?}"
+        );
+        let [exported, best, named] = lines;
+        [fetched, exported, best, named].map(|it| it["stale"] == true)
     };
-    let mut doomed = catalogue_nodes(&cluster);
-    doomed.retain(|node| !replicas.contains(&node.as_str()));
-    assert!(doomed.len() >= 3);
-    doomed[..3].iter().for_each(|node| cluster.kill(node));
-    assert_eq!(marks(0, "--timeout=4s"), [true; 4]);
+    kill_control(&cluster, &replicas);
+    assert_eq!(marks(0, "--timeout=4s"), [false, false, true, true]);
     cluster.up(8);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
     assert_eq!(marks(1, "--timeout=30s"), [false; 4]);
 }
 
-/// Only the catalogue knows whether it has a spare, and what has been read before.
+/// Only control knows whether its seats have moved, and what has been read before.
 #[test]
-fn a_stored_group_is_stale_without_the_catalogue() {
+fn a_stored_group_is_stale_without_control() {
     let cluster = Cluster::new(8);
-    let group = cluster.placed_apart(1, || cluster.create_pairs(1));
+    let group = cluster.create_pairs(1);
     group.save(&group.cancellations(0..1));
     assert_eq!(group.best()["stale"], false);
-    let mut doomed = catalogue_nodes(&cluster);
-    doomed.retain(|node| !group.replicas().contains(&node.as_str()));
-    cluster.kill_all(&doomed[..3]);
+    kill_control(&cluster, &group.replicas());
     let best = group.best();
     assert!(
         best["stale"] == true && best["cost"]["gates"] == 0,
@@ -212,36 +217,32 @@ fn a_job_that_is_deleted_ends_its_client_with_a_checked_result() {
 fn ctrl_c_ends_the_wait_for_a_cluster_that_is_down() {
     let cluster = Cluster::new(5);
     assert!(cluster.down().status.success());
-    // The client opens this pipe only once it hears signals.
     let input = cluster.path("a.qasm");
-    succeed(std::process::Command::new("mkfifo").arg(&input));
+    std::fs::write(&input, PAIRS).unwrap();
     let mut command = cluster.command(&["optimize", "--time=10m"]);
     let mut client = Node::spawn(command.arg(&input).arg("--out").arg(cluster.path("out")));
-    std::fs::write(&input, PAIRS).unwrap();
+    // The client makes this folder only once it hears signals.
+    eventually("it has begun", || cluster.path("out").exists());
     kill(Pid::from_raw(client.0.id() as i32), SIGINT).unwrap();
     assert_eq!(client.0.wait().unwrap().code(), Some(130));
 }
 
 #[test]
 fn a_circuit_that_ctrl_c_keeps_from_being_sent_is_not_stale() {
-    let cluster = Cluster::new(1);
+    let cluster = Cluster::new(3);
+    cluster.block_groups("node0");
     let input = cluster.path("a.qasm");
-    succeed(std::process::Command::new("mkfifo").arg(&input));
+    std::fs::write(&input, PAIRS).unwrap();
     let mut command = cluster.command(&["optimize", "--time=10m"]);
     command.arg(&input).arg("--out").arg(cluster.path("out"));
-    command.env("REGRAFT_LOG", "regraft_client::timed=debug");
     let mut client = Node::spawn(command.stderr(Stdio::piped()));
     let mut said = BufReader::new(client.0.stderr.take().unwrap()).lines();
     assert!(said.any(|line| line.unwrap().starts_with("job ")));
-    cluster.signal("node0", nix::sys::signal::SIGSTOP);
-    std::fs::write(&input, PAIRS).unwrap();
-    assert!(said.any(|line| line.unwrap().contains(" read ")));
     kill(Pid::from_raw(client.0.id() as i32), SIGINT).unwrap();
     assert_eq!(client.0.wait().unwrap().code(), Some(130));
-    cluster.signal("node0", nix::sys::signal::SIGCONT);
     let report = std::fs::read(cluster.path("out/report.json")).unwrap();
     let report: Value = serde_json::from_slice(&report).unwrap();
-    assert_eq!(report["circuits"][0]["stale"], false);
+    assert_eq!(report["circuits"][0]["stale"], false, "{report}");
 }
 
 #[test]

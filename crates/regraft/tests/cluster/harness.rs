@@ -107,6 +107,21 @@ impl Cluster {
         Self::start(nodes, "1")
     }
 
+    /// Nodes that only store, with further `options` for their first `cluster up`.
+    pub fn with_options(nodes: usize, options: &[&str]) -> Self {
+        let cluster = Self::unstarted();
+        succeed(cluster.up_command(nodes).args(options));
+        cluster
+    }
+
+    /// The same for nodes that also search.
+    pub fn searching_with(nodes: usize, options: &[&str]) -> Self {
+        let mut cluster = Self::unstarted();
+        cluster.threads = "1";
+        succeed(cluster.up_command(nodes).args(options));
+        cluster
+    }
+
     /// An empty folder, for nodes that only store.
     pub fn unstarted() -> Self {
         Self {
@@ -129,10 +144,15 @@ impl Cluster {
     }
 
     pub fn try_up(&self, nodes: usize) -> Output {
+        self.up_command(nodes).output().unwrap()
+    }
+
+    fn up_command(&self, nodes: usize) -> Command {
         let mut command = regraft();
         command.args(["cluster", "up", "--threads", self.threads]);
         command.args(["--nodes", &nodes.to_string(), "--dir"]);
-        command.arg(self.dir.path()).output().unwrap()
+        command.arg(self.dir.path());
+        command
     }
 
     /// Starts one node that is down, and no other.
@@ -194,17 +214,37 @@ impl Cluster {
     pub fn kill_all(&self, nodes: &[impl AsRef<str>]) {
         let nodes = || nodes.iter().map(AsRef::as_ref);
         nodes().for_each(|node| self.signal(node, Signal::SIGKILL));
-        for node in nodes() {
-            let pid = std::fs::File::open(self.path(node).join("pid"));
-            pid.unwrap().lock().unwrap();
-        }
+        nodes().for_each(|node| self.await_exit(node));
+    }
+
+    pub fn await_exit(&self, node: &str) {
+        let pid = std::fs::File::open(self.path(node).join("pid"));
+        pid.unwrap().lock().unwrap();
         self.hold_ports();
+    }
+
+    /// Keeps a `node` that holds no group from taking any, while control goes on. Returns the file that is in the way.
+    pub fn block_groups(&self, node: &str) -> PathBuf {
+        let groups = self.path(node).join("data/groups");
+        let _may_not_exist_yet = std::fs::remove_dir(&groups);
+        std::fs::write(&groups, "in the way").unwrap();
+        groups
     }
 
     /// Kills a node and loses its disk.
     pub fn destroy(&self, node: &str) {
         self.kill(node);
         std::fs::remove_dir_all(self.path(node)).unwrap();
+    }
+
+    /// Has the deleted `job` purged, as a full disk would.
+    pub fn purge(&self, job: &str) {
+        let file = regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap();
+        let purge = async {
+            regraft_node::testing::purge_job(&regraft_node::Client::connect(&file).unwrap(), job)
+                .await
+        };
+        tokio::runtime::Runtime::new().unwrap().block_on(purge);
     }
 
     /// A new group whose circuit is `body` on two qubits.

@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 mod memory;
 pub mod shortage;
+pub mod submitted;
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
@@ -11,8 +12,8 @@ use std::process::{Child, Command, Stdio};
 use nix::sys::signal::Signal::{self, SIGINT, SIGSTOP};
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
-use regraft_circuit::read_qasm;
 use regraft_diff::root_id;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use serde_json::{Value, json};
 
@@ -126,14 +127,14 @@ impl<'a> Job<'a> {
         self.verified()
     }
 
-    /// Fetches the result, which must be fresh and cost at most what `circuit` showed.
-    pub fn fetch_at_least(&self, circuit: &Value) {
+    /// Fetches the result, which must cost at most what `circuit` showed, and be final unless the job `runs`.
+    pub fn fetch_at_least(&self, circuit: &Value, runs: bool) {
         let report = self.fetch(circuit, "10s");
         assert!(
             report["after"]["two_qubit"].as_i64().unwrap() <= best(circuit),
             "{report}"
         );
-        assert_eq!(report["stale"], false);
+        assert_eq!(report["stale"], runs);
     }
 }
 
@@ -161,7 +162,7 @@ fn a_job_goes_on_without_its_first_two_extractors() {
     let circuit = job.improves_on(after_the_faults);
     job.interrupt();
     job.verified();
-    job.fetch_at_least(&circuit);
+    job.fetch_at_least(&circuit, false);
 }
 
 #[test]
@@ -175,7 +176,7 @@ fn a_job_outlives_its_client_and_a_restart_of_every_node() {
 
     let restarted = best(&job.improves_on(i64::MAX));
     assert!(restarted <= reported);
-    job.fetch_at_least(&job.improves_on(restarted));
+    job.fetch_at_least(&job.improves_on(restarted), true);
 }
 
 #[test]
@@ -188,7 +189,7 @@ fn a_circuit_that_loses_three_replicas_comes_back_checked_and_stale() {
         .for_each(|node| cluster.kill(node));
     job.interrupt();
     assert_eq!(job.verified()["stale"], true);
-    // The catalogue has lost the same three.
+    // Control has lost the same three.
     assert_eq!(job.fetch(&circuit, "3s")["stale"], true);
 }
 

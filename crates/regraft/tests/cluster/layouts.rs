@@ -1,10 +1,13 @@
 //! A free layout, on its way through the store.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, regraft, succeed};
+use crate::harness::{Cluster, eventually, regraft, succeed};
+use crate::jobs::submitted::{Submitted, generate, json};
+use crate::regions::owners::next_owner;
 
 #[test]
 fn a_job_and_its_fetch_prove_the_same_layout() {
@@ -67,7 +70,7 @@ fn fetch_holds_placed_and_unchanged_circuits_to_their_files() {
     write("other", "placed.qasm", &format!("x q[0]; {code}"));
     write("other", "unchanged.qasm", &native.replace("c==1", "c==0"));
     fs::write(path("map"), "0 1\n1 2\n2 3\n").unwrap();
-    fs::write(path("ring"), "0 1\n1 2\n2 3\n3 0\n").unwrap();
+    fs::write(path("crossed"), "0 2\n0 3\n1 3\n").unwrap();
     let mut job = cluster.command(&["optimize", &path("given"), "--out", &path("out")]);
     job.args("--json --time 10s --layout free --syndromes free --coupling".split(' '));
     let report: Value = serde_json::from_slice(&succeed(job.arg(path("map"))).stdout).unwrap();
@@ -83,17 +86,16 @@ fn fetch_holds_placed_and_unchanged_circuits_to_their_files() {
     let (said, results) = fetch("given", "map");
     assert!(results.iter().all(Option::is_some), "{said}");
 
-    let (said, [placed, unchanged]) = fetch("other", "map");
-    assert!(placed.is_none() && said.contains("does not hold"), "{said}");
-    assert!(unchanged.unwrap().contains("c==0"));
+    let (said, results) = fetch("other", "map");
+    assert_eq!(results, [None, None], "{said}");
+    assert_eq!(said.matches("does not hold").count(), 2, "{said}");
 
-    let (said, results) = fetch("given", "ring");
+    let (said, results) = fetch("given", "crossed");
     assert_eq!(results, [None, None], "{said}");
 }
 
-/// Up to `a729cc34` such a file was stored as it is today with a line that says version 2.
 #[test]
-fn fetch_takes_a_placed_file_that_was_read_as_another_version() {
+fn fetch_takes_a_placed_file_with_no_version_and_refuses_another_frame() {
     let cluster = Cluster::searching(5);
     let text = "include \"stdgates.inc\"; qreg q[3]; \
                 cx q[0],q[1]; t q[1]; cx q[1],q[2]; h q[2]; cx q[2],q[0];";
@@ -103,14 +105,14 @@ fn fetch_takes_a_placed_file_that_was_read_as_another_version() {
         command.current_dir(cluster.path(""));
         command
     };
-    write("a.qasm", &format!("OPENQASM 2.0; {text}"));
+    write("a.qasm", text);
     write("map", "0 1\n1 0\n1 2\n2 1\n");
     let job = "optimize a.qasm --out out --json --time 10s --layout free --coupling map";
     let report: Value = serde_json::from_slice(&succeed(&mut command(job)).stdout).unwrap();
     let job = report["job"].as_str().unwrap();
     let fetch = |out: &str| command(&format!("fetch {job} --out {out} --inputs a.qasm"));
 
-    write("a.qasm", text);
+    write("a.qasm", &format!("// The same.\n{text}"));
     succeed(&mut fetch("fetched"));
     let verify = "verify a.qasm fetched/a.qasm fetched/a.proof --layout free --coupling map";
     succeed(
@@ -158,4 +160,77 @@ fn fetch_warns_of_lost_syndrome_extraction_by_the_input() {
     fetch.arg("--out").arg(cluster.path("fetched"));
     let said = String::from_utf8(succeed(&mut fetch).stderr).unwrap();
     assert!(said.contains("did not keep its syndrome"), "{said}");
+}
+
+#[test]
+fn a_short_job_passes_circuits_that_wait_to_be_placed_and_a_stop_routes_those() {
+    let cluster = Cluster::searching(3);
+    let [inputs, map, out] = ["in", "map", "out"].map(|it| cluster.path(it));
+    let line = (0..30).map(|it| format!("{it} {}\n", it + 1));
+    fs::write(&map, String::from_iter(line)).unwrap();
+    let terms = ["--layout=free", "--coupling", map.to_str().unwrap()];
+    let submit = |time| Submitted::new(&cluster, &[&terms[..], &[time]].concat());
+    // Each takes its node several times as long as the short job has.
+    (0..9).for_each(|it| generate(&cluster, &format!("{it}.qasm"), "3k"));
+    let long = submit("--time=1h");
+    fs::rename(&inputs, cluster.path("long")).unwrap();
+    generate(&cluster, "a.qasm", "200");
+    assert!(submit("--time=3s").run("wait").status.success());
+    let details = long.status()["details"].take();
+    let circuits = details.as_array().unwrap().iter();
+    let owner = |circuit: &Value| circuit["owner"].to_string();
+    let waiting = circuits.clone().filter(|it| it["state"] == "waiting");
+    assert_eq!(
+        BTreeSet::from_iter(waiting.map(owner)),
+        circuits.map(owner).collect(),
+        "the short job came last on its node"
+    );
+
+    long.run("stop");
+    succeed(cluster.command(&["fetch", &long.id]).arg("--out").arg(&out));
+    succeed(
+        regraft()
+            .arg("verify")
+            .args([cluster.path("long"), out])
+            .args(terms),
+    );
+}
+
+/// The search has a route of the lowered gates, and what is written another.
+#[test]
+fn a_successor_writes_the_route_in_own_gates_that_the_first_owner_found() {
+    let cluster = Cluster::new(5);
+    let [inputs, map, out] = ["in", "map", "out"].map(|it| cluster.path(it));
+    let chain = "iswap q[0],q[3]; t q[3]; iswap q[3],q[1]; t q[1]; iswap q[1],q[2]; h q;".repeat(7);
+    let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; {chain} iswap q[0],q[1];");
+    fs::create_dir(&inputs).unwrap();
+    fs::write(inputs.join("a.qasm"), text).unwrap();
+    fs::write(&map, "0 1\n1 0\n1 2\n2 1\n2 3\n3 2\n").unwrap();
+    let terms = ["--layout=free", "--coupling", map.to_str().unwrap()];
+    let job = Submitted::new(&cluster, &[&terms[..], &["--time=1h"]].concat());
+    eventually("its first round is recorded", || {
+        cluster.status()["circuits"][0]["group"].is_string()
+    });
+    let first = next_owner(&job, "");
+    cluster.destroy(&first);
+    next_owner(&job, &first);
+    job.run("stop");
+    eventually("the job finishes", || job.status()["state"] == "finished");
+
+    // With no search thread, the job has a fault.
+    let mut fetch = cluster.command(&["fetch", &job.id, "--json"]);
+    let circuit = json(&fetch.arg("--out").arg(&out).output().unwrap())["circuits"][0].take();
+    succeed(regraft().arg("verify").args([&inputs, &out]).args(terms));
+    let count = circuit["after"]["two_qubit"].as_u64().unwrap();
+    assert!(
+        (23..=25).contains(&count) && circuit["stale"] == false,
+        "{circuit}"
+    );
+    assert!(
+        fs::read_to_string(out.join("a.qasm"))
+            .unwrap()
+            .matches("iswap q[")
+            .count()
+            >= 21
+    );
 }

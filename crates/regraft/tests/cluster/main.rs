@@ -3,6 +3,7 @@
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod carrying;
 mod clocks;
+mod devices;
 mod durability;
 mod earlier_jobs;
 mod extraction;
@@ -14,12 +15,14 @@ mod layouts;
 mod operations;
 mod operator;
 mod order;
+mod pieces;
 mod power;
 mod region_faults;
 mod regions;
 mod reports;
 mod scheduling;
 mod slow_links;
-mod spares;
 mod store;
 mod unsearched;
+mod upgrade;
+mod ways_out;

@@ -41,12 +41,13 @@ fn status_shows_nodes_and_circuits() {
 }
 
 #[test]
-fn a_deleted_job_leaves_every_node_even_one_that_was_down() {
+fn a_purged_job_leaves_every_node_even_one_that_was_down() {
     let cluster = Cluster::new(5);
     let (doomed, kept) = (cluster.create_pairs(1), cluster.create_pairs(1));
     assert!(doomed.folder("node4").exists());
     cluster.kill("node4");
     succeed(&mut cluster.command(&["cluster", "delete", doomed.field("job")]));
+    cluster.purge(doomed.field("job"));
     cluster.up(5);
     for node in doomed.replicas() {
         eventually("the folder is removed", || !doomed.folder(node).exists());
@@ -137,7 +138,8 @@ fn a_node_serves_metrics_on_loopback_and_stops_on_request() {
         &group.field("group")[..32]
     );
     eventually("the metrics show the diffs", || {
-        scrape(&address.to_string()).is_some_and(|page| page.contains(&line))
+        scrape(&address.to_string())
+            .is_some_and(|page| page.contains(&line) && page.contains("regraft_short_groups 0"))
     });
     cluster.signal("node0", nix::sys::signal::Signal::SIGTERM);
     assert!(node.wait().unwrap().success());
@@ -176,7 +178,7 @@ fn init_writes_a_cluster_that_up_leaves_alone() {
     let allowed = run(&[&init[..], &["--allow-few-hosts"]].concat());
     assert!(allowed.status.success());
     let written = std::fs::read_to_string(dir.path().join("c/cluster.toml")).unwrap();
-    assert!(written.contains("catalogue = [\"a.invalid\"]"), "{written}");
+    assert!(written.contains("allow_few_hosts = true"), "{written}");
 
     let refused = run(&["cluster", "up", "--nodes", "2", "--dir", "c"]);
     assert!(String::from_utf8_lossy(&refused.stderr).contains("names other machines"));

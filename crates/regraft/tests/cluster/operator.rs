@@ -2,17 +2,21 @@
 
 mod backup;
 mod blackouts;
+mod control;
 mod creating;
 mod damage;
 mod examples;
 mod forks;
+mod founding;
 mod full;
 mod growing;
 mod local;
 mod logging;
 mod losses;
+mod nightly;
 mod readiness;
 mod retiring;
+mod slurm;
 mod strangers;
 mod undeleting;
 mod vanishing;
@@ -23,7 +27,7 @@ use std::process::{Command, Output};
 use regraft_node::Member;
 use serde_json::Value;
 
-use crate::harness::{Cluster, regraft, succeed};
+use crate::harness::{Cluster, Node, regraft, succeed};
 
 fn file_of(cluster: &Cluster) -> regraft_node::Cluster {
     regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap()
@@ -44,6 +48,33 @@ fn init(cluster: &Cluster, edit: impl FnOnce(&mut Vec<Member>)) -> Output {
     let mut command = regraft();
     command.args(["cluster", "init", "--hosts"]).arg(hosts);
     command.arg("--dir").arg(cluster.path("")).output().unwrap()
+}
+
+/// Starts a node that only stores, at a new address and with no file edited.
+fn join(cluster: &Cluster, name: &str, options: &[&str]) -> Node {
+    let address = regraft_node::testing::reserved_address().to_string();
+    Node::spawn(
+        cluster
+            .node_command(name)
+            .args(["--address", &address])
+            .args(options),
+    )
+}
+
+/// One field of each row of a `table` of `status`.
+fn column(cluster: &Cluster, table: &str, field: &str) -> Vec<String> {
+    items(&cluster.status()[table])
+        .iter()
+        .map(|it| it[field].as_str().unwrap().into())
+        .collect()
+}
+
+fn states(cluster: &Cluster) -> Vec<String> {
+    column(cluster, "nodes", "state")
+}
+
+fn jobs(cluster: &Cluster) -> Vec<String> {
+    column(cluster, "circuits", "job")
 }
 
 fn wait(cluster: &Cluster, time: &str) -> Output {

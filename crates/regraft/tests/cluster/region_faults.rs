@@ -1,4 +1,4 @@
-//! Regions and moves keep the store's promises when disks and machines are lost.
+//! Regions keep the store's promises when disks and machines are lost.
 
 use regraft_diff::{DiffId, root_id};
 use regraft_node::{Client, GroupSpec};
@@ -7,7 +7,6 @@ use regraft_store::Root;
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, Node, eventually, exchange, regraft, strings, succeed};
-use crate::jobs::{Job, best};
 
 /// The ID that makes the first gates of `group`.
 #[tokio::main]
@@ -71,39 +70,4 @@ fn a_saved_diff_of_a_region_outlives_two_of_its_three_holders_and_is_fetched() {
     });
     let result = ["a.qasm", "a.proof"].map(|name| out.join(name));
     succeed(regraft().arg("verify").arg(input).args(result));
-}
-
-#[test]
-fn nodes_move_a_lost_circuit_after_a_restart_that_one_node_of_the_catalogue_misses() {
-    let cluster = Cluster::new(11);
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    let catalogue = Vec::from_iter(file.catalogue_replicas().iter().map(|it| it.as_str()));
-    assert!(cluster.down().status.success());
-    let start = |name: &str| {
-        let threads = format!("--threads={}", u8::from(catalogue.contains(&name)));
-        let mut command = cluster.command(&["node", &threads, "--name", name]);
-        Node::spawn(command.arg("--data").arg(cluster.path(name).join("data")))
-    };
-    let names = file.members().iter().map(|it| it.name.as_str());
-    let names = names.filter(|&name| name != catalogue[4]);
-    let mut nodes = Vec::from_iter(names.map(|name| (name, start(name))));
-    eventually("the ten run", || {
-        let status = cluster.command(&["status", "--json"]).output().unwrap();
-        let status: Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
-        let is_running = |&node: &usize| status["nodes"][node]["readings"].is_object();
-        (0..11).filter(is_running).count() == 10
-    });
-    let mut job = cluster.placed_apart(1, || Job::start_with(&cluster, &["--time", "100s"]));
-    let circuit = job.improves_on(i64::MAX);
-    job.client.kill().unwrap();
-
-    let mut doomed = strings(&circuit["replicas"]);
-    doomed.retain(|node| !catalogue.contains(node));
-    nodes.retain(|(name, _)| !doomed[..3].contains(name));
-    let mut moved = Value::Null;
-    eventually("the circuit is moved", || {
-        moved = cluster.status()["circuits"][0].clone();
-        moved["round"] == 1
-    });
-    job.improves_on(best(&moved).min(best(&circuit)));
 }

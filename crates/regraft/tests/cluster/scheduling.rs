@@ -129,24 +129,50 @@ fn a_read_of_the_best_gets_a_steward_for_a_group_that_began_asleep() {
     });
 }
 
-#[test]
-fn rounds_go_on_after_a_restart_that_one_of_five_nodes_misses() {
-    let cluster = Cluster::searching(5);
-    (0..5).for_each(|node| cluster.kill(&format!("node{node}")));
+/// All of so many `nodes` are killed, and the last does not come back. Then the `operator` has a turn.
+fn rounds_go_on_after_a_restart(nodes: usize, operator: impl FnOnce(&Cluster)) {
+    let cluster = Cluster::searching(nodes);
+    (0..nodes).for_each(|node| cluster.kill(&format!("node{node}")));
     let start = |node| {
         let name = format!("node{node}");
         let mut command = cluster.command(&["node", "--threads=1", "--name", &name]);
         Node::spawn(command.arg("--data").arg(cluster.path(&name).join("data")))
     };
-    let _nodes = [0, 1, 2, 3].map(start);
-    eventually("the four run", || {
+    let _nodes = Vec::from_iter((0..nodes - 1).map(start));
+    eventually("the others run", || {
         let mut ask = cluster.command(&["status", "--json"]);
         let status: Value =
             serde_json::from_slice(&ask.output().unwrap().stdout).unwrap_or_default();
-        (0..4).all(|node| status["nodes"][node]["readings"].is_object())
+        (0..nodes - 1).all(|node| status["nodes"][node]["readings"].is_object())
     });
+    operator(&cluster);
     let _job = Job::start_with(&cluster, &["--time", "60s", "--regions", "3"]);
     eventually("the second round", || {
         cluster.status()["circuits"][0]["round"] == 2
+    });
+}
+
+#[test]
+fn rounds_go_on_after_a_restart_that_one_of_six_nodes_misses() {
+    rounds_go_on_after_a_restart(6, |_| ());
+}
+
+#[test]
+#[should_panic(expected = "never happened: the second round")]
+fn known_issue_rounds_wait_after_a_restart_that_one_of_five_nodes_misses() {
+    rounds_go_on_after_a_restart(5, |_| ());
+}
+
+/// Two of the four disks may be old, so four of five voters cannot show that they have every decision.
+#[test]
+fn rounds_go_on_after_a_restart_that_one_of_five_nodes_misses_once_control_is_recovered() {
+    rounds_go_on_after_a_restart(5, |cluster| {
+        eventually("status says what control waits for", || {
+            let status = cluster.status();
+            assert!(status["control"]["leader"].is_null());
+            let advice = status["advice"].to_string();
+            advice.contains("Start node4 with") && advice.contains("cluster recover")
+        });
+        succeed(&mut cluster.command(&["cluster", "recover"]));
     });
 }

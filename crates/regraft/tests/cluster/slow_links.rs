@@ -1,17 +1,10 @@
 //! A cluster whose every save passes a narrow link.
 
 use std::collections::BTreeSet;
-use std::fs::DirEntry;
-use std::io::{BufRead, BufReader};
-use std::path::Path;
-use std::process::Stdio;
+use std::fs::{DirEntry, File};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use nix::sys::signal::{SIGCONT, SIGSTOP};
-use regraft_circuit::Circuit;
-use regraft_node::Client;
-use regraft_owner::regions::{JobFeed, NewSpare, Site, Timeouts};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Mutex;
@@ -78,8 +71,10 @@ fn a_slow_region_keeps_its_group_if_there_are_no_other_nodes() {
     let run = |name: &str, file| {
         let mut command = regraft();
         command.args(["node", "--name", name, "--threads=0", "--cluster"]);
+        let log = File::create(cluster.path(&format!("{name}.log"))).unwrap();
         Node::spawn(
             command
+                .stderr(log)
                 .arg(file)
                 .arg("--data")
                 .arg(cluster.path(name).join("data")),
@@ -102,9 +97,14 @@ fn a_slow_region_keeps_its_group_if_there_are_no_other_nodes() {
         "--time=10m",
         "--regions=2",
     ]);
-    let mut client = Node::spawn(command.current_dir(cluster.path("")).stderr(Stdio::piped()));
-    let mut log = BufReader::new(client.0.stderr.take().unwrap()).lines();
-    assert!(log.any(|line| line.unwrap().contains("cannot save a.qasm/1.")));
+    let _client = Node::spawn(command.current_dir(cluster.path("")));
+    let has_said = |node: &regraft_node::Member| {
+        let log = std::fs::read_to_string(cluster.path(&format!("{}.log", node.name)));
+        log.unwrap().contains("cannot save a.qasm/1.")
+    };
+    eventually("a region takes too long", || {
+        members[..3].iter().any(has_said)
+    });
     // The rest would take minutes.
     *link.blocking_lock() = None;
     eventually("it is sent", || {
@@ -114,43 +114,8 @@ fn a_slow_region_keeps_its_group_if_there_are_no_other_nodes() {
     let has_gates =
         |group: &DirEntry| (group.path().join("log").metadata()).is_ok_and(|it| it.len() > 100_000);
     let sent = groups.read_dir().unwrap().flatten().filter(has_gates);
-    assert_eq!(sent.count(), 2, "a region is sent anew");
-}
-
-fn site(file: &Path, patience: Duration) -> Site {
-    const RULES: &str = "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n\
-                         x 0; x 0 -> nothing\n";
-    let client = Client::connect(&regraft_node::Cluster::load(file).unwrap()).unwrap();
-    Site {
-        client: client.with_patience(patience),
-        job: "job".into(),
-        feed: JobFeed::new(&client, "job"),
-        library: regraft_rules::Library::parse(RULES).unwrap().into(),
-        coupling: None,
-        local: None,
-        shortage: Arc::default(),
-    }
-}
-
-#[test]
-fn each_attempt_that_times_out_doubles_the_patience_of_the_next() {
-    let (cluster, patience) = (Cluster::new(1), Duration::from_millis(15));
-    cluster.signal("node0", SIGSTOP);
-    let took = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let site = site(&cluster.path("cluster.toml"), patience);
-        let (root, timeouts) = (Arc::new(Circuit::new(2)), Timeouts::default());
-        let began = Instant::now();
-        for _ in 0..6 {
-            assert!(
-                site.found_after(&timeouts, "a", (&root, &[]))
-                    .await
-                    .is_err()
-            );
-        }
-        began.elapsed()
-    });
-    cluster.signal("node0", SIGCONT);
-    assert!(took >= 63 * patience, "{took:?}");
+    assert_eq!(sent.count(), 3, "the input or a region is sent anew");
+    assert!(cluster.status()["circuits"][1].is_null());
 }
 
 #[test]
@@ -168,16 +133,12 @@ fn an_input_that_takes_longer_than_the_patience_on_every_link_is_saved() {
         text = text.replace(&old, &new);
     }
     std::fs::write(&own_file, text).unwrap();
-    runtime.block_on(async {
-        // With less than the greetings take, every node would count as narrow.
-        let site = site(&own_file, Duration::from_millis(1_500));
-        let frame = Vec::from_iter((0..1_000_000).map(|_| rand::random::<u8>()));
-        let root = Arc::new(Circuit::new(2));
-        let saving = NewSpare::found(&site, "a.qasm", (&root, &frame));
-        let saved = tokio::time::timeout(Duration::from_secs(100), saving).await;
-        saved.expect("it starts anew for ever").unwrap();
-    });
-    // Sooner or later no other node seems prompt, and a group is kept by luck.
+    // `submit` does not read it, and it cannot be packed.
+    let text = Vec::from_iter((0..1_000_000).map(|_| rand::random::<u8>()));
+    std::fs::write(cluster.path("a.qasm"), text).unwrap();
+    // With less than the greetings take, every node would count as narrow.
+    let submit = "submit a.qasm --timeout=1500ms --time=100s --cluster=own.toml".split(' ');
+    succeed(regraft().args(submit).current_dir(cluster.path("")));
     let folders = (0..9).map(|node| cluster.path(&format!("node{node}/data/groups")));
     let replicas = folders.flat_map(|folder| folder.read_dir().unwrap());
     let groups = BTreeSet::from_iter(replicas.map(|it| it.unwrap().file_name())).len();

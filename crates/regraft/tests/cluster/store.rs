@@ -135,7 +135,7 @@ fn saved_diffs_are_selected_and_the_export_verifies() {
 
 #[test]
 fn the_rules_that_the_manual_suggests_are_listed() {
-    let manual = include_str!("../../../../docs/operations.md");
+    let manual = include_str!("../../../../docs/store-commands.md");
     let table = manual
         .split_once("| Rule | Use |")
         .unwrap()

@@ -328,23 +328,105 @@ fn an_input_that_is_placed_anew_is_not_said_to_be_missing() {
     );
 }
 
+/// A night with a free layout on the pairs of `coupling`. Returns the report and the warnings.
+#[track_caller]
+fn free_night(desk: &Desk, out: &str, coupling: &str, options: &str) -> (Value, String) {
+    let terms = format!("--layout free --coupling {coupling}");
+    let line = format!("optimize a.qasm --out {out} --force {terms} {options}");
+    let run = desk.run(&line);
+    assert_success(&line, &run);
+    desk.succeed(&format!("verify a.qasm {out}/a.qasm {out}/a.proof {terms}"));
+    (desk.report(out)["circuits"][0].clone(), stderr(&run))
+}
+
+/// A line of twelve sites whose numbers are so far apart.
+fn line_map(stride: usize) -> String {
+    let pair = |at| {
+        format!(
+            "{0} {1}\n{1} {0}\n",
+            at * stride % 12,
+            (at + 1) * stride % 12
+        )
+    };
+    (0..11).map(pair).collect()
+}
+
 #[test]
-#[should_panic(expected = "the earlier layout's gain is lost")]
-fn known_issue_a_free_layout_is_not_carried() {
+fn a_free_layout_is_carried_with_all_its_gain_to_new_angles_and_renumbered_qubits() {
+    for coupling in ["map", "all", "input"] {
+        let desk = Desk::new();
+        desk.succeed("generate --out a.qasm --family pauli --gates 600 --qubits 12");
+        // It lies on the line, and is moved only for a gain, such as these swaps give.
+        let swap = |a: u32| {
+            format!(
+                "cx q[{a}],q[{b}];\ncx q[{b}],q[{a}];\ncx q[{a}],q[{b}];\n",
+                b = a + 1
+            )
+        };
+        let text = desk.read("a.qasm") + &String::from_iter((0..11).map(swap));
+        desk.write("a.qasm", &text);
+        desk.write("map", &line_map(1));
+        let (old, _) = free_night(&desk, "old", coupling, "--tries 100k --seed 1");
+        assert!(old["layout"].is_object(), "{coupling}");
+        let turned = text.replace("(0.", "(0.0").replace("(-0.", "(-0.0");
+        assert_ne!(turned, text);
+        for text in [shuffled(&turned), turned, text] {
+            desk.write("a.qasm", &text);
+            let (new, said) = free_night(&desk, "new", coupling, "--tries 1 --seed 2 --from old");
+            assert!(!said.contains("nothing is carried"), "{coupling}: {said}");
+            assert_eq!(new["layout"]["two_qubit"], old["layout"]["two_qubit"]);
+            assert_eq!(gain(&new), gain(&old), "{coupling}");
+            assert_eq!(new["carried"], gain(&old).max(0), "{coupling}");
+        }
+        assert_eq!(desk.report("new")["circuits"][0]["layout"], old["layout"]);
+    }
+}
+
+#[test]
+fn an_earlier_layout_stays_against_an_equal_search_and_goes_if_the_pairs_or_the_gates_are_others() {
     let desk = Desk::new();
     desk.succeed("generate --out a.qasm --gates 300 --qubits 12");
-    let line = (0..11).map(|it| format!("{it} {0}\n{0} {it}\n", it + 1));
-    desk.write("map", &String::from_iter(line));
-    let [old, new] = [("old", "--seed 1"), ("new", "--seed 2 --from old")].map(|(out, options)| {
-        desk.succeed(&format!(
-            "optimize a.qasm --out {out} --tries 100k --layout free --coupling map {options}"
-        ));
-        desk.report(out)["circuits"][0].clone()
-    });
-    assert!(
-        new["layout"] == old["layout"] && new["carried"] != 0,
-        "the earlier layout's gain is lost"
-    );
+    let text = desk.read("a.qasm") + "creg c[12];\nbarrier q;\nmeasure q -> c;\n";
+    desk.write("a.qasm", &text);
+    desk.write("map", &line_map(1));
+    desk.write("other", &line_map(5));
+    let (old, _) = free_night(&desk, "old", "map", "--tries 100k --seed 1");
+    let again = |coupling| free_night(&desk, "new", coupling, "--tries 100k --seed 2 --from old");
+    let (new, _) = again("map");
+    assert_eq!(new["layout"], old["layout"]);
+    assert!(gain(&new) >= gain(&old));
+    for coupling in ["other", "all"] {
+        let (new, said) = again(coupling);
+        assert_ne!(new["layout"], old["layout"]);
+        assert!(said.contains("a.qasm starts cold"), "{coupling}: {said}");
+    }
+    desk.write("a.qasm", &text.replace("creg", "cx q[0],q[7];\ncreg"));
+    again("map");
+}
+
+#[test]
+fn the_gates_that_a_lost_step_would_only_have_passed_keep_their_gain() {
+    let desk = Desk::new();
+    let (text, gain) = last_night(&desk, "fourier");
+    let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+    lines.insert(1500, "h q[3];\n");
+    let carried = carried(&desk, &lines.concat());
+    assert!(4 * carried > 3 * gain, "{carried} of {gain}");
+}
+
+#[test]
+fn a_carried_circuit_is_scouted_sooner_than_a_cold_one() {
+    let desk = Desk::new();
+    desk.succeed("generate --out a.qasm --family arithmetic --gates 12000 --qubits 30");
+    night(&desk, "a", "old", "--tries 1M");
+    let scouts = |from, seed| {
+        let options = format!("--tries 480k {from} --force --seed {seed}");
+        let (report, _) = night(&desk, "a", "new", &options);
+        let stages = report["stages"].as_object().unwrap();
+        stages.keys().any(|it| it.contains("scout"))
+    };
+    assert!((1..=4).any(|seed| scouts("--from old", seed)));
+    assert!(!(1..=4).any(|seed| scouts("", seed)));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Inputs that have broken other optimisers, from the file to the verified result.
 
-use regraft_circuit::{Cost, GateSet, read_qasm};
+use regraft_circuit::Cost;
+use regraft_qasm::{Basis, read_qasm};
 
 use crate::harness::{Desk, HEADER};
 
@@ -26,7 +27,7 @@ fn no_swap_is_hidden_in_the_order_of_the_outputs() {
 fn every_tiny_or_irrational_rotation_survives() {
     let desk = Desk::new();
     desk.optimize("cu1(pi/2^24) q[0],q[1]; rz(1e-13) q[2]; rz(pi/2^80) q[3];");
-    let gates = GateSet::nam();
+    let gates = Basis::nam();
     let result = read_qasm(desk.read("out/a.qasm").as_bytes(), &gates).unwrap();
     assert_eq!(gates.cost_of(&result.circuit), Cost::new(2, 7));
     let (statements, _) = desk.optimize("rz(sqrt(2)) q[0]; rz(1/pi) q[1];");

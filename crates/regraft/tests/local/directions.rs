@@ -5,7 +5,8 @@ mod written;
 use std::fs;
 use std::path::Path;
 
-use regraft_circuit::{Gate, GateSet, read_qasm};
+use regraft_circuit::Gate;
+use regraft_qasm::{Basis, read_qasm};
 use serde_json::Value;
 
 use crate::harness::{Desk, stderr};
@@ -161,7 +162,7 @@ fn a_standard_gate_that_a_file_spells_for_its_device_stays_on_it() {
             ));
             desk.succeed("verify a.qasm out/a.qasm out/a.proof --coupling map");
             let text = desk.read("out/a.qasm").replace("if(m==0) ", "");
-            let run = read_qasm(text.as_bytes(), &GateSet::nam()).unwrap().circuit;
+            let run = read_qasm(text.as_bytes(), &Basis::nam()).unwrap().circuit;
             let is_on_it = |it: &Gate| matches!(it.wires(), [_] | [0, 1] | [1, 2]);
             assert!(
                 !text.contains("if") && run.gates.iter().all(is_on_it),
@@ -355,8 +356,7 @@ fn a_small_library_that_defines_cx_in_reverse_keeps_the_directions_or_refuses() 
 }
 
 #[test]
-#[should_panic(expected = "valid, with no word of the directions")]
-fn known_issue_verify_drops_a_maps_directions_in_silence() {
+fn verify_does_not_drop_a_maps_directions_in_silence() {
     let desk = Desk::new();
     desk.write("a.qasm", "OPENQASM 2.0; qreg q[2]; cx q[1],q[0];");
     desk.write("map", "0 1");

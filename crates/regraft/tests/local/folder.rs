@@ -5,6 +5,7 @@ mod earlier;
 mod export;
 mod pairs;
 mod readers;
+mod releases;
 mod replacing;
 mod rewrites;
 mod uncarried;

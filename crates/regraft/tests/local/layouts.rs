@@ -8,7 +8,8 @@ use std::fs;
 
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Circuit, Gate, GateSet, Op, read_qasm};
+use regraft_circuit::{Circuit, Gate, Op};
+use regraft_qasm::{Basis, read_qasm};
 use serde_json::Value;
 
 use crate::harness::{Desk, stderr};
@@ -58,7 +59,7 @@ fn sites(report: &Value, end: &str) -> Vec<u32> {
 /// Simulates the gates of both files, with each qubit of the result swapped back to where it began.
 #[track_caller]
 fn assert_equal_through_the_layout(desk: &Desk, report: &Value) {
-    let (set, initial) = (GateSet::nam(), sites(report, "initial"));
+    let (set, initial) = (Basis::nam(), sites(report, "initial"));
     let read = |name, site: &dyn Fn(u32) -> u32| {
         let all = read_qasm(desk.read(name).as_bytes(), &set)
             .unwrap()

@@ -142,6 +142,39 @@ fn a_batch_that_fits_in_memory_is_taken_whole_on_as_many_threads_as_fit() {
 
 #[test]
 #[cfg(target_os = "linux")]
+fn a_batch_that_is_larger_than_memory_takes_turns() {
+    // These files do not show their size.
+    let desk = Desk::new();
+    let output = run_short_of_memory(&desk, 10, 700, 2, 2);
+    assert!(output.status.success(), "{}", stderr(&output));
+    let report = desk.report("out");
+    assert!((0..10).all(|it| report["circuits"][it]["after"]["gates"] == 0));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn each_turn_of_a_batch_gets_a_share_of_the_time() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 1500k --circuits 150 --out in");
+    let mut command = Command::new("prlimit");
+    command.args([
+        "--data=1000000000",
+        "--core=0",
+        env!("CARGO_BIN_EXE_regraft"),
+    ]);
+    command.args("optimize in --out out --threads 1 --time 40s".split(' '));
+    let output = command.current_dir(desk.path("")).output().unwrap();
+    assert!(output.status.success(), "{}", stderr(&output));
+    let report = desk.report("out");
+    // Circuits are named by size, and there are three turns.
+    for mut turn in [0..15, 30..70, 100..150] {
+        assert!(turn.any(|it| report["circuits"][it]["diffs"]["chosen"].as_u64() > Some(0)));
+    }
+    assert!((36.0..=40.0).contains(&report["seconds"].as_f64().unwrap()));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn a_search_that_outgrows_its_memory_ends_early_with_a_result_and_a_report() {
     let desk = Desk::new();
     desk.succeed("generate --gates 300k --out a.qasm");

@@ -120,7 +120,7 @@ fn a_cheaper_result_of_an_earlier_release_stays_with_its_measurements_in_order()
 fn a_cheaper_result_of_an_earlier_release_stays_with_its_angles_written_anew() {
     let desk = Desk::new();
     desk.succeed("generate --gates 3000 --qubits 12 --out in/a.qasm");
-    let text = desk.read("in/a.qasm") + "qreg r[1];\ns r[0];\nrz(0.3) r[0];\n";
+    let text = desk.read("in/a.qasm") + "qreg r[1];\nrz(pi/2+0.3) r[0];\n";
     desk.write("in/a.qasm", &text);
     desk.succeed("optimize in --out out --tries 1M");
     let portable = desk.read("out/a.qasm");

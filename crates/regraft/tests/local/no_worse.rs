@@ -6,20 +6,20 @@ use serde_json::Value;
 
 use crate::harness::{Desk, assert_success, stderr};
 
-const TWO: &str = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[4];\n";
-const THREE: &str = "OPENQASM 3.0;\ninclude \"stdgates.inc\";\nqubit[4] q;\n";
-const BRAKET: &str = "OPENQASM 3.0;\nqubit[4] q;\n";
-const QUANTINUUM: &str = "OPENQASM 2.0;\ninclude \"hqslib1.inc\";\nqreg q[4];\n";
+pub const TWO: &str = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[4];\n";
+pub const THREE: &str = "OPENQASM 3.0;\ninclude \"stdgates.inc\";\nqubit[4] q;\n";
+pub const BRAKET: &str = "OPENQASM 3.0;\nqubit[4] q;\n";
+pub const QUANTINUUM: &str = "OPENQASM 2.0;\ninclude \"hqslib1.inc\";\nqreg q[4];\n";
 
 /// The name of each call on `q`, in order.
-fn calls(text: &str) -> Vec<&str> {
+pub fn calls(text: &str) -> Vec<&str> {
     let statements = text.split([';', '}']).filter(|it| it.contains(" q["));
     let names = statements.filter_map(|it| it.trim().split([' ', '(']).next());
     names.filter(|&name| name != "qreg").collect()
 }
 
 /// Three steps of a chain, with `pair` on its neighbours and `turn` on each qubit.
-fn chain(pair: &str, turn: &str) -> String {
+pub fn chain(pair: &str, turn: &str) -> String {
     let pairs = [0, 2, 1].map(|it| format!("{pair} q[{it}],q[{}];\n", it + 1));
     let turns = [0, 1, 2, 3].map(|it| format!("{turn} q[{it}];\n"));
     (pairs.concat() + &turns.concat()).repeat(3)
@@ -33,7 +33,7 @@ fn for_device(pair: &str) -> String {
 
 /// Optimises and verifies `text`. Returns the result, its report and the summary.
 #[track_caller]
-fn optimise(desk: &Desk, text: &str, options: &str) -> (String, Value, String) {
+pub fn optimise(desk: &Desk, text: &str, options: &str) -> (String, Value, String) {
     desk.write("a.qasm", text);
     let line = format!("optimize a.qasm --out out --tries 30k {options}");
     let output = desk.run(&line);
@@ -118,7 +118,7 @@ fn gates_that_a_device_runs_as_one_never_become_more() {
         format!("{TWO}{} swap q[0],q[1];", chain("ryy(0.3)", "rx(0.7)")),
         format!("{TWO}{} cz q[0],q[1];", chain("rzz(0.3)", "rx(0.7)")),
         format!(
-            "{TWO}{}",
+            "{TWO}{} cx q[2],q[3];",
             "rzz(0.1) q[0],q[1];".repeat(2) + &"x q[2];".repeat(8)
         ),
         format!("{TWO}{own}{}", chain("step(0.3)", "rx(0.7)")),
@@ -128,10 +128,18 @@ fn gates_that_a_device_runs_as_one_never_become_more() {
         format!("{QUANTINUUM}{}", chain("RZZ(0.3)", "U1q(0.7,0.1)")),
     ] {
         let (result, report, summary) = optimise(&Desk::new(), &text, "");
-        assert_eq!(calls(&result), calls(&text));
-        assert_eq!(report["unchanged"], "more_two_qubit_gates", "{text}");
+        let [mut kept, mut written] = [calls(&result), calls(&text)];
+        if report["unchanged"].is_null() {
+            // Its own gates were searched, and may stand in another order.
+            kept.sort_unstable();
+            written.sort_unstable();
+        }
+        assert_eq!(kept, written);
         assert_eq!(report["after"], report["before"]);
-        assert!(summary.contains("no fewer two-qubit gates"), "{summary}");
+        if report["library"] == "h-x-rz-cx" {
+            assert_eq!(report["unchanged"], "more_two_qubit_gates", "{text}");
+            assert!(summary.contains("no fewer two-qubit gates"), "{summary}");
+        }
     }
 }
 
@@ -140,7 +148,7 @@ fn algorithms_are_lowered_and_real_gains_are_kept() {
     let fourier = "h q[0]; cp(pi/2) q[1],q[0]; cp(pi/4) q[2],q[0]; cp(pi/8) q[3],q[0]; h q[1]; \
         cp(pi/2) q[2],q[1]; cp(pi/4) q[3],q[1]; h q[2]; cp(pi/2) q[3],q[2]; swap q[2],q[3];";
     let toffolis = "ccx q[0],q[1],q[2]; rzz(0.3) q[2],q[3]; ccx q[0],q[1],q[2];";
-    let merging = "rzz(0.1) q[0],q[1];".repeat(3);
+    let merging = "ryy(0.1) q[0],q[1];".repeat(3);
     let fewer_t = "t q[0]; t q[0]; u3(0.1,0.2,0.3) q[1];";
     let smaller = "s q[0]; s q[0]; cx q[0],q[1];";
     for body in [fourier, toffolis, &merging, fewer_t, smaller] {
@@ -186,8 +194,8 @@ fn a_named_library_is_compared_in_its_own_gates() {
 #[test]
 fn an_earlier_result_that_is_worse_than_its_input_is_not_kept() {
     let desk = Desk::new();
-    // The last two merge, so the lowered result has a gain to lose.
-    let text = TWO.to_owned() + &chain("rzz(0.3)", "rx(0.7)") + &"rzz(0.2) q[0],q[1];".repeat(2);
+    // The last two merge, so the lowered result has a gain to lose. No built-in library has `ryy`.
+    let text = TWO.to_owned() + &chain("ryy(0.3)", "rx(0.7)") + &"ryy(0.2) q[0],q[1];".repeat(2);
     let (lowered, report, _) = optimise(&desk, &text, "--rules h-x-rz-cx");
     assert!((12..22).contains(&report["after"]["two_qubit"].as_i64().unwrap()));
     for _ in 0..2 {
@@ -195,4 +203,22 @@ fn an_earlier_result_that_is_worse_than_its_input_is_not_kept() {
     }
     assert_eq!(desk.read("out/a.qasm.unproved-1"), lowered);
     assert!(!desk.path("out/a.qasm.unproved-2").exists());
+}
+
+/// Writing it anew would read it three more times, after the search, for which no time is kept back.
+#[test]
+fn a_large_input_that_gains_nothing_is_copied() {
+    let layer = |at| {
+        format!("cx q[0],q[1]; u3(0.{at}1,0.{at}3,0.{at}7) q[0]; u3(0.{at}7,0.{at}1,0.{at}3) q[1];")
+    };
+    for (layers, is_copied) in [(10, false), (6_000, true)] {
+        let text = format!(
+            "{TWO}// Mine.\n{}",
+            String::from_iter((0..layers).map(layer))
+        );
+        let (result, report, _) = optimise(&Desk::new(), &text, "");
+        assert_eq!(report["unchanged"], "larger_or_deeper");
+        assert_eq!(report["after"]["depth"], 2 * layers);
+        assert_eq!(result == text, is_copied);
+    }
 }

@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, index};
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{GateSet, read_qasm};
+use regraft_qasm::{Basis, read_qasm};
 
 use crate::harness::Desk;
 
@@ -58,7 +58,7 @@ fn assert_equal_and_cheaper(desk: &Desk, rules: &str) {
         fs::read_dir(desk.path("in")).unwrap().count()
     );
     for circuit in report["circuits"].as_array().unwrap() {
-        let (name, gates) = (circuit["name"].as_str().unwrap(), GateSet::nam());
+        let (name, gates) = (circuit["name"].as_str().unwrap(), Basis::nam());
         let [before, after] = ["in", "out"].map(|side| {
             read_qasm(desk.read(&format!("{side}/{name}")).as_bytes(), &gates).unwrap()
         });

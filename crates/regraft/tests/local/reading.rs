@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 
-use regraft_circuit::{GateSet, read_qasm};
+use regraft_qasm::{Basis, read_qasm};
 use serde_json::Value;
 
 use crate::harness::{Desk, assert_success, stderr};
@@ -49,7 +49,7 @@ fn released_proofs_of_equal_circuits_verify() {
     }
 }
 
-/// Release a729cc34 wrote these.
+/// Release a729cc34 wrote these, and bfebd4b7 the one with its values at the top.
 #[test]
 fn released_results_of_quantinuum_files_and_of_those_with_no_version_verify() {
     for (case, verdict) in verdicts_on_released("second-era") {
@@ -163,7 +163,7 @@ fn gates_in_fences_count_against_the_map() {
 
 /// The control and the target of each two-qubit gate.
 fn directions(text: &str) -> BTreeSet<[u32; 2]> {
-    let gates = read_qasm(text.as_bytes(), &GateSet::nam())
+    let gates = read_qasm(text.as_bytes(), &Basis::nam())
         .unwrap()
         .circuit
         .gates;

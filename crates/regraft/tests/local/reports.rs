@@ -180,3 +180,13 @@ fn compare_counts_a_failed_input_as_missing_though_it_never_had_a_result() {
     }
     desk.succeed("compare failed out");
 }
+
+#[test]
+fn two_qubit_depth_counts_no_other_gate_and_follows_fences() {
+    let (_, report) = Desk::new().optimize(
+        "h q[0]; cx q[0],q[1]; cx q[1],q[2]; cx q[1],q[2]; barrier q[1],q[3]; h q[3]; cx q[3],q[2];",
+    );
+    let depths = |when: &str| ["depth", "two_qubit_depth"].map(|it| report[when][it].as_u64());
+    assert_eq!(depths("before"), [Some(6), Some(4)]);
+    assert_eq!(depths("after"), [Some(4), Some(2)]);
+}

@@ -95,6 +95,22 @@ fn files_of_an_earlier_edition_of_the_built_in_library_need_no_option() {
     assert!(warm.status.success() && !stderr(&warm).contains("another rule library"));
 }
 
+/// Release bfebd4b7 wrote these. Its lemmas were others, and were numbered otherwise.
+#[test]
+fn the_proof_and_the_rewrites_of_a_release_with_other_lemmas_still_hold() {
+    let desk = Desk::new();
+    let released = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/local/released");
+    for name in ["input.qasm", "output.qasm", "output.proof", "rewrites"] {
+        std::fs::copy(released.join("rz-rx-cz").join(name), desk.path(name)).unwrap();
+    }
+    desk.succeed("verify input.qasm output.qasm output.proof");
+    let warm = desk.run("optimize input.qasm --out out --tries 1000 --rewrites rewrites");
+    assert!(warm.status.success() && !desk.path("rewrites.replaced-1").exists());
+    let report = &desk.report("out")["circuits"][0];
+    assert_eq!(report["library"], "rz-rx-cz");
+    assert!(report["after"]["two_qubit"].as_i64() <= Some(8), "{report}");
+}
+
 /// Gates that only the phase folding of the first pass, or a long walk, takes down to two `cx`.
 const GADGETS: &str = "cx q[0],q[1]; rz(0.1) q[1]; cx q[0],q[1]; cx q[1],q[2]; rz(0.2) q[2]; \
     cx q[1],q[2]; cx q[1],q[0]; rz(-0.1) q[0]; cx q[1],q[0];";

@@ -3,7 +3,7 @@
 use crate::harness::{Desk, HEADER};
 
 /// Three rounds of the Steane code's checks, on the ancilla `a[0]` with the flag `a[1]`.
-fn steane(between_rounds: &str) -> String {
+pub fn steane(between_rounds: &str) -> String {
     let mut round = String::from(between_rounds);
     for (is_x, turned) in [(false, "h a[1];\n"), (true, "h a[0];\n")] {
         for support in [[0, 2, 4, 6], [1, 2, 5, 6], [3, 4, 5, 6]] {
@@ -23,7 +23,7 @@ fn steane(between_rounds: &str) -> String {
 }
 
 /// The qubits of each two-qubit gate called `name`, the lesser first.
-fn pairs<'a>(text: &'a str, name: &str) -> Vec<(&'a str, &'a str)> {
+pub fn pairs<'a>(text: &'a str, name: &str) -> Vec<(&'a str, &'a str)> {
     let pair = |line: &'a str| {
         line.strip_prefix(name)?
             .trim_matches([' ', ';'])

@@ -1,13 +1,15 @@
 //! `regraft verify` and `regraft explain` on files.
 
+mod directions;
 mod readers;
 
 use std::fs;
 use std::sync::Arc;
 
 use regraft_check::{Checker, Chosen, Ledger, MemoryShelf, write_proof};
-use regraft_circuit::{read_qasm, write_qasm};
+use regraft_circuit::{Cut, SlicedCircuit, sliced_in_written_order};
 use regraft_diff::{GateId, Placed, Selection, Step, fold_steps};
+use regraft_qasm::{read_qasm, read_sliced_input, write_qasm};
 use regraft_rules::{RuleIx, sample};
 use serde_json::{Value, json};
 
@@ -241,4 +243,93 @@ fn a_phase_that_depends_on_a_symbol_has_no_number() {
     let verdict: Value = serde_json::from_slice(&verdict.stdout).unwrap();
     assert_eq!(verdict["global_phase"], "a/2");
     assert_eq!(verdict["global_phase_radians"], Value::Null);
+}
+
+#[test]
+fn a_batch_names_each_result_that_is_invalid_missing_or_unreadable() {
+    let desk = Desk::new();
+    for name in ["a.qasm", "b.v2.qasm", "c.QASM3", "d.qasm", "e.qasm"] {
+        desk.write(&format!("in/{name}"), INPUT);
+    }
+    desk.succeed("optimize in --out out --tries 20000");
+    let run = |line: &str| {
+        let output = desk.run(line);
+        let verdict = serde_json::from_slice(&output.stdout).unwrap_or(Value::Null);
+        (
+            output.status.code().unwrap(),
+            crate::harness::stderr(&output),
+            verdict,
+        )
+    };
+    let (code, _, verdict) = run("verify in out --json --threads 2");
+    assert_eq!((code, &verdict["valid"]), (0, &json!(true)));
+    let totals = &desk.report("out")["totals"];
+    assert_eq!(verdict["after"]["two_qubit"], totals["two_qubit_after"]);
+    let (code, said, _) = run("verify in/a.qasm out");
+    assert!(
+        code == 0 && said.contains("d.proof is not checked"),
+        "{said}"
+    );
+
+    desk.write("out/e.qasm", "no circuit");
+    assert_eq!(run("verify in out").0, 2);
+    fs::remove_file(desk.path("out/c.proof")).unwrap();
+    assert_eq!(run("verify in out").0, 1);
+    fs::remove_file(desk.path("out/d.qasm")).unwrap();
+    desk.write("out/b.v2.qasm", &(desk.read("out/b.v2.qasm") + "x q[0];"));
+    let (code, said, _) = run("verify in out --threads 1");
+    let lines = [
+        "b.v2.qasm: invalid",
+        "c.qasm: missing",
+        "d.qasm: missing",
+        "e.qasm: unreadable",
+    ];
+    assert!(
+        code == 1 && lines.iter().all(|it| said.contains(it)),
+        "{said}"
+    );
+    assert!(!said.contains("a.qasm"), "{said}");
+    let (_, _, verdict) = run("verify in out --json");
+    let circuits = verdict["circuits"].as_array().unwrap().iter();
+    let failures = circuits.map(|it| it["failure"].as_str().unwrap_or("none"));
+    assert!(failures.eq(["none", "invalid", "missing", "missing", "unreadable"]));
+    for line in [
+        "verify in/a.qasm out/a.qasm",
+        "verify in nowhere",
+        "verify nowhere out",
+    ] {
+        assert_eq!(run(line).0, 2, "{line}");
+    }
+}
+
+#[test]
+fn a_circuit_that_is_too_large_to_list_is_verified_with_its_fences_and_pairs() {
+    let round = "h a; cx a,b; rz(0.1) b;".repeat(250) + "barrier a; measure b -> c;";
+    let text = format!(
+        "OPENQASM 2.0; qreg a[1000]; qreg b[1000]; creg c[1000]; {}",
+        round.repeat(3)
+    );
+    let (desk, library) = (Desk::new(), regraft_rules::Library::resolve(None).unwrap());
+    let (gates, most) = (library.gate_set(), SlicedCircuit::MAX_LISTED_GATES);
+    let (input, _) = read_sliced_input(text.as_bytes(), gates, most).unwrap();
+    assert!(input.circuit.is_packed());
+    let (proof, mut output) = (fs::File::create(desk.path("proof")).unwrap(), Vec::new());
+    let mut assembly = regraft_check::Assembly::new(library.clone(), &input.circuit);
+    let cut = Cut::between(&Vec::from_iter(input.circuit.clone().into_runs(300_000)));
+    assembly.cut(0..1, &cut, &proof).unwrap();
+    assembly.end(&proof).unwrap();
+    let effects = input.frame.effects();
+    let result = sliced_in_written_order(input.circuit.clone(), &input.circuit, &effects, 200_000);
+    write_qasm(&input.frame, &result, gates, &mut output).unwrap();
+    let output = String::from_utf8(output).unwrap();
+    desk.write("in.qasm", &text);
+    let verify = |output: &str| {
+        desk.write("out.qasm", output);
+        let ended = desk.run("verify in.qasm out.qasm proof --coupling input");
+        let said = String::from_utf8([ended.stdout, ended.stderr].concat());
+        (ended.status.code().unwrap(), said.unwrap())
+    };
+    assert_ends(verify(&output), 0, "750000 -> 750000");
+    let changed = output.replacen("rz(0.1) b[700]", "rz(0.2) b[700]", 1);
+    assert_ends(verify(&changed), 1, "does not lead to the output");
 }

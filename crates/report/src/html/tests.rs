@@ -1,5 +1,6 @@
 use regraft_check::{RuleUse, Summary};
-use regraft_circuit::{Cost, WrittenCounts};
+use regraft_circuit::Cost;
+use regraft_qasm::WrittenCounts;
 
 use super::*;
 use crate::{Counts, Failure, Sample, Totals};
@@ -9,6 +10,7 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         two_qubit,
         gates: 3 * two_qubit,
         depth: 9,
+        two_qubit_depth: 4,
         ..Counts::default()
     };
     CircuitReport {
@@ -25,6 +27,7 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         new_qubit_pairs: 0,
         layout: None,
         carried: 0,
+        max_two_qubit_depth: None,
         syndrome_gates: 0,
         diffs: Default::default(),
         gain: Default::default(),

@@ -1,12 +1,10 @@
 //! A route as the world lines of its qubits.
 
-use crate::{BRIDGE_COST, Device, MERGED_SWAP_COST, Move, Qubit, SWAP_COST, Site, Task};
+use crate::{BRIDGE_COST, Device, Move, Qubit, SWAP_COST, Site, Task, merged_swap_cost};
 
 /// Orders the events of a line. Its size means nothing.
 pub(super) type Time = u32;
 
-/// What a swap saves by following an interaction of its pair.
-pub(super) const MERGING: i32 = (SWAP_COST - MERGED_SWAP_COST) as i32;
 /// A swap there and back has six CNOTs, but two of them cancel later.
 const HOP_TOLL: i32 = 4;
 /// In place of an interaction's number: a swap, and either end of a line.
@@ -24,6 +22,8 @@ pub(super) struct Event {
     /// Where an interaction's run starts on this qubit.
     pub run: u16,
     pub is_gadget: bool,
+    /// What a swap of its pair saves by following it. It is 0 but for an interaction.
+    pub merging: u8,
 }
 
 impl Event {
@@ -35,6 +35,7 @@ impl Event {
             site,
             run: 0,
             is_gadget: false,
+            merging: 0,
         }
     }
 
@@ -103,6 +104,7 @@ impl Lines {
                     (event.interaction, event.site) = (at, sites[side]);
                     (event.run, event.is_gadget) =
                         (it.runs[side].start as u16, it.gadget.is_some());
+                    event.merging = (SWAP_COST - merged_swap_cost(it.is_rzz)) as u8;
                     this.sites[at as usize] ^= event.site;
                 } else {
                     this.arrivals[usize::from(event.site)].push((time, pair[side]));
@@ -137,7 +139,7 @@ impl Lines {
         let may_merge =
             (first.partner == second.partner) & first.is_interaction() & second.is_swap();
         let follows = || self.line(first.partner)[self.place(first.partner, first.time) + 1].time;
-        MERGING * i32::from(may_merge && follows() == second.time)
+        i32::from(first.merging) * i32::from(may_merge && follows() == second.time)
     }
 
     /// What is saved if the lines of both `qubits` go from the `last` events to the `next`.
@@ -197,7 +199,7 @@ impl Lines {
 #[inline]
 pub(super) fn mutual_saving(qubits: [Qubit; 2], last: [&Event; 2]) -> i32 {
     let is_mutual = (last[0].partner == qubits[1]) & (last[1].partner == qubits[0]);
-    MERGING * i32::from(is_mutual & last[0].is_interaction())
+    i32::from(last[0].merging) * i32::from(is_mutual)
 }
 
 /// For events on these pairs of qubits, times halfway between their earliest and their latest.

@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use super::Chance;
-use super::lines::{Event, Lines, MERGING, toll};
+use super::lines::{Event, Lines, toll};
 use crate::{Device, Qubit};
 
 /// The most events that an interaction passes, either way.
@@ -62,7 +62,7 @@ impl Lines {
                 next[0].is_swap() & (next[0].partner == qubits[1]) & (next[1].partner == qubits[0]);
             let sites = [last[0].site, last[1].site];
             let cost = toll(device.distance(sites[0], sites[1]), events[0].is_gadget)
-                - MERGING * i32::from(merges);
+                - i32::from(events[0].merging) * i32::from(merges);
             let cost = cost as f32 - chance.noise();
             let gap = last[0].time.max(last[1].time) + 1..next[0].time.min(next[1].time);
             if cost < least && !gap.is_empty() {

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::focus::Focus;
 use super::outlook::{Forecast, Outlook, Progress, UNIT};
 use super::state::{State, Summary};
-use crate::{BRIDGE_COST, Device, MERGED_SWAP_COST, Move, Qubit, SWAP_COST, Site, Task};
+use crate::{BRIDGE_COST, Device, Move, Qubit, SWAP_COST, Site, Task, merged_swap_cost};
 
 /// Up to this distance every pair of shortest paths is tried. Beyond it only the best hop is, and
 /// each qubit going all the way alone.
@@ -142,7 +142,8 @@ impl<'a> Approach<'a> {
         if distance == 1 {
             let done = Move::Interact(interaction);
             self.offer(progress, tally, &[done]);
-            let swapped = self.swapped(progress, tally, sites, MERGED_SWAP_COST);
+            let cost = merged_swap_cost(self.task.interactions[interaction as usize].is_rzz);
+            let swapped = self.swapped(progress, tally, sites, cost);
             return self.offer(progress, swapped, &[done, Move::Swap(sites[0], sites[1])]);
         }
         if self.brood.score(tally.cost, tally.outlook) + LEAST_HOP * i64::from(distance - 1)
@@ -169,9 +170,9 @@ impl<'a> Approach<'a> {
             for next in self.device.hops(sites[side], sites[1 - side]) {
                 let is_first_here =
                     |it: &Move| !matches!(*it, Move::Swap(_, to) if to == sites[side]);
-                let merges =
-                    self.state.merges(sites[side], next) && self.path.iter().all(is_first_here);
-                let cost = if merges { MERGED_SWAP_COST } else { SWAP_COST };
+                let cost = self.state.swap_cost(sites[side], next);
+                let merges = cost < SWAP_COST && self.path.iter().all(is_first_here);
+                let cost = if merges { cost } else { SWAP_COST };
                 let tally = self.swapped(progress, tally, [sites[side], next], cost);
                 hops.push((
                     self.brood.score(tally.cost, tally.outlook),

@@ -1,9 +1,11 @@
 //! Partial routings, packed so that one is copied at once.
 
-use crate::{Qubit, Site};
+use crate::{Interaction, Qubit, SWAP_COST, Site, Task, merged_swap_cost};
 
 /// Marks a site whose last gate no swap can merge with.
 pub(super) const UNPAIRED: Site = Site::MAX;
+/// Marks a partner that an `rzz` has met.
+const BY_RZZ: Site = 1 << 15;
 
 /// What a partial routing has cost and promises, and the keys that tell it from others.
 #[derive(Clone, Copy, Default)]
@@ -65,10 +67,14 @@ impl<'a> State<'a> {
         self.done[interaction as usize / 16] >> (interaction % 16) & 1 == 1
     }
 
-    /// Whether a swap of these sites would follow a CNOT on them.
+    /// What a swap of these sites would cost now.
     #[inline]
-    pub fn merges(&self, a: Site, b: Site) -> bool {
-        self.partners[usize::from(a)] == b && self.partners[usize::from(b)] == a
+    pub fn swap_cost(&self, a: Site, b: Site) -> u32 {
+        let partners = [a, b].map(|site| self.partners[usize::from(site)]);
+        match partners.map(|it| it & !BY_RZZ) == [b, a] {
+            true => merged_swap_cost(partners[0] & BY_RZZ != 0),
+            false => SWAP_COST,
+        }
     }
 }
 
@@ -88,10 +94,13 @@ impl StateMut<'_> {
     }
 
     /// Notes an interaction, and the site that it bridges if any.
-    pub fn interact(&mut self, interaction: u32, qubits: [Qubit; 2], middle: Option<Site>) {
+    pub fn interact(&mut self, task: &Task, interaction: u32, middle: Option<Site>) {
+        let Interaction { qubits, is_rzz, .. } = task.interactions[interaction as usize];
         let sites = qubits.map(|qubit| self.words[usize::from(qubit)]);
         for side in 0..2 {
-            let partner = middle.map_or(sites[1 - side], |_| UNPAIRED);
+            let partner = middle.map_or(sites[1 - side] | (BY_RZZ * Site::from(is_rzz)), |_| {
+                UNPAIRED
+            });
             self.words[2 * self.sites + usize::from(sites[side])] = partner;
             self.words[3 * self.sites + usize::from(qubits[side])] += 1;
         }

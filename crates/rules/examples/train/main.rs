@@ -18,7 +18,8 @@ use anyhow::Context;
 use clap::Parser;
 use itertools::Itertools;
 use regraft_anneal::Matcher;
-use regraft_circuit::{Circuit, read_qasm};
+use regraft_circuit::Circuit;
+use regraft_qasm::read_qasm;
 use regraft_rules::{Library, Normaliser, Rule, generate};
 use rustc_hash::{FxHashMap, FxHashSet};
 

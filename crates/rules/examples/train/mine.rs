@@ -47,7 +47,7 @@ pub fn rules(
         let mut found = Vec::new();
         for _ in 0..WINDOWS_PER_TASK {
             let window = window(normaliser, &states[rng.usize(..states.len())], &mut rng);
-            for win in annealer.drift(&window, None, TRIES, &|| false) {
+            for win in annealer.drift(&window, None, TRIES, &|_| false) {
                 let sides = [win.rewrite.before(), win.rewrite.after()];
                 if let [Some(left), Some(right)] = sides.map(patterns) {
                     found.extend(normaliser.rule(&left, &right));

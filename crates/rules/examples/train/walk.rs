@@ -44,7 +44,7 @@ fn anneal_one(matcher: &Arc<Matcher>, input: &Circuit, seed: u64) -> Outcome {
     let (mut states, mut uses) = (Vec::new(), vec![0; library.rules().len()]);
     let mut circuit = input.clone();
     for effort in EFFORTS {
-        let wins = annealer.drift(&circuit, None, effort * circuit.gates.len() as u64, &|| {
+        let wins = annealer.drift(&circuit, None, effort * circuit.gates.len() as u64, &|_| {
             false
         });
         for step in wins.iter().flat_map(|win| win.rewrite.steps()) {

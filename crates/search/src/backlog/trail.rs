@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use regraft_circuit::Circuit;
+use regraft_circuit::{Circuit, Cost, GateSet};
 use regraft_diff::graph::Node;
 use regraft_diff::{ReplayError, Rewrite, Win, fold};
 use regraft_rules::Library;
@@ -58,6 +58,26 @@ impl Trail {
 
     pub fn steps(&self) -> usize {
         self.links.iter().map(|link| link.0.steps().len()).sum()
+    }
+
+    pub fn gain(&self, gates: &GateSet) -> Cost {
+        self.links.iter().map(|link| link.0.gain(gates)).sum()
+    }
+
+    /// Has `place` put each rewrite in a graph where the trail starts from `nodes`, until it refuses one.
+    pub fn retrace(
+        &self,
+        nodes: &[Node],
+        mut place: impl FnMut(&Arc<Rewrite>, &[Node]) -> Option<Vec<Node>>,
+    ) {
+        let mut nodes = nodes.to_vec();
+        for (rewrite, consumed) in &self.links {
+            let consumed = Vec::from_iter(consumed.iter().map(|&it| nodes[it as usize]));
+            let Some(made) = place(rewrite, &consumed) else {
+                return;
+            };
+            nodes.extend(&made[..rewrite.after().gates.len()]);
+        }
     }
 
     /// The net effect on the circuit that the trail starts from.

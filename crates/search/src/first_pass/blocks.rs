@@ -41,7 +41,7 @@ fn collapse(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> Optio
     let steps = |old: &Circuit, meter: &mut Meter<'_>| {
         let rules = rules.network.as_ref()?;
         let outline = meter.proved(Outline::of(rules.cast, &plain))?;
-        let steps = meter.proved(prove(rules, old, &outline, MAX_REWRITE_STEPS))?;
+        let steps = meter.proved(prove(rules, old, &outline, MAX_REWRITE_STEPS, true))?;
         meter.tries += (steps.len() / STEPS_A_TRY) as u64;
         Some(steps)
     };

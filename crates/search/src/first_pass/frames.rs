@@ -58,6 +58,7 @@ pub(crate) struct FrameRules {
     twists: [[(RuleIx, Rule); 3]; 2],
     /// By side.
     crossings: [(RuleIx, Rule); 2],
+    weighed: gaps::Weighed,
 }
 
 impl FrameRules {
@@ -71,6 +72,7 @@ impl FrameRules {
             words: WordRules::absorbing_flips(library)?,
             reverse: rule("reverse_cx")?,
             crossings: [rule("cross_control")?, rule("cross_target")?],
+            weighed: Default::default(),
             twists: [
                 twists(["twist_control", "twist_control_twice", "twist_control_back"])?,
                 twists(["twist_target", "twist_target_twice", "twist_target_back"])?,

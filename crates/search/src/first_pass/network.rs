@@ -10,12 +10,14 @@
 //! A greedy probe, and then a narrow beam in each style, tell whether a wide beam is worth its time.
 //! The [proof](proof) takes some hundreds of steps for each gate, or thousands on twenty wires.
 //! That outlasts a lease, and each seam costs a closing. So the tile is *engaged* until it is done,
-//! and a large one that looks like a network is engaged from its first pass on.
+//! and a large one that looks like a network is engaged from its first pass on. A dense
+//! [stretch](stretch) of Clifford gates is rebuilt in that pass itself.
 
 mod ahead;
 mod beam;
 mod building;
 mod closing;
+mod dense_proof;
 mod device;
 mod homing;
 mod pauli;
@@ -23,13 +25,14 @@ mod plan;
 mod program;
 mod proof;
 mod region;
+pub(super) mod stretch;
 #[cfg(test)]
 mod tests;
 
 use regraft_diff::graph::Node;
 
 use self::building::Building;
-use self::pauli::MAX_WIRES;
+use self::pauli::BLOCK;
 use self::plan::{Plan, Planner, Style};
 use self::region::Region;
 use super::PassRules;
@@ -179,7 +182,7 @@ impl Networks {
             Some(Task::Trials(trials)) => self.try_styles(trials, placer),
             Some(Task::Planning(mut planner)) => match self.work(&mut planner, placer.meter) {
                 true => Some(Task::Planning(planner)),
-                false => self.judge(planner.finish(), rules),
+                false => self.judge(planner.finish(), rules, placer.draft),
             },
             Some(Task::Building(building)) => {
                 let rest = building.advance(rules, placer);
@@ -321,23 +324,22 @@ impl Networks {
     }
 
     /// Begins the proof of a plan if it gains enough.
-    fn judge(&mut self, plan: Plan, rules: &NetworkRules) -> Option<Task> {
+    fn judge(&mut self, plan: Plan, rules: &NetworkRules, draft: &Draft) -> Option<Task> {
         if !is_promising(&plan, self.worth) {
             return self.pass_over(&plan);
         }
         self.skip(plan.region.gates.len());
         (self.failures, self.tries) = (0, 0);
-        Some(Task::Building(Box::new(Building::new(plan, rules))))
+        Some(Task::Building(Box::new(Building::new(
+            plan,
+            rules,
+            &draft.library,
+        )?)))
     }
 
     /// Goes on with a plan for a slice of time. Returns whether there may be more to do.
     fn work(&mut self, planner: &mut Planner, meter: &mut Meter<'_>) -> bool {
-        let mut tries = 0;
-        while tries < SLICE_TRIES
-            && let Some(looks) = planner.advance()
-        {
-            tries += (2 + looks / LOOKS_A_TRY) as u64;
-        }
+        let tries = plan_a_slice(planner);
         meter.tries += tries;
         self.tries += tries;
         tries >= SLICE_TRIES
@@ -359,6 +361,17 @@ impl Networks {
     }
 }
 
+/// Goes on with a plan, and returns the tries that this took. They are under [`SLICE_TRIES`] once it is whole.
+fn plan_a_slice(planner: &mut Planner) -> u64 {
+    let mut tries = 0;
+    while tries < SLICE_TRIES
+        && let Some(looks) = planner.advance()
+    {
+        tries += (2 + looks / LOOKS_A_TRY) as u64;
+    }
+    tries
+}
+
 /// Whether walks have had a turn at the tile. They take most of what is easy far more cheaply, and
 /// a plan is only as good as what it beats.
 fn is_ripe(draft: &Draft) -> bool {
@@ -373,7 +386,7 @@ fn is_worth_a_scout(draft: &Draft) -> bool {
     let gates = draft.cost.gates as u64;
     !draft.is_engaged
         && !draft.is_coupled()
-        && draft.tile.graph.wire_count() as usize <= MAX_WIRES
+        && draft.tile.graph.wire_count() as usize <= BLOCK
         && (2 * PROBE_GATES as u64..draft.stay / SCOUT_STAY_A_GATE).contains(&gates)
 }
 

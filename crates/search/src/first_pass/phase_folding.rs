@@ -154,6 +154,8 @@ fn trace_back(
         if kind == gadgets.cnot {
             held[0] ^= held[1];
         } else if gadgets.flip.is_none_or(|(flip, _)| kind != flip) {
+            // The proof passes a gate on one wire of the sum only.
+            (held != [true; 2]).then_some(())?;
             rules.swap((kind, usize::from(held[1])), (gadgets.cnot, 0))?;
         }
         heads.retain(|head| head.node() != node);

@@ -13,6 +13,7 @@ use super::frames::FrameRules;
 use super::lanes::LaneRules;
 use super::pair::PairRules;
 use super::pieces::Reader;
+use super::rzz::RzzRules;
 use super::shallow::Shallow;
 use super::spell::SpellRules;
 use super::stack::StackRules;
@@ -48,6 +49,7 @@ pub(crate) struct PassRules {
     pub(super) tuck: Option<TuckRules>,
     pub(super) spell: Option<SpellRules>,
     pub(super) halving: Option<HalvingRules>,
+    pub(crate) rzz: Option<RzzRules>,
     pub(super) frames: Option<FrameRules>,
     pub(super) shallow: Vec<Shallow>,
     pub(super) words: Option<WordRules>,
@@ -104,6 +106,7 @@ impl PassRules {
             tuck: gadgets.and_then(|kinds| TuckRules::find(library, kinds)),
             spell: gadgets.and_then(|kinds| SpellRules::find(library, kinds)),
             halving: HalvingRules::find(library),
+            rzz: RzzRules::find(library),
             frames: FrameRules::find(library),
             shallow: gadgets.map_or_else(Vec::new, |kinds| Shallow::find(library, kinds)),
             words: WordRules::find(library),

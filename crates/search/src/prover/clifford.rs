@@ -5,14 +5,14 @@
 //! Clifford, and the old gates that are still *ahead*. A gate that both circuits have costs no step
 //! where the residual leaves its wires alone, so a proof's length follows how far the two differ.
 
-mod bridges;
 mod fabric;
 mod front;
+mod grid;
+mod idle_pair;
 mod lemmas;
 mod locals;
 mod moves;
 mod outline;
-mod pair;
 mod rebuild;
 mod residual;
 mod schedule;
@@ -24,13 +24,14 @@ mod spell;
 mod spokes;
 mod star;
 mod tableau;
+mod tip;
 
 use regraft_circuit::Circuit;
 use regraft_diff::Step;
 use regraft_diff::graph::Node;
 
-use self::bridges::Bridges;
 pub(crate) use self::fabric::{Cloth, End, Fabric, Unwritten};
+pub(crate) use self::grid::Grid;
 pub(crate) use self::lemmas::{Cast, Lemma, NetworkRules};
 pub(crate) use self::outline::{Entangler, Outline, Part};
 pub(crate) use self::rebuild::Rebuild;
@@ -38,12 +39,14 @@ use self::schedule::{Task, schedule};
 pub(crate) use self::sort::{Axis, Sort};
 use super::Unproved;
 
-/// At most `most_steps` steps that give `old` the outline `new`.
+/// At most `most_steps` steps that give `old` the outline `new`, and then merge rotations with
+/// their neighbours if it `merges`.
 pub(crate) fn prove(
     rules: &NetworkRules,
     old: &Circuit,
     new: &Outline,
     most_steps: usize,
+    merges: bool,
 ) -> Result<Vec<Step>, Unproved> {
     let outline = Outline::of(rules.cast, old)?;
     let tasks = schedule([&outline, new])?;
@@ -58,11 +61,10 @@ pub(crate) fn prove(
     let mut fabric = Fabric::new(rules, &mut cloth);
     let mut proof = CliffordProof {
         rebuild: Rebuild::new(&fabric),
-        bridges: Bridges::new(&outline),
         ahead: parts.map(|(first, _)| Some(first)).collect(),
     };
-    for (at, &task) in tasks.iter().enumerate() {
-        proof.perform(&mut fabric, task, &tasks[at + 1..])?;
+    for task in tasks {
+        proof.perform(&mut fabric, task)?;
         (fabric.steps() <= most_steps)
             .then_some(())
             .ok_or(Unproved::TooLong)?;
@@ -72,7 +74,7 @@ pub(crate) fn prove(
         .is_done()
         .then_some(())
         .ok_or(Unproved::Differs)?;
-    fabric.spell();
+    fabric.spell(merges);
     let steps = cloth.into_steps(old.gates.len() as u32)?;
     (steps.len() <= most_steps)
         .then_some(steps)
@@ -81,26 +83,20 @@ pub(crate) fn prove(
 
 struct CliffordProof {
     rebuild: Rebuild,
-    bridges: Bridges,
     /// The parts of the old outline, until they are fetched.
     ahead: Vec<Option<End>>,
 }
 
 impl CliffordProof {
-    fn perform(
-        &mut self,
-        fabric: &mut Fabric<'_>,
-        task: Task,
-        later: &[Task],
-    ) -> Result<(), Unproved> {
+    fn perform(&mut self, fabric: &mut Fabric<'_>, task: Task) -> Result<(), Unproved> {
         match task {
             Task::Fetch(_) | Task::Pull(_) => self.fetch(fabric, task)?,
             Task::Rotate(part) => self.rebuild.rotate(fabric, part).ok_or(Unproved::Differs)?,
-            Task::Make(entangler) => self.make(fabric, entangler, later)?,
+            Task::Make(entangler) => self.make(fabric, entangler)?,
             Task::Keep(part, entangler) => {
                 let gate = self.ahead[part].take();
                 if !gate.is_some_and(|gate| self.rebuild.keep(fabric, gate, entangler)) {
-                    self.make(fabric, entangler, later)?;
+                    self.make(fabric, entangler)?;
                 }
             }
         }
@@ -126,30 +122,7 @@ impl CliffordProof {
         Ok(())
     }
 
-    /// If gates that had joined the entangler's wires have cancelled, it fetches those of `later` tasks.
-    fn make(
-        &mut self,
-        fabric: &mut Fabric<'_>,
-        entangler: Entangler,
-        later: &[Task],
-    ) -> Result<(), Unproved> {
-        let mut tasks = later.iter().copied();
-        while (self.rebuild.make(fabric, entangler))
-            .or_else(|| {
-                let parts = self
-                    .bridges
-                    .between(entangler.wires, |part| self.ahead[part].is_some())?;
-                let bridges = parts.into_iter().filter_map(|part| self.ahead[part]);
-                self.rebuild.make_by(fabric, entangler, bridges)
-            })
-            .is_none()
-        {
-            let task = tasks.find(|task| {
-                task.fetched()
-                    .is_some_and(|part| self.ahead[part].is_some())
-            });
-            self.fetch(fabric, task.ok_or(Unproved::Disjoint)?)?;
-        }
-        Ok(())
+    fn make(&mut self, fabric: &mut Fabric<'_>, entangler: Entangler) -> Result<(), Unproved> {
+        (self.rebuild.make(fabric, entangler)).ok_or(Unproved::Disjoint)
     }
 }

@@ -75,7 +75,7 @@ fn prove(
     most_steps: usize,
 ) -> Result<Vec<Step>, Unproved> {
     let rules = rules.network.as_ref().unwrap();
-    clifford::prove(rules, old, &Outline::of(rules.cast, new)?, most_steps)
+    clifford::prove(rules, old, &Outline::of(rules.cast, new)?, most_steps, true)
 }
 
 /// The CNOTs that all parts of the proof remove, and its number of steps.
@@ -148,13 +148,22 @@ fn a_proposal_is_placed_and_the_tile_stays_equal() {
         let region = Vec::from_iter((0..long.gates.len() as u32).map(Node));
         let mut fixture = Fixture::new(&long, &region, None);
         let proposal = Proposal {
+            is_instalment: false,
             region: &region,
             replacement: Outline::of(rules.network.as_ref().unwrap().cast, &short).unwrap(),
             most_steps: usize::MAX,
         };
         fixture.placer().propose(&rules, &proposal);
         let draft = fixture.draft;
-        assert_eq!(draft.cost.two_qubit, cnots(&short), "seed {seed}");
+        // A part that loses by itself is left out.
+        let steps = prove(&rules, &long, &short, usize::MAX).unwrap();
+        let parts = fold_steps(&library, &long, &steps).unwrap().into_iter();
+        let losses = parts.map(|win| win.rewrite.gain(library.gate_set()).two_qubit.min(0));
+        assert_eq!(
+            draft.cost.two_qubit,
+            cnots(&short) + losses.sum::<i64>(),
+            "seed {seed}"
+        );
         let result = draft.tile.graph.to_circuit();
         assert!(equal_up_to_phase(library.gate_set(), &long, &result));
     }

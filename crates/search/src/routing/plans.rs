@@ -1,24 +1,30 @@
 //! Rival ways to optimise an unrouted region, each judged by what it costs once routed.
 //!
 //! The whole search removes most, but may join qubits that are far apart. So it races a search that
-//! keeps to the pairs which interact already, and the circuit as it was given. A narrow beam routes
-//! each of them as it goes, and a wide one the best at the end.
+//! keeps to the pairs which interact already, the circuit as it was given, and
+//! [ladders]. A narrow beam routes each of them as it goes, and a wide one the best at the end. Where there is time, a route is judged
+//! by its [rehearsal](super::rehearsal).
 
 use std::sync::Arc;
 
 use rand::RngExt;
 use regraft_circuit::{Circuit, Coupling};
-use regraft_route::{Beam, Device, Kinds, Refinement, Route, Site, Task, Unrouted};
+use regraft_route::{Device, Kinds, Refinement, Site, Task, Unrouted};
 
+use super::entry::{Entry, Plan, Routed};
+use super::ladders;
+use super::rehearsal::parts_of;
+use super::room::Room;
 use crate::Searcher;
 use crate::backlog::Trail;
 use crate::budget::Meter;
+use crate::prover::STEPS_A_TRY;
 use crate::search::Trial;
 
 /// The swaps that a beam weighs in the time of one try.
-const WORK_A_TRY: u64 = 3;
+pub(super) const WORK_A_TRY: u64 = 3;
 /// The work of a beam between two looks at the clock.
-const SLICE_WORK: u64 = 20_000;
+pub(super) const SLICE_WORK: u64 = 20_000;
 /// Each rival gets one part in this many of their tries before the slower is dropped.
 const HEAT_PART: u64 = 6;
 /// The free search is dropped only if its routed cost is this many percent of the other's. It is
@@ -38,36 +44,6 @@ const REFINING_PERCENT: u64 = 45;
 /// The most work that refining a route gets for each move.
 const MOST_REFINING_A_MOVE: u64 = 30_000;
 
-/// An unrouted circuit that is equal to the region's.
-pub(super) struct Plan {
-    pub circuit: Circuit,
-    /// The way to it from the unrouted region.
-    pub trail: Trail,
-    /// The same circuit without any swaps that it has gained.
-    pub unrouted: Unrouted,
-    pub task: Arc<Task>,
-}
-
-/// A plan, and the best route that it has had.
-pub(super) struct Routed {
-    pub plan: Arc<Plan>,
-    pub route: Route,
-    is_backwards: bool,
-    /// What a beam takes for each unit of its width.
-    tries_a_width: u64,
-}
-
-/// A beam on its way through a plan.
-struct Routing {
-    plan: Arc<Plan>,
-    beam: Beam,
-    width: u64,
-    /// The plan's task backwards, if the beam has that.
-    reversal: Option<Arc<Task>>,
-    /// Whose plan it is.
-    rival: Option<usize>,
-}
-
 struct Rival {
     trial: Trial,
     /// The tries at which it is next judged.
@@ -84,6 +60,8 @@ pub(super) struct Allowance {
     /// The tries of all rivals together, and those of the last beam.
     pub rival_tries: u64,
     pub beam_tries: u64,
+    /// Those of rehearsing a route of a narrow beam and one of a wide beam, or else none.
+    pub rehearsal_tries: Option<[u64; 2]>,
     /// The steps of one rival.
     pub steps: usize,
     /// Whether no region follows to take the closing swaps out. Only then may the route be found
@@ -95,6 +73,7 @@ pub(super) struct Allowance {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Round {
+    Ladders,
     /// Both rivals run.
     Heat,
     /// The rival at this place runs alone.
@@ -106,7 +85,7 @@ enum Round {
 }
 
 pub(super) struct Plans {
-    device: Arc<Device>,
+    pub device: Arc<Device>,
     kinds: Kinds,
     goals: Vec<Site>,
     allowance: Allowance,
@@ -114,7 +93,8 @@ pub(super) struct Plans {
     round: Round,
     /// The local search, and the free one.
     rivals: Vec<Rival>,
-    routing: Option<Routing>,
+    /// The one under way, and whose plan it has.
+    entry: Option<(Entry, Option<usize>)>,
     /// Of the best route, with the work that is left for it.
     refinement: Option<(Refinement, u64)>,
     pub best: Option<Routed>,
@@ -152,8 +132,8 @@ impl Plans {
             goals: region.goals.clone(),
             allowance,
             judging_width: width.clamp(JUDGING_WIDTHS[0], JUDGING_WIDTHS[1]),
-            round: Round::Heat,
-            routing: None,
+            round: Round::Ladders,
+            entry: None,
             refinement: None,
             best: None,
         };
@@ -200,11 +180,14 @@ impl Plans {
             judging_width: JUDGING_WIDTHS[0],
             round: Round::Refining,
             rivals: Vec::new(),
-            routing: None,
+            entry: None,
             refinement: Some((refinement, work)),
             best: Some(Routed {
                 plan,
                 route,
+                rehearsed: None,
+                penalty: 0,
+                is_wide: true,
                 is_backwards: false,
                 tries_a_width: 1,
             }),
@@ -212,9 +195,17 @@ impl Plans {
     }
 
     /// Does a little more. `None` once the best is final.
-    pub fn advance(&mut self, searcher: &mut Searcher, meter: &mut Meter<'_>) -> Option<()> {
-        if let Some(routing) = self.routing.take() {
-            self.routing = self.route(routing, meter);
+    pub fn advance(
+        &mut self,
+        room: Option<&Room>,
+        searcher: &mut Searcher,
+        meter: &mut Meter<'_>,
+    ) -> Option<()> {
+        if let Some((mut entry, rival)) = self.entry.take() {
+            match entry.advance(room, searcher, meter) {
+                Some(routed) => self.rank(routed, rival),
+                None => self.entry = Some((entry, rival)),
+            }
             return Some(());
         }
         let (tries, heat) = (
@@ -222,6 +213,10 @@ impl Plans {
             self.allowance.rival_tries / HEAT_PART,
         );
         match self.round {
+            Round::Ladders => {
+                self.round = Round::Heat;
+                self.judge_ladders(searcher, meter);
+            }
             Round::Heat => match self
                 .rivals
                 .iter()
@@ -246,16 +241,16 @@ impl Plans {
             Round::Backwards => {
                 let plan = self.best.as_ref()?.plan.clone();
                 if self.allowance.is_last {
-                    self.begin(plan, self.judging_width, true, searcher);
+                    self.entry = Some((self.enter(plan, None, true, searcher), None));
                 }
                 self.round = Round::Wide;
             }
             Round::Wide => {
                 let best = self.best.as_ref()?;
                 let tries = self.allowance.beam_tries * (100 - REFINING_PERCENT) / 100;
-                let width = (tries / best.tries_a_width).min(MAX_WIDTH);
-                self.begin(best.plan.clone(), width.max(1), best.is_backwards, searcher);
-                self.round = Round::Refining;
+                let width = (tries / best.tries_a_width).clamp(1, MAX_WIDTH);
+                let entry = self.enter(best.plan.clone(), Some(width), best.is_backwards, searcher);
+                (self.entry, self.round) = (Some((entry, None)), Round::Refining);
             }
             Round::Refining => self.refine(searcher, meter)?,
             Round::Over => return None,
@@ -269,7 +264,7 @@ impl Plans {
             if let Some((refinement, _)) = self.refinement.take() {
                 best.route = refinement.route();
             }
-            (self.routing, self.round) = (None, Round::Over);
+            (self.entry, self.round) = (None, Round::Over);
         }
     }
 
@@ -337,6 +332,30 @@ impl Plans {
         }
     }
 
+    /// `None` if the circuit as it was given has no such plan.
+    fn judge_ladders(&mut self, searcher: &mut Searcher, meter: &mut Meter<'_>) -> Option<()> {
+        let circuit = &self.best.as_ref()?.plan.circuit;
+        meter.tries += circuit.gates.len() as u64;
+        let cast = searcher.cast()?;
+        let plan = |it: &Circuit| ladders::plan(&parts_of(cast, it)?, &self.device, &self.goals);
+        plan(circuit)?;
+        // A qubit's own rotations go to the ends of the cascade, and each would take a long proof.
+        let mut trial = Trial::new(searcher, circuit.clone(), None).unrouted(false);
+        while !trial.has_merged_rotations() {
+            (trial.tries < self.allowance.rival_tries / HEAT_PART && !meter.is_late())
+                .then_some(())?;
+            trial.advance(searcher, meter, [0; 2]);
+        }
+        let parts = plan(&trial.outcome().0)?;
+        let steps = self
+            .allowance
+            .steps
+            .min(STEPS_A_TRY * self.allowance.rival_tries as usize);
+        trial.replan(parts, steps.saturating_sub(trial.steps), searcher, meter)?;
+        self.judge(trial.outcome(), None, searcher);
+        Some(())
+    }
+
     fn judge(
         &mut self,
         (circuit, trail): (Circuit, Trail),
@@ -355,61 +374,49 @@ impl Plans {
             unrouted,
             task,
         });
-        self.begin(plan, self.judging_width, false, searcher).rival = rival;
+        self.entry = Some((self.enter(plan, None, false, searcher), rival));
     }
 
-    fn begin(
-        &mut self,
+    /// One with a narrow beam, unless it has a `width`.
+    fn enter(
+        &self,
         plan: Arc<Plan>,
-        width: u64,
+        width: Option<u64>,
         is_backwards: bool,
         searcher: &mut Searcher,
-    ) -> &mut Routing {
-        let reversal = is_backwards.then(|| Arc::new(plan.task.reversed()));
-        let task = reversal.as_ref().unwrap_or(&plan.task).clone();
-        let mut beam = Beam::new(
-            self.device.clone(),
-            task,
-            width as usize,
-            searcher.rng.random(),
-        );
-        beam.keeps_closing = self.allowance.is_last;
-        self.routing.insert(Routing {
+    ) -> Entry {
+        let routed = Routed {
             plan,
-            beam,
+            route: Default::default(),
+            rehearsed: None,
+            penalty: 0,
+            is_wide: width.is_some(),
+            is_backwards,
+            tries_a_width: 1,
+        };
+        let width = width.unwrap_or(self.judging_width);
+        Entry::new(
+            routed,
+            self.device.clone(),
             width,
-            reversal,
-            rival: None,
-        })
+            self.allowance,
+            searcher.rng.random(),
+        )
     }
 
-    /// Lets a beam work for a slice, and gives it back unless it has got to the end.
-    fn route(&mut self, mut routing: Routing, meter: &mut Meter<'_>) -> Option<Routing> {
-        let (before, mut route) = (routing.beam.work(), None);
-        while route.is_none() && routing.beam.work() - before < SLICE_WORK {
-            route = routing.beam.advance();
-        }
-        meter.tries += 1 + (routing.beam.work() - before) / WORK_A_TRY;
-        let Some(route) = route else {
-            return Some(routing);
-        };
+    /// Takes in the route of a plan, which is that of a `rival` or of none.
+    fn rank(&mut self, routed: Routed, rival: Option<usize>) {
         // The circuit as it was given is where both rivals start.
         let owners = (0..)
             .zip(&mut self.rivals)
-            .filter(|(at, _)| routing.rival.is_none_or(|it| it == *at));
-        owners.for_each(|(_, rival)| rival.routed = rival.routed.min(route.cnots));
+            .filter(|(at, _)| rival.is_none_or(|it| it == *at));
+        owners.for_each(|(_, rival)| rival.routed = rival.routed.min(routed.score()));
         if self
             .best
             .as_ref()
-            .is_none_or(|best| route.cnots < best.route.cnots)
+            .is_none_or(|it| routed.score() < it.score())
         {
-            self.best = Some(Routed {
-                route: (routing.reversal.iter()).fold(route, |route, task| route.reversed(task)),
-                is_backwards: routing.reversal.is_some(),
-                tries_a_width: 1 + routing.beam.work() / WORK_A_TRY / routing.width,
-                plan: routing.plan,
-            });
+            self.best = Some(routed);
         }
-        None
     }
 }

@@ -4,6 +4,7 @@ use regraft_circuit::Kind;
 use regraft_route::Kinds;
 use regraft_rules::{Library, RuleIx};
 
+use crate::first_pass::rzz::RzzRules;
 use crate::unswap::SwapRules;
 
 /// The ports that a wire can meet, as indices into the tables of [`RoutingRules`].
@@ -77,6 +78,7 @@ impl RoutingRules {
                 hadamard: kind(Face::Hadamard)?,
                 rz: kind(Face::Rz)?,
                 flip: kind(Face::Flip)?,
+                has_rzz: RzzRules::find(library).is_some(),
             },
             swaps: SwapRules::find(library)?,
             spawn: [need("spawn_idle_pair")?, need("spawn_opposed_idle_pair")?],

@@ -1,8 +1,8 @@
 //! When a circuit is routed anew, and how hard.
 //!
 //! Walks and the scout blur the swaps that a lap must find. So the *opening* laps come before them,
-//! for as long as they pay. Later laps only refine the route that there is: once before walks, and
-//! then in turns with them, of which they get fewer if they do not pay. See journal/routing.md.
+//! for as long as they pay. One more then refines the route that there is, and after that the scout gains
+//! more. See journal/routing.md.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,19 +15,16 @@ const SMALL_TILE_GATES: i64 = 45_000;
 /// How many times as thorough as the last an opening lap is: at least, and if another can follow.
 const GROWTH: [f32; 2] = [3.0, 12.0];
 const MOST_TRIES: f32 = 8000.0;
-/// The tries for each gate that walks are taken to have had at the end of the opening.
-const LEAST_AGE: f32 = 300.0;
-/// By how much the tries of walks grow before a later lap, if the last did not pay and if it did.
-const PAUSES: [f32; 2] = [6.0, 2.0];
-/// The age at which the first later lap is due. Before walks it gains most.
+/// The age at which the refining lap is due, and that of any after it.
 const AT_ONCE: f32 = -1.0;
-/// A later lap has this share of the tries that walks have had, or the last lap, within these bounds.
+const NEVER: f32 = f32::MAX;
+/// The refining lap has this share of the tries that walks have had, or the last lap, within these bounds.
 const LATER_SHARE: f32 = 0.3;
 const LATER_TRIES: [f32; 2] = [100.0, 3000.0];
 /// With time for fewer, walks need it more.
 const LEAST_LATER_TRIES: f32 = 40.0;
-/// A lap has paid if it removes one part in this many: a later one, and one of the opening.
-const PAYING_PARTS: [f32; 2] = [200.0, 30.0];
+/// A lap has paid if it removes one part in this many.
+const PAYING_PART: f32 = 30.0;
 /// After one that has paid, the next is worth having even if it is less thorough: its regions hold more
 /// of the circuit, and have other seams. But walks gain more than a lap with fewer tries for each gate
 /// than this, or than this share of the last one's.
@@ -126,7 +123,7 @@ impl Schedule {
         };
         let Some(tries_a_gate) = tries else {
             self.count_lap();
-            self.pause(age);
+            self.end_phase();
             return self.next_lap(gates, stay, age);
         };
         let is_foreign = self.is_opening() && has_paid != Some(true);
@@ -138,14 +135,7 @@ impl Schedule {
     }
 
     /// Notes a lap that has left a tile with so many `gates`, and removed `gain` of its `cnots`.
-    pub fn note(
-        &mut self,
-        style: Style,
-        gates: i64,
-        [gain, cnots]: [i64; 2],
-        is_whole: bool,
-        age: f32,
-    ) {
+    pub fn note(&mut self, style: Style, gates: i64, [gain, cnots]: [i64; 2], is_whole: bool) {
         let cnots = cnots.max(1) as f32;
         let tally = Tally {
             cnots,
@@ -154,7 +144,7 @@ impl Schedule {
         };
         self.news = Some((self.lap, gates, tally));
         if is_whole {
-            self.end_lap(tally, age);
+            self.end_lap(tally);
         }
     }
 
@@ -162,26 +152,22 @@ impl Schedule {
         (self.lap, self.covered, self.tally) = (self.lap.saturating_add(1), 0.0, Tally::default());
     }
 
-    fn end_lap(&mut self, Tally { cnots, gain, tries }: Tally, age: f32) {
+    fn end_lap(&mut self, Tally { cnots, gain, tries }: Tally) {
         let outcome = Outcome {
             tries_a_gate: (tries / cnots.max(1.0)).round(),
-            has_paid: gain * PAYING_PARTS[usize::from(self.is_opening())] > cnots,
+            has_paid: gain * PAYING_PART > cnots,
         };
         // A quick lap does not show what a thorough one could gain.
         let goes_on = outcome.has_paid || outcome.tries_a_gate <= FIRST_TRIES[0];
         self.count_lap();
         self.last = Some(outcome);
         if !(self.is_opening() && goes_on) {
-            self.pause(age);
+            self.end_phase();
         }
     }
 
-    fn pause(&mut self, age: f32) {
-        let has_paid = self.last.is_some_and(|last| last.has_paid);
-        self.due_age = match self.is_opening() {
-            true => AT_ONCE,
-            false => PAUSES[usize::from(has_paid)] * age.max(LEAST_AGE),
-        };
+    fn end_phase(&mut self) {
+        self.due_age = if self.is_opening() { AT_ONCE } else { NEVER };
     }
 
     /// A copy for [`Self::merge`].
@@ -193,7 +179,7 @@ impl Schedule {
     }
 
     /// Takes in a worker's report on a circuit of so many `gates`, unless its numbers are not numbers.
-    pub fn merge(&mut self, other: &Self, gates: usize, age: f32) {
+    pub fn merge(&mut self, other: &Self, gates: usize) {
         let tallies = other.news.map(|(.., tally)| tally).into_iter();
         let mut numbers = (tallies.flat_map(|it| [it.cnots, it.gain, it.tries]))
             .chain(other.last.map(|it| it.tries_a_gate))
@@ -215,7 +201,7 @@ impl Schedule {
             self.tally.gain += tally.gain;
             self.tally.tries += tally.tries;
             if self.covered >= WHOLE {
-                self.end_lap(self.tally, age);
+                self.end_lap(self.tally);
             }
         }
     }
@@ -233,7 +219,7 @@ mod tests {
             let style = schedule
                 .next_lap(gates, left * gates as u64, 0.0)
                 .filter(|it| !it.only_refines)?;
-            schedule.note(style, gates, [percent, 100], true, 0.0);
+            schedule.note(style, gates, [percent, 100], true);
             percent /= 2;
             let tries = style.tries_a_gate.round() as u64;
             left = left.saturating_sub(tries);
@@ -258,19 +244,16 @@ mod tests {
     }
 
     #[test]
-    fn a_route_is_refined_once_before_walks_and_then_only_after_many() {
+    fn a_route_is_refined_once_before_walks_and_never_again() {
         let (mut schedule, stay) = (Schedule::default(), 10_000_000);
         for only_refines in [false, true] {
             let style = schedule.next_lap(10_000, stay, 0.0).unwrap();
             assert_eq!(style.only_refines, only_refines);
-            schedule.note(style, 10_000, [0, 100], true, 0.0);
+            schedule.note(style, 10_000, [0, 100], true);
         }
-        assert!(schedule.next_lap(10_000, stay, 1000.0).is_none());
-        assert!(
-            schedule
-                .next_lap(10_000, stay, 2000.0)
-                .is_some_and(|it| it.only_refines)
-        );
+        for age in [0.0, 2000.0, 1e12] {
+            assert!(schedule.next_lap(10_000, stay, age).is_none());
+        }
     }
 
     #[test]
@@ -279,8 +262,8 @@ mod tests {
         for gain in [30, 0] {
             let mut worker = Schedule::default();
             let style = worker.next_lap(500, 1 << 30, 0.0).unwrap();
-            worker.note(style, 500, [gain, 100], false, 0.0);
-            shared.merge(&worker.report(), 1000, 0.0);
+            worker.note(style, 500, [gain, 100], false);
+            shared.merge(&worker.report(), 1000);
         }
         assert!(!shared.is_first() && shared.is_opening());
     }
@@ -290,16 +273,16 @@ mod tests {
         let mut shared = Schedule::default();
         let mut worker = shared;
         let style = worker.next_lap(250, 0, 0.0).unwrap();
-        worker.note(style, 250, [10, 100], false, 0.0);
+        worker.note(style, 250, [10, 100], false);
         let report = worker.report();
         for _ in 0..4 {
             assert!(shared.is_first());
-            shared.merge(&report, 1000, 0.0);
-            shared.merge(&worker.report(), 1000, 0.0);
+            shared.merge(&report, 1000);
+            shared.merge(&worker.report(), 1000);
         }
         assert!(!shared.is_first());
         let second = shared;
-        shared.merge(&report, 250, 0.0);
+        shared.merge(&report, 250);
         assert_eq!(shared, second, "a late report is of an earlier lap");
     }
 }

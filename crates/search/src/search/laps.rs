@@ -1,6 +1,7 @@
 //! Starting and ending the laps that route a tile anew.
 
-use super::{Run, TileSearch};
+use super::{Run, Searcher, TileSearch};
+use crate::prover::clifford::Cast;
 use crate::routing::Lap;
 
 /// With so many tries for each gate, the first lap comes before most of the first pass.
@@ -28,6 +29,13 @@ pub(super) struct Laps {
 impl Laps {
     pub fn claims_stay(&self) -> bool {
         self.current.is_some() && !self.is_unclaimed
+    }
+}
+
+impl Searcher {
+    /// The gates that the scout knows, if the library lets it run.
+    pub(crate) fn cast(&self) -> Option<Cast> {
+        Some(self.memory.pass_rules.network.as_ref()?.cast)
     }
 }
 
@@ -84,7 +92,7 @@ impl Run<'_, '_> {
             let gain = [lap.cnots - draft.cost.two_qubit, lap.cnots];
             effort
                 .routing
-                .note(lap.style, draft.cost.gates, gain, *is_whole, age);
+                .note(lap.style, draft.cost.gates, gain, *is_whole);
             (laps.current, laps.has_lapped, laps.ended_at) = (None, true, Some(age));
             draft.routing.is_compiled = false;
             (self.tile.tidying, self.tile.until_tidying) = (None, 0);

@@ -6,6 +6,9 @@
 /// What the nominal rate counts for at first, in tries, and what all samples together count for later.
 const PRIOR: f64 = 1e5;
 const MEMORY: f64 = 1e7;
+/// Until samples cover this part of the stay, or half of that memory, the nominal rate stands for the rest. A first
+/// pass counts its tries only roughly, and would else make a long stay look too short for periods or a long proof.
+const SAMPLED_PART: f64 = 1.0 / 12.0;
 /// A stay that falls by more than this for each try has been set anew, or the search has waited.
 const SLOWEST: u64 = 6;
 
@@ -39,13 +42,23 @@ impl Pace {
             self.made = self.made * kept + tries as f64;
             self.fallen = self.fallen * kept + fall as f64;
         }
-        (stay as f64 * (self.made / self.fallen).min(1.0)).ceil() as u64
+        let unsampled = ((SAMPLED_PART * stay as f64).min(MEMORY / 2.0) - self.fallen).max(0.0);
+        let rate = (self.made + unsampled) / (self.fallen + unsampled);
+        (stay as f64 * rate.min(1.0)).ceil() as u64
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_slow_moment_does_not_halve_a_long_stay() {
+        let mut pace = Pace::default();
+        pace.tries_in(80_000_000);
+        pace.tries = 400_000;
+        assert!(pace.tries_in(78_000_000) > 50_000_000);
+    }
 
     #[test]
     fn a_slow_machine_gets_a_shorter_stay_and_a_new_stay_is_no_sample() {

@@ -1,10 +1,14 @@
 //! Sending the scout over a region, and proving what it comes back with.
 
-use rand::RngExt;
+mod annealing;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, Port};
-use regraft_scout::{Course, Part, Permuting, Region, Stretch, Trek};
+use regraft_scout::{Course, Part, Permuting, Region, Stretch, Sweeps, Trek};
 
+use self::annealing::Annealing;
 use super::Run;
 use super::regions::{LEAST_LENGTH, pooled};
 use crate::draft::Draft;
@@ -28,6 +32,9 @@ const STAY_PART: f32 = 0.82;
 const SMALL_STAY_PART: (i64, f32) = (10_000, 0.25);
 /// The least and the most steps that a trek has, for each that its gates have had so far.
 const LENGTHS_AN_AGE: [f32; 2] = [0.5, 24.0];
+/// Under a coupling the longest is so many times that. A short pass there takes nearly as long to prove as the
+/// one that erases it.
+const COUPLED_LENGTH: f32 = 8.0;
 /// Until the tile is old enough for that long one, each pass is this many times shorter than the next.
 const LENGTH_RATIO: f32 = 12.0;
 /// It is shorter too while walks, at their present rate, would remove this share of the CNOTs in its time.
@@ -55,7 +62,7 @@ enum Task {
 }
 
 struct Trekking {
-    trek: Trek,
+    trek: Annealing,
     may_permute: bool,
     /// The region in time order, and then its copies.
     copies: Vec<Vec<Node>>,
@@ -92,6 +99,8 @@ impl Run<'_, '_> {
     fn begin_scouting(&mut self, method: Method) -> Option<Scouting> {
         let cast = self.searcher.memory.pass_rules.network.as_ref()?.cast;
         let cost = self.tile.draft.cost;
+        // Sweeps would take gadgets apart that are each to become one gate.
+        let may_sweep = self.tile.draft.is_coupled() && !self.tile.draft.keeps_gadgets;
         let gates_a_cnot = cost.gates as f32 / cost.two_qubit.max(1) as f32;
         let most_steps = match self.tile.draft.stay {
             0 => self.meter.longest_walk() as f32,
@@ -106,6 +115,7 @@ impl Run<'_, '_> {
             part * self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32;
         let walking = self.tile.effort.yields.walking_rate() * TRIES_A_STEP;
         let longest = (LENGTHS_AN_AGE[1] * age).min(WALKERS_SHARE / walking);
+        let longest = longest * [1.0, COUPLED_LENGTH][usize::from(may_sweep)];
         let passes = (share / longest).log(LENGTH_RATIO).ceil();
         let length = (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * age);
         let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
@@ -144,8 +154,19 @@ impl Run<'_, '_> {
         if !may_permute {
             course.permuting = Permuting::Never;
         }
+        let sweeps = (method == Method::FarScout && may_sweep).then(|| {
+            Sweeps::new(
+                &region,
+                course.steps,
+                length / wanted,
+                SmallRng::from_rng(rng),
+            )
+        });
         let trekking = Trekking {
-            trek: Trek::new(&region, course),
+            trek: match sweeps.flatten() {
+                Some(sweeps) => Annealing::Sweeps(sweeps.into()),
+                None => Annealing::Trek(Trek::new(&region, course).into()),
+            },
             may_permute,
             copies,
             wires: region.wires.len(),
@@ -218,6 +239,7 @@ impl Run<'_, '_> {
             region,
             replacement: Outline { wires, parts },
             most_steps: STEPS_A_GAIN * gain * copies.len().isqrt(),
+            is_instalment: false,
         };
         let wear = region.iter().map(|node| self.tile.draft.wear[node.index()]);
         let wear = wear.sum::<u32>() / region.len() as u32;

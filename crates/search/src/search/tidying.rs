@@ -58,6 +58,12 @@ impl TileSearch {
             || (self.tidying.as_ref()).is_some_and(|it| it.first_pass.gives_way())
     }
 
+    /// Whether a pass has made an `rzz` of each gadget, in a library that has that gate.
+    pub(super) fn is_contracted(&self) -> bool {
+        self.has_had_first_pass
+            || (self.tidying.as_ref()).is_some_and(|it| it.first_pass.has_passed("rzz"))
+    }
+
     /// Gives the last of the time to a thorough pass, and to wins that remove only gates without a
     /// cost. A longer search has long been taking those. So many `tries` have passed since the time was told.
     pub(super) fn close_if_due(&mut self, tries: u64) {

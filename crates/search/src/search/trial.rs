@@ -1,17 +1,25 @@
-//! The whole search, run on a circuit of its own whose wins are never published.
+//! The whole search, run on a circuit of its own whose wins are never published. It makes no `rzz`
+//! until it is [contracted](Trial::contract).
 
 use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::graph::Node;
 use regraft_diff::{DiffId, Snapshot};
+use regraft_scout::Part;
 
 use super::{Run, Searcher, TileSearch};
 use crate::backlog::Trail;
 use crate::budget::Meter;
 use crate::draft::Draft;
 use crate::effort::Effort;
+use crate::first_pass::{PassRules, rzz};
+use crate::prover::Proposal;
+use crate::prover::clifford::Outline;
+use crate::prover::clifford::scouted::for_prover;
+use crate::reuse::Placer;
 use crate::routing::Standing;
+use crate::window::cut_out;
 
 pub(crate) struct Trial {
     search: TileSearch,
@@ -27,7 +35,8 @@ impl Trial {
         let nodes: Vec<Node> = (0..circuit.gates.len() as u32).map(Node).collect();
         // Nothing is published, so the gates need no true IDs.
         let gates = Snapshot::of_root(circuit, DiffId::default());
-        let draft = Draft::new(searcher.memory.library.clone(), gates, &nodes, coupling);
+        let mut draft = Draft::new(searcher.memory.library.clone(), gates, &nodes, coupling);
+        draft.expanded = searcher.memory.pass_rules.rzz.as_ref().map(|it| it.kind);
         let mut search = TileSearch::new(draft, Effort::default());
         searcher.memory.news(&mut search.heard);
         Self {
@@ -49,8 +58,98 @@ impl Trial {
         self
     }
 
+    /// Makes it the search of an expanded slice, which goes on from `effort` and has so much `time` in tries.
+    pub fn resume(&mut self, effort: Effort, time: u64, may_scout: bool) {
+        let search = &mut self.search;
+        (search.effort, search.time, search.may_scout) = (effort, Some(time), may_scout);
+        (search.is_whole, search.draft.keeps_gadgets) = (may_scout, true);
+    }
+
+    /// Gives the circuit other `parts`, whether or not that gains. `None` if it takes too many `steps`.
+    pub fn replan(
+        &mut self,
+        parts: Vec<Part>,
+        steps: usize,
+        searcher: &mut Searcher,
+        meter: &mut Meter<'_>,
+    ) -> Option<()> {
+        let draft = &mut self.search.draft;
+        let mut region = draft.tile.graph.order();
+        region.retain(|&node| !draft.tile.graph.is_placeholder(node));
+        let ends = cut_out(&draft.tile, &region).ends;
+        let mut wire_of = vec![0; draft.tile.graph.wire_count() as usize];
+        for (wire, (first, _)) in (0..).zip(&ends) {
+            wire_of[draft.tile.graph.wires(first.node())[first.side()] as usize] = wire;
+        }
+        let renamed = |part: Part| part.renamed(|qubit, axis| (wire_of[qubit as usize], axis));
+        let proposal = Proposal {
+            region: &region,
+            replacement: Outline {
+                wires: ends.len(),
+                parts: parts.into_iter().map(renamed).map(for_prover).collect(),
+            },
+            most_steps: steps,
+            is_instalment: true,
+        };
+        let mut placer = Placer {
+            draft,
+            cache: &mut searcher.instances,
+            meter: &mut { *meter },
+        };
+        let placed = placer.propose(&searcher.memory.pass_rules, &proposal);
+        (meter.tries, meter.unproved) = (placer.meter.tries, placer.meter.unproved);
+        (!placed.wins.is_empty()).then_some(())
+    }
+
+    /// Writes each `rzz` in CNOTs.
+    pub fn expand(&mut self, searcher: &mut Searcher, meter: &mut Meter<'_>) {
+        self.at_each_gate(rzz::expand, searcher, meter);
+        self.at_each_gate(rzz::shorten, searcher, meter);
+    }
+
+    pub fn is_expanded(&self) -> bool {
+        self.search.draft.expanded.is_some()
+    }
+
+    /// Makes an `rzz` of each gadget, and leaves the rest of the trial to walks, which start afresh.
+    /// Returns the effort so far.
+    pub fn contract(&mut self, searcher: &mut Searcher, meter: &mut Meter<'_>) -> Effort {
+        self.search.draft.expanded = None;
+        self.at_each_gate(rzz::contract, searcher, meter);
+        let search = &mut self.search;
+        (search.scouting, search.tidying, search.until_tidying) = (None, None, u64::MAX);
+        (search.may_scout, search.draft.is_engaged) = (false, false);
+        (search.has_had_first_pass, search.tally.exhausted) = (true, false);
+        std::mem::take(&mut search.effort)
+    }
+
+    fn at_each_gate(
+        &mut self,
+        take: fn(&PassRules, Node, &mut Placer<'_, '_>),
+        searcher: &mut Searcher,
+        meter: &mut Meter<'_>,
+    ) {
+        let mut placer = Placer {
+            draft: &mut self.search.draft,
+            cache: &mut searcher.instances,
+            meter: &mut { *meter },
+        };
+        for node in placer.draft.tile.graph.order() {
+            if placer.draft.tile.graph.is_live(node) {
+                take(&searcher.memory.pass_rules, node, &mut placer);
+            }
+        }
+        self.tries += placer.meter.tries - meter.tries;
+        meter.tries = placer.meter.tries;
+    }
+
     pub fn cost(&self) -> Cost {
         self.search.draft.cost
+    }
+
+    /// Whether the first pass has merged rotations. Its next stages rebuild gadgets.
+    pub fn has_merged_rotations(&self) -> bool {
+        self.search.is_contracted()
     }
 
     /// Whether the first pass is through, and nothing is half built.

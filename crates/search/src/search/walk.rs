@@ -141,6 +141,7 @@ impl Run<'_, '_> {
         let breaks_ties = self.breaks_ties();
         let annealer = &mut self.searcher.annealer;
         let (usual, before) = (annealer.tuning, annealer.tries());
+        annealer.tuning.barred = self.tile.draft.expanded;
         annealer.tuning.hot *= plan.heat();
         annealer.tuning.cold *= plan.heat();
         let gates = self.tile.draft.cost.gates;
@@ -157,7 +158,9 @@ impl Run<'_, '_> {
             annealer.tuning.idle_moves = 0;
         }
         let tries = tries.min(self.meter.longest_walk());
-        let wins = annealer.walk(circuit, pairs, tries, &|| self.meter.is_late());
+        let wins = annealer.walk(circuit, pairs, tries, &|more| {
+            self.meter.is_late_after(more)
+        });
         annealer.tuning = usual;
         self.meter.tries += annealer.tries() - before;
         wins

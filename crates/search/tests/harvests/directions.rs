@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Coupling, read_qasm};
+use regraft_circuit::Coupling;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use regraft_search::{Memory, Searcher};
 

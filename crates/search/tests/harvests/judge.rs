@@ -58,6 +58,7 @@ impl Judge {
     /// The whole of the best graph.
     pub fn tile(&self) -> Tile {
         Tile {
+            depth: None,
             gates: self.chosen.snapshot(&self.ledger).unwrap(),
         }
     }

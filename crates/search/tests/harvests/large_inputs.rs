@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use regraft_circuit::{Angle, Circuit, Coupling, Gate, Op};
+use regraft_qasm::read_angle;
 use regraft_rules::Library;
 use regraft_search::Searcher;
 
@@ -13,7 +14,7 @@ fn op(name: &str, angle: Angle) -> Op {
 }
 
 fn rotations(angles: impl Iterator<Item = String>) -> Circuit {
-    (angles.map(|angle| Gate::one(op("rz", angle.parse().unwrap()), 0))).collect()
+    (angles.map(|angle| Gate::one(op("rz", read_angle(&angle).unwrap()), 0))).collect()
 }
 
 /// Searches until nothing is left to try. Returns the gates left, and every angle that a diff has made.

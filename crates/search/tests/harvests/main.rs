@@ -14,6 +14,7 @@ mod multi_controls;
 mod networks;
 mod openings;
 mod pairs;
+mod progress;
 mod routing;
 mod scouting;
 mod shares;

@@ -3,7 +3,8 @@
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use regraft_circuit::{Gate, GateSet, Op, read_qasm};
+use regraft_circuit::{Gate, Op};
+use regraft_qasm::{Basis, read_qasm};
 
 use crate::circuits::{EIGHTH, circuit, cx, disturb, gadget, h, rz, spelt_anyhow, toffoli, x};
 use crate::judge::Judge;
@@ -12,7 +13,7 @@ use crate::judge::Judge;
 fn lowered(statement: &str, wires: &[u32]) -> Vec<Gate> {
     let operands = Vec::from_iter(wires.iter().map(|wire| format!("q[{wire}]"))).join(",");
     let source = format!("qreg q[16]; {statement} {operands};");
-    read_qasm(source.as_bytes(), &GateSet::nam())
+    read_qasm(source.as_bytes(), &Basis::nam())
         .unwrap()
         .circuit
         .gates

@@ -124,6 +124,31 @@ fn a_long_clifford_stretch_is_rebuilt_before_walks() {
 }
 
 #[test]
+fn a_dense_stretch_on_more_wires_than_a_word_has_bits_is_rebuilt() {
+    let mut gates = clifford(66, 1700, &mut SmallRng::seed_from_u64(10));
+    gates.retain(|gate| gate.arity() == 2);
+    let mut judge = Judge::new(circuit(gates));
+    while_engaged(&mut judge, 16_000_000);
+    assert!(judge.cost().two_qubit < 1300, "{:?}", judge.cost());
+}
+
+#[test]
+fn dense_stretches_keep_their_few_rotations_and_are_found_among_other_gates() {
+    let (mut rng, mut gates) = (SmallRng::seed_from_u64(11), Vec::new());
+    for _ in 0..2 {
+        for wire in 0..12 {
+            gates.extend(clifford(12, 50, &mut rng));
+            gates.push(rz(EIGHTH, wire));
+        }
+        gates.extend((0..360).flat_map(|at| [h(at % 12), rz(rng.random(), at % 12)]));
+    }
+    let mut judge = Judge::new(circuit(gates));
+    while_engaged(&mut judge, 1_000_000);
+    judge.assert_equal_to_input();
+    assert!(judge.cost().two_qubit < 250, "{:?}", judge.cost());
+}
+
+#[test]
 fn a_layer_of_phases_on_three_wires_is_made_in_the_order_that_suits_it() {
     let mut rng = SmallRng::seed_from_u64(7);
     let triples = (0..14).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| [a, b, c])));
@@ -150,16 +175,17 @@ fn a_tile_that_no_network_shortens_is_not_engaged() {
 
 #[test]
 fn cnots_are_added_only_by_a_worker_that_will_stay_until_they_pay() {
-    let gates = clifford(34, 2200, &mut SmallRng::seed_from_u64(6));
+    let gates = clifford(50, 1800, &mut SmallRng::seed_from_u64(6));
     let worst_harvest = |stay| {
         let mut searcher = Searcher::new(memory(), 1);
         let mut search = Judge::new(circuit(gates.clone())).open(&mut searcher);
         search.allow_stay(stay);
-        let gains = (0..20).map(|_| search.run(&mut searcher, tries(100_000)).gain);
+        let gains =
+            (0..20).map(|_| search.run(&mut searcher, tries(100_000)).gain + search.withheld());
         gains.map(|gain| gain.two_qubit).min().unwrap()
     };
-    assert!(worst_harvest(0) >= 0);
-    assert!(worst_harvest(12_000_000) < 0);
+    assert!([0, 2_000_000].map(worst_harvest).iter().all(|&it| it >= 0));
+    assert!(worst_harvest(16_000_000) < 0);
 }
 
 #[test]

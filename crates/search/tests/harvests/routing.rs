@@ -218,6 +218,32 @@ fn a_merged_swap_is_found_with_rotations_inside_that_can_leave() {
     assert!(plain < 200 && hidden < 200, "{plain} and {hidden}");
 }
 
+#[test]
+fn a_fourier_transform_along_a_path_needs_no_swap() {
+    const WIRES: u32 = 11;
+    let pairs =
+        (0..WIRES).flat_map(|root| (root + 1..WIRES.min(root + 7)).map(move |it| (root, it)));
+    let mut gates = Vec::new();
+    for (root, target) in pairs.clone() {
+        gates.extend((target == root + 1).then(|| h(root)));
+        let swaps =
+            (root + 1..target).flat_map(|it| [cx(it, it + 1), cx(it + 1, it), cx(it, it + 1)]);
+        gates.extend(swaps.clone().rev());
+        gates.extend(gadget(EIGHTH >> (target - root), root, root + 1));
+        gates.extend(swaps);
+        gates.extend([root, target].map(|it| rz((3 * EIGHTH) >> (target - root), it)));
+    }
+    let line = || (1..WIRES).map(|site| (site - 1, site)).collect();
+    let backwards = circuit(gates.iter().rev().cloned());
+    for input in [circuit(gates), backwards] {
+        let left = left_by_a_lap((input, line())) as usize;
+        assert!(
+            left <= 2 * (pairs.clone().count() + WIRES as usize),
+            "{left}"
+        );
+    }
+}
+
 /// Rounds of a surface code's checks on a square of data qubits, in the usual interleaved order.
 /// A `stray` CNOT in one round adds to one member alone.
 fn surface_code(side: i32, rounds: usize, stray: bool) -> Circuit {

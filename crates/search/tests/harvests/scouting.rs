@@ -68,6 +68,40 @@ fn periods_are_searched_once_for_all_between_fences() {
 }
 
 #[test]
+fn periods_beyond_one_rewrite_are_searched_once_and_placed_in_instalments() {
+    let rounds = 300;
+    let mut judge = Judge::new(qaoa(11, &[1, 3, 4], rounds));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.pause_after_first_pass();
+    search.allow_stay(7_000_000);
+    search.improve(&mut searcher, tries(12_000_000));
+    judge.take(&search.harvest(&mut searcher, u32::MAX));
+    let cost = judge.cost().two_qubit;
+    assert!(cost <= 39 * rounds as i64, "{cost} for 33 edges a round");
+    judge.assert_equal_to_input();
+}
+
+#[test]
+fn a_few_large_periods_that_fit_one_rewrite_are_searched() {
+    let judge = Judge::new(qaoa(300, &[1, 3], 8));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.allow_stay(50_000_000);
+    let harvest = search.run(&mut searcher, tries(2_000_000));
+    assert!(harvest.stages.0["periods"].tries > 200_000);
+}
+
+#[test]
+fn a_brief_stay_goes_to_walks_and_not_to_periods() {
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = Judge::new(qaoa(11, &[1, 3], 60)).open(&mut searcher);
+    search.allow_stay(1_000_000);
+    let harvest = search.run(&mut searcher, tries(400_000));
+    assert!(harvest.stages.0["walks"].tries > 100_000);
+}
+
+#[test]
 fn it_gains_on_more_wires_than_a_word_has_bits() {
     let mut judge = Judge::new(qaoa(90, &[1, 9], 3));
     assert!(scouted(&mut judge, 4_000_000) >= 5);

@@ -3,7 +3,8 @@
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use regraft_circuit::{Coupling, read_qasm};
+use regraft_circuit::Coupling;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use regraft_search::Searcher;
 

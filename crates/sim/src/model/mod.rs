@@ -10,6 +10,7 @@
 
 pub mod reseating;
 mod straggler;
+mod succession;
 mod symmetry;
 
 use std::cmp::Reverse;
@@ -22,6 +23,7 @@ use stateright::{Model, Property};
 
 pub use self::reseating::Reseating;
 pub use self::straggler::Straggler;
+pub use self::succession::Succession;
 
 const REPLICAS: usize = 5;
 const DECIDER: usize = 0;

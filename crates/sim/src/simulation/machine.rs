@@ -35,6 +35,8 @@ pub fn config(group: GroupId, seat: usize, size: usize, start: u64, limits: &Lim
         generations: Default::default(),
         are_seats_confirmed: true,
         is_disk_new: true,
+        is_counted: false,
+        holds_files: false,
         start,
         libraries: LIBRARIES.clone(),
         limits: limits.clone(),

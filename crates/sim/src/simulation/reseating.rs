@@ -126,6 +126,7 @@ impl World {
             {
                 (machine.generations, machine.awaits_control) = (current, false);
                 replica.reseat(current, Machines::apart(REPLICAS));
+                replica.confirm_seats();
             }
         }
         for known in &mut self.clients.generations {

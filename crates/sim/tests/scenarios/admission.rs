@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Gate, Op};
 use regraft_diff::{GateId, Placed, Rewrite, Selection, Step, root_id};
+use regraft_qasm::read_angle;
 use regraft_rules::{Library, RuleIx};
 use regraft_store::{Batch, Input, Limits, Record, Refusal};
 
@@ -22,7 +23,7 @@ fn a_selection_may_not_have_more_t_gates_than_the_input() {
     let gates = library.gate_set();
     let rz = |angle: &str| {
         Gate::one(
-            Op::new(gates.kind("rz").unwrap(), angle.parse().unwrap()),
+            Op::new(gates.kind("rz").unwrap(), read_angle(angle).unwrap()),
             0,
         )
     };

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use fastrand::Rng;
 use regraft_circuit::{Angle, Circuit, Gate, Op};
 use regraft_diff::{Rewrite, Selection};
+use regraft_qasm::read_angle;
 use regraft_sim::load::{Load, Shape};
 use regraft_sim::simulation::SimDisk;
 use regraft_store::{Allowance, Batch, Digest, Limits, Memory, Record, Refusal, Reservation};
@@ -170,7 +171,7 @@ fn a_record_that_could_not_be_read_back_is_refused() {
     let mut group = five(&load);
     let library = group.replica(0).origin().unwrap().library.clone();
     let kind = library.gate_set().kind("rz").unwrap();
-    let angles: [Angle; 2] = ["pi/3^12000", "pi/5^8000"].map(|text| text.parse().unwrap());
+    let angles: [Angle; 2] = ["pi/3^12000", "pi/5^8000"].map(|text| read_angle(text).unwrap());
     let gates = vec![Gate::one(Op::new(kind, &angles[0] + &angles[1]), 0)];
     let side = Circuit { wires: 1, gates };
     // Valid but for its size. Past the limit, it may be that it cannot even be made.

@@ -18,6 +18,7 @@ pub struct Group {
     /// What each start is told of moves.
     pub generations: Generations,
     pub are_seats_confirmed: bool,
+    pub holds_files: bool,
     /// Seats that run but can neither send nor hear.
     pub cut_off: Vec<usize>,
     /// A seat whose answers to fetches are lost.
@@ -40,6 +41,7 @@ impl Group {
             starts: vec![StartId(0); size],
             generations: Generations::default(),
             are_seats_confirmed: true,
+            holds_files: false,
             cut_off: Vec::new(),
             loses_pages: None,
             messages: 0,
@@ -75,6 +77,7 @@ impl Group {
         let config = Config {
             generations: self.generations,
             are_seats_confirmed: self.are_seats_confirmed,
+            holds_files: self.holds_files,
             ..config
         };
         self.replicas[seat] = Some(open(config, &self.disks[seat]).unwrap());

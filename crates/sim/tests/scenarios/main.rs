@@ -6,6 +6,7 @@ mod blackout;
 mod closing;
 mod damage;
 mod failed_sync;
+mod files;
 mod group;
 mod lack;
 mod libraries;
@@ -15,6 +16,7 @@ mod narrow;
 mod recovery;
 mod reseating;
 mod saving;
+mod shown;
 mod sleep;
 mod widening;
 

@@ -2,8 +2,8 @@
 
 use regraft_sim::simulation::{SimDisk, config, open};
 use regraft_store::{
-    FormerLog, Generations, Halt, Machines, Output, Record, Refusal, Replica, Request, Seat, Stop,
-    Token,
+    BestAnswer, BestRead, FormerLog, Generations, Halt, Libraries, Machines, Output, Record,
+    Refusal, Replica, Request, Seat, Stop, Token,
 };
 
 use crate::{Group, five, load};
@@ -20,9 +20,10 @@ fn reseat(group: &mut Group, seat: usize) -> (Replica, SimDisk) {
 /// Offers the log on `disk` to `seat` for a while, and tells whether it may be deleted.
 fn merge(group: &mut Group, mut disk: SimDisk, seat: usize) -> bool {
     let mut log = FormerLog::open(&mut disk, group.id, group.generations).unwrap();
+    let libraries = Libraries::default().on(Box::new(disk));
     (0..30).any(|_| {
         group.wait(100);
-        let request = log.request(1).unwrap();
+        let request = log.request(1, &libraries).unwrap();
         log.take(group.ask(seat, request).unwrap())
     })
 }
@@ -105,7 +106,7 @@ fn without_control_two_replicas_may_restart_and_three_wait() {
     (0..3).for_each(|seat| group.start(seat));
     group.wait(10_000);
     assert!((0..3).all(|seat| !group.replica(seat).is_ready()));
-    (group.replica(0)).reseat(Generations::default(), Machines::apart(5));
+    group.replica(0).confirm_seats();
     group.agreed();
 }
 
@@ -158,5 +159,78 @@ fn a_new_holder_goes_on_stale_only_if_it_has_once_caught_up() {
         (0..2).for_each(|seat| group.start(seat));
         group.wait(10_000);
         assert!((0..2).all(|seat| group.replica(seat).is_ready() == has_caught_up));
+    }
+}
+
+/// Raises every generation. The `survivors` keep their disks, the `new` seats get empty ones, and the
+/// rest stay down. Returns the disks that the new ones replace.
+fn succeed(group: &mut Group, survivors: &[u8], new: &[u8]) -> Vec<SimDisk> {
+    group.replicas.fill_with(|| None);
+    group.generations.0 = group.generations.0.map(|generation| generation + 1);
+    let take = |&seat| std::mem::take(&mut group.disks[usize::from(seat)]);
+    let disks = new.iter().map(take).collect();
+    for &seat in survivors.iter().chain(new) {
+        group.start(seat.into());
+        (group.replica(seat.into())).succeed(&Vec::from_iter(survivors.iter().copied().map(Seat)));
+    }
+    disks
+}
+
+#[test]
+fn a_successor_has_what_either_survivor_held_and_what_a_returning_holder_brings() {
+    let load = load();
+    let mut group = five(&load);
+    let mut writer = load.writer(0);
+    for cut_off in [vec![0], vec![0, 1]] {
+        group.cut_off = cut_off;
+        group.save(2, writer.batch(5)).unwrap();
+    }
+    let all = group.digest(2).unwrap();
+    let disks = succeed(&mut group, &[0, 1], &[2, 3, 4]);
+    group.cut_off = vec![1];
+    group.wait(10_000);
+    assert!((0..5).all(|seat| !group.replica(seat).is_ready()));
+
+    group.cut_off.clear();
+    group.wait(5_000);
+    assert_eq!((group.agreed().diffs, all.diffs), (5, 10));
+    assert!(merge(&mut group, disks[0].clone(), 4));
+    assert_eq!(group.agreed(), all);
+}
+
+#[test]
+fn a_successor_on_three_machines_saves_and_a_holder_that_kept_its_seat_catches_up() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    succeed(&mut group, &[0], &[1, 2]);
+    group.wait(1_000);
+    group.save(1, writer.batch(5)).unwrap();
+    (3..5).for_each(|seat| group.start(seat));
+    assert_eq!(group.agreed().diffs, 5);
+}
+
+#[test]
+fn a_former_holder_brings_the_library_that_no_survivor_has() {
+    let load = load();
+    let mut group = five(&load);
+    group.save(0, load.writer(0).batch(5)).unwrap();
+    group.destroy(0);
+    let disks = succeed(&mut group, &[0], &[1, 2, 3, 4]);
+    assert!(merge(&mut group, disks[0].clone(), 0));
+    group.wait(5_000);
+    assert_eq!(group.agreed().diffs, 5);
+}
+
+#[test]
+fn a_reader_that_knows_three_of_five_seats_takes_two_for_no_majority() {
+    for (generations, is_stale) in [([0; 5], false), ([0, 0, 0, 1, 1], true)] {
+        let mut read = BestRead::new(3, None);
+        let answer = BestAnswer {
+            best: None,
+            settled: true,
+            generations: Generations(generations),
+        };
+        (0..2).for_each(|seat| read.answer(Seat(seat), answer));
+        assert_eq!(read.best().stale, is_stale);
     }
 }

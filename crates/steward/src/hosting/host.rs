@@ -175,13 +175,17 @@ impl StewardHost {
         loop {
             let stats = changes.borrow_and_update().stats;
             let now_ms = self.now_ms();
+            if self.succession.widen(self.group.spec().replicas.len()) {
+                // A takeover by the new seat may have been passed over.
+                self.read_notes = 0;
+            }
             self.crowded_until_ms.take_if(|due_ms| *due_ms <= now_ms);
             let has_new_term =
                 stats.notes != self.read_notes || self.heard_term > self.succession.term();
             if has_new_term && self.crowded_until_ms.is_none() {
                 self = self.on_thread(Self::read_term).await?;
             }
-            let due_ms = if stats.is_closing {
+            let due_ms = if stats.is_closed {
                 if self.steward.is_working() {
                     self = self.on_thread(Self::retire).await?;
                 }
@@ -291,6 +295,7 @@ impl StewardHost {
         let notes = self.group.with(|replica| replica.notes(0))?;
         self.read_notes = notes.len() as u64;
         let seats = self.group.spec().replicas.len();
+        self.succession.widen(seats);
         let terms = notes.iter().filter_map(|note| Term::from_note(note));
         let term = terms.filter(|term| usize::from(term.seat) < seats).max();
         let term = term.max(Some(self.heard_term));
@@ -467,7 +472,7 @@ async fn save(group: GroupHandle, selection: Selection) -> Event {
         };
         sleep(RETRY).await;
         if cause.is_permanent() {
-            if !group.status().stats.is_closing {
+            if !group.status().stats.is_closed {
                 tracing::warn!(%cause, group = %group.id(), "a selection was refused");
             }
             return Event::Selection(id, false);

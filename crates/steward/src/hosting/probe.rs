@@ -37,7 +37,7 @@ async fn while_running<T>(patience: Duration, answer: impl Future<Output = T>) -
 }
 
 pub(super) async fn probe(client: Client, group: GroupHandle, probe: Probe) -> Finding {
-    let node = &group.spec().replicas[usize::from(probe.term.seat)];
+    let node = &group.spec().replicas[usize::from(probe.term.seat)].clone();
     let ask = async |ask, patience| {
         let answer = while_running(patience, ask_node(&client, node, group.id(), &ask)).await;
         answer.unwrap_or(Err(Error::TimedOut))

@@ -14,8 +14,9 @@ use regraft_store::quorum;
 
 /// Whether this node has tried to reach a majority of `group`, and cannot.
 pub(super) fn is_cut_off(client: &Client, group: &GroupHandle) -> bool {
-    let seats = group.spec().replicas.len();
-    seats - client.absent(group.spec()).len() < quorum(seats)
+    let spec = group.spec();
+    let seats = spec.replicas.len();
+    seats - client.absent(&spec).len() < quorum(seats)
 }
 
 /// The latest term that a majority knows of, or those of it that answer.

@@ -12,6 +12,9 @@ use super::review::{Review, doubts};
 use super::sizing::Wants;
 
 const MIN_SELECTION_GAP_MS: u64 = 20;
+/// But that is at most one part in so many of the steward's age. A short job would else end before its
+/// last diffs are chosen.
+const AGE_PER_SELECTION_GAP: u64 = 25;
 /// A replica may have to search the whole graph for cycles before it accepts a selection, so large
 /// graphs get fewer.
 const GATES_PER_SELECTION_GAP_MS: usize = 8_000;
@@ -51,6 +54,7 @@ impl Extraction {
                 circuit,
                 id,
                 coupling,
+                depth,
                 ..
             },
             (best, snapshot),
@@ -59,11 +63,12 @@ impl Extraction {
         let mut extractor = match snapshot {
             Some(snapshot) => {
                 let count = |circuit| NonClifford::of(circuit, library.gate_set());
-                let spare = count(&circuit) - count(&snapshot.circuit);
+                let spare = count(&*circuit) - count(&snapshot.circuit);
                 Extractor::new(library, snapshot, base, seed).with_spare_rotations(spare)
             }
             None => Extractor::of_root(library, &circuit, id, seed),
-        };
+        }
+        .within(depth);
         if start.omits_unchosen {
             extractor.note_refused_elsewhere();
         }
@@ -144,7 +149,7 @@ impl Extraction {
             + if is_full {
                 0
             } else {
-                gap_ms.max(MIN_SELECTION_GAP_MS)
+                gap_ms.max(MIN_SELECTION_GAP_MS.min(now_ms / AGE_PER_SELECTION_GAP))
             };
         Some(selection)
     }

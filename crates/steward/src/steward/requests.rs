@@ -85,7 +85,6 @@ impl Steward {
                 let answer = tile.map(|tile| Answer::Sample(tile.into()));
                 return self.requests.ready.push_back((ticket, answer));
             }
-            (_, Call::Holders) => Answer::Holders(self.leases.holders().collect()),
         };
         self.requests.ready.push_back((ticket, Some(answer)));
     }

@@ -104,7 +104,9 @@ impl Review {
     pub fn begin<L: Lender>(lender: &mut L, seed: u64) -> Result<Option<Self>, L::Error> {
         let origin = lender.lend(|replica| Ok(Some(replica.origin().cloned())))?;
         Ok(origin.map(|it| Self {
-            extractor: Extractor::of_root(it.library, &it.circuit, it.id, seed).with_shelf(),
+            extractor: Extractor::of_root(it.library, &it.circuit, it.id, seed)
+                .within(it.depth)
+                .with_shelf(),
             ids: Vec::new(),
         }))
     }

@@ -131,6 +131,11 @@ impl Succession {
         }
     }
 
+    /// Says that the group has so many `seats` now, and tells whether those are more.
+    pub fn widen(&mut self, seats: usize) -> bool {
+        std::mem::replace(&mut self.seats, seats) < seats
+    }
+
     /// The latest that is known to be saved.
     pub fn term(&self) -> Term {
         self.term

@@ -12,7 +12,7 @@ impl History {
     /// Does [`History::add`] for a client's record. `None` for a new selection in a closed group. That is
     /// not invalid, since a replica that got it earlier may still pass it on.
     pub fn admit(&mut self, record: &Record) -> Result<Option<Outcome>, Fault> {
-        let is_closed = self.mark.closure.is_some();
+        let is_closed = self.mark.is_closed;
         match (record, self.rooted.as_deref_mut()) {
             (Record::Rewrite(rewrite), Some(rooted)) => rooted.admit_rewrite(rewrite)?,
             (Record::Selection(selection), Some(rooted)) => {

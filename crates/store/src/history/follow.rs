@@ -1,7 +1,6 @@
 //! The records that lead a client from one selection to another.
 
 use regraft_check::{CheckError, DiffIx, RewriteIx};
-use regraft_diff::Selection;
 
 use super::selections::Change;
 use super::{Mark, Rooted};
@@ -44,11 +43,6 @@ impl Rooted {
         Ok(Some(Followed { batch, next: None }))
     }
 
-    /// The selection that came as this `place`.
-    pub fn selection(&self, place: u32) -> Result<Selection, CheckError> {
-        self.selections.selection(&self.ledger, place)
-    }
-
     /// A selection's records are its new rewrites, then its diffs, then itself.
     fn record(&self, place: u32, change: &Change, position: usize) -> Result<Record, CheckError> {
         if let Some(&rewrite) = change.introduced.get(position) {
@@ -56,7 +50,10 @@ impl Rooted {
         }
         match change.added.get(position - change.introduced.len()) {
             Some(&diff) => self.ledger.diff(DiffIx(diff)).map(Record::Diff),
-            None => self.selection(place).map(Record::from),
+            None => self
+                .selections
+                .selection(&self.ledger, place)
+                .map(Record::from),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod admission;
 mod checkpoint;
+mod files;
 mod follow;
 mod merges;
 mod selections;
@@ -20,12 +21,13 @@ use regraft_rules::Library;
 pub(crate) use merges::MergeScan;
 pub(crate) use selections::Selections;
 
-use crate::deferral::Deferral;
+use crate::closure::DEFERRAL_TAG;
 use crate::memory::INPUT_BYTES_A_GATE;
 use crate::shelf::{DiskShelf, Scratch, Stack};
+use crate::vector::EntryId;
 use crate::{
     Allowance, Batch, BlobId, Closure, Config, Digest, Disk, Halt, MAX_BLOB_BYTES, Prover, Record,
-    RecordId, Root, StartId, better,
+    RecordId, Root, better,
 };
 
 /// The most blobs that one root names.
@@ -46,6 +48,8 @@ pub struct Origin {
     pub id: DiffId,
     /// Its coupling.
     pub coupling: Option<Arc<Coupling>>,
+    /// Its bound on depth. Extractors keep to it and owners check it, so it means nothing to a replica.
+    pub depth: Option<regraft_diff::DepthBound>,
 }
 
 /// How far the history had grown at some moment.
@@ -60,16 +64,12 @@ pub(crate) struct Mark {
     pub rewrites: u32,
     pub digest: Digest,
     pub merged: u64,
-    /// The best selection, or with a closure the [ceiling](crate::Closure).
+    /// The best selection.
     pub best: Option<Rank>,
-    /// What the closures say together.
-    pub closure: Option<Closure>,
-    /// The worst best that a confirmed closure names, if there is such a closure.
-    pub confirmed: Option<Option<Rank>>,
-    /// The best selection, whenever it came.
-    pub best_held: Option<Rank>,
-    /// The start whose [`Deferral`] lets the ceiling rise.
-    pub deferred_by: Option<StartId>,
+    /// Whether there is a [`Closure`].
+    pub is_closed: bool,
+    /// Whether one is confirmed, and so has fixed the best.
+    pub is_final: bool,
     /// Whether there is a closure or a [`Halt`].
     pub is_halted: bool,
 }
@@ -132,6 +132,8 @@ pub(crate) struct History {
     config: Config,
     scratch: Scratch,
     pub blobs: Stack,
+    /// In a group of files: for each blob, the entry of the log that has its bytes.
+    blob_entries: Vec<EntryId>,
     pub notes: Stack,
     /// They are kept apart from the notes, which mean nothing to the store.
     closures: Vec<Closure>,
@@ -160,6 +162,7 @@ impl History {
         let stack = || Stack::new(&scratch, config.limits.cache_bytes / 16);
         Self {
             blobs: stack(),
+            blob_entries: Vec::new(),
             notes: stack(),
             closures: Vec::new(),
             has_halt: false,
@@ -219,14 +222,18 @@ impl History {
     /// start, is not checked again. A refused record changes nothing.
     pub fn add(&mut self, record: &Record, passed: bool) -> Result<Outcome, Fault> {
         let outcome = match record {
+            Record::Blob(bytes) if self.holds_files() => self.add_file_blob(bytes)?,
+            Record::Root(_) if self.holds_files() => {
+                return Err(Fault::invalid("a group of files has no root"));
+            }
             Record::Blob(bytes) => match add_bytes(&mut self.blobs, bytes)? {
                 Some(id) => Outcome::New(Some(RecordId::Blob(id))),
                 None => Outcome::Duplicate,
             },
             Record::Note(bytes) if Halt::is_note(bytes) => self.add_halt()?,
-            Record::Note(bytes) => match (Closure::from_note(bytes), Deferral::from_note(bytes)) {
-                (Some(closure), _) => self.add_closure(closure)?,
-                (_, Some(deferral)) => self.add_deferral(deferral),
+            Record::Note(bytes) if bytes.starts_with(&DEFERRAL_TAG) => Outcome::New(None),
+            Record::Note(bytes) => match Closure::from_note(bytes) {
+                Some(closure) => self.add_closure(closure)?,
                 _ => add_bytes(&mut self.notes, bytes)?
                     .map_or(Outcome::Duplicate, |_| Outcome::New(None)),
             },
@@ -313,8 +320,8 @@ impl History {
                 "the circuit has a gate that the library lacks",
             ));
         }
-        let coupling =
-            Root::decode_coupling(&self.join(&root.coupling)?).map_err(Fault::invalid)?;
+        let (coupling, depth) =
+            Root::decode_bounds(&self.join(&root.coupling)?).map_err(Fault::invalid)?;
         let coupling = coupling.map(Arc::new);
         let cache_bytes = self.config.limits.cache_bytes;
         let diffs = self.diffs.take().expect("only one root is taken");
@@ -330,6 +337,7 @@ impl History {
                 circuit,
                 id: ledger.root_id(),
                 coupling,
+                depth,
             },
             ledger,
         }));
@@ -475,52 +483,24 @@ impl History {
             }
         }
         self.closures.push(closure);
-        if closure.is_confirmed
-            && (self.mark.confirmed).is_none_or(|it| better(it, closure.best) == it)
-        {
-            self.mark.confirmed = Some(closure.best);
+        let mark = &mut self.mark;
+        (mark.is_closed, mark.is_halted) = (true, true);
+        if closure.is_confirmed {
+            mark.best = better(mark.best.filter(|_| mark.is_final), closure.best);
+            mark.is_final = true;
         }
-        let all = (self.mark.closure).map_or(closure, |earlier| earlier.join(closure));
-        (self.mark.closure, self.mark.is_halted) = (Some(all), true);
-        self.mark.best = better(self.mark.best.filter(|_| !all.is_confirmed), all.best);
-        self.mark.deferred_by.take_if(|_| all.is_confirmed);
         Ok(Outcome::New(None))
     }
 
-    /// Raises the ceiling to `floor`, unless the best was found final. Tells whether `floor` is held.
-    pub fn raise_ceiling(&mut self, floor: Option<Rank>) -> Result<bool, CheckError> {
-        let Some((rooted, rank)) = self.rooted.as_deref().zip(floor) else {
-            return Ok(floor.is_none());
-        };
-        let is_held = rooted.selections.rank_of(rank.id)? == floor;
-        if is_held && self.mark.confirmed.is_none() {
-            self.mark.best = better(self.mark.best, floor);
-        }
-        Ok(is_held)
-    }
-
-    /// One that a lost disk wrote may come at any time, and must not free a ceiling that is fixed.
-    fn add_deferral(&mut self, Deferral { by, is_over }: Deferral) -> Outcome {
-        let is_own = by.seat == self.config.seat;
-        if is_own && is_over {
-            self.mark.deferred_by.take_if(|start| *start == by.start);
-        } else if is_own && self.mark.closure.is_none() {
-            self.mark.deferred_by = Some(by.start);
-        }
-        Outcome::New(None)
-    }
-
     fn add_selection(&mut self, selection: &Selection, passed: bool) -> Result<Outcome, Fault> {
-        let is_open = self.mark.closure.is_none() || self.mark.deferred_by.is_some();
         let Rooted {
             ledger, selections, ..
         } = self.rooted()?;
         let Some(rank) = selections.add(ledger, selection, passed)? else {
             return Ok(Outcome::Duplicate);
         };
-        if rank.cost <= selections.root_cost {
-            self.mark.best_held = better(self.mark.best_held, Some(rank));
-            self.mark.best = better(self.mark.best, is_open.then_some(rank));
+        if rank.cost <= selections.root_cost && !self.mark.is_final {
+            self.mark.best = better(self.mark.best, Some(rank));
         }
         let digest = &mut self.mark.digest;
         digest.selections += 1;

@@ -4,12 +4,13 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use super::Log;
 use crate::frame::invalid;
 use crate::message::Entry;
 use crate::vector::Vector;
-use crate::{ClusterTag, Disk, Generations, GroupId, Request, Response};
+use crate::{BlobId, ClusterTag, Disk, Generations, GroupId, Libraries, Request, Response};
 
 /// A page of a [`FormerLog`], for [`Request::Adopt`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -17,12 +18,15 @@ pub struct Adoption {
     pub(crate) entries: Vec<Arc<Entry>>,
     /// All the entries of the log.
     pub(crate) whole: Vector,
+    /// The blobs of the root's library that the replica has said it lacks.
+    pub(crate) library: Vec<ByteBuf>,
 }
 
 impl Adoption {
     /// About how many bytes it takes.
     pub fn weight(&self) -> usize {
-        self.entries.iter().map(|entry| entry.weight()).sum()
+        let entries = self.entries.iter().map(|entry| entry.weight());
+        entries.chain(self.library.iter().map(|it| it.len())).sum()
     }
 }
 
@@ -39,6 +43,9 @@ pub struct FormerLog {
     generations: Generations,
     /// What the last replica to answer holds.
     held_there: Option<Vector>,
+    /// What it lacks of the library.
+    lacking: Vec<BlobId>,
+    group: GroupId,
 }
 
 impl FormerLog {
@@ -61,11 +68,14 @@ impl FormerLog {
             whole,
             generations,
             held_there: None,
+            lacking: Vec::new(),
+            group,
         })
     }
 
     /// The next request, with entries of about `page_bytes` that the replica lacks. The first has none.
-    pub fn request(&mut self, page_bytes: usize) -> io::Result<Request> {
+    /// It brings what the replica lacks of the root's library, if the node's `libraries` have that.
+    pub fn request(&mut self, page_bytes: usize, libraries: &Libraries) -> io::Result<Request> {
         let held = self.held_there.as_ref().unwrap_or(&self.whole);
         let mut entries = self.log.entries_after(held.clone(), page_bytes)?;
         if entries.is_empty() && !held.holds_all(&self.whole) {
@@ -82,21 +92,37 @@ impl FormerLog {
                 }
             }
         }
+        self.log.rest();
+        let mut library = Vec::new();
+        for &id in &self.lacking {
+            let blob = libraries.depot().get(id, Some(self.group))?;
+            library.extend(blob.map(|blob| ByteBuf::from(blob.to_vec())));
+        }
         let whole = self.whole.clone();
-        Ok(Request::Adopt(Adoption { entries, whole }))
+        Ok(Request::Adopt(Adoption {
+            entries,
+            whole,
+            library,
+        }))
+    }
+
+    /// Whether a replica that has `held` these entries needs no more of it.
+    pub fn is_within(&self, held: &Vector) -> bool {
+        held.holds_all(&self.whole)
     }
 
     /// Tells whether three current holders have every entry on disk. Only then may the log be deleted.
     pub fn take(&mut self, response: Response) -> bool {
         let Response::Adopted {
             held,
+            lacking,
             is_saved,
             generations,
         } = response
         else {
             return false;
         };
-        self.held_there = Some(held);
+        (self.held_there, self.lacking) = (Some(held), lacking);
         is_saved && generations.covers(&self.generations)
     }
 }

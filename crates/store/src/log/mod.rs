@@ -46,7 +46,7 @@ pub(crate) enum Event {
     Entry(Arc<Entry>),
     /// The entry `id` belongs here. Its frame is at `offset`, where it was stranded.
     Again { id: EntryId, offset: u64 },
-    /// News of this disk's ceiling. Since format 4.
+    /// Only read. Since format 4.
     Ceiling(CeilingRepair),
     /// Seats have moved. Since format 4; before the first, all are in generation 0.
     Generations(Generations),
@@ -137,8 +137,6 @@ pub(crate) struct Log {
     /// The offset and the header of the last event that this start has added, and of the last that it has synced.
     last_added: Option<(u64, [u8; frame::HEADER_BYTES])>,
     last_synced: Option<(u64, [u8; frame::HEADER_BYTES])>,
-    /// What the last [`Event::Ceiling`] says.
-    ceiling: CeilingRepair,
     generations: Generations,
     /// Whether there is an event that the format in the title may not have.
     may_outgrow_title: bool,
@@ -217,7 +215,6 @@ impl Log {
             large_frames: Vec::new(),
             last_added: None,
             last_synced: None,
-            ceiling: CeilingRepair::default(),
             generations: Generations::default(),
             may_outgrow_title: false,
             harm: Harm::default(),
@@ -418,10 +415,6 @@ impl Log {
         self.generations
     }
 
-    pub fn ceiling(&self) -> CeilingRepair {
-        self.ceiling
-    }
-
     pub fn end(&self) -> Position {
         self.end
     }
@@ -553,7 +546,7 @@ impl Log {
             .into_iter()
             .for_each(|head| self.held.raise(head));
         match event {
-            Event::Ceiling(repair) => self.ceiling = *repair,
+            Event::Ceiling(_) => {}
             Event::Generations(generations) => self.generations.join(generations),
             _ => return,
         }

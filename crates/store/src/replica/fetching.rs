@@ -143,6 +143,11 @@ impl Replica {
         synced.filter(|(_, synced)| !self.roster.held().holds_all(synced))
     }
 
+    /// Whether a peer is known to have something that it lacks.
+    pub fn is_outrun(&self) -> bool {
+        self.peers_ahead().next().is_some()
+    }
+
     /// Whether saved entries are missing here, and every peer has shown that it has nothing to add.
     pub(super) fn has_lost_saved(&self) -> bool {
         self.roster.status().is_short
@@ -153,11 +158,11 @@ impl Replica {
             && self.peers_ahead().next().is_none()
     }
 
-    /// Whether it has the input and all else that its peers have shown, but is not ready. A closure
-    /// may wait for more peers too.
+    /// Whether it has the input and all else that its peers have shown, but is not ready.
     pub(super) fn awaits_peers(&self) -> bool {
-        let has_all = self.ceilings.are_awaited || self.peers_ahead().next().is_none();
-        !self.ready && self.history.mark.input_cost.is_some() && has_all
+        let has_all = self.peers_ahead().next().is_none();
+        let has_input = self.history.mark.input_cost.is_some() || self.history.holds_files();
+        !self.ready && has_input && has_all
     }
 
     fn wanted(&self) -> Option<Vector> {
@@ -203,8 +208,7 @@ impl Replica {
             patience_ms: self.limits.max_retry_ms.min(2 * lack.patience_ms),
             page_due_ms: lack.page_due_ms,
         });
-        let is_blocked =
-            self.library.is_wanting() || self.counts.is_held_back || self.ceilings.are_awaited;
+        let is_blocked = self.library.is_wanting() || self.counts.is_held_back;
         if self.now_ms < lack.page_due_ms || is_blocked {
             return;
         }

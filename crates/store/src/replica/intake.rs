@@ -132,7 +132,6 @@ impl Replica {
 
     /// Checks one record of a batch, or parks it until what it lacks arrives.
     fn take(&mut self, party: Party, record: Record) -> Result<(), Stop> {
-        self.defer_closure(std::slice::from_ref(&record))?;
         let Some(admission) = self.intake.admissions.get_mut(&party) else {
             return Ok(());
         };
@@ -237,10 +236,15 @@ impl Replica {
         if self.log.is_some() {
             self.intake.writer.push(record);
         }
-        // The log must have a closure before the selections that come after it.
-        if matches!(record, Record::Note(_)) && self.history.mark.closure.is_some() {
-            self.seal();
+        if let Record::Blob(_) = record {
+            self.history.blobs_are_in(self.next_entry());
         }
+    }
+
+    fn next_entry(&self) -> EntryId {
+        let stream = self.roster.me();
+        let number = self.roster.held().count(stream) + 1;
+        EntryId { stream, number }
     }
 
     /// Ends the next entry, if it has a record: logs it, and sends it to every peer. It may leave
@@ -252,10 +256,7 @@ impl Replica {
         let (stream, held) = (self.roster.me(), self.roster.held());
         let is_news = |head: &EntryId| head.stream != stream && !self.intake.last_held.holds(*head);
         let entry = Arc::new(Entry {
-            id: EntryId {
-                stream,
-                number: held.count(stream) + 1,
-            },
+            id: self.next_entry(),
             after: held.heads().filter(is_news).collect(),
             proposed: std::mem::take(&mut self.intake.proposed),
             batch: ByteBuf::from(std::mem::take(&mut self.intake.writer).bytes),

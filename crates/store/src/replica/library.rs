@@ -25,8 +25,8 @@ pub(super) struct Want {
 }
 
 impl Want {
-    pub fn blobs(&self) -> usize {
-        self.blobs.len()
+    pub fn blobs(&self) -> &[BlobId] {
+        &self.blobs
     }
 
     pub fn is_wanting(&self) -> bool {

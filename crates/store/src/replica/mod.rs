@@ -6,10 +6,9 @@
 //! also how a peer learns what to fetch. A replica shows the longest prefix of its own log that a
 //! majority has acknowledged.
 
-mod ceilings;
-mod closing;
-mod copying;
 mod fetching;
+mod files;
+mod halting;
 mod intake;
 mod library;
 mod peers;
@@ -26,7 +25,6 @@ use std::sync::Arc;
 use regraft_check::{CheckError, PREFETCH_DIFFS};
 use serde::{Deserialize, Serialize};
 
-pub use self::copying::Extent;
 use crate::disk::is_full;
 use crate::frame::invalid;
 use crate::history::{Fault, History, Mark, Outcome};
@@ -130,8 +128,8 @@ pub struct Stats {
     pub selections: u64,
     /// Saved notes.
     pub notes: u64,
-    /// Whether the replica knows of a [`Closure`](crate::Closure).
-    pub is_closing: bool,
+    /// Whether the replica holds a [`Closure`](crate::Closure).
+    pub is_closed: bool,
     /// Whether it knows of that or a [`Halt`].
     pub is_halting: bool,
     /// Batches found invalid since this start.
@@ -180,8 +178,7 @@ pub struct Replica {
     salvage: salvage::Salvage,
     saving: saving::Saving,
     peers: peers::Peers,
-    closing: closing::Closing,
-    ceilings: ceilings::Ceilings,
+    halted_peers: halting::HaltedPeers,
     fetching: fetching::Fetching,
     library: library::Want,
     /// Whether the log has been read into the history, which takes the library.
@@ -219,7 +216,8 @@ impl Replica {
         let log = Log::open(disk.open("log")?, config.group, config.cluster)?;
         let history = History::new(config.clone(), disk);
         let logged = log.generations();
-        config.is_disk_new |= logged.of(config.seat) < config.generations.of(config.seat);
+        config.is_disk_new |=
+            !config.is_counted && logged.of(config.seat) < config.generations.of(config.seat);
         let mut replica = Self::new(config, history, Some(log));
         replica.roster.learn(&logged);
         replica.keep_seat()?;
@@ -242,6 +240,8 @@ impl Replica {
             cluster: ClusterTag::default(),
             secret: [0; 16],
             is_disk_new: true,
+            is_counted: false,
+            holds_files: false,
             start: StartId(0),
             libraries,
             limits,
@@ -276,8 +276,7 @@ impl Replica {
             limits: config.limits,
             history,
             log,
-            closing: closing::Closing::default(),
-            ceilings: ceilings::Ceilings::default(),
+            halted_peers: halting::HaltedPeers::default(),
             merging: None,
             saved: Mark::default(),
             ready: false,
@@ -451,7 +450,7 @@ impl Replica {
             rewrites: self.saved.rewrites.into(),
             selections: self.saved.digest.selections,
             notes: self.saved.notes.into(),
-            is_closing: self.is_closing(),
+            is_closed: self.history.mark.is_closed,
             is_halting: self.is_halting(),
             waiting_bytes: (self.intake.room.weight() + self.peers.room.weight()) as u64,
             unsaved_bytes: self.unsaved_bytes(),
@@ -461,7 +460,7 @@ impl Replica {
             corrected_bits: harm.corrected_bits,
             awaits_peers: self.awaits_peers(),
             has_lost_saved: self.has_lost_saved(),
-            lacking_blobs: self.library.blobs() as u64,
+            lacking_blobs: self.library.blobs().len() as u64,
             faulty_peers: self.peers.faulty() as u64,
             generations: self.roster.generations(),
             ..self.counts
@@ -485,7 +484,6 @@ impl Replica {
         {
             self.roster.found();
             self.note_founders(starts);
-            self.recall_closure();
             (self.ready, self.fresh) = (true, true);
             self.announce();
         }
@@ -525,7 +523,8 @@ impl Replica {
         }
     }
 
-    fn log_size(&self) -> u64 {
+    /// The bytes of its log.
+    pub fn log_size(&self) -> u64 {
         self.log.as_ref().map_or(0, |log| log.end().offset)
     }
 

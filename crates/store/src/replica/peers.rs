@@ -12,7 +12,7 @@ use crate::memory::{INPUT_BYTES_A_GATE, STEP_BYTES};
 use crate::message::{Body, Entry, Status};
 use crate::room::{Party, Room};
 use crate::vector::{EntryId, Stream};
-use crate::{Closure, Limits, Message, Neighbours, Record, Refusal, Seat};
+use crate::{Limits, Message, Neighbours, Record, Refusal, Seat};
 
 /// The least time for which a replica is held back, once it has been refused memory.
 const HOLD_MS: u64 = 1_000;
@@ -122,9 +122,7 @@ impl Replica {
                         abridgement,
                         neighbours: self.roster.own_neighbours(),
                         answer_wanted,
-                        is_closed: self.history.mark.closure.is_some(),
                         is_halted: self.history.mark.is_halted,
-                        unnamed: self.unnamed_ceiling(),
                     },
                 );
             }
@@ -146,9 +144,7 @@ impl Replica {
                 abridgement,
                 neighbours,
                 answer_wanted,
-                is_closed,
                 is_halted,
-                unnamed,
             } => {
                 if checksum != status.generations.checksum() {
                     return Ok(());
@@ -162,13 +158,11 @@ impl Replica {
                     self.nudge(from.seat);
                     return Ok(());
                 }
-                self.closing.hear(from, is_halted, is_closed);
+                self.halted_peers.hear(from, is_halted);
                 if answer_wanted {
                     self.peers.list[from.seat.index()].owed.get_or_insert(false);
                 }
                 self.hear_status(from, &status, neighbours)?;
-                self.hear_ceiling(from, unnamed);
-                self.recall_closure();
             }
             Body::Entry(entry) => self.accept(Some(from.seat), entry)?,
             Body::Fetch { number, held } => self.answer_fetch(from.seat, number, held)?,
@@ -202,7 +196,6 @@ impl Replica {
         {
             self.may_stop_waiting = false;
             self.roster.stop_waiting();
-            self.recall_closure();
             self.announce();
         }
     }
@@ -216,7 +209,6 @@ impl Replica {
         let (before, machines) = (self.standing(), self.roster.machines());
         let latest = |at: &Self| at.roster.heard(from.seat).map(|heard| heard.from);
         let earlier = latest(self);
-        self.doubt_ceiling_if_old(&status.synced);
         for start in self.roster.hear(from, status) {
             self.append(&Event::Start(start));
         }
@@ -248,9 +240,6 @@ impl Replica {
                 self.park(need, sender, entry);
                 continue;
             }
-            if sender.is_some() && self.puts_off_closure(&entry) {
-                continue;
-            }
             if sender.is_some() && self.lacks_memory_for(&entry) {
                 (self.counts.is_held_back, self.awaited_room) = (true, (STEP_BYTES, 0));
                 continue;
@@ -275,6 +264,7 @@ impl Replica {
             }
             self.counts.proposed += u64::from(entry.proposed);
             self.roster.hold(entry.id);
+            self.history.blobs_are_in(entry.id);
             ready.extend(std::iter::from_fn(|| {
                 Some(self.peers.room.wake(entry.id)?.1)
             }));
@@ -320,10 +310,8 @@ impl Replica {
             self.want_library(lacking, false);
             return Ok(false);
         }
-        self.defer_closure(&batch.records)?;
-        // The index names rewrites by number, so a start must meet them in the same order. And the
-        // log must have the ceiling before a closure.
-        if self.intake.has_rewrites || batch.records.iter().any(Closure::is_record) {
+        // The index names rewrites by number, so a start must meet them in the same order.
+        if self.intake.has_rewrites {
             self.seal();
         }
         let (awaited, arrived) = (self.awaits_records(), &mut self.intake.arrived);
@@ -372,7 +360,7 @@ impl Replica {
         let peer = &self.peers.list[seat.index()];
         // A peer that comes back asks for itself, so many old groups need not keep calling a dead one.
         let is_given_up =
-            self.is_asleep() && self.ready && peer.patience_ms == self.limits.max_retry_ms;
+            self.is_on_disk_alone() && self.ready && peer.patience_ms == self.limits.max_retry_ms;
         peer.told_ms
             + if is_given_up || self.roster.is_level_with(seat) {
                 self.limits.heartbeat_ms

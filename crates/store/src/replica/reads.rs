@@ -2,14 +2,16 @@
 
 use regraft_check::{CheckError, DiffIx, Sketch};
 use regraft_circuit::Cost;
-use regraft_diff::{DiffId, Placed, Rank, Snapshot};
+use regraft_diff::{DiffId, Placed, Rank};
 use serde_bytes::ByteBuf;
 
 use super::saving::Promise;
 use super::{Replica, Stop};
 use crate::history::{Ledger, MergeScan, Origin, Rooted};
 use crate::planted::Bug;
-use crate::{BlobId, Cursor, Listed, Page, Record, Refusal, Request, Response, Token};
+use crate::{
+    BestAnswer, BlobId, Cursor, Listed, Page, Record, Refusal, Request, Response, StartId, Token,
+};
 
 /// The most requests that wait for one scan.
 const MAX_MERGE_READERS: usize = 64;
@@ -52,13 +54,6 @@ impl Replica {
     /// The saved notes from number `from` on.
     pub fn notes(&self, from: u32) -> Result<Vec<Vec<u8>>, Stop> {
         (from..self.saved.notes)
-            .map(|number| self.note(number))
-            .collect()
-    }
-
-    /// The notes that it holds, and does not know to be saved.
-    pub fn unsaved_notes(&self) -> Result<Vec<Vec<u8>>, Stop> {
-        (self.saved.notes..self.history.mark.notes)
             .map(|number| self.note(number))
             .collect()
     }
@@ -107,36 +102,6 @@ impl Replica {
         Ok(picked)
     }
 
-    /// The graph of `pick`, if that is held, and the first diffs, at most `limit`, that
-    /// [`Replica::best`] has and it lacks, parents first.
-    pub fn beyond(
-        &mut self,
-        pick: Option<Rank>,
-        limit: usize,
-    ) -> Result<Option<(Snapshot, Vec<Placed>)>, Stop> {
-        let best = self.best();
-        let Some(Rooted {
-            ledger, selections, ..
-        }) = self.rooted_mut()
-        else {
-            return Ok(None);
-        };
-        if selections.find(pick.map(|rank| rank.id))?.is_none() {
-            return Ok(None);
-        }
-        let mut diffs = Vec::from_iter(selections.chosen(ledger, best)?.diffs());
-        let picked = selections.chosen(ledger, pick)?;
-        diffs.retain(|&diff| !picked.contains(diff));
-        let diffs = diffs
-            .into_iter()
-            .take(limit)
-            .map(|diff| ledger.placed(diff));
-        Ok(Some((
-            picked.snapshot(ledger)?,
-            diffs.collect::<Result<_, _>>()?,
-        )))
-    }
-
     fn rooted(&self) -> Option<&Rooted> {
         self.history
             .rooted
@@ -157,8 +122,13 @@ impl Replica {
 
     pub(super) fn read(&mut self, token: Token, request: Request) -> Result<(), Stop> {
         let (held, saved) = (self.history.mark, self.saved);
-        let is_best_saved = (held.best, held.closure) == (self.closing.ceiling, saved.closure);
+        let is_best_saved = held.best == saved.best;
+        let holds_files = self.history.holds_files();
         let response = match request {
+            Request::Blob(id) if holds_files => self.file_blob(id)?.map(Response::Blob),
+            Request::SavedNotes(cursor) if holds_files => {
+                Some(self.page_of_notes(cursor, held.notes)?)
+            }
             _ if !self.ready => None,
             Request::Best if !self.fresh => Some(self.best_answer(false)),
             Request::Digest if !self.fresh => Some(Response::StaleDigest(saved.digest)),
@@ -191,6 +161,14 @@ impl Replica {
         Ok(())
     }
 
+    pub(super) fn best_answer(&self, settled: bool) -> Response {
+        Response::Best(BestAnswer {
+            best: self.saved.best,
+            settled,
+            generations: self.roster.generations(),
+        })
+    }
+
     fn read_when_saved(&mut self, token: Token, promise: Promise) -> Result<(), Stop> {
         if self.saving.waiting() < 2 * self.limits.waiting_requests {
             self.promise(token, promise);
@@ -218,12 +196,16 @@ impl Replica {
     }
 
     pub(super) fn notes_page(&self, cursor: Option<Cursor>) -> Result<Response, Stop> {
+        self.page_of_notes(cursor, self.saved.notes)
+    }
+
+    /// One page of the first `count` notes.
+    fn page_of_notes(&self, cursor: Option<Cursor>, count: u32) -> Result<Response, Stop> {
         let note = |number| {
             self.note(number)
                 .map(|note| (note.len(), ByteBuf::from(note)))
         };
-        self.page(cursor, self.saved.notes, note)
-            .map(Response::Notes)
+        self.page(cursor, count, note).map(Response::Notes)
     }
 
     fn contents(&self, cursor: Option<Cursor>) -> Result<Page<Listed>, Stop> {
@@ -252,7 +234,8 @@ impl Replica {
         count: u32,
         item: impl Fn(u32) -> Result<(usize, T), Stop>,
     ) -> Result<Page<T>, Stop> {
-        let start = self.numbering();
+        // Waking may change the order, so it voids cursors as a start does.
+        let start = StartId(self.roster.me().start.0.wrapping_add(self.wakes));
         let mut position = cursor
             .filter(|at| at.start == start)
             .map_or(0, |at| at.position);

@@ -5,12 +5,6 @@ use crate::Batch;
 use crate::log::{Event, Log};
 
 impl Replica {
-    /// Notes that the seat may have held entries which this disk has had no chance to copy. Three such
-    /// replicas keep their group stale.
-    pub fn doubt_disk(&mut self) {
-        self.roster.doubt_disk();
-    }
-
     /// Reads the log into the history and begins this start, unless the library must be fetched
     /// first. An entry that cannot be replayed for another reason counts as damage.
     pub(super) fn load(&mut self) -> Result<(), Stop> {

@@ -10,19 +10,39 @@
 //!
 //! Until it is counted, a moved seat is one of the two disks that a group may lose. So move a seat
 //! only while three others are caught up. With three new disks at once, none of them catches up.
+//!
+//! A group that has lost its majority goes on as its own *successor*, under the same ID. Control raises
+//! every generation at once and names the survivors, and each holder copies from those alone:
+//!
+//! ```text
+//! seat        0    1    2    3    4
+//! before      a0   b0   c0   d0   e0     c, d and e are gone
+//! successor   a1   b1   x1   y1   z1     Replica::succeed(&[0, 1]) on all five
+//! later       c, d or e returns, and merges its log as any former holder does
+//! ```
 
 use super::{Replica, Stop};
 use crate::log::Event;
-use crate::{Adoption, Generations, Machines, Refusal, Response, Token};
+use crate::{Adoption, Generations, Machines, Refusal, Response, Seat, Token};
 
 impl Replica {
-    /// Says who holds the seats, by a read of control that **began after this start**. The replica
-    /// stops if its own seat has moved.
+    /// Says who holds the seats, by any word of control. The replica stops if its own seat has moved.
     pub fn reseat(&mut self, generations: Generations, machines: Machines) {
         self.relocate(machines);
-        self.roster.confirm_seats(&generations);
-        self.recall_closure();
+        self.roster.learn(&generations);
         self.attempt(|replica| replica.keep_seat());
+    }
+
+    /// Says that it has been told all that a read of control gave which **began after this start**.
+    pub fn confirm_seats(&mut self) {
+        self.roster.confirm_seats(&self.roster.generations());
+        self.announce();
+    }
+
+    /// Lets the replica catch up from the `survivors` alone. Call it before the first sync, and only if
+    /// **no earlier start has had this seat in this generation**.
+    pub fn succeed(&mut self, survivors: &[Seat]) {
+        self.roster.succeed(survivors);
     }
 
     pub(super) fn keep_seat(&self) -> Result<(), Stop> {
@@ -54,6 +74,7 @@ impl Replica {
 
     /// Checks and logs a former holder's entries as it would a peer's, even while it catches up.
     pub(super) fn adopt(&mut self, token: Token, adoption: Adoption) -> Result<(), Stop> {
+        self.take_library(&adoption.library)?;
         if self.library.is_blocking() {
             self.refuse(token, Refusal::Unknown);
         } else if self.counts.is_held_back || self.history.memory().is_used_up() {
@@ -64,6 +85,7 @@ impl Replica {
             }
             let response = Response::Adopted {
                 held: self.roster.held().clone(),
+                lacking: self.library.blobs().to_vec(),
                 is_saved: self.roster.saved_by(&adoption.whole).is_some(),
                 generations: self.roster.generations(),
             };

@@ -7,7 +7,7 @@ use crate::history::Mark;
 use crate::log::Log;
 use crate::planted::Bug;
 use crate::vector::Vector;
-use crate::{Cursor, Receipt, Refusal, Response, Seat, Token};
+use crate::{Cursor, Generations, Receipt, Refusal, Response, Seat, Token};
 
 /// The most commits that are told apart while none can be saved. Later ones join the last.
 const MAX_COMMITS: usize = 4096;
@@ -47,6 +47,8 @@ pub(super) struct Saving {
     saved_log_size: u64,
     /// Who acknowledged the last saved commit.
     holders: Vec<Seat>,
+    /// Under which generations.
+    generations: Generations,
     /// Whether the replica had caught up at the last commit, if there has been one.
     last_caught_up: Option<bool>,
 }
@@ -104,14 +106,10 @@ impl Replica {
         if self.salvage.is_due() {
             self.salvage()?;
         }
-        self.keep_shown()?;
         self.sync_log()?;
         if self.roster.status().caught_up && self.has_stranded() {
             self.give_up_stranded()?;
             self.salvage()?;
-            self.sync_log()?;
-        }
-        if self.end_deferral()? {
             self.sync_log()?;
         }
         Ok(())
@@ -141,7 +139,6 @@ impl Replica {
         if self.log_generations() {
             self.log.iter_mut().try_for_each(Log::sync)?;
         }
-        self.repair_ceiling()?;
         let (acknowledges, caught_up) = self.standing();
         let lacks_root = self.has_lost_root && self.history.mark.input_cost.is_none();
         let caught_up =
@@ -175,12 +172,13 @@ impl Replica {
             let mark = commit.mark;
             self.saving.saved_log_size = commit.log_size;
             self.saving.holders = holders;
+            self.saving.generations = self.roster.generations();
             self.fresh = commit.caught_up;
             self.saving.entries.clone_from(&commit.entries);
             self.saving.entries_log_size = commit.log_size;
             self.saving.commits.pop_front();
             self.ready = true;
-            self.show(mark);
+            self.saved = mark;
         }
         // Nothing at all is saved until there have been holders.
         let saved = (!self.saving.holders.is_empty()).then_some(self.saved.records);
@@ -198,6 +196,7 @@ impl Replica {
                 }
                 Promise::Save(receipt) => Response::Saved(Receipt {
                     holders: self.saving.holders.clone(),
+                    generations: self.saving.generations,
                     ..receipt
                 }),
                 Promise::Best => self.best_answer(true),

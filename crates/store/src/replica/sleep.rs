@@ -39,10 +39,10 @@ pub(super) fn replay(
                 .retain(|record| !matches!(record, Record::Diff(_)));
         }
         apply(history, &batch, passed, |_, _| ())?;
+        history.blobs_are_in(entry.id);
         history.reached(end);
         proposed += u64::from(entry.proposed);
     }
-    history.raise_ceiling(log.ceiling().floor)?;
     Ok((proposed, resumed))
 }
 
@@ -72,11 +72,18 @@ impl Replica {
         self.history.is_asleep()
     }
 
+    /// Whether it sleeps, or holds files and so has nothing to give back.
+    pub(super) fn is_on_disk_alone(&self) -> bool {
+        self.is_asleep() || self.history.holds_files()
+    }
+
     /// Whether it sleeps and all its peers hold what it does, so that it needs no tick until its
     /// next input.
     pub fn is_dormant(&self) -> bool {
         let is_level = |seat| self.roster.is_level_with(seat);
-        self.is_asleep()
+        self.is_on_disk_alone()
+            && !self.intake.is_open()
+            && self.saving.waiting() == 0
             && self.ready
             && self.unsaved_bytes() == 0
             && self.roster.peers().all(is_level)

@@ -1,21 +1,18 @@
 //! No region loses all of its workers unnoticed.
 
-use regraft_node::{Cluster, Host, parse_hosts};
+use regraft_node::Host;
 
 use super::*;
 use crate::fixture::Fixture;
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[tokio::test]
 async fn the_threads_of_a_node_begin_far_apart() {
-    let (dir, threads) = (tempfile::tempdir().unwrap(), 16);
-    let address = regraft_node::testing::reserved_address();
-    let hosts = parse_hosts(&format!("{address} name=a")).unwrap();
-    let cluster = Cluster::init(dir.path(), hosts).unwrap();
-    let host = Host::start(&cluster, &"a".parse().unwrap(), &dir.path().join("data")).unwrap();
-    let pool = Fixture::new(&host, threads).pool;
+    let threads = 16;
+    let pool = Fixture::new(&Host::in_process(), threads).pool;
+    pool.news
+        .send_modify(|news| Arc::make_mut(&mut news.postings).place = (2, 7));
     let stretches = (0..threads).map(|_| (pool.even_lot().unwrap() * threads as f64) as usize);
     assert_eq!(Vec::from_iter(stretches), Vec::from_iter(0..threads));
-    host.shut_down();
 }
 
 #[tokio::test]

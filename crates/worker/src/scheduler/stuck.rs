@@ -2,10 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use regraft_job::announcement::{Announcement, Entry, Part};
-use regraft_job::clock::JobClock;
 use regraft_job::protocol::LeaseTerms;
-use regraft_node::{BoxFuture, Bytes, GroupHandle, GroupSpec, Host, NodeName, Reading, Service};
+use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service};
 use regraft_rules::Library;
 use regraft_search::Memory;
 use regraft_steward::Stewards;
@@ -13,6 +11,8 @@ use regraft_store::{GroupId, Wire};
 use tokio::sync::watch;
 
 use super::*;
+use crate::fixture::opening;
+use crate::job::OpenJob;
 
 const SMALL: GroupId = GroupId([1; 16]);
 
@@ -24,6 +24,18 @@ fn offer(grant: Grant) -> Bytes {
         quote: Quote::default(),
     };
     Answer::Offer(offer.into()).to_bytes().into()
+}
+
+fn asker(is_downloading: fn(&Client) -> bool) -> Asker {
+    Asker {
+        worker: 0,
+        only: None,
+        priority: None,
+        core_share: None,
+        has_peers: true,
+        is_downloading,
+        asks: Arc::default(),
+    }
 }
 
 /// Grants a first pass of the small circuit at once, and of any other once the flag is set.
@@ -58,24 +70,16 @@ impl Service for Stuck {
 
 /// The pool of a job with a small circuit, and three that are a billion times as likely to be drawn.
 async fn pool(host: &Host) -> Arc<WorkerPool> {
-    let entry = |id| Entry {
-        spec: GroupSpec {
-            id: GroupId([id; 16]),
-            replicas: vec![NodeName::local()],
-        },
-        ..Entry::unsaved(format!("{id}"), Cost::new(0, i64::from(id > 1) << 30))
-    };
-    let open = Announcement::Open(Part {
-        until_ms: 3_600_000,
-        job_gates: u64::MAX,
-        job_circuits: 4,
-        circuits: [1, 2, 3, 4].map(entry).into(),
-        ..Part::default()
-    });
     let client = host.client();
+    let job = Arc::new(OpenJob::new(&client, &opening("a", 1)));
+    let circuit = |id: u8| {
+        let mut opening = opening(&id.to_string(), id);
+        opening.region.cost = Cost::new(0, i64::from(id > 1) << 30);
+        (opening.job_gates, opening.job_circuits) = (u64::MAX, 4);
+        Arc::new(CircuitHandle::new(&client, job.clone(), &opening))
+    };
     let pool = WorkerPool::new(host, Stewards::new(host.client(), 0).unwrap().into(), 1);
-    (client.announce("night", open.to_bytes().into()).await).unwrap();
-    assert!(pool.wait_for_work().await);
+    pool.set_circuits(Some([1, 2, 3, 4].map(circuit).into()));
     let setting = Setting {
         checker: regraft_check::Checker::new(Library::builtin()).into(),
         memory: Memory::new(Library::builtin()).into(),
@@ -95,18 +99,14 @@ async fn stuck_stewards_keep_no_worker_idle_for_ten_seconds_and_their_late_first
     let (pool, asks) = (pool(&host).await, Arc::default());
     let next = async || {
         let asker = Asker {
-            worker: 0,
-            only: None,
-            core_share: None,
-            has_peers: true,
-            is_downloading: |_| false,
             asks: Arc::clone(&asks),
+            ..asker(|_| false)
         };
         let leased = pool.next_lease(asker, Standpoint::Idle);
         let leased = timeout(Duration::from_secs(10), leased).await;
         leased.expect("the worker idles").unwrap().circuit.clone()
     };
-    assert_eq!(next().await.entry.spec.id, SMALL);
+    assert_eq!(next().await.group, SMALL);
 
     flag.send_replace(true);
     while pool.circuits().iter().any(|it| it.has_arrivals()) {
@@ -114,7 +114,7 @@ async fn stuck_stewards_keep_no_worker_idle_for_ten_seconds_and_their_late_first
     }
     let mut late = Vec::new();
     for _ in 0..3 {
-        late.push(next().await.entry.name.clone());
+        late.push(next().await.name.clone());
     }
     late.sort();
     assert_eq!(late, ["2", "3", "4"]);
@@ -127,14 +127,7 @@ async fn asked_while_downloading(seconds: u64) -> Option<usize> {
     host.set_service(Arc::new(Stuck(is_free)));
     let pool = pool(&host).await;
     tokio::time::pause();
-    let asker = Asker {
-        worker: 0,
-        only: None,
-        core_share: None,
-        has_peers: true,
-        is_downloading: |_| true,
-        asks: Arc::default(),
-    };
+    let asker = asker(|_| true);
     let leased = pool.next_lease(asker, Standpoint::Idle);
     timeout(Duration::from_secs(seconds), leased).await.err()?;
     let circuits = pool.circuits();
@@ -157,7 +150,7 @@ async fn a_first_pass_that_came_late_is_left_to_the_worker_that_has_it() {
     host.set_service(Arc::new(Stuck(is_free)));
     let pool = pool(&host).await;
     let circuit = pool.circuits().last().unwrap().clone();
-    assert!(circuit.entry.spec.id != SMALL && circuit.prospect(1, false).is_some());
+    assert!(circuit.group != SMALL && circuit.prospect(1, false).is_some());
     circuit.note_arrival();
     let answer = async {
         sleep(STEWARD_PATIENCE.0 + IDLE).await;
@@ -187,14 +180,7 @@ async fn a_worker_with_a_tile_asks_for_no_other_while_a_first_pass_is_arriving()
     let [own, arriving] = [0, 1].map(|at| pool.circuits()[at].clone());
     tokio::time::pause();
     arriving.is_slow.store(true, Relaxed);
-    let asker = Asker {
-        worker: 0,
-        only: None,
-        core_share: None,
-        has_peers: true,
-        is_downloading: |_| true,
-        asks: Arc::default(),
-    };
+    let asker = asker(|_| true);
     let (worker, lease) = ((0, Arc::default()), Default::default());
     let held = Held {
         holding: Holding::start(&pool.runtime, worker, own, lease, Vec::new()),
@@ -209,7 +195,7 @@ async fn a_worker_with_a_tile_asks_for_no_other_while_a_first_pass_is_arriving()
     assert!(late.is_ok_and(|it| it.is_some()));
 }
 
-/// Has no tile to lease.
+/// Has no tile to lease, as during a first pass.
 struct Full;
 
 impl Service for Full {
@@ -237,23 +223,14 @@ impl Service for Full {
 
 #[tokio::test]
 async fn a_worker_whose_job_has_ended_takes_a_standby_of_another() {
-    let (host, part) = (Host::in_process(), Part::default());
+    let host = Host::in_process();
     host.set_service(Arc::new(Full));
-    let pool = pool(&host).await;
-    let job = OpenJob::new("earlier".into(), &part, JobClock::start().into());
-    let entry = Entry::unsaved("a".into(), Cost::ZERO);
-    let ended = CircuitHandle::new(&pool.client, job.into(), (&part, entry), None);
+    let (pool, client, earlier) = (pool(&host).await, host.client(), opening("e", 9));
+    let job = Arc::new(OpenJob::new(&client, &earlier));
+    let ended = Arc::new(CircuitHandle::new(&client, job, &earlier));
     ended.end();
     tokio::time::pause();
-    let asker = Asker {
-        worker: 0,
-        only: None,
-        core_share: None,
-        has_peers: true,
-        is_downloading: |_| false,
-        asks: Arc::default(),
-    };
-    let leased = pool.next_lease(asker, Standpoint::Waiting(ended.into()));
+    let leased = pool.next_lease(asker(|_| false), Standpoint::Waiting(ended));
     let leased = timeout(Duration::from_secs(5), leased).await;
     let grant = leased.expect("the worker idles").unwrap().grant;
     assert!(matches!(grant, Grant::Standby { .. }));

@@ -3,10 +3,10 @@
 use std::sync::atomic::AtomicBool;
 
 use regraft_check::Checker;
-use regraft_circuit::read_qasm;
 use regraft_diff::{DiffId, Snapshot, Tile};
 use regraft_job::protocol::{Ask, Call};
 use regraft_node::Host;
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use regraft_search::Budget;
 
@@ -40,9 +40,7 @@ fn begin(fixture: &Fixture, gates: &str, crowd: u32) -> (Worker, TileRun) {
         },
         grant: Grant::New {
             lease: Default::default(),
-            tile: Tile {
-                gates: Snapshot::of_root(input.circuit, DiffId::default()),
-            },
+            tile: Tile::from(Snapshot::of_root(input.circuit, DiffId::default())),
             terms: LeaseTerms {
                 is_fresh: true,
                 is_whole: true,
@@ -71,7 +69,8 @@ async fn a_tile_is_not_called_exhausted_while_an_earlier_harvest_is_on_its_way()
         let (mut worker, mut run) = begin(&fixture, "cx q[0],q[1];", 1);
         while !run.search.is_exhausted() {
             let searcher = &mut worker.searcher.as_mut().unwrap().1;
-            run.search(searcher, Duration::from_secs(1), &AtomicBool::new(false));
+            let (time, stop) = (Duration::from_secs(1), AtomicBool::new(false));
+            run.search(searcher, time, &stop, &fixture.pool.searched);
         }
         if !is_clear {
             run.circuit.note_unsaved(worker.id);
@@ -118,7 +117,8 @@ async fn the_first_pass_of_a_small_circuit_can_be_published_before_any_other_sea
     let (mut worker, mut run) = begin(&fixture, "ccx q[0],q[1],q[2]; ccx q[3],q[1],q[2];", 1);
     let searcher = &mut worker.searcher.as_mut().unwrap().1;
     while !run.search.has_had_first_pass() {
-        run.search(searcher, Duration::from_secs(1), &AtomicBool::new(false));
+        let (time, stop) = (Duration::from_secs(1), AtomicBool::new(false));
+        run.search(searcher, time, &stop, &fixture.pool.searched);
     }
     let stages = run.search.harvest(searcher, u32::MAX).stages.0;
     assert!(!stages.contains_key("walks"), "{stages:?}");

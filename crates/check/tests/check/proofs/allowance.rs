@@ -3,8 +3,9 @@
 use regraft_check::{
     Invalid, ProofError, Proved, Routing, TooMuchWork, pack_layout, place, verify_circuits,
 };
-use regraft_circuit::{Angle, Circuit, Frame, Gate, Op, Program};
+use regraft_circuit::{Circuit, Gate, Op};
 use regraft_diff::{Rewrite, Step};
+use regraft_qasm::{Frame, Program, read_angle};
 
 use super::Forgery;
 use crate::setting::*;
@@ -12,10 +13,7 @@ use crate::setting::*;
 /// So many rotations by one sum of `terms`.
 fn rotations(count: usize, terms: usize) -> Circuit {
     let sum = Vec::from_iter((0..terms).map(|symbol| format!("sin(cos(s{symbol}))"))).join("+");
-    let op = Op::new(
-        gate_set().kind("rz").unwrap(),
-        sum.parse::<Angle>().unwrap(),
-    );
+    let op = Op::new(gate_set().kind("rz").unwrap(), read_angle(&sum).unwrap());
     Circuit {
         wires: 1,
         gates: vec![Gate::one(op, 0); count],
@@ -138,11 +136,9 @@ fn the_angles_of_a_layouts_circuit_count_against_the_limit() {
 
 /// The time follows the number of steps, and these are refused for an input with no long angle.
 #[test]
-#[should_panic(expected = "an unrelated angle lifts the limit")]
-fn known_issue_long_angles_in_the_input_lift_the_limit_on_work() {
+fn long_angles_in_the_input_lift_the_limit_on_work_only_for_their_own_symbols() {
     let sum = Vec::from_iter((0..5000).map(|symbol| format!("t{symbol}"))).join("+");
     let mut input = rotations(1, 1);
-    input.gates[0].op.angle = sum.parse().unwrap();
-    let refusal = refusal(&negations(&input, 500));
-    assert!(refusal.is_some(), "an unrelated angle lifts the limit");
+    input.gates[0].op.angle = read_angle(&sum).unwrap();
+    assert_eq!(refusal(&negations(&input, 500)), Some(OVERWORKED));
 }

@@ -4,15 +4,6 @@ use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
 
-/// The protocols of earlier releases.
-const RELEASED: [&[u8]; 5] = [
-    b"regraft/1",
-    b"regraft/2",
-    b"regraft/3",
-    b"regraft/4",
-    b"regraft/5",
-];
-
 fn node_keys(clock: fn() -> SystemTime) -> Keys {
     let dir = tempfile::tempdir().unwrap();
     generate(&dir.path().join("keys")).unwrap();
@@ -38,11 +29,12 @@ async fn a_machine_whose_clock_has_fallen_back_to_1970_calls_and_is_called() {
 async fn an_earlier_release_is_refused_as_a_caller_and_as_a_node() {
     let keys = node_keys(SystemTime::now);
     assert_eq!(shake(&keys, &keys).await, [true; 2]);
-    for protocol in RELEASED {
+    for version in 1..=10 {
+        let protocol = format!("regraft/{version}").into_bytes();
         let mut caller = ClientConfig::clone(keys.connector.config());
         let mut node = ServerConfig::clone(keys.acceptor.config());
-        caller.alpn_protocols = vec![protocol.to_vec()];
-        node.alpn_protocols = vec![protocol.to_vec(), b"http/1.1".to_vec()];
+        caller.alpn_protocols = vec![protocol.clone()];
+        node.alpn_protocols = vec![protocol, b"http/1.1".to_vec()];
         let earlier = Keys {
             connector: Arc::new(caller).into(),
             acceptor: Arc::new(node).into(),
@@ -51,4 +43,22 @@ async fn an_earlier_release_is_refused_as_a_caller_and_as_a_node() {
         assert_eq!(shake(&earlier, &keys).await, [false; 2]);
         assert_eq!(shake(&keys, &earlier).await, [false; 2]);
     }
+}
+
+#[tokio::test]
+async fn a_handshake_uses_the_quick_curves() {
+    let (keys, (near, far)) = (node_keys(SystemTime::now), tokio::io::duplex(1 << 16));
+    let (called, _accepted) = tokio::join!(keys.connect(near), keys.accept(far));
+    let group = called.unwrap().get_ref().1.negotiated_key_exchange_group();
+    assert_eq!(group.unwrap().name(), NamedGroup::X25519);
+    let scheme = [rustls::SignatureScheme::ECDSA_NISTP256_SHA256];
+    let resolver = &keys.connector.config().client_auth_cert_resolver;
+    assert!(
+        resolver
+            .resolve(&[], &scheme)
+            .unwrap()
+            .key
+            .choose_scheme(&scheme)
+            .is_some()
+    );
 }

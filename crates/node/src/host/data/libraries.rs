@@ -1,4 +1,4 @@
-//! Sets a rule library aside once its last job has been deleted.
+//! Removes a rule library once its last job has been purged.
 //!
 //! A library that no replica has asked for may belong to a group whose folder is only away. So one
 //! goes only if a deleted group is known to have had it. An empty file beside it says so across a
@@ -19,22 +19,18 @@ impl DataFolder {
     /// Notes that the deleted `group` needs its library no more. A note that is lost only costs room.
     pub(super) fn release_library(&self, group: GroupId) {
         for name in self.libraries.files_of(group) {
-            self.note_released(&name);
+            let note = self.path.join(LIBRARIES_FOLDER).join(name + NOTE_SUFFIX);
+            if let Err(cause) = private_file(&note) {
+                tracing::debug!(%group, %cause, "cannot note that a library has lost a user");
+            }
         }
     }
 
-    pub(super) fn note_released(&self, name: &str) {
-        let folder = self.path.join(LIBRARIES_FOLDER);
-        if let Err(cause) = private_file(&folder.join(format!("{name}{NOTE_SUFFIX}"))) {
-            tracing::debug!(name, %cause, "cannot note that a library has lost a user");
-        }
-    }
-
-    /// Sets aside the libraries that only deleted groups have used, if all other folders are those of
+    /// Removes the libraries that only deleted groups have used, if all other folders are those of
     /// replicas that are `caught_up`. Any other might need a library that it has not asked for yet.
     pub fn prune_libraries(
         &self,
-        deleted: &HashSet<GroupId>,
+        is_gone: impl Fn(GroupId) -> bool,
         caught_up: &[GroupId],
     ) -> io::Result<()> {
         let known: HashSet<_> = caught_up.iter().map(|&group| self.path_of(group)).collect();
@@ -51,12 +47,10 @@ impl DataFolder {
             let is_released = |name: &&String| {
                 asked_for.contains(*name) || names.contains(&format!("{name}{NOTE_SUFFIX}"))
             };
-            let mut unused = names.difference(needed).filter(is_released);
-            unused.try_for_each(|name| self.set_aside(&folder.join(name)))?;
-            let mut notes = names.iter().filter(|name| name.ends_with(NOTE_SUFFIX));
-            notes.try_for_each(|name| fs::remove_file(folder.join(name)))
+            let unused = names.difference(needed).filter(is_released);
+            let notes = names.iter().filter(|name| name.ends_with(NOTE_SUFFIX));
+            (unused.chain(notes)).try_for_each(|name| fs::remove_file(folder.join(name)))
         };
-        self.libraries
-            .prune(|group| deleted.contains(&group), remove)
+        self.libraries.prune(is_gone, remove)
     }
 }

@@ -1,25 +1,23 @@
 //! Room that is kept back, so that a node with a full disk can start and have jobs deleted.
 //!
-//! A start that finds the disk full gives the room to the catalogue, and no circuit's replica is
+//! A start that finds the disk full gives the room to control's log, and no replica is
 //! opened until it can be set aside again.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use regraft_runtime::fs::read_dir;
 use regraft_runtime::random::random;
 
 pub(super) const FILE: &str = "reserve";
 const BYTES: u64 = 1 << 20;
-/// What must be free to set it aside: enough that the next start does not give it up at once.
-const LEAST_FREE_BYTES: u64 = 3 * BYTES;
-/// So much of it is for tombstones alone.
-const LAST_BYTES: u64 = BYTES / 4;
 /// Enough for the files of the replicas that a node opens at once.
 const LEAST_INODES: nix::libc::fsfilcnt_t = 256;
-/// Deleted groups are kept only while so much is free, or a quarter of a small disk.
+/// Deleted jobs are kept only while so much is free, or a quarter of a small disk.
 const SPARE_BYTES: u64 = 1 << 30;
 
 /// The bytes that may still be written in `folder`, if its file system tells.
@@ -29,27 +27,47 @@ pub(super) fn free_bytes(folder: &Path) -> Option<u64> {
     u64::try_from(bytes).ok().filter(|_| found.blocks() > 0)
 }
 
+/// How much is kept back in `folder`. Each start writes control's log anew beside the old one.
+fn wanted_bytes(folder: &Path) -> u64 {
+    let files = read_dir(&folder.join(super::CONTROL_FOLDER)).unwrap_or_default();
+    let log_bytes: u64 = files
+        .iter()
+        .flat_map(|it| it.metadata())
+        .map(|it| it.len())
+        .sum();
+    BYTES + log_bytes - log_bytes % (BYTES / 4)
+}
+
 /// Gives up the room in `folder` if its disk is full.
 pub(super) fn release_if_full(folder: &Path, free_bytes: Option<u64>) -> io::Result<()> {
     match free_bytes {
-        Some(..BYTES) if folder.join(FILE).exists() => fs::remove_file(folder.join(FILE)),
+        Some(free) if free < wanted_bytes(folder) && folder.join(FILE).exists() => {
+            fs::remove_file(folder.join(FILE))
+        }
         _ => Ok(()),
     }
 }
 
 /// Sets the room aside, unless it is. The error for a full disk stops one replica and not its node.
 pub(super) fn keep(folder: &Path, free_bytes: Option<u64>) -> io::Result<()> {
-    let path = folder.join(FILE);
-    if path.exists() {
+    let (path, wanted) = (folder.join(FILE), wanted_bytes(folder));
+    let kept = path.metadata().map_or(0, |it| it.len());
+    if kept >= wanted {
         return Ok(());
     }
-    if !is_ample(free_bytes) {
-        return Err(no_room());
+    if !is_ample(folder, free_bytes.map(|it| it + kept)) {
+        return if kept > 0 { Ok(()) } else { Err(no_room()) };
     }
     // Zeros would take no room on a disk that compresses.
-    let mut bytes = vec![0; BYTES as usize];
+    let mut bytes = vec![0; (wanted - kept) as usize];
     SmallRng::seed_from_u64(random()).fill_bytes(&mut bytes);
-    let written = super::private_file(&path)?.write_all(&bytes);
+    let file = fs::File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .open(&path)?;
+    let written = file.write_all_at(&bytes, kept);
     written.inspect_err(|_| _ = fs::remove_file(&path))
 }
 
@@ -69,25 +87,18 @@ pub(super) fn check_bytes(folder: &Path) -> io::Result<()> {
     }
 }
 
-/// Whether the disk of `folder` has too little room to keep deleted groups.
+/// Whether the room could be set aside with so much free, and the next start would not give it up at once.
+pub(super) fn is_ample(folder: &Path, free_bytes: Option<u64>) -> bool {
+    free_bytes.is_none_or(|bytes| bytes >= 2 * wanted_bytes(folder) + BYTES)
+}
+
+/// Whether the disk of `folder` has too little room to keep deleted jobs.
 pub(super) fn is_short(folder: &Path) -> bool {
-    let disk = nix::sys::statvfs::statvfs(folder);
+    let (disk, free) = (nix::sys::statvfs::statvfs(folder), free_bytes(folder));
     let is_mostly_used = disk.is_ok_and(|it| it.blocks_available() < it.blocks() / 4);
-    let least_bytes = match is_mostly_used {
-        true => SPARE_BYTES,
-        false => LEAST_FREE_BYTES,
-    };
-    free_bytes(folder).is_some_and(|bytes| bytes < least_bytes) || check_inodes(folder).is_err()
-}
-
-/// Whether the room could be set aside with so much free.
-pub(super) fn is_ample(free_bytes: Option<u64>) -> bool {
-    free_bytes.is_none_or(|bytes| bytes >= LEAST_FREE_BYTES)
-}
-
-/// Whether the room in `folder` has been given up, and little is left of it.
-pub(super) fn is_nearly_spent(folder: &Path) -> bool {
-    !folder.join(FILE).exists() && free_bytes(folder).is_some_and(|bytes| bytes < LAST_BYTES)
+    is_mostly_used && free.is_some_and(|it| it < SPARE_BYTES)
+        || !is_ample(folder, free)
+        || check_inodes(folder).is_err()
 }
 
 /// The cause of a replica's stop on a full disk.
@@ -101,6 +112,19 @@ mod tests {
     use regraft_store::Stop;
 
     use super::*;
+
+    #[test]
+    fn the_room_grows_with_controls_log() {
+        let dir = tempfile::tempdir().unwrap();
+        let control = dir.path().join(super::super::CONTROL_FOLDER);
+        keep(dir.path(), Some(100 * BYTES)).unwrap();
+        fs::create_dir(&control).unwrap();
+        fs::write(control.join("log-a"), vec![0; 3 * BYTES as usize]).unwrap();
+        keep(dir.path(), Some(100 * BYTES)).unwrap();
+        assert_eq!(dir.path().join(FILE).metadata().unwrap().len(), 4 * BYTES);
+        release_if_full(dir.path(), Some(2 * BYTES)).unwrap();
+        assert!(!dir.path().join(FILE).exists());
+    }
 
     #[test]
     fn a_full_disk_gives_up_the_room_and_opens_no_circuit_until_there_is_more() {

@@ -6,6 +6,7 @@ use regraft_store::{Batch, Record};
 
 use super::upkeep::is_ready;
 use super::*;
+use crate::GroupStatus;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_library_goes_with_the_last_job_that_has_it() {
@@ -15,22 +16,30 @@ async fn a_library_goes_with_the_last_job_that_has_it() {
     let files = || fs::read_dir(&folder).unwrap().count();
 
     let (id, batches) = load().pack([1; 16]);
-    let other = host.client().found("other", "load", id).await.unwrap();
+    let other = host
+        .client()
+        .found_unowned(("other", "load"), id, Purpose::Bare, 0)
+        .await
+        .unwrap();
     let records = vec![Record::Library([7; 100].into())];
     for batch in batches.into_iter().chain([Batch { records }]) {
         host.client().save(&other, batch).await.unwrap();
     }
     assert_eq!(files(), 2);
     until(|| host.group(kept.id).unwrap().is_dormant()).await;
-    host.client().delete_job("other").await.unwrap();
+    delete_job(&host.client(), "other").await;
     until(|| files() == 1).await;
     assert_eq!(digest(&host, kept.id).await.diffs, 100);
 
-    host.client().delete_job("job").await.unwrap();
+    delete_job(&host.client(), "job").await;
     until(|| files() == 0).await;
     // The client believes that the node has the library.
     let (id, batches) = load().pack([2; 16]);
-    let spec = host.client().found("later", "load", id).await.unwrap();
+    let spec = host
+        .client()
+        .found_unowned(("later", "load"), id, Purpose::Bare, 0)
+        .await
+        .unwrap();
     let (inputs, _) = batches.split_at(1);
     host.client()
         .save_input(&spec, inputs.into())
@@ -43,67 +52,18 @@ async fn a_library_goes_with_the_last_job_that_has_it() {
 async fn no_library_is_removed_while_a_folder_is_unread_or_away() {
     let dir = tempfile::tempdir().unwrap();
     let host = start(dir.path());
-    let deleted = HashSet::from_iter([fill(&host, 0).await.id]);
+    let open = [fill(&host, 0).await.id];
     let data = host.0.data.as_ref().unwrap();
     let [unread, libraries] = ["groups/unread", "libraries"].map(|name| data.path().join(name));
     let files = || fs::read_dir(&libraries).unwrap().count();
     let of_a_group_that_is_away = libraries.join("a".repeat(32));
     fs::write(&of_a_group_that_is_away, "").unwrap();
-    let open = Vec::from_iter(host.0.groups.lock().open.keys().copied());
     fs::create_dir(&unread).unwrap();
-    data.prune_libraries(&deleted, &open).unwrap();
+    data.prune_libraries(|_| true, &open).unwrap();
     assert_eq!(files(), 2);
     fs::remove_dir(unread).unwrap();
-    data.prune_libraries(&deleted, &open).unwrap();
+    data.prune_libraries(|_| true, &open).unwrap();
     assert!(of_a_group_that_is_away.exists() && files() == 1);
-}
-
-/// Counts the groups that a node hands to its service, which it does for each that it keeps awake.
-#[derive(Default)]
-struct Census(AtomicUsize);
-
-impl Service for Census {
-    fn group_ready(&self, _: GroupHandle) {
-        self.0.fetch_add(1, SeqCst);
-    }
-
-    fn group_deleted(&self, _: GroupId) {}
-
-    fn call(self: Arc<Self>, _: GroupId, _: Bytes) -> BoxFuture<'static, Bytes> {
-        Box::pin(async { Bytes::new() })
-    }
-
-    fn readings(&self) -> Vec<Reading> {
-        Vec::new()
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_with_an_empty_disk_keeps_only_its_newest_circuits_awake() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = cluster_of(3, dir.path());
-    let start =
-        |name: &NodeName, folder: &str| Host::start(&cluster, name, &dir.path().join(folder));
-    let names = cluster.catalogue_replicas();
-    let hosts = Vec::from_iter(names.iter().map(|name| start(name, name.as_str()).unwrap()));
-    until(|| hosts.iter().all(|host| host.status().is_ready())).await;
-    let mut specs = Vec::new();
-    for salt in 0..12 {
-        specs.push(fill(&hosts[0], salt).await);
-    }
-    let is_dormant = |spec: &GroupSpec| hosts[0].group(spec.id).unwrap().is_dormant();
-    until(|| specs.iter().all(is_dormant)).await;
-
-    hosts[2].shut_down();
-    let wiped = std::sync::OnceLock::new();
-    until(|| start(&names[2], "empty").is_ok_and(|host| wiped.set(host).is_ok())).await;
-    let (wiped, census) = (wiped.get().unwrap(), Arc::new(Census::default()));
-    wiped.set_service(census.clone());
-    until(|| wiped.status().is_ready() && wiped.status().groups.len() == 1 + specs.len()).await;
-    assert!(census.0.load(SeqCst) <= AWAKE_AT_START);
-    for spec in &specs {
-        assert_eq!(digest(wiped, spec.id).await.diffs, 100);
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -139,14 +99,14 @@ async fn a_replica_that_only_waits_for_its_peers_gives_up_its_turn_at_once() {
     until(|| started.load(SeqCst) == count).await;
 }
 
-/// Stops `host`, whose files are in `old`, and starts a node on them in `new`.
-fn restart(host: Host, old: &Path, new: &Path) -> Host {
-    host.shut_down();
-    fs::create_dir_all(new.join("data")).unwrap();
-    for name in ["cluster.toml", "keys", "data/groups", "data/libraries"] {
-        fs::rename(old.join(name), new.join(name)).unwrap();
-    }
-    start(new)
+/// Has `job` purged once `host` has seen it hidden. A node whose folder is a copy follows no other purge.
+async fn delete_in_sight(host: &Host, job: &str) {
+    let (client, control) = (host.client(), host.client().control().clone());
+    let (key, _) = control.job(job).await.unwrap();
+    let delete = regraft_control::Command::Delete(key.into());
+    control.propose(vec![delete]).await.unwrap();
+    until(|| host.0.slots.lock().hidden.contains_key(&key)).await;
+    crate::testing::purge_job(&client, job).await;
 }
 
 fn library_files(dir: &Path) -> usize {
@@ -160,11 +120,11 @@ async fn a_library_goes_though_its_node_restarts_right_after_the_deletion() {
     let id = fill(&host, 0).await.id;
     // It keeps the first start from pruning.
     fs::create_dir(groups.join("unread")).unwrap();
-    host.client().delete_job("job").await.unwrap();
+    delete_job(&host.client(), "job").await;
     until(|| !groups.join(id.to_string()).exists()).await;
     assert!(library_files(dir.path()) > 0);
 
-    let _host = restart(host, dir.path(), copy.path());
+    let _host = restart(&host, [dir.path(), copy.path()], &[]);
     fs::remove_dir(copy.path().join("data/groups/unread")).unwrap();
     until(|| library_files(copy.path()) == 0).await;
 }
@@ -175,7 +135,11 @@ async fn a_deletion_leaves_the_library_of_a_circuit_whose_log_is_away() {
     let host = start(dir.path());
     let away = fill(&host, 0).await.id;
     let (id, batches) = load().pack([1; 16]);
-    let other = host.client().found("other", "load", id).await.unwrap();
+    let other = host
+        .client()
+        .found_unowned(("other", "load"), id, Purpose::Bare, 0)
+        .await
+        .unwrap();
     for batch in batches {
         host.client().save(&other, batch).await.unwrap();
     }
@@ -186,9 +150,9 @@ async fn a_deletion_leaves_the_library_of_a_circuit_whose_log_is_away() {
     let blobs = Vec::from_iter(blobs.map(Result::unwrap).map(read));
     assert!(!blobs.is_empty());
 
-    let host = restart(host, dir.path(), copy.path());
+    let host = restart(&host, [dir.path(), copy.path()], &[]);
     until(|| is_ready(&host, away) && is_ready(&host, id)).await;
-    host.client().delete_job("other").await.unwrap();
+    delete_in_sight(&host, "other").await;
     until(|| !copy.path().join(format!("data/groups/{id}")).exists()).await;
     host.prune_libraries().unwrap();
     for (name, bytes) in blobs {
@@ -196,6 +160,6 @@ async fn a_deletion_leaves_the_library_of_a_circuit_whose_log_is_away() {
         assert!(kept.unwrap() == bytes);
     }
 
-    host.client().delete_job("job").await.unwrap();
+    delete_in_sight(&host, "job").await;
     until(|| library_files(copy.path()) == 0).await;
 }

@@ -1,14 +1,12 @@
 //! A node that lacks the memory for what its peers hold.
 
-use std::sync::mpsc;
-
 use regraft_runtime::task::spawn;
 use regraft_store::Batch;
 
 use super::*;
 
-/// Five nodes that have read the catalogue.
-async fn five(dir: &Path) -> Vec<Host> {
+/// Five nodes that have joined.
+pub(super) async fn five(dir: &Path) -> Vec<Host> {
     let cluster = cluster_of(5, dir);
     let start = |it: &Member| Host::start(&cluster, &it.name, &dir.join(it.name.as_str())).unwrap();
     let hosts = Vec::from_iter(cluster.members().iter().map(start));
@@ -52,11 +50,7 @@ async fn a_node_copies_no_diffs_while_it_lacks_the_memory_and_says_so() {
     until(|| waits_for_memory(small, spec.id) || held() > 100).await;
     assert_eq!(held(), 100, "it grows with what its peers take");
     // It keeps no new circuit from the cluster.
-    hosts[0]
-        .client()
-        .found("job", "next", GroupId([9; 16]))
-        .await
-        .unwrap();
+    found(&hosts[0].client(), GroupId([9; 16]), Purpose::Bare).await;
 
     small.0.room.pretend(false);
     until(|| held() == 150 && small.status().is_ready()).await;
@@ -69,7 +63,7 @@ async fn a_circuit_that_does_not_fit_is_copied_or_woken_only_once_there_is_room(
     let (hosts, load) = (five(dir.path()).await, large());
     let (id, batches) = load.pack([1; 16]);
     let (client, small) = (hosts[0].client(), &hosts[2]);
-    let spec = client.found("job", "large", id).await.unwrap();
+    let spec = found(&client, id, Purpose::Bare).await;
     small.0.room.pretend(true);
     for batch in batches {
         client.save(&spec, batch).await.unwrap();
@@ -99,7 +93,7 @@ async fn a_passing_lack_of_memory_leaves_the_last_three_replicas_their_majority(
     let (hosts, load) = (five(dir.path()).await, large());
     let (id, batches) = load.pack([1; 16]);
     let (client, small) = (hosts[0].client(), &hosts[2]);
-    let spec = client.found("job", "large", id).await.unwrap();
+    let spec = found(&client, id, Purpose::Bare).await;
     for batch in batches {
         client.save(&spec, batch).await.unwrap();
     }
@@ -122,33 +116,6 @@ async fn a_passing_lack_of_memory_leaves_the_last_three_replicas_their_majority(
     saving.abort();
     client.save(&spec, load.writer(0).batch(100)).await.unwrap();
     hosts[..3].iter().for_each(Host::shut_down);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_refusal_counts_though_the_node_is_slow_to_give_it() {
-    let dir = tempfile::tempdir().unwrap();
-    let hosts = five(dir.path()).await;
-    let (spec, full) = (fill(&hosts[0], 1).await, hosts[2].clone());
-    until(|| {
-        full.group(spec.id)
-            .is_ok_and(|it| it.is_dormant() && it.status().is_serving())
-    })
-    .await;
-
-    let (began, has_begun) = mpsc::channel();
-    let making_room = std::thread::spawn(move || {
-        let _busy = full.0.room.hold_up();
-        full.note_gates(spec.id, Some(1 << 40));
-        began.send(()).unwrap();
-        std::thread::sleep(Duration::from_secs(1));
-    });
-    has_begun.recv().unwrap();
-    // Its own greeting is never late.
-    let client = hosts[2].client();
-    let outcome = client.found("job", "next", GroupId([9; 16])).await;
-    making_room.join().unwrap();
-    hosts.iter().for_each(Host::shut_down);
-    assert!(matches!(outcome, Err(Error::NoRoom { .. })), "{outcome:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

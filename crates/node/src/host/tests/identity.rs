@@ -4,6 +4,27 @@ use std::os::unix::fs::PermissionsExt;
 
 use super::*;
 
+/// A folder for [`start`] with the groups in a folder of `testdata`.
+fn stored(name: &str) -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let released = Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata");
+    for group in fs::read_dir(released.join(name))
+        .unwrap()
+        .map(Result::unwrap)
+    {
+        let folder = dir.path().join("data/groups").join(group.file_name());
+        Folder::open(&folder).unwrap();
+        for name in ["log", "listing"] {
+            fs::copy(group.path().join(name), folder.join(name)).unwrap();
+        }
+    }
+    let cluster =
+        Cluster::init(dir.path(), parse_hosts("127.0.0.1:1 name=node0").unwrap()).unwrap();
+    let owner = format!("node node0 of cluster {}, format 1\n", cluster.id());
+    fs::write(dir.path().join("data/owner"), owner).unwrap();
+    dir
+}
+
 /// The cluster of a [`stored`] folder, with more nodes.
 fn grown(dir: &Path) -> Cluster {
     let hosts = parse_hosts("a name=node0\nb name=node1\nc name=other").unwrap();
@@ -60,7 +81,7 @@ fn an_old_catalogue_is_not_adopted_without_its_owner_file() {
 
 #[test]
 fn each_released_format_of_the_owner_file_opens_and_a_later_one_does_not() {
-    for (format, opens) in [(2, true), (3, true), (4, true), (5, false)] {
+    for (format, opens) in [(2, true), (3, true), (4, true), (5, true), (6, false)] {
         let dir = stored("groups-0.1.0");
         let line = format!(
             "node node0 of cluster {}, format {format}\n",
@@ -69,7 +90,7 @@ fn each_released_format_of_the_owner_file_opens_and_a_later_one_does_not() {
         let owner = dir.path().join("data/owner");
         fs::write(&owner, line.repeat(2)).unwrap();
         assert_eq!(open(dir.path(), "node0").is_ok(), opens);
-        let is_current = fs::read_to_string(&owner).unwrap().ends_with("format 4\n");
+        let is_current = fs::read_to_string(&owner).unwrap().ends_with("format 5\n");
         assert_eq!(is_current, opens);
     }
 }
@@ -83,7 +104,7 @@ async fn other_users_can_read_neither_new_data_and_keys_nor_old_data() {
     }
     let host = start(dir.path());
     let new = format!("data/groups/{}", fill(&host, 0).await.id);
-    let files = ["log", "listing"].map(|name| format!("{new}/{name}"));
+    let files = ["log", "seats"].map(|name| format!("{new}/{name}"));
     let folders = ["keys", "data", "data/groups", "data/libraries", &new];
     for path in folders.into_iter().chain(files.iter().map(String::as_str)) {
         assert!(is_private(&dir.path().join(path)), "{path}");
@@ -114,46 +135,57 @@ async fn a_list_of_nodes_is_replaced_by_the_groups_own() {
     let spec = fill(&host, 0).await;
     let mut named = spec.clone();
     named.replicas.insert(0, "stranger".parse().unwrap());
-    let listing = host.client().listing(&named).await.unwrap();
-    assert_eq!(listing.unwrap().spec, spec);
-    named.replicas.pop();
-    let client = host.client().with_patience(Duration::from_millis(50));
-    assert!(client.listing(&named).await.is_err());
+    let seating = host.client().seating(&named).await.unwrap();
+    assert_eq!(host.client().learn(&seating), spec);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_founder_cannot_make_a_wiped_replica_ready() {
+async fn nothing_makes_a_wiped_replica_of_an_older_group_ready_but_its_peers() {
     let dir = tempfile::tempdir().unwrap();
-    let host = start(dir.path());
-    let listing = Listing {
-        job: "job".into(),
-        name: "circuit".into(),
-        spec: GroupSpec {
-            id: GroupId([1; 16]),
-            replicas: ["node0", "b", "c"].map(|name| name.parse().unwrap()).into(),
-        },
-    };
-    let note = regraft_store::Wire::to_bytes(&crate::catalogue::Entry::Circuit(listing.clone()));
-    let catalogue = &host.client().catalogue_spec();
-    host.client().save_note(catalogue, note).await.unwrap();
-    host.shut_down();
-
-    let copy = tempfile::tempdir().unwrap();
-    let folder = format!("data/groups/{}", GroupId::CATALOGUE);
-    fs::create_dir_all(copy.path().join(&folder)).unwrap();
-    for name in ["cluster.toml", "keys", &format!("{folder}/log")] {
-        fs::rename(dir.path().join(name), copy.path().join(name)).unwrap();
+    let hosts = super::holding::five(dir.path()).await;
+    let id = fill(&hosts[0], 0).await.id;
+    until(|| {
+        hosts
+            .iter()
+            .all(|it| it.group(id).is_ok_and(|it| it.is_dormant()))
+    })
+    .await;
+    hosts[2..].iter().for_each(Host::shut_down);
+    fs::remove_dir_all(dir.path().join("n2/groups")).unwrap();
+    let copy = dir.path().join("copy");
+    fs::remove_file(dir.path().join("n2/lock")).unwrap();
+    fs::rename(dir.path().join("n2"), &copy).unwrap();
+    // The other two are back for control, but their replicas cannot be opened.
+    let log = dir.path().join(format!("n3/groups/{id}/log"));
+    fs::remove_file(&log)
+        .and_then(|()| fs::create_dir(&log))
+        .unwrap();
+    let log = dir.path().join(format!("n4/groups/{id}/log"));
+    fs::remove_file(&log)
+        .and_then(|()| fs::create_dir(&log))
+        .unwrap();
+    let cluster = Cluster::load(&Cluster::file_in(dir.path())).unwrap();
+    let again = [
+        (2, copy),
+        (3, dir.path().join("n3")),
+        (4, dir.path().join("n4")),
+    ]
+    .map(|(at, data)| {
+        let _gone_already = fs::remove_file(data.join("lock"));
+        (hosts[at].name(), data)
+    });
+    let started = Mutex::new(Vec::new());
+    for (name, data) in &again {
+        until(|| {
+            Host::start(&cluster, name, data)
+                .map(|it| started.lock().push(it))
+                .is_ok()
+        })
+        .await;
     }
-    let host = start(copy.path());
-    let Ok(Answer::Start(start)) = host.carry_out(Call::Start).await else {
-        panic!("it has no start");
-    };
-    let id = listing.spec.id;
-    for call in [
-        Call::Found(listing, vec![start]),
-        Call::Store(id, Request::Found(vec![start])),
-    ] {
-        assert!(host.carry_out(call).await.is_err());
-    }
-    assert!(!host.group(id).unwrap().status().ready);
+    let wiped = started.lock()[0].clone();
+    until(|| wiped.group(id).is_ok_and(|it| it.is_confirmed())).await;
+    let call = Call::Store(id, Request::Found(vec![wiped.0.start]));
+    assert!(wiped.carry_out(call).await.is_err());
+    assert!(!wiped.group(id).unwrap().status().ready);
 }

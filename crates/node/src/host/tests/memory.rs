@@ -18,8 +18,6 @@ async fn a_node_near_its_ceiling_serves_what_is_saved_and_takes_no_search_until_
 
     host.0.room.pretend(true);
     assert!(matches!(save().await, Err(Error::Refused(Refusal::Busy))));
-    let refusal = host.claim(GroupId([9; 16]), 1).await.unwrap_err();
-    assert!(matches!(refusal, Error::NoRoom { .. }) && !refusal.is_permanent());
     assert_eq!(host.spare_bytes(), 0);
     assert!(client.try_borrow(1).is_none());
     assert_eq!(digest(&host, spec.id).await, saved);
@@ -28,12 +26,11 @@ async fn a_node_near_its_ceiling_serves_what_is_saved_and_takes_no_search_until_
 
     host.0.room.pretend(false);
     save().await.unwrap();
-    host.claim(GroupId([9; 16]), 1).await.unwrap();
     assert!(client.try_borrow(1).is_some());
 
     let cut = client.borrow(u64::MAX / 512);
-    assert!(client.try_borrow(1).is_none() && host.claim(GroupId([9; 16]), 1).await.is_err());
+    assert!(client.try_borrow(1).is_none());
     drop(cut);
-    host.claim(GroupId([9; 16]), 1).await.unwrap();
+    assert!(client.try_borrow(1).is_some());
     host.shut_down();
 }

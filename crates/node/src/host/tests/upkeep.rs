@@ -37,7 +37,7 @@ async fn a_replica_whose_log_is_removed_cut_or_replaced_is_not_ready() {
             until(|| host.status().stopped.get(&id).is_some_and(is_named)).await;
             fs::rename(&copy, &log).unwrap();
         }
-        until(|| is_ready(&host, id) && host.group(id).unwrap().start() != group.start()).await;
+        until(|| is_ready(&host, id) && !Arc::ptr_eq(&host.group(id).unwrap().0, &group.0)).await;
         assert_eq!(digest(&host, id).await, before);
     }
 }
@@ -81,41 +81,11 @@ async fn a_cluster_file_that_could_not_be_read_is_read_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stalled_replica_of_the_catalogue_sends_its_followers_away() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = cluster_of(4, dir.path());
-    let start = |name: &NodeName| Host::start(&cluster, name, &dir.path().join(name.as_str()));
-    let hosts = Vec::from_iter(cluster.catalogue_replicas().iter().flat_map(start));
-    until(|| hosts.iter().all(|host| host.status().is_ready())).await;
-
-    let stalled = hosts[0].group(GroupId::CATALOGUE).unwrap();
-    let (start, position) = (stalled.start(), 0);
-    let (has_stalled, stall) = tokio::sync::oneshot::channel();
-    let (_resume, resumed) = std::sync::mpsc::channel::<()>();
-    std::thread::spawn(move || {
-        stalled.with(|_| {
-            let _ = (has_stalled.send(()), resumed.recv());
-            Ok(())
-        })
-    });
-    stall.await.unwrap();
-    hosts[1].client().delete_job("job").await.unwrap();
-    let call = Call::AwaitCatalogue(hosts.len(), Some(regraft_store::Cursor { start, position }));
-    let outcome = timeout(Duration::from_secs(60), hosts[0].carry_out(call)).await;
-    assert!(outcome.unwrap().is_err());
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_missing_library_is_reported_until_a_client_sends_it() {
     let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let host = start(dir.path());
     let spec = fill(&host, 0).await;
-    host.shut_down();
-    fs::create_dir(copy.path().join("data")).unwrap();
-    for name in ["cluster.toml", "keys", "data/groups"] {
-        fs::rename(dir.path().join(name), copy.path().join(name)).unwrap();
-    }
-    let host = start(copy.path());
+    let host = restart(&host, [dir.path(), copy.path()], &["data/libraries"]);
     let is_named = |cause: &String| cause.contains("library is missing");
     until(|| host.status().stopped.get(&spec.id).is_some_and(is_named)).await;
     let input = load().pack([0; 16]).1.remove(0);
@@ -140,25 +110,22 @@ async fn a_replica_is_away_while_its_disk_stalls() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn more_reads_at_once_than_a_connection_takes_are_all_fresh() {
+async fn more_reads_at_once_than_a_connection_takes_are_all_answered() {
     let dir = tempfile::tempdir().unwrap();
     let host = start(dir.path());
     let spec = fill(&host, 0).await;
     let cluster = Cluster::load(&dir.path().join("cluster.toml")).unwrap();
     let client = Client::connect(&cluster).unwrap();
-    // A closed group is read through its replica, so calls pile up while that is held.
-    client.close(&spec).await.unwrap();
     let (handle, runtime) = (
         host.group(spec.id).unwrap(),
         tokio::runtime::Handle::current(),
     );
-    let reads = Vec::from_iter((0..2_000).map(|_| client.read_best(&spec, None)));
+    let reads = Vec::from_iter((0..2_000).map(|_| client.notes(&spec)));
     let mut reads = std::pin::pin!(futures_util::future::join_all(reads));
     let mut pile_up = || runtime.block_on(timeout(Duration::from_millis(300), &mut reads));
     let early = block_in_place(|| handle.with(|_| Ok(pile_up())));
     assert!(early.unwrap().is_err());
-    let fresh = reads.await.into_iter().flatten().filter(|best| !best.stale);
-    assert_eq!(fresh.count(), 2_000);
+    assert_eq!(reads.await.into_iter().flatten().count(), 2_000);
 }
 
 /// Reading a pipe in the place of a file blocks, as reading a disk that has stalled does.
@@ -168,15 +135,15 @@ async fn a_disk_that_stalls_outside_a_sync_is_noticed() {
     let host = start(dir.path());
     let id = fill(&host, 0).await.id;
     let file = |name| dir.path().join(format!("data/groups/{id}/{name}"));
-    fs::remove_file(file("listing")).unwrap();
-    nix::unistd::mkfifo(&file("listing"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    fs::remove_file(file("seats")).unwrap();
+    nix::unistd::mkfifo(&file("seats"), nix::sys::stat::Mode::S_IRWXU).unwrap();
     let stop = || Err::<(), _>(std::io::Error::from(std::io::ErrorKind::InvalidData).into());
     assert!(host.group(id).unwrap().with(|_| stop()).is_err());
     let is_named = |cause: &String| cause.contains("stalled");
     until(|| host.status().stopped.get(&id).is_some_and(is_named)).await;
 
-    let writer = fs::File::options().write(true).open(file("listing"));
-    fs::remove_file(file("listing")).unwrap();
+    let writer = fs::File::options().write(true).open(file("seats"));
+    fs::remove_file(file("seats")).unwrap();
     drop(writer);
     until(|| is_ready(&host, id)).await;
 }
@@ -213,4 +180,22 @@ async fn a_shutdown_returns_only_once_the_replicas_have_closed() {
     begun.await.unwrap();
     host.shut_down();
     assert!(status.has_changed().is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_of_files_that_has_stopped_since_its_founding_still_serves_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let (host, bytes) = (start(dir.path()), b"a result".to_vec());
+    let spec = found(&host.client(), GroupId([1; 16]), Purpose::Files).await;
+    let record = regraft_store::Record::Blob(bytes.clone());
+    host.client().save(&spec, record.into()).await.unwrap();
+    // No replica is opened without the reserve.
+    let reserve = dir.path().join("data/reserve");
+    fs::remove_file(&reserve).unwrap();
+    fs::create_dir(&reserve).unwrap();
+    let group = host.group(spec.id).unwrap();
+    group.fail(crate::host::data::no_room().into());
+    until(|| host.status().stopped.contains_key(&spec.id)).await;
+    let id = regraft_store::BlobId::of(&bytes);
+    assert_eq!(host.client().blobs(&spec, &[id]).await.unwrap(), bytes);
 }

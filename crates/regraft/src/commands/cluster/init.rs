@@ -6,18 +6,24 @@ mod machines;
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use regraft_node::{Cluster, Member, storing_machines};
+use anyhow::{Context, ensure};
+use futures_util::future::join_all;
+use regraft_node::{Client, Cluster, NodeName, storing_machines};
 use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 
-use super::Target;
-use crate::commands::status::holdings;
+use super::{Target, leaving};
 use crate::display::note;
 use crate::outlet::Stdout;
 
 /// Writes the cluster of the file `hosts` into `dir`.
-pub fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<()> {
+pub fn init(
+    hosts: &Path,
+    dir: &Path,
+    allow_few_hosts: bool,
+    repair_after: Option<Duration>,
+) -> anyhow::Result<()> {
     let name = || hosts.display().to_string();
     let text = std::fs::read_to_string(hosts).with_context(name)?;
     let mut members = machines::parse(&text).with_context(name)?;
@@ -42,20 +48,16 @@ pub fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<(
          losing {machines} disk(s) loses saved work",
         name()
     );
-    let cluster = Cluster::plan(dir, members, allow_few_hosts)?;
+    let cluster = Cluster::plan(dir, members, allow_few_hosts)?.repairing_after(repair_after);
     if let Some(old) = &old {
-        check_departures(old, &cluster)?;
+        let names = old.members().iter().map(|it| &it.name);
+        let dropped = Vec::from_iter(names.filter(|it| cluster.member(it).is_none()));
+        if !dropped.is_empty() {
+            Target::of(old.path()).run(async |client| remove_if_empty(&client, &dropped).await)?;
+        }
     }
     cluster.write()?;
     edits::record(dir, &text)?;
-    let seats = cluster.catalogue_replicas();
-    if let Some(old) = old.filter(|old| old.catalogue_replicas() != seats) {
-        let added = &seats[old.catalogue_replicas().len()..];
-        let added = Vec::from_iter(added.iter().map(|name| name.as_str())).join(", ");
-        note(format_args!(
-            "note: the catalogue is widened to {added}; clients need the new file too"
-        ));
-    }
     warn_if_few_replicas(&cluster);
     let storing = cluster.members().iter().filter(|member| member.store);
     writeln!(
@@ -69,64 +71,70 @@ pub fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<(
     Ok(())
 }
 
-/// Fails unless the running cluster vouches that the nodes which `new` leaves out hold no kept job.
-fn check_departures(old: &Cluster, new: &Cluster) -> anyhow::Result<()> {
-    let is_leaving = |member: &&Member| new.member(&member.name).is_none();
-    let leaving = Vec::from_iter(old.members().iter().filter(is_leaving));
-    let Some(first) = leaving.first() else {
-        return Ok(());
+/// Takes the `dropped` nodes out of the running cluster. It fails, and changes nothing, if one may hold a job.
+async fn remove_if_empty(client: &Client, dropped: &[&NodeName]) -> anyhow::Result<()> {
+    let overview = match leaving::overview(client).await {
+        Err(_) if is_unfounded(client).await => return Ok(()),
+        overview => overview.with_context(|| {
+            format!(
+                "cannot tell whether {} holds kept jobs, so it cannot be removed",
+                dropped[0]
+            )
+        })?,
     };
-    let listings = Target::of(old.path()).run(async |client| {
-        client.read_catalogue().await?;
-        client.census(None).await;
-        let catalogue = client.catalogue();
-        Ok(Vec::from_iter(catalogue.borrow().circuits().cloned()))
-    });
-    let listings = listings.with_context(|| {
-        format!(
-            "cannot tell whether {} holds kept jobs, so it cannot be removed while the catalogue \
-             is out of reach",
-            first.name
-        )
-    })?;
-    let held = holdings(&listings);
-    for Member { name, .. } in &leaving {
-        if let Some(groups) = held.get(name) {
-            let jobs = BTreeSet::from_iter(
-                groups
-                    .iter()
-                    .map(|group| group.job.escape_debug().to_string()),
-            );
-            bail!(
-                "{name} cannot be removed, since it holds part of these jobs: {}. Give it store=no \
-                 and delete them first, or give its replacement name={name}",
-                Vec::from_iter(jobs).join(", ")
-            );
+    let members = Vec::from_iter(
+        dropped
+            .iter()
+            .filter_map(|it| Some((it, leaving::member(&overview, it)?.0))),
+    );
+    for (name, id) in &members {
+        ensure!(
+            !overview.seats.contains_key(id),
+            "{name} cannot be removed, since it holds part of these jobs: {}. Run `cluster remove {name}` \
+             first, or give its replacement name={name}",
+            tokio::time::timeout(client.patience(), jobs_on(client, name)).await??
+        );
+    }
+    for (name, _) in members {
+        leaving::remove(client, name).await?;
+    }
+    Ok(())
+}
+
+/// Whether nodes run, and none of them has joined a cluster or holds anything.
+async fn is_unfounded(client: &Client) -> bool {
+    let nodes = client.possible_nodes().await;
+    let statuses = join_all(nodes.keys().map(|it| client.status(it))).await;
+    let mut answers = statuses.iter().flatten().peekable();
+    answers.peek().is_some()
+        && answers.all(|it| !it.joined && it.control.committed.is_none() && it.groups.is_empty())
+}
+
+async fn jobs_on(client: &Client, node: &NodeName) -> anyhow::Result<String> {
+    let mut ids = BTreeSet::new();
+    for job in client.control().jobs().await? {
+        let groups = client.control().groups(job.key).await?;
+        if groups
+            .iter()
+            .flat_map(|it| &it.seats)
+            .any(|it| it.name == node.as_str())
+        {
+            ids.insert(job.submission.id.escape_debug().to_string());
         }
     }
-    match leaving.iter().find(|member| member.store) {
-        Some(Member { name, .. }) if !listings.is_empty() => bail!(
-            "{name} cannot be removed while jobs may place circuits on it. Give it store=no, and \
-             copy that cluster file to every machine first"
-        ),
-        _ => Ok(()),
-    }
+    Ok(Vec::from_iter(ids).join(", "))
 }
 
 /// Says so if the cluster would not go on saving without two of its machines.
 pub fn warn_if_few_replicas(cluster: &Cluster) {
-    let machines = cluster.machines_of(cluster.catalogue_replicas()).count();
+    let machines = storing_machines(cluster.members());
     match machines.checked_sub(SAVED_COPIES) {
-        None if cluster.allows_few_hosts() => note(format_args!(
-            "note: the catalogue is on {machines} machine(s): it stops saving when one is down, \
+        None => note(format_args!(
+            "note: the cluster stores on {machines} machine(s): it stops saving when one is down, \
              and losing {machines} disk(s) loses saved work"
         )),
-        None => note(format_args!(
-            "warning: the catalogue is on {machines} machine(s), so no job can be added or \
-             deleted; `regraft status` says which node to move"
-        )),
         Some(spare) if machines < MAX_REPLICAS => note(format_args!(
-            "note: the catalogue is on {machines} machines, and goes on saving with {spare} down; \
+            "note: the cluster stores on {machines} machines, and goes on saving with {spare} down; \
              on {MAX_REPLICAS} it would with 2 down"
         )),
         Some(_) => {}

@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
+use regraft_control::Node;
 use regraft_node::{Client, Cluster, Member, NodeName, NodeStatus};
+use regraft_store::SAVED_COPIES;
 
 use self::folder::NodeFolder;
 use super::Target;
@@ -27,12 +29,25 @@ const PORTS: Range<u16> = 10_000..32_000;
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
 /// For how long a node may go on saying that a replica has stopped.
 const STOPPED_TIMEOUT: Duration = Duration::from_secs(10);
+/// For how long all nodes may run with no leader among them.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(45);
+/// How long ready nodes are given to share out the votes and the seats.
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(15);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const START_ATTEMPTS: usize = 4;
 const POLL: Duration = Duration::from_millis(25);
 
-/// Starts those of the `nodes` nodes in `dir` that are down, and waits until all are ready.
-pub fn up(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<()> {
+/// What `cluster up` is asked for. Where that is `None`, a cluster stays as it is.
+pub struct Plan {
+    pub nodes: usize,
+    pub threads: Option<usize>,
+    pub zones: Option<usize>,
+    pub repair_after: Option<Duration>,
+}
+
+/// Starts those of the nodes in `dir` that are down, and waits until all are ready.
+pub fn up(dir: &Path, plan: &Plan) -> anyhow::Result<()> {
+    let nodes = plan.nodes;
     let enter = || {
         fs::create_dir_all(dir)?;
         // NFS locks only what is open for writing. The file stays, since a full disk may refuse a new one.
@@ -52,9 +67,11 @@ pub fn up(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<()
     );
     copy::separate_from_original(&dir)?;
     refuse_another_release(&dir)?;
-    let mut cluster = Cluster::init(&dir, plan_members(&dir, nodes, threads)?)?;
+    let cluster = Cluster::plan(&dir, plan_members(&dir, plan)?, nodes < SAVED_COPIES)?;
+    let mut cluster = cluster.repairing_after(plan.repair_after);
+    cluster.write()?;
     let started = Target::of(cluster.path())
-        .run(async |client| start_all(&client, &mut cluster, &dir).await)?;
+        .run(async |client| start_all(&client, &mut cluster, &dir, present == 0).await)?;
     warn_if_few_replicas(&cluster);
     writeln!(
         Stdout,
@@ -133,8 +150,22 @@ fn refuse_another_release(dir: &Path) -> anyhow::Result<()> {
 }
 
 /// The nodes that `dir` has already, and new ones up to `nodes`.
-fn plan_members(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<Vec<Member>> {
+fn plan_members(
+    dir: &Path,
+    &Plan {
+        nodes,
+        threads,
+        zones,
+        ..
+    }: &Plan,
+) -> anyhow::Result<Vec<Member>> {
     let mut members = load_local(dir)?.map_or(Vec::new(), |it| it.members().to_vec());
+    let present = BTreeSet::from_iter(members.iter().flat_map(|it| &it.zone)).len();
+    let zone = |index: usize| {
+        index
+            .checked_rem(zones.unwrap_or(present))
+            .map(|it| format!("zone{it}"))
+    };
     let share = (std::thread::available_parallelism()?.get() / nodes).max(1);
     for index in members.len().. {
         if members.len() == nodes {
@@ -150,13 +181,22 @@ fn plan_members(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Res
             host,
             port,
             machine: None,
+            zone: zone(index),
             store: true,
             search: true,
             threads: Some(share),
         });
     }
-    for member in &mut members {
+    for (place, member) in members.iter_mut().enumerate() {
         member.machine = Some(member.name.to_string());
+        if zones.is_some() {
+            let number = member
+                .name
+                .as_str()
+                .strip_prefix("node")
+                .and_then(|it| it.parse().ok());
+            member.zone = zone(number.unwrap_or(place));
+        }
     }
     if let Some(threads) = threads {
         for member in &mut members {
@@ -248,8 +288,13 @@ impl Starting {
     }
 }
 
-/// Returns how many nodes it started.
-async fn start_all(client: &Client, cluster: &mut Cluster, dir: &Path) -> anyhow::Result<usize> {
+/// Returns how many nodes it started. A cluster that `is_new` need not wait to be sure of that.
+async fn start_all(
+    client: &Client,
+    cluster: &mut Cluster,
+    dir: &Path,
+    mut is_new: bool,
+) -> anyhow::Result<usize> {
     let starting = |member: &Member| Starting {
         folder: NodeFolder::new(dir, &member.name),
         child: None,
@@ -259,6 +304,7 @@ async fn start_all(client: &Client, cluster: &mut Cluster, dir: &Path) -> anyhow
     };
     let mut waiting: Vec<_> = cluster.members().iter().map(starting).collect();
     let (deadline, mut started) = (Instant::now() + READY_TIMEOUT, 0);
+    let mut hopeful = Instant::now();
     while let Some(Starting { folder, .. }) = waiting.first() {
         ensure!(
             Instant::now() < deadline,
@@ -267,6 +313,24 @@ async fn start_all(client: &Client, cluster: &mut Cluster, dir: &Path) -> anyhow
             folder.log().display()
         );
         let statuses = join_all(waiting.iter().map(|node| client.status(&node.folder.name))).await;
+        if statuses.iter().all(Result::is_ok) && std::mem::take(&mut is_new) {
+            let _else_by_themselves = client.found_cluster(&folder.name).await;
+        }
+        let is_leaderless =
+            |it: &NodeStatus| it.control.obstacle.is_some() && it.control.log.leader.is_none();
+        if statuses
+            .iter()
+            .flatten()
+            .filter(|it| is_leaderless(it))
+            .count()
+            < statuses.len()
+        {
+            hopeful = Instant::now();
+        }
+        ensure!(
+            hopeful.elapsed() < LEADER_TIMEOUT,
+            "the nodes are running, but control has no leader; `regraft status` says why, and whether to run `cluster recover`"
+        );
         for (mut node, status) in std::mem::take(&mut waiting).into_iter().zip(statuses) {
             match status {
                 Ok(status) if node.is_ready(&status)? => {
@@ -281,5 +345,19 @@ async fn start_all(client: &Client, cluster: &mut Cluster, dir: &Path) -> anyhow
         }
         tokio::time::sleep(POLL).await;
     }
+    let _status_shows_it = tokio::time::timeout(SETTLING_TIMEOUT, settle(client)).await;
     Ok(started)
+}
+
+/// Returns once the cluster would bear the faults that one of its size can, or lacks a member for that.
+async fn settle(client: &Client) {
+    while let Ok(it) = client.overview().await {
+        let are_heard = it.followers.iter().all(|it| it.lag == 0);
+        let is_settled = it.are_voters_settled && are_heard && it.health.short_groups == 0;
+        let is_missed = |node: &Node| !node.is_up() && !it.dispensable.contains(&node.profile.name);
+        if is_settled || it.nodes.iter().any(|it| is_missed(&it.1)) {
+            return;
+        }
+        tokio::time::sleep(POLL).await;
+    }
 }

@@ -1,12 +1,13 @@
 //! What `regraft status` prints for people.
 
-use comfy_table::{Table, presets};
 use indicatif::{HumanBytes, HumanCount};
 
-use super::{CircuitRow, GroupRow, NodeRow, Overview};
+use super::circuits::GroupRow;
+use super::{CircuitRow, ControlRow, NodeRow, Report};
+use crate::display::table;
 
-pub fn render(overview: &Overview) -> String {
-    let header = [
+pub fn render(report: &Report) -> String {
+    let mut header = vec![
         "NODE",
         "ADDRESS",
         "STATE",
@@ -17,13 +18,19 @@ pub fn render(overview: &Overview) -> String {
         "IN/S",
         "OUT/S",
     ];
-    let mut parts = vec![table(&header, overview.nodes.iter().map(node_cells))];
-    if let Some(error) = &overview.catalogue_error {
-        parts.push(format!("cannot read the catalogue in full: {error}"));
-    } else if overview.circuits.is_empty() {
+    header.extend(
+        report
+            .nodes
+            .iter()
+            .any(|it| it.zone.is_some())
+            .then_some("ZONE"),
+    );
+    let mut parts = vec![table(&header, report.nodes.iter().map(node_cells))];
+    parts.push(control(&report.control));
+    if report.circuits.is_empty() && report.control.error.is_none() {
         parts.push("no jobs".into());
     }
-    if !overview.circuits.is_empty() {
+    if !report.circuits.is_empty() {
         let header = [
             "JOB",
             "CIRCUIT",
@@ -35,11 +42,22 @@ pub fn render(overview: &Overview) -> String {
             "DIFFS",
             "DIFFS/S",
         ];
-        parts.push(table(&header, overview.circuits.iter().map(circuit_cells)));
+        parts.push(table(&header, report.circuits.iter().map(circuit_cells)));
     }
-    parts.extend(overview.advice.iter().map(|it| it.text.clone()));
-    parts.extend(overview.nodes.iter().filter_map(stopped_replicas));
+    parts.extend(report.advice.iter().map(|it| it.text.clone()));
+    parts.extend(report.nodes.iter().filter_map(stopped_replicas));
     parts.join("\n\n")
+}
+
+fn control(row: &ControlRow) -> String {
+    let (voters, missing) = (row.voters.len(), row.missing_voters.len());
+    match (&row.leader, &row.error) {
+        (Some(leader), None) => format!(
+            "control: {leader} leads, and {} of {voters} voters take part",
+            voters - missing
+        ),
+        (_, error) => error.clone().unwrap_or_default(),
+    }
 }
 
 fn stopped_replicas(node: &NodeRow) -> Option<String> {
@@ -68,26 +86,21 @@ fn node_cells(node: &NodeRow) -> Vec<String> {
                 .map(|&bytes| HumanBytes(bytes).to_string()),
         );
     }
+    if let Some(zone) = &node.zone {
+        cells.resize(9, String::new());
+        cells.push(zone.escape_debug().to_string());
+    }
     cells
 }
 
 fn circuit_cells(circuit: &CircuitRow) -> Vec<String> {
     let missing = |group: &&GroupRow| group.replicas.len() - group.ready_replicas;
-    let originals = circuit.groups.iter().filter(|it| it.spare_of.is_none());
-    let weakest = originals.max_by_key(missing);
+    let weakest = circuit.groups.iter().max_by_key(missing);
     let ready = |group: &GroupRow| format!("{}/{}", group.ready_replicas, group.replicas.len());
-    let with_spare = |group: &GroupRow| {
-        let spares =
-            (circuit.groups.iter()).filter(|it| it.spare_of.as_ref() == Some(&group.group));
-        match spares.min_by_key(missing) {
-            Some(spare) => format!("{}, spare {}", ready(group), ready(spare)),
-            None => ready(group),
-        }
-    };
     let mut cells = vec![
         circuit.job.escape_debug().to_string(),
         circuit.name.escape_debug().to_string(),
-        weakest.map(with_spare).unwrap_or_default(),
+        weakest.map(ready).unwrap_or_default(),
     ];
     if let (Some(input), Some(best)) = (circuit.input_cost, circuit.best_cost) {
         let cut = (input.two_qubit - best.two_qubit) as f64 / input.two_qubit.max(1) as f64;
@@ -101,16 +114,4 @@ fn circuit_cells(circuit: &CircuitRow) -> Vec<String> {
         ]);
     }
     cells
-}
-
-fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
-    let mut table = Table::new();
-    table
-        .load_style(presets::NOTHING)
-        .set_header(header)
-        .add_rows(rows);
-    table
-        .column_iter_mut()
-        .for_each(|column| _ = column.set_padding((0, 2)));
-    table.trim_fmt()
 }

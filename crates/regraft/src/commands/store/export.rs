@@ -4,18 +4,12 @@ mod pair;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::bail;
-use regraft_client::{fetch_circuit, needs_its_files};
-use regraft_job::is_region;
-use regraft_node::{Client, GroupSpec};
-use regraft_owner::regions::BestReader;
+use regraft_client::remote::{self, Named};
+use regraft_node::Client;
 use regraft_rules::Library;
 
-use super::read::{CATALOGUE_PATIENCE, print_best};
+use super::read::print_best;
 use crate::signals::{EXIT_INTERRUPTED, interruption};
-
-/// What the result is called until it has been verified.
-const FETCHED: &str = "best.qasm";
 
 #[derive(clap::Args)]
 pub struct Files {
@@ -29,7 +23,7 @@ pub struct Files {
 
 pub async fn export(
     client: &Client,
-    group: &GroupSpec,
+    named: Named,
     files: &Files,
     rules: Option<&Path>,
 ) -> anyhow::Result<()> {
@@ -41,19 +35,9 @@ pub async fn export(
         interruption.await;
         left.clear_and_exit(EXIT_INTERRUPTED)
     });
-    let mut reader = BestReader::new(client, group, CATALOGUE_PATIENCE);
-    reader.survey().await;
-    let (_, listing) = reader.surveyed();
-    // Any other result is verified against the input all the same, once it is written.
-    let is_current = listing.as_ref().is_some_and(|it| !needs_its_files(&it.job));
-    let input = (!is_current).then_some(files.input.as_path());
-    if let Some(region) = listing.as_ref().filter(|it| is_region(it)) {
-        let circuit = region.name.split('/').next().unwrap_or_default();
-        bail!("that group is a region of {circuit}, and no file: give the circuit's own group");
-    }
     let scratch = pair::Scratch::new(files, litter)?;
-    let (best, own) = fetch_circuit(client, &reader, input, (scratch.path(), FETCHED)).await?;
-    let library = rules.map_or(Ok(own), |rules| Library::resolve(Some(rules)))?;
-    scratch.deliver(FETCHED, &library)?;
-    print_best(group.id, &best)
+    let best = remote::export(client, named, &files.input, scratch.path()).await?;
+    let library = rules.map(|it| Library::resolve(Some(it))).transpose()?;
+    scratch.deliver(&best.circuit, library.or(best.unverified))?;
+    print_best(&best.reading)
 }

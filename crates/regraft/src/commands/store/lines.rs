@@ -6,11 +6,12 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use regraft_circuit::{Angle, Circuit, Cost};
 use regraft_diff::{DiffId, GateId, Placed, Selection, SelectionId, Step, Win, fold_steps};
+use regraft_qasm::read_angle;
 use regraft_rules::{Library, RuleIx};
 use regraft_store::Record;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use serde_with::{DeserializeFromStr, DisplayFromStr, serde_as};
+use serde_with::{DeserializeFromStr, DisplayFromStr, serde_as, serde_conv};
 
 /// A gate's ID as text: `DIFF:INDEX`.
 #[derive(DeserializeFromStr)]
@@ -38,6 +39,10 @@ pub fn gate_name(id: GateId) -> String {
     format!("{}:{}", id.diff, id.index)
 }
 
+serde_conv!(AngleText, Angle, Angle::to_string, |text: String| {
+    read_angle(&text)
+});
+
 /// One instance of one listed rule, placed.
 #[serde_as]
 #[derive(Deserialize)]
@@ -45,7 +50,7 @@ pub fn gate_name(id: GateId) -> String {
 struct DiffLine {
     rule: String,
     /// The values of the rule's variables.
-    #[serde_as(as = "Vec<DisplayFromStr>")]
+    #[serde_as(as = "Vec<AngleText>")]
     #[serde(default)]
     angles: Vec<Angle>,
     /// In the order of the rule's left side.

@@ -4,18 +4,16 @@ use std::time::Duration;
 
 use anyhow::bail;
 use regraft_circuit::Cost;
+use regraft_client::remote::{BestReader, Named, Reading};
 use regraft_diff::DiffId;
-use regraft_node::{Client, Error, GroupSpec, NodeName};
-use regraft_owner::regions::{BestReader, CircuitBest};
+use regraft_node::{Client, Error, NodeName};
 use regraft_store::{Digest, GroupId, Refusal, Request, Response};
 use serde_json::{Value, json};
 
 use super::lines::gate_name;
 use super::print;
 
-/// How long a read of the best waits for a majority of the catalogue.
-pub const CATALOGUE_PATIENCE: Duration = Duration::from_secs(3);
-/// How long a line of a watch waits for that, and for extraction.
+/// How long a line of a watch waits for control, and for extraction.
 const WATCH_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Lists the diffs that one start of one replica shows.
@@ -91,54 +89,40 @@ fn digest_json(digest: Digest) -> Value {
 
 /// Prints the best once, or at each `interval`, and never worse than it printed before. A watch
 /// goes on while no replica answers.
-pub async fn best(
-    client: &Client,
-    group: &GroupSpec,
-    interval: Option<Duration>,
-) -> anyhow::Result<()> {
-    let mut reader = match interval {
-        Some(_) => BestReader::new(client, group, WATCH_PATIENCE).hasty(),
-        None => BestReader::new(client, group, CATALOGUE_PATIENCE),
-    };
+pub async fn best(client: &Client, named: Named, interval: Option<Duration>) -> anyhow::Result<()> {
+    let patience = interval.map_or(client.patience(), |_| WATCH_PATIENCE);
+    let mut reader = BestReader::new(client, named, patience);
     loop {
-        let best = reader.read().await;
+        let (best, silence) = reader.read().await;
         let Some(interval) = interval else {
-            return match best.silence {
-                Some(cause) => Err(cause.into()),
-                None => print_best(group.id, &best),
-            };
+            return silence.map_or_else(|| print_best(&best), |cause| Err(cause.into()));
         };
-        print_best(group.id, &best)?;
+        print_best(&best)?;
         tokio::time::sleep(interval).await;
     }
 }
 
-/// Prints the `best` of the circuit whose own group is `home`.
-pub fn print_best(home: GroupId, best: &CircuitBest) -> anyhow::Result<()> {
-    let stale = best.freshness().is_stale();
-    if !best.has_rounds {
-        let rank = best.regions.get(&home);
+pub fn print_best(best: &Reading) -> anyhow::Result<()> {
+    let Some(round) = &best.round else {
         return print(&json!({
-            "selection": rank.map(|rank| rank.id.to_string()),
-            "number": rank.map_or(0, |rank| rank.number.0),
+            "selection": best.rank.map(|rank| rank.id.to_string()),
+            "number": best.rank.map_or(0, |rank| rank.number.0),
             "cost": best.cost,
-            "stale": stale,
+            "stale": best.is_stale,
         }));
-    }
-    let regions = best.round.iter().flat_map(|round| round.regions());
-    let regions = regions.map(|(spec, root_cost)| {
-        let rank = best.regions.get(&spec.id);
+    };
+    let regions = round.regions.iter().map(|(group, rank, cost)| {
         json!({
-            "group": spec.id.to_string(),
+            "group": group.to_string(),
             "selection": rank.map(|rank| rank.id.to_string()),
-            "cost": rank.map_or(root_cost, |rank| rank.cost),
+            "cost": cost,
         })
     });
     print(&json!({
-        "selection": best.round.as_ref().map(|round| format!("{:032x}", u128::from_be_bytes(round.id().0))),
-        "number": best.round.as_ref().map_or(0, |round| round.number()),
+        "selection": round.id.to_string(),
+        "number": round.number,
         "cost": best.cost,
-        "stale": stale,
+        "stale": best.is_stale,
         "regions": regions.collect::<Value>(),
     }))
 }

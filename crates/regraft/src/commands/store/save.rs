@@ -97,7 +97,7 @@ impl Lookup {
     /// Fails only if `group` is badly named.
     async fn of(client: &Client, group: &Group) -> anyhow::Result<Self> {
         let spec = match group.spec(client).await {
-            Ok(named) => (client.listing(&named).await).map(|it| it.map_or(named, |it| it.spec)),
+            Ok(named) => client.true_seats(&named).await,
             Err(cause) => Err(cause.downcast()?),
         };
         let ended = Instant::now();
@@ -153,15 +153,27 @@ async fn acknowledgement(
     let Parsed { records, mut names } = parsed;
     let sent = async {
         let group = group?;
-        Ok((send(client, &group, node, Batch { records }).await?, group))
+        loop {
+            let receipt = send(
+                client,
+                &group,
+                node,
+                Batch {
+                    records: records.clone(),
+                },
+            )
+            .await?;
+            let holders = client.holders(&group, &receipt).await?;
+            // Otherwise a seat has moved meanwhile, and a second receipt names its new holder.
+            if holders.len() == receipt.holders.len() {
+                break Ok((holders, receipt));
+            }
+        }
     };
     match sent.await {
-        Ok((receipt, group)) => {
-            let holders = group
-                .seats()
-                .filter(|(seat, _)| receipt.holders.contains(seat));
+        Ok((holders, receipt)) => {
             names["status"] = "saved".into();
-            names["holders"] = holders.map(|(_, name)| name.as_str()).collect();
+            names["holders"] = holders.iter().map(NodeName::as_str).collect();
             names["duplicate"] = (receipt.duplicate_diffs > 0).into();
             names
         }

@@ -3,9 +3,13 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 
-use crate::harness::{Cluster, Node, eventually, regraft, succeed};
+use crate::harness::{Cluster, Node, eventually, regraft, strings, succeed};
+use crate::jobs::submitted::Submitted;
+use crate::regions::owners::next_owner;
 
 /// A circuit of so many `blocks`, each of which loses its two `cx`.
 pub fn circuit(blocks: usize) -> String {
@@ -17,7 +21,7 @@ pub fn circuit(blocks: usize) -> String {
 }
 
 /// Leaves a result in `out`, and returns its input with one more gate.
-fn last_night(cluster: &Cluster, blocks: usize) -> String {
+pub fn last_night(cluster: &Cluster, blocks: usize) -> String {
     std::fs::write(cluster.path("a.qasm"), circuit(blocks)).unwrap();
     let line = ["optimize", "a.qasm", "--out=out", "--tries=2M"];
     succeed(regraft().args(line).current_dir(cluster.path("")));
@@ -25,7 +29,7 @@ fn last_night(cluster: &Cluster, blocks: usize) -> String {
 }
 
 /// Starts a job that goes on from that. Also returns the lines of its log that follow its ID, and that ID.
-fn tonight(
+pub fn tonight(
     cluster: &Cluster,
     options: &[&str],
 ) -> (Node, impl Iterator<Item = String> + use<>, String) {
@@ -45,7 +49,7 @@ fn tonight(
     (client, log, job.unwrap())
 }
 
-fn result(cluster: &Cluster, out: &str) -> Value {
+pub fn result(cluster: &Cluster, out: &str) -> Value {
     let files = ["../a.qasm", "a.qasm", "a.proof"];
     succeed(
         regraft()
@@ -86,36 +90,68 @@ fn a_circuit_that_cannot_be_saved_has_its_carried_gain_and_a_fault() {
 }
 
 #[test]
-fn carried_gain_does_not_hide_that_nothing_searches() {
+fn an_input_from_a_pipe_has_a_result_if_its_cluster_dies_after_it_was_saved() {
     let cluster = Cluster::new(3);
-    last_night(&cluster, 20);
-    for regions in ["--regions=1", "--regions=3"] {
-        let (mut client, log, _) = tonight(&cluster, &["--time=6s", regions]);
-        let log = Vec::from_iter(log);
-        assert_eq!(client.0.wait().unwrap().code(), Some(1), "{log:?}");
-        let result = result(&cluster, "out");
-        assert_eq!(result["fault"], "no node that answers has a search thread");
-        assert!(
-            result["carried"] == 40 && result["gain"]["saved"] == 0,
-            "{result}"
-        );
-    }
+    let (edited, input) = (last_night(&cluster, 20), cluster.path("a.qasm"));
+    std::fs::remove_file(&input).unwrap();
+    nix::unistd::mkfifo(&input, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let (mut client, log, _) = tonight(&cluster, &["--time=10m", "--regions=1"]);
+    std::fs::write(&input, &edited).unwrap();
+    eventually("the carried gain is saved", || {
+        cluster.status()["circuits"][0]["best_cost"]["two_qubit"] == 0
+    });
+    cluster.kill_all(&["node0", "node1", "node2"]);
+    kill(Pid::from_raw(client.0.id() as i32), Signal::SIGINT).unwrap();
+    let log = Vec::from_iter(log);
+    assert!(!client.0.wait().unwrap().success(), "{log:?}");
+    std::fs::remove_file(&input).unwrap();
+    std::fs::write(&input, edited).unwrap();
+    let result = result(&cluster, "out");
+    assert!(
+        result["carried"] == 40 && result["stale"] == true,
+        "{result}"
+    );
 }
 
-/// Kills most of the group of a carried circuit of so many `blocks`, once that `is_due` for its job.
+/// Kills most of the group of a carried circuit of so many `blocks`, once that `is_due` for its job. Its owner lives.
 fn lose_the_group(blocks: usize, is_due: impl Fn(&Cluster, &str) -> bool) {
     let cluster = Cluster::new(8);
     last_night(&cluster, blocks);
-    let (_client, mut log, job) =
-        cluster.placed_apart(1, || tonight(&cluster, &["--time=2m", "--regions=1"]));
+    let (_client, log, job) = tonight(&cluster, &["--time=2m", "--regions=1"]);
+    std::thread::spawn(|| log.for_each(|line| eprintln!("{line}")));
+    let owner = next_owner(&Submitted::named(&cluster, &job), "");
     eventually("the group is there", || is_due(&cluster, &job));
-    cluster.kill_all(&cluster.catalogue_and_others().1);
-    assert!(
-        log.any(|line| line.contains("a group of a.qasm is out of reach")),
-        "it never moves"
-    );
+    let mut doomed = holders(&cluster);
+    doomed.retain(|it| *it != owner);
+    cluster.kill_all(&doomed[..3]);
+    eventually("it moves", || {
+        let circuit = cluster.status()["circuits"][0].clone();
+        let has_majority = |it: &Value| {
+            strings(&it["replicas"])
+                .iter()
+                .filter(|it| !doomed[..3].contains(&it.to_string()))
+                .count()
+                >= 3
+        };
+        circuit["groups"]
+            .as_array()
+            .is_some_and(|it| !it.is_empty() && it.iter().all(has_majority))
+    });
     eventually("it can be fetched", || is_fetched(&cluster, &job));
     assert_eq!(result(&cluster, "fetched")["after"]["two_qubit"], 0);
+}
+
+/// The nodes that have a group of the whole circuit. Control lists that only once all that is carried is saved.
+fn holders(cluster: &Cluster) -> Vec<String> {
+    let is_whole = |folder: std::fs::DirEntry| {
+        std::fs::read(folder.path().join("seats"))
+            .is_ok_and(|it| String::from_utf8_lossy(&it).contains("a.qasm"))
+    };
+    let holds = |node: &String| {
+        let groups = cluster.path(node).join("data/groups").read_dir();
+        groups.into_iter().flatten().flatten().any(is_whole)
+    };
+    (0..8).map(|it| format!("node{it}")).filter(holds).collect()
 }
 
 fn is_fetched(cluster: &Cluster, job: &str) -> bool {
@@ -130,56 +166,53 @@ fn is_fetched(cluster: &Cluster, job: &str) -> bool {
 
 #[test]
 fn a_carried_circuit_moves_from_a_lost_group() {
-    lose_the_group(20, is_fetched);
+    lose_the_group(20, |cluster, job| {
+        holders(cluster).len() == 5
+            && cluster.status()["circuits"][0]["diffs_saved"] == 20
+            && is_fetched(cluster, job)
+    });
 }
 
 #[test]
 fn a_group_that_is_lost_while_carried_diffs_are_saved_is_replaced() {
-    lose_the_group(40_000, |cluster, _| {
-        cluster.status()["circuits"][0]["diffs_saved"].as_u64() > Some(0)
-    });
+    lose_the_group(40_000, |cluster, _| holders(cluster).len() >= 4);
 }
 
 #[test]
-fn a_cut_circuit_outlives_an_opening_that_dies_before_it_is_read() {
-    use nix::sys::signal::{Signal, kill};
-
-    let cluster = Cluster::new(8);
+fn a_cut_circuit_outlives_every_replica_of_its_opening() {
+    let (cluster, mut apart) = (Cluster::new(8), None);
     last_night(&cluster, 10_000);
-    let (client, log, job) = tonight(&cluster, &["--time=10m", "--regions=2"]);
-    std::thread::spawn(|| log.for_each(|line| eprintln!("{line}")));
-    let signal = |it| kill(nix::unistd::Pid::from_raw(client.0.id() as i32), it).unwrap();
-    let folder_of = |node: &String, name: &str| {
-        let groups = cluster.path(node).join("data/groups").read_dir().unwrap();
-        groups.flatten().map(|it| it.path()).find(|folder| {
-            std::fs::read(folder.join("listing"))
-                .is_ok_and(|it| String::from_utf8_lossy(&it).contains(name))
-        })
-    };
-    let (catalogue, others) = cluster.catalogue_and_others();
-    // It runs for a moment at a time, so that it cannot get much further.
-    eventually("a region is listed", || {
-        signal(Signal::SIGCONT);
-        let is_listed = (0..500).any(|_| {
-            catalogue
-                .iter()
-                .chain(&others)
-                .any(|it| folder_of(it, "a.qasm/2.").is_some())
-        });
-        signal(Signal::SIGSTOP);
-        is_listed
-    });
-    cluster.kill_all(&others);
-    let mut restarted = Vec::new();
-    for node in &catalogue {
-        if let Some(opening) = folder_of(node, "a.qasm/1.0") {
-            cluster.kill(node);
-            std::fs::remove_dir_all(opening).unwrap();
-            restarted.push(node);
+    eventually("an owner holds no replica of its opening", || {
+        let mut submit = cluster.command(&[
+            "submit",
+            "a.qasm",
+            "--from=out",
+            "--time=10m",
+            "--regions=2",
+        ]);
+        let printed = succeed(submit.current_dir(cluster.path(""))).stdout;
+        let job = String::from_utf8(printed).unwrap().trim_end().to_owned();
+        let (circuit, owner) = (
+            cluster.await_regions(2),
+            next_owner(&Submitted::named(&cluster, &job), ""),
+        );
+        match strings(&circuit["replicas"]).contains(&&*owner) {
+            true => drop(succeed(&mut cluster.command(&["cluster", "delete", &job]))),
+            false => apart = Some((job, circuit)),
         }
+        apart.is_some()
+    });
+    let (job, opening) = apart.unwrap();
+    let (replicas, group) = (
+        strings(&opening["replicas"]),
+        opening["group"].as_str().unwrap(),
+    );
+    cluster.kill_all(&replicas);
+    for node in replicas {
+        let _it_may_have_been_too_slow =
+            std::fs::remove_dir_all(cluster.path(node).join("data/groups").join(group));
     }
-    let _running = Vec::from_iter(restarted.into_iter().map(|node| cluster.run(node)));
-    signal(Signal::SIGCONT);
+    cluster.up(8);
     eventually("it can be fetched", || is_fetched(&cluster, &job));
     assert_eq!(result(&cluster, "fetched")["after"]["two_qubit"], 0);
 }
@@ -200,14 +233,37 @@ fn with_a_small_node(cluster: &Cluster, wrapper: &str) -> Node {
 
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "the cluster lacks the carried gain")]
-fn known_issue_a_circuit_that_no_node_can_hold_whole_is_searched_cold() {
+fn a_circuit_that_no_group_can_hold_whole_is_fetched_with_its_carried_gain() {
     let cluster = Cluster::new(3);
     last_night(&cluster, 8_000);
     let _small = with_a_small_node(&cluster, "");
     let (_client, log, job) = tonight(&cluster, &["--time=10m", "--regions=4"]);
     std::thread::spawn(|| log.for_each(|line| eprintln!("{line}")));
-    eventually("it can be fetched", || is_fetched(&cluster, &job));
-    let left = result(&cluster, "fetched")["after"]["two_qubit"].take();
-    assert_eq!(left, 0, "the cluster lacks the carried gain");
+    // Until its owner has begun, its best so far is the input.
+    let left = || result(&cluster, "fetched")["after"]["two_qubit"].take();
+    eventually("the cluster has the carried gain", || {
+        is_fetched(&cluster, &job) && left() == 0
+    });
+    let ended = Submitted::named(&cluster, &job);
+    ended.run("stop");
+    eventually("the job finishes", || ended.status()["state"] == "finished");
+    is_fetched(&cluster, &job);
+    let last = result(&cluster, "fetched");
+    assert!(
+        last["after"]["two_qubit"] == 0 && last["stale"] == false,
+        "{last}"
+    );
+}
+
+#[test]
+fn a_fetch_that_stands_in_for_a_dead_owner_tells_carried_gain_from_new() {
+    let cluster = Cluster::new(5);
+    last_night(&cluster, 20);
+    let (_client, _log, job) = tonight(&cluster, &["--time=10m", "--regions=1"]);
+    eventually("the carried gain is saved", || {
+        cluster.status()["circuits"][0]["best_cost"]["two_qubit"] == 0
+    });
+    cluster.kill(&next_owner(&Submitted::named(&cluster, &job), ""));
+    assert!(is_fetched(&cluster, &job));
+    assert_eq!(result(&cluster, "fetched")["carried"], 40);
 }

@@ -84,40 +84,6 @@ fn a_report_does_not_take_its_counts_from_a_replica_that_is_cut_off() {
 }
 
 #[test]
-fn a_deletion_that_only_one_node_knows_to_be_saved_does_not_stop_that_node() {
-    let cluster = Cluster::new(5);
-    let mut wiring = Wiring::new(&cluster, "0");
-    let (group, spokes) = (
-        cluster.create_pairs(1),
-        ["node1", "node2", "node3", "node4"],
-    );
-    succeed(&mut cluster.command(&["status", "--wait=1m"]));
-    for spoke in spokes {
-        let others = Vec::from_iter(spokes.into_iter().filter(|it| *it != spoke));
-        wiring.cut(spoke, &others);
-        cluster.await_cut(spoke, &others);
-    }
-    drop(wiring.nodes.pop());
-    let log = cluster.path(&format!("node4/data/groups/{:032}/log", 0));
-    let mentions = || {
-        String::from_utf8_lossy(&std::fs::read(&log).unwrap())
-            .matches(group.field("job"))
-            .count()
-    };
-    let before = mentions();
-    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
-    let _last = run_on_own_file(&cluster, "node4", "0");
-    eventually("the last node has copied the deletion", || {
-        assert_eq!(
-            wiring.nodes[0].0.try_wait().unwrap(),
-            None,
-            "the hub has stopped"
-        );
-        mentions() > before
-    });
-}
-
-#[test]
 fn workers_leave_an_extractor_that_is_cut_off_from_its_peers() {
     let cluster = Cluster::new(5);
     let mut wiring = Wiring::new(&cluster, "1");
@@ -151,11 +117,20 @@ fn workers_leave_an_extractor_that_is_cut_off_from_its_peers() {
 fn a_saved_input_is_not_called_missing_on_the_word_of_replicas_that_are_cut_off() {
     let cluster = Cluster::new(5);
     let mut wiring = Wiring::new(&cluster, "0");
-    let (holders, behind) = (["node0", "node1", "node2"], ["node3", "node4"]);
-    holders.iter().for_each(|node| wiring.cut(node, &behind));
-    (holders.iter()).for_each(|node| cluster.await_cut(node, &behind));
+    // A node calls only the peers that it has a group with, and must reach the leader to be given another.
+    cluster.create_pairs(1);
+    let leader = cluster.status()["control"]["leader"].take();
+    let mut nodes = ["node0", "node1", "node2", "node3", "node4"];
+    nodes.sort_by_key(|it| *it != leader);
+    let (holders, behind) = nodes.split_at(3);
+    holders.iter().for_each(|node| wiring.cut(node, behind));
+    (holders.iter()).for_each(|node| cluster.await_cut(node, behind));
+    // They would else catch up over the connections that they open, and then rightly save.
+    (behind.iter()).for_each(|node| wiring.cut(node, &holders[1..]));
+    (behind.iter()).for_each(|node| cluster.await_cut(node, &holders[1..]));
     let group = cluster.create_pairs(1);
-    wiring.nodes.drain(1..holders.len());
+    let mut names = wiring.file.members().iter().map(|it| it.name.as_str());
+    (wiring.nodes).retain(|_| !holders[1..].contains(&names.next().unwrap()));
     // Which replica is asked first differs from one try to the next.
     std::thread::scope(|scope| {
         for _ in 0..6 {
@@ -165,5 +140,34 @@ fn a_saved_input_is_not_called_missing_on_the_word_of_replicas_that_are_cut_off(
                 assert!(["unknown", "busy"].contains(&status), "{answers:?}");
             });
         }
+    });
+}
+
+#[test]
+fn a_deletion_that_only_one_node_can_pass_on_does_not_stop_that_node() {
+    let cluster = Cluster::new(5);
+    let mut wiring = Wiring::new(&cluster, "0");
+    let (group, spokes) = (
+        cluster.create_pairs(1),
+        ["node1", "node2", "node3", "node4"],
+    );
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    for spoke in spokes {
+        let others = Vec::from_iter(spokes.into_iter().filter(|it| *it != spoke));
+        wiring.cut(spoke, &others);
+        cluster.await_cut(spoke, &others);
+    }
+    drop(wiring.nodes.pop());
+    let runtime = Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(&wiring.file).unwrap() });
+    runtime.block_on(regraft_node::testing::delete_job(
+        &client,
+        group.field("job"),
+    ));
+    let _last = run_on_own_file(&cluster, "node4", "0");
+    eventually("the last node has heard of the deletion", || {
+        let hub = wiring.nodes[0].0.try_wait().unwrap();
+        assert_eq!(hub, None, "the hub has stopped");
+        !group.folder("node4").exists()
     });
 }

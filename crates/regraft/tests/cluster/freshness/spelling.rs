@@ -1,16 +1,19 @@
-//! Fresh results that are searched in other gates than they are written in.
-
-mod notes;
+//! Results that are searched in other gates than they are written in.
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use regraft_circuit::read_qasm;
+use std::process::Stdio;
+
+use regraft_circuit::Cost;
+use regraft_control::Ending;
 use regraft_diff::{DiffId, root_id};
+use regraft_job::stored::{FileGroup, Note, SavedResult};
+use regraft_qasm::read_qasm;
 use regraft_rules::Library;
 use serde_json::{Value, json};
 
 use super::report;
-use crate::harness::{Cluster, Node, eventually, exchange};
+use crate::harness::{Cluster, Node, eventually, exchange, strings, succeed};
 
 const ECR: &str = "rz-sx-x-ecr";
 const TEXT: &str = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; \
@@ -28,6 +31,7 @@ struct Stored {
     job: String,
     root: DiffId,
     rules: &'static str,
+    is_running: bool,
 }
 
 impl Stored {
@@ -62,6 +66,7 @@ impl Stored {
             job,
             root,
             rules,
+            is_running: true,
         }
     }
 
@@ -85,13 +90,17 @@ impl Stored {
     }
 
     fn await_best(&self, gates: i64) {
-        eventually("the best holds every diff", || {
-            let best = exchange(
-                &mut self.cluster.command(&["store", "best", &self.group]),
-                &[],
-            );
-            best[0]["cost"]["gates"] == gates && best[0]["stale"] == false
+        assert_eq!(self.await_fresh()["cost"]["gates"], gates);
+    }
+
+    fn await_fresh(&self) -> Value {
+        let mut best = Value::Null;
+        eventually("the owner has checked every diff", || {
+            let mut read = self.cluster.command(&["store", "best", &self.group]);
+            best = exchange(&mut read, &[]).remove(0);
+            best["stale"] == false
         });
+        best
     }
 
     fn save_first_gain(&self) {
@@ -109,13 +118,14 @@ impl Stored {
             "x 0; x 0 -> nothing",
             &[moved["made"][1].clone(), self.gate(5)],
         );
-        self.await_best(7);
+        // That leaves seven gates, which no result will have and no read shows.
+        self.await_best(8);
     }
 
     fn fetch(&self, options: &[&str], folder: &str) -> [i64; 2] {
         let args = [&["fetch", &self.job, "--timeout=1m"], options].concat();
         let fetched = &report(&self.cluster, &args, folder)["circuits"][0];
-        assert_eq!(fetched["stale"], false);
+        assert_eq!(fetched["stale"], self.is_running);
         cost(&fetched["after"])
     }
 
@@ -125,7 +135,7 @@ impl Stored {
             .cluster
             .command(&["store", "export", &self.group, "--timeout=1m"]);
         let line = exchange(command.args(files.map(|it| self.cluster.path(it))), &[]).remove(0);
-        assert_eq!(line["stale"], false);
+        assert_eq!(line["stale"], self.is_running);
         cost(&line["cost"])
     }
 
@@ -134,6 +144,7 @@ impl Stored {
         let client = &mut self.client.0;
         kill(Pid::from_raw(client.id() as i32), Signal::SIGINT).unwrap();
         client.wait().unwrap();
+        self.is_running = false;
         let report = std::fs::read(self.cluster.path("out/report.json")).unwrap();
         let circuit = &serde_json::from_slice::<Value>(&report).unwrap()["circuits"][0];
         assert_eq!(circuit["stale"], false, "a read has made the job stale");
@@ -141,13 +152,14 @@ impl Stored {
     }
 }
 
-/// Fetches into `early`, saves a gain that is spelt in more gates, and fetches into `folder`.
+/// Fetches into `early`, saves a gain that is spelt in more gates, and fetches the final result into `folder`.
 /// Returns the cost of each result.
 fn fetched_around_a_gain(folder: &str) -> [[i64; 2]; 2] {
-    let stored = Stored::new(TEXT, ECR, "all");
+    let mut stored = Stored::new(TEXT, ECR, "all");
     stored.save_first_gain();
     let earlier = stored.fetch(&[], "early");
     stored.save_gain_that_is_spelt_dearer();
+    stored.end();
     [earlier, stored.fetch(&[], folder)]
 }
 
@@ -182,14 +194,14 @@ fn a_fetch_for_another_coupling_makes_no_other_result_stale() {
         "h 0; h 0 -> nothing",
         &[turned["made"][1].clone(), gates[4].clone()],
     );
-    stored.await_best(1);
+    stored.await_fresh();
     let input = stored.cluster.path("a.qasm");
-    let unturned = stored.fetch(
+    let on_any_pairs = stored.fetch(
         &["--coupling=all", "--inputs", input.to_str().unwrap()],
         "all",
     );
     let turned = stored.fetch(&[], "plain");
-    assert!(unturned < turned, "{unturned:?} and {turned:?}");
+    assert_eq!(on_any_pairs, turned);
     assert_eq!(stored.end(), turned);
 }
 
@@ -237,5 +249,78 @@ fn fetch_writes_a_mixed_batch_in_each_circuits_own_gates() {
             let pairs = text.lines().filter_map(|it| it.strip_suffix(" q[0],q[1];"));
             assert_eq!(Vec::from_iter(pairs), [*gate], "{text}");
         }
+    }
+}
+
+#[test]
+fn a_note_that_comes_after_a_final_result_does_not_beat_it() {
+    let mut stored = Stored::new(TEXT, ECR, "all");
+    stored.save_first_gain();
+    let last = stored.end();
+    let file = regraft_node::Cluster::load(&stored.cluster.path("cluster.toml")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = regraft_node::Client::connect(&file).unwrap();
+        let (_, job) = client.control().job(&stored.job).await.unwrap();
+        assert!(matches!(job.circuits[0].ending, Some(Ending::Final(..))));
+        // As an owner does that was deposed and wakes. Its files are no result, so a fetch that took them would fail.
+        let late = SavedResult {
+            cost: Cost::new(last[0], last[1] - 1),
+            is_last: true,
+            files: job.circuits[0].input.unwrap().files,
+        };
+        let group = FileGroup::locate(&client, late.files.group).await.unwrap();
+        group.save_note(&Note::Result(0, late)).await.unwrap();
+    });
+    assert_eq!(stored.fetch(&[], "later"), last);
+}
+
+#[test]
+fn an_export_that_begins_in_an_outage_is_no_dearer_or_else_stale() {
+    let mut stored = Stored::on(Cluster::new(5), TEXT, ECR, "all");
+    stored.save_first_gain();
+    let earlier = stored.fetch(&[], "early");
+    stored.save_gain_that_is_spelt_dearer();
+    stored.end();
+    let cluster = &stored.cluster;
+    // A group that is named with its nodes is not looked up first.
+    let nodes = strings(&cluster.status()["circuits"][0]["replicas"]).join(",");
+    let group = format!("{}@{nodes}", stored.group);
+    assert!(cluster.down().status.success());
+    let mut export = cluster.command(&["store", "export", &group, "--timeout=1m"]);
+    export.args(["a.qasm", "b.qasm", "b.proof"].map(|it| cluster.path(it)));
+    let export = export.stdout(Stdio::piped()).spawn().unwrap();
+    cluster.up(5);
+    let line: Value = serde_json::from_slice(&export.wait_with_output().unwrap().stdout).unwrap();
+    assert!(
+        line["stale"] == true || cost(&line["cost"]) == earlier,
+        "{line}"
+    );
+}
+
+#[test]
+fn fetches_that_race_a_jobs_end_never_beat_its_final_result() {
+    let stored = &Stored::new(TEXT, ECR, "all");
+    stored.save_first_gain();
+    // Goes on until it has the final result, and returns that with the cost of each.
+    let fetch_all = |reader: usize| {
+        let (mut costs, mut folder) = (Vec::new(), String::new());
+        eventually("a fetch is final", || {
+            folder = format!("{reader}-{}", costs.len());
+            let fetched = report(&stored.cluster, &["fetch", &stored.job], &folder);
+            costs.push(cost(&fetched["circuits"][0]["after"]));
+            fetched["circuits"][0]["stale"] == false
+        });
+        let files = ["a.qasm", "a.proof"].map(|it| stored.cluster.path(&folder).join(it));
+        (files.map(|it| std::fs::read(it).unwrap()), costs)
+    };
+    let all = std::thread::scope(|scope| {
+        let readers = [0, 1, 2].map(|reader| scope.spawn(move || fetch_all(reader)));
+        stored.save_gain_that_is_spelt_dearer();
+        succeed(&mut stored.cluster.command(&["stop", &stored.job]));
+        readers.map(|it| it.join().unwrap())
+    });
+    for (files, costs) in &all {
+        assert_eq!(*files, all[0].0);
+        assert!(costs.iter().rev().is_sorted(), "{costs:?}");
     }
 }

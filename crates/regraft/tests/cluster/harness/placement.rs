@@ -1,58 +1,38 @@
-//! Where a cluster's groups are, and which nodes reach each other.
+//! Where a cluster's voters and groups are, and which nodes reach each other.
 
 use regraft_job::link::ask_node;
 use regraft_job::protocol::{Answer, Ask};
 use regraft_store::GroupId;
 use serde_json::Value;
 
-use super::{Cluster, eventually, strings, succeed};
+use super::{Cluster, eventually, strings};
 
 impl Cluster {
-    /// The nodes that hold the catalogue, and the others.
-    pub fn catalogue_and_others(&self) -> (Vec<String>, Vec<String>) {
-        let file = regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap();
-        let names = file.members().iter().map(|it| it.name.to_string());
-        names.partition(|node| (file.catalogue_replicas().iter()).any(|it| it.as_str() == node))
-    }
-
-    /// A client whose one circuit, of so many `regions`, has most of each group outside the catalogue.
+    /// The nodes that vote in control, and the others.
     ///
-    /// On eight machines or more that is the rule, but a client passes over a node that is 150 ms
-    /// late. Such a client is dropped, which must kill it, and `start` is called again.
-    pub fn placed_apart<T>(&self, regions: usize, mut start: impl FnMut() -> T) -> T {
-        let (_, others) = self.catalogue_and_others();
-        let is_apart = |group: &Value| {
-            let replicas = strings(&group["replicas"]);
-            others
-                .iter()
-                .filter(|it| replicas.contains(&&***it))
-                .count()
-                >= 3
-        };
-        let mut placed = None;
-        eventually("no node is passed over", || {
-            let (client, mut circuit) = (start(), Value::Null);
-            eventually("its groups are listed", || {
-                circuit = self.status()["circuits"][0].clone();
-                (circuit["regions"].as_array()).is_some_and(|it| it.len().max(1) == regions)
-            });
-            if is_apart(&circuit) && circuit["regions"].as_array().unwrap().iter().all(is_apart) {
-                placed = Some(client);
-            } else {
-                drop(client);
-                succeed(&mut self.command(&[
-                    "cluster",
-                    "delete",
-                    circuit["job"].as_str().unwrap(),
-                ]));
-                eventually("it is deleted", || self.status()["circuits"][0].is_null());
-            }
-            placed.is_some()
-        });
-        placed.unwrap()
+    /// Up to nine machines all vote, but of eight only seven. So from seven on, control outlives any three.
+    pub fn voters_and_others(&self) -> (Vec<String>, Vec<String>) {
+        let status = self.status();
+        let voters = strings(&status["control"]["voters"]);
+        let nodes = status["nodes"].as_array().unwrap().iter();
+        let names = nodes.map(|it| it["name"].as_str().unwrap().to_owned());
+        names.partition(|it| voters.contains(&it.as_str()))
     }
 
-    /// Waits until `node` has found that it cannot reach any of these `peers`.
+    /// Waits until the first circuit is in so many `regions`, which all have their gates, and returns its status.
+    pub fn await_regions(&self, regions: usize) -> Value {
+        let mut circuit = Value::Null;
+        eventually("its groups are listed", || {
+            circuit = self.status()["circuits"][0].clone();
+            let is_sent = |it: &Value| it["input_cost"].is_object();
+            let listed = circuit["regions"].as_array();
+            is_sent(&circuit)
+                && listed.is_some_and(|it| it.len().max(1) == regions && it.iter().all(is_sent))
+        });
+        circuit
+    }
+
+    /// Waits until `node` has found that it cannot reach any of these `peers`. It tries only those that it needs.
     pub fn await_cut(&self, node: &str, peers: &[&str]) {
         let file = regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap();
         let (runtime, name) = (
@@ -70,16 +50,20 @@ impl Cluster {
 }
 
 #[test]
-fn a_client_that_passes_over_a_late_node_is_replaced() {
-    use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-    let (cluster, mut starts) = (Cluster::new(8), 0);
-    let late = cluster.catalogue_and_others().1.remove(0);
-    let _job = cluster.placed_apart(1, || {
-        starts += 1;
-        cluster.signal(&late, if starts == 1 { SIGSTOP } else { SIGCONT });
-        crate::jobs::Job::start(&cluster)
-    });
-    let circuits = cluster.status()["circuits"].take();
-    assert!(starts > 1 && circuits[1].is_null(), "{circuits}");
-    assert!(strings(&circuits[0]["replicas"]).contains(&late.as_str()));
+fn control_on_eight_machines_outlives_most_replicas_of_a_circuit() {
+    let cluster = Cluster::new(8);
+    let (voters, others) = cluster.voters_and_others();
+    assert_eq!((voters.len(), others.len()), (7, 1));
+    let mut optimize = cluster.command(&["optimize", "--time=10m"]);
+    crate::jobs::submitted::generate(&cluster, "a.qasm", "1000");
+    optimize
+        .arg("--out")
+        .args([cluster.path("out"), cluster.path("in")]);
+    optimize.stdout(std::process::Stdio::piped());
+    let client = super::Node::spawn(optimize.stderr(std::process::Stdio::piped()));
+    let circuit = cluster.await_regions(1);
+    cluster.kill_all(&strings(&circuit["replicas"])[..3]);
+    let job = circuit["job"].as_str().unwrap();
+    super::succeed(&mut cluster.command(&["cluster", "delete", job, "--timeout=1m"]));
+    assert_eq!(client.output().status.code(), Some(1));
 }

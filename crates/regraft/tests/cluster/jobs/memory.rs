@@ -26,8 +26,7 @@ fn memory_after(circuits: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "the client's memory grows with the batch")]
-fn known_issue_the_client_holds_every_circuit_in_memory() {
+fn the_clients_memory_does_not_grow_with_the_batch() {
     let (few, many) = (memory_after(4), memory_after(100));
     assert!(
         2 * many < 3 * few,
@@ -54,8 +53,8 @@ fn mapped_bytes(process: &Node) -> Option<u64> {
     Some(kib.parse::<u64>().ok()? << 10)
 }
 
-/// A client of 100 circuits that is left with so many MiB, and what it has mapped by then.
-fn client_near_its_limit(cluster: &Cluster, left_mib: u64) -> (Node, u64) {
+/// A client of 100 circuits that is left with so many MiB.
+fn client_near_its_limit(cluster: &Cluster, left_mib: u64) -> Node {
     let (inputs, out) = (cluster.path("in"), cluster.path("out"));
     let generate = ["generate", "--gates=400k", "--circuits=100", "--out"];
     succeed(regraft().args(generate).arg(&inputs));
@@ -73,34 +72,47 @@ fn client_near_its_limit(cluster: &Cluster, left_mib: u64) -> (Node, u64) {
     let (pid, mapped) = (client.0.id().to_string(), mapped_bytes(&client).unwrap());
     let limit = format!("--data={}", mapped + (left_mib << 20));
     succeed(Command::new("prlimit").args(["--pid", &pid, &limit]));
-    (client, mapped)
+    client
 }
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_client_that_ends_for_lack_of_memory_does_not_fill_the_rest_with_threads() {
-    let cluster = Cluster::searching(1);
-    let (mut client, before) = client_near_its_limit(&cluster, 31);
-    let mut most = before;
-    while let Some(mapped) = mapped_bytes(&client) {
-        most = most.max(mapped);
-        std::thread::sleep(std::time::Duration::from_millis(5));
-    }
-    assert_eq!(client.0.wait().unwrap().code(), Some(1));
-    assert!(most - before < 29 << 20, "{before} bytes, then {most}");
+fn a_client_near_its_limit_lets_the_job_go_on_and_writes_every_result() {
+    expect_every_result(40);
 }
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_client_that_nears_its_limit_ends_the_job_and_writes_every_result() {
+fn a_client_with_31_mib_left_does_not_fill_them_with_threads() {
+    let grown = expect_every_result(31);
+    assert!(grown < 29 << 20, "it has grown by {grown} bytes");
+}
+
+/// Returns by how many bytes the client has grown at most.
+fn expect_every_result(left_mib: u64) -> u64 {
     let cluster = Cluster::searching(1);
-    let ((mut client, _), out) = (client_near_its_limit(&cluster, 40), cluster.path("out"));
-    assert_eq!(client.0.wait().unwrap().code(), Some(1));
+    let (mut client, out) = (
+        client_near_its_limit(&cluster, left_mib),
+        cluster.path("out"),
+    );
+    let before = mapped_bytes(&client).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(client.0.try_wait().unwrap().is_none());
+    let job = cluster.status()["circuits"][0]["job"].take();
+    let most = std::thread::scope(|scope| {
+        scope.spawn(|| succeed(&mut cluster.command(&["stop", job.as_str().unwrap()])));
+        let samples = std::iter::from_fn(|| {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+            mapped_bytes(&client)
+        });
+        samples.take(12_000).fold(before, u64::max)
+    });
+    eventually("the client ends", || client.0.try_wait().unwrap().is_some());
     let report = report_in(&out);
     let circuits = report["circuits"].as_array().unwrap();
     assert_eq!(circuits.len(), 100, "{}", report["failures"]);
-    let says_why = |it: &Value| it["fault"].to_string().contains("ran short of memory");
-    assert!(circuits.iter().any(says_why));
+    assert!(client.0.wait().unwrap().success());
+    most - before
 }
 
 #[test]
@@ -183,32 +195,6 @@ fn write_circuit(path: &Path, thousands: usize) {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_read_that_lacks_carried_gain_which_the_nodes_had_no_room_for_is_stale_and_no_loss() {
-    let cluster = capped(1, 0, "-d 614400");
-    let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
-    // Its regions fit, but not the one group that carried diffs need.
-    write_circuit(&input, 200);
-    succeed(
-        regraft()
-            .args(["optimize", "--tries=1M", "--out"])
-            .args([&out, &input]),
-    );
-    let mut job = super::Job::of_input(&cluster, &["--time=10m", "--regions=8"]);
-    let mut circuit = Value::Null;
-    eventually("it is cut", || {
-        circuit = cluster.status()["circuits"][0].clone();
-        circuit["round"] == 1
-    });
-    job.interrupt();
-    assert_eq!(job.verified()["stale"], true);
-    let fetched = job.fetch(&circuit, "1m");
-    assert_eq!(fetched["after"]["gates"], 200_000);
-    assert_eq!(fetched["stale"], true, "a dearer result is fresh");
-    succeed(&mut cluster.command(&["status", "--wait=1m"]));
-}
-
-#[test]
-#[cfg(target_os = "linux")]
 fn a_node_refuses_new_circuits_that_it_lacks_the_memory_for_and_serves_those_that_it_has() {
     for cap in ["-v 1000000", "-d 800000"] {
         let cluster = capped(3, 0, cap);
@@ -260,7 +246,7 @@ fn a_circuit_that_the_nodes_lack_the_memory_for_fails_alone_and_finished_jobs_gi
         assert_eq!(output.status.code(), Some(1), "{output:?}");
         let report: Value = serde_json::from_slice(&output.stdout).unwrap();
         let failures = report["failures"].as_array().unwrap();
-        let is_for_memory = |it: &Value| it.to_string().contains("lacks the memory");
+        let is_for_memory = |it: &Value| it.to_string().contains("would not fit in memory");
         assert!(
             failures.len() == 2 && failures.iter().all(is_for_memory),
             "{failures:?}"
@@ -380,8 +366,8 @@ fn a_node_under_a_limit_unmaps_what_deleted_jobs_have_held() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn large_inputs_that_are_read_side_by_side_fail_alone() {
-    let cluster = Cluster::searching(1);
+fn large_inputs_that_are_sent_side_by_side_fail_alone() {
+    let cluster = capped(1, 1, "-d 2000000");
     let (inputs, out) = (cluster.path("in"), cluster.path("out"));
     std::fs::create_dir(&inputs).unwrap();
     let (head, large) = ("OPENQASM 2.0; qreg q[1000];\n", cluster.path("large"));
@@ -402,4 +388,112 @@ fn large_inputs_that_are_read_side_by_side_fail_alone() {
         small["fault"].is_null() && small["after"]["two_qubit"] == 0,
         "{small}"
     );
+}
+
+/// They would fill again, within minutes, the memory that it has given back.
+#[test]
+#[cfg(target_os = "linux")]
+fn an_idle_node_gets_no_new_huge_pages() {
+    let cluster = Cluster::new(1);
+    let pid = std::fs::read_to_string(cluster.path("node0/pid")).unwrap();
+    eventually("it has turned them off", || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+        !status.contains("THP_enabled:\t1")
+    });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn carried_gain_that_the_nodes_had_no_room_for_is_in_every_later_fetch() {
+    let cluster = capped(1, 0, "-d 614400");
+    let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
+    // Its owner fits, but not the group that carried diffs need.
+    write_circuit(&input, 200);
+    succeed(
+        regraft()
+            .args(["optimize", "--tries=1M", "--out"])
+            .args([&out, &input]),
+    );
+    let mut job = super::Job::of_input(&cluster, &["--time=10m", "--regions=8"]);
+    eventually("that is refused", || {
+        let log = std::fs::read_to_string(cluster.path("node0/log")).unwrap();
+        log.contains("lacks the memory")
+    });
+    let listed = succeed(&mut cluster.command(&["jobs", "--json"]));
+    let circuit = serde_json::json!({"job": super::submitted::json(&listed)["jobs"][0]["id"]});
+    job.interrupt();
+    let (written, fetched) = (job.verified(), job.fetch(&circuit, "1m"));
+    assert!(
+        written["after"]["gates"].as_u64() < Some(200_000),
+        "{written}"
+    );
+    assert_eq!(fetched["after"], written["after"], "{written} {fetched}");
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_client_that_is_killed_while_it_sends_holds_no_room() {
+    let cluster = capped(3, 0, "-v 1000000");
+    let (file, pipe) = (cluster.path("large.qasm"), cluster.path("pipe.qasm"));
+    // One fits, and two do not.
+    write_circuit(&file, 600);
+    succeed(Command::new("mkfifo").arg(&pipe));
+    let mut command = cluster.command(&["optimize", "--time=1h", "--threads=2"]);
+    let client = Node::spawn(command.arg(&pipe).arg("--out").arg(cluster.path("out")));
+    let mut unended = std::fs::File::options().write(true).open(pipe).unwrap();
+    std::io::copy(&mut std::fs::File::open(&file).unwrap(), &mut unended).unwrap();
+    let comment = |_| format!("// {:x}\n", rand::random::<u128>());
+    let comments = String::from_iter((0..200_000).map(comment));
+    std::io::Write::write_all(&mut unended, comments.as_bytes()).unwrap();
+    eventually("a part is stored", || {
+        let groups = cluster.path("node0/data/groups").read_dir().unwrap();
+        let mut logs = groups
+            .flatten()
+            .flat_map(|it| it.path().join("log").metadata());
+        logs.any(|it| it.len() > 200_000)
+    });
+    drop(client);
+    let created = exchange(cluster.command(&["store", "create"]).arg(&file), &[]).remove(0);
+    assert!(created["group"].is_string(), "{created}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_route_that_outgrows_its_node_fails_alone_and_the_node_stays_up() {
+    let cluster = capped(1, 1, "-d 800000");
+    let (inputs, map) = (cluster.path("in"), cluster.path("map"));
+    let mut dice = fastrand::Rng::with_seed(0);
+    let gate = |_| {
+        let (first, gap) = (dice.u32(..1_000), dice.u32(1..1_000));
+        format!("cx q[{first}],q[{}];", (first + gap) % 1_000)
+    };
+    let text = |gates: &str| format!("OPENQASM 2.0; qreg q[1000]; {gates}");
+    std::fs::create_dir(&inputs).unwrap();
+    std::fs::write(
+        inputs.join("large.qasm"),
+        text(&String::from_iter((0..30_000).map(gate))),
+    )
+    .unwrap();
+    std::fs::write(inputs.join("small.qasm"), text(&"cx q[0],q[1];".repeat(3))).unwrap();
+    let line = (1..1_000).map(|it| format!("{} {it}\n{it} {0}\n", it - 1));
+    std::fs::write(&map, String::from_iter(line)).unwrap();
+    let out = cluster.path("out");
+
+    let mut command = cluster.command(&["optimize", "--time=10m", "--layout=free"]);
+    command.arg("--coupling");
+    let output = command
+        .args([&map, &inputs])
+        .arg("--out")
+        .arg(&out)
+        .output()
+        .unwrap();
+    let report = report_in(&out);
+    let failure = &report["failures"][0];
+    assert!(
+        failure["error"].to_string().contains("once routed"),
+        "{output:?}"
+    );
+    assert!(failure["name"] == "large.qasm" && report["circuits"][0]["after"]["two_qubit"] == 1);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
 }

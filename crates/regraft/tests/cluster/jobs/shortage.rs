@@ -3,23 +3,35 @@
 use std::fs::File;
 use std::time::{Duration, Instant};
 
-use regraft_node::{Berth, Client};
+use regraft_node::{Client, Purpose};
+use regraft_store::GroupId;
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
+use super::submitted::{Submitted, generate};
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
 
-/// Claims the nodes' memory, but for that of about so many `spare` gates.
-pub async fn claim_all_but(cluster: &Cluster, spare: u64) -> Vec<Berth> {
+/// Has control set aside the nodes' memory, but for so many `spare` bytes. Deleting the job `rest` frees it.
+pub fn claim_all_but(cluster: &Cluster, spare: u64) {
     let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    let (client, mut berths) = (Client::connect(&file).unwrap(), Vec::new());
-    let _spare = client.reserve(spare).await.unwrap();
-    for gates in (10..36).rev().map(|power| 1 << power) {
-        while let Ok(berth) = client.reserve(gates).await {
-            berths.push(berth);
+    Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&file).unwrap();
+        let claim = |job, bytes| {
+            client.found_unowned(
+                (job, "claim"),
+                GroupId(rand::random()),
+                Purpose::Bare,
+                bytes,
+            )
+        };
+        claim("spare", spare).await.unwrap();
+        for bytes in (10..44).rev().map(|power| 1 << power) {
+            if let Err(cause) = claim("rest", bytes).await {
+                assert!(cause.lacks_memory(), "{cause}");
+            }
         }
-    }
-    berths
+        regraft_node::testing::delete_job(&client, "spare").await;
+    });
 }
 
 #[test]
@@ -28,8 +40,7 @@ fn a_circuit_that_waits_for_claimed_memory_until_its_deadline_has_a_fault() {
     let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
     let generate = ["generate", "--gates=40k", "--out"];
     succeed(regraft().args(generate).arg(&input));
-    let runtime = Runtime::new().unwrap();
-    let _berths = runtime.block_on(claim_all_but(&cluster, 0));
+    claim_all_but(&cluster, 0);
     for regions in ["--regions=1", "--regions=2"] {
         let mut command = cluster.command(&["optimize", "--time=8s", "--force", regions]);
         let output = command.arg(&input).arg("--out").arg(&out).output().unwrap();
@@ -52,8 +63,7 @@ fn circuits_that_wait_for_claimed_memory_hold_up_none_that_fits() {
         std::fs::write(inputs.join(format!("{number}.qasm")), text(20_000)).unwrap();
     }
     std::fs::write(inputs.join("small.qasm"), text(2)).unwrap();
-    let runtime = Runtime::new().unwrap();
-    let _berths = runtime.block_on(claim_all_but(&cluster, 5_000));
+    claim_all_but(&cluster, regraft_node::plain_replica_bytes(5_000));
     let mut command = cluster.command(&["optimize", "--time=15s", "--regions=1", "--threads=2"]);
     let output = command.arg(inputs).arg("--out").arg(&out).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
@@ -63,7 +73,31 @@ fn circuits_that_wait_for_claimed_memory_hold_up_none_that_fits() {
 }
 
 #[test]
-fn only_a_few_of_many_waiting_circuits_ask_for_memory_at_once() {
+fn a_cut_circuit_that_lacks_room_for_some_regions_gives_back_that_of_the_others() {
+    let cluster = Cluster::new(1);
+    generate(&cluster, "a.qasm", "200k");
+    let text_bytes = cluster.path("in/a.qasm").metadata().unwrap().len();
+    let owner = regraft_owner::huge::owner_bytes(text_bytes, 200_000, &Default::default());
+    claim_all_but(&cluster, owner + regraft_node::plain_replica_bytes(100_000));
+    let job = Submitted::new(&cluster, &["--time=10m", "--regions=8"]);
+    let (file, runtime) = (cluster.path("cluster.toml"), Runtime::new().unwrap());
+    let _within = runtime.enter();
+    let client = Client::connect(&regraft_node::Cluster::load(&file).unwrap()).unwrap();
+    let (key, _) = runtime.block_on(client.control().job(&job.id)).unwrap();
+    let holds_room = || {
+        let groups = runtime.block_on(client.control().groups(key)).unwrap();
+        groups
+            .iter()
+            .any(|it| it.kind != regraft_control::Kind::Files)
+    };
+    eventually("some regions have room", holds_room);
+    eventually("they give it back", || !holds_room());
+    succeed(&mut cluster.command(&["cluster", "delete", "rest"]));
+    cluster.await_regions(8);
+}
+
+#[test]
+fn many_circuits_that_wait_for_memory_cause_little_traffic() {
     const CIRCUITS: usize = 1_000;
     let (cluster, runtime) = (Cluster::new(1), Runtime::new().unwrap());
     let inputs = cluster.path("in");
@@ -72,13 +106,14 @@ fn only_a_few_of_many_waiting_circuits_ask_for_memory_at_once() {
         let text = "OPENQASM 2.0; qreg q[1000]; h q; h q; h q;";
         std::fs::write(inputs.join(format!("{number}.qasm")), text).unwrap();
     }
-    let _berths = runtime.block_on(claim_all_but(&cluster, 0));
+    claim_all_but(&cluster, 0);
     let mut command = cluster.command(&["optimize", "--time=5m", "--threads=2"]);
     command.arg(inputs).arg("--out").arg(cluster.path("out"));
     let _client = Node::spawn(command.stderr(File::create(cluster.path("said")).unwrap()));
-    eventually("all have been refused", || {
-        let said = std::fs::read_to_string(cluster.path("said")).unwrap();
-        said.matches("cannot save").count() >= CIRCUITS
+    eventually("all have been sent", || {
+        let jobs = succeed(&mut cluster.command(&["jobs", "--json"])).stdout;
+        let jobs: Value = serde_json::from_slice(&jobs).unwrap();
+        (0..2).any(|place| jobs["jobs"][place]["circuits"]["uploaded"] == CIRCUITS)
     });
     let rate = runtime.block_on(async {
         let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
@@ -88,6 +123,15 @@ fn only_a_few_of_many_waiting_circuits_ask_for_memory_at_once() {
         tokio::time::sleep(Duration::from_secs(4)).await;
         (received().await - before) as f64 / began.elapsed().as_secs_f64()
     });
-    // An attempt sends 24 KiB, and each of 32 founders soon makes under four a second.
-    assert!(rate < 6e6, "{rate} bytes a second");
+    assert!(rate < 1e6, "{rate} bytes a second");
+}
+
+#[test]
+#[should_panic(expected = "its room is never given back")]
+fn known_issue_a_create_that_never_ends_keeps_its_room() {
+    let cluster = Cluster::new(1);
+    // As many a `store create` does that is killed before it has sent its input.
+    claim_all_but(&cluster, 0);
+    let created = cluster.create_pairs(1_000).created;
+    assert!(created["group"].is_string(), "its room is never given back");
 }

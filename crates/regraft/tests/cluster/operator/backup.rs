@@ -1,7 +1,7 @@
 //! Backing up data folders, and starting from the copies.
 
 use super::{copy, expect_failure, expect_success, items, wait};
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, eventually, strings, succeed};
 
 const NODES: [&str; 5] = ["node0", "node1", "node2", "node3", "node4"];
 
@@ -80,60 +80,60 @@ fn new_keys_keep_every_job_and_shut_out_the_old_ones() {
     assert_eq!(wait(&cluster, "0s").status.code(), Some(2));
 }
 
+/// The only log of control that is left is older than the job.
 #[test]
-fn a_circuit_that_only_the_later_copies_know_is_listed_again() {
-    let cluster = Cluster::new(10);
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    let catalogue = Vec::from_iter(file.catalogue_replicas().iter().map(|it| it.as_str()));
+fn a_job_that_control_has_lost_is_named_and_can_be_read_and_deleted() {
+    let cluster = Cluster::new(5);
     expect_success(cluster.down());
-    catalogue.iter().for_each(|node| back_up(&cluster, node));
-    cluster.up(10);
+    NODES.iter().for_each(|node| back_up(&cluster, node));
+    cluster.up(5);
     let group = cluster.create_pairs(1);
     let saved = group.save(&group.cancellations(0..1));
-    group.expect_contents(&group.replicas(), &saved);
+    expect_success(wait(&cluster, "1m"));
 
     expect_success(cluster.down());
-    catalogue.iter().for_each(|node| restore(&cluster, node));
-    cluster.up(10);
-    expect_success(wait(&cluster, "1m"));
-    group.expect_contents(&group.replicas(), &saved);
+    restore(&cluster, "node0");
+    for node in &NODES[1..] {
+        std::fs::remove_dir_all(cluster.path(node).join("data/control")).unwrap();
+    }
+    let _nodes = NODES.map(|node| cluster.run(node));
+    succeed(&mut cluster.command(&["cluster", "recover"]));
+    let lost = format!(
+        "lost part of job {}: control has no record",
+        group.field("job")
+    );
+    expect_failure(wait(&cluster, "5s"), 1, &lost);
+    group.expect_contents(&NODES[1..], &saved);
     succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    expect_success(wait(&cluster, "1m"));
+    succeed(&mut cluster.command(&["cluster", "undelete", group.field("job")]));
+    expect_failure(wait(&cluster, "5s"), 1, &lost);
+    group.expect_contents(&NODES[1..], &saved);
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    cluster.purge(group.field("job"));
+    crate::harness::eventually("its folders are gone", || {
+        NODES.iter().all(|node| !group.folder(node).exists())
+    });
 }
 
 #[test]
-fn such_a_circuit_is_listed_again_though_its_replicas_are_stopped_at_the_start() {
-    let cluster = Cluster::new(10);
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    let catalogue = Vec::from_iter(file.catalogue_replicas().iter().map(|it| it.as_str()));
-    expect_success(cluster.down());
-    catalogue.iter().for_each(|node| back_up(&cluster, node));
-    cluster.up(10);
+fn copies_that_were_made_one_at_a_time_restore_a_whole_cluster() {
+    let cluster = Cluster::new(11);
     let group = cluster.create_pairs(1);
     let saved = group.save(&group.cancellations(0..1));
-    group.expect_contents(&group.replicas(), &saved);
+    let status = cluster.status();
+    let mut nodes = Vec::from_iter((0..11).map(|it| format!("node{it}")));
+    nodes.sort_by_key(|it| !strings(&status["control"]["voters"]).contains(&it.as_str()));
+    for node in &nodes {
+        cluster.kill(node);
+        back_up(&cluster, node);
+        cluster.up(11);
+    }
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
 
     expect_success(cluster.down());
-    catalogue.iter().for_each(|node| restore(&cluster, node));
-    let id = group.field("group").split('@').next().unwrap().to_owned();
-    let log_of = |node| cluster.path(&format!("{node}/data/groups/{id}/log"));
-    let mut logs = Vec::from_iter(group.replicas().into_iter().map(log_of));
-    logs.retain(|log| log.exists());
-    assert!(!logs.is_empty());
-    for log in &logs {
-        std::fs::rename(log, log.with_extension("aside")).unwrap();
-        std::fs::create_dir(log).unwrap();
-    }
-    cluster.try_up(10);
-    eventually("the circuit is listed", || {
-        items(&cluster.status()["circuits"]).len() == 1
-    });
-
-    expect_success(cluster.down());
-    for log in &logs {
-        std::fs::remove_dir(log).unwrap();
-        std::fs::rename(log.with_extension("aside"), log).unwrap();
-    }
-    cluster.up(10);
+    nodes.iter().for_each(|node| restore(&cluster, node));
+    cluster.up(11);
     group.expect_contents(&group.replicas(), &saved);
 }
 
@@ -164,8 +164,6 @@ fn own_and_foreign() -> (Cluster, Cluster) {
     (own, foreign)
 }
 
-const CATALOGUE: &str = "groups/00000000000000000000000000000000";
-
 #[test]
 fn another_clusters_folder_is_refused_whatever_has_become_of_its_owner_file() {
     let (own, foreign) = own_and_foreign();
@@ -180,8 +178,7 @@ fn another_clusters_folder_is_refused_whatever_has_become_of_its_owner_file() {
     }
     std::fs::remove_file(&owner).unwrap();
     expect_failure(own.try_up(3), 2, "belongs to another cluster");
-    // As on a node that has no part of the catalogue.
-    std::fs::remove_dir_all(data.join(CATALOGUE)).unwrap();
+    std::fs::remove_file(data.join("member")).unwrap();
     expect_failure(own.try_up(3), 2, "may be another cluster's");
     assert!(!owner.exists());
 }
@@ -190,9 +187,7 @@ fn another_clusters_folder_is_refused_whatever_has_become_of_its_owner_file() {
 fn another_clusters_circuit_is_not_listed_and_a_nodes_own_needs_no_owner_file() {
     let (own, foreign) = own_and_foreign();
     let [data, others] = [&own, &foreign].map(|cluster| cluster.path("node0/data"));
-    for folder in [&data, &others] {
-        std::fs::remove_dir_all(folder.join(CATALOGUE)).unwrap();
-    }
+    std::fs::remove_file(data.join("member")).unwrap();
     std::fs::remove_file(data.join("owner")).unwrap();
     own.up(3);
 

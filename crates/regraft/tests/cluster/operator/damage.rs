@@ -26,6 +26,13 @@ fn contents(log: &Path) -> Vec<u8> {
     bytes
 }
 
+/// That of control's two files in the `data` folder which holds its log.
+fn control_log(data: &Path) -> PathBuf {
+    let files = ["log-a", "log-b"].map(|name| data.join("control").join(name));
+    let size = |file: &PathBuf| fs::metadata(file).unwrap().len();
+    files.into_iter().max_by_key(size).unwrap()
+}
+
 /// A group with `pairs` pairs to cancel, whose input takes a frame of over 100 kB.
 fn large_group(cluster: &Cluster, pairs: usize) -> Group<'_> {
     let layer = |at: u64| format!("rz(0.{}) q[1]; cx q[0],q[1];\n", at.pow(3) % 999_999_937);
@@ -95,7 +102,7 @@ fn rot_beneath_the_page_cache_is_mended_in_every_block_of_a_log_and_a_library() 
     let mut files = Vec::from_iter(libraries.map(|entry| entry.unwrap().path()));
     assert!(!files.is_empty());
     files.push(group.folder("node0").join("log"));
-    files.push(data.join(format!("groups/{}/log", "0".repeat(32))));
+    files.push(control_log(&data));
     #[cfg(target_os = "linux")]
     let _cached = Vec::from_iter(files.iter().map(|file| keep_cached(file)));
     let files = Vec::from_iter(files.iter().map(|file| contents(file)));
@@ -186,4 +193,33 @@ fn a_group_goes_on_though_its_last_entry_is_damaged_on_every_replica() {
     expect_success(wait(&cluster, "1m"));
     saved.extend(group.save(&group.cancellations(1..2)));
     group.expect_contents(&nodes, &saved);
+}
+
+#[test]
+fn control_outlives_a_blackout_though_every_voters_log_was_damaged_or_overwritten_before() {
+    let cluster = Cluster::new(3);
+    let nodes = ["node0", "node1", "node2"];
+    let logs = nodes.map(|node| control_log(&cluster.path(node).join("data")));
+    let old = logs.each_ref().map(|log| contents(log));
+    let first = cluster.create_pairs(1);
+    for (log, mut old) in logs.iter().zip(old) {
+        old.resize(fs::metadata(log).unwrap().len() as usize, 0);
+        write_at(log, 0, &old);
+    }
+    let second = cluster.create_pairs(2);
+    cluster.kill_all(&nodes);
+    cluster.up(3);
+
+    let logs = nodes.map(|node| control_log(&cluster.path(node).join("data")));
+    expect_success(wait(&cluster, "1m"));
+    logs.iter().for_each(|log| write_at(log, 100, b"spoilt"));
+    eventually("each is written anew", || {
+        let is_spoilt = |log| fs::read(log).unwrap().get(100..106) == Some(b"spoilt");
+        !logs.iter().any(is_spoilt)
+    });
+    cluster.kill_all(&nodes);
+    cluster.up(3);
+    let mut listed = super::jobs(&cluster);
+    listed.retain(|job| [&first, &second].iter().any(|it| it.field("job") == job));
+    assert_eq!(listed.len(), 2);
 }

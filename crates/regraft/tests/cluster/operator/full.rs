@@ -53,8 +53,11 @@ fn up_starts_the_nodes_of_a_full_disk_so_that_a_job_can_be_deleted() {
         fill small/filler
         up 3 || true
         ask cluster delete "$job" --timeout 1m
+        # As if there had been no room for it at any time of the start.
+        : > small/node1/pid
         up 3
         test -s small/node0/pid
+        test -s small/node1/pid
     "#);
 }
 
@@ -78,13 +81,35 @@ fn a_node_that_has_used_up_its_reserve_removes_deleted_jobs_and_comes_back() {
         ask status --wait 1m
         crash node0
 
-        # The job takes all the room, and the catalogue has to grow at its first write.
-        rm small/reserve small/groups/00000000000000000000000000000000/log
+        # The job takes all the room, and control's log has to be written anew at the start.
+        rm small/reserve
         fill "$(newest_group)/filler"
         ask cluster delete "$job"
 
         start_alone
         ask status --wait 2m
+    "#);
+}
+
+#[test]
+fn a_disk_that_runs_short_purges_the_oldest_deleted_job_and_says_so() {
+    run(r#"
+        place node0 small
+        up 3
+        older=$(create in.qasm)
+        group=$(newest_group)
+        newer=$(create in.qasm)
+        ask cluster delete "$older"
+        ask cluster delete "$newer"
+        ask status --wait 1m
+        test -d "$group"
+
+        head -c 19M /dev/zero > "$group/filler"
+        until ask status | grep "node0 was short of room.*$older"; do sleep 0.1; done
+        while test -d "$group"; do sleep 0.1; done
+        ask cluster undelete "$older" 2>&1 | grep 'purged early, since the disk of node0'
+        ask cluster undelete "$newer"
+        ask status --wait 1m
     "#);
 }
 
@@ -117,6 +142,8 @@ fn a_wait_fails_while_a_disk_is_full_though_no_replica_has_stopped() {
             ask status --wait 2s 2> said || code=$?
             test $code -eq 1
             grep 'node0 is full.*no space' said
+            sleep 4
+            ask store create in.qasm
             crash node0
             up 5 || true
         done
@@ -131,13 +158,13 @@ fn a_full_disk_of_an_earlier_release_is_upgraded() {
         place node0 small
         up 5
         crash node0
-        sed -i 's/format 4/format 2/' small/owner
+        sed -i 's/format 5/format 4/' small/owner
         rm -f small/reserve
         fill small/filler
 
         start_alone
         await_full 1
-        grep 'format 4' small/owner
+        grep 'format 5' small/owner
     "#);
 }
 
@@ -176,7 +203,7 @@ fn a_job_is_deleted_though_one_of_three_machines_is_nearly_full() {
 }
 
 #[test]
-fn jobs_on_added_machines_leave_the_last_room_of_a_full_catalogue_to_deletions() {
+fn jobs_begin_on_added_machines_and_are_deleted_though_all_voters_are_nearly_full() {
     run(r#"
         for node in 0 1 2 3 4; do
             place node$node small/node$node
@@ -187,13 +214,15 @@ fn jobs_on_added_machines_leave_the_last_room_of_a_full_catalogue_to_deletions()
         rm small/node*/reserve
         fill_but 200K
         up 10 || true
-        if ask store create in.qasm --timeout 3s; then exit 1; fi
+        for more in $(seq 50); do
+            if ask store create in.qasm --timeout 1m | grep 'node[0-4]'; then exit 1; fi
+        done
         ask cluster delete "$job" --timeout 1m
     "#);
 }
 
 #[test]
-fn no_job_takes_that_room_through_a_node_of_the_catalogue_that_is_not_full() {
+fn jobs_begin_and_are_deleted_though_most_voters_are_nearly_full() {
     run(r#"
         for node in 0 1 2; do
             place node$node small/node$node
@@ -204,10 +233,8 @@ fn no_job_takes_that_room_through_a_node_of_the_catalogue_that_is_not_full() {
         rm small/node*/reserve
         fill_but 200K
         up 10 || true
-        # Each node that has room may take an entry before it has heard from its peers.
-        taken=0
-        while ask store create in.qasm --timeout 3s; do
-            test $((taken += 1)) -lt 50
+        for more in $(seq 50); do
+            ask store create in.qasm --timeout 1m
         done
         ask cluster delete "$job" --timeout 1m
 
@@ -239,11 +266,100 @@ fn a_batch_that_full_disks_keep_out_of_the_store_names_them() {
     "#);
 }
 
+#[test]
+fn repair_puts_no_seat_on_a_disk_that_is_nearly_full() {
+    run(r#"
+        "$0" cluster up --nodes 5 --threads 0 --repair-after 1s --dir D
+        create in.qasm
+        place node5 small
+        up 7
+        fill_but 600K
+        await_full 1
+        crash node3
+        crash node4
+        timeout 120 sh -c 'until test -n "$(ls D/node6/data/groups)"; do sleep 0.2; done'
+        test -z "$(ls small/groups)"
+        kill -0 "$(cat D/node5/pid)"
+    "#);
+}
+
+/// Has five nodes finish a job, does `spoil` to the disk `$disk` of each while all are down, and starts so many `nodes`.
+/// The result must be the same at once, and after all else that the nodes do.
+fn expect_result_after(spoil: &str, nodes: usize) {
+    run(&format!(
+        r#"
+        for node in 0 1 2 3 4; do
+            mount_small small$node
+            place node$node small$node/data
+        done
+        "$0" cluster up --nodes 5 --threads 1 --repair-after 1s --dir D
+        "$0" generate --gates 2000 --circuits 2 --out batch
+        job=$(ask submit batch --time 5s)
+        ask wait "$job"
+        ask fetch "$job" --out first
+        ask status --wait 1m
+        "$0" cluster down --dir D
+        for disk in small?; do
+            {spoil}
+        done
+        up {nodes} &
+        until ask status > /dev/null; do kill -0 $!; done
+        ask fetch "$job" --out early
+        diff -r first early
+        wait $! || true
+        ask fetch "$job" --out late
+        diff -r first late
+    "#
+    ));
+}
+
+#[test]
+fn a_result_is_fetched_from_nodes_that_start_on_full_disks() {
+    expect_result_after("fill $disk/filler", 5);
+}
+
+#[test]
+fn a_result_is_fetched_from_nodes_that_start_on_full_disks_with_no_reserve() {
+    expect_result_after("rm $disk/data/reserve; fill $disk/filler", 5);
+}
+
+#[test]
+fn a_result_is_fetched_from_nodes_that_start_with_no_inode_left() {
+    let use_up =
+        "(mkdir $disk/filler && cd $disk/filler && touch $(seq 1000) 2> /dev/null) || true";
+    expect_result_after(use_up, 5);
+}
+
+#[test]
+fn a_result_is_fetched_from_full_disks_while_added_machines_take_their_seats() {
+    expect_result_after("fill $disk/filler", 10);
+}
+
+/// The node has room to open its replica, and then copies more than fits.
+#[test]
+fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
+    run(r#"
+        place node0 small
+        "$0" generate --gates 2M --shape non-repeating --out large.qasm
+        up 3
+        job=$(create large.qasm --timeout 2m)
+        crash node0
+        rm "$(newest_group)/log"
+        fill_but 1200K
+
+        start_alone 2> said
+        await_no_space
+        ask cluster delete "$job" --timeout 1m
+        ask status --wait 2m
+        if grep damaged said; then exit 1; fi
+    "#);
+}
+
 /// Three nodes, one of which takes no new group, and a circuit for which 6 s are not ample.
 const ONE_FULL_OF_THREE: &str = r#"
     place node0 small
     "$0" cluster up --nodes 3 --threads 1 --dir D
-    # Its catalogue can still grow, but a new group gets no inode.
+    # Its log of control can still grow, but a new group gets no inode.
     (mkdir small/filler && cd small/filler && touch $(seq 1000) 2> /dev/null) || true
     rm small/filler/1
     fill small/more && truncate -s -512K small/more
@@ -288,40 +404,4 @@ fn an_input_whose_result_is_not_written_names_its_fault_too() {
         grep '"error": ".*; its fault: .*node0.*no space' out/report.json
     "#
     ));
-}
-
-/// The node has room to open its replica, and then copies more than fits.
-#[test]
-fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
-    run(r#"
-        place node0 small
-        "$0" generate --gates 2M --shape non-repeating --out large.qasm
-        up 3
-        job=$(create large.qasm --timeout 2m)
-        crash node0
-        rm "$(newest_group)/log"
-        fill_but 1200K
-
-        start_alone 2> said
-        await_no_space
-        ask cluster delete "$job" --timeout 1m
-        ask status --wait 2m
-        if grep damaged said; then exit 1; fi
-    "#);
-}
-
-#[test]
-fn no_spare_takes_the_last_room_of_a_disk() {
-    run(r#"
-        export REGRAFT_LOG=regraft_owner::repair=debug
-        up 5
-        create in.qasm
-        place node5 small
-        up 6
-        crash node3
-        crash node4
-        timeout 120 sh -c 'until grep -qs "too full\|gets a spare" D/node?/*log; do sleep 0.2; done'
-        grep -s 'too full for a spare' D/node?/*log
-        test -z "$(ls small/groups)"
-    "#);
 }

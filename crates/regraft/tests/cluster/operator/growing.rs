@@ -3,10 +3,10 @@
 use std::path::Path;
 
 use regraft_node::testing::reserved_address;
-use regraft_store::{GroupId, Request};
+
 use serde_json::json;
 
-use super::{expect_failure, expect_success, file_of, init, items, wait};
+use super::{copy, expect_failure, expect_success, file_of, init, items, join, states, wait};
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
 
 /// Adds the nodes `new0` and so on, each on a machine of its own.
@@ -26,6 +26,14 @@ pub fn run_with(cluster: &Cluster, node: &str, file: &Path) -> Node {
     command.args(["node", "--threads=0", "--name", node, "--cluster"]);
     let data = cluster.path(node).join("data");
     Node::spawn(command.arg(file).arg("--data").arg(data))
+}
+
+/// Unlike `--wait`, it does not ask that they can save.
+fn await_ready_nodes(cluster: &Cluster) {
+    eventually("all are ready", || {
+        let status = serde_json::from_slice::<serde_json::Value>(&wait(cluster, "0s").stdout);
+        status.is_ok_and(|it| (items(&it["nodes"]).iter()).all(|it| it["state"] == "ready"))
+    });
 }
 
 #[test]
@@ -158,12 +166,15 @@ fn a_cluster_of_three_that_gains_machines_outlives_two_of_the_three() {
     let _new = ["new0", "new1"].map(|node| cluster.run(node));
     expect_success(wait(&cluster, "1m"));
     let mut outdated = regraft();
-    outdated.args(["cluster", "delete", "some-job", "--cluster"]);
-    let refused = outdated.arg(cluster.path("old.toml")).output().unwrap();
-    expect_failure(refused, 2, "the cluster file is out of date");
+    succeed(
+        outdated
+            .args(["status", "--wait=1m", "--cluster"])
+            .arg(cluster.path("old.toml")),
+    );
 
     cluster.destroy("node0");
     cluster.destroy("node1");
+    group.expect_contents(&["new0", "new1"], &saved);
     cluster.create_pairs(1);
     let _replacements = ["node0", "node1"].map(|node| cluster.run(node));
     expect_success(wait(&cluster, "1m"));
@@ -185,66 +196,51 @@ fn a_cluster_of_one_that_gains_machines_keeps_its_list_of_jobs_on_them() {
     assert_eq!(items(&cluster.status()["circuits"]).len(), 2);
 }
 
-/// Starts the five nodes again on empty folders, with only these seats in the `catalogue`.
-fn begin_anew(cluster: &Cluster, catalogue: &str) -> Vec<Node> {
-    expect_success(cluster.down());
-    let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-    let seats = text.lines().find(|line| line.starts_with("catalogue"));
-    let text = text.replace(seats.unwrap(), &format!("catalogue = {catalogue}"));
-    std::fs::write(cluster.path("cluster.toml"), text).unwrap();
-    let names = ["node0", "node1", "node2", "node3", "node4"];
-    for name in names {
-        std::fs::remove_dir_all(cluster.path(name)).unwrap();
-    }
-    let nodes = Vec::from(names.map(|name| cluster.run(name)));
-    await_ready_nodes(cluster);
-    nodes
-}
-
-/// Unlike `--wait`, it does not ask that they can save.
-fn await_ready_nodes(cluster: &Cluster) {
-    eventually("all are ready", || {
-        let printed = wait(cluster, "0s").stdout;
-        let status: serde_json::Value = serde_json::from_slice(&printed).unwrap();
-        (items(&status["nodes"]).iter()).all(|it| it["state"] == "ready")
-    });
-}
-
 #[test]
-fn a_catalogue_that_an_earlier_release_left_small_is_widened_onto_running_nodes() {
-    let cluster = Cluster::new(5);
-    let mut nodes = begin_anew(&cluster, r#"["node0", "node1", "node2"]"#);
-    expect_success(wait(&cluster, "1m"));
+fn nodes_that_join_a_cluster_of_one_do_not_go_on_without_it() {
+    let cluster = Cluster::new(1);
     cluster.create_pairs(1);
-    let advice = cluster.status()["advice"].to_string();
-    assert!(advice.contains("run `cluster init` again"), "{advice}");
+    add_unstarted(&cluster, 4);
+    cluster.kill("node0");
+    let _new = ["new0", "new1", "new2", "new3"].map(|node| cluster.run(node));
+    assert!(!wait(&cluster, "8s").status.success());
+    let status = cluster.status();
+    assert!(status["control"]["leader"].is_null(), "{status}");
 
-    expect_success(init(&cluster, |_| ()));
+    let first = cluster.run("node0");
     expect_success(wait(&cluster, "1m"));
-    nodes.drain(..2);
+    drop(first);
     cluster.create_pairs(1);
     assert_eq!(items(&cluster.status()["circuits"]).len(), 2);
 }
 
 #[test]
-fn running_nodes_that_join_a_catalogue_of_one_do_not_go_on_without_it() {
-    let cluster = Cluster::new(5);
-    let mut nodes = begin_anew(&cluster, r#"["node0"]"#);
-    expect_failure(wait(&cluster, "0s"), 1, "saves wait in the catalogue");
+fn a_node_restored_with_the_file_of_a_cluster_of_one_confirms_nothing_alone() {
+    let cluster = Cluster::new(1);
+    let [data, backup, own] = ["node0/data", "backup", "own.toml"].map(|it| cluster.path(it));
+    cluster.kill("node0");
+    copy(&data, &backup);
+    copy(&cluster.path("cluster.toml"), &own);
+    cluster.up(5);
+    let group = cluster.create_pairs(1);
+    let job = group.field("job").to_owned();
 
-    // It would know nothing of what they saved, and with its old file would answer as fresh.
-    nodes.remove(0);
-    expect_success(init(&cluster, |_| ()));
-    assert!(!wait(&cluster, "8s").status.success());
-    let status = cluster.status();
-    let has_gone_on = |node: &serde_json::Value| node["state"] == "stale";
-    assert!(!items(&status["nodes"]).iter().any(has_gone_on), "{status}");
-
-    nodes.push(cluster.run("node0"));
-    expect_success(wait(&cluster, "1m"));
-    nodes.pop();
-    cluster.create_pairs(1);
-    assert_eq!(items(&cluster.status()["circuits"]).len(), 1);
+    expect_success(cluster.down());
+    std::fs::remove_dir_all(&data).unwrap();
+    copy(&backup, &data);
+    let _node = run_with(&cluster, "node0", &own);
+    let mut outdated = regraft();
+    succeed(outdated.args(["status", "--wait=1m", "--cluster"]).arg(own));
+    let circuit = cluster.path("circuit.qasm");
+    for words in [
+        ["cluster", "delete", &job],
+        ["store", "create", circuit.to_str().unwrap()],
+    ] {
+        let output = cluster.command(&words).arg("--timeout=2s").output();
+        assert!(!output.unwrap().status.success(), "it confirms {words:?}");
+    }
+    let best = group.store("best", &["--timeout=2s"], &[]);
+    assert_eq!(best[0]["status"], "unknown", "{best:?}");
 }
 
 #[test]
@@ -262,9 +258,12 @@ fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved()
     group.expect_contents(&group.replicas(), &saved);
     let refused = group.store("save", &["--timeout", "1s"], &group.cancellations(2..3));
     assert_eq!(refused[0]["status"], "unknown");
-    let advice = "move node2 to a machine of its own: saves wait in the catalogue and 1 circuit, \
-                  on fewer than 3 machines";
-    assert_eq!(cluster.status()["advice"], json!([advice]));
+    let advice =
+        "move node2 to a machine of its own: saves wait in 1 group, on fewer than 3 machines";
+    // Two machines have fewer voters than three, and `status` also tells of that change while it lasts.
+    eventually("that is all its advice", || {
+        cluster.status()["advice"] == json!([advice])
+    });
 
     nodes[2] = None;
     std::fs::remove_dir_all(cluster.path("node2")).unwrap();
@@ -280,84 +279,74 @@ fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved()
 }
 
 #[test]
-fn a_node_that_has_missed_the_new_file_is_named_until_it_has_it() {
-    let cluster = Cluster::new(5);
-    let (file, own) = (cluster.path("cluster.toml"), cluster.path("own.toml"));
-    std::fs::copy(&file, &own).unwrap();
-    add_unstarted(&cluster, 1);
-    let _new = cluster.run("new0");
+fn a_node_that_has_missed_the_new_file_saves_with_a_peer_that_it_lacks() {
+    let cluster = Cluster::new(4);
+    let own = cluster.path("own.toml");
+    std::fs::copy(cluster.path("cluster.toml"), &own).unwrap();
     cluster.kill("node0");
     let _outdated = run_with(&cluster, "node0", &own);
+    add_unstarted(&cluster, 1);
+    let _new = cluster.run("new0");
     expect_success(wait(&cluster, "1m"));
 
-    eventually("a circuit is placed on both", || {
-        let group = cluster.create_pairs(1);
-        ["node0", "new0"]
-            .iter()
-            .all(|it| group.replicas().contains(it))
-    });
-    eventually("status names the node", || {
-        let advice = cluster.status()["advice"].to_string();
-        advice.contains("copy this cluster file to node0")
-    });
-    expect_failure(wait(&cluster, "1s"), 1, "its cluster file lacks new0");
-    std::fs::copy(&file, &own).unwrap();
+    let group = cluster.create_pairs(1);
     expect_success(wait(&cluster, "1m"));
+    cluster.kill("node1");
+    cluster.kill("node2");
+    assert_eq!(
+        group.store("save", &["--node=node0"], &group.cancellations(0..1))[0]["status"],
+        "saved"
+    );
 }
 
 #[test]
-fn a_node_that_seeks_a_peer_at_its_former_address_is_named_until_it_has_the_new_file() {
+fn a_node_whose_file_has_a_peer_at_its_former_address_saves_with_it() {
     let cluster = Cluster::new(3);
-    let (file, own) = (cluster.path("cluster.toml"), cluster.path("own.toml"));
-    let text = std::fs::read_to_string(&file).unwrap();
-    let port = |port| format!("port = {port}\n");
-    let (former, current) = (reserved_address(), file_of(&cluster).members()[1].port);
-    // Another name for the same host will do.
-    std::fs::write(&own, text.replace("127.0.0.1", "localhost")).unwrap();
+    let group = cluster.create_pairs(1);
+    let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let ports = [
+        file_of(&cluster).members()[1].port,
+        reserved_address().port(),
+    ];
+    let [current, former] = ports.map(|port| format!("port = {port}\n"));
+    std::fs::write(cluster.path("own.toml"), text.replace(&current, &former)).unwrap();
     cluster.kill("node0");
-    let _node = run_with(&cluster, "node0", &own);
+    let _outdated = run_with(&cluster, "node0", &cluster.path("own.toml"));
     expect_success(wait(&cluster, "1m"));
-
-    let former = port(former.port());
-    std::fs::write(&own, text.replace(&port(current), &former)).unwrap();
-    eventually("status names the node", || {
-        let advice = cluster.status()["advice"].to_string();
-        advice.contains("copy this cluster file to node0")
-    });
-    expect_failure(wait(&cluster, "1s"), 1, "its cluster file has node1 at");
-    std::fs::copy(&file, &own).unwrap();
-    expect_success(wait(&cluster, "1m"));
+    let outcome = group.store("save", &["--node=node0"], &group.cancellations(0..1));
+    assert_eq!(outcome[0]["status"], "saved");
 }
 
 #[test]
-fn a_node_restored_with_the_file_of_a_catalogue_of_one_confirms_nothing_alone() {
-    let cluster = Cluster::new(1);
-    let (data, backup) = (cluster.path("node0/data"), cluster.path("backup"));
-    let own = cluster.path("own.toml");
-    cluster.kill("node0");
-    super::copy(&data, &backup);
-    super::copy(&cluster.path("cluster.toml"), &own);
-    cluster.up(5);
-    let job = cluster.create_pairs(1).field("job").to_owned();
+fn a_dead_node_is_replaced_at_another_address_with_no_file_edited_and_a_running_one_is_not() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(2);
+    let mut saved = group.save(&group.cancellations(0..1));
+    let mut second = cluster.command(&[
+        "node",
+        "--name=node1",
+        "--address",
+        &reserved_address().to_string(),
+    ]);
+    expect_failure(
+        second
+            .arg("--data")
+            .arg(cluster.path("second"))
+            .output()
+            .unwrap(),
+        2,
+        "has that name",
+    );
+    assert_eq!(states(&cluster), ["ready"; 5]);
 
-    cluster.down();
-    std::fs::remove_dir_all(&data).unwrap();
-    super::copy(&backup, &data);
-    let _node = run_with(&cluster, "node0", &own);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let _entered = runtime.enter();
-    let client = regraft_node::Client::connect(&file_of(&cluster)).unwrap();
-    let name = "node0".parse().unwrap();
-    eventually("it takes itself for caught up", || {
-        (runtime.block_on(client.status(&name))).is_ok_and(|it| it.is_ready())
-    });
-    let client = client.with_patience(std::time::Duration::from_secs(2));
-    assert!(runtime.block_on(client.delete_job(&job)).is_err());
-    let read = client.ask(&name, GroupId::CATALOGUE, Request::Notes(None));
-    let refusal = runtime.block_on(read).unwrap_err().to_string();
-    assert!(refusal.contains("out of date"), "{refusal}");
-    let followed = runtime.block_on(client.await_catalogue());
-    assert!(followed.is_err(), "a client follows its catalogue");
+    cluster.destroy("node1");
+    let _replacement = join(&cluster, "node1", &[]);
+    expect_success(wait(&cluster, "1m"));
+    cluster.kill("node0");
+    cluster.kill("node2");
+    saved.extend(group.save(&group.cancellations(1..2)));
+    group.expect_contents(&["node1"], &saved);
+    cluster.create_pairs(1);
 }
 
 #[test]

@@ -81,7 +81,7 @@ fn up_and_down_go_on_after_a_node_in_the_middle_is_retired() {
     expect_success(init(&cluster, |nodes| _ = nodes.remove(5)));
     cluster.up(7);
     assert_eq!(file_of(&cluster).members()[6].name.as_str(), "node7");
-    assert_eq!(cluster.down().stdout, b"stopped 8 nodes\n");
+    assert_eq!(cluster.down().stdout, b"stopped 7 nodes\n");
 }
 
 #[test]

@@ -1,380 +1,215 @@
-//! More disks are lost than the promises allow. What is left never passes for all that there was.
+//! More disks are lost than the promises allow. A final result can be fetched while any copy of it survives,
+//! and what is left never passes for all that there was.
 
-use std::process::Output;
+mod control;
+mod regions;
 
-use serde_json::Value;
+use std::fs::remove_dir_all;
 
-use super::{copy, expect_failure, expect_success, file_of, wait};
-use crate::harness::{Cluster, Group, eventually, exchange, strings, succeed};
-use crate::jobs::{Job, best};
+use regraft_control::{Kind, Seating, Stage};
+use regraft_job::stored::FileGroup;
+use regraft_node::Client;
 
-const LOST: &str = "the cluster has lost part of job";
+use super::{copy, expect_success, file_of, wait};
+use crate::harness::{Cluster, Node, eventually, succeed};
+use crate::jobs::submitted::{Submitted, contents, expect, generate, json};
 
-fn catalogue(cluster: &Cluster) -> Vec<String> {
-    cluster.catalogue_and_others().0
-}
-
-fn replicas(circuit: &Value) -> Vec<String> {
-    serde_json::from_value(circuit["replicas"].clone()).unwrap()
-}
-
-/// Stops `nodes` together, does `work` on the folders `data` and `backup` of each, and starts them.
-fn while_down(cluster: &Cluster, nodes: &[String], work: fn(&std::path::Path, &std::path::Path)) {
-    nodes.iter().for_each(|node| cluster.kill(node));
-    for folder in nodes.iter().map(|node| cluster.path(node)) {
-        work(&folder.join("data"), &folder.join("backup"));
-    }
-    cluster.up(file_of(cluster).members().len());
-}
-
-fn restart(cluster: &Cluster) {
-    expect_success(cluster.down());
-    cluster.up(file_of(cluster).members().len());
-}
-
-fn wipe(cluster: &Cluster, nodes: &[String]) {
-    while_down(cluster, nodes, |data, _| {
-        std::fs::remove_dir_all(data).unwrap()
-    });
-}
-
-fn roll_back(cluster: &Cluster, nodes: &[String]) {
-    while_down(cluster, nodes, |data, backup| {
-        std::fs::remove_dir_all(data).unwrap();
-        copy(backup, data);
-    });
-}
-
-/// Nodes that cannot keep copies of their jobs' entries, as earlier releases did not.
-fn without_copies(nodes: usize) -> Cluster {
-    let cluster = Cluster::searching(nodes);
-    for member in file_of(&cluster).members() {
-        std::fs::write(copies(&cluster, member.name.as_str()), "").unwrap();
-    }
-    cluster
-}
-
-fn copies(cluster: &Cluster, node: &str) -> std::path::PathBuf {
-    cluster.path(node).join("data/jobs")
-}
-
-/// `fetch` gives what `job` has written, as fresh.
-#[track_caller]
-fn expect_whole(cluster: &Cluster, job: &Job, circuit: &Value) {
-    let cost = |result: &Value| result["after"]["two_qubit"].as_i64();
-    let written = job.verified();
-    expect_success(wait(cluster, "1m"));
-    let fetched = job.fetch(circuit, "30s");
-    assert!(
-        cost(&fetched) <= cost(&written) && fetched["stale"] == false,
-        "{written} {fetched}"
-    );
-}
-
-fn fetch(cluster: &Cluster, circuit: &Value) -> Output {
-    let out = tempfile::tempdir().unwrap();
-    let job = circuit["job"].as_str().unwrap();
-    let mut command = cluster.command(&["fetch", job, "--json", "--timeout=5s"]);
-    command.arg("--out").arg(out.path()).output().unwrap()
-}
-
-/// No reader takes what is left of `circuit` for its best.
-#[track_caller]
-fn expect_loss(cluster: &Cluster, circuit: &Value) {
-    let fetched = fetch(cluster, circuit);
-    let report: Value = serde_json::from_slice(&fetched.stdout).unwrap_or_default();
-    assert_ne!(report["circuits"][0]["stale"], false, "it is called fresh");
-    expect_failure(fetched, 1, LOST);
-    let mut read = cluster.command(&["store", "best", circuit["group"].as_str().unwrap()]);
-    assert_eq!(exchange(&mut read, &[])[0]["stale"], true);
-    expect_failure(wait(cluster, "3s"), 1, LOST);
-}
-
-fn expect_ready_once_deleted(cluster: &Cluster, circuit: &Value) {
-    succeed(&mut cluster.command(&["cluster", "delete", circuit["job"].as_str().unwrap()]));
-    expect_success(wait(cluster, "1m"));
-}
-
-fn force_move(cluster: &Cluster, circuit: &Value) {
-    let mut away = strings(&circuit["replicas"]);
-    away.retain(|node| catalogue(cluster).iter().all(|it| it != node));
-    away[..3].iter().for_each(|node| cluster.kill(node));
-    eventually("it moves", || cluster.status()["circuits"][0]["round"] == 1);
-    cluster.up(file_of(cluster).members().len());
-}
-
-/// Has the circuit of `job` move to a new group and gain there, and ends the job.
-fn move_and_finish(cluster: &Cluster, job: &mut Job, circuit: &Value) {
-    force_move(cluster, circuit);
-    job.improves_on(best(&cluster.status()["circuits"][0]));
-    job.interrupt();
-    expect_success(wait(cluster, "1m"));
-}
-
-#[test]
-fn running_nodes_give_a_wiped_catalogue_a_cut_job_back() {
-    let cluster = Cluster::searching(8);
-    let mut job = cluster.placed_apart(3, || {
-        Job::start_with(&cluster, &["--time=10m", "--regions=3"])
-    });
-    let circuit = job.improves_on(i64::MAX);
-    job.interrupt();
-    wipe(&cluster, &catalogue(&cluster));
-    expect_whole(&cluster, &job, &circuit);
-    expect_ready_once_deleted(&cluster, &circuit);
-    let has_copy = |node: &String| copies(&cluster, node).read_dir().unwrap().next().is_some();
-    eventually("the copies are removed", || {
-        !cluster.catalogue_and_others().1.iter().any(has_copy)
-    });
-}
-
-#[test]
-fn so_do_nodes_that_start_though_each_copy_was_torn_and_all_but_one_are_damaged() {
-    let cluster = Cluster::searching(8);
-    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
-    let circuit = job.improves_on(i64::MAX);
-    job.interrupt();
-    let (catalogue, others) = cluster.catalogue_and_others();
-    let harm = |nodes: &[String], harm: fn(&mut Vec<u8>)| {
-        expect_success(cluster.down());
-        for file in nodes
+fn nodes(cluster: &Cluster) -> Vec<String> {
+    Vec::from_iter(
+        file_of(cluster)
+            .members()
             .iter()
-            .flat_map(|it| copies(&cluster, it).read_dir().unwrap().flatten())
-        {
-            let mut bytes = std::fs::read(file.path()).unwrap();
-            harm(&mut bytes);
-            std::fs::write(file.path(), bytes).unwrap();
+            .map(|it| it.name.to_string()),
+    )
+}
+
+/// The group of the files of `job`, and those of its regions.
+fn groups(cluster: &Cluster, job: &Submitted) -> (Seating, Vec<Seating>) {
+    let mut all = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&file_of(cluster)).unwrap();
+        let (key, _) = client.control().job(&job.id).await.unwrap();
+        client.control().groups(key).await.unwrap()
+    });
+    let files = all.iter().position(|it| it.kind == Kind::Files).unwrap();
+    (all.remove(files), all)
+}
+
+/// Stops all nodes, does `work` on each replica's folder of `groups`, and starts them.
+fn while_down(cluster: &Cluster, groups: &[Seating], work: fn(&std::path::Path, &std::path::Path)) {
+    expect_success(cluster.down());
+    for (node, group) in nodes(cluster)
+        .iter()
+        .flat_map(|node| groups.iter().map(move |it| (node, it)))
+    {
+        let folder = cluster.path(&format!("{node}/data/groups/{}", group.group));
+        if folder.exists() {
+            work(&folder, &cluster.path(&format!("{node}/{}", group.group)));
         }
-    };
-    harm(&others, |bytes| bytes.truncate(30));
-    cluster.up(8);
-    eventually("the torn copy is mended", || {
-        let mut files = copies(&cluster, &others[0]).read_dir().unwrap().flatten();
-        files.any(|file| file.metadata().unwrap().len() > 30)
-    });
-    harm(&others[1..], |bytes| bytes[30] ^= 1);
-    for node in catalogue {
-        std::fs::remove_dir_all(cluster.path(&node).join("data")).unwrap();
     }
-    cluster.up(8);
-    expect_whole(&cluster, &job, &circuit);
-    assert!(cluster.status()["circuits"][1].is_null());
+    // With a group gone, the cluster may rightly not be ready.
+    cluster.try_up(nodes(cluster).len());
 }
 
-#[test]
-fn a_catalogue_that_has_gone_back_to_before_a_move_gets_the_move_back() {
-    let cluster = Cluster::searching(11);
-    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
-    let circuit = job.improves_on(i64::MAX);
-    while_down(&cluster, &catalogue(&cluster), copy);
-    move_and_finish(&cluster, &mut job, &circuit);
-    roll_back(&cluster, &catalogue(&cluster));
-    expect_whole(&cluster, &job, &circuit);
+/// For [`while_down`], after a [`copy`].
+fn roll_back(folder: &std::path::Path, backup: &std::path::Path) {
+    remove_dir_all(folder).unwrap();
+    copy(backup, folder);
 }
 
-#[test]
-fn a_wiped_catalogue_is_noticed_before_and_after_its_circuits_are_listed_again() {
-    let cluster = without_copies(8);
-    let mut job = Job::start(&cluster);
-    let circuit = job.improves_on(i64::MAX);
-    job.interrupt();
-    wipe(&cluster, &catalogue(&cluster));
-    expect_loss(&cluster, &circuit);
-    restart(&cluster);
-    expect_loss(&cluster, &circuit);
-    expect_ready_once_deleted(&cluster, &circuit);
+fn wipe(cluster: &Cluster, groups: &[Seating]) {
+    while_down(cluster, groups, |folder, _| remove_dir_all(folder).unwrap());
 }
 
-#[test]
-fn a_cut_job_that_the_catalogue_has_lost_can_be_deleted() {
-    let cluster = without_copies(8);
-    let mut job = Job::start_with(&cluster, &["--time=10m", "--regions=3"]);
-    let circuit = job.improves_on(i64::MAX);
-    job.interrupt();
-    wipe(&cluster, &catalogue(&cluster));
-    expect_loss(&cluster, &circuit);
-    expect_ready_once_deleted(&cluster, &circuit);
-}
-
-#[test]
-fn a_catalogue_that_has_gone_back_to_before_a_move_is_noticed() {
-    let cluster = without_copies(11);
-    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
-    let circuit = job.improves_on(i64::MAX);
-    while_down(&cluster, &catalogue(&cluster), copy);
-    move_and_finish(&cluster, &mut job, &circuit);
-    roll_back(&cluster, &catalogue(&cluster));
-    expect_loss(&cluster, &circuit);
-    restart(&cluster);
-    expect_loss(&cluster, &circuit);
-}
-
-#[test]
-fn a_group_that_has_gone_back_to_before_its_final_result_is_noticed() {
-    let cluster = Cluster::searching(8);
-    let mut job = Job::start(&cluster);
-    let circuit = job.improves_on(i64::MAX);
-    while_down(&cluster, &replicas(&circuit), copy);
-    // The first gain may be of diffs that the copies hold.
-    let soon = job.improves_on(best(&cluster.status()["circuits"][0]));
-    job.improves_on(best(&soon));
-    job.interrupt();
-    expect_success(wait(&cluster, "1m"));
-    roll_back(&cluster, &replicas(&circuit));
-    expect_loss(&cluster, &circuit);
-    expect_ready_once_deleted(&cluster, &circuit);
-}
-
-#[test]
-fn a_wiped_group_is_noticed_though_its_client_was_killed() {
-    let cluster = Cluster::searching(8);
-    let mut job = Job::start(&cluster);
-    let circuit = job.improves_on(i64::MAX);
-    job.client.kill().unwrap();
-    wipe(&cluster, &replicas(&circuit));
-    expect_failure(fetch(&cluster, &circuit), 1, "no replica has a.qasm");
-    expect_failure(wait(&cluster, "3s"), 1, LOST);
-    expect_ready_once_deleted(&cluster, &circuit);
-}
-
-/// Wipes one region of a finished job.
-fn fetch_without_a_region() -> Output {
-    let cluster = Cluster::searching(11);
-    let mut job = cluster.placed_apart(2, || {
-        Job::start_with(&cluster, &["--time=10m", "--regions=2"])
-    });
-    let circuit = job.improves_on(i64::MAX);
-    job.interrupt();
-    wipe(&cluster, &replicas(&circuit["regions"][0]));
-    fetch(&cluster, &circuit)
-}
-
-#[test]
-fn a_fetch_names_the_region_that_is_lost() {
-    expect_failure(fetch_without_a_region(), 1, "no replica has a.qasm");
-}
-
-#[test]
-fn a_fetch_fails_if_the_round_of_the_final_result_has_lost_a_region() {
-    let cluster = Cluster::new(11);
-    let (mut job, circuit, diff) = cluster.placed_apart(1, || Job::on_one_pair(&cluster));
-    force_move(&cluster, &circuit);
-    let region = cluster.status()["circuits"][0]["regions"][0].take();
-    let mut save = cluster.command(&["store", "save", region["group"].as_str().unwrap()]);
-    assert_eq!(exchange(&mut save, &[diff])[0]["status"], "saved");
-    let mut read = cluster.command(&["store", "best", circuit["group"].as_str().unwrap()]);
-    eventually("the gain is recorded", || {
-        let best = exchange(&mut read, &[]).remove(0);
-        best["stale"] == false && best["cost"]["two_qubit"] == 0
-    });
-    job.interrupt();
-    expect_success(cluster.down());
-    for node in replicas(&region) {
-        let groups = cluster.path(&node).join("data/groups");
-        std::fs::remove_dir_all(groups.join(region["group"].as_str().unwrap())).unwrap();
-    }
-    cluster.up(11);
-    expect_loss(&cluster, &circuit);
-}
-
-#[test]
-#[should_panic(expected = "the result is lost")]
-fn known_issue_a_result_is_lost_with_the_five_disks_of_one_region() {
-    assert!(
-        fetch_without_a_region().status.success(),
-        "the result is lost"
-    );
-}
-
-/// A group goes back to before a gain that came after its client's death, and after which there was a `read`.
-fn expect_loss_after(read: fn(&Cluster, &Value)) {
-    let cluster = Cluster::new(8);
-    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
-    job.client.kill().unwrap();
-    while_down(&cluster, &replicas(&circuit), copy);
-    let store = |action| cluster.command(&["store", action, circuit["group"].as_str().unwrap()]);
-    assert_eq!(exchange(&mut store("save"), &[diff])[0]["status"], "saved");
+fn gaining<'a>(cluster: &'a Cluster, options: &[&str]) -> Submitted<'a> {
+    generate(cluster, "a.qasm", "50k");
+    let job = Submitted::new(cluster, options);
     job.improves_on(i64::MAX);
-    read(&cluster, &circuit);
-    roll_back(&cluster, &replicas(&circuit));
-    expect_loss(&cluster, &circuit);
+    job
+}
+
+/// Ends `job`, and fetches its final result.
+fn finish(job: &Submitted) {
+    assert_eq!(json(&job.run("stop"))["details"][0]["state"], "final");
+    assert_eq!(json(&job.fetch("final"))["circuits"][0]["stale"], false);
+}
+
+#[track_caller]
+fn expect_the_same(cluster: &Cluster, job: &Submitted, out: &str) {
+    expect(&job.fetch(out), 0, "");
+    assert!(contents(&cluster.path(out)) == contents(&cluster.path("final")));
+}
+
+/// Loses every disk but one that has the result, and then that one's copy of control too.
+fn expect_it_from_one_disk(cluster: &Cluster, job: &Submitted) {
+    let (files, _) = groups(cluster, job);
+    let survivor = &files.seats[2].name;
+    expect_success(wait(cluster, "1m"));
+    (nodes(cluster).iter().filter(|it| *it != survivor)).for_each(|it| cluster.destroy(it));
+    expect_the_same(cluster, job, "alone");
+    cluster.kill(survivor);
+    let _it_may_be_no_voter = remove_dir_all(cluster.path(survivor).join("data/control"));
+    let _replaced: Vec<Node> = nodes(cluster).iter().map(|it| cluster.run(it)).collect();
+    expect_the_same(cluster, job, "restarted");
+    expect(&job.run("wait"), 0, "");
 }
 
 #[test]
-fn a_group_that_goes_back_to_before_a_fresh_fetch_is_noticed() {
-    expect_loss_after(|cluster, circuit| {
-        eventually("a fetch is fresh", || {
-            let report = serde_json::from_slice::<Value>(&fetch(cluster, circuit).stdout);
-            report.is_ok_and(|it| it["circuits"][0]["stale"] == false)
-        })
-    });
-}
-
-#[test]
-fn a_group_that_goes_back_to_before_a_fresh_best_is_noticed() {
-    expect_loss_after(|cluster, circuit| {
-        let mut read = cluster.command(&["store", "best", circuit["group"].as_str().unwrap()]);
-        eventually("the best is fresh", || {
-            exchange(&mut read, &[])[0]["stale"] == false
-        })
-    });
-}
-
-#[test]
-#[should_panic(expected = "it is called fresh")]
-fn known_issue_a_group_that_goes_back_is_not_noticed_if_its_client_was_killed() {
-    expect_loss_after(|_, _| ());
-}
-
-#[test]
-fn running_nodes_forget_a_deletion_that_the_catalogue_has_lost() {
-    let cluster = Cluster::searching(8);
-    let (catalogue, others) = cluster.catalogue_and_others();
-    let mut job = cluster.placed_apart(1, || Job::start(&cluster));
-    let circuit = job.improves_on(i64::MAX);
-    job.interrupt();
-    while_down(&cluster, &catalogue, copy);
-    expect_ready_once_deleted(&cluster, &circuit);
-    let group = format!("data/groups/{}", circuit["group"].as_str().unwrap());
-    eventually("the other nodes have set it aside", || {
-        (others.iter()).all(|node| !cluster.path(node).join(&group).exists())
-    });
-    cluster.kill_all(&catalogue);
-    for folder in catalogue.iter().map(|node| cluster.path(node)) {
-        std::fs::remove_dir_all(folder.join("data")).unwrap();
-        copy(&folder.join("backup"), &folder.join("data"));
-    }
-    let _running = Vec::from_iter(catalogue.iter().map(|node| cluster.run(node)));
-    let is_ready = wait(&cluster, "15s").status.success();
-    assert!(is_ready, "the nodes still take the job for deleted");
-    expect_whole(&cluster, &job, &circuit);
-    expect_ready_once_deleted(&cluster, &circuit);
-}
-
-#[test]
-fn a_wiped_catalogue_gets_back_only_the_deleted_job_that_a_node_still_holds_and_all_of_it() {
-    let cluster = Cluster::new(8);
-    let (catalogue, others) = cluster.catalogue_and_others();
-    let mut groups = std::iter::repeat_with(|| cluster.create_pairs(2)).filter(|it| {
-        others[..2]
+fn a_result_outlives_the_regions_of_all_its_rounds() {
+    let cluster = Cluster::searching(6);
+    let job = gaining(&cluster, &["--time=45s", "--regions=4"]);
+    eventually("a round is superseded", || {
+        groups(&cluster, &job)
+            .1
             .iter()
-            .all(|node| it.replicas().contains(&node.as_str()))
+            .any(|it| it.stage == Stage::Retired)
     });
-    let [gone, missed] = [(); 2].map(|()| groups.next().unwrap());
-    let delete = |group: &Group, nodes: &[String]| {
-        succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
-        eventually("it is set aside", || {
-            nodes.iter().all(|it| !group.folder(it).exists())
-        });
-    };
+    finish(&job);
+    wipe(&cluster, &groups(&cluster, &job).1);
+    expect_the_same(&cluster, &job, "later");
+}
+
+#[test]
+fn the_result_of_a_cut_circuit_outlives_every_voter() {
+    let cluster = Cluster::searching(6);
+    let job = gaining(&cluster, &["--time=10m", "--regions=3"]);
+    finish(&job);
+    expect_it_from_one_disk(&cluster, &job);
+}
+
+#[test]
+fn a_node_that_starts_alone_serves_a_result_and_writes_nothing() {
+    let cluster = Cluster::searching(3);
+    let job = gaining(&cluster, &["--time=10m"]);
+    finish(&job);
     expect_success(wait(&cluster, "1m"));
-    delete(&gone, &others);
-    cluster.kill(&others[0]);
-    let saved = missed.save(&missed.cancellations(0..2));
-    missed.expect_contents(&[&others[1]], &saved);
-    delete(&missed, &others[1..]);
-    wipe(&cluster, &catalogue);
-    missed.expect_contents(&missed.replicas(), &saved);
-    assert!(!cluster.status().to_string().contains(gone.field("job")));
-    assert!(others.iter().all(|node| !gone.folder(node).exists()));
+    expect_success(cluster.down());
+    let folders = ["node0/data", "before"].map(|it| cluster.path(it));
+    copy(&folders[0], &folders[1]);
+    let _alone = cluster.run("node0");
+    expect_the_same(&cluster, &job, "alone");
+    succeed(std::process::Command::new("diff").arg("-r").args(folders));
+}
+
+#[test]
+fn so_does_that_of_a_circuit_whose_group_lost_its_majority() {
+    let cluster = Cluster::searching(9);
+    let job = gaining(&cluster, &["--time=10m", "--regions=1"]);
+    let region = groups(&cluster, &job).1.remove(0);
+    region.seats[..3]
+        .iter()
+        .for_each(|it| cluster.kill(&it.name));
+    eventually("it moves", || {
+        let is_elsewhere = |it: &Seating| it.seats.iter().all(|it| it.name != region.seats[0].name);
+        groups(&cluster, &job).1.iter().any(is_elsewhere)
+    });
+    cluster.up(9);
+    job.improves_on(job.status()["two_qubit"].as_i64().unwrap());
+    finish(&job);
+    expect_it_from_one_disk(&cluster, &job);
+}
+
+#[track_caller]
+fn expect_loss(cluster: &Cluster, job: &Submitted) {
+    let fetched = job.fetch("lost");
+    expect(&fetched, 1, "a.qasm: no copy of its files is in reach");
+    assert!(json(&fetched)["circuits"][0].is_null());
+    succeed(&mut cluster.command(&["cluster", "delete", &job.id]));
+    expect_success(wait(cluster, "1m"));
+}
+
+#[test]
+fn a_result_with_no_copy_left_is_an_error() {
+    let cluster = Cluster::searching(5);
+    let job = gaining(&cluster, &["--time=10m"]);
+    finish(&job);
+    wipe(&cluster, &[groups(&cluster, &job).0]);
+    expect(&wait(&cluster, "3s"), 1, "the cluster has lost part of job");
+    expect_loss(&cluster, &job);
+}
+
+/// A finished job, whose files have all gone back to when it ran and had been fetched once.
+fn gone_back(cluster: &Cluster) -> Submitted<'_> {
+    let job = gaining(cluster, &["--time=10m"]);
+    let early = json(&job.fetch("early"))["totals"]["two_qubit_after"]
+        .as_i64()
+        .unwrap();
+    let files = [groups(cluster, &job).0];
+    while_down(cluster, &files, copy);
+    job.improves_on(early);
+    finish(&job);
+    while_down(cluster, &files, roll_back);
+    job
+}
+
+#[test]
+fn an_earlier_result_does_not_pass_for_the_final_one_if_all_copies_go_back() {
+    let cluster = Cluster::searching(5);
+    let job = gone_back(&cluster);
+    eventually("status names the loss", || {
+        cluster.status()["advice"]
+            .to_string()
+            .contains("no replica has the result of a.qasm")
+    });
+    expect(&wait(&cluster, "3s"), 1, "the cluster has lost part of job");
+    expect_loss(&cluster, &job);
+}
+
+#[test]
+fn a_group_whose_founder_died_before_it_saved_anything_is_no_loss() {
+    let cluster = Cluster::searching(3);
+    generate(&cluster, "a.qasm", "3k");
+    let job = Submitted::new(&cluster, &["--time=1h"]);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&file_of(&cluster)).unwrap();
+        let client = client.with_patience(std::time::Duration::from_secs(120));
+        let (key, _) = client.control().job(&job.id).await.unwrap();
+        for name in ["piece 0.2.2", "files 1.0"] {
+            FileGroup::found(&client, key, name.into(), 1)
+                .await
+                .unwrap();
+        }
+    });
+    job.run("stop");
+    job.run("wait");
+    expect_success(wait(&cluster, "1m"));
 }

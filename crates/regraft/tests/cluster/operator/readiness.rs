@@ -4,17 +4,14 @@ use std::net::TcpListener;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
-use regraft_circuit::Circuit;
-use regraft_node::Client;
 use regraft_node::testing::reserved_address;
-use regraft_rules::Library;
-use regraft_store::Input;
-use serde_json::{Value, json};
+use serde_json::json;
 
-use super::growing::run_with;
-use super::{expect_failure, expect_success, file_of, init, wait};
-use crate::harness::{Cluster, eventually, exchange, regraft, succeed};
+use super::{expect_failure, expect_success, file_of, init, items, wait};
+use crate::harness::{Cluster, Node, eventually, exchange, regraft, strings, succeed};
 use crate::jobs::Job;
+use crate::jobs::shortage::claim_all_but;
+use crate::jobs::submitted::{Submitted, generate};
 
 #[test]
 fn a_node_whose_replica_cannot_run_is_not_ready() {
@@ -32,16 +29,16 @@ fn a_node_whose_replica_cannot_run_is_not_ready() {
 }
 
 #[test]
-fn a_node_that_was_cut_from_the_file_by_hand_is_missed() {
+fn a_node_that_was_cut_from_the_file_by_hand_stays_a_member_and_is_missed() {
     let cluster = Cluster::new(5);
-    cluster.up(6);
     cluster.create_pairs(1);
     let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-    let (kept, _node5) = text.rsplit_once("[[node]]").unwrap();
+    let (kept, _node4) = text.rsplit_once("[[node]]").unwrap();
     std::fs::write(cluster.path("cluster.toml"), kept).unwrap();
-    expect_failure(wait(&cluster, "1s"), 1, "node5 holds kept jobs");
-    let advice = "put node5 back in the cluster file and start it: it holds 1 circuit";
-    assert_eq!(cluster.status()["advice"], json!([advice]));
+    expect_success(wait(&cluster, "1m"));
+    cluster.kill("node4");
+    expect_failure(wait(&cluster, "1s"), 1, "node4 is down");
+    assert_eq!(cluster.status()["missing_nodes"], json!(["node4"]));
 }
 
 #[test]
@@ -52,21 +49,25 @@ fn status_names_the_machines_to_start_when_the_ready_replicas_share_one() {
     expect_success(wait(&cluster, "1m"));
     cluster.kill("node2");
     cluster.kill("node3");
-    let line = |node| {
-        format!("start or replace {node}: without it saves wait in the catalogue and 1 circuit")
-    };
-    let advice = Value::from_iter(["node2", "node3"].map(line));
-    assert_eq!(cluster.status()["advice"], advice);
+    let line = |node| format!("start or replace {node}: without it saves wait in 1 group");
+    let status = cluster.status();
+    let mut advice = strings(&status["advice"]);
+    // Those two come once control has missed the nodes.
+    advice.retain(|it| !it.contains("control") && !it.starts_with("replicas are lacking"));
+    assert_eq!(advice, ["node2", "node3"].map(line));
 }
 
 #[test]
 fn a_wait_names_a_node_that_is_cut_off_though_the_others_can_save() {
     let cluster = Cluster::new(5);
+    cluster.create_pairs(1);
     let own = cluster.path("own.toml");
     let mut text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
     std::fs::write(&own, &text).unwrap();
     cluster.kill("node0");
-    let _node = run_with(&cluster, "node0", &own);
+    let mut node = regraft();
+    node.args(["node", "--threads=0", "--name=node0", "--cluster"]);
+    let _node = Node::spawn(node.arg(&own).arg("--data").arg(cluster.path("node0/data")));
     expect_success(wait(&cluster, "1m"));
     for peer in &file_of(&cluster).members()[1..] {
         let [old, new] = [peer.port, reserved_address().port()].map(|it| format!("port = {it}\n"));
@@ -120,30 +121,27 @@ fn a_job_that_ends_while_status_waits_for_silent_nodes_has_lost_nothing() {
     });
 }
 
-/// Saves what a client sends of a cut circuit beside its regions: a group with no gates.
-#[tokio::main]
-async fn begin_a_cut_circuit(cluster: &Cluster) {
-    let client = Client::connect(&file_of(cluster)).unwrap();
-    let input = Input {
-        library: &Library::builtin(),
-        circuit: &Circuit::new(2),
-        frame: &[],
-        coupling: None,
-    };
-    let (id, batches) = input.pack(rand::random());
-    let group = client.found("night", "a.qasm", id).await.unwrap();
-    client.save_input(&group, batches).await.unwrap();
-}
-
 #[test]
 fn a_cut_circuit_has_no_cost_until_its_regions_are_sent() {
     let cluster = Cluster::new(3);
-    begin_a_cut_circuit(&cluster);
-    cluster.create("");
-    let circuits = &cluster.status()["circuits"];
-    assert_eq!(circuits[0]["job"], "night");
-    for cost in ["input_cost", "best_cost"] {
-        assert_eq!(circuits[0][cost], Value::Null);
-        assert_eq!(circuits[1][cost]["two_qubit"], 0);
-    }
+    let empty = cluster.create("");
+    claim_all_but(&cluster, 0);
+    generate(&cluster, "a.qasm", "20000");
+    let job = Submitted::new(&cluster, &["--regions=2"]);
+    let costs = |job: &str| {
+        let status = cluster.status();
+        let row = items(&status["circuits"])
+            .iter()
+            .find(|it| it["job"] == job);
+        ["input_cost", "best_cost"].map(|cost| row.and_then(|it| it[cost]["two_qubit"].as_i64()))
+    };
+    assert_eq!(costs(empty.field("job")), [Some(0); 2]);
+    assert_eq!(costs(&job.id), [None; 2]);
+    succeed(&mut cluster.command(&["cluster", "delete", "rest"]));
+    let mut first = [None; 2];
+    eventually("it has a cost", || {
+        first = costs(&job.id);
+        first != [None; 2]
+    });
+    assert_eq!(first, [job.status()["two_qubit_before"].as_i64(); 2]);
 }

@@ -1,12 +1,11 @@
-//! Every node is replaced or retired in turn, and nothing is lost.
+//! Nodes leave, by being drained or by dying, and nothing is lost.
 
 use std::collections::BTreeSet;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use super::{expect_failure, expect_success, file_of, init, items, wait};
-use crate::harness::{Cluster, eventually, strings, succeed};
-use crate::jobs::Job;
+use super::{expect_failure, expect_success, init, items, join, states, wait};
+use crate::harness::{Cluster, eventually, regraft, strings, succeed};
 
 /// The names of the nodes for whose row of `status` the `test` holds.
 fn nodes_where(cluster: &Cluster, test: impl Fn(&Value) -> bool) -> BTreeSet<String> {
@@ -17,85 +16,180 @@ fn nodes_where(cluster: &Cluster, test: impl Fn(&Value) -> bool) -> BTreeSet<Str
 }
 
 #[test]
-fn a_job_of_several_rounds_outlives_the_replacement_or_retirement_of_every_node() {
-    let cluster = Cluster::searching(12);
-    let mut job = Job::start_with(&cluster, &["--time", "40s", "--regions", "2"]);
-    reach_round(&cluster, 2);
-    job.interrupt();
-    renew_every_node(&cluster, &job, 4);
-}
-
-#[test]
-fn so_does_a_job_whose_circuit_has_moved() {
-    let cluster = Cluster::searching(9);
-    let mut job = Job::start_with(&cluster, &["--time", "10m", "--regions", "1"]);
-    let circuit = job.improves_on(i64::MAX);
-    let seats = file_of(&cluster).catalogue_replicas().to_vec();
-    let mut doomed = strings(&circuit["replicas"]);
-    doomed.sort_by_key(|node| seats.iter().any(|seat| seat.as_str() == *node));
-    doomed[..3].iter().for_each(|node| cluster.kill(node));
-    reach_round(&cluster, 1);
-    job.interrupt();
-    renew_every_node(&cluster, &job, 2);
-}
-
-fn reach_round(cluster: &Cluster, round: u64) {
-    eventually("the round begins", || {
-        cluster.status()["circuits"][0]["round"].as_u64() >= Some(round)
+fn a_job_of_several_rounds_outlives_the_replacement_or_removal_of_every_node() {
+    renew_every_node(["--time=40s", "--regions=2"], 4, |cluster| {
+        eventually("the second round begins", || {
+            cluster.status()["circuits"][0]["round"].as_u64() >= Some(2)
+        });
     });
 }
 
-/// Adds nodes, retires each one that may go and replaces each other, and fetches the `job`, which has
-/// `least_groups` groups or more.
-fn renew_every_node(cluster: &Cluster, job: &Job, least_groups: usize) {
-    cluster.up(file_of(cluster).members().len() + 2);
-    expect_success(wait(cluster, "1m"));
-    let circuit = cluster.status()["circuits"][0].take();
-    let before = job.fetch(&circuit, "10s");
+#[test]
+fn a_job_whose_circuit_has_moved_outlives_the_replacement_or_removal_of_every_node() {
+    renew_every_node(["--time=10m", "--regions=1"], 2, |cluster| {
+        let circuit = cluster.await_regions(1);
+        let doomed = &strings(&circuit["replicas"])[..3];
+        cluster.kill_all(doomed);
+        eventually("it moves", || {
+            let circuit = cluster.status()["circuits"][0].take();
+            let holders = circuit["replicas"].as_array();
+            holders.is_some_and(|it| !doomed.iter().any(|node| it.contains(&json!(node))))
+        });
+        cluster.up(8);
+    });
+}
 
+/// Submits a job with these `options`, stops it after its `course`, and then lets no node keep its disk.
+fn renew_every_node(options: [&str; 2], least_groups: usize, course: fn(&Cluster)) {
+    let cluster = Cluster::searching(8);
+    let input = cluster.path("in.qasm");
+    succeed(
+        regraft()
+            .args(["generate", "--gates", "60000", "--out"])
+            .arg(&input),
+    );
+    let job = succeed(cluster.command(&["submit"]).args(options).arg(&input)).stdout;
+    let job = str::from_utf8(&job).unwrap().trim();
+    course(&cluster);
+    let _added = ["a", "b", "c", "d"].map(|name| join(&cluster, name, &[]));
+    succeed(&mut cluster.command(&["cluster", "remove", "node0"]));
+    succeed(&mut cluster.command(&["stop", job]));
+    succeed(&mut cluster.command(&["wait", job]));
+    let fetch = |out| {
+        succeed(
+            cluster
+                .command(&["fetch", job])
+                .arg("--out")
+                .arg(cluster.path(out)),
+        );
+        let read = |file| std::fs::read(cluster.path(out).join(file)).unwrap();
+        let report: Value = serde_json::from_slice(&read("report.json")).unwrap();
+        assert_eq!(report["circuits"][0]["stale"], false);
+        [read("in.qasm"), read("in.proof")]
+    };
+    let before = fetch("before");
+
+    expect_success(wait(&cluster, "1m"));
+    let circuit = cluster.status()["circuits"][0].take();
     let groups = items(&circuit["groups"]);
     assert!(groups.len() >= least_groups);
-    let holders = nodes_where(cluster, |row| !items(&row["jobs"]).is_empty());
-    let mut listed = groups.iter().flat_map(|group| strings(&group["replicas"]));
-    assert!(listed.all(|node| holders.contains(node)));
-    assert_eq!(holders, nodes_where(cluster, |row| row["replicas"] != 0));
+    let holders = nodes_where(&cluster, |row| !items(&row["jobs"]).is_empty());
+    assert!(
+        groups
+            .iter()
+            .flat_map(|it| strings(&it["replicas"]))
+            .all(|it| holders.contains(it))
+    );
+    assert_eq!(holders, nodes_where(&cluster, |row| row["replicas"] != 0));
 
-    let seats = file_of(cluster).catalogue_replicas().to_vec();
     let mut replacements = Vec::new();
-    for member in file_of(cluster).members() {
-        let name = member.name.as_str();
-        let must_stay = holders.contains(name) || seats.contains(&member.name);
-        if !must_stay {
-            expect_success(init(cluster, |nodes| {
-                let mut own = nodes.iter_mut().filter(|it| it.name == member.name);
-                own.next().unwrap().store = false;
-            }));
-        }
-        let removal = init(cluster, |nodes| nodes.retain(|it| it.name != member.name));
-        assert_eq!(removal.status.success(), !must_stay, "{removal:?}");
+    for number in 1..8 {
+        let name = &format!("node{number}");
         cluster.destroy(name);
-        replacements.extend(must_stay.then(|| cluster.run(name)));
-        expect_success(wait(cluster, "1m"));
+        match number % 2 {
+            0 => _ = succeed(&mut cluster.command(&["cluster", "remove", name])),
+            _ => replacements.push(cluster.run(name)),
+        }
+        expect_success(wait(&cluster, "1m"));
     }
-    let after = job.fetch(&circuit, "10s");
-    assert_eq!(after["stale"], false);
-    assert!(after["after"]["two_qubit"].as_i64() <= before["after"]["two_qubit"].as_i64());
+    assert!(fetch("after") == before);
 }
 
 #[test]
-fn a_node_is_removed_only_once_it_is_known_to_hold_nothing() {
+fn a_node_is_drained_only_if_another_can_take_its_replicas_and_exits_once_it_is_removed() {
     let cluster = Cluster::new(5);
-    cluster.up(6);
-    let group = cluster.create_pairs(1);
-    let remove = || init(&cluster, |nodes| nodes.truncate(5));
-    expect_failure(remove(), 2, group.field("job"));
-    let rename = init(&cluster, |nodes| nodes[5].name = "other".parse().unwrap());
-    expect_failure(rename, 2, "name=node5");
+    let group = cluster.create_pairs(2);
+    let mut saved = group.save(&group.cancellations(0..1));
+    let file = std::fs::read(cluster.path("cluster.toml")).unwrap();
+    let run = |action, node| {
+        cluster
+            .command(&["cluster", action, node])
+            .output()
+            .unwrap()
+    };
+    expect_failure(run("drain", "node1"), 2, "Add machines");
+    expect_failure(run("drain", "nobody"), 2, "no member named nobody");
+    assert_eq!(states(&cluster), ["ready"; 5]);
 
-    expect_success(init(&cluster, |nodes| nodes[5].store = false));
-    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    let _new = join(&cluster, "new", &[]);
+    eventually("it has joined", || states(&cluster) == ["ready"; 6]);
+    expect_success(run("drain", "node1"));
+    assert_eq!(states(&cluster)[1], "drained");
+    assert_eq!(cluster.status()["short_groups"], 0);
+    expect_success(run("remove", "node1"));
+    cluster.await_exit("node1");
+    expect_success(run("remove", "node1"));
+    expect_success(wait(&cluster, "1m"));
+    assert_eq!(states(&cluster), ["ready"; 5]);
+    assert!(std::fs::read(cluster.path("cluster.toml")).unwrap() == file);
+
+    cluster.destroy("node0");
+    cluster.destroy("node2");
+    saved.extend(group.save(&group.cancellations(1..2)));
+    group.expect_contents(&["new"], &saved);
+}
+
+#[test]
+fn init_drops_a_node_only_once_it_is_known_to_hold_nothing() {
+    let cluster = Cluster::new(6);
+    let group = cluster.create_pairs(1);
+    let name = group.replicas()[0];
+    let remove = || {
+        init(&cluster, |nodes| {
+            nodes.retain(|it| it.name.as_str() != name)
+        })
+    };
+    expect_failure(remove(), 2, group.field("job"));
+    expect_failure(remove(), 2, &format!("name={name}"));
+
+    expect_success(init(&cluster, |nodes| {
+        nodes
+            .iter_mut()
+            .for_each(|it| it.store = it.name.as_str() != name)
+    }));
+    eventually("it hands its replica over", || {
+        !nodes_where(&cluster, |row| row["jobs"] != json!([])).contains(name)
+    });
     expect_success(cluster.down());
-    expect_failure(remove(), 2, "cannot tell whether node5 holds kept jobs");
+    expect_failure(
+        remove(),
+        2,
+        &format!("cannot tell whether {name} holds kept jobs"),
+    );
     cluster.up(6);
     expect_success(remove());
+    expect_success(wait(&cluster, "1m"));
+    assert_eq!(states(&cluster), ["ready"; 5]);
+}
+
+#[test]
+fn the_groups_of_a_lost_zone_become_whole_with_no_operator_and_status_says_that_it_is_lacking() {
+    let cluster = Cluster::with_options(9, &["--zones=3", "--repair-after=15s"]);
+    let groups = [(); 4].map(|()| cluster.create_pairs(2));
+    let saved = groups.each_ref().map(|it| it.save(&it.cancellations(0..1)));
+    let doomed = nodes_where(&cluster, |row| row["zone"] == "zone1");
+    assert!(doomed.iter().eq(["node1", "node4", "node7"]));
+    doomed.iter().for_each(|node| cluster.destroy(node));
+    assert_ne!(cluster.status()["short_groups"], 0);
+    let later = groups.each_ref().map(|it| it.save(&it.cancellations(1..2)));
+
+    expect_success(wait(&cluster, "50s"));
+    let status = cluster.status();
+    assert_eq!(
+        (&status["short_groups"], &status["lacking_zones"]),
+        (&json!(0), &json!(["zone1"]))
+    );
+    assert!(
+        status["advice"]
+            .to_string()
+            .contains("zone zone1 is lacking")
+    );
+    for (group, (saved, later)) in groups.iter().zip(saved.into_iter().zip(later)) {
+        let row = items(&status["circuits"])
+            .iter()
+            .find(|it| it["job"] == group.field("job"));
+        let replicas = strings(&row.unwrap()["replicas"]);
+        assert_eq!(replicas.len(), 5);
+        group.expect_contents(&replicas, &[saved, later].concat());
+    }
 }

@@ -21,7 +21,7 @@ fn idle_connections_with_no_key_keep_no_save_out() {
     let _node = Node::spawn(limited.arg(format!("--metrics-port={}", metrics.port())));
     expect_success(wait(&cluster, "1m"));
 
-    let own = file_of(&cluster).members()[0].address();
+    let own = file_of(&cluster).members()[0].address().to_string();
     // Each lasts 10 s, so these would outlast the save if they had to time out in turn.
     let _idle = [(); 4 * FILES].map(|()| TcpStream::connect(&own).unwrap());
     let _scrapers = [(); FILES].map(|()| TcpStream::connect(metrics).unwrap());

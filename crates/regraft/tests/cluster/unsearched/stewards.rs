@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cluster, Node, eventually, regraft, succeed};
+use crate::harness::{Cluster, Node, eventually, exchange, regraft, succeed};
 
 /// The groups that workers search: the regions of each circuit that has any, or else its own.
 fn searched_groups(cluster: &Cluster) -> Vec<Value> {
@@ -16,16 +16,23 @@ fn searched_groups(cluster: &Cluster) -> Vec<Value> {
     circuits.iter().flat_map(groups).collect()
 }
 
+fn has_a_diff(cluster: &Cluster, group: &Value) -> bool {
+    let id = group["group"].as_str().unwrap();
+    let digest = exchange(
+        &mut cluster.command(&["store", "digest", id, "--node=node2"]),
+        &[],
+    );
+    digest[0]["diffs"].as_u64() > Some(0)
+}
+
 /// Two of five storing nodes get `signal` once the job is saved. So two groups in five lose their
 /// first steward, and one in ten its second as well. Only then does the one worker start. One
 /// circuit is large, so that it is never idle: it would then try every group.
 fn every_group_is_searched(signal: Signal, circuits: usize, regions: usize) {
     let cluster = Cluster::new(6);
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    let stores = file.catalogue_replicas();
-    let mut names = file.members().iter().map(|member| &member.name);
-    let worker = names.find(|name| !stores.contains(name)).unwrap().as_str();
+    let worker = "node5";
     cluster.kill(worker);
+    super::await_down(&cluster, &[worker]);
 
     let (batch, groups) = (cluster.path("batch"), circuits * regions);
     std::fs::create_dir(&batch).unwrap();
@@ -38,16 +45,27 @@ fn every_group_is_searched(signal: Signal, circuits: usize, regions: usize) {
     let mut optimize = cluster.command(&["optimize", "--time=10m", "--threads=2"]);
     optimize.arg(format!("--regions={regions}")).arg(batch);
     let _client = Node::spawn(optimize.arg("--out").arg(cluster.path("out")));
+    let mut saved = Vec::new();
     eventually("the job is saved", || {
-        let saved = searched_groups(&cluster);
+        saved = searched_groups(&cluster);
         saved.len() == groups && saved.iter().all(|it| it["input_cost"].is_object())
     });
 
-    (stores[..2].iter()).for_each(|node| cluster.signal(node.as_str(), signal));
+    for node in ["node0", "node1"] {
+        cluster.signal(node, signal);
+    }
     let mut node = cluster.command(&["node", "--threads=1", "--name", worker]);
     let _worker = Node::spawn(node.arg("--data").arg(cluster.path(worker).join("data")));
     eventually("every group has a saved diff", || {
-        (searched_groups(&cluster).iter()).all(|group| group["diffs_saved"] != 0)
+        let current = searched_groups(&cluster);
+        saved.retain(
+            |group| match current.iter().find(|it| it["group"] == group["group"]) {
+                Some(now) => now["diffs_saved"] == 0,
+                // A round ends early once its regions have nothing left to try.
+                None => !has_a_diff(&cluster, group),
+            },
+        );
+        saved.is_empty()
     });
 }
 

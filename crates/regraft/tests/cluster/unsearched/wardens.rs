@@ -5,8 +5,7 @@ use std::fs::File;
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
 
 #[test]
-#[should_panic(expected = "first turns are long")]
-fn known_issue_first_turns_count_on_dead_nodes_to_share_a_batch() {
+fn first_turns_do_not_count_on_dead_nodes_to_share_a_batch() {
     let cluster = Cluster::new(1);
     cluster.kill("node0");
     // A port that is bound and does not listen refuses every connection.
@@ -46,7 +45,7 @@ fn known_issue_first_turns_count_on_dead_nodes_to_share_a_batch() {
     let mut optimize = cluster.command(&["optimize", "--time=20s", "--threads=2"]);
     optimize.args((0..100).map(input));
     optimize.arg("--out").arg(cluster.path("out"));
-    optimize.output().unwrap();
+    succeed(&mut optimize);
     let log = std::fs::read_to_string(cluster.path("log")).unwrap();
     let [brief, long] = [true, false].map(|it| log.matches(&format!("is_brief={it}")).count());
     assert!(brief >= long, "first turns are long");

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use regraft_circuit::{GateSet, read_qasm};
+use regraft_qasm::{Basis, read_qasm};
 
 use crate::harness::{Desk, assert_success, stderr};
 
@@ -32,7 +32,7 @@ fn result(desk: &Desk, rules: &str, coupling: &str) -> String {
 /// Whether a result has a gate from 1 to 0 if its conditions hold.
 fn goes_backwards(result: &str) -> bool {
     let text = result.replace("if(m==0) ", "");
-    let run = read_qasm(text.as_bytes(), &GateSet::nam()).unwrap().circuit;
+    let run = read_qasm(text.as_bytes(), &Basis::nam()).unwrap().circuit;
     let has = |wires| (run.gates.iter()).any(|it| it.op.kind.is_gate() && it.wires == wires);
     assert!(has([0, 1]) || has([1, 0]), "{result}");
     has([1, 0])

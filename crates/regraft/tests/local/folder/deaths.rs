@@ -64,8 +64,7 @@ fn a_client_does_not_wait_for_memory_long_after_its_time() {
 
 /// Kills a run with this `limit` once one input has finished and the other stalls. A file stands for the
 /// kernel's count of `kills_for_memory`.
-fn killed_run(limit: &str, kills_for_memory: u32) -> Desk {
-    let desk = desk();
+fn killed_run(desk: Desk, limit: &str, kills_for_memory: u32) -> Desk {
     stall(&desk, "in/b.qasm");
     desk.write("vmstat", "oom_kill 0\n");
     let script = format!(
@@ -88,7 +87,7 @@ fn killed_run(limit: &str, kills_for_memory: u32) -> Desk {
 #[cfg(target_os = "linux")]
 fn a_run_that_is_killed_for_memory_reports_what_it_has_finished() {
     for limit in ["--time 10m", "--tries 1000"] {
-        let desk = killed_run(limit, 1);
+        let desk = killed_run(desk(), limit, 1);
         let report = desk.report("out");
         assert_eq!(report["circuits"][0]["after"]["two_qubit"], 0, "{report}");
         let failure = &report["failures"][0];
@@ -101,5 +100,13 @@ fn a_run_that_is_killed_for_memory_reports_what_it_has_finished() {
 #[test]
 #[cfg(target_os = "linux")]
 fn nothing_is_written_after_any_other_kill() {
-    assert!(!killed_run("--time 10m", 0).path("out/report.json").exists());
+    let first = killed_run(desk(), "--time 10m", 0);
+    assert!(!first.path("out/report.json").exists());
+
+    let desk = desk();
+    desk.succeed("optimize in --out out --tries 1000");
+    let earlier = desk.report("out");
+    let desk = killed_run(desk, "--time 10m", 0);
+    assert_eq!(desk.report("out"), earlier);
+    assert!(!has_parts(&desk));
 }

@@ -118,3 +118,40 @@ fn a_result_that_has_lost_its_seal_is_copied_only_if_it_has_been_edited() {
         assert_eq!(copy.ok(), (!edit.is_empty()).then_some(text));
     }
 }
+
+#[test]
+fn a_cheaper_route_of_rzz_is_kept_and_a_dearer_one_is_replaced_with_no_copy() {
+    let (desk, mut rng) = (Desk::new(), fastrand::Rng::with_seed(1));
+    let gates = String::from_iter((0..30).map(|_| {
+        let a = rng.usize(..12);
+        let b = (a + rng.usize(1..12)) % 12;
+        format!("rzz(0.3) q[{a}],q[{b}]; rx(0.2) q[{a}]; rx(0.4) q[{b}];\n").repeat(8)
+    }));
+    desk.write("a.qasm", &(HEADER.replace("q[4]", "q[12]") + &gates));
+    desk.write("map", &line_map(12));
+    let (free, mut counts) = ("--layout free --coupling map", Vec::new());
+    for seed in 0..5 {
+        let [alone, rerun] = [format!("alone{seed}"), "out".into()].map(|out| {
+            desk.succeed(&format!(
+                "optimize a.qasm --out {out} --tries 20 --seed {seed} {free}"
+            ));
+            desk.report(&out)["totals"]["two_qubit_after"]
+                .as_u64()
+                .unwrap()
+        });
+        counts.push(alone);
+        let written = desk.read("out/a.qasm");
+        let calls = written.lines().filter(|it| it.contains("],q[")).count();
+        assert_eq!(
+            [rerun, calls as u64],
+            [*counts.iter().min().unwrap(); 2],
+            "{counts:?}"
+        );
+        assert!(written.contains("rzz(") && !desk.path("out/a.qasm.unproved-1").exists());
+        desk.succeed(&format!("verify a.qasm out/a.qasm out/a.proof {free}"));
+    }
+    assert!(
+        !counts.is_sorted_by(|a, b| a >= b),
+        "no rerun was dearer: {counts:?}"
+    );
+}

@@ -277,3 +277,62 @@ fn a_night_that_fails_before_it_reads_any_input_leads_on_to_the_one_before() {
     assert!(!run.status.success());
     assert_both_are_carried(&desk, "tuesday");
 }
+
+#[test]
+fn the_gain_of_a_subfolder_outlives_a_bad_night_in_the_same_folder_or_a_new_one() {
+    for bad in ["out", "bad"] {
+        let desk = first_night();
+        fs::remove_dir_all(desk.path("out")).unwrap();
+        desk.write("batch/sub/a.qasm", &desk.read("in/a.qasm"));
+        desk.write("batch/a.qasm", &format!("{HEADER}x q[2];\n"));
+        desk.succeed("optimize batch --out out --tries 100k");
+        desk.write("batch/sub/a.qasm", &(desk.read("in/a.qasm") + "t q[3];\n"));
+        desk.succeed(&format!("optimize batch --out {bad} --from out --time 0s"));
+        assert_eq!(
+            desk.path("out/sub/a.proof.uncarried-1").exists(),
+            bad == "out"
+        );
+        desk.succeed(&format!(
+            "optimize batch --out {bad} --from {bad} --tries 0"
+        ));
+        assert_eq!(desk.report(bad)["totals"]["carried"], GAIN, "{bad}");
+        assert_eq!(names(&desk, &format!("{bad}/sub")), PLAIN[..2]);
+        assert!(!desk.path(bad).join(".regraft-uncarried").exists());
+    }
+}
+
+#[test]
+fn a_huge_circuit_leaves_no_copies_of_its_own_or_of_the_others() {
+    let desk = first_night();
+    desk.succeed("generate --gates 3000 --out in/huge.qasm");
+    for _ in 0..3 {
+        edit(&desk);
+        desk.write("in/huge.qasm", &(desk.read("in/huge.qasm") + "t q[0];\n"));
+        let line = "optimize in --out out --from out --tries 10k --max-whole 1000";
+        assert_eq!(carried(&desk, line), GAIN);
+        assert_eq!(names(&desk, "out").len(), PLAIN.len() + 2);
+    }
+}
+
+#[test]
+fn a_layout_that_a_night_has_no_time_for_is_found_by_the_next() {
+    let (desk, free) = (Desk::new(), "--layout free --coupling map");
+    desk.succeed("generate --out in/a.qasm --gates 300 --qubits 12");
+    let line = (0..11).map(|it| format!("{it} {0}\n{0} {it}\n", it + 1));
+    desk.write("map", &String::from_iter(line));
+    desk.succeed(&format!("optimize in --out out --tries 300k {free}"));
+    let best = desk.report("out")["totals"]["two_qubit_after"].as_i64();
+    // New angles make it another input, whose layout must be proved again.
+    let text = desk.read("in/a.qasm");
+    assert!(text.contains("pi/256"));
+    desk.write("in/a.qasm", &text.replace("pi/256", "0.01"));
+    desk.succeed(&format!("{BAD} {free}"));
+    assert!(desk.report("out")["totals"]["two_qubit_after"].as_i64() > best);
+    desk.succeed(&format!("{GOOD} {free}"));
+    assert!(desk.report("out")["totals"]["two_qubit_after"].as_i64() <= best);
+    assert!(
+        !names(&desk, "out")
+            .iter()
+            .any(|it| it.contains("uncarried"))
+    );
+}

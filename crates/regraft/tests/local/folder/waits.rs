@@ -145,7 +145,7 @@ fn a_signal_ends_a_fetch_with_its_code_and_the_cause() {
     let _silent = node.accept().unwrap();
     let stopped = terminate(run);
     assert_eq!(stopped.status.code(), Some(130));
-    assert!(stderr(&stopped).contains("interrupted before the catalogue was read"));
+    assert!(stderr(&stopped).contains("interrupted before the job was found"));
 }
 
 #[test]

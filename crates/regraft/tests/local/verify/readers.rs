@@ -124,11 +124,61 @@ fn an_earlier_reading_does_not_vouch_for_a_result_with_no_version() {
 }
 
 #[test]
-#[should_panic(expected = "an unreadable result is valid")]
-fn known_issue_a_result_that_lost_its_include_is_valid() {
-    let input = format!("{STANDARD} qubit[2] q; cx q[0],q[1];");
-    let refusal = refusal(&input, &[["include \"stdgates.inc\";", ""]]);
-    assert!(refusal.is_some(), "an unreadable result is valid");
+fn a_result_that_lost_its_include_is_invalid() {
+    for (header, include) in [
+        ("OPENQASM 3.0;", "include \"stdgates.inc\";"),
+        ("OPENQASM 2.0;", "include \"qelib1.inc\";"),
+    ] {
+        let input = format!("{header} {include} qreg q[2]; cx q[0],q[1];");
+        assert!(refusal(&input, &[[include, ""]]).unwrap().contains("`cx`"));
+    }
+}
+
+#[test]
+fn a_result_that_lost_the_definition_of_a_standard_gate_is_invalid() {
+    let kept = "qreg q[2]; creg c[1]; if(c==0) rzz(0.3) q[0],q[1];";
+    let rzz = "gate rzz(t) a,b { cx a,b; rz(t) b; cx a,b; }";
+    for (input, name) in [
+        // The library's gate, which no include has.
+        (
+            format!(
+                "{STANDARD} gate ecr a,b {{ s a; sx b; cx a,b; x a; }} qubit[2] q; ecr q[0],q[1];"
+            ),
+            "ecr",
+        ),
+        (format!("{STANDARD} {rzz} {kept}"), "rzz"),
+        // The input has no other gates than the language's, or than Braket's.
+        ("OPENQASM 2.0; qreg q[2]; CX q[0],q[1];".into(), "cx"),
+        (
+            "OPENQASM 3.0; qubit[2] q; h q[0]; cz q[0],q[1]; h q[1];".into(),
+            "cx",
+        ),
+    ] {
+        let refusal = refusal(&input, &[[&format!("gate {name}"), "// "]]);
+        assert!(
+            refusal.is_some_and(|it| it.contains(&format!("`{name}`"))),
+            "{input}"
+        );
+    }
+    // This input's readers know it.
+    assert_eq!(
+        refusal(&format!("{STANDARD} {kept}"), &[["gate rzz", "// "]]),
+        None
+    );
+}
+
+#[test]
+fn a_rerun_writes_a_result_anew_that_lost_a_definition() {
+    let rzz = "gate rzz(t) a,b { cx a,b; rz(t) b; cx a,b; }";
+    let body = "qreg q[2]; creg c[1]; h q[0]; h q[0]; if(c==0) rzz(0.3) q[0],q[1];";
+    let desk = optimised(&format!("{STANDARD} {rzz} {body}"));
+    desk.write(
+        "out/a.qasm",
+        &desk.read("out/a.qasm").replace("gate rzz", "// "),
+    );
+    assert_eq!(desk.run(VERIFY).status.code(), Some(1));
+    desk.succeed("optimize a.qasm --out out --tries 0");
+    desk.succeed(VERIFY);
 }
 
 #[test]

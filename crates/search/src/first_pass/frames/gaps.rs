@@ -1,5 +1,7 @@
 //! The words between the CNOTs of each wire, and what each would weigh between any two frames.
 
+use std::sync::Mutex;
+
 use regraft_circuit::{Angle, Op};
 use regraft_diff::graph::Node;
 use rustc_hash::FxHashMap;
@@ -24,6 +26,9 @@ const X: Letters = 2;
 const RZ: Letters = 3;
 const OTHER_RZ: Letters = RZ + 8;
 
+/// A word, and the sides of the ports around it.
+type Between = (Letters, [Option<u8>; 2]);
+
 /// What a gap weighs, by the states of the ports before and after it. A state is four times whether
 /// the CNOT is reversed, plus the port's twist.
 pub(super) struct Weights {
@@ -33,6 +38,29 @@ pub(super) struct Weights {
     pub by_states: [[i16; 8]; 8],
     /// The least over all twists, by whether each CNOT is reversed.
     pub by_reversals: [[i32; 2]; 2],
+}
+
+/// The words that any tile has had. Each takes 64 shortenings, and circuits have mostly the same ones.
+#[derive(Default)]
+pub(super) struct Weighed(Mutex<FxHashMap<Between, [[i16; 8]; 8]>>);
+
+impl Weighed {
+    /// They take about 5 MB.
+    const MAX_WORDS: usize = 28_000;
+
+    fn by_states(&self, rules: &FrameRules, word: &[Op], key: Between) -> [[i16; 8]; 8] {
+        let known = || self.0.lock().expect("no holder panics");
+        if let Some(&by_states) = known().get(&key) {
+            return by_states;
+        }
+        let by_states = std::array::from_fn(|early| {
+            std::array::from_fn(|late| weigh(rules, word, key.1, [early, late]) as i16)
+        });
+        if known().len() < Self::MAX_WORDS {
+            known().insert(key, by_states);
+        }
+        by_states
+    }
 }
 
 /// What lies on one side of a port.
@@ -58,8 +86,8 @@ pub(super) struct Gaps {
     /// By port: the gap before it, and the gap after.
     pub gaps: Vec<[Gap; 2]>,
     pub weights: Vec<Weights>,
-    /// By a word and the sides of the ports around it, its weights, unless it is too long.
-    known: FxHashMap<(Letters, [Option<u8>; 2]), Option<u32>>,
+    /// Each word's weights, unless it is too long.
+    known: FxHashMap<Between, Option<u32>>,
     open: Vec<Open>,
 }
 
@@ -136,7 +164,7 @@ impl Gaps {
             length if length > MAX_LETTERS => None,
             _ if short < letters => self.weigh(rules, short, sides),
             _ => {
-                self.weights.push(weights(rules, &word, sides));
+                self.weights.push(weights(rules, &word, (letters, sides)));
                 Some(self.weights.len() as u32 - 1)
             }
         };
@@ -174,10 +202,8 @@ fn shortened(rules: &FrameRules, ops: Vec<Op>) -> Vec<Op> {
     word.into_iter().map(|(op, _)| op).collect()
 }
 
-fn weights(rules: &FrameRules, word: &[Op], sides: [Option<u8>; 2]) -> Weights {
-    let by_states = std::array::from_fn(|early| {
-        std::array::from_fn(|late| weigh(rules, word, sides, [early, late]) as i16)
-    });
+fn weights(rules: &FrameRules, word: &[Op], key @ (_, sides): Between) -> Weights {
+    let by_states = rules.weighed.by_states(rules, word, key);
     let least = |early: usize, late: usize| {
         let rows = by_states.iter().skip(4 * early).take(4);
         let all = rows.flat_map(|row: &[i16; 8]| &row[4 * late..][..4]);

@@ -250,8 +250,8 @@ impl Sorter<'_> {
 
 #[cfg(test)]
 mod tests {
-    use regraft_circuit::read_qasm;
     use regraft_diff::graph::Node;
+    use regraft_qasm::read_qasm;
     use regraft_rules::Library;
 
     use super::*;

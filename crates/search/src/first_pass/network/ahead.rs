@@ -7,10 +7,9 @@ mod on_device;
 
 use super::beam::{Position, entanglers_between};
 use super::device::{Device, Trees};
-use super::pauli::{Column, Ends, Entangler, MAX_WIRES, Product, ones};
+use super::pauli::{BLOCK, Column, Ends, Entangler, Product, Wires, members, ones};
 
-/// The rotations *in view* are the first that have not been made, in blocks of so many rows.
-const BLOCK: usize = 64;
+/// The rotations *in view* are the first that have not been made, in at most so many blocks of rows.
 const MAX_BLOCKS: usize = 8;
 /// No more come into view while it has this many factors, or their stars would outgrow a rewrite.
 const MAX_FACTORS: usize = 2400;
@@ -34,6 +33,8 @@ pub(super) struct Taste {
     spread: f32,
     /// How much a rotation counts while it waits for another.
     waiting: f32,
+    /// Whether each waits for all earlier ones, even those that it commutes with.
+    keeps_order: bool,
 }
 
 impl Taste {
@@ -44,6 +45,12 @@ impl Taste {
         discount: 0.87,
         spread: 0.0,
         waiting: 0.55,
+        keeps_order: false,
+    };
+    /// For few rotations among many Clifford gates, whose proof cannot reorder them.
+    pub const DENSE: Taste = Taste {
+        keeps_order: true,
+        ..Taste::FREE
     };
     /// Stays near the frame that the region ends in, where a Hamiltonian's terms have their pattern.
     pub const NEAR: Taste = Taste {
@@ -68,6 +75,7 @@ impl Taste {
         discount: 0.95,
         spread: 0.004,
         waiting: 0.3,
+        ..Taste::FREE
     };
 
     /// How many times as dear as with a short view each position is.
@@ -182,7 +190,7 @@ impl Ahead {
                     length,
                 } = self.rows[at];
                 if length == 1 && waits == 0 {
-                    self.drop_row(at);
+                    self.drop_row(agenda, at);
                     made(number as usize);
                     factors -= 1;
                     is_settled = false;
@@ -198,20 +206,22 @@ impl Ahead {
         }
         let worth = (self.weights(agenda))
             .map(|(_, row, weight)| weight * agenda.by_length[usize::from(row.length)]);
-        let ends = self.ends.0.iter().flatten();
-        let factors: u32 = ends.map(|end| end.support().count_ones()).sum();
+        let factors = self.ends.factors();
         self.score = self.made as f32 + (worth.sum::<f32>() - agenda.taste.spread * factors as f32);
     }
 
     /// Frees a row that has one factor, and those that wait for it.
-    fn drop_row(&mut self, at: usize) {
+    fn drop_row(&mut self, agenda: &Agenda, at: usize) {
         let wires = self.ends.wires();
         let axes = &mut self.axes[at / BLOCK * wires..][..wires];
         let factor = |(wire, column): (usize, &Column)| Some((wire, column.axis(at % BLOCK)?));
         let (wire, axis) = (axes.iter().enumerate().find_map(factor)).expect("it has a factor");
         axes[wire] = axes[wire].times(axis, 1 << (at % BLOCK));
         for (axes, rows) in (self.axes.chunks_exact(wires)).zip(self.rows.chunks_mut(BLOCK)) {
-            ones(axes[wire].against(axis)).for_each(|row| rows[row].waits -= 1);
+            match agenda.taste.keeps_order {
+                true => (rows.iter_mut()).for_each(|row| row.waits = row.waits.saturating_sub(1)),
+                false => ones(axes[wire].against(axis)).for_each(|row| rows[row].waits -= 1),
+            }
         }
         self.rows[at].length = 0;
         self.made += 1;
@@ -220,7 +230,7 @@ impl Ahead {
     /// Brings the next rotation into view, in a free row.
     fn fill_row(&mut self, agenda: &Agenda, at: usize, rotation: Product) {
         let wires = self.ends.wires();
-        let (mut awaited, mut support) = (Rows::default(), 0u64);
+        let (mut awaited, mut support) = (Rows::default(), Wires::default());
         for wire in 0..wires {
             if let Some(axis) = self.ends.factor(rotation, wire).axis(0) {
                 for (rows, axes) in awaited.iter_mut().zip(self.blocks()) {
@@ -233,11 +243,14 @@ impl Ahead {
         }
         let length = match agenda.devices.is_empty() {
             true => support.count_ones() as u8,
-            false => self.admit(agenda, at, support),
+            false => self.admit(agenda, at, support as u64),
         };
         self.rows[at] = Row {
             number: self.unseen as u32,
-            waits: awaited.iter().map(|rows| rows.count_ones() as u16).sum(),
+            waits: match agenda.taste.keeps_order {
+                true => (self.unseen - self.made) as u16,
+                false => awaited.iter().map(|rows| rows.count_ones() as u16).sum(),
+            },
             length,
         };
         self.unseen += 1;
@@ -336,16 +349,16 @@ impl Position for Ahead {
                 u64::from(row.waits == 0 && row.length == least) << (at % BLOCK);
         }
         // For each wire, the earlier ones that one of the shortest also has a factor on.
-        let mut partners = [0u64; MAX_WIRES];
+        let mut partners = vec![Wires::default(); self.ends.wires()];
         for (axes, shortest) in self.blocks().zip(shortest) {
             for (b, column) in axes.iter().enumerate() {
                 let rows = shortest & column.support();
                 for (a, other) in axes[..if rows == 0 { 0 } else { b }].iter().enumerate() {
-                    partners[b] |= u64::from(rows & other.support() != 0) << a;
+                    partners[b] |= Wires::from(rows & other.support() != 0) << a;
                 }
             }
         }
-        let pairs = (0..self.ends.wires()).flat_map(|b| ones(partners[b]).map(move |a| [a, b]));
+        let pairs = (0..self.ends.wires()).flat_map(|b| members(partners[b]).map(move |a| [a, b]));
         let mut looks = self.rows.len() / ROWS_A_LOOK;
         for [a, b] in pairs {
             // Rows with the same factors on the pair fare alike.

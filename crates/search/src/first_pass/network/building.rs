@@ -1,11 +1,13 @@
 //! Proving a plan and placing the steps, in instalments that each fit one rewrite.
 
-use regraft_diff::{MAX_REWRITE_STEPS, USUAL_REWRITE_GATES};
+use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS, USUAL_REWRITE_GATES};
+use regraft_rules::Library;
 
 use super::SLICE_TRIES;
-use super::plan::Plan;
+use super::plan::{Plan, Style};
 use super::proof::NetworkProof;
-use crate::prover::clifford::NetworkRules;
+use super::region::Region;
+use crate::prover::clifford::{NetworkRules, Sort};
 use crate::reuse::Placer;
 
 /// The steps that are written in the time of one try.
@@ -23,6 +25,11 @@ const MAX_UNPAID_GATES: usize = 100_000;
 /// share of the square of its wires. CNOTs alone need a quarter, and their proof is ten times shorter.
 const MAX_CLOSING: usize = 900;
 const LINEAR_CLOSING: f32 = 0.3;
+/// The steps of a grid for each old CNOT and each two new ones, by the square of its wires and by those.
+/// Without Hadamards it takes half.
+const GRID_STEPS: [f32; 2] = [0.3, 10.0];
+/// Its steps are so many times as large as others, and take as much more time and memory.
+const GRID_WEIGHT: usize = 2;
 /// Steps are placed once they gain and are this many, so a lease that ends early loses little,
 const INSTALMENT_STEPS: usize = 100_000;
 /// and this many for each gate that they consume: every instalment makes the whole residual anew.
@@ -53,21 +60,34 @@ pub(super) struct Building {
     unpaid_gates: usize,
     /// Under a coupling, the steps that are kept free for a landing.
     landing_steps: Option<usize>,
+    /// Whether the proof uses a grid. Its length is then known beforehand, and an extractor keeps room for it.
+    is_dense: bool,
 }
 
 impl Building {
     /// Whether the instalments of such a plan can be expected to pay while an extractor holds them.
     pub fn can_pay(plan: &Plan) -> bool {
         let linear = LINEAR_CLOSING * plan.region.wires.pow(2) as f32;
-        plan.closing() <= MAX_CLOSING.max(linear as usize)
-            && landing_steps(plan).is_none_or(|steps| steps <= 2 * MAX_LANDING_STEPS)
+        plan.style == Style::DENSE
+            || plan.closing() <= MAX_CLOSING.max(linear as usize)
+                && landing_steps(plan).is_none_or(|steps| steps <= 2 * MAX_LANDING_STEPS)
     }
 
-    pub fn new(plan: Plan, rules: &NetworkRules) -> Self {
+    /// About the tries that a grid takes to make so many `new` entanglers of the CNOTs of `region`.
+    pub fn dense_tries(region: &Region, new: usize) -> u64 {
+        let steps = (GRID_STEPS[0] * region.wires as f32 + GRID_STEPS[1]) * region.wires as f32;
+        let is_linear = region.gates.iter().all(|it| it.sort != Sort::Hadamard);
+        let steps = (steps as usize * (region.cnots() + new / 2)) >> usize::from(is_linear);
+        (steps * GRID_WEIGHT) as u64 * TRIES_A_STEP
+    }
+
+    pub fn new(plan: Plan, rules: &NetworkRules, library: &Library) -> Option<Self> {
         let (promise, cnots) = (Some(plan.lead(1.0) as usize), plan.region.cnots());
         let landing_steps = landing_steps(&plan).map(|steps| steps.min(MAX_LANDING_STEPS));
-        let proof = NetworkProof::new(plan, rules);
-        Self {
+        let is_dense = plan.style == Style::DENSE;
+        let proof = NetworkProof::new(plan, rules, library)?;
+        Some(Self {
+            is_dense,
             length: proof.left(),
             unplaced: proof.left(),
             debt: 0,
@@ -75,9 +95,9 @@ impl Building {
             landing_steps,
             proof,
             uncounted: promise.unwrap_or(0),
-            promise,
+            promise: promise.filter(|_| !is_dense),
             cnots,
-        }
+        })
     }
 
     /// Writes some more steps, and places them if they are due. `None` once it is done or given up.
@@ -88,7 +108,7 @@ impl Building {
             self.proof.advance(rules)?;
         }
         let (unwritten, rest) = (self.proof.unwritten(), self.proof.left());
-        placer.meter.tries += ((unwritten.steps - steps) / STEPS_A_TRY) as u64;
+        placer.meter.tries += ((unwritten.steps - steps) * self.weight() / STEPS_A_TRY) as u64;
         // Or tidying would take these tries for wasted, and stay away for ten times as long.
         self.count_wins(WINS_A_SLICE, placer);
         if let Some(promise) = self.promise {
@@ -104,6 +124,7 @@ impl Building {
             }
         }
         let is_long = self.landing_steps.is_none()
+            && !self.is_dense
             && unwritten.steps > INSTALMENT_STEPS.max(STEPS_A_CONSUMED * unwritten.consumed);
         if rest == 0 || self.is_full() || unwritten.gain > self.debt && is_long {
             // If taking the last landing in again has filled this instalment, so it would the next.
@@ -123,7 +144,11 @@ impl Building {
             );
             self.proof.place(rules, placer)?;
         }
-        (rest > 0 && self.unpaid_gates <= MAX_UNPAID_GATES).then_some(self)
+        (rest > 0 && (self.is_dense || self.unpaid_gates <= MAX_UNPAID_GATES)).then_some(self)
+    }
+
+    fn weight(&self) -> usize {
+        if self.is_dense { GRID_WEIGHT } else { 1 }
     }
 
     /// For walks each CNOT would have been a win of its own, so it pays for as many tries.
@@ -135,8 +160,12 @@ impl Building {
 
     fn is_full(&self) -> bool {
         let unwritten = self.proof.unwritten();
-        let is_wide = unwritten.consumed > USUAL_REWRITE_GATES / 3;
-        unwritten.steps + self.landing_steps.unwrap_or(0) > MAX_REWRITE_STEPS * 3 / 4
+        let is_wide = match self.is_dense {
+            true => unwritten.consumed > MAX_REWRITE_GATES * 2 / 3,
+            false => unwritten.consumed > USUAL_REWRITE_GATES / 3,
+        };
+        unwritten.steps * self.weight() + self.landing_steps.unwrap_or(0)
+            > MAX_REWRITE_STEPS * 3 / 4
             || is_wide && self.unplaced - self.proof.left() > FEW_TAKEN
     }
 }

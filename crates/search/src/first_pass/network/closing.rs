@@ -4,20 +4,33 @@
 //! it. They hold an odd number. One entangler frees a touched wire, or turns two held ones into touched.
 
 use super::beam::{Position, entanglers_between};
-use super::pauli::{Column, Ends, Entangler, MAX_WIRES, ones};
+use super::pauli::{BLOCK, Column, Ends, Entangler, MAX_WIRES, Wires, members};
 
-/// What it costs to be so many half entanglers from home. The first few cost most, so that the search
-/// finishes what is nearly done.
-pub(super) struct Prices([f32; 3 * MAX_WIRES + 1]);
+/// The owners that are weighed in the time of one look at an entangler.
+const OWNERS_A_LOOK: usize = 12;
+
+/// How much less each owner counts than the next nearer. What is done for a far one is undone again before its turn.
+const DISCOUNT: f32 = 0.973;
+
+pub(super) struct Prices {
+    /// What it costs to be so many half entanglers from home. The first few cost most, so that the search
+    /// finishes what is nearly done.
+    by_distance: [f32; 3 * MAX_WIRES + 3],
+    /// How much that counts for an owner with so many nearer ones.
+    by_rank: [f32; MAX_WIRES],
+}
 
 impl Prices {
     pub fn new() -> Self {
-        Self(std::array::from_fn(|halves| (4.0 + halves as f32).ln()))
+        Self {
+            by_distance: std::array::from_fn(|halves| (halves as f32 / 4.0).ln_1p()),
+            by_rank: std::array::from_fn(|rank| DISCOUNT.powi(rank as i32)),
+        }
     }
 
     #[inline]
-    fn of(&self, halves: u8) -> f32 {
-        self.0[usize::from(halves)]
+    fn of(&self, halves: u16) -> f32 {
+        self.by_distance[usize::from(halves)]
     }
 }
 
@@ -25,28 +38,29 @@ impl Prices {
 #[derive(Clone, Copy)]
 struct Grips {
     wire: usize,
-    touched: u64,
-    held: u64,
+    touched: Wires,
+    held: Wires,
+}
+
+#[inline]
+fn touching([xs, zs]: [Column; 2]) -> u64 {
+    xs.support() | zs.support()
+}
+
+#[inline]
+fn holding([xs, zs]: [Column; 2]) -> u64 {
+    xs.x & zs.z ^ xs.z & zs.x
 }
 
 impl Grips {
-    #[inline]
-    fn new(wire: usize, [xs, zs]: [Column; 2]) -> Self {
-        Self {
-            wire,
-            touched: xs.support() | zs.support(),
-            held: xs.x & zs.z ^ xs.z & zs.x,
-        }
-    }
-
     /// The owners whose distance depends on the wire.
-    fn owners(self) -> u64 {
+    fn owners(self) -> Wires {
         self.touched | 1 << self.wire
     }
 
     /// What the wire adds to the distance of an owner.
     #[inline]
-    fn share(self, owner: usize) -> u8 {
+    fn share(self, owner: usize) -> u16 {
         let grip = (self.touched >> owner & 1) + (self.held >> owner & 1);
         let shares = if self.wire == owner {
             [3, 1, 0]
@@ -55,72 +69,131 @@ impl Grips {
         };
         shares[grip as usize]
     }
-
-    /// The sum of its shares.
-    #[inline]
-    fn load(self) -> u8 {
-        let others = |owners: u64| (owners & !(1 << self.wire)).count_ones() as u8;
-        2 * others(self.touched) + others(self.held) + self.share(self.wire)
-    }
 }
 
 #[derive(Clone)]
 pub(super) struct Closing {
     ends: Ends,
     /// For each owner, twice the entanglers that would bring its rows home.
-    distances: [u8; MAX_WIRES],
+    distances: Vec<u16>,
     score: f32,
+}
+
+/// What weighing the entanglers at one position needs.
+struct Scales<'a> {
+    closing: &'a Closing,
+    grips: Vec<Grips>,
+    /// For each owner, what the score gains if it goes one entangler further, and if it comes one nearer.
+    stakes: [[f32; MAX_WIRES]; 2],
+    /// The owners that are nearest to home, but not there.
+    nearest: Wires,
 }
 
 impl Closing {
     pub fn new(ends: Ends, prices: &Prices) -> Self {
         let mut closing = Self {
+            distances: vec![0; ends.wires()],
             ends,
-            distances: [0; MAX_WIRES],
             score: 0.0,
         };
+        (0..closing.ends.wires()).for_each(|wire| closing.count(wire, u16::wrapping_add));
         closing.measure(prices);
         closing
     }
 
     fn grips(&self, wire: usize) -> Grips {
-        Grips::new(wire, self.ends.on(wire))
+        Grips {
+            wire,
+            touched: self.ends.owners(wire, touching),
+            held: self.ends.owners(wire, holding),
+        }
+    }
+
+    /// Adds a wire's shares to the distances, or takes them off.
+    fn count(&mut self, wire: usize, change: impl Fn(u16, u16) -> u16) {
+        let (grips, distances) = (self.grips(wire), &mut self.distances);
+        members(grips.owners())
+            .for_each(|at| distances[at] = change(distances[at], grips.share(at)));
     }
 
     fn measure(&mut self, prices: &Prices) {
-        (self.distances, self.score) = ([0; MAX_WIRES], 0.0);
-        for wire in 0..self.ends.wires() {
-            let grips = self.grips(wire);
-            self.score -= prices.of(grips.load());
-            ones(grips.owners()).for_each(|owner| self.distances[owner] += grips.share(owner));
+        let mut distances = self.distances.clone();
+        distances.sort_unstable();
+        let ranked = distances.into_iter().zip(&prices.by_rank);
+        self.score = -ranked
+            .map(|(it, weight)| weight * prices.of(it))
+            .sum::<f32>();
+    }
+}
+
+impl<'a> Scales<'a> {
+    fn new(closing: &'a Closing, prices: &Prices) -> Self {
+        let grips = Vec::from_iter((0..closing.ends.wires()).map(|wire| closing.grips(wire)));
+        let least = closing.distances.iter().filter(|&&it| it > 0).min();
+        let (mut stakes, mut nearest) = ([[0.0; MAX_WIRES]; 2], 0);
+        let mut ranked = Vec::from_iter(closing.distances.iter().copied().zip(0usize..));
+        ranked.sort_unstable();
+        for ((now, owner), weight) in ranked.into_iter().zip(&prices.by_rank) {
+            stakes[0][owner] = weight * (prices.of(now) - prices.of(now + 2));
+            stakes[1][owner] = weight * (prices.of(now) - prices.of(now.saturating_sub(2)));
+            nearest |= Wires::from(Some(&now) == least) << owner;
         }
-        for &distance in &self.distances[..self.ends.wires()] {
-            self.score -= prices.of(distance);
+        Self {
+            closing,
+            grips,
+            stakes,
+            nearest,
         }
     }
 
-    /// What an entangler adds to the score, if it brings one of the `nearest` owners nearer.
+    /// The grips on an entangler's wires once it is taken.
     #[inline]
-    fn gain(&self, prices: &Prices, entangler: Entangler, nearest: u64) -> Option<f32> {
+    fn after(&self, entangler: Entangler) -> [Grips; 2] {
+        let (ends, wires) = (&self.closing.ends, entangler.wires.map(usize::from));
+        let mut grips = wires.map(|wire| Grips {
+            wire,
+            touched: 0,
+            held: 0,
+        });
+        for block in (0..ends.wires().div_ceil(BLOCK)).rev() {
+            let places = wires.map(|wire| block * ends.wires() + wire);
+            let linked =
+                |all: &Vec<Column>| Column::linked(places.map(|at| all[at]), entangler.axes);
+            let [xs, zs] = ends.0.each_ref().map(linked);
+            for (at, grips) in grips.iter_mut().enumerate() {
+                grips.touched = grips.touched << BLOCK | Wires::from(touching([xs[at], zs[at]]));
+                grips.held = grips.held << BLOCK | Wires::from(holding([xs[at], zs[at]]));
+            }
+        }
+        grips
+    }
+
+    /// What an entangler adds to the score if it brings one of the nearest owners nearer, and how many it moves.
+    #[inline]
+    fn gain(&self, entangler: Entangler) -> Option<(f32, usize)> {
         let wires = entangler.wires.map(usize::from);
-        let linked =
-            |rows: &Vec<Column>| Column::linked(wires.map(|wire| rows[wire]), entangler.axes);
-        let [xs, zs] = self.ends.0.each_ref().map(linked);
-        let [a, b] = wires.map(|wire| self.grips(wire));
-        let [c, d] = [0, 1].map(|at| Grips::new(wires[at], [xs[at], zs[at]]));
-        let changed = (a.touched ^ c.touched) | (b.touched ^ d.touched) | (a.held ^ c.held);
-        let distance = |owner: usize| {
-            self.distances[owner] - a.share(owner) - b.share(owner)
-                + c.share(owner)
-                + d.share(owner)
+        let ([a, b], [c, d]) = (wires.map(|wire| self.grips[wire]), self.after(entangler));
+        // Any owner but those of its wires moves by a whole entangler, as it comes to touch or hold both or ceases to.
+        let others: Wires = !(1 << wires[0] | 1 << wires[1]);
+        let joined = |[a, b]: [Grips; 2], [c, d]: [Grips; 2]| {
+            let touched = c.touched & d.touched & !(a.touched & b.touched);
+            others & (touched | c.held & d.held & !(a.held & b.held))
         };
-        let is_nearer =
-            ones(changed & nearest).any(|owner| distance(owner) < self.distances[owner]);
-        is_nearer.then(|| {
-            let gain = |owner: usize| prices.of(self.distances[owner]) - prices.of(distance(owner));
-            let [a, b, c, d] = [a, b, c, d].map(|grips| prices.of(grips.load()));
-            ones(changed).map(gain).sum::<f32>() + (a + b) - (c + d)
-        })
+        let moved = [joined([a, b], [c, d]), joined([c, d], [a, b])];
+        ((moved[1] | !others) & self.nearest != 0).then_some(())?;
+        let (mut gain, mut is_nearer, mut count) = (0.0, moved[1] & self.nearest != 0, 0);
+        for owner in wires {
+            let now = self.closing.distances[owner];
+            let then = now + c.share(owner) + d.share(owner) - a.share(owner) - b.share(owner);
+            is_nearer |= then < now && self.nearest >> owner & 1 == 1;
+            gain +=
+                self.stakes[usize::from(then < now)][owner] * f32::from(now.abs_diff(then)) / 2.0;
+        }
+        is_nearer.then_some(())?;
+        for (owners, stakes) in moved.into_iter().zip(&self.stakes) {
+            members(owners).for_each(|owner| (gain, count) = (gain + stakes[owner], count + 1));
+        }
+        Some((gain, count))
     }
 }
 
@@ -132,31 +205,36 @@ impl Position for Closing {
     }
 
     fn is_final(&self, _: &Prices) -> bool {
-        self.distances == [0; MAX_WIRES]
+        self.distances.iter().all(|&distance| distance == 0)
     }
 
     fn offer(&self, prices: &Prices, mut offer: impl FnMut(Entangler, f32)) -> usize {
-        let wires = self.ends.wires();
-        let away = || (0..wires).filter(|&owner| self.distances[owner] > 0);
-        let least = away().map(|owner| self.distances[owner]).min();
-        let nearest = away().filter(|&owner| Some(self.distances[owner]) == least);
-        let nearest = nearest.fold(0, |owners, owner| owners | 1 << owner);
-        let mut looks = 0;
-        for b in 0..wires {
-            let owners = nearest & self.grips(b).owners();
-            let partners = (0..b).filter(|&a| owners != 0 && owners & self.grips(a).owners() != 0);
-            for entangler in partners.flat_map(|a| entanglers_between(a, b)) {
-                if let Some(gain) = self.gain(prices, entangler, nearest) {
-                    offer(entangler, gain);
+        let (scales, mut looks) = (Scales::new(self, prices), self.ends.wires());
+        let gripped = scales
+            .grips
+            .iter()
+            .filter(|it| it.owners() & scales.nearest != 0);
+        let gripped = Vec::from_iter(gripped);
+        for (at, b) in gripped.iter().enumerate() {
+            let owners = scales.nearest & b.owners();
+            for a in gripped[..at].iter().filter(|a| a.owners() & owners != 0) {
+                for entangler in entanglers_between(a.wire, b.wire) {
+                    if let Some((gain, moved)) = scales.gain(entangler) {
+                        offer(entangler, gain);
+                        looks += moved / OWNERS_A_LOOK;
+                    }
+                    looks += 1;
                 }
-                looks += 1;
             }
         }
-        looks + wires * wires / 16
+        looks
     }
 
     fn take(&mut self, prices: &Prices, entangler: Entangler) {
+        let wires = entangler.wires.map(usize::from);
+        (wires.iter()).for_each(|&wire| self.count(wire, u16::wrapping_sub));
         self.ends.pass(entangler);
+        (wires.iter()).for_each(|&wire| self.count(wire, u16::wrapping_add));
         self.measure(prices);
     }
 }

@@ -3,8 +3,17 @@
 pub(super) use crate::first_pass::bits::ones;
 pub(super) use crate::prover::clifford::Axis;
 
-/// The most wires in a network, so that a set of them fits in a word.
-pub(super) const MAX_WIRES: usize = 64;
+/// A set of wires.
+pub(super) type Wires = u128;
+pub(super) const MAX_WIRES: usize = Wires::BITS as usize;
+/// The rows of a column.
+pub(super) const BLOCK: usize = 64;
+
+/// The members of a set, lowest first.
+#[inline]
+pub(super) fn members(wires: Wires) -> impl Iterator<Item = usize> {
+    ones(wires as u64).chain(ones((wires >> BLOCK) as u64).map(|wire| BLOCK + wire))
+}
 
 /// A two-qubit gate that keeps one axis of each of its wires: a CNOT, up to one-qubit gates.
 #[derive(Clone, Copy, Debug)]
@@ -90,7 +99,7 @@ impl Entangler {
 
 /// One product, by the sets of wires on which it has an `X` and a `Z`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Product(pub [u64; 2]);
+pub(super) struct Product(pub [Wires; 2]);
 
 impl Product {
     pub fn commutes(self, Product([x, z]): Product) -> bool {
@@ -99,35 +108,62 @@ impl Product {
 }
 
 /// The `X` of each wire at the end of a region, and its `Z`, carried back to some earlier place.
-/// Each has a column for each wire, and the row of its own wire.
+/// Each has the row of its own wire, and for each block of rows a column for each wire.
 #[derive(Clone)]
 pub(super) struct Ends(pub [Vec<Column>; 2]);
 
 impl Ends {
     /// At the end itself.
     pub fn new(wires: usize) -> Self {
-        let own = |axis| (0..wires).map(move |wire| Column::default().times(axis, 1 << wire));
-        Self([Axis::X, Axis::Z].map(|axis| own(axis).collect()))
+        Self([Axis::X, Axis::Z].map(|axis| {
+            let mut columns = vec![Column::default(); wires * wires.div_ceil(BLOCK)];
+            for wire in 0..wires {
+                let own = Column::default().times(axis, 1 << (wire % BLOCK));
+                columns[wire / BLOCK * wires + wire] = own;
+            }
+            columns
+        }))
     }
 
+    #[inline]
     pub fn wires(&self) -> usize {
-        self.0[0].len()
+        self.0[0].len() >> usize::from(self.is_wide())
     }
 
+    #[inline]
+    fn is_wide(&self) -> bool {
+        self.0[0].len() > BLOCK
+    }
+
+    /// The owners that `pick` takes from the columns of a wire.
+    #[inline]
+    pub fn owners(&self, wire: usize, pick: impl Fn([Column; 2]) -> u64) -> Wires {
+        let high = self.is_wide().then(|| pick(self.on(self.wires() + wire)));
+        Wires::from(pick(self.on(wire))) | Wires::from(high.unwrap_or(0)) << BLOCK
+    }
+
+    /// How many factors all the rows have.
+    pub fn factors(&self) -> usize {
+        let columns = self.0.iter().flatten();
+        columns.map(|it| it.support().count_ones() as usize).sum()
+    }
+
+    /// The columns of a wire in the first block.
     #[inline]
     pub fn on(&self, wire: usize) -> [Column; 2] {
         [self.0[0][wire], self.0[1][wire]]
     }
 
     pub fn pass(&mut self, entangler: Entangler) {
-        self.0
-            .iter_mut()
-            .for_each(|columns| entangler.pass(columns));
+        let wires = self.wires();
+        let blocks = self.0.iter_mut().flat_map(|all| all.chunks_mut(wires));
+        blocks.for_each(|columns| entangler.pass(columns));
     }
 
     /// Passes a local Clifford that keeps `kept` and exchanges the other two axes.
     pub fn turn(&mut self, wire: usize, kept: Axis) {
-        for column in self.0.iter_mut().map(|columns| &mut columns[wire]) {
+        let wires = self.wires();
+        for column in (self.0.iter_mut()).flat_map(|all| all[wire..].iter_mut().step_by(wires)) {
             *column = column.times(kept, column.against(kept));
         }
     }
@@ -135,22 +171,24 @@ impl Ends {
     /// What the `Z` of a wire here is at the end: a product has the one axis of a wire where it does
     /// not commute with the other.
     pub fn z_of(&self, wire: usize) -> Product {
-        let [xs, zs] = self.on(wire);
-        Product([zs.x, xs.x])
+        Product([1, 0].map(|axis| self.owners(wire, |columns| columns[axis].x)))
     }
 
     /// The factor that a product at the end has on a wire here, as the lowest row of a column.
     #[inline]
     pub fn factor(&self, Product([x, z]): Product, wire: usize) -> Column {
-        let [xs, zs] = self.on(wire);
+        let has = |part: fn(Column) -> u64| {
+            let [xs, zs] = [0, 1].map(|axis| self.owners(wire, |columns| part(columns[axis])));
+            is_odd(xs & x ^ zs & z).into()
+        };
         Column {
-            x: is_odd(xs.x & x ^ zs.x & z).into(),
-            z: is_odd(xs.z & x ^ zs.z & z).into(),
+            x: has(|column| column.x),
+            z: has(|column| column.z),
         }
     }
 }
 
 #[inline]
-fn is_odd(bits: u64) -> bool {
-    bits.count_ones() % 2 == 1
+fn is_odd(wires: Wires) -> bool {
+    (wires as u64 ^ (wires >> BLOCK) as u64).count_ones() % 2 == 1
 }

@@ -42,7 +42,7 @@ pub(super) struct Plan {
 }
 
 /// A way to choose entanglers. Which is best depends on the circuit.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Style {
     taste: Taste,
     /// See [`Program::new`].
@@ -56,6 +56,12 @@ impl Style {
     };
     pub const WIDE: Style = Style {
         taste: Taste::WIDE,
+        unskews: false,
+    };
+
+    /// Its proof uses a [grid](crate::prover::clifford::Grid).
+    pub const DENSE: Style = Style {
+        taste: Taste::DENSE,
         unskews: false,
     };
 
@@ -234,6 +240,15 @@ impl Planner {
         Self { plan, phase, width }
     }
 
+    /// One that never stops early.
+    pub fn whole(region: Region, style: Style, width: usize) -> Self {
+        let mut planner = Self::new(region, style, width, 1.0);
+        if let Phase::Course(course) = &mut planner.phase {
+            course.patience = f32::INFINITY;
+        }
+        planner
+    }
+
     /// Goes one entangler deeper and returns the entanglers that it looked at. `None` once the plan is whole.
     pub fn advance(&mut self) -> Option<usize> {
         self.deepen().inspect(|looks| self.plan.looks += looks)
@@ -315,11 +330,7 @@ impl Plan {
 
     /// A search of all its region in the same style.
     pub fn again(self, width: usize) -> Planner {
-        let mut planner = Planner::new(self.region, self.style, width, 1.0);
-        if let Phase::Course(course) = &mut planner.phase {
-            course.patience = f32::INFINITY;
-        }
-        planner
+        Planner::whole(self.region, self.style, width)
     }
 
     /// Its lead, less a price for a long proof.

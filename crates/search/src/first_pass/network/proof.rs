@@ -6,8 +6,11 @@
 
 use std::collections::VecDeque;
 
+use regraft_rules::Library;
+
+use super::dense_proof::DenseProgress;
 use super::device::Parts;
-use super::plan::{Move, Plan};
+use super::plan::{Move, Plan, Style};
 use crate::derivation::Derivation;
 use crate::instances::Instances;
 use crate::prover::clifford::{
@@ -17,7 +20,13 @@ use crate::reuse::Placer;
 
 pub(super) struct NetworkProof {
     cloth: Cloth,
-    progress: Progress,
+    way: Way,
+}
+
+/// By the form of the residual.
+enum Way {
+    Sparse(Box<Progress>),
+    Dense(Box<DenseProgress>),
 }
 
 struct Progress {
@@ -38,54 +47,49 @@ struct Progress {
 }
 
 impl NetworkProof {
-    pub fn new(plan: Plan, rules: &NetworkRules) -> Self {
+    /// `None` if the library lacks the lemmas for the plan's style.
+    pub fn new(plan: Plan, rules: &NetworkRules, library: &Library) -> Option<Self> {
         let region = &plan.region;
         let gates = region.gates.iter().zip(&region.nodes);
         let gates = gates.map(|(gate, &node)| (gate.sort, gate.wires.map(u32::from), node));
         let (mut cloth, firsts) = Cloth::new(region.wires, gates);
-        let fabric = Fabric::new(rules, &mut cloth);
-        let gates = firsts.into_iter().enumerate();
-        let progress = Progress {
-            ahead: (gates.filter(|&(at, _)| !region.gates[at].sort.is_local())).collect(),
-            parts: region.device.as_ref().map(|_| Parts::new(region.wires)),
-            ties: Vec::new(),
-            plan,
-            moves: 0,
-            landed: VecDeque::new(),
-            rotations: Vec::new(),
-            rebuild: Rebuild::new(&fabric),
+        let fabric = &mut Fabric::new(rules, &mut cloth);
+        let way = match plan.style == Style::DENSE {
+            true => Way::Dense(DenseProgress::new(plan, &firsts, fabric, library)?.into()),
+            false => Way::Sparse(Progress::new(plan, firsts, fabric).into()),
         };
-        Self { cloth, progress }
+        Some(Self { cloth, way })
     }
 
     /// How many of the plan's moves and the region's gates are yet to be taken.
     pub fn left(&self) -> usize {
-        let Progress {
-            plan,
-            moves,
-            ahead,
-            landed,
-            ..
-        } = &self.progress;
-        (plan.moves.len() - moves + ahead.len()).max(landed.len().min(1))
+        match &self.way {
+            Way::Sparse(progress) => progress.left(),
+            Way::Dense(progress) => progress.left(),
+        }
     }
 
     /// Takes one of them. `None` if the plan does not fit the region.
     pub fn advance(&mut self, rules: &NetworkRules) -> Option<()> {
-        self.progress
-            .advance(&mut Fabric::new(rules, &mut self.cloth))?;
-        if self.left() == 0 {
-            let mut fabric = Fabric::new(rules, &mut self.cloth);
-            (self.progress.ties.drain(..)).for_each(|tie| Rebuild::cancel(&mut fabric, tie));
+        let fabric = &mut Fabric::new(rules, &mut self.cloth);
+        let progress = match &mut self.way {
+            Way::Sparse(progress) => progress,
+            Way::Dense(progress) => return progress.advance(fabric),
+        };
+        progress.advance(fabric)?;
+        if progress.left() == 0 {
+            (progress.ties.drain(..)).for_each(|tie| Rebuild::cancel(fabric, tie));
         }
         Some(())
     }
 
     /// Leaves no gate that breaks the coupling, if there is one. `None` if that fails.
     pub fn land(&mut self, rules: &NetworkRules) -> Option<()> {
-        match self.left() > 0 && self.progress.plan.region.device.is_some() {
-            true => (self.progress).land(&mut Fabric::new(rules, &mut self.cloth)),
-            false => Some(()),
+        match &mut self.way {
+            Way::Sparse(it) if it.left() > 0 && it.plan.region.device.is_some() => {
+                it.land(&mut Fabric::new(rules, &mut self.cloth))
+            }
+            _ => Some(()),
         }
     }
 
@@ -96,7 +100,11 @@ impl NetworkProof {
     /// Places the steps so far. `None` if the tile refuses them.
     pub fn place(&mut self, rules: &NetworkRules, placer: &mut Placer<'_, '_>) -> Option<()> {
         let Placer { draft, meter, .. } = placer;
-        Fabric::new(rules, &mut self.cloth).shorten_new();
+        let fabric = &mut Fabric::new(rules, &mut self.cloth);
+        match &self.way {
+            Way::Sparse(_) => fabric.shorten_new(),
+            Way::Dense(progress) => progress.pause(fabric),
+        }
         let mut derivation = Derivation::new(&draft.tile);
         self.cloth.write(&mut derivation);
         let mut outcome = derivation.fold(&draft.library, &mut Instances::default(), meter)?;
@@ -106,6 +114,25 @@ impl NetworkProof {
 }
 
 impl Progress {
+    /// `firsts` are the region's gates.
+    fn new(plan: Plan, firsts: Vec<End>, fabric: &Fabric<'_>) -> Self {
+        let (region, gates) = (&plan.region, firsts.into_iter().enumerate());
+        Self {
+            ahead: (gates.filter(|&(at, _)| !region.gates[at].sort.is_local())).collect(),
+            parts: region.device.as_ref().map(|_| Parts::new(region.wires)),
+            ties: Vec::new(),
+            plan,
+            moves: 0,
+            landed: VecDeque::new(),
+            rotations: Vec::new(),
+            rebuild: Rebuild::new(fabric),
+        }
+    }
+
+    fn left(&self) -> usize {
+        (self.plan.moves.len() - self.moves + self.ahead.len()).max(self.landed.len().min(1))
+    }
+
     /// Makes the next move, or takes the next old gate that it needs.
     fn advance(&mut self, fabric: &mut Fabric<'_>) -> Option<()> {
         let is_last = self.ahead.is_empty() && self.landed.is_empty();
@@ -115,7 +142,7 @@ impl Progress {
                 true
             }
             Some(&(Move::Entangler(entangler) | Move::Close(entangler))) if is_last => {
-                make_at_last(&mut self.rebuild, fabric, widened(entangler))?;
+                self.rebuild.make(fabric, widened(entangler))?;
                 true
             }
             Some(&Move::Entangler(entangler)) => {
@@ -167,7 +194,7 @@ impl Progress {
             axes: [Axis::Z; 2],
         };
         let mut make = || {
-            make_at_last(&mut self.rebuild, fabric, entangler)?;
+            self.rebuild.make(fabric, entangler)?;
             Some(self.rebuild.tip(wires[0] as usize))
         };
         let tie = [make()?, make()?];
@@ -189,7 +216,7 @@ impl Progress {
                     rebuild.rotate(fabric, number).map(|()| rotations[number].0)
                 }
                 Move::Entangler(entangler) | Move::Close(entangler) => {
-                    make_at_last(rebuild, fabric, widened(entangler))?;
+                    rebuild.make(fabric, widened(entangler))?;
                     Some(rebuild.tip(entangler.wires[0].into()))
                 }
             };
@@ -200,16 +227,7 @@ impl Progress {
     }
 }
 
-/// Makes an entangler where no more gates will be fetched.
-fn make_at_last(
-    rebuild: &mut Rebuild,
-    fabric: &mut Fabric<'_>,
-    entangler: Entangler,
-) -> Option<()> {
-    (rebuild.make(fabric, entangler)).or_else(|| rebuild.make_by_swaps(fabric, entangler))
-}
-
-fn widened(entangler: super::pauli::Entangler) -> Entangler {
+pub(super) fn widened(entangler: super::pauli::Entangler) -> Entangler {
     Entangler {
         wires: entangler.wires.map(u32::from),
         axes: entangler.axes,

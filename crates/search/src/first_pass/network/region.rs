@@ -6,8 +6,8 @@ use regraft_circuit::Circuit;
 use regraft_diff::graph::Node;
 
 use super::device::{Device, Parts};
-use super::pauli::MAX_WIRES;
-use super::program::{Sort, Sorted};
+use super::pauli::BLOCK;
+use super::program::{Program, Sort, Sorted};
 use crate::draft::Draft;
 use crate::prover::clifford::Cast;
 
@@ -17,6 +17,11 @@ const SKEW: f64 = 0.49;
 /// The most wires under a coupling. Every instalment of a proof must close, and on more that alone
 /// fills a rewrite.
 const MAX_DEVICE_WIRES: usize = 32;
+
+/// The fewest wires of a dense region, and the factors of its Clifford operation for each ordered pair of them.
+/// A random one has 1.5, or 1 if it is linear.
+const DENSE_WIRES: usize = 12;
+const DENSE_FACTORS: f32 = 0.5;
 
 #[derive(Clone, Default)]
 pub(super) struct Region {
@@ -31,8 +36,17 @@ pub(super) struct Region {
 impl Region {
     /// As many of `nodes` as one region can hold. They must follow each other in a time order.
     pub fn of_first(draft: &Draft, cast: Cast, nodes: impl Iterator<Item = Node>) -> Self {
-        let (mut region, mut qubits) = (Self::default(), Vec::new());
-        let (tile, most_wires) = (&draft.tile, Self::most_wires(draft));
+        Self::within(draft, cast, nodes, Self::most_wires(draft))
+    }
+
+    /// The same for a region of at most so many wires.
+    pub fn within(
+        draft: &Draft,
+        cast: Cast,
+        nodes: impl Iterator<Item = Node>,
+        most_wires: usize,
+    ) -> Self {
+        let (mut region, mut qubits, tile) = (Self::default(), Vec::new(), &draft.tile);
         for node in nodes {
             let own = tile.graph.wires(node);
             let wires = [own[0], own[own.len() - 1]].map(|qubit| {
@@ -67,7 +81,7 @@ impl Region {
     pub fn most_wires(draft: &Draft) -> usize {
         match draft.is_coupled() {
             true => MAX_DEVICE_WIRES,
-            false => MAX_WIRES,
+            false => BLOCK,
         }
     }
 
@@ -107,6 +121,17 @@ impl Region {
     /// The last of [`Self::devices`].
     pub fn device_after(&self, gates: usize) -> Option<Device> {
         self.devices(gates).pop().map(|last| last.1)
+    }
+
+    /// Whether its Clifford gates, or the first half of them, leave most wires depending on most others.
+    pub fn is_dense(&self) -> bool {
+        let scrambles = |gates: usize| {
+            let ends = Program::new(self.wires, &self.gates[..gates], false).ends;
+            ends.factors() as f32 >= DENSE_FACTORS * self.wires.pow(2) as f32
+        };
+        self.device.is_none()
+            && self.wires >= DENSE_WIRES
+            && (scrambles(self.gates.len()) || scrambles(self.gates.len() / 2))
     }
 
     /// Whether a swap starts at this place.

@@ -60,15 +60,20 @@ fn random_circuit(library: &Library, is_routed: bool, rng: &mut SmallRng) -> Cir
 
 #[test]
 fn any_region_becomes_its_plan_in_instalments_of_any_size() {
-    prove_random_plans(false);
+    prove_random_plans(false, false);
+}
+
+#[test]
+fn a_grid_proves_any_plan_that_keeps_the_rotations_in_order() {
+    prove_random_plans(false, true);
 }
 
 #[test]
 fn every_instalment_of_a_plan_on_a_device_keeps_to_its_pairs() {
-    prove_random_plans(true);
+    prove_random_plans(true, false);
 }
 
-fn prove_random_plans(is_routed: bool) {
+fn prove_random_plans(is_routed: bool, is_dense: bool) {
     let library = Library::builtin();
     let rules = PassRules::new(&library).network.unwrap();
     let mut refused = 0;
@@ -80,6 +85,7 @@ fn prove_random_plans(is_routed: bool) {
         let draft = &fixture.draft;
         let region = Region::of_first(draft, rules.cast, draft.tile.graph.order().into_iter());
         let styles = [Style::all(&region), vec![Style::WIDE]].concat();
+        let styles = if is_dense { vec![Style::DENSE] } else { styles };
         let style = styles[rng.random_range(0..styles.len())];
         let mut planner = Planner::new(
             region,
@@ -92,7 +98,7 @@ fn prove_random_plans(is_routed: bool) {
         let expected = draft.cost.two_qubit - plan.lead(1.0) as i64;
         // A landing alone takes thousands of steps.
         let (mut proof, instalment) = (
-            NetworkProof::new(plan, &rules),
+            NetworkProof::new(plan, &rules, &library).unwrap(),
             rng.random_range(500..5000) * if is_routed { 8 } else { 1 },
         );
         let (mut is_placed, mut unplaced) = (true, proof.left());
@@ -107,8 +113,8 @@ fn prove_random_plans(is_routed: bool) {
             }
         }
         // An instalment is refused if it changes nothing, or if one part alone would close a cycle.
-        refused += usize::from(!is_placed);
         let draft = fixture.draft;
+        refused += usize::from(proof.left() > 0 || draft.cost.two_qubit != expected);
         assert!(
             !is_placed || draft.cost.two_qubit == expected,
             "seed {seed}"
@@ -124,7 +130,7 @@ fn prove_random_plans(is_routed: bool) {
             "seed {seed}"
         );
     }
-    assert!(refused < 20, "{refused}");
+    assert!(refused < if is_dense { 1 } else { 20 }, "{refused}");
 }
 
 /// A plan that falls behind is cut, and its entanglers are replayed with fewer rotations in view.

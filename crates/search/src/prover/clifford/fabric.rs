@@ -14,9 +14,9 @@ use crate::prover::Unproved;
 use crate::recorder::Recorder;
 use crate::shape::Tokened;
 
-/// The most wires and the most gates on the right side of a lemma.
-const LEMMA_WIRES: usize = 3;
-const LEMMA_GATES: usize = 7;
+/// The most wires and the most gates on a side of a lemma.
+const LEMMA_WIRES: usize = 6;
+pub(super) const LEMMA_GATES: usize = 10;
 
 /// A port of a gate. A CNOT's ends keep their wires when it is reversed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -282,6 +282,16 @@ impl<'a> Fabric<'a> {
         self.cloth.gates[end.gate()].is_ahead = is_ahead;
     }
 
+    /// Does `work` that takes any local Cliffords among `ends` for rotations, and so leaves them alone.
+    pub(super) fn sparing<const N: usize>(&mut self, ends: [End; N], work: impl FnOnce(&mut Self)) {
+        let sorts = ends.map(|end| (end.gate(), self.sort(end)));
+        for (gate, _) in sorts.into_iter().filter(|it| it.1.is_local()) {
+            self.cloth.gates[gate].sort = Sort::Rotation;
+        }
+        work(self);
+        (sorts.into_iter()).for_each(|(gate, sort)| self.cloth.gates[gate].sort = sort);
+    }
+
     /// Whether a step since the last [`Cloth::write`] has made the end's gate.
     pub fn is_new(&self, end: End) -> bool {
         self.sort(end) != Sort::Edge
@@ -370,10 +380,15 @@ impl<'a> Fabric<'a> {
                     gate.first.0 ^= u32::from(is_reversed);
                     gate.first
                 }
-                Origin::Rz(at, is_opposite) => {
+                Origin::Rz {
+                    at,
+                    is_opposite,
+                    quarters,
+                } => {
                     let gate = &mut cloth.gates[left[at].gate()];
-                    if let (Sort::Quarters(count), true) = (gate.sort, is_opposite) {
-                        gate.sort = Sort::Quarters((4 - count) % 4);
+                    if let Sort::Quarters(count) = gate.sort {
+                        let count = if is_opposite { 4 - count } else { count };
+                        gate.sort = Sort::Quarters((count + quarters) % 4);
                     }
                     gate.first
                 }

@@ -5,6 +5,7 @@ use regraft_diff::graph::Node;
 use regraft_rules::{Library, Pattern, RuleIx};
 use strum::VariantArray;
 
+use super::idle_pair::IdlePairRules;
 use super::shortcuts::Shortcuts;
 use super::sort::Sort;
 use crate::first_pass::rules::{GadgetRules, QUARTER};
@@ -72,8 +73,12 @@ pub(crate) enum Origin {
     New(Sort),
     /// It continues the left side's CNOT at this place, with its ports exchanged or not.
     Cnot(usize, bool),
-    /// A turn by the angle of the left side's turn at this place, or by its opposite.
-    Rz(usize, bool),
+    /// A turn by the angle of the left side's turn at this place, or by its opposite, and some more quarters.
+    Rz {
+        at: usize,
+        is_opposite: bool,
+        quarters: u8,
+    },
     /// A turn by the sum of the left side's two angles.
     Sum,
 }
@@ -100,6 +105,7 @@ pub(crate) struct NetworkRules {
     pub(crate) cast: Cast,
     scripts: Vec<Script>,
     pub(super) shortcuts: Shortcuts,
+    pub(super) idle: IdlePairRules,
 }
 
 impl NetworkRules {
@@ -117,6 +123,7 @@ impl NetworkRules {
             cast,
             scripts,
             shortcuts,
+            idle: IdlePairRules::find(library, cast)?,
         })
     }
 
@@ -170,7 +177,7 @@ impl Cast {
                         *origin = Origin::Cnot(at, is_strict && gate.wires != left[at].wires);
                         is_kept[at] = true;
                     }
-                    (Origin::Rz(at, _), _) => is_kept[at] = true,
+                    (Origin::Rz { at, .. }, _) => is_kept[at] = true,
                     _ => {}
                 }
             }
@@ -197,13 +204,18 @@ impl Cast {
             let binds = |gate: &Pattern| gate.angle.as_variable() == Some(variable);
             left.iter().position(binds).expect("the left side binds it")
         };
+        let rz = |variable, is_opposite| Origin::Rz {
+            at: place(variable),
+            is_opposite,
+            quarters: (gate.angle.constant / QUARTER) as u8,
+        };
         match (gate.angle.as_constant(), gate.angle.coefficients) {
             (Some(turns), _) => {
                 let sort = self.sort_of(gate.kind, Some(turns));
                 Origin::New(sort.expect("lemmas hold only the cast"))
             }
-            (_, [factor, 0, ..]) => Origin::Rz(place(0), factor < 0),
-            (_, [0, ..]) => Origin::Rz(place(1), false),
+            (_, [factor, 0, ..]) => rz(0, factor < 0),
+            (_, [0, ..]) => rz(1, false),
             _ => Origin::Sum,
         }
     }

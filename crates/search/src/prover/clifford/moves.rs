@@ -177,6 +177,16 @@ impl Fabric<'_> {
         [a.far(), b.far()]
     }
 
+    /// Makes two entanglers that cancel keep `axis`, as seen from the first of their ends on one wire.
+    pub(super) fn aim(&mut self, pair: [End; 2], axis: Axis) -> [End; 2] {
+        if self.axis(pair[0]) == axis {
+            return pair;
+        }
+        let new = self.insert_pair(pair[0], axis);
+        self.fuse(pair);
+        new
+    }
+
     /// Splits an entangler in two that keep the other two axes at `end`, the earlier of them `axis`.
     pub fn fork(&mut self, end: End, axis: Axis) -> [End; 2] {
         let [early, late] = self.insert_pair(end, axis);

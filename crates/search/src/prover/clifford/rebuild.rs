@@ -1,18 +1,19 @@
 //! The moves that take old gates in and put new ones out. The circuit is equal after each.
 
 use super::fabric::{End, Fabric};
+use super::idle_pair::IdlePairs;
 use super::outline::Entangler;
-use super::pair::{Tip, Ways};
 use super::residual::{EARLY, LATE, Residual};
-use super::sort::Sort;
+use super::sort::{Axis, Sort};
 use super::star::Star;
+use super::tip::Tip;
 
 pub(crate) struct Rebuild {
     tips: Vec<Tip>,
     /// In time order, each with the number of its rotation.
     stars: Vec<(usize, Star)>,
     residual: Residual,
-    ways: Ways,
+    pairs: IdlePairs,
 }
 
 impl Rebuild {
@@ -22,7 +23,7 @@ impl Rebuild {
             tips: Vec::from_iter((0..fabric.wires()).map(|wire| Tip::new(fabric.start(wire)))),
             stars: Vec::new(),
             residual: Residual::new(fabric.wires()),
-            ways: Ways::default(),
+            pairs: IdlePairs::default(),
         }
     }
 
@@ -141,52 +142,28 @@ impl Rebuild {
     }
 
     /// Adds an entangler to the new gates, and its twin to the residual. `None`, with nothing changed,
-    /// while only gates ahead join its wires.
-    pub fn make(&mut self, fabric: &mut Fabric<'_>, entangler: Entangler) -> Option<()> {
-        let mut twin = self.ways.make(fabric, &mut self.tips, entangler)?;
+    /// if no gates join its wires.
+    pub fn make(&mut self, fabric: &mut Fabric<'_>, mut entangler: Entangler) -> Option<()> {
+        // A pair is born with its control on the first wire.
+        let first = self.tips[entangler.wires[0] as usize];
+        if first.seen(fabric, entangler.axes[0], first.end) != Axis::Z {
+            entangler.wires.reverse();
+            entangler.axes.reverse();
+        }
+        let wires = entangler.wires.map(|wire| wire as usize);
+        let edges = wires.map(|wire| fabric.next(self.tips[wire].end, true));
+        let mut pair = self.pairs.make_before(fabric, edges)?;
+        for (wire, axis) in wires.into_iter().zip(entangler.axes) {
+            let axis = self.tips[wire].seen(fabric, axis, pair[0]);
+            pair = fabric.aim(pair, axis).map(End::far);
+        }
+        self.tips[wires[0]].extend(pair[0], entangler.axes[0]);
+        self.tips[wires[1]].extend(pair[0].far(), entangler.axes[1]);
+        let mut twin = pair[1];
         for (_, star) in &mut self.stars {
             twin = star.let_pass(fabric, twin);
         }
         self.residual.absorb(fabric, twin, EARLY);
         Some(())
-    }
-
-    /// The same where only swaps join the wires.
-    pub fn make_by_swaps(&mut self, fabric: &mut Fabric<'_>, entangler: Entangler) -> Option<()> {
-        self.make_by(fabric, entangler, std::iter::empty())
-    }
-
-    /// The same where swaps and these `bridges` do, which are ahead. Each lends a pair, which comes out
-    /// before them all.
-    pub fn make_by(
-        &mut self,
-        fabric: &mut Fabric<'_>,
-        entangler: Entangler,
-        bridges: impl Iterator<Item = End>,
-    ) -> Option<()> {
-        let shuffle = &self.residual.shuffle;
-        let lend = |first: End| {
-            let mut pair = fabric.insert_pair(first, fabric.axis(first));
-            for _ in 0..2 {
-                while let last = fabric.beside(pair[0], false)
-                    && fabric.is_ahead(last)
-                    && shuffle.ending_at(fabric, last).is_none()
-                {
-                    pair = fabric.slide(pair, false);
-                }
-                pair = pair.map(End::far);
-            }
-            (pair.iter()).for_each(|&end| shuffle.let_pass(fabric, end));
-            pair
-        };
-        let pairs: Vec<_> = shuffle
-            .firsts()
-            .into_iter()
-            .chain(bridges)
-            .map(lend)
-            .collect();
-        let made = (!pairs.is_empty()).then(|| self.make(fabric, entangler))?;
-        pairs.into_iter().for_each(|pair| _ = fabric.fuse(pair));
-        made
     }
 }

@@ -17,7 +17,7 @@ const STAY_SHARE: f32 = 0.9;
 pub(crate) const STEPS_A_GAIN: usize = 30_000;
 
 /// The scout's axes, from 1.
-const AXES: [Axis; 3] = [Axis::X, Axis::Z, Axis::Y];
+pub(crate) const AXES: [Axis; 3] = [Axis::X, Axis::Z, Axis::Y];
 
 /// The most steps that the search of so many `cnots` may still take, in a `stay` of so many tries.
 pub(crate) fn steps_left(stay: u64, cnots: usize) -> u64 {
@@ -31,16 +31,17 @@ pub(crate) fn neighbours(draft: &Draft, circuit: &Circuit, nodes: &[Node]) -> Ne
     Some((0..circuit.wires).map(near).collect())
 }
 
+pub(crate) fn number_of(axis: Axis) -> u8 {
+    (1..)
+        .zip(AXES)
+        .find_map(|(at, it)| (it == axis).then_some(at))
+        .expect("all are listed")
+}
+
 pub(crate) fn for_scout(part: clifford::Part) -> Part {
-    let number = |axis: Axis| {
-        (1..)
-            .zip(AXES)
-            .find_map(|(at, it)| (it == axis).then_some(at))
-            .expect("all are listed")
-    };
     match part {
-        clifford::Part::Entangler(it) => Part::Entangler(it.wires, it.axes.map(number)),
-        clifford::Part::Rotation(wire, axis) => Part::Rotation(wire, number(axis)),
+        clifford::Part::Entangler(it) => Part::Entangler(it.wires, it.axes.map(number_of)),
+        clifford::Part::Rotation(wire, axis) => Part::Rotation(wire, number_of(axis)),
     }
 }
 

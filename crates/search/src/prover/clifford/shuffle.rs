@@ -26,6 +26,13 @@ impl Shuffle {
             .find(|swap| swap[2] == fabric.first(end))
     }
 
+    /// The swap that one enters at `end` in that direction, with its CNOTs as one meets them.
+    pub fn met_at(&self, fabric: &Fabric<'_>, end: End, forwards: bool) -> Option<Swap> {
+        let mut swaps =
+            (self.0.iter()).map(|&[a, b, c]| if forwards { [a, b, c] } else { [c, b, a] });
+        (fabric.sort(end) == Sort::Cnot).then(|| swaps.find(|swap| swap[0] == fabric.first(end)))?
+    }
+
     /// Takes a gate back past the swaps, and past any other gates ahead, with which it must commute.
     pub fn let_pass(&self, fabric: &mut Fabric<'_>, gate: End) {
         let ends = [gate, gate.far()];
@@ -50,6 +57,11 @@ impl Shuffle {
             }
         }
         swap.iter().for_each(|&cnot| fabric.set_ahead(cnot, true));
+        self.sort_in(fabric, swap);
+    }
+
+    /// Takes in a swap that is just before the others.
+    pub fn sort_in(&mut self, fabric: &mut Fabric<'_>, swap: Swap) {
         self.0.insert(0, swap);
         for at in 1..self.0.len() {
             let [early, late] = [self.0[at - 1], self.0[at]];

@@ -15,8 +15,8 @@ use super::sort::{Axis, Sort};
 const SWEEPS: usize = 24;
 
 impl Fabric<'_> {
-    /// No gate may be ahead.
-    pub fn spell(&mut self) {
+    /// No gate may be ahead. Rotations take in the turns after them if it `merges`.
+    pub fn spell(&mut self, merges: bool) {
         let mut gates = self.time_order();
         gates.retain(|&gate| self.is_new(gate));
         let cnots = Vec::from_iter(
@@ -33,7 +33,7 @@ impl Fabric<'_> {
             (self.ends(gate)).for_each(|end| self.pass_locals(end));
         }
         self.shorten_new();
-        for gate in gates {
+        for gate in gates.into_iter().filter(|_| merges) {
             self.merge_rotation(gate);
         }
     }
@@ -103,7 +103,7 @@ impl Fabric<'_> {
     }
 
     /// Leaves at most a quarter turn and a Hadamard before `end`.
-    fn pass_locals(&mut self, end: End) {
+    pub(super) fn pass_locals(&mut self, end: End) {
         let (early, is_target) = (self.beside(end, false), self.axis(end) == Axis::X);
         let [x, z] = [Axis::X, Axis::Z].map(|axis| self.carried(axis, [end, early], false));
         if is_target && z != if x == Axis::Z { Axis::X } else { Axis::Z } {

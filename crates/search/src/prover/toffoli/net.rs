@@ -513,7 +513,7 @@ struct Fit {
 
 #[cfg(test)]
 mod tests {
-    use regraft_circuit::read_qasm;
+    use regraft_qasm::read_qasm;
 
     use super::*;
     use crate::fixture::Fixture;

@@ -33,7 +33,7 @@ pub(super) struct Cell {
     pub inputs: [EdgeIx; 2],
     pub outputs: [EdgeIx; 2],
     /// What the steps call it.
-    number: u32,
+    pub number: u32,
 }
 
 const NOWHERE: Port = (Slot(u32::MAX), 0);

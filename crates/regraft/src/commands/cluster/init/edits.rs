@@ -108,7 +108,8 @@ fn merge(new: &mut Member, last: &Member, edited: &Member) {
         if new == last { edited } else { new }
     }
     let versions = [&new.clone(), last, edited];
-    (new.host, new.port) = pick(versions, Member::address);
+    (new.host, new.port) = pick(versions, |it| (it.host.clone(), it.port));
+    new.zone = pick(versions, |it| it.zone.clone());
     // An edited name is that of the machine which the node was on.
     if machines::of_host(new) == machines::of_host(edited) {
         new.machine = pick(versions, |it| it.machine.clone());
@@ -123,6 +124,7 @@ fn merge(new: &mut Member, last: &Member, edited: &Member) {
 fn merge_unrecorded(new: &mut Member, edited: &Member) {
     new.store &= edited.store;
     new.search &= edited.search;
+    new.zone = new.zone.take().or_else(|| edited.zone.clone());
     new.threads = edited.threads.or(new.threads);
     if machines::of_host(new) == machines::of_host(edited) {
         // Without it, two nodes of one machine would count as two machines.

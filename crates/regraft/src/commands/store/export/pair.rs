@@ -96,19 +96,19 @@ impl<'a> Scratch<'a> {
         self.folder.path()
     }
 
-    /// Verifies the result that was `fetched` under this name, and writes both files or neither.
-    pub fn deliver(self, fetched: &str, library: &Arc<Library>) -> anyhow::Result<()> {
-        let (files, circuit) = (self.files, self.path().join(fetched));
-        let stem = fetched.strip_suffix(".qasm").unwrap_or(fetched);
-        let proof = self.path().join(format!("{stem}.proof"));
-        verdict(
-            &RulesChoice::Named(library.clone()),
-            [&files.input, &circuit, &proof],
-            (&CouplingChoice::All, regraft_client::LayoutChoice::Free),
-        )?
-        .context("the best selection does not follow from this input and library")?;
+    /// Verifies the fetched `circuit` if a `library` is given, and writes both files or neither.
+    pub fn deliver(self, circuit: &Path, library: Option<Arc<Library>>) -> anyhow::Result<()> {
+        let (files, proof) = (self.files, circuit.with_extension("proof"));
+        if let Some(library) = library {
+            verdict(
+                &RulesChoice::Named(library),
+                [&files.input, circuit, &proof],
+                (&CouplingChoice::All, regraft_client::LayoutChoice::Free),
+            )?
+            .context("the best selection does not follow from this input and library")?;
+        }
         let circuit =
-            stage(&circuit, &files.output, &self.litter).context(cannot_write(&files.output))?;
+            stage(circuit, &files.output, &self.litter).context(cannot_write(&files.output))?;
         let proof =
             stage(&proof, &files.proof, &self.litter).context(cannot_write(&files.proof))?;
         let _both_or_neither = self.litter.lock();

@@ -38,6 +38,8 @@ fn over_the_bound(folder: &Path) -> Row {
         generations: Default::default(),
         are_seats_confirmed: true,
         is_disk_new: false,
+        is_counted: false,
+        holds_files: false,
         start: StartId(1),
         libraries: Arc::default(),
         limits: Limits::default(),

@@ -1,0 +1,53 @@
+//! Verifies what the output folder holds while a job runs.
+
+use std::sync::Arc;
+
+use regraft_owner::{LayoutChoice, Recipe, lower};
+use regraft_runtime::task::spawn_blocking;
+
+use super::Collector;
+use crate::destination::{Destination, Verdict};
+use crate::earlier::bytes_of;
+use crate::inputs::InputFile;
+use crate::remote::check;
+use crate::seal;
+
+impl Collector {
+    /// Judges the pair that the result for `input` will replace, so that the deadline finds that done.
+    pub async fn look_ahead(
+        self: &Arc<Self>,
+        input: &InputFile,
+        recipe: &Recipe,
+    ) -> Option<Verdict> {
+        let ([circuit, proof], input, recipe) = (
+            self.paths(&input.name).ok()?,
+            input.clone(),
+            input.recipe(recipe),
+        );
+        let bytes = proof.metadata().ok().filter(|it| it.is_file())?.len();
+        (!self.resources.force && input.path.is_file()).then_some(())?;
+        let _turn = self
+            .turn_to_check((input.gates, bytes), &recipe)
+            .await
+            .ok()?;
+        let this = self.clone();
+        // Not on one of the cores, for which new results would then wait.
+        let look = spawn_blocking(move || {
+            let (text, terms) = (bytes_of(&input.path)?, (&recipe, &this.libraries));
+            // The layout of a proof of another input cannot be applied.
+            let original =
+                check::original((&input.path, &text), terms, (&proof, None)).or_else(|_| {
+                    let mut lowered = lower(&*text, &recipe, &this.libraries, |text, gates| {
+                        recipe.read(text, gates)
+                    })?;
+                    lowered.input.source = Some(input.path.clone());
+                    lowered.input.is_layout_free = recipe.layout == LayoutChoice::Free;
+                    anyhow::Ok(lowered.input)
+                })?;
+            let is_vouched = seal::vouched(&original, [&circuit, &proof]).is_some();
+            let destination = Destination::new(&this.resources, &input.name, original)?;
+            anyhow::Ok((!is_vouched).then(|| destination.verdict()))
+        });
+        look.await.ok()?.ok()?
+    }
+}

@@ -1,0 +1,172 @@
+//! The best so far of a circuit that is searched in pieces.
+//!
+//! Its owner has nothing to give until all of them have finished, and may be dead. So the client cuts the input as
+//! the owner has, puts in each piece's result or checked best, and checks the whole like any stored result.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use regraft_control::{Circuit, CircuitId, Split};
+use regraft_files::{Staged, create_folder};
+use regraft_job::stored::{FileGroup, InputManifest};
+use regraft_owner::huge::{Piece, Row};
+use regraft_owner::{CheckedCircuit, Following, lower, read_whole};
+use regraft_report::{Part, StopReason};
+use regraft_runtime::task::block_in_place;
+
+use super::{Collector, Downloaded, Wanted};
+use crate::remote::control::answer;
+use crate::remote::export::Scratch;
+use crate::remote::survey::files_of;
+
+/// A piece's circuit, its proof and its part of the report.
+type Outcome = ([Vec<u8>; 2], Part);
+
+impl Collector {
+    /// Writes what the pieces of the circuit `id` have so far. It is `wanted` for the stored `input`.
+    pub(in crate::remote) async fn join_pieces(
+        self: &Arc<Self>,
+        (id, split): (CircuitId, &Split),
+        wanted: &Wanted,
+        input: InputManifest,
+    ) -> anyhow::Result<Part> {
+        let (slot, [path, proof_path]) = (self.slot().await, self.paths(&wanted.name)?);
+        let mut recipe = self.recipe(&wanted.group, &input).await?;
+        let turn = self.turns.take(Some(recipe.max_whole() as u64)).await;
+        let text = (wanted.group.spool(&input.text, self.resources.out.path())).await?;
+        let mut row = block_in_place(|| {
+            let lowered = lower(text, &recipe, &self.libraries, |text, gates| {
+                recipe.read(text, gates)
+            })?;
+            Row::new(
+                lowered.keep_in_place(&recipe)?.input.into(),
+                split.count as usize,
+                recipe.seed,
+            )
+        })?;
+        create_folder(path.parent().expect("it is in the output folder"))?;
+        let mut proof = Staged::new(&proof_path);
+        let lack = self
+            .take_pieces((id, split), &mut row, (&mut proof, &path))
+            .await?;
+        let (written, mut part) = block_in_place(|| row.write(&wanted.name, &path))?;
+        if written.is_whole_proof {
+            proof = Staged::new(&proof_path);
+        }
+        proof.append(|out| Ok(out.write_all(&written.proof)?))?;
+        drop(turn);
+
+        part.circuit.fault = lack.map(|it| format!("a piece's best is out of reach: {it:#}"));
+        recipe.coupling = wanted.coupling.clone().unwrap_or(recipe.coupling);
+        let files = Downloaded {
+            gain: Default::default(),
+            part,
+            input,
+            recipe,
+            proof_bytes: written.figures.proof.bytes,
+            staged: Some((written.circuit, proof)),
+            earnings: None,
+            layout: None,
+            metered: self.meter.begin(),
+            _slot: slot,
+        };
+        self.install(wanted, files).await
+    }
+
+    /// Repeats what the owner does to its `row`, and adds the way to `proof`. Returns why a piece is left as it
+    /// was, if one is. Pieces are staged for `path`, and never named.
+    async fn take_pieces(
+        &self,
+        (id, split): (CircuitId, &Split),
+        row: &mut Row,
+        (proof, path): (&mut Staged, &Path),
+    ) -> anyhow::Result<Option<anyhow::Error>> {
+        let (count, mut lack) = (split.count as usize, None);
+        let (firsts, seconds) = split.places.split_at(count.min(split.places.len()));
+        let mut take = async |row: &mut Row, place: usize, piece_place: u32| {
+            let id = CircuitId {
+                place: piece_place,
+                ..id
+            };
+            let (piece, input): (Piece, _) = block_in_place(|| row.piece(place));
+            let outcome = async {
+                let brief = answer(&self.client, self.client.control().circuit(id)).await?;
+                self.best_of_piece(&brief.circuit, (input, row), path).await
+            };
+            match outcome.await {
+                Ok(Some(([result, proof], part))) => {
+                    block_in_place(|| row.replace((place, &piece), [&result, &proof], part))?
+                }
+                Ok(None) => {}
+                Err(cause) => lack = Some(cause),
+            }
+            proof.append(|out| Ok(out.write_all(&row.take_proof())?))?;
+            anyhow::Ok(lack.is_none())
+        };
+        // A later piece is cut from two results, so it is of no use without them.
+        let mut moved = 0;
+        for (place, &first) in firsts.iter().enumerate() {
+            if take(row, place, first).await? && (1..=seconds.len()).contains(&place) {
+                block_in_place(|| row.move_seam(place - 1))?;
+                moved = place;
+            }
+        }
+        for (place, &second) in seconds[..moved].iter().enumerate() {
+            take(row, place, second).await?;
+        }
+        Ok(lack)
+    }
+
+    /// The result of a `piece` that has this `input`, or else its checked best. `None` if it was never searched.
+    async fn best_of_piece(
+        &self,
+        piece: &Circuit,
+        (input, row): (Vec<u8>, &Row),
+        path: &Path,
+    ) -> anyhow::Result<Option<Outcome>> {
+        if let Some(files) = piece.ending.as_ref().and_then(files_of) {
+            let group = FileGroup::locate(&self.client, files.group).await?;
+            let result = group.result(files.manifest).await?;
+            let [circuit, proof, report] =
+                [&result.circuit, &result.proof, &result.report].map(|it| group.read(it));
+            let (circuit, proof, report) = tokio::try_join!(circuit, proof, report)?;
+            return Ok(Some(([circuit, proof], Part::from_json(&report)?)));
+        } else if piece.rounds.is_empty() {
+            return Ok(None);
+        }
+        let checked = block_in_place(|| {
+            let recipe = row.recipe();
+            let original = lower(input, &recipe, &self.libraries, read_whole)?;
+            let paths = [path.to_owned(), path.with_extension("proof")];
+            let target = Arc::new(Scratch(original.place_as(&recipe, None)?, paths));
+            let buffers = &self.resources.buffers;
+            anyhow::Ok(Arc::new(CheckedCircuit::new(
+                piece.name.clone(),
+                target,
+                buffers,
+            )))
+        })?;
+        let capacity = self.resources.capacity.clone();
+        let following = Following::new(self.client.clone(), capacity, checked.clone());
+        following.replay(&piece.rounds, piece.best.as_ref()).await?;
+        following.glance_at_all().await;
+        following.end_at(&[]).await?;
+        block_in_place(|| {
+            checked.turn_to_cheapest()?;
+            let pair = checked.stage_last()?;
+            let mut circuit = checked.report(pair.figures, None, StopReason::Fetched, true);
+            let read = |file: &Staged| {
+                std::fs::read(file.part().context("it is not written")?)
+                    .map_err(anyhow::Error::from)
+            };
+            let part = Part {
+                workers: following.settle(&mut circuit),
+                circuit,
+                timeline: Vec::new(),
+                warnings: Vec::new(),
+            };
+            Ok(Some(([read(&pair.circuit)?, read(&pair.proof)?], part)))
+        })
+    }
+}

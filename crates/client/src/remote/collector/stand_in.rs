@@ -1,0 +1,275 @@
+//! Stands in for an owner that gives no result: it has not begun, is dead, or cannot save.
+//!
+//! The client then follows the circuit's groups itself, as far as they answer. If they give nothing, it carries what
+//! `--from` has. At worst the result is the input, and the pair that it replaces is [kept](crate::uncarried).
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Context;
+use futures_util::FutureExt;
+use futures_util::future::{join_all, select_ok};
+use regraft_control::{Best, Round, Seating};
+use regraft_node::{Client, GroupSpec};
+use regraft_owner::carrying::{batches_of, take_batch};
+use regraft_owner::huge::MAX_WHOLE_GATES;
+use regraft_owner::{
+    CheckedCircuit, ChosenLayout, Following, Limit, Placing, Recipe, Room, lower, read_whole,
+};
+use regraft_report::{Part, StopReason};
+use regraft_runtime::task::spawn_blocking;
+use regraft_runtime::thread::Pool;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{sleep, timeout};
+
+use super::Collector;
+use crate::destination::{Destination, Verdict};
+use crate::inputs::InputFile;
+use crate::memory::Turn;
+use crate::remote::best::circuit_of;
+
+/// How long the first answer of a group is waited for.
+const GREETING: Duration = Duration::from_millis(300);
+
+/// A circuit in this client's memory, with the best that it has checked.
+pub(in crate::remote) struct StandIn {
+    client: Client,
+    checked: Arc<CheckedCircuit>,
+    following: Following,
+    destination: Arc<Destination>,
+    /// Another copy, with what this client has carried itself, and the two-qubit gain of that.
+    carried: OnceLock<(Arc<CheckedCircuit>, i64)>,
+    is_answered: AtomicBool,
+    /// Whether it has the layout that its groups have.
+    can_follow: bool,
+    _room: (OwnedSemaphorePermit, Turn),
+}
+
+/// The way to what has been found for a circuit.
+pub(in crate::remote) struct Search<'a> {
+    /// By control's last word. Without any, only a group from before any cut can be followed.
+    pub rounds: &'a [Round],
+    /// A reported best to go by way of.
+    pub best: Option<&'a Best>,
+    /// Groups of this circuit, for which control need not be asked.
+    pub groups: &'a [Seating],
+}
+
+/// A request tries one replica after another, and there is no time for that if several are silent.
+/// Tells whether any has answered.
+async fn favour_the_quickest(client: &Client, group: &GroupSpec) -> bool {
+    let GroupSpec { id, replicas } = &client.current(group);
+    let ask =
+        |(seat, node)| async move { client.group_status(node, *id).await.map(|_| seat) }.boxed();
+    if !replicas.is_empty()
+        && let Ok(Ok((seat, _))) =
+            timeout(GREETING, select_ok(replicas.iter().enumerate().map(ask))).await
+    {
+        client.favour_one_of(group, &[seat]);
+        return true;
+    }
+    false
+}
+
+impl StandIn {
+    pub fn has_gained(&self) -> bool {
+        self.checked.cost() < self.checked.input_cost
+    }
+
+    /// Whether it has any gain but what was carried.
+    pub fn has_found_gain(&self) -> bool {
+        self.following.has_found_gain() || self.has_gained() && !self.following.has_carried()
+    }
+
+    /// Whether any replica of its groups has answered.
+    pub fn is_answered(&self) -> bool {
+        self.is_answered.load(Relaxed)
+    }
+
+    /// Checks the way to the best that is in reach. It may be dropped at any point, and called again.
+    pub async fn follow(
+        &self,
+        Search {
+            rounds,
+            best,
+            groups,
+        }: Search<'_>,
+    ) {
+        if !self.can_follow {
+            return;
+        }
+        if rounds.is_empty() {
+            let own = groups.iter().find(|it| circuit_of(it).is_some());
+            let Some(own) = own.and_then(GroupSpec::of) else {
+                return;
+            };
+            self.checked.whole().spec.get_or_init(|| own);
+        }
+        let known: Arc<[_]> = groups.iter().filter_map(GroupSpec::of).collect();
+        let greet = async |group| {
+            let is_answered = favour_the_quickest(&self.client, group).await;
+            self.is_answered.fetch_or(is_answered, Relaxed);
+        };
+        join_all(known.iter().map(greet)).await;
+        let following = self.following.clone().knowing(known);
+        following.note_handover(rounds);
+        let follow = async {
+            following.replay(rounds, best).await?;
+            following.glance_at_all().await;
+            following.look_at_all().await;
+            following.end_at(&[]).await
+        };
+        let followed = follow.await;
+        tracing::debug!(self.checked.name, ?followed, "stood in for its owner");
+    }
+}
+
+impl Collector {
+    /// Lowers the `input` that has this `text`, once there is room for it. It takes its owner's `layout`, if that is known.
+    pub(in crate::remote) async fn stand_in(
+        self: &Arc<Self>,
+        input: InputFile,
+        (recipe, layout): (Recipe, Option<ChosenLayout>),
+        text: impl Future<Output = anyhow::Result<Vec<u8>>>,
+    ) -> anyhow::Result<StandIn> {
+        self.paths(&input.name)?;
+        anyhow::ensure!(
+            input.gates <= MAX_WHOLE_GATES.max(recipe.max_whole()) as u64,
+            "it is searched in pieces, and only control knows of those; fetch it once control answers"
+        );
+        let slot = self.stand_ins.clone().acquire_owned().await?;
+        let (turn, text) = (self.turn(input.gates, 0).await?, text.await?);
+        let open = move |this: &Self| {
+            let has_layout = layout.is_some();
+            let (checked, destination) = this.read((input, text), &recipe, layout)?;
+            let capacity = this.resources.capacity.clone();
+            Ok(StandIn {
+                client: this.client.clone(),
+                can_follow: has_layout || checked.original().placement.is_none(),
+                following: Following::new(this.client.clone(), capacity, checked.clone()),
+                checked,
+                destination,
+                carried: OnceLock::new(),
+                is_answered: AtomicBool::new(false),
+                _room: (slot, turn),
+            })
+        };
+        self.on_a_core(open).await
+    }
+
+    /// Gives `stand_in` what `--from` has for it, unless its groups soon give gain. It may be dropped at any point.
+    pub(in crate::remote) async fn carry_to(self: &Arc<Self>, stand_in: &StandIn) {
+        let Some(sources) = self
+            .sources
+            .clone()
+            .filter(|it| it.may_serve(&stand_in.destination))
+        else {
+            return;
+        };
+        sleep(GREETING).await;
+        let (_turn, wish) = (sources.turns.acquire().await, Arc::new(()));
+        if stand_in.has_gained() {
+            return;
+        }
+        let (sources, resources, wished) = (
+            sources.clone(),
+            self.resources.clone(),
+            Arc::downgrade(&wish),
+        );
+        let (name, destination) = (stand_in.checked.name.clone(), stand_in.destination.clone());
+        let carry = move || {
+            let is_wanted = || wished.strong_count() > 0;
+            let carried = sources.carry(&destination, is_wanted).ok()??;
+            let checked = CheckedCircuit::new(name, destination, &resources.buffers);
+            for batch in batches_of(&carried) {
+                is_wanted()
+                    .then(|| take_batch(&checked, &checked.whole(), batch))?
+                    .ok()?;
+            }
+            Some((Arc::new(checked), carried.gain.two_qubit))
+        };
+        if let Ok(Some(carried)) = spawn_blocking(carry).await {
+            stand_in.carried.get_or_init(|| carried);
+        }
+    }
+
+    /// Writes a stale result, in place of the pair that has had the `earlier` verdict.
+    pub(in crate::remote) async fn write(
+        self: &Arc<Self>,
+        StandIn {
+            mut checked,
+            mut following,
+            destination,
+            carried,
+            _room,
+            ..
+        }: StandIn,
+        stopped: StopReason,
+        earlier: Option<Verdict>,
+    ) -> anyhow::Result<Part> {
+        if let Some((own, gain)) = carried
+            .into_inner()
+            .filter(|it| it.0.cost() < checked.cost())
+        {
+            following = Following::new(
+                self.client.clone(),
+                self.resources.capacity.clone(),
+                own.clone(),
+            );
+            following.note_carried(gain);
+            checked = own;
+        }
+        let library = self.libraries.get(checked.original().checker.library());
+        library.circuits.fetch_add(1, Relaxed);
+        let staged = checked.clone();
+        let pair = self
+            .on_a_core(move |_| staged.turn_to_cheapest().and_then(|()| staged.stage_last()))
+            .await?;
+        destination.recall(earlier);
+        let own = pair.figures.clone();
+        let kept = self.resources.publish(destination, pair).await?;
+        let mut circuit = checked.report(own, kept, stopped, true);
+        let (workers, timeline) = (following.settle(&mut circuit), Vec::new());
+        Ok(Part {
+            circuit,
+            workers,
+            timeline,
+            warnings: Vec::from_iter(checked.warning()),
+        })
+    }
+
+    fn read(
+        &self,
+        (input, text): (InputFile, Vec<u8>),
+        recipe: &Recipe,
+        layout: Option<ChosenLayout>,
+    ) -> anyhow::Result<(Arc<CheckedCircuit>, Arc<Destination>)> {
+        let InputFile { path, name, .. } = input;
+        let placing = Placing {
+            name: &name,
+            limit: Limit::Time(Duration::ZERO),
+            elapsed: Duration::ZERO,
+            cores: 1.0,
+            room: Room {
+                spare_bytes: &|| self.resources.headroom.spare_bytes().unwrap_or(u64::MAX),
+                sharers: Pool::shared().threads(),
+            },
+            stop: &AtomicBool::new(true),
+            warn: &|it| tracing::warn!("{it}"),
+        };
+        let placed = lower(text, recipe, &self.libraries, read_whole).and_then(|mut it| {
+            it.input.source = Some(path.clone());
+            let warning = it.warning(&path.display().to_string(), recipe);
+            warning.into_iter().for_each(placing.warn);
+            match layout {
+                Some(_) => it.place_as(recipe, layout),
+                None => it.place(recipe, &placing),
+            }
+        });
+        let original = placed.with_context(|| path.display().to_string())?;
+        let destination = Arc::new(Destination::new(&self.resources, &name, original)?);
+        let checked = CheckedCircuit::new(name, destination.clone(), &self.resources.buffers);
+        Ok((checked.into(), destination))
+    }
+}

@@ -1,0 +1,399 @@
+//! Writes the results of a job, finished or not.
+
+use std::collections::BTreeMap;
+use std::iter::zip;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use futures_util::{StreamExt, stream};
+use regraft_control::{CircuitId, Ending, Kind, Seating, Stored};
+use regraft_import::{Source, needs_its_files};
+use regraft_job::stored::{CircuitNotes, FileGroup, Note, Notes, ResultRequest, SavedResult};
+use regraft_node::Client;
+use regraft_owner::{CouplingChoice, stored_layout};
+use regraft_report::{Failure, Part, Report, StopReason};
+use regraft_runtime::collections::HashMap;
+use tokio::sync::OnceCell;
+
+use super::collector::{Collector, Search, Wanted};
+use super::control::{answer, is_gone};
+use super::survey::{Entry, Survey};
+use crate::deadline::{Deadline, GRACE, Task};
+use crate::inputs::{self, InputFile};
+use crate::outcome::failure;
+use crate::resources::Resources;
+use crate::standing::Standing;
+
+/// How many owners are asked for a result at once.
+const UNDER_WAY: usize = 128;
+
+/// What a job was given.
+#[derive(Clone, Debug, Default)]
+pub struct JobFiles {
+    /// OpenQASM files, and folders of them.
+    pub inputs: Vec<PathBuf>,
+    /// Its `--coupling`.
+    pub coupling: Option<CouplingChoice>,
+}
+
+/// Checks the result of each circuit of the job `id`, or its best so far, and writes it into `out` with its
+/// proof and the reports. Any `files` are what it is checked against. The circuits that are unwritten a
+/// moment after an interruption fail. Needs a multi-threaded runtime.
+pub async fn fetch(
+    client: &Client,
+    id: &str,
+    files: &JobFiles,
+    (out, force): (&Path, bool),
+    standing: Arc<Standing>,
+) -> anyhow::Result<Report> {
+    let deadline = Arc::new(Deadline::new(standing.clone(), None));
+    let survey = deadline
+        .within(Task::Wait, "the job was found", Survey::take(client, id))
+        .await?;
+    let is_imported = |it: &Entry| matches!(it.ending(), Some(Ending::Imported(_)));
+    ensure!(
+        !(files.inputs.is_empty() && needs_its_files(id) && survey.entries.iter().any(is_imported)),
+        "job {id} was stored by a release before 0.2.0, which misread some files and kept no map's \
+         directions: give its input files with --inputs, and the --coupling that it was given (`auto` if none)"
+    );
+    let given = inputs::list(&files.inputs, out)?;
+    let (circuits, cores) = (
+        survey.entries.len(),
+        regraft_runtime::thread::Pool::shared().threads(),
+    );
+    let (within, folder) = (deadline.clone(), out.to_owned());
+    let open = move || Resources::within(within, &folder, circuits, cores, false, force);
+    let resources = regraft_runtime::task::spawn_blocking(open).await??;
+    let fetch = &Fetch {
+        client,
+        id,
+        collector: Arc::new(Collector::new(client, resources.into(), circuits, cores)),
+        given: given.into_iter().map(|it| (it.name.clone(), it)).collect(),
+        files,
+        survey,
+        census: OnceCell::new(),
+    };
+    standing.expect(circuits);
+    let (deadline, standing) = (&deadline, &standing);
+    let each = stream::iter(&fetch.survey.entries).map(|entry| async move {
+        let fetched = deadline
+            .within(Task::SmallWait, "it was fetched", fetch.circuit(entry))
+            .await;
+        standing.finished.fetch_add(1, Relaxed);
+        (
+            entry.place,
+            fetched.map_err(|error| failure(&entry.name, &error)),
+        )
+    });
+    // In the order of their places, since sums of seconds depend on it.
+    let outcomes: BTreeMap<_, _> = each.buffer_unordered(UNDER_WAY).collect().await;
+    let mut outcomes = Vec::from_iter(outcomes.into_values());
+    let is_provisional = |it: &Part| it.circuit.stopped == StopReason::Fetched;
+    let is_unfinished = zip(&fetch.survey.entries, &outcomes).any(|(entry, outcome)| {
+        entry.ending().is_none() && outcome.as_ref().map_or(true, is_provisional)
+    });
+    if let missing @ 1.. = fetch.survey.missing {
+        let all = circuits + missing;
+        let error = format!(
+            "{missing} of the job's {all} inputs are on no node in reach, or were never sent"
+        );
+        outcomes.push(Err(Failure {
+            name: String::new(),
+            error,
+        }));
+    }
+    let report = fetch.collector.report(id, outcomes, None).await;
+    fetch.collector.resources.uncarried.settle();
+    fetch.collector.resources.out.sweep();
+    Ok(Report {
+        is_unfinished,
+        ..report?
+    })
+}
+
+/// Like [`fetch`] for the circuit at one `place`, which is checked against `input`.
+pub(super) async fn fetch_one(
+    client: &Client,
+    (id, place): (&str, u32),
+    input: &Path,
+    out: &Path,
+) -> anyhow::Result<Part> {
+    let standing = Arc::new(Standing::new(regraft_runtime::time::Instant::now()));
+    let (deadline, cores) = (
+        Arc::new(Deadline::new(standing, None)),
+        regraft_runtime::thread::Pool::shared().threads(),
+    );
+    let resources = Resources::within(deadline, out, 1, cores, false, false)?;
+    let mut survey = Survey::take(client, id).await?;
+    survey.entries.retain(|it| it.place == place);
+    let entry = survey
+        .entries
+        .pop()
+        .context("its input is on no node in reach")?;
+    let bytes = input
+        .metadata()
+        .with_context(|| input.display().to_string())?
+        .len();
+    let fetch = Fetch {
+        client,
+        id,
+        collector: Arc::new(Collector::new(client, resources.into(), 1, cores)),
+        given: [(
+            entry.name.clone(),
+            InputFile::new(input.into(), entry.name.clone(), bytes),
+        )]
+        .into_iter()
+        .collect(),
+        files: &JobFiles::default(),
+        survey,
+        census: OnceCell::new(),
+    };
+    fetch.circuit(&entry).await
+}
+
+/// What an unfinished `circuit` has so far: what its owner saves when it is asked, or has saved at its
+/// end. Also brings its `notes` up to date, so they may show that it has finished.
+pub(super) async fn best_so_far(
+    client: &Client,
+    (circuit, group): (CircuitId, &FileGroup),
+    notes: &mut CircuitNotes,
+) -> anyhow::Result<SavedResult> {
+    let mut asked = None;
+    let mut answer = Err(anyhow!("no node has begun on it yet"));
+    // A successor may have taken over meanwhile.
+    while notes.ending.is_none() && !notes.best.is_some_and(|it| it.is_last) && notes.owner != asked
+    {
+        let Some(owner) = &notes.owner else { break };
+        answer = ResultRequest(circuit).send(client, owner).await;
+        if let Ok(now) = answer {
+            // More gain may be spelt in more gates.
+            return Ok(notes.best.filter(|it| it.cost < now.cost).unwrap_or(now));
+        }
+        asked = notes.owner.clone();
+        let mut all = Notes::from_iter(group.notes().await.unwrap_or_default());
+        if let Some(newer) = all.circuits.remove(&circuit.place) {
+            *notes = newer;
+        }
+    }
+    notes.best.filter(|it| it.is_last).map_or(answer, Ok)
+}
+
+struct Fetch<'a> {
+    client: &'a Client,
+    id: &'a str,
+    survey: Survey,
+    collector: Arc<Collector>,
+    files: &'a JobFiles,
+    /// Its inputs, by the names of their results.
+    given: HashMap<String, InputFile>,
+    /// The groups that nodes hold of the job, once that has been asked.
+    census: OnceCell<Vec<Seating>>,
+}
+
+impl Fetch<'_> {
+    async fn circuit(&self, entry: &Entry) -> anyhow::Result<Part> {
+        let fetched = match entry.ending() {
+            Some(ending) => self.finished(entry, ending).await,
+            None => self.unfinished(entry).await,
+        };
+        match fetched {
+            Err(_) if self.is_deleted(entry, &fetched).await => bail!("job {} was deleted", self.id),
+            Err(error) if error.is::<regraft_node::Error>() => Err(error.context(
+                "no copy of its files is in reach; if the disks that held them are lost, so is its result",
+            )),
+            fetched => fetched,
+        }
+    }
+
+    /// Whether the store has failed to give something of `entry` because its job has just been deleted.
+    async fn is_deleted<T>(&self, entry: &Entry, outcome: &anyhow::Result<T>) -> bool {
+        let (client, key) = (self.client.with_patience(GRACE), self.survey.key);
+        let place = entry.place;
+        entry.decided.is_some()
+            && outcome
+                .as_ref()
+                .is_err_and(|it| it.is::<regraft_node::Error>())
+            && answer(
+                &client,
+                client.control().circuit(CircuitId { job: key, place }),
+            )
+            .await
+            .is_err_and(|it| is_gone(&it))
+    }
+
+    fn group(&self, files: Stored) -> Result<FileGroup, regraft_node::Error> {
+        let unknown = Err(regraft_store::Refusal::Unknown.into());
+        self.survey
+            .groups
+            .get(&files.group)
+            .cloned()
+            .unwrap_or(unknown)
+    }
+
+    /// The user's own file of `entry`, if any files are given.
+    fn file(&self, entry: &Entry) -> anyhow::Result<Option<InputFile>> {
+        let file = (!self.given.is_empty()).then(|| self.given.get(&entry.name).cloned());
+        (file.map(|it| it.context("its file is not among the --inputs"))).transpose()
+    }
+
+    fn wanted(&self, entry: &Entry, files: Stored) -> anyhow::Result<Wanted> {
+        Ok(Wanted {
+            name: entry.name.clone(),
+            group: self.group(files)?,
+            manifest: files.manifest,
+            input: entry
+                .decided
+                .as_ref()
+                .and_then(|it| Some(it.input?.files.manifest)),
+            sent: None,
+            file: self.file(entry)?,
+            coupling: self.files.coupling.clone(),
+            earlier: None,
+        })
+    }
+
+    async fn collect(&self, entry: &Entry, files: Stored) -> anyhow::Result<Part> {
+        let wanted = self.wanted(entry, files)?;
+        let slot = self.collector.slot().await;
+        let files = self.collector.download(slot, &wanted).await?;
+        self.collector.install(&wanted, files).await
+    }
+
+    async fn finished(&self, entry: &Entry, ending: &Ending) -> anyhow::Result<Part> {
+        let (files, is_stale) = match ending {
+            Ending::Final(_, files) => (*files, false),
+            Ending::Stale(_, files) => (*files, true),
+            Ending::Failed(cause) => return self.failed(entry, cause).await,
+            Ending::Imported(bytes) => {
+                let source = |it: InputFile| match self.files.inputs.is_empty() {
+                    true => Source::on_stored_pairs(it.path),
+                    false => Source::new(self.id, it.path, self.files.coupling.clone()),
+                };
+                return self
+                    .collector
+                    .rebuild(&entry.name, bytes, self.file(entry)?.map(source))
+                    .await;
+            }
+        };
+        // Its owner may have died before it could leave the note.
+        let noting = async {
+            if let (None, Ok(group)) = (&entry.notes.ending, self.group(files)) {
+                let _the_next_fetch_tries_again = group
+                    .save_note(&Note::Finish(entry.place, ending.clone()))
+                    .await;
+            }
+        };
+        let mut part = tokio::join!(self.collect(entry, files), noting).0?;
+        part.circuit.stale |= is_stale;
+        Ok(part)
+    }
+
+    /// The best that was reported of a circuit which has then failed, for this `cause`.
+    async fn failed(&self, entry: &Entry, cause: &str) -> anyhow::Result<Part> {
+        let decided = entry.decided.as_ref().filter(|it| it.best.is_some());
+        let input = decided.and_then(|it| it.input).context(cause.to_owned())?;
+        let best = self.without_owner(entry, input.files, anyhow!("it has failed"));
+        let mut part = best.await.context(cause.to_owned())?;
+        (part.circuit.stale, part.circuit.stopped) = (true, StopReason::Fault);
+        part.circuit.fault = Some(cause.into());
+        Ok(part)
+    }
+
+    /// The cheaper of what the client can check itself, and of what owners have saved.
+    async fn without_owner(
+        &self,
+        entry: &Entry,
+        input: Stored,
+        cause: anyhow::Error,
+    ) -> anyhow::Result<Part> {
+        let own = Box::pin(self.stand_in(entry, input, cause)).await;
+        let is_better = |it: &SavedResult| {
+            !own.as_ref()
+                .is_ok_and(|own| own.circuit.after.cost() <= it.cost)
+        };
+        match entry.notes.best.filter(is_better) {
+            Some(saved) => self.collect(entry, saved.files).await,
+            None => own,
+        }
+    }
+
+    async fn unfinished(&self, entry: &Entry) -> anyhow::Result<Part> {
+        let (decided, mut notes) = (entry.decided.as_ref(), entry.notes.clone());
+        let input = decided.map_or(notes.input, |it| Some(it.input?.files));
+        let input =
+            input.context("it has not been sent: its client stopped first, or is still at it")?;
+        let (group, job, place) = (self.group(input)?, self.survey.key, entry.place);
+        let best = best_so_far(self.client, (CircuitId { job, place }, &group), &mut notes).await;
+        if let Some(ending) = &notes.ending {
+            return self.finished(entry, ending).await;
+        }
+        let mut part = match best {
+            Ok(best) => self.collect(entry, best.files).await?,
+            Err(cause) => {
+                let entry = Entry {
+                    notes,
+                    ..entry.clone()
+                };
+                self.without_owner(&entry, input, cause).await?
+            }
+        };
+        (part.circuit.stale, part.circuit.stopped) = (true, StopReason::Fetched);
+        Ok(part)
+    }
+
+    /// For an owner that gives no result, for this `cause`.
+    async fn stand_in(
+        &self,
+        entry: &Entry,
+        input: Stored,
+        cause: anyhow::Error,
+    ) -> anyhow::Result<Part> {
+        let (group, decided) = (self.group(input)?, entry.decided.as_ref());
+        let manifest = group.input(input.manifest).await?;
+        if let Some(split) = decided.and_then(|it| it.split.as_ref()) {
+            let (job, place) = (self.survey.key, entry.place);
+            let (id, wanted) = (CircuitId { job, place }, self.wanted(entry, input)?);
+            return (self.collector.join_pieces((id, split), &wanted, manifest)).await;
+        }
+        let recipe = self.collector.recipe(&group, &manifest).await?;
+        let layout = stored_layout(&group, decided.map_or(&[], |it| &it.rounds)).await?;
+        let file = InputFile::new(
+            manifest.path.into(),
+            entry.name.clone(),
+            manifest.text.bytes,
+        );
+        let text = async {
+            match self.file(entry)? {
+                Some(file) => regraft_runtime::task::spawn_blocking(move || file.text()).await?,
+                None => group.read(&manifest.text).await,
+            }
+        };
+        let stand_in = self
+            .collector
+            .stand_in(file, (recipe, layout), text)
+            .await?;
+        let mut groups = Vec::new();
+        if decided.is_none() {
+            let census = || self.client.census(Some(self.id));
+            let all = self.census.get_or_init(census).await.iter();
+            groups.extend(
+                all.filter(|it| it.kind == Kind::Region(entry.place))
+                    .cloned(),
+            );
+        }
+        let search = Search {
+            rounds: decided.map_or(&[], |it| &it.rounds),
+            best: decided.and_then(|it| it.best.as_ref()),
+            groups: &groups,
+        };
+        stand_in.follow(search).await;
+        let mut part = (self.collector.write(stand_in, StopReason::Fetched, None)).await?;
+        // The bare input must not pass for a best that has gained.
+        if part.circuit.proof.diffs == 0 && decided.is_none_or(|it| it.cost() < it.first_cost()) {
+            part.circuit.fault = Some(format!("its best so far is out of reach: {cause:#}"));
+        }
+        Ok(part)
+    }
+}

@@ -1,0 +1,171 @@
+//! What an owner does about its own faults, and about those of its groups.
+
+use regraft_client::remote;
+use regraft_control::Circuit;
+use regraft_generate::Family;
+use regraft_owner::{CouplingChoice, LayoutChoice, Recipe};
+use regraft_simulator::elapsed;
+use tokio::time::{sleep, sleep_until};
+
+use crate::script::{JOB, run, seconds};
+
+#[test]
+fn a_circuit_is_searched_on_though_all_five_replicas_of_a_group_die() {
+    for regions in [1, 2] {
+        run(3, 16, async move |script| {
+            let strike = async {
+                let circuit = script.gained().await;
+                let files = circuit.input.unwrap().files.group;
+                let (dead, files) = (
+                    script.replicas(circuit.regions[0]).await?,
+                    script.replicas(files).await?,
+                );
+                anyhow::ensure!(
+                    files.iter().any(|it| !dead.contains(it)),
+                    "its input would be lost too"
+                );
+                // Its owner must not be among them.
+                while let owner = script.owner().await?
+                    && dead.contains(&owner)
+                {
+                    let epoch = script.gained().await.epoch;
+                    script.set_paused(&[owner], true);
+                    script
+                        .until(|it| it.epoch > epoch && it.owner.is_some())
+                        .await;
+                    script.set_paused(&[owner], false);
+                    sleep(seconds(2.0)).await;
+                }
+                // Control must replace some as voters first.
+                script.set_paused(&dead[..2], true);
+                sleep(seconds(12.0)).await;
+                assert_eq!(script.replicas(circuit.regions[0]).await?, dead);
+                script.set_paused(&dead, true);
+                script
+                    .until(|it| it.best.as_ref().is_some_and(|it| it.rounds > 1))
+                    .await;
+                remote::stop(&script.client, JOB).await?;
+                Ok(circuit.cost().unwrap())
+            };
+            let (report, reported) = tokio::try_join!(script.optimize(36_000.0, regions), strike)?;
+            let result = &report.circuits[0];
+            assert!(!result.stale && result.after.cost() < reported);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn workers_go_on_after_a_cut_that_fails_and_it_is_made_later() {
+    run(1, 9, async |script| {
+        let strike = async {
+            let circuit = script.gained().await;
+            let away = script.most_voters(&[script.owner().await?]);
+            let terms = &circuit.rounds[0].terms;
+            sleep_until(script.client.control().instant_of(terms.until_ms - 500)).await;
+            script.set_paused(&away, true);
+            // The old regions and then the new ones are waited for, up to 18 s in all.
+            sleep(seconds(20.0)).await;
+            script.set_paused(&away, false);
+            sleep(seconds(6.0)).await;
+            let threads = remote::job(&script.client, JOB).await?.threads;
+            assert_eq!((script.gained().await.rounds.len(), threads), (1, 1));
+            Ok(())
+        };
+        let (report, ()) = tokio::try_join!(script.optimize(70.0, 2), strike)?;
+        assert_eq!(
+            (report.circuits[0].stale, report.circuits[0].rounds),
+            (false, 2)
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn the_timeline_has_the_gain_of_an_owner_that_was_replaced() {
+    run(1, 5, async |script| {
+        let began = elapsed();
+        let strike = async {
+            let has_gained = |it: &Circuit| {
+                it.cost().map(|it| it.two_qubit) < it.first_cost().map(|it| it.two_qubit)
+            };
+            let reported = script.until(has_gained).await.cost().unwrap();
+            sleep(seconds(5.0)).await;
+            script.set_paused(&[script.owner().await?], true);
+            Ok((reported.two_qubit, (elapsed() - began).as_secs_f64()))
+        };
+        let (report, (count, by_s)) = tokio::try_join!(script.optimize(30.0, 1), strike)?;
+        let shows_it = report
+            .timeline
+            .iter()
+            .any(|it| it.seconds <= by_s && it.two_qubit <= count);
+        assert!(
+            shows_it && !report.circuits[0].stale,
+            "{count} by {by_s}: {:?}",
+            report.timeline
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_successor_counts_the_gain_of_a_carried_layout_as_carried() {
+    run(1, 5, async |script| {
+        let script = script.with_family(Family::Routed);
+        let recipe = || Recipe {
+            layout: LayoutChoice::Free,
+            coupling: CouplingChoice::All,
+            ..Recipe::default()
+        };
+        script.submit_as("earlier", None, recipe(), 10.0).await?;
+        sleep(seconds(11.0)).await;
+        (script.submit_as(JOB, Some("earlier"), recipe(), 30.0)).await?;
+        script.gained().await;
+        script.set_paused(&[script.owner().await?], true);
+        let result = script.fetch().await?.circuits.remove(0);
+        let earlier = remote::job(&script.client, "earlier").await?;
+        assert!(result.layout.unwrap().two_qubit < result.before.two_qubit);
+        assert_eq!(result.carried, result.before.two_qubit - earlier.two_qubit);
+        Ok(())
+    });
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn an_owners_panic_fails_its_circuit_and_no_node() {
+    use regraft_store::planted::{Bug, plant};
+
+    plant(Some(Bug::PanicInOwner));
+    run(1, 5, async |script| {
+        let report = script.optimize(10.0, 1).await?;
+        assert!(
+            report.failures[0].error.contains("a bug in its owner"),
+            "{report:?}"
+        );
+        sleep(seconds(6.0)).await;
+        assert!(
+            script
+                .client
+                .overview()
+                .await?
+                .nodes
+                .iter()
+                .all(|it| it.1.is_up())
+        );
+        Ok(())
+    });
+    plant(None);
+}
+
+#[test]
+#[should_panic(expected = "nothing tells of the lost workers")]
+fn known_issue_a_submitted_job_whose_workers_die_after_its_first_gain_has_no_fault() {
+    run(1, 5, async |script| {
+        script.submit(60.0).await?;
+        script.gained().await;
+        script.set_paused(&[script.nodes], true);
+        let result = script.fetch().await?.circuits.remove(0);
+        assert!(result.fault.is_some(), "nothing tells of the lost workers");
+        Ok(())
+    });
+}

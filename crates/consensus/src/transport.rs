@@ -1,0 +1,30 @@
+//! How one node reaches another.
+
+use std::{fmt, io};
+
+use futures_util::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// A node, and where it was last said to be.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    /// Who it is.
+    pub id: NodeId,
+    /// Whatever its [`Transport`] needs. The log keeps it, so a node needs no list of the voters.
+    pub address: String,
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.address)
+    }
+}
+
+/// Calls between nodes that trust each other. They may be lost, late, repeated or out of order.
+pub trait Transport: Send + Sync + 'static {
+    /// Hands `request` to the [`Consensus::answer`](crate::Consensus::answer) of `to`, and returns its
+    /// answer. It needs no timeout or retry: the caller drops a call that takes too long.
+    fn call<'a>(&'a self, to: &'a Peer, request: Vec<u8>) -> BoxFuture<'a, io::Result<Vec<u8>>>;
+}

@@ -1,0 +1,240 @@
+//! The gate and the tally, model-checked, and the rules without which the check fails.
+//!
+//! `cargo test -p regraft-consensus --test model -- --ignored --nocapture` runs the wide bounds.
+
+mod bounds;
+mod cluster;
+mod symmetry;
+
+use std::mem::discriminant;
+
+use rand::prelude::*;
+use rayon::prelude::*;
+use regraft_consensus::NodeId;
+use regraft_consensus::planted::Bug;
+use stateright::{Checker, Model};
+
+use bounds::Action::{Call, ChangeMembers, Probe, Restart, Stand, Survey, Write};
+use bounds::{Bounds, Fate, Grain, SAFETY};
+
+/// One of five restarts, and may leave out any other.
+const ONE_OF_FIVE: Bounds = Bounds {
+    voters: &[&[0, 1, 2, 3, 4]],
+    restarts: &[1],
+    lost_disks: 2,
+    candidates: &[2],
+    elections: 1,
+    writes: 1,
+    late_answers: 0,
+    grain: Grain::Gate,
+    opening: &[],
+    bug: None,
+};
+const TWO_OF_FIVE: Bounds = Bounds {
+    restarts: &[1, 2],
+    ..ONE_OF_FIVE
+};
+/// Two that have acknowledged an entry lose it, and one of them has passed without the leader.
+const TWO_OF_SEVEN: Bounds = Bounds {
+    voters: &[&[0, 1, 2, 3, 4, 5, 6]],
+    opening: &[
+        Write(NodeId(0)),
+        Call(NodeId(0), NodeId(1)),
+        Call(NodeId(0), NodeId(2)),
+        Restart(NodeId(1), Fate::RolledBack),
+        Restart(NodeId(2), Fate::RolledBack),
+        Survey(NodeId(1), 0b1111100),
+    ],
+    candidates: &[3],
+    ..TWO_OF_FIVE
+};
+/// A third disk is lost as soon as one of two has caught up.
+const THREE_IN_TURN: Bounds = Bounds {
+    voters: &[&[0, 1, 2, 3]],
+    restarts: &[1, 2, 0],
+    candidates: &[3],
+    ..ONE_OF_FIVE
+};
+/// Two of three voters are replaced, and the third restarts.
+const CHANGE: Bounds = Bounds {
+    voters: &[&[0, 1, 2], &[1, 3, 4]],
+    lost_disks: 1,
+    candidates: &[1],
+    writes: 0,
+    ..ONE_OF_FIVE
+};
+/// A cluster grows from one voter, and a newcomer restarts twice.
+const GROWTH: Bounds = Bounds {
+    voters: &[&[0], &[0, 1, 2, 3, 4]],
+    restarts: &[1, 1],
+    candidates: &[1],
+    ..ONE_OF_FIVE
+};
+
+/// Node 1 has heard 2 while that lacked a committed entry. Then 2 gets it from 0, which loses it.
+const SLIP: Bounds = Bounds {
+    grain: Grain::Probe,
+    candidates: &[2, 3],
+    opening: &[
+        Write(NodeId(0)),
+        Call(NodeId(0), NodeId(1)),
+        Call(NodeId(0), NodeId(2)),
+        Restart(NodeId(1), Fate::RolledBack),
+        Restart(NodeId(2), Fate::RolledBack),
+        Survey(NodeId(1), 0b1101),
+        Probe(NodeId(1), NodeId(2)),
+        Survey(NodeId(2), 0b1011),
+        Survey(NodeId(2), 0b1011),
+        Survey(NodeId(2), 0b1011),
+        Restart(NodeId(0), Fate::RolledBack),
+    ],
+    ..THREE_IN_TURN
+};
+
+/// The leader still counts node 1's acknowledgement, and only 2, 3 and 4 know that it is void.
+const WITNESS_WIPED: Bounds = Bounds {
+    candidates: &[3],
+    opening: &[
+        Write(NodeId(0)),
+        Call(NodeId(0), NodeId(1)),
+        Restart(NodeId(1), Fate::Wiped),
+        Survey(NodeId(1), 0b11100),
+    ],
+    ..TWO_OF_FIVE
+};
+/// A new voter is elected in the middle of the change, so the old ones may never hear of its end.
+const NEWCOMER_LEADS: Bounds = Bounds {
+    candidates: &[1, 3],
+    elections: 2,
+    opening: &[
+        ChangeMembers(NodeId(0)),
+        Call(NodeId(0), NodeId(1)),
+        ChangeMembers(NodeId(0)),
+        Call(NodeId(0), NodeId(3)),
+        Stand(NodeId(3), true),
+        Call(NodeId(3), NodeId(0)),
+        Call(NodeId(3), NodeId(1)),
+    ],
+    ..CHANGE
+};
+/// Node 1 last started when node 0 was the only voter, so no other knows of that start.
+const GROWN: Bounds = Bounds {
+    opening: &[
+        Restart(NodeId(1), Fate::Wiped),
+        Survey(NodeId(1), 0b1),
+        ChangeMembers(NodeId(0)),
+        ChangeMembers(NodeId(0)),
+        Call(NodeId(0), NodeId(1)),
+        Call(NodeId(0), NodeId(2)),
+        ChangeMembers(NodeId(0)),
+    ],
+    ..GROWTH
+};
+
+macro_rules! holds {
+    ($($(#[$attribute:meta])* $name:ident: $bounds:expr;)*) => {$(
+        #[test]
+        $(#[$attribute])*
+        fn $name() {
+            let checker = $bounds.checker().threads(4).spawn_dfs().join();
+            println!("{}: {} states", stringify!($name), checker.unique_state_count());
+            checker.assert_properties();
+        }
+    )*};
+}
+
+holds! {
+    one_of_five: Bounds { grain: Grain::Survey, ..ONE_OF_FIVE };
+    a_change_of_voters: CHANGE;
+    no_entry_slips_between_two_probes: SLIP;
+    a_witness_of_a_start_is_wiped: WITNESS_WIPED;
+    a_newcomer_ends_the_change: NEWCOMER_LEADS;
+    new_voters_do_not_know_an_old_start: GROWN;
+
+    #[ignore = "wide"] one_of_five_probe_by_probe: Bounds { grain: Grain::Probe, ..ONE_OF_FIVE };
+    #[ignore = "wide"] one_of_five_twice_with_a_late_answer: Bounds { restarts: &[1, 1], late_answers: 1, ..ONE_OF_FIVE };
+    #[ignore = "wide"] the_leader_and_the_candidate: Bounds { restarts: &[0, 2], elections: 2, ..ONE_OF_FIVE };
+    #[ignore = "wide"] two_of_five: TWO_OF_FIVE;
+    two_of_seven: TWO_OF_SEVEN;
+    #[ignore = "wide"] three_in_turn: THREE_IN_TURN;
+    #[ignore = "wide"] growth: GROWTH;
+    #[ignore = "wide"] a_change_with_rival_candidates: Bounds { candidates: &[2, 3], elections: 2, ..CHANGE };
+    #[ignore = "wide"] one_of_five_while_another_is_replaced: Bounds { voters: &[&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 5]], writes: 0, ..ONE_OF_FIVE };
+}
+
+/// Random walks, where there are too many states for all.
+#[test]
+#[ignore = "wide"]
+fn seven_become_nine() {
+    let bounds = Bounds {
+        voters: &[&[0, 1, 2, 3, 4, 5, 6], &[1, 2, 3, 4, 5, 6, 7, 8, 9]],
+        restarts: &[1, 2, 7, 0],
+        candidates: &[1, 3, 7],
+        elections: 3,
+        late_answers: 2,
+        ..ONE_OF_FIVE
+    };
+    let losses = |bounds, walks: u64| {
+        (0..walks)
+            .into_par_iter()
+            .filter(|&seed| loses_on_a_walk(bounds, seed))
+            .count()
+    };
+    assert_eq!(losses(bounds, 20_000), 0);
+    if cfg!(debug_assertions) {
+        let caught = losses(
+            Bounds {
+                bug: Some(Bug::KeepOwnLog),
+                ..bounds
+            },
+            20_000,
+        );
+        println!("{caught} walks catch a planted bug");
+        assert!(caught > 0);
+    }
+}
+
+/// Draws each kind of step equally often. stateright's own walks would be nearly all surveys.
+fn loses_on_a_walk(bounds: Bounds, seed: u64) -> bool {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let step = |state: &_| {
+        let mut actions = Vec::new();
+        bounds.actions(state, &mut actions);
+        let kinds = actions.chunk_by(|a, b| discriminant(a) == discriminant(b));
+        let action = *kinds.choose(&mut rng)?.choose(&mut rng)?;
+        bounds.next_state(state, action).or(Some(state.clone()))
+    };
+    let mut states = std::iter::successors(bounds.init_states().pop(), step).take(500);
+    states.any(|state| state.cluster.has_lost_a_commit())
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn each_rule_is_needed() {
+    for (bug, bounds) in [
+        (Bug::LeaveOutOneMore, ONE_OF_FIVE),
+        (Bug::AskOnce, SLIP),
+        (Bug::KeepOwnLog, ONE_OF_FIVE),
+        (Bug::KeepOwnVote, ONE_OF_FIVE),
+        (Bug::KeepOldVotes, ONE_OF_FIVE),
+        (Bug::KeepOldAcknowledgements, ONE_OF_FIVE),
+        (Bug::KeepOwnStarts, WITNESS_WIPED),
+        (Bug::TrustOwnVoters, NEWCOMER_LEADS),
+        (Bug::HearOldVotersOnly, NEWCOMER_LEADS),
+        (Bug::HearNewVotersOnly, CHANGE),
+        (Bug::OrderStartsByCount, GROWN),
+    ] {
+        let checker = Bounds {
+            bug: Some(bug),
+            ..bounds
+        }
+        .checker();
+        let checker = checker
+            .finish_when(stateright::HasDiscoveries::AnyFailures)
+            .spawn_bfs()
+            .join();
+        let path = checker.discovery(SAFETY).map(|path| path.into_actions());
+        println!("{bug:?}: {path:?}");
+        assert!(path.is_some(), "{bug:?} does no harm");
+    }
+}

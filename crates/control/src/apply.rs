@@ -1,0 +1,121 @@
+//! Applies the log. What a command does, and when it is refused, is part of the stored format.
+
+mod circuits;
+mod deletions;
+mod groups;
+mod jobs;
+mod nodes;
+mod pieces;
+mod recovery;
+
+use crate::command::{Applied, Command, Outcome, Proposal, Refusal};
+use crate::state::State;
+
+/// The longest name, address or reason.
+const MAX_TEXT_BYTES: usize = 4 << 10;
+
+/// Each command checks all that it needs before it changes anything.
+type Checked<T = ()> = Result<T, Refusal>;
+
+fn require(holds: bool, otherwise: Refusal) -> Checked {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+fn require_valid(holds: bool, fault: &str) -> Checked {
+    holds
+        .then_some(())
+        .ok_or_else(|| Refusal::Invalid(fault.into()))
+}
+
+fn require_at_most(count: usize, limit: usize, what: &str) -> Checked {
+    let refusal = || Refusal::Invalid(format!("{count} {what} are over the limit of {limit}"));
+    (count <= limit).then_some(()).ok_or_else(refusal)
+}
+
+fn require_short<'a>(texts: impl IntoIterator<Item = &'a String>) -> Checked {
+    let longest = texts.into_iter().map(String::len).max().unwrap_or(0);
+    require_at_most(longest, MAX_TEXT_BYTES, "bytes of text")
+}
+
+impl State {
+    /// Applies one entry of the log, and returns what came of each of its commands.
+    ///
+    /// ```
+    /// use regraft_control::*;
+    ///
+    /// let settings = Settings { repair_after_ms: 60_000, allows_few_hosts: false };
+    /// let mut state = State::new(settings, ClusterEpoch(7));
+    /// let commands = vec![Command::Drain(NodeId(0), 1)];
+    /// assert_eq!(state.apply(Proposal::V1 { now_ms: 5, commands }), [Err(Refusal::NoSuchNode)]);
+    /// assert_eq!(state.now_ms(), 5);
+    /// ```
+    pub fn apply(&mut self, proposal: Proposal) -> Vec<Outcome> {
+        let Proposal::V1 { now_ms, commands } = proposal;
+        let tables = &mut self.tables;
+        tables.now_ms = tables.now_ms.max(now_ms);
+        tables.version.proposals = tables.version.proposals.saturating_add(1);
+        commands.into_iter().map(|it| self.execute(it)).collect()
+    }
+
+    fn execute(&mut self, command: Command) -> Outcome {
+        match command {
+            Command::Join(profile, starts) => return self.join(profile, starts),
+            Command::Submit(submission, names) => {
+                return self.submit(submission, names).map(Applied::Job);
+            }
+            Command::BeginEpoch(epoch) => self.begin_epoch(epoch),
+            Command::Mark(node, condition) => self.edit_node(node, |it| it.condition = condition),
+            Command::Drain(node, starts) => self.drain(node, starts),
+            Command::Configure(settings) => {
+                self.tables.settings = settings;
+                Ok(())
+            }
+            Command::Purge(job, full) => self.purge(job, full),
+            Command::SetAside(job, id) => self.set_aside(job, id),
+            Command::Doubt(job) => self.doubt(job),
+            Command::Undelete(job) => self.undelete(job),
+            Command::Recover(count) => self.recover(count),
+            Command::Remove(node) => self.remove_node(node),
+            Command::Place(group, nodes) => self.place(group, &nodes),
+            Command::Reseat {
+                group,
+                seat,
+                generation,
+                to,
+            } => self.reseat(group, seat, generation, to),
+            Command::Attest(group, cost) => self.attest(group, cost),
+            Command::Widen(group, node) => self.widen(group, node),
+            Command::Report {
+                group,
+                seat,
+                generation,
+                is_caught_up,
+                order,
+            } => self.report(group, (seat, generation), is_caught_up, order),
+            Command::Release(group, node, left) => self.release(group, node, left),
+            Command::Succeed {
+                group,
+                generation,
+                nodes,
+            } => self.succeed(group, generation, &nodes),
+            Command::Upload(circuit, input) => self.upload(circuit, input),
+            Command::SkipTo(at_ms) => {
+                self.skip_to(at_ms);
+                Ok(())
+            }
+            Command::Stop(job) => self.stop(job),
+            Command::Due(circuit, at_ms) => self.bring_forward(circuit, at_ms),
+            Command::Delete(job) => self.delete(job),
+            Command::Assign(fence, node) => self.assign(fence, node),
+            Command::CommitRound(fence, round) => self.commit_round(fence, round),
+            Command::Retime(fence, timing) => self.retime(fence, timing),
+            Command::Abandon(fence, group) => self.abandon(fence, group),
+            Command::Split(fence, cost, count) => self.split(fence, cost, count),
+            Command::AddPiece(fence, piece) => self.add_piece(fence, piece),
+            Command::Resign(fence) => self.resign(fence),
+            Command::Improve(fence, best) => self.improve(fence, best),
+            Command::Finish(fence, ending) => self.finish(fence, ending),
+        }
+        .map(|()| Applied::Done)
+    }
+}

@@ -1,0 +1,187 @@
+//! Hiding, undeleting and purging jobs.
+
+use regraft_store::planted::Bug;
+
+use super::{Checked, require, require_at_most, require_short, require_valid};
+use crate::command::Refusal;
+use crate::deletion::{Deleted, Deletion, EarlyPurge, JobFence, RETENTION_MS, hash_of_id};
+use crate::group::{Kind, Stage};
+use crate::ids::{CircuitId, JobKey, NodeId};
+use crate::index::Change;
+use crate::state::State;
+
+/// Every node is sent them all.
+const MAX_FORGOTTEN: usize = 10_000;
+/// No command is so late that so many jobs are purged meanwhile.
+const MAX_PURGED_IDS: usize = 20_000;
+const MAX_EARLY_PURGES: usize = 100;
+
+fn keep_latest<T>(items: &mut Vec<T>, count: usize) {
+    items.drain(..items.len().saturating_sub(count));
+}
+
+impl State {
+    fn require_current(&self, fence: JobFence) -> Checked {
+        require(self.job_fence(fence.job) == fence, Refusal::Superseded)
+    }
+
+    /// Begins the week of the job with this `id`.
+    pub(crate) fn note_deletion(&mut self, job: JobKey, id: String, is_requested: bool) {
+        let deletion = Deletion {
+            undeletions: self.job_fence(job).undeletions,
+            purge_ms: self.now_ms().saturating_add(RETENTION_MS),
+            is_requested,
+        };
+        let deleted = Deleted {
+            id,
+            deletion,
+            is_hidden: true,
+        };
+        self.tables.deleted.insert(job, deleted);
+        self.tables.jobs_changed = self.version().proposals;
+    }
+
+    /// Moves the groups of `job` that have no owner to `stage`.
+    fn stage_bare_groups(&mut self, job: JobKey, stage: Stage) {
+        for group in self.index.groups_of_job(job) {
+            if self.groups()[&group].kind == Kind::Bare {
+                self.set_stage(group, stage);
+            }
+        }
+    }
+
+    /// A running job is stopped, and gives back its memory. If it is undeleted, it finishes with what it has.
+    pub(crate) fn delete(&mut self, fence: JobFence) -> Checked {
+        let key = fence.job;
+        if self.is_purged(key) {
+            return Ok(());
+        }
+        self.require_current(fence)?;
+        if let Some(hidden) = self.tables.deleted.get_mut(&key).filter(|it| it.is_hidden) {
+            if !std::mem::replace(&mut hidden.deletion.is_requested, true) {
+                self.tables.jobs_changed = self.version().proposals;
+            }
+            return Ok(());
+        }
+        self.stop(key)?;
+        for place in 0..self.jobs()[&key].circuits.len() as u32 {
+            let id = CircuitId { job: key, place };
+            if self.index.running.contains(&id) {
+                self.set_owner(id, None);
+                self.advance_groups(id, Stage::InUse, Stage::Retired);
+            }
+        }
+        self.stage_bare_groups(key, Stage::Retired);
+        let job = self.tables.jobs.remove(&key).expect("it was stopped");
+        self.count_job(Change::Remove, key, &job.circuits);
+        if Bug::ReviveDeletedJob.is_planted() {
+            self.submit(job.submission.clone(), Vec::new())?;
+        }
+        self.note_deletion(key, job.submission.id.clone(), true);
+        self.tables.hidden_jobs.insert(key, job);
+        Ok(())
+    }
+
+    pub(super) fn set_aside(&mut self, fence: JobFence, id: String) -> Checked {
+        let job = fence.job;
+        self.require_current(fence)?;
+        if self.is_hidden(job) {
+            return Ok(());
+        }
+        require(!self.jobs().contains_key(&job), Refusal::Superseded)?;
+        require_short([&id])?;
+        let is_purged = self.is_purged(job);
+        if !is_purged && !self.tables.deleted.contains_key(&job) {
+            require(job.epoch != self.version().epoch, Refusal::NoSuchJob)?;
+            require_at_most(
+                self.tables.purged.len() + 1,
+                MAX_FORGOTTEN,
+                "forgotten jobs",
+            )?;
+            self.tables.purged.insert(job);
+        }
+        match is_purged {
+            true => self.note_doubt(job, id),
+            false => self.note_deletion(job, id, true),
+        }
+        Ok(())
+    }
+
+    /// Begins the week of a job that no user is known to have deleted. Only a newer command can say that one has.
+    fn note_doubt(&mut self, job: JobKey, id: String) {
+        self.note_deletion(job, id, false);
+        let entry = self.tables.deleted.entry(job);
+        entry.and_modify(|it| it.deletion.undeletions = it.deletion.undeletions.saturating_add(1));
+    }
+
+    pub(super) fn doubt(&mut self, fence: JobFence) -> Checked {
+        self.require_current(fence)?;
+        require(self.is_hidden(fence.job), Refusal::Superseded)?;
+        self.note_doubt(fence.job, self.id_of(fence.job).clone());
+        Ok(())
+    }
+
+    pub(super) fn undelete(&mut self, fence: JobFence) -> Checked {
+        let key = fence.job;
+        require(!self.is_purged(key), Refusal::Deleted)?;
+        let deleted = self.tables.deleted.get_mut(&key);
+        let deleted = deleted.ok_or(Refusal::NoSuchJob)?;
+        if !deleted.is_hidden {
+            return Ok(());
+        }
+        let count = deleted.deletion.undeletions;
+        require(count == fence.undeletions, Refusal::Superseded)?;
+        (deleted.is_hidden, deleted.deletion.undeletions) = (false, count.saturating_add(1));
+        self.tables.jobs_changed = self.version().proposals;
+        if let Some(mut job) = self.tables.hidden_jobs.remove(&key) {
+            // It would expire again at once.
+            job.submission.keep_ms = None;
+            self.count_job(Change::Add, key, &job.circuits);
+            self.tables.jobs.insert(key, job);
+            self.stage_bare_groups(key, Stage::Placed);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn purge(&mut self, fence: JobFence, full: Option<NodeId>) -> Checked {
+        let key = fence.job;
+        if self.is_purged(key) {
+            return Ok(());
+        }
+        self.require_current(fence)?;
+        require(self.is_hidden(key), Refusal::Superseded)?;
+        let Deleted { id, deletion, .. } = self.tables.deleted[&key].clone();
+        if self.now_ms() < deletion.purge_ms {
+            require_valid(deletion.is_requested, "no user has deleted the job")?;
+            let full = full.ok_or(Refusal::Superseded)?;
+            let early = EarlyPurge {
+                id: id.clone(),
+                node: self.node(full)?.profile.name.clone(),
+                due_ms: deletion.purge_ms,
+            };
+            self.tables.early_purges.push(early);
+            keep_latest(&mut self.tables.early_purges, MAX_EARLY_PURGES);
+        }
+        for group in self.index.groups_of_job(key) {
+            self.remove_group(group);
+        }
+        self.tables.deleted.remove(&key);
+        self.tables.hidden_jobs.remove(&key);
+        self.note_purge(&id);
+        Ok(())
+    }
+
+    pub(crate) fn note_purge(&mut self, id: &str) {
+        self.tables.purged_ids.push(hash_of_id(id));
+        keep_latest(&mut self.tables.purged_ids, MAX_PURGED_IDS);
+        self.tables.jobs_changed = self.version().proposals;
+    }
+
+    /// Gives every hidden job a whole week, since a decision that is lost may have undeleted it.
+    pub(super) fn doubt_deletions(&mut self) {
+        let hidden = Vec::from_iter(self.hidden().map(|(job, it)| (job, it.id.clone())));
+        for (job, id) in hidden {
+            self.note_doubt(job, id);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Submitting and stopping jobs.
+
+use super::{Checked, require, require_at_most, require_short, require_valid};
+use crate::command::Refusal;
+use crate::deletion::Fate;
+use crate::ids::{CircuitId, ClusterEpoch, JobKey};
+use crate::index::Change;
+use crate::job::{Circuit, Job, Submission};
+use crate::state::State;
+
+const MAX_JOBS: usize = 100_000;
+const MAX_CIRCUITS: usize = 100_000;
+
+impl State {
+    pub(super) fn begin_epoch(&mut self, epoch: ClusterEpoch) -> Checked {
+        if self.tables.submitted.contains_key(&epoch) {
+            return require(epoch == self.version().epoch, Refusal::Superseded);
+        }
+        self.tables.submitted.retain(|_, jobs| *jobs > 0);
+        self.tables.submitted.insert(epoch, 0);
+        self.tables.version.epoch = epoch;
+        Ok(())
+    }
+
+    pub(crate) fn count_job(&mut self, change: Change, job: JobKey, circuits: &[Circuit]) {
+        self.tables.jobs_changed = self.tables.version.proposals;
+        for (place, circuit) in (0..).zip(circuits) {
+            self.index
+                .count_circuit(change, CircuitId { job, place }, circuit);
+        }
+    }
+
+    pub(super) fn submit(&mut self, submission: Submission, names: Vec<String>) -> Checked<JobKey> {
+        if let Some(key) = self.job_with_id(&submission.id) {
+            let job = &self.jobs()[&key];
+            let is_retry =
+                job.submission == submission && job.listed().iter().map(|it| &it.name).eq(&names);
+            return require_valid(is_retry, "another job has that ID").map(|()| key);
+        }
+        match self.fate(&submission.id) {
+            Fate::Hidden(_) | Fate::Purged(_) => return Err(Refusal::Deleted),
+            fate => require_valid(fate == Fate::Unknown, "another job has that ID")?,
+        }
+        let count = self.jobs().len() + self.tables.hidden_jobs.len();
+        require_at_most(
+            count + 1,
+            MAX_JOBS,
+            "jobs, with those deleted in the last week,",
+        )?;
+        require_at_most(names.len(), MAX_CIRCUITS, "circuits")?;
+        require_short(names.iter().chain([&submission.id]).chain(&submission.name))?;
+
+        let epoch = self.version().epoch;
+        let submitted = self.tables.submitted.entry(epoch).or_default();
+        let key = JobKey {
+            epoch,
+            number: *submitted,
+        };
+        *submitted = submitted.saturating_add(1);
+        let job = Job {
+            submission,
+            submitted_ms: self.now_ms(),
+            attested: Default::default(),
+            stopped_ms: None,
+            finished_ms: names.is_empty().then_some(self.now_ms()),
+            skipped_ms: 0,
+            circuits: names
+                .into_iter()
+                .map(|name| Circuit {
+                    name,
+                    ..Circuit::default()
+                })
+                .collect(),
+        };
+        self.count_job(Change::Add, key, &job.circuits);
+        self.tables.jobs.insert(key, job);
+        Ok(key)
+    }
+
+    pub(super) fn stop(&mut self, key: JobKey) -> Checked {
+        let now_ms = self.now_ms();
+        let job = self.tables.jobs.get_mut(&key).ok_or(Refusal::NoSuchJob)?;
+        if job.finished_ms.is_none() && job.stopped_ms.is_none() {
+            job.stopped_ms = Some(now_ms);
+            for place in 0..job.circuits.len() as u32 {
+                self.touch_owner(CircuitId { job: key, place });
+            }
+            self.touch_search();
+        }
+        Ok(())
+    }
+
+    pub(super) fn skip_to(&mut self, at_ms: u64) {
+        let running = self.jobs().values().filter(|it| it.finished_ms.is_none());
+        let last_ms = running.map(Job::deadline_ms).max().unwrap_or(0);
+        let skipped_ms = at_ms.min(last_ms).saturating_sub(self.now_ms());
+        self.tables.now_ms += skipped_ms;
+        let finished = self
+            .tables
+            .jobs
+            .values_mut()
+            .filter(|it| it.finished_ms.is_some());
+        for job in finished {
+            job.skipped_ms = job.skipped_ms.saturating_add(skipped_ms);
+        }
+        for deletion in self.tables.deleted.values_mut().map(|it| &mut it.deletion) {
+            deletion.purge_ms = deletion.purge_ms.saturating_add(skipped_ms);
+        }
+    }
+}

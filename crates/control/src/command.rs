@@ -1,0 +1,208 @@
+//! What the log holds. It is stored, so variants and fields keep their order, and a new format gets a
+//! new variant.
+
+use regraft_circuit::Cost;
+use regraft_store::{GroupId, Seat, Wire};
+use serde::{Deserialize, Serialize};
+
+use crate::deletion::JobFence;
+use crate::group::NewGroup;
+use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId};
+use crate::job::{Best, Ending, Input, NewPiece, Round, Submission, Timing};
+use crate::node::{Condition, Profile};
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proposal {
+    /// Commands that are applied in order, each by itself.
+    V1 {
+        /// The cluster's time, as its leader has counted on from the last proposal. An earlier one
+        /// than that changes nothing.
+        now_ms: u64,
+        /// None, if only the time is to move.
+        commands: Vec<Command>,
+    },
+}
+
+impl Wire for Proposal {}
+
+/// Shows that a command comes from a circuit's current owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// The circuit.
+    pub circuit: CircuitId,
+    /// Its [epoch](crate::Circuit::epoch) when the owner was assigned.
+    pub epoch: u32,
+}
+
+/// One change. Any may be sent again after a lost answer, and then does nothing a second time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// A leader's first command. If a restore has made control forget a job, its key is not given again.
+    BeginEpoch(ClusterEpoch),
+
+    /// Adds a node, or takes the new profile of one that has started again. Another data folder may take
+    /// over the name of a node that is down, with its seats. A member, or one that was removed, must give its count of
+    /// [starts](crate::Node::starts), so that an earlier start cannot undo a later one.
+    Join(Profile, u64),
+    /// Records what the leader hears of a node.
+    Mark(NodeId, Condition),
+    /// Has a node hand over its seats, its circuits and its vote, if it still has this count of starts.
+    Drain(NodeId, u64),
+    /// Forgets a node that has no seat, and is down or drained.
+    Remove(NodeId),
+
+    /// Seats a new group on these nodes.
+    Place(NewGroup, Vec<NodeId>),
+    /// Gives a seat to another node.
+    Reseat {
+        /// The group.
+        group: GroupId,
+        /// The seat.
+        seat: Seat,
+        /// The generation that it must still have.
+        generation: u32,
+        /// The new holder.
+        to: NodeId,
+    },
+    /// Adds a seat to a group that has fewer than five.
+    Widen(GroupId, NodeId),
+    /// Records whether a replica holds all that its group has saved.
+    Report {
+        /// The group.
+        group: GroupId,
+        /// The replica's seat.
+        seat: Seat,
+        /// The generation under which it holds that.
+        generation: u32,
+        /// Whether it does.
+        is_caught_up: bool,
+        /// The node's start, and a number that rises with each of its reports.
+        order: (u64, u64),
+    },
+    /// Says that a former holder's log is merged into the group. The number is
+    /// its [`Holding::left`](crate::Holding::left), since a node may lose a seat in one group twice.
+    Release(GroupId, NodeId, u64),
+    /// Has a group that has lost its majority go on from what its survivors hold. It keeps its ID, and
+    /// every generation rises. The holders that are away merge their logs if they return.
+    Succeed {
+        /// The group.
+        group: GroupId,
+        /// The generation that its first seat must still have.
+        generation: u32,
+        /// The node for each seat: its holder, a new one, or a former one that is back with its log.
+        nodes: Vec<NodeId>,
+    },
+
+    /// Begins a job with circuits of these names. Its time runs from now. With none, it only holds
+    /// [bare](crate::Purpose::Bare) groups. The ID of a deleted job is refused.
+    Submit(Submission, Vec<String>),
+    /// Says that a circuit's input is saved, so that it can have an owner.
+    Upload(CircuitId, Input),
+    /// Brings a job's deadline forward to now.
+    Stop(JobKey),
+    /// Brings one circuit's deadline forward to this time.
+    Due(CircuitId, u64),
+    /// Stops a job, and hides it for [a week](crate::RETENTION_MS). If it is hidden already, that is known to be wanted.
+    Delete(JobFence),
+
+    /// Deposes the owner of this epoch, if there is one, for this node.
+    Assign(Fence, NodeId),
+    /// Cuts a circuit anew, and opens the new regions to workers.
+    CommitRound(Fence, Round),
+    /// Moves the ends of the search of all current regions, either way.
+    Retime(Fence, Timing),
+    /// Gives up a group that was placed for a round which will not be committed.
+    Abandon(Fence, GroupId),
+    /// Gives a circuit up, for another owner.
+    Resign(Fence),
+    /// Reports a best. One that is no cheaper than the last changes nothing.
+    Improve(Fence, Best),
+    /// Ends a circuit, for good.
+    Finish(Fence, Ending),
+
+    /// Changes the settings. The leader sends it for as long as they are not its own, which mends a late one.
+    Configure(crate::Settings),
+    /// Says that decisions may have been lost, for the time with this number. Every seat and owner is put
+    /// above any that those could have made. So all nodes that have followed control before may stay.
+    Recover(u32),
+    /// Removes a hidden job for good: once its time has come, or sooner for the full disk of this node.
+    Purge(JobFence, Option<NodeId>),
+
+    /// Says that a huge circuit of this cost is cut into so many pieces. The first word stands.
+    Split(Fence, Cost, u32),
+    /// Adds a piece of such a circuit to its job, so that it gets an owner.
+    AddPiece(Fence, NewPiece),
+
+    /// Moves the time on to this, after a blackout in which it stood still. Clocks may be wrong, so it goes
+    /// no further than the last running job's deadline, and finished jobs are kept for that much longer.
+    SkipTo(u64),
+
+    /// Hides a job with this ID that only nodes have: one that control has forgotten, or one whose purge may be
+    /// another history's.
+    SetAside(JobFence, String),
+    /// Says that a job's deletion may be another history's, so that it is named, and has a whole week.
+    Doubt(JobFence),
+    /// Brings a hidden job back. It is then kept until it is deleted again, whatever its `keep_ms` was.
+    Undelete(JobFence),
+
+    /// Records that a bare group has saved its input, and a selection of this cost. Its
+    /// [mark](crate::Job::attested) only falls.
+    Attest(GroupId, Option<Cost>),
+}
+
+/// What a command that is accepted returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Applied {
+    /// Nothing.
+    Done,
+    /// The node that has joined, and its count of starts.
+    Node(NodeId, u64),
+    /// The job that has been submitted.
+    Job(JobKey),
+}
+
+/// Why a command has changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
+pub enum Refusal {
+    #[error("there is no such node")]
+    NoSuchNode,
+    #[error("there is no such group")]
+    NoSuchGroup,
+    #[error("there is no such job")]
+    NoSuchJob,
+    #[error("a running node at {0} has that name")]
+    NameInUse(String),
+    #[error("the node has had {0} starts")]
+    Restarted(u64),
+    #[error("the node still holds {0} replicas; drain it, or add a machine that can take them")]
+    StillHolds(usize),
+    #[error("the node is down, full or leaving, or holds the group already")]
+    Unfit,
+    #[error(
+        "the cluster lacks the memory: this needs about {} MiB on each of its nodes. Use more or larger \
+         machines, or run fewer circuits at once",
+        .0.div_ceil(1 << 20)
+    )]
+    NoRoom(u64),
+    #[error("only {0} storing machines are up, and saving needs three")]
+    TooFewMachines(usize),
+    #[error("too few of the group's replicas are up and caught up to copy from")]
+    TooFewPeers,
+    #[error("another decision has come first")]
+    Superseded,
+    #[error("the circuit has finished")]
+    Finished,
+    #[error("the result is worse than a best that was reported")]
+    WorseThanBest,
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the job was deleted")]
+    Deleted,
+    #[error("no space is left on {}, or their disks fail; see `status`, and delete a job or make room", .0.join(", "))]
+    NoSpace(Vec<String>),
+}
+
+/// What came of a command.
+pub type Outcome = Result<Applied, Refusal>;

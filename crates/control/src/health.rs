@@ -1,0 +1,93 @@
+//! What an operator is shown of the groups.
+
+use std::collections::BTreeSet;
+
+use regraft_store::{MAX_REPLICAS, quorum};
+use serde::{Deserialize, Serialize};
+
+use crate::deletion::EarlyPurge;
+use crate::group::Group;
+use crate::node::Node;
+use crate::state::State;
+
+const MOST_NAMED: usize = 100;
+
+/// See the module.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// Groups with fewer replicas that are up and caught up than the cluster's machines could give them.
+    pub short_groups: usize,
+    /// Those of them that cannot save.
+    pub groups_without_majority: usize,
+    /// Replicas that are up, and copying.
+    pub repairs: usize,
+    /// Groups that have a majority in one zone, in a cluster of several.
+    pub groups_in_one_zone: usize,
+    /// Zones with storing members, of which none is up.
+    pub lacking_zones: Vec<String>,
+    /// The IDs of some hidden jobs that no user is known to have deleted.
+    pub set_aside: Vec<String>,
+    /// The latest jobs that could still be had back, but for a full disk.
+    pub early_purges: Vec<EarlyPurge>,
+}
+
+impl State {
+    /// How the groups stand.
+    pub fn health(&self) -> Health {
+        let storing = || self.nodes().values().filter(|it| it.keeps_seats());
+        let zones = BTreeSet::from_iter(storing().map(|it| &it.profile.zone));
+        let live =
+            BTreeSet::from_iter(storing().filter(|it| it.is_up()).map(|it| &it.profile.zone));
+        let machines = BTreeSet::from_iter(storing().map(|it| &it.profile.machine));
+        let mut health = Health {
+            lacking_zones: zones
+                .difference(&live)
+                .filter_map(|&it| it.clone())
+                .collect(),
+            set_aside: (self.hidden().filter(|it| !it.1.deletion.is_requested))
+                .map(|it| it.1.id.clone())
+                .take(MOST_NAMED)
+                .collect(),
+            early_purges: (self.tables.early_purges.iter())
+                .filter(|it| self.now_ms() < it.due_ms)
+                .cloned()
+                .collect(),
+            ..Health::default()
+        };
+        for group in self.groups().values().filter(|it| it.is_kept_whole()) {
+            let (serving, up) = (
+                self.serving(group),
+                self.nodes_of(group).filter(|it| it.is_up()),
+            );
+            let whole = machines.len().clamp(group.seats.len(), MAX_REPLICAS);
+            if self.is_hidden(group.job) {
+                // What cannot be repaired is no longer anybody's concern.
+                let mut holders = group.seats.iter().filter(|it| {
+                    self.node(it.node)
+                        .is_ok_and(|it| group.bytes <= it.profile.memory_bytes)
+                });
+                let is_short = serving >= group.peers_needed()
+                    && (holders.any(|it| !self.is_serving(it))
+                        || serving < whole && self.has_heir(group));
+                health.short_groups += usize::from(is_short);
+                health.repairs += usize::from(is_short) * (up.count() - serving);
+                continue;
+            }
+            health.short_groups += usize::from(serving < whole);
+            health.groups_without_majority += usize::from(!self.has_majority(group));
+            health.repairs += up.count() - serving;
+            health.groups_in_one_zone += usize::from(zones.len() > 1 && self.is_in_one_zone(group));
+        }
+        health
+    }
+
+    fn nodes_of(&self, group: &Group) -> impl Iterator<Item = &Node> {
+        group.nodes().map(|it| &self.nodes()[&it])
+    }
+
+    fn is_in_one_zone(&self, group: &Group) -> bool {
+        let zones = Vec::from_iter(self.nodes_of(group).map(|it| &it.profile.zone));
+        let count = |zone| zones.iter().filter(|&it| it == zone).count();
+        zones.iter().any(|zone| count(zone) >= quorum(zones.len()))
+    }
+}

@@ -1,0 +1,203 @@
+//! Decides what the cluster does by itself. It runs on the leader, and forgets all when that changes.
+
+mod owners;
+mod repair;
+mod voters;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::voters::{wanted_voters, wanted_voters_avoiding};
+use crate::command::{Command, Refusal};
+use crate::ids::{FolderId, NodeId};
+use crate::node::Condition;
+use crate::placement::Placer;
+use crate::state::State;
+
+/// With so many storing nodes, the voters get no new seat or circuit. On a machine with one core, the
+/// checking of one large circuit would leave the whole cluster a fraction of that for control.
+const SPARING_NODES: usize = 200;
+/// A dead node without a seat is forgotten after a day, so that spot machines do not pile up. One
+/// whose group lost its majority is not, since it may hold a last copy.
+const FORGET_AFTER_MS: u64 = 24 * 3_600_000;
+
+/// Shows that a node is there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The node.
+    pub node: NodeId,
+    /// The data folder that it runs on.
+    pub folder: FolderId,
+    /// Whether it can take no new seat.
+    pub is_full: bool,
+}
+
+impl Heartbeat {
+    /// The time between two of one node, in a cluster of so many `nodes`. All together send at most 500 a second.
+    pub fn gap_ms(nodes: usize) -> u64 {
+        (2 * nodes as u64).max(1_000)
+    }
+}
+
+/// One of so many `nodes` that has been silent for this long is down: it loses its circuits and its vote, and
+/// gets no new seat. A busy machine with one core can be two seconds late.
+fn down_after_ms(nodes: usize) -> u64 {
+    3 * Heartbeat::gap_ms(nodes) + 1_000
+}
+
+/// How long a new leader listens before it judges any. All must find it and shake hands, and where hundreds do
+/// that at once, a first packet can take seconds.
+fn listening_ms(nodes: usize) -> u64 {
+    down_after_ms(nodes).max(20 * nodes as u64)
+}
+
+/// See the module. All times are the cluster's.
+pub struct Planner {
+    /// Since when it has listened without a break.
+    listening_since_ms: u64,
+    planned_ms: u64,
+    /// When each node was last heard, and in what condition; or else when it was first seen to be a member.
+    heard: BTreeMap<NodeId, (u64, Option<Condition>)>,
+    spared: BTreeSet<NodeId>,
+    /// The nodes behind slow links. They get a circuit only if no other has room.
+    pub slow: BTreeSet<NodeId>,
+}
+
+impl Planner {
+    /// For a leader that begins at `now_ms`.
+    pub fn new(now_ms: u64) -> Self {
+        Self {
+            listening_since_ms: now_ms,
+            planned_ms: now_ms,
+            heard: BTreeMap::new(),
+            spared: BTreeSet::new(),
+            slow: BTreeSet::new(),
+        }
+    }
+
+    /// Keeps new seats and circuits from the `voters`, if the cluster can do without them.
+    pub fn spare(&mut self, state: &State, voters: BTreeSet<NodeId>) {
+        let storing = || state.nodes().values().filter(|it| it.keeps_seats());
+        // Also after the loss of a zone. They are the idlest then, and would get its largest circuits.
+        let able = storing().filter(|it| it.takes_seats()).count();
+        self.spared = match storing().count().min(2 * able) >= SPARING_NODES {
+            true => voters,
+            false => BTreeSet::new(),
+        };
+    }
+
+    /// For new groups.
+    pub fn placer(&self, state: &State) -> Placer {
+        Placer::new(state).sparing(&self.spared)
+    }
+
+    /// Takes a heartbeat, unless another data folder has taken over the node.
+    pub fn hear(&mut self, state: &State, beat: Heartbeat, now_ms: u64) -> Result<(), Refusal> {
+        if state.node(beat.node)?.profile.folder != beat.folder {
+            return Err(Refusal::Superseded);
+        }
+        let condition = if beat.is_full {
+            Condition::Full
+        } else {
+            Condition::Up
+        };
+        self.heard.insert(beat.node, (now_ms, Some(condition)));
+        Ok(())
+    }
+
+    /// What to propose now. Call it at least once a second, each time after its last commands are applied.
+    /// An urgent command may take the ground from a later one, which is then refused and planned anew.
+    pub fn plan(&mut self, state: &State, now_ms: u64) -> Vec<Command> {
+        // A leader that was paused has heard nobody, which says nothing of them.
+        if now_ms.saturating_sub(self.planned_ms) > down_after_ms(state.nodes().len()) / 2 {
+            self.listening_since_ms = now_ms;
+        }
+        self.planned_ms = now_ms;
+        self.heard
+            .retain(|node, _| state.nodes().contains_key(node));
+        for &node in state.nodes().keys() {
+            self.heard.entry(node).or_insert((now_ms, None));
+        }
+
+        let mut commands = self.marks(state, now_ms);
+        commands.extend(owners::plan(state, &state.index.running, self, now_ms));
+        // Until then a node may be down in the state, and long since back.
+        if self.has_listened(now_ms) {
+            // One that is being drained is not expected back.
+            let is_dead = |node, span_ms| {
+                let span_ms = if state.nodes()[&node].is_draining {
+                    0
+                } else {
+                    span_ms
+                };
+                self.is_dead(state, node, span_ms, now_ms)
+            };
+            commands.extend(repair::plan(state, self.placer(state), now_ms, is_dead));
+            commands.extend(self.forgotten_nodes(state, now_ms).map(Command::Remove));
+        }
+        let expired = state.jobs().iter().filter(|(_, job)| {
+            let times = job.finished_ms.zip(job.submission.keep_ms);
+            times.is_some_and(|(finished_ms, keep_ms)| {
+                now_ms.saturating_sub(finished_ms) >= keep_ms.saturating_add(job.skipped_ms)
+            })
+        });
+        commands.extend(expired.map(|(&job, _)| Command::Delete(state.job_fence(job))));
+        let due = state.hidden().filter(|it| it.1.deletion.purge_ms <= now_ms);
+        commands.extend(due.map(|(job, _)| Command::Purge(state.job_fence(job), None)));
+        commands
+    }
+
+    /// The part of a plan that cannot wait for the next: owners for the circuits that have none.
+    pub fn plan_first_owners(&self, state: &State, now_ms: u64) -> Vec<Command> {
+        match state.index.unowned.is_empty() {
+            true => Vec::new(),
+            false => owners::plan(state, &state.index.unowned, self, now_ms),
+        }
+    }
+
+    fn has_listened(&self, now_ms: u64) -> bool {
+        now_ms.saturating_sub(self.listening_since_ms) >= listening_ms(self.heard.len())
+    }
+
+    /// What the heartbeats of `node` show, if they show anything yet.
+    fn condition(&self, node: NodeId, now_ms: u64) -> Option<Condition> {
+        let (heard_ms, condition) = self.heard[&node];
+        if now_ms.saturating_sub(heard_ms) < down_after_ms(self.heard.len()) {
+            return condition;
+        }
+        let since_ms = heard_ms.max(self.listening_since_ms);
+        self.has_listened(now_ms)
+            .then_some(Condition::Down { since_ms })
+    }
+
+    fn marks(&self, state: &State, now_ms: u64) -> Vec<Command> {
+        let members = state.nodes().iter().filter(|it| !it.1.is_removed);
+        let marks = members.filter_map(|(&id, node)| {
+            let condition = self.condition(id, now_ms)?;
+            let is_news =
+                std::mem::discriminant(&condition) != std::mem::discriminant(&node.condition);
+            is_news.then_some(Command::Mark(id, condition))
+        });
+        marks.collect()
+    }
+
+    /// Whether `node` has been down for `span_ms`, and is not just back.
+    fn is_dead(&self, state: &State, node: NodeId, span_ms: u64, now_ms: u64) -> bool {
+        state.nodes()[&node].has_been_down(span_ms, now_ms)
+            && matches!(self.condition(node, now_ms), Some(Condition::Down { .. }))
+    }
+
+    fn forgotten_nodes(&self, state: &State, now_ms: u64) -> impl Iterator<Item = NodeId> {
+        state.nodes().keys().copied().filter(move |&node| {
+            let groups = state.index.load(node).groups.iter();
+            let mut groups = groups.map(|it| &state.groups()[it]);
+            // One that is removed was listed only for its seats, and will merge no log.
+            if state.nodes()[&node].is_removed {
+                return groups.all(|it| it.former.contains_key(&node));
+            }
+            self.is_dead(state, node, FORGET_AFTER_MS, now_ms)
+                && groups.all(|it| it.former.contains_key(&node) && !it.unheard.contains(&node))
+        })
+    }
+}

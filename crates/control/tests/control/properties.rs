@@ -1,0 +1,310 @@
+//! Random commands and faults, with commands that come late or twice.
+
+use std::collections::{BTreeMap, HashSet};
+use std::mem::discriminant;
+
+use fastrand::Rng;
+use regraft_circuit::Cost;
+use regraft_control::*;
+use regraft_store::{BlobId, Wire};
+
+use crate::fleet::*;
+
+fn one_of<T: Copy>(rng: &mut Rng, items: impl Iterator<Item = T>) -> Option<T> {
+    rng.choice(Vec::from_iter(items))
+}
+
+fn any_command(fleet: &mut Fleet, rng: &mut Rng) -> Option<Command> {
+    let node = one_of(rng, fleet.state.nodes().keys().copied())?;
+    match rng.u32(..100) {
+        0..4 => {
+            return Some(Command::Submit(
+                submission(&rng.u64(..).to_string()),
+                vec!["a".into(), "b".into()],
+            ));
+        }
+        4..7 => {
+            return Some(Command::Join(
+                Profile {
+                    folder: FolderId(rng.u64(..)),
+                    ..profile(rng.u64(..20), 3)
+                },
+                rng.u64(..3),
+            ));
+        }
+        7 => return Some(Command::Drain(node, fleet.state.nodes()[&node].starts)),
+        8..12 => return Some(Command::Remove(node)),
+        12 => return Some(Command::BeginEpoch(ClusterEpoch(rng.u64(..)))),
+        _ => {}
+    }
+    let (job, place) = (
+        one_of(rng, fleet.state.jobs().keys().copied())?,
+        rng.u32(..2),
+    );
+    let id = CircuitId { job, place };
+    let (fence, circuit) = (fleet.fence(id), fleet.state.circuit(id).unwrap());
+    let groups = |kind| {
+        fleet
+            .state
+            .groups()
+            .iter()
+            .filter(move |(_, it)| (it.job, it.kind) == (job, kind))
+    };
+    let files = one_of(rng, groups(Kind::Files)).map(|(&group, _)| Stored {
+        group,
+        manifest: BlobId([0; 16]),
+    });
+    let cost = Cost::new(rng.i64(0..100), 0);
+    Some(match rng.u32(..50) {
+        0 => Command::Delete(fleet.state.job_fence(job)),
+        1 => Command::Stop(job),
+        2..4 => Command::Finish(fence, Ending::Final(cost, files?)),
+        4..14 => Command::Upload(
+            id,
+            Input {
+                files: files?,
+                owner_bytes: rng.u64(..1_000) * MIB,
+            },
+        ),
+        14..22 => Command::Improve(
+            fence,
+            Best {
+                cost,
+                rounds: circuit.rounds.len() as u32,
+                steps: 0,
+                picks: vec![None; circuit.regions.len()],
+            },
+        ),
+        22..32 => {
+            let old = circuit.regions.iter().skip(rng.usize(..2)).take(2).copied();
+            let new = groups(Kind::Region(place))
+                .filter(|(_, it)| it.stage == Stage::Placed)
+                .map(|(&it, _)| it);
+            Command::CommitRound(fence, round(&Vec::from_iter(old), &Vec::from_iter(new)))
+        }
+        32 => Command::Due(id, rng.u64(..1_200_000)),
+        33 => Command::Retime(
+            fence,
+            Timing {
+                rounds: rng.u32(..3),
+                number: rng.u64(..9),
+                until_ms: 0,
+                end_ms: rng.u64(..),
+            },
+        ),
+        34 => Command::Resign(fence),
+        35 => Command::Abandon(fence, *one_of(rng, groups(Kind::Region(place)))?.0),
+        _ => {
+            let group = fleet.new_group(job, rng.bool().then_some(place), rng.u64(1..900) * MIB);
+            Placer::new(&fleet.state).place(group).ok()?
+        }
+    })
+}
+
+fn is_same(a: &State, b: &State) -> bool {
+    (a.nodes(), a.groups(), a.jobs(), a.job_register())
+        == (b.nodes(), b.groups(), b.jobs(), b.job_register())
+}
+
+fn assert_follows(before: &State, after: &State) {
+    assert_eq!(&State::from_bytes(&after.to_bytes()).unwrap(), after);
+    for (&key, job) in before.jobs() {
+        let Some(later) = after.jobs().get(&key) else {
+            assert!(after.job_register().is_deleted(key));
+            continue;
+        };
+        for (old, new) in job.circuits.iter().zip(&later.circuits) {
+            assert!(old.ending.is_none() || old == new);
+            assert!(new.rounds.starts_with(&old.rounds) && new.epoch >= old.epoch);
+            assert!(new.owner == old.owner || new.epoch > old.epoch);
+            assert!(
+                old.best
+                    .as_ref()
+                    .is_none_or(|it| new.best.as_ref().unwrap().cost <= it.cost)
+            );
+            if let (Some(Ending::Final(cost, _)), Some(best)) = (&new.ending, &new.best) {
+                assert!(*cost <= best.cost);
+            }
+        }
+    }
+    let mut reserved = BTreeMap::<NodeId, u64>::new();
+    for (id, group) in after.groups() {
+        for (old, new) in before
+            .groups()
+            .get(id)
+            .iter()
+            .flat_map(|it| &it.seats)
+            .zip(&group.seats)
+        {
+            assert!(new.generation >= old.generation + u32::from(new.node != old.node));
+        }
+        for node in group.nodes().filter(|_| group.is_searched()) {
+            *reserved.entry(node).or_default() += group.bytes;
+        }
+    }
+    for circuit in after.jobs().values().flat_map(|it| &it.circuits) {
+        if let Some(owner) = circuit.owner {
+            *reserved.entry(owner).or_default() += circuit.input.unwrap().owner_bytes;
+        }
+    }
+    assert!(
+        reserved
+            .iter()
+            .all(|(node, &bytes)| bytes <= after.nodes()[node].profile.memory_bytes)
+    );
+}
+
+/// A fleet after so many random `steps`.
+fn suffer(seed: u64, steps: usize) -> Fleet {
+    let (mut fleet, mut rng, mut sent) = (Fleet::new(12, 3), Rng::with_seed(seed), Vec::new());
+    for _ in 0..steps {
+        let before = fleet.state.clone();
+        let node = one_of(&mut rng, before.nodes().keys().copied()).unwrap();
+        let command = match rng.u32(..20) {
+            0 => {
+                fleet.silent.insert(node);
+                None
+            }
+            1 | 2 => {
+                fleet.silent.remove(&node);
+                None
+            }
+            3..7 => {
+                sent.extend(fleet.wait(STEP_MS << rng.u32(..7)));
+                None
+            }
+            7 | 8 => rng.choice(&sent).cloned(),
+            _ => any_command(&mut fleet, &mut rng),
+        };
+        if let Some(command) = command {
+            let outcome = fleet.run(command.clone());
+            assert!(
+                outcome.is_ok() || is_same(&before, &fleet.state),
+                "seed {seed}: {command:?}"
+            );
+            let once = fleet.state.clone();
+            let _again = fleet.run(command.clone());
+            assert!(is_same(&once, &fleet.state), "seed {seed}: {command:?}");
+            sent.push(command);
+        }
+        assert_follows(&before, &fleet.state);
+    }
+    fleet
+}
+
+#[test]
+fn nothing_goes_back_and_all_is_whole_once_the_faults_stop() {
+    let seeds = std::env::var("REGRAFT_SEEDS").map_or(60, |it| it.parse().unwrap());
+    let mut accepted = HashSet::new();
+    for seed in 0..seeds {
+        let mut fleet = suffer(seed, 400);
+        fleet.silent.clear();
+        fleet.propose(
+            (20..50)
+                .map(|it| Command::Join(profile(it, 3), 0))
+                .collect(),
+        );
+        fleet.wait(3 * REPAIR_AFTER_MS);
+        assert_eq!(moves(&fleet.wait(10_000)), [], "seed {seed}");
+        assert_eq!(fleet.state.health(), Health::default(), "seed {seed}");
+        assert!(
+            fleet.state.groups().values().all(|it| it.former.is_empty()),
+            "seed {seed}"
+        );
+        for (&id, node) in fleet.state.nodes() {
+            assert!(
+                !node.is_draining || fleet.state.is_drained(id),
+                "seed {seed}"
+            );
+            assert_eq!(
+                fleet.mirrors[&id].groups,
+                fleet.state.assignment(id, None).unwrap().groups,
+                "seed {seed}"
+            );
+        }
+        for circuit in fleet.state.jobs().values().flat_map(|it| &it.circuits) {
+            assert_eq!(
+                circuit.owner.is_some(),
+                circuit.input.is_some() && circuit.ending.is_none(),
+                "seed {seed}"
+            );
+        }
+
+        let mut replayed = State::new(fleet.state.settings(), ClusterEpoch(1));
+        for proposal @ Proposal::V1 { commands, .. } in &fleet.log {
+            let outcomes = replayed.apply(Proposal::from_bytes(&proposal.to_bytes()).unwrap());
+            accepted.extend(
+                commands
+                    .iter()
+                    .zip(outcomes)
+                    .filter(|it| it.1.is_ok())
+                    .map(|it| discriminant(it.0)),
+            );
+        }
+        assert_eq!(replayed, fleet.state, "seed {seed}");
+    }
+    assert_eq!(accepted.len(), 23, "the seeds must try every command");
+}
+
+/// The commands that were sent before come again, in any order, while jobs are deleted and had back.
+#[test]
+fn no_late_command_changes_which_jobs_are_listed_hidden_or_purged() {
+    for seed in 0..20 {
+        let (mut fleet, mut rng) = (suffer(seed, 300), Rng::with_seed(seed));
+        let register = fleet.state.job_register();
+        let listed = fleet.state.jobs().keys();
+        let jobs = Vec::from_iter(listed.chain(register.hidden().keys()).copied());
+        for _ in 0..60 {
+            let job = fleet.state.job_fence(*rng.choice(&jobs).unwrap());
+            let node = one_of(&mut rng, fleet.live().into_iter());
+            let command = match rng.u32(..10) {
+                0 => Command::Purge(job, node),
+                1..5 => Command::Delete(job),
+                _ => Command::Undelete(job),
+            };
+            // One that has changed nothing could do so when it comes again, as if it were the first time.
+            let before = fleet.state.job_register();
+            let _or_refused = fleet.run(command);
+            if fleet.state.job_register() == before {
+                fleet.log.pop();
+            }
+            fleet.step();
+
+            let sent = fleet
+                .log
+                .iter()
+                .flat_map(|Proposal::V1 { commands, .. }| commands);
+            let sent = Vec::from_iter(sent.cloned());
+            let late = Vec::from_iter((0..50).filter_map(|_| rng.choice(&sent).cloned()));
+            let fates = |state: &State| {
+                let register = state.job_register();
+                let fate = |&it| (register.is_deleted(it), register.is_purged(it));
+                (Vec::from_iter(jobs.iter().map(fate)), state.jobs().len())
+            };
+            let mut state = fleet.state.clone();
+            let (now_ms, commands) = (fleet.now_ms, late);
+            state.apply(Proposal::V1 { now_ms, commands });
+            assert_eq!(fates(&state), fates(&fleet.state), "seed {seed}");
+            assert_eq!(State::from_bytes(&state.to_bytes()).unwrap(), state);
+        }
+    }
+}
+
+/// Only while the format is not released.
+#[test]
+#[ignore = "it writes the files in testdata"]
+fn store_a_log_and_its_snapshot() {
+    let has_rounds = |it: &Fleet| {
+        it.state
+            .jobs()
+            .values()
+            .flat_map(|it| &it.circuits)
+            .any(|it| it.rounds.len() > 1)
+    };
+    let fleet = (0..)
+        .map(|seed| suffer(seed, 150))
+        .find(has_rounds)
+        .unwrap();
+    std::fs::write("testdata/snapshot-1", fleet.state.to_bytes()).unwrap();
+    std::fs::write("testdata/log-1", postcard::to_allocvec(&fleet.log).unwrap()).unwrap();
+}

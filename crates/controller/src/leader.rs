@@ -1,0 +1,270 @@
+//! The leader's loop. It has one proposal under way at a time, so each choice is made on the latest state,
+//! and all that is asked meanwhile shares the next sync.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use regraft_consensus::{MAX_COMMAND_BYTES, Peer, Role, voter_count};
+use regraft_control::{
+    ClusterEpoch, Command, NewGroup, NodeId, Outcome, Proposal, Refusal, State,
+    wanted_voters_avoiding,
+};
+use regraft_runtime::random::random;
+use regraft_runtime::time::Instant;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout_at};
+
+use crate::blackout::agreed_ms;
+use crate::clock::Clock;
+use crate::link::Link;
+use crate::log::Log;
+use crate::machine::{peer_of, split_contact};
+use crate::pace::Pace;
+use crate::promises::{is_promise, may_shrink};
+use crate::term::Term;
+
+/// The pause before a leader whose proposal has failed tries again.
+const RETRY: Duration = Duration::from_millis(500);
+/// The time is logged this often while a job runs, so a new leader's clock is at most that late.
+const TICK_MS: u64 = 1_000;
+const IDLE_TICK_MS: u64 = 60_000;
+/// One request, and all that share a proposal before it, may each have so much.
+pub(crate) const MAX_REQUEST_BYTES: usize = MAX_COMMAND_BYTES / 4;
+/// The rest of a longer plan is made again. None of its commands has over 100 bytes.
+const MAX_PLAN: usize = 10_000;
+/// Further requests wait in their connections.
+const MAX_WAITING: usize = 4_096;
+
+pub(crate) enum Work {
+    Propose(Vec<Command>),
+    Place(Vec<NewGroup>),
+}
+
+/// A request that waits for a proposal.
+pub(crate) struct Waiting {
+    pub work: Work,
+    pub bytes: usize,
+    pub outcomes: oneshot::Sender<Vec<Outcome>>,
+}
+
+/// Leads whenever the log says so, and shows that in `current`.
+pub(crate) async fn run(log: Arc<Log>, link: Arc<Link>, current: watch::Sender<Option<Arc<Term>>>) {
+    let (mut status, mut view) = (log.status(), log.local());
+    let mut clock = None;
+    loop {
+        let logged_ms = view
+            .borrow_and_update()
+            .as_ref()
+            .map(|it| it.state.0.now_ms());
+        if logged_ms != clock.map(|it: Clock| it.read_ms) {
+            clock = logged_ms.map(Clock::at);
+        }
+        let is_leader = status.borrow_and_update().role == Role::Leader;
+        if let Some(clock) = clock.filter(|_| is_leader) {
+            // A node that has heard an earlier leader has counted on by itself.
+            let voters = status.borrow().voters.clone();
+            let skip = match link.heard_ms() {
+                Some(_) => None,
+                None => agreed_ms(&link, &voters).await.map(Command::SkipTo),
+            };
+            lead(&log, clock, skip, &current).await;
+            current.send_replace(None);
+        }
+        tokio::select! {
+            _ = status.changed() => {}
+            _ = view.changed() => {}
+            () = sleep(RETRY), if is_leader => {}
+        }
+    }
+}
+
+/// Returns once a proposal has failed, or another has led meanwhile.
+async fn lead(
+    log: &Log,
+    mut clock: Clock,
+    skip: Option<Command>,
+    current: &watch::Sender<Option<Arc<Term>>>,
+) -> Option<()> {
+    let propose = async |now_ms, commands| {
+        let proposal = Proposal::V1 { now_ms, commands };
+        log.propose(proposal).await
+    };
+    let (status, view, epoch) = (log.status(), log.local(), ClusterEpoch(random()));
+    let election = status.borrow().term;
+    let first = [Command::BeginEpoch(epoch)].into_iter().chain(skip);
+    propose(clock.now_ms(), first.collect()).await?;
+    clock.advance(log.glance(|state, _| state.now_ms()).ok()?);
+    let (queue, mut arrivals) = mpsc::channel(MAX_WAITING);
+    let pace = log.glance(|state, _| Pace::of(state)).ok()?;
+    let term = Arc::new(Term::new(epoch, clock, pace, queue));
+    current.send_replace(Some(term.clone()));
+
+    let mut wish = (Vec::new(), Instant::now());
+    let (mut next_plan, mut urgent) = (Instant::now(), Vec::new());
+    loop {
+        let waiting = gather(&mut arrivals, urgent.is_empty().then_some(next_plan)).await;
+        let (batch, is_tick_due) = {
+            let voters = Some(status.borrow())
+                .filter(|it| (&it.role, it.term) == (&Role::Leader, election))?
+                .voters
+                .clone();
+            let view = view.borrow();
+            let (state, now_ms) = (&view.as_ref()?.state.0, term.now_ms());
+            let mut batch = Batch::of(state, &term, waiting);
+            let is_plan_due = next_plan <= Instant::now();
+            if is_plan_due {
+                next_plan = Instant::now() + term.pace().plan_gap();
+            }
+            if !is_plan_due || log.consensus().is_none() {
+                batch.commands.append(&mut urgent);
+            } else {
+                let voting = members_among(state, &voters);
+                term.planner.lock().spare(state, voting);
+                batch.commands.extend(
+                    term.planner
+                        .lock()
+                        .plan(state, now_ms)
+                        .into_iter()
+                        .take(MAX_PLAN),
+                );
+                let is_heard =
+                    |name: &str| state.node_named(name).is_some_and(|it| !term.doubts(it));
+                term.stalls
+                    .lock()
+                    .note(&log.consensus()?.followers(), is_heard);
+                let mut wanted = next_voters(state, &voters, &term);
+                // A node that has just died still counts as up.
+                let answers = |it: &&Peer| is_heard(split_contact(&it.address).0);
+                if wanted != wish.0 {
+                    wish = (wanted.clone(), Instant::now());
+                }
+                let is_hasty =
+                    wanted.len() < voters.len() && wish.1.elapsed() <= term.pace().doubt_after();
+                if is_hasty || 2 * wanted.iter().filter(answers).count() <= wanted.len() {
+                    wanted.clear();
+                }
+                log.consensus()?.want_voters(&wanted).ok()?;
+            }
+            let tick_ms = if state.has_running_circuit() {
+                TICK_MS
+            } else {
+                IDLE_TICK_MS
+            };
+            (batch, now_ms.saturating_sub(state.now_ms()) >= tick_ms)
+        };
+        let outcomes = match batch.commands.is_empty() && !is_tick_due {
+            true => Vec::new(),
+            false if batch.has_promise => {
+                let proposal = propose(term.now_ms(), batch.commands);
+                term.promised.make(log, proposal).await?
+            }
+            false => propose(term.now_ms(), batch.commands).await?,
+        };
+        let follow_up = |state: &State, _| {
+            *term.pace.lock() = Pace::of(state);
+            let rest = term.pace().rest(term.wake(state));
+            (
+                term.planner.lock().plan_first_owners(state, term.now_ms()),
+                rest,
+            )
+        };
+        let rest;
+        (urgent, rest) = log.glance(follow_up).ok()?;
+        urgent.truncate(MAX_PLAN);
+        let mut outcomes = outcomes.into_iter();
+        for (refusals, caller) in batch.callers {
+            let own = refusals
+                .into_iter()
+                .filter_map(|refusal| refusal.map(Err).or_else(|| outcomes.next()));
+            let _gone = caller.send(own.collect());
+        }
+        if !rest.is_zero() {
+            sleep(rest).await;
+        }
+    }
+}
+
+/// The requests that fit one proposal. With a `deadline`, it waits for the first until then.
+async fn gather(arrivals: &mut mpsc::Receiver<Waiting>, deadline: Option<Instant>) -> Vec<Waiting> {
+    let (mut all, mut bytes) = (Vec::new(), 0);
+    let mut next = match deadline {
+        Some(deadline) => timeout_at(deadline, arrivals.recv()).await.ok().flatten(),
+        None => arrivals.try_recv().ok(),
+    };
+    while let Some(waiting) = next {
+        bytes += waiting.bytes;
+        all.push(waiting);
+        next = (bytes < MAX_REQUEST_BYTES)
+            .then(|| arrivals.try_recv().ok())
+            .flatten();
+    }
+    all
+}
+
+/// For each item of one request, why it is not proposed, unless it is; and who waits for the outcomes.
+type Caller = (Vec<Option<Refusal>>, oneshot::Sender<Vec<Outcome>>);
+
+#[derive(Default)]
+struct Batch {
+    commands: Vec<Command>,
+    callers: Vec<Caller>,
+    /// Whether a caller has asked for a [promise](crate::promises).
+    has_promise: bool,
+}
+
+impl Batch {
+    fn of(state: &State, term: &Term, waiting: Vec<Waiting>) -> Self {
+        let (mut batch, mut placer) = (Self::default(), None);
+        for Waiting { work, outcomes, .. } in waiting {
+            let commands: Vec<_> = match work {
+                Work::Propose(commands) => commands.into_iter().map(Ok).collect(),
+                Work::Place(groups) => {
+                    let placer = placer.get_or_insert_with(|| {
+                        let planner = term.planner.lock();
+                        (planner.placer(state))
+                            .doubting(|node| term.doubts(node) || planner.slow.contains(&node))
+                    });
+                    let place = |group: NewGroup| match state.group(group.id) {
+                        // A retry must not be refused for the room that it has taken itself.
+                        Ok(placed) => Ok(Command::Place(group, placed.nodes().collect())),
+                        Err(_) => placer.place(group),
+                    };
+                    groups.into_iter().map(place).collect()
+                }
+            };
+            let refusals = commands
+                .into_iter()
+                .map(|it| it.map(|command| batch.commands.push(command)).err());
+            batch.callers.push((refusals.collect(), outcomes));
+        }
+        batch.has_promise = batch.commands.iter().any(is_promise);
+        batch
+    }
+}
+
+fn members_among(state: &State, voters: &[Peer]) -> BTreeSet<NodeId> {
+    let member = |it: &Peer| state.node_named(split_contact(&it.address).0);
+    voters.iter().filter_map(member).collect()
+}
+
+/// The voters to work towards, or none while the `current` ones should stay.
+pub(crate) fn next_voters(state: &State, current: &[Peer], term: &Term) -> Vec<Peer> {
+    let (now_ms, stalls) = (term.now_ms(), term.stalls.lock());
+    let peer = |id| {
+        let profile = &state.nodes()[&id].profile;
+        peer_of(&profile.name, &profile.address)
+    };
+    let members = members_among(state, current);
+    // The founders vote before they have joined, and must not be dropped for that.
+    if members.len() < current.len() && now_ms < state.settings().repair_after_ms {
+        return Vec::new();
+    }
+    let wanted = wanted_voters_avoiding(state, &members, voter_count, now_ms, |it| {
+        stalls.has_stalled(&it.profile.name)
+    });
+    match may_shrink(state, current.len(), wanted.len()) {
+        true => wanted.into_iter().map(peer).collect(),
+        false => current.to_vec(),
+    }
+}

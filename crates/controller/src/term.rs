@@ -1,0 +1,131 @@
+//! What a leader keeps in memory, and forgets when it is deposed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use regraft_control::{Board, ClusterEpoch, JobKey, NodeId, Planner, State, Version};
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::clock::Clock;
+use crate::leader::Waiting;
+use crate::link_tests::LinkTests;
+use crate::message::Activity;
+use crate::pace::Pace;
+use crate::promises::Promised;
+use crate::stalls::Stalls;
+
+/// What a node has said of its workers counts until it is so late.
+const ACTIVITY_GRACE: Duration = Duration::from_secs(2);
+
+/// One node's time as the leader.
+pub(crate) struct Term {
+    pub epoch: ClusterEpoch,
+    pub clock: Mutex<Clock>,
+    pub planner: Mutex<Planner>,
+    pub board: Mutex<Board>,
+    pub pace: Mutex<Pace>,
+    pub links: watch::Sender<LinkTests>,
+    pub stalls: Mutex<Stalls>,
+    pub promised: Promised,
+    pub queue: mpsc::Sender<Waiting>,
+    /// With the time from which each node is late.
+    activity: Mutex<BTreeMap<NodeId, (Instant, Activity)>>,
+    /// The heartbeats that wait for news. Dropping a sender wakes one.
+    held: Mutex<BTreeMap<NodeId, (Version, oneshot::Sender<()>)>>,
+}
+
+impl Term {
+    pub fn new(
+        epoch: ClusterEpoch,
+        clock: Clock,
+        pace: Pace,
+        queue: mpsc::Sender<Waiting>,
+    ) -> Self {
+        Self {
+            epoch,
+            clock: Mutex::new(clock),
+            planner: Mutex::new(Planner::new(clock.now_ms())),
+            board: Mutex::default(),
+            pace: Mutex::new(pace),
+            links: watch::Sender::default(),
+            stalls: Mutex::default(),
+            promised: Promised::default(),
+            queue,
+            activity: Mutex::default(),
+            held: Mutex::default(),
+        }
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.clock.lock().now_ms()
+    }
+
+    pub fn pace(&self) -> Pace {
+        *self.pace.lock()
+    }
+
+    pub fn note_activity(&self, node: NodeId, activity: Activity) {
+        self.activity
+            .lock()
+            .insert(node, (Instant::now() + self.pace().doubt_after(), activity));
+    }
+
+    /// Whether `node` is late with its heartbeat or has hung up. It takes far longer to count as down.
+    pub fn doubts(&self, node: NodeId) -> bool {
+        let activity = self.activity.lock();
+        activity
+            .get(&node)
+            .is_none_or(|(late_from, _)| *late_from < Instant::now())
+    }
+
+    /// Does `work` for `node`, which has hung up if that is dropped midway.
+    pub async fn attending<T>(&self, node: NodeId, work: impl Future<Output = T>) -> T {
+        struct Line<'a>(&'a Term, Option<NodeId>);
+
+        impl Drop for Line<'_> {
+            fn drop(&mut self) {
+                if let Some(node) = self.1 {
+                    self.0.activity.lock().remove(&node);
+                }
+            }
+        }
+
+        let mut line = Line(self, Some(node));
+        let outcome = work.await;
+        line.1.take();
+        outcome
+    }
+
+    /// How many search threads work for each job.
+    pub fn threads(&self) -> BTreeMap<JobKey, u64> {
+        let (mut activity, mut threads) = (self.activity.lock(), BTreeMap::new());
+        activity.retain(|_, (late_from, _)| Instant::now() < *late_from + ACTIVITY_GRACE);
+        for &(job, count) in activity.values().flat_map(|(_, it)| &it.threads) {
+            *threads.entry(job).or_default() += u64::from(count);
+        }
+        threads
+    }
+
+    /// Ends when `node` has been [woken](Term::wake) by something that it lacks `since`.
+    pub fn hold(&self, node: NodeId, since: Version) -> oneshot::Receiver<()> {
+        let (waker, woken) = oneshot::channel();
+        self.held.lock().insert(node, (since, waker));
+        woken
+    }
+
+    pub fn wake_all(&self) {
+        self.held.lock().clear();
+    }
+
+    /// Wakes the nodes for which `state` has news, and counts them.
+    pub fn wake(&self, state: &State) -> usize {
+        let mut held = self.held.lock();
+        let before = held.len();
+        held.retain(|&node, (since, waker)| {
+            !waker.is_closed() && !state.has_news_for(node, *since)
+        });
+        before - held.len()
+    }
+}

@@ -1,0 +1,157 @@
+//! The notes of a group of files, and what any set of them says.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use regraft_circuit::Cost;
+use regraft_control::{Ending, JobKey, Stored};
+use regraft_node::NodeName;
+use regraft_store::Wire;
+use serde::{Deserialize, Serialize};
+
+/// One note. All but the first are of the circuit at a place in the job's list. Notes are stored, so a
+/// new format gets a new variant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    /// What the group is for.
+    Serves(Serves),
+    /// Its input is saved.
+    Input(u32, Stored),
+    /// It has this owner, which may be [asked](super::ResultRequest) for its best so far.
+    Owner(u32, OwnerAddress),
+    /// An owner has saved a checked result.
+    Result(u32, SavedResult),
+    /// Control has accepted this ending.
+    Finish(u32, Ending),
+    /// An owner begins or ends a step in which it might run its node out of memory.
+    Working {
+        /// That of its circuit.
+        place: u32,
+        /// Its epoch.
+        epoch: u32,
+        /// Counts its notes from 1, so an odd one begins a step.
+        mark: u32,
+        /// In the cluster's time.
+        at_ms: u64,
+    },
+    /// By each of these milliseconds of its job, so many two-qubit gates had gone.
+    Gains(u32, Vec<(u64, i64)>),
+}
+
+impl Wire for Note {}
+
+/// The job and the circuits of a group of files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serves {
+    /// The job's ID.
+    pub job: String,
+    /// What control calls it.
+    pub key: JobKey,
+    /// How many circuits it has in all its groups.
+    pub circuits: u32,
+    /// The place and the name of each that is here.
+    pub names: Vec<(u32, String)>,
+}
+
+/// Where an owner runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerAddress {
+    /// Its epoch.
+    pub epoch: u32,
+    /// Its node.
+    pub node: NodeName,
+    /// `HOST:PORT`.
+    pub address: String,
+}
+
+/// A result that may or may not be final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedResult {
+    /// Its cost as written.
+    pub cost: Cost,
+    /// Whether its search has ended, so that it only waits for control to accept it.
+    pub is_last: bool,
+    /// Its manifest.
+    pub files: Stored,
+}
+
+/// What notes say of one circuit.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CircuitNotes {
+    /// The file name of its result.
+    pub name: Option<String>,
+    /// Its input's manifest.
+    pub input: Option<Stored>,
+    /// Its latest owner.
+    pub owner: Option<OwnerAddress>,
+    /// The cheapest result.
+    pub best: Option<SavedResult>,
+    /// How it has finished.
+    pub ending: Option<Ending>,
+}
+
+/// What the notes of any groups of one job say. It does not depend on their order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Notes {
+    /// What control calls the job, and how many circuits that has.
+    pub job: Option<(JobKey, u32)>,
+    /// By their places.
+    pub circuits: BTreeMap<u32, CircuitNotes>,
+}
+
+/// Keeps the one with the least `key`.
+fn keep_least<T, K: Ord>(slot: &mut Option<T>, new: T, key: impl Fn(&T) -> K) {
+    if slot.as_ref().is_none_or(|old| key(&new) < key(old)) {
+        *slot = Some(new);
+    }
+}
+
+impl Notes {
+    /// Takes one more note into account.
+    pub fn add(&mut self, note: Note) {
+        let order = |it: &Stored| (it.manifest, it.group);
+        match note {
+            Note::Serves(serves) => {
+                keep_least(&mut self.job, (serves.key, serves.circuits), |&it| it);
+                for (place, name) in serves.names {
+                    keep_least(&mut self.at(place).name, name, String::clone);
+                }
+            }
+            Note::Working { .. } | Note::Gains(..) => {}
+            Note::Input(place, files) => keep_least(&mut self.at(place).input, files, order),
+            Note::Owner(place, owner) => keep_least(&mut self.at(place).owner, owner, |it| {
+                (Reverse(it.epoch), it.node.to_string(), it.address.clone())
+            }),
+            Note::Result(place, result) => keep_least(&mut self.at(place).best, result, |it| {
+                (it.cost, !it.is_last, order(&it.files))
+            }),
+            // There are two only if control has been restored, and has decided again.
+            Note::Finish(place, ending) => keep_least(&mut self.at(place).ending, ending, |it| {
+                let rank = match it {
+                    Ending::Final(cost, _) => (0, *cost),
+                    Ending::Stale(cost, _) => (1, *cost),
+                    Ending::Failed(_) | Ending::Imported(_) => (2, Cost::ZERO),
+                };
+                (rank, Note::Finish(place, it.clone()).to_bytes())
+            }),
+        }
+    }
+
+    fn at(&mut self, place: u32) -> &mut CircuitNotes {
+        self.circuits.entry(place).or_default()
+    }
+}
+
+impl Extend<Note> for Notes {
+    fn extend<I: IntoIterator<Item = Note>>(&mut self, notes: I) {
+        notes.into_iter().for_each(|note| self.add(note));
+    }
+}
+
+impl FromIterator<Note> for Notes {
+    fn from_iter<I: IntoIterator<Item = Note>>(notes: I) -> Self {
+        let mut all = Self::default();
+        all.extend(notes);
+        all
+    }
+}

@@ -1,0 +1,155 @@
+//! A node's part in [deletions](regraft_control::Deletion).
+//!
+//! It keeps the replicas of a hidden job running, so that they are repaired, but shows them to no client. It asks
+//! for an early purge only if its disk is short of room.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use regraft_control::{Command, Deletion, Fate, JobFence, JobKey, JobRegister};
+use regraft_controller::Error as ControlError;
+use regraft_runtime::task::spawn_blocking;
+use regraft_store::GroupId;
+use tokio::time::sleep;
+
+use super::Host;
+use super::data::no_room;
+use super::plan::Goal;
+use super::slots::{Slot, Slots};
+use crate::Error;
+
+/// How often a node that has hidden jobs looks at the room on its disk.
+const LOOK_GAP: Duration = Duration::from_millis(250);
+
+/// The deleted jobs that can be had back.
+pub(super) type Hidden = BTreeMap<JobKey, Deletion>;
+
+impl Slots {
+    pub fn is_hidden(&self, slot: &Slot) -> bool {
+        self.hidden.contains_key(&slot.tenure.job)
+    }
+
+    /// The job that a full disk gives up first, with its ID.
+    fn next_to_purge(&self) -> Option<(JobFence, String)> {
+        let requested = self.groups.values().filter_map(|slot| {
+            let deletion = self.hidden.get(&slot.tenure.job)?;
+            deletion.is_requested.then_some((deletion, &slot.tenure))
+        });
+        let (deletion, tenure) = requested.min_by_key(|it| (it.0.purge_ms, it.1.job))?;
+        let fence = JobFence {
+            job: tenure.job,
+            undeletions: deletion.undeletions,
+        };
+        Some((fence, tenure.job_id.clone()))
+    }
+}
+
+impl Host {
+    /// Fails if the job of `group` is hidden. Only control can say that it still is, so callers must ask there.
+    pub(super) fn check_shown(&self, group: GroupId) -> Result<(), Error> {
+        let slots = self.0.slots.lock();
+        match slots.groups.get(&group).filter(|it| slots.is_hidden(it)) {
+            None => Ok(()),
+            Some(_) if self.network().is_none() => Err(Error::Deleted),
+            Some(_) => Err(Error::Hidden),
+        }
+    }
+
+    /// Whether it can free room on its disk by itself.
+    pub(super) fn can_purge(&self) -> bool {
+        self.0.slots.lock().next_to_purge().is_some()
+    }
+
+    /// Has control purge the oldest deleted job that this node holds, for as long as its disk is short of room.
+    pub(super) async fn purge_for_room(self) -> Option<()> {
+        let mut last = None;
+        loop {
+            sleep(LOOK_GAP).await;
+            let (next, lacks_room) = {
+                let slots = self.0.slots.lock();
+                let is_freeing = |it: &Slot| it.goal(self.name()) == Goal::Remove;
+                if slots.hidden.is_empty() || slots.groups.values().any(is_freeing) {
+                    continue;
+                }
+                // A quota does not show in the free room.
+                let (mut stoppages, cause) = (
+                    slots.groups.values().filter_map(Slot::stoppage),
+                    no_room().to_string(),
+                );
+                let is_since = |at| last.is_none_or(|last| at > last);
+                let lacks_room =
+                    stoppages.any(|it| it.cause.contains(&cause) && is_since(it.since));
+                (slots.next_to_purge(), lacks_room)
+            };
+            let Some(((job, id), reporter)) = next.zip(self.reporter()) else {
+                continue;
+            };
+            let host = self.clone();
+            let is_short = move || host.0.data.iter().any(|it| it.is_short_of_room());
+            if lacks_room || spawn_blocking(is_short).await.ok()? {
+                let purge = vec![Command::Purge(job, Some(reporter.node()))];
+                if (self.client().control().propose(purge).await).is_ok_and(|it| it[0].is_ok()) {
+                    tracing::warn!(job = %id, "its disk is short of room, so a deleted job is purged early");
+                }
+                last = Some(regraft_runtime::time::Instant::now());
+            }
+        }
+    }
+
+    /// Has control name, and keep for a week, the jobs of this folder that it calls deleted, and that the node has never
+    /// seen hidden. Tells whether there were any. It is for a folder that cannot tell the cluster from another history.
+    pub(super) async fn doubt_deletions(
+        &self,
+        jobs: &JobRegister,
+        earlier: Vec<String>,
+    ) -> Result<bool, ControlError> {
+        let commands = {
+            let slots = self.0.slots.lock();
+            let held = (slots.groups.values()).map(|it| (it.tenure.job, it.tenure.job_id.clone()));
+            let mut held = BTreeMap::from_iter(held);
+            // The import has judged the deletions of the others.
+            let earlier = earlier.into_iter().map(|id| (JobKey::imported(&id), id));
+            held.extend(earlier.filter(|it| jobs.is_purged(it.0)));
+            held.retain(|job, _| !slots.hidden.contains_key(job));
+            let command = |(job, id): (JobKey, String)| match jobs.hidden().get(&job) {
+                Some(&Deletion {
+                    undeletions,
+                    is_requested,
+                    ..
+                }) => is_requested.then_some(Command::Doubt(JobFence { job, undeletions })),
+                None => jobs
+                    .is_purged(job)
+                    .then(|| Command::SetAside(job.into(), id)),
+            };
+            Vec::from_iter(held.into_iter().filter_map(command))
+        };
+        for commands in commands.chunks(100) {
+            self.client().control().propose(commands.into()).await?;
+        }
+        Ok(!commands.is_empty())
+    }
+
+    /// Undeletes the jobs that an operator has listed in the data folder, and then removes the list.
+    pub(super) async fn undelete_listed(self) -> Option<()> {
+        let host = self.clone();
+        let read = move || Some(host.0.data.as_ref()?.jobs_to_undelete());
+        let ids = spawn_blocking(read).await.ok()??;
+        let warn = |cause: &_| tracing::warn!(%cause, "cannot use the file `undelete`");
+        let ids = ids.inspect_err(warn).ok()??;
+        let client = self.client();
+        for id in ids {
+            let control = client.control();
+            match control.fate(&id).await.ok()? {
+                Fate::Hidden(job) => {
+                    _ = control.propose(vec![Command::Undelete(job)]).await.ok()?
+                }
+                Fate::Listed(_) | Fate::Forgotten(_) => {}
+                Fate::Purged(_) | Fate::Unknown => {
+                    tracing::warn!(job = %id, "cannot undelete a job: it is purged, or never was")
+                }
+            }
+        }
+        let remove = move || self.0.data.iter().try_for_each(|it| it.end_undeleting());
+        spawn_blocking(remove).await.ok()?.inspect_err(warn).ok()
+    }
+}

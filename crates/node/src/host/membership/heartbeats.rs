@@ -1,0 +1,226 @@
+//! A node joins, and then asks control for orders until it stops.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use regraft_control::Refusal;
+use regraft_controller::{Error, Member, Orders, Position, Recency};
+use regraft_runtime::task::spawn_blocking;
+use regraft_runtime::time::Instant;
+use tokio::time::{sleep, timeout};
+
+use crate::Host;
+use crate::network::Network;
+
+pub(super) const NO_LEADER: &str = "it has not reached control's leader";
+pub(super) const FOREIGN: &str = "its data folder is from another history of the cluster: a restore or a \
+    recovery has left it behind, or it has run apart. Nothing in it was changed. It may be the only \
+    copy of some jobs, so do not delete it: move it away, and restore a copy that matches the other nodes, \
+    or start with an empty folder. To keep its replicas all the same, run \
+    `cluster recover --readmit`, and remove its folder `control`";
+
+/// How long a node waits for control to notice that the last holder of its name is gone.
+const NAME_PATIENCE: Duration = Duration::from_secs(12);
+const NAME_RETRY: Duration = Duration::from_millis(200);
+/// A node that is no member after so long a silence was forgotten, and not removed.
+const LONG_ABSENCE: Duration = Duration::from_secs(3_600);
+/// How often a node looks at its cluster file and at the room on its disk.
+pub(super) const UPKEEP_GAP: Duration = Duration::from_millis(500);
+
+impl Host {
+    pub(super) async fn follow_control(self) {
+        let Err(error) = self.be_member().await;
+        self.stop(match error {
+            Error::Foreign => FOREIGN.into(),
+            Error::Refused(Refusal::NoSuchNode) => Self::REMOVED.into(),
+            other => format!("it cannot join the cluster: {other}"),
+        });
+    }
+
+    async fn be_member(&self) -> Result<Infallible, Error> {
+        self.check_history().await?;
+        self.store_record().await;
+        self.open_stored();
+        self.spawn(self.clone().keep_up());
+        let mut profiles = self.0.membership.profile.subscribe();
+        loop {
+            profiles.mark_unchanged();
+            let mut member = self.join_control().await?;
+            *self.0.membership.reporter.lock() = Some(member.reporter());
+            tokio::select! {
+                biased;
+                _ = profiles.changed() => {}
+                ended = self.beat(&mut member) => ended?,
+            }
+        }
+    }
+
+    pub(in crate::host) fn position(&self) -> Option<Position> {
+        self.0.membership.keeper.as_ref()?.position()
+    }
+
+    async fn join_control(&self) -> Result<Member, Error> {
+        let mut first_refused = None;
+        loop {
+            let link = self.client().control().clone();
+            match Member::join(link, self.profile(), self.position()).await {
+                Err(Error::Refused(refusal @ Refusal::NameInUse(_)))
+                    if first_refused.get_or_insert_with(Instant::now).elapsed() < NAME_PATIENCE =>
+                {
+                    *self.0.membership.obstacle.lock() = Some(refusal.to_string());
+                    sleep(NAME_RETRY).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Returns when the node must join again.
+    async fn beat(&self, member: &mut Member) -> Result<(), Error> {
+        let membership = &self.0.membership;
+        loop {
+            let (began, is_full) = (Instant::now(), membership.is_full.load(Relaxed));
+            let activity = self.service().map(|it| it.activity()).unwrap_or_default();
+            let answer = tokio::select! {
+                biased;
+                () = membership.wants_whole_orders.notified() => None,
+                answer = member.next_orders(is_full, activity, Recency::Usual) => Some(answer),
+            };
+            match answer {
+                None => member.want_whole_orders(),
+                Some(Ok(orders)) if self.has_objected(&orders, member.joins().start).await? => {
+                    member.want_whole_orders()
+                }
+                Some(Ok(orders)) => self.take_orders(&orders, member.joins().end).await,
+                Some(Err(Error::Refused(Refusal::Superseded | Refusal::Restarted(_)))) => {
+                    return Ok(());
+                }
+                Some(Err(Error::Refused(Refusal::NoSuchNode)))
+                    if began.elapsed() > LONG_ABSENCE =>
+                {
+                    return Ok(());
+                }
+                Some(Err(error)) => return Err(error),
+            }
+        }
+    }
+
+    /// Whether `orders` would have it follow deletions that may be another history's. Control has then
+    /// been told of those.
+    async fn has_objected(&self, orders: &Orders, earlier_joins: u64) -> Result<bool, Error> {
+        let membership = &self.0.membership;
+        let doubts = membership
+            .keeper
+            .iter()
+            .any(|it| it.doubts(orders, earlier_joins));
+        let Some(jobs) = orders.assignment.jobs.as_ref().filter(|_| doubts) else {
+            return Ok(false);
+        };
+        let earlier = match membership.founding.import.clone() {
+            Some(import) => spawn_blocking(move || import.jobs())
+                .await
+                .unwrap_or_default(),
+            None => Vec::new(),
+        };
+        self.doubt_deletions(jobs, earlier).await
+    }
+
+    /// Returns only once no group that an earlier release has set aside can be taken for lost.
+    async fn bring_back(&self) {
+        let Some(import) = self.0.membership.founding.import.clone() else {
+            return;
+        };
+        let outcome = spawn_blocking(move || import.bring_back()).await;
+        if let Err(cause) = outcome.unwrap_or_else(|it| Err(it.into())) {
+            self.stop(format!(
+                "cannot move its deleted jobs back from `deleted` in its data folder: {cause}"
+            ));
+            std::future::pending().await
+        }
+    }
+
+    async fn take_orders(&self, orders: &Orders, joins: u64) {
+        if self.position().is_none() {
+            self.bring_back().await;
+        }
+        if let (Some(network), Some(keeper)) = (self.network(), &self.0.membership.keeper) {
+            network.learn_size(orders.members as usize);
+            for peer in orders.assignment.peers.values() {
+                network.learn_text(&peer.name, &peer.address);
+            }
+            // Two histories may give one generation to two nodes. A new group can wait for no sync, and
+            // need not, since no other history has its ID.
+            let mut seats = orders.assignment.groups.values().flat_map(|it| &it.seats);
+            let has_moved_seats = seats.any(|it| it.generation > 0);
+            drop(seats);
+            let (has_moved, is_first) = (keeper.note(orders), keeper.note_joins(joins));
+            if is_first || has_moved && has_moved_seats {
+                self.store_record().await;
+            }
+        }
+        self.follow_orders(orders);
+        if let Some((import, jobs)) =
+            (self.0.membership.founding.import.clone()).zip(orders.assignment.jobs.clone())
+        {
+            spawn_blocking(move || import.tidy(&jobs));
+        }
+        *self.0.membership.obstacle.lock() = None;
+        let service = {
+            let mut plug = self.0.plug.lock();
+            plug.has_orders |= orders.is_whole && plug.service.is_some();
+            plug.service.clone().filter(|_| plug.has_orders)
+        };
+        if let Some(service) = service {
+            service.orders(orders);
+        }
+    }
+
+    /// Does what may wait for the disk, and so must not hold up a heartbeat.
+    async fn keep_up(self) -> Option<()> {
+        let keeper = self.0.membership.keeper.as_ref()?;
+        loop {
+            let host = self.clone();
+            let is_full = spawn_blocking(move || host.disk_fault(false).is_some())
+                .await
+                .ok()?;
+            self.0.membership.is_full.store(is_full, Relaxed);
+            let _no_news = timeout(UPKEEP_GAP, keeper.has_news.notified()).await;
+            self.store_record().await;
+        }
+    }
+
+    /// Whether it takes seats.
+    pub(in crate::host) fn stores(&self) -> bool {
+        self.0.membership.profile.borrow().stores
+    }
+
+    /// Takes what is edited in its own entry of the cluster file. No edit carries it to another host.
+    pub(super) async fn follow_own_entry(self, network: Arc<Network>) {
+        let entry = || network.cluster().member(self.name()).cloned();
+        let Some(mut known) = entry() else {
+            return;
+        };
+        loop {
+            sleep(UPKEEP_GAP).await;
+            let Some(new) = entry().filter(|it| it.host == known.host && *it != known) else {
+                continue;
+            };
+            self.0.membership.profile.send_if_modified(|profile| {
+                let old = profile.clone();
+                if new.store != known.store {
+                    profile.stores = new.store;
+                }
+                if new.zone != known.zone {
+                    profile.zone.clone_from(&new.zone);
+                }
+                if new.machine != known.machine {
+                    profile.machine = new.machine();
+                }
+                *profile != old
+            });
+            known = new;
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! The owners on one node, which its orders start and stop.
+//!
+//! An owner keeps nothing that needs saving. Its successor, here or elsewhere, starts from control's rounds
+//! and from the store.
+
+mod crashes;
+mod intake;
+mod results;
+mod schedule;
+mod splitting;
+mod tenure;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use regraft_check::Spill;
+use regraft_control::{CircuitId, JobKey, Profile};
+use regraft_controller::Orders;
+use regraft_job::stored::{AcceptedRequest, ReportRequest, ResultRequest};
+use regraft_node::{Bytes, Client, Host};
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::{AbortHandle, Handle};
+use regraft_store::Libraries;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use self::intake::JobCache;
+pub use self::intake::stored_layout;
+use self::tenure::Tenure;
+use crate::capacity::Capacity;
+use crate::line::Buffers;
+
+/// Within the data folder. Nothing in it outlives the process.
+const FOLDER: &str = "staging";
+/// One part in so many of the node's memory holds ledgers' entries. The rest are on disk.
+const LEDGER_PART: u64 = 32;
+const MOST_LEDGER_BYTES: u64 = 256 << 20;
+/// How much of one circuit's rewrites may wait to be written. They are packed after the cutoff.
+const WAITING_BYTES: usize = 2 << 20;
+const PAGES_PER_CORE: usize = 6;
+/// How often the owners' moments are worked out anew.
+const RESCHEDULING: Duration = Duration::from_millis(250);
+
+/// What the owners of one node share.
+struct Node {
+    client: Client,
+    libraries: Arc<Libraries>,
+    ceiling_bytes: u64,
+    profile: Profile,
+    cores: usize,
+    folder: PathBuf,
+    capacity: Arc<Capacity>,
+    spill: Mutex<Weak<Spill>>,
+    /// Is held for an appraisal and the rest after it.
+    appraiser: tokio::sync::Mutex<()>,
+}
+
+impl Node {
+    /// Their file goes when no owner is left.
+    fn buffers(&self, keeps_steps: bool) -> std::io::Result<Buffers> {
+        let mut shared = self.spill.lock();
+        let open = || {
+            std::fs::create_dir_all(&self.folder)?;
+            let ledger_bytes = (self.profile.memory_bytes / LEDGER_PART).min(MOST_LEDGER_BYTES);
+            tempfile::tempfile_in(&self.folder)
+                .map(|it| Arc::new(Spill::new(ledger_bytes as usize, it)))
+        };
+        let spill = shared.upgrade().map_or_else(open, Ok)?;
+        *shared = Arc::downgrade(&spill);
+        Ok(Buffers {
+            spill,
+            waiting_bytes: WAITING_BYTES,
+            keeps_steps,
+        })
+    }
+}
+
+/// Ends its task when it is dropped.
+struct Running(Arc<Tenure>, AbortHandle);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.depose();
+        self.1.abort();
+    }
+}
+
+#[derive(Default)]
+struct Roll {
+    /// Known from the first orders on.
+    node: Option<Arc<Node>>,
+    owners: BTreeMap<CircuitId, Running>,
+    jobs: BTreeMap<JobKey, Arc<JobCache>>,
+}
+
+impl Roll {
+    fn reschedule(&self) {
+        let Some(node) = &self.node else { return };
+        let loads = self
+            .owners
+            .values()
+            .filter_map(|it| Some((&it.0, it.0.load()?)));
+        let (owners, loads): (Vec<_>, Vec<_>) = loads.unzip();
+        for (owner, times) in owners.iter().zip(schedule::times(&loads, node.cores)) {
+            owner.set_times(times);
+        }
+        node.capacity.set_running(owners.len());
+    }
+}
+
+/// See the module.
+pub struct Owners {
+    client: Client,
+    libraries: Arc<Libraries>,
+    ceiling_bytes: u64,
+    runtime: Handle,
+    folder: PathBuf,
+    roll: Arc<Mutex<Roll>>,
+    news: Arc<Notify>,
+}
+
+impl Owners {
+    /// Those of `host`, unless it has no disk: a local run owns its circuits itself. Must be called
+    /// within a runtime.
+    pub fn start(host: &Host) -> Option<Self> {
+        let owners = Self {
+            folder: host.data_path()?.join(FOLDER),
+            client: host.client(),
+            libraries: host.libraries().clone(),
+            ceiling_bytes: host.ceiling_bytes(),
+            runtime: Handle::current(),
+            roll: Arc::default(),
+            news: Arc::default(),
+        };
+        let (host, roll, news) = (host.clone(), owners.roll.clone(), owners.news.clone());
+        owners.runtime.spawn(async move {
+            let keep_time = async {
+                loop {
+                    let is_idle = roll.lock().owners.is_empty();
+                    match is_idle {
+                        true => news.notified().await,
+                        false => drop(timeout(RESCHEDULING, news.notified()).await),
+                    }
+                    roll.lock().reschedule();
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = host.stopped() => roll.lock().owners.clear(),
+                _ = keep_time => {}
+            }
+        });
+        Some(owners)
+    }
+
+    /// Starts and stops owners, and tells them their deadlines.
+    pub fn follow_orders(&self, orders: &Orders) {
+        let (assignment, roll) = (&orders.assignment, &mut *self.roll.lock());
+        let node = roll.node.get_or_insert_with(|| {
+            // No sooner, since a data folder that control refuses must stay as it is.
+            let _seldom_there = std::fs::remove_dir_all(&self.folder);
+            let profile = assignment.node.profile.clone();
+            let cores = profile.threads.max(1) as usize;
+            Arc::new(Node {
+                cores,
+                client: self.client.clone(),
+                libraries: self.libraries.clone(),
+                ceiling_bytes: self.ceiling_bytes,
+                profile,
+                folder: self.folder.clone(),
+                capacity: Capacity::new(cores, PAGES_PER_CORE * cores),
+                spill: Mutex::default(),
+                appraiser: Default::default(),
+            })
+        });
+        let mut has_news = roll.owners.is_empty() && !assignment.circuits.is_empty();
+        let fences = BTreeMap::from_iter(
+            assignment
+                .circuits
+                .iter()
+                .map(|it| (it.fence.circuit, it.fence)),
+        );
+        roll.owners
+            .retain(|id, it| fences.get(id) == Some(&it.0.fence));
+        roll.jobs
+            .retain(|job, _| fences.keys().any(|it| it.job == *job));
+        for ownership in &assignment.circuits {
+            let start = || {
+                let job = roll.jobs.entry(ownership.fence.circuit.job).or_default();
+                let tenure = Arc::new(Tenure::new(node.clone(), job.clone(), *ownership));
+                Running(
+                    tenure.clone(),
+                    self.runtime.spawn(tenure.serve()).abort_handle(),
+                )
+            };
+            let owner = roll
+                .owners
+                .entry(ownership.fence.circuit)
+                .or_insert_with(start);
+            has_news |= owner.0.set_deadline(*ownership);
+        }
+        if has_news {
+            self.news.notify_one();
+        }
+    }
+
+    /// Answers a call to the node's service, if it is for an owner.
+    pub async fn answer(&self, call: &[u8]) -> Option<Bytes> {
+        let owner = |circuit| self.roll.lock().owners.get(&circuit).map(|it| it.0.clone());
+        if let Some(ReportRequest(circuit, cost)) = ReportRequest::in_call(call) {
+            let work = owner(circuit).and_then(|it| it.work());
+            let is_reported = work.is_some_and(|it| it.hasten_report(cost));
+            return Some(ReportRequest::reply(is_reported));
+        }
+        if let Some(AcceptedRequest(circuit)) = AcceptedRequest::in_call(call) {
+            let work = owner(circuit).and_then(|it| it.work());
+            return Some(AcceptedRequest::reply(work.and_then(|it| it.accepted())));
+        }
+        let ResultRequest(circuit) = ResultRequest::in_call(call)?;
+        Some(ResultRequest::reply(match owner(circuit) {
+            Some(owner) => owner
+                .save_best_so_far()
+                .await
+                .map_err(|it| format!("{it:#}")),
+            None => Err("that node does not own the circuit".into()),
+        }))
+    }
+}

@@ -1,0 +1,259 @@
+//! A lowered circuit on a node: its search, its reports to control, and the saving of its results.
+
+mod reporting;
+mod saving;
+mod staging;
+mod starting;
+mod timeline;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use regraft_circuit::Cost;
+use regraft_control::{Best, Ending, Fence};
+use regraft_job::Demand;
+use regraft_job::stored::{SavedResult, attachment};
+use regraft_report::StopReason;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use self::staging::Staging;
+use super::intake::Dossier;
+use super::tenure::{NodeFault, Tenure};
+use crate::blocking::{in_background, work_on};
+use crate::following::COUNTS_PATIENCE;
+use crate::owner::RETRY;
+use crate::pace::writing_s;
+use crate::{CheckedCircuit, Following, Mandate, Owner, Recipe, Syndromes};
+
+/// What a node can send to five replicas while all the others do the same.
+const SAVED_BYTES_PER_MS: u64 = 20_000;
+/// What a packed result takes for each gate, and its proof for each step.
+const BYTES_PER_GATE: u64 = 6;
+const BYTES_PER_STEP: u64 = 1;
+/// What the end of any circuit takes of a core, on its own node and as a replica of others.
+const LEAST_WRITING_MS: u64 = 10;
+/// The most that a look after the cutoff may take while the result can be on time, and once it cannot.
+const LAST_LOOK: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(2));
+/// How often that is begun anew, because the owner was cut off or stood still meanwhile.
+const LAST_LOOKS: usize = 4;
+
+/// See the module.
+pub(super) struct Work {
+    dossier: Dossier,
+    recipe: Recipe,
+    staging: Arc<Staging>,
+    following: Following,
+    owner: Owner,
+    staging_ms: u64,
+    /// What it has taken to carry an earlier result over.
+    carrying: Mutex<Duration>,
+    /// Why the reported best is not checked, while it is not.
+    lack: Mutex<Option<String>>,
+    /// The searched cost of the last graph on which control has had its word.
+    reported_at: Mutex<Option<Cost>>,
+    /// The last best that control has accepted.
+    accepted: Mutex<Option<Best>>,
+    /// Is notified again and again while a reader waits for a report.
+    report_wanted: Notify,
+    /// Whether a group on the way to its best has no replica left, so that no successor could follow it.
+    is_sole_holder: AtomicBool,
+    /// The latest result, after the searched cost that it is of. It is held while one is saved.
+    saved: tokio::sync::Mutex<Option<(Cost, SavedResult)>>,
+}
+
+impl Work {
+    /// Places the `lowered` circuit.
+    pub async fn open(
+        tenure: &Tenure,
+        (dossier, recipe): (Dossier, Recipe),
+        lowered: crate::Lowered,
+    ) -> anyhow::Result<Self> {
+        let (node, Fence { circuit, epoch }) = (&tenure.node, tenure.fence);
+        let (took, brief) = (lowered.took, &dossier.brief);
+        let original = tenure.place(&dossier, &recipe, lowered).await?;
+        let (gates, staging_ms) = (original.size, (1e3 * writing_s(&original, took)) as u64);
+        let has_syndromes = || {
+            !(original.given())
+                .program()
+                .syndrome_extraction(original.checker.library().gate_set())
+                .is_empty()
+        };
+        if recipe.syndromes == Syndromes::Free
+            && brief.circuit.rounds.is_empty()
+            && work_on(gates, has_syndromes)
+        {
+            tenure.warn(Syndromes::warning(&dossier.manifest.name));
+        }
+        let stem = format!(
+            "{:x}-{}-{}-{epoch}",
+            circuit.job.epoch.0, circuit.job.number, circuit.place
+        );
+        let staging = Arc::new(Staging {
+            node: node.clone(),
+            original,
+            paths: ["qasm", "proof"].map(|it| node.folder.join(&stem).with_extension(it)),
+            spoilt: Notify::new(),
+            submitted_ms: brief.submitted_ms,
+            timeline: Mutex::default(),
+        });
+        let keeps_steps = dossier
+            .manifest
+            .attachments
+            .contains_key(attachment::REWRITES);
+        let buffers = node.buffers(keeps_steps).context(NodeFault::Disk)?;
+        let checked = work_on(gates, || {
+            CheckedCircuit::new(dossier.manifest.name.clone(), staging.clone(), &buffers)
+        });
+        let following = Following::new(node.client.clone(), node.capacity.clone(), checked.into())
+            .observed_by(staging.clone());
+        let others = brief
+            .submission
+            .gates
+            .saturating_sub(dossier.manifest.text.bytes / regraft_job::BYTES_PER_GATE);
+        let mandate = Mandate {
+            fence: tenure.fence,
+            seed: recipe.seed,
+            demand: Demand::new(
+                (gates, others),
+                brief.threads as usize,
+                Some(brief.nodes as usize),
+                recipe.regions,
+            ),
+            submitted_ms: brief.submitted_ms,
+            time: dossier.time(),
+            moments: tenure.moments.subscribe(),
+            local: None,
+        };
+        let owner = Owner::new(following.clone(), mandate);
+        Ok(Self {
+            accepted: Mutex::new(brief.circuit.best.clone()),
+            dossier,
+            recipe,
+            staging,
+            following,
+            owner,
+            staging_ms,
+            carrying: Mutex::default(),
+            lack: Mutex::default(),
+            reported_at: Mutex::default(),
+            report_wanted: Notify::new(),
+            is_sole_holder: AtomicBool::new(false),
+            saved: Default::default(),
+        })
+    }
+
+    /// What it would take to write and save its result now.
+    pub fn writing_ms(&self) -> u64 {
+        let checked = &self.following.checked;
+        let bytes =
+            BYTES_PER_GATE * checked.size() as u64 + BYTES_PER_STEP * checked.proof_writer.steps();
+        LEAST_WRITING_MS + self.staging_ms + bytes / SAVED_BYTES_PER_MS
+    }
+
+    pub fn region_gates(&self) -> usize {
+        self.following.checked.line().largest_root()
+    }
+
+    /// Frees it, which for a large circuit takes a while.
+    pub fn discard(self: Arc<Self>) {
+        in_background(self.following.checked.size(), move || drop(self));
+    }
+
+    /// Has the circuit searched, and saves its last result.
+    pub async fn see_through(self: &Arc<Self>, tenure: &Arc<Tenure>) -> anyhow::Result<Ending> {
+        tokio::select! {
+            biased;
+            () = self.staging.spoilt.notified() => return Err(anyhow!(NodeFault::Disk)),
+            searched = self.search(tenure) => searched?,
+        }
+        let (
+            Following {
+                checked, capacity, ..
+            },
+            began,
+        ) = (&self.following, Instant::now());
+        let stage = async {
+            self.take_last_look(tenure).await;
+            let (saved, _core) = (self.saved.lock().await, capacity.core().await);
+            let stage = || {
+                checked
+                    .turn_to_cheapest()
+                    .and_then(|()| checked.stage_last())
+            };
+            let marks = &self.dossier.marks;
+            (saved, marks.around(|| work_on(checked.size(), stage)).await)
+        };
+        let patience = (tenure.time_left() / 3).clamp(RETRY, COUNTS_PATIENCE);
+        let ((), (mut saved, pair)) = tokio::join!(biased; self.owner.count(patience), stage);
+        let pair = pair.map_err(blame_disk)?;
+        let stopped = match self.owner.searched().is_exhausted {
+            true => StopReason::Exhausted,
+            false if tenure.is_interrupted.load(Relaxed) => StopReason::Interrupted,
+            false => StopReason::Deadline,
+        };
+        let (staged, result) = (began.elapsed(), self.save(tenure, pair, stopped).await?);
+        let (name, expected_ms, left) = (&checked.name, self.writing_ms(), tenure.time_left());
+        tracing::debug!(name, ?staged, saved = ?began.elapsed(), expected_ms, ?left, "a result is saved");
+        *saved = Some((checked.cost(), result));
+        Ok(match result.is_last {
+            true => Ending::Final(result.cost, result.files),
+            false => {
+                let best = self.or_inherited(result);
+                Ending::Stale(best.cost, best.files)
+            }
+        })
+    }
+
+    /// Decides what the result is of. That is put off for as long as it could not be saved, since clients
+    /// go on taking the regions' bests meanwhile, and the result must be no worse.
+    async fn take_last_look(&self, tenure: &Tenure) {
+        for look in 0..LAST_LOOKS {
+            let (began, time) = match tenure.time_left() {
+                Duration::ZERO => (Instant::now(), LAST_LOOK.1),
+                left => (Instant::now(), LAST_LOOK.0.min(left / 3)),
+            };
+            let can_save = tenure.insist(|| self.save_timeline(tenure));
+            let (is_complete, can_save) = tokio::join!(self.owner.complete(time), can_save);
+            if !is_complete {
+                self.await_a_majority(tenure).await;
+            }
+            // A wait that outlasts a failed look shows that a fault has just ended.
+            let margin = LAST_LOOK.0 / if is_complete || look > 0 { 1 } else { 25 };
+            if can_save.is_err() || began.elapsed() < time + margin {
+                return;
+            }
+            self.owner.doubt();
+        }
+    }
+
+    /// Returns once control or every region answers. Until then, the search may be going on beyond a partition.
+    async fn await_a_majority(&self, tenure: &Tenure) {
+        let regions = async {
+            sleep(RETRY).await;
+            while !self.owner.complete(LAST_LOOK.1).await {
+                sleep(RETRY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = self.following.client.control().circuit(tenure.fence.circuit) => {}
+            () = regions => {}
+        }
+    }
+}
+
+/// Adds [`NodeFault::Disk`] to a `cause` that comes from the system.
+pub(super) fn blame_disk(cause: anyhow::Error) -> anyhow::Error {
+    let errors = cause
+        .chain()
+        .filter_map(|it| it.downcast_ref::<std::io::Error>());
+    match errors.filter_map(std::io::Error::raw_os_error).count() {
+        0 => cause,
+        _ => cause.context(NodeFault::Disk),
+    }
+}

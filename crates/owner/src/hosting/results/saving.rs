@@ -1,0 +1,222 @@
+//! Saves a result, with its part of the report.
+
+use std::fs::File;
+use std::time::Duration;
+
+use anyhow::Context;
+use regraft_circuit::Cost;
+use regraft_files::Staged;
+use regraft_job::patience::Patience;
+use regraft_job::stored::{Attachments, FileGroup, ResultManifest, SavedResult, attachment};
+use regraft_report::{Part, Sample, StopReason};
+use regraft_runtime::sync::Mutex;
+use regraft_store::Wire;
+use tokio::time::timeout;
+
+use super::Work;
+use crate::blocking::work_on;
+use crate::earlier::{Fingerprint, Gain};
+use crate::following::COUNTS_PATIENCE;
+use crate::hosting::intake::Dossier;
+use crate::hosting::tenure::{NodeFault, Tenure};
+use crate::owner::RETRY;
+use crate::pace::overhead;
+use crate::{Following, Pair, Picks, is_ample};
+
+impl Work {
+    /// Saves the checked best as a result that is not final, unless that is saved already.
+    pub async fn save_copy(&self, tenure: &Tenure) -> anyhow::Result<SavedResult> {
+        let (
+            Following {
+                checked, capacity, ..
+            },
+            mut saved,
+        ) = (&self.following, self.saved.lock().await);
+        let cost = checked.cost();
+        if let Some((_, result)) = saved.filter(|(of, result)| *of <= cost || result.is_last) {
+            return Ok(self.or_inherited(result));
+        }
+        let stage = capacity.compute(checked.size(), || {
+            checked.appraise().and_then(|_| checked.stage_copy())
+        });
+        let ((), pair) = tokio::join!(biased; self.owner.count(COUNTS_PATIENCE), stage);
+        let result = self.save(tenure, pair?, StopReason::Fetched).await?;
+        Ok(self.or_inherited(saved.insert((cost, result)).1))
+    }
+
+    /// An earlier owner's copy is the cheaper one if the way to it is lost.
+    pub(super) fn or_inherited(&self, own: SavedResult) -> SavedResult {
+        (self.dossier.inherited)
+            .filter(|it| it.cost < own.cost)
+            .unwrap_or(own)
+    }
+
+    /// The part of the report for `pair`.
+    fn part(&self, tenure: &Tenure, pair: &Pair, stopped: StopReason, is_stale: bool) -> Part {
+        let (checked, brief) = (&self.following.checked, &self.dossier.brief);
+        let mut circuit = checked.report(pair.figures.clone(), None, stopped, is_stale);
+        let workers = self.following.settle(&mut circuit);
+        let is_spelt = checked.original().checker.library().is_lowered_for_search();
+        let time = Duration::from_millis(tenure.due_ms().saturating_sub(brief.submitted_ms))
+            .saturating_sub(overhead(tenure.round_trip(), is_spelt) + *self.carrying.lock());
+        let had_time = is_ample(
+            time,
+            brief.job_circuits as usize,
+            brief.submission.gates.max(checked.size() as u64),
+        );
+        // A job whose time was gone before it began would have had no search anyway.
+        let lacks_workers = brief.threads == 0 && brief.submission.time_ms > 0;
+        self.owner
+            .searched()
+            .explain(&mut circuit, had_time || lacks_workers);
+        // A steward takes carried diffs for a sign of search.
+        let is_only_carried = circuit.carried > 0
+            && circuit.stopped == StopReason::Deadline
+            && workers.is_empty()
+            && !self.following.has_found_gain();
+        if circuit.fault.is_some() && brief.threads == 0 || is_only_carried && lacks_workers {
+            circuit.stopped = StopReason::Fault;
+            circuit.fault = Some("no node that answers has a search thread".into());
+        }
+        if let Some(lack) = self
+            .lack
+            .lock()
+            .clone()
+            .filter(|_| is_stale || circuit.fault.is_some())
+        {
+            (circuit.stopped, circuit.fault) = (StopReason::Fault, Some(lack));
+        }
+        if is_stale && stopped != StopReason::Fetched {
+            circuit.stopped = StopReason::Fault;
+            circuit.fault.get_or_insert_with(|| {
+                "every copy of a better result that was reported is lost".into()
+            });
+        }
+        let (before, after) = (circuit.before.two_qubit, circuit.after.two_qubit);
+        let searched = self.staging.timeline.lock().samples().into_iter();
+        let searched = searched.map(|(ms, removed)| {
+            (
+                ms,
+                (checked.input_cost.two_qubit - removed)
+                    .min(before)
+                    .max(after),
+            )
+        });
+        let timeline = searched.chain([(self.staging.job_ms(), after)]);
+        let timeline = timeline
+            .map(|(ms, two_qubit)| Sample {
+                seconds: ms as f64 / 1e3,
+                two_qubit,
+            })
+            .collect();
+        let warnings = tenure
+            .warnings()
+            .into_iter()
+            .chain(self.following.account.lock().cold_start.clone())
+            .chain(checked.warning())
+            .collect();
+        Part {
+            circuit,
+            workers,
+            timeline,
+            warnings,
+        }
+    }
+
+    /// Some of the nodes that are down, if control soon tells of any.
+    async fn unheard_nodes(&self) -> Option<String> {
+        const MOST: usize = 8;
+
+        let overview = timeout(RETRY, self.following.client.control().overview())
+            .await
+            .ok()?
+            .ok()?;
+        let down = overview
+            .nodes
+            .iter()
+            .filter(|(_, it)| !it.is_up())
+            .take(MOST);
+        let names = Vec::from_iter(down.map(|(_, it)| it.profile.name.as_str()));
+        (!names.is_empty()).then(|| names.join(", "))
+    }
+
+    /// Saves `pair` with all that lets it stand alone.
+    pub(super) async fn save(
+        &self,
+        tenure: &Tenure,
+        pair: Pair,
+        stopped: StopReason,
+    ) -> anyhow::Result<SavedResult> {
+        let (checked, cost) = (&self.following.checked, pair.figures.after.cost());
+        let Dossier {
+            brief,
+            files,
+            manifest_id,
+            ..
+        } = &self.dossier;
+        let is_last = stopped != StopReason::Fetched
+            && brief.circuit.best.as_ref().is_none_or(|it| cost <= it.cost);
+        let (mut part, mut more) = work_on(checked.size(), || {
+            let mut more = vec![(
+                attachment::FINGERPRINT,
+                Fingerprint::of(checked.original()).encode(),
+            )];
+            if pair.figures.gain > Cost::ZERO {
+                more.push((attachment::GAIN, Gain(pair.figures.gain).to_bytes()));
+            }
+            if is_last && pair.figures.unchanged.is_none() {
+                let picks = Picks::of(&checked.best_line());
+                more.push((Picks::ATTACHMENT, picks.to_bytes()));
+            }
+            if is_last && checked.buffers.keeps_steps {
+                more.push((attachment::EARNINGS, self.following.earnings().encode()));
+            }
+            (self.part(tenure, &pair, stopped, !is_last), more)
+        });
+        if checked.original().baseline.is_routed() {
+            let chosen = work_on(checked.size(), || checked.original().chosen_layout())?;
+            more.extend(chosen.map(|it| (attachment::LAYOUT, it.to_bytes())));
+        }
+        if let Some(fault) = &mut part.circuit.fault
+            && let Some(nodes) = self.unheard_nodes().await
+        {
+            *fault += &format!("; control does not hear {nodes}");
+        }
+        let report = part.to_json();
+        let open = |file: &Staged| {
+            File::open(file.part().expect("it is written")).context(NodeFault::Disk)
+        };
+        let save = async |files: FileGroup| {
+            let (mut writer, mut attachments) = (files.writer(), Attachments::new());
+            for (name, bytes) in &more {
+                attachments.insert((*name).into(), writer.add(bytes).await?.into());
+            }
+            let manifest = ResultManifest {
+                input: *manifest_id,
+                circuit: writer.add_from(open(&pair.circuit)?).await?,
+                proof: writer.add_from(open(&pair.proof)?).await?,
+                report: writer.add(&report).await?,
+                attachments,
+            };
+            let files = writer.result(tenure.fence.circuit.place, &manifest, cost, is_last);
+            writer.save().await.map(|()| SavedResult {
+                cost,
+                is_last,
+                files,
+            })
+        };
+        let patience = Mutex::new(Patience::new(self.following.client.patience()));
+        let attempt = || async {
+            let mut own = *patience.lock();
+            own.begin();
+            let saved = save(files.with_patience(own.time())).await;
+            own.fail();
+            *patience.lock() = own;
+            saved
+        };
+        tenure
+            .insist(attempt)
+            .await
+            .context("its result could not be saved")
+    }
+}

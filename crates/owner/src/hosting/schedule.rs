@@ -1,0 +1,172 @@
+//! When each of a node's owners must stop, so that all results are saved in time. It has no clock.
+//!
+//! Results are written one after another on each core, so they are lined up backwards from their deadlines.
+//! Each circuit is searched until just before its own turn:
+//!
+//! ```text
+//! large   search ─────────────┤ settle ├─ write ─┤
+//! medium  search ──────────────────────┤ settle ├ write ┤
+//! small   search ──────────────────────────────┤ settle ├w┤ slack │ deadline
+//! ```
+
+use std::cmp::Reverse;
+
+use regraft_job::pace::review_lap;
+
+use super::tenure::GRACE_MS;
+use crate::pace::slack_ms;
+
+/// For the last diffs to be saved, chosen and checked: this, and one part in so many of the job's time up to a bound.
+const SETTLING_MS: (u64, u64, u64) = (300, 70, 4_000);
+/// So many saves follow each other after the cutoff, and again before it.
+const SAVES: u64 = 5;
+/// However far the nodes are apart, one save counts for only one part in so many of the job's time.
+const SAVE_PART: u64 = 30;
+/// Likewise for a last review. One that takes longer costs only what it would have gained.
+const REVIEW_PART: u64 = 50;
+/// Likewise for finding the way to peers again.
+const RECONNECTING_PART: u64 = 100;
+
+/// What one owner needs. All times are the cluster's.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Load {
+    /// When its result is due.
+    pub due_ms: u64,
+    /// When it began, or last heard of a new deadline.
+    pub since_ms: u64,
+    /// Its cutoff is no earlier, even if the result is then late.
+    pub least_cutoff_ms: u64,
+    /// The whole time of its job.
+    pub job_ms: u64,
+    /// What it takes of a core and of the network to write and save the result.
+    pub writing_ms: u64,
+    /// What a small save has taken.
+    pub save_ms: u64,
+    /// What a first packet may take after a long silence, in a cluster of this size. A result needs two
+    /// in a row: to the group of files, and within that.
+    pub cold_ms: u64,
+    /// The gates of its largest region.
+    pub region_gates: usize,
+}
+
+/// The [`Moments`](crate::Moments) of each of `loads`, on a node with so many `cores`.
+pub(super) fn times(loads: &[Load], cores: usize) -> Vec<[u64; 3]> {
+    // The large ones go first, so that there is time left if one takes longer than was thought.
+    let mut order = Vec::from_iter(0..loads.len());
+    order.sort_by_key(|&it| (Reverse(loads[it].due_ms), loads[it].writing_ms));
+    let (mut taken_from, mut times) = (vec![u64::MAX; cores], vec![[0; 3]; loads.len()]);
+    for place in order {
+        let load = loads[place];
+        let saves_ms = SAVES * load.save_ms.min(load.job_ms / SAVE_PART);
+        let reconnecting_ms = (2 * load.cold_ms).min(load.job_ms / RECONNECTING_PART);
+        let settling_ms = reconnecting_ms / 2
+            + SETTLING_MS.0
+            + SETTLING_MS.2.min(load.job_ms / SETTLING_MS.1)
+            + saves_ms;
+        let core = taken_from.iter_mut().max().expect("a node has a core");
+        *core = (load
+            .due_ms
+            .saturating_sub(slack_ms(load.job_ms) + reconnecting_ms + saves_ms)
+            .min(*core))
+        .saturating_sub(load.writing_ms);
+        let cutoff_ms = load.least_cutoff_ms.max(*core);
+        let review_ms =
+            (review_lap(load.region_gates).as_millis() as u64).min(load.job_ms / REVIEW_PART);
+        let ending_ms = (settling_ms + review_ms).min(cutoff_ms.saturating_sub(load.since_ms) / 2);
+        let search_end_ms = (cutoff_ms - ending_ms).min(load.due_ms);
+        // The further time of a stopped circuit is for its steward, and not for its workers.
+        let closing_ms = match search_end_ms <= load.since_ms {
+            true => GRACE_MS.min(cutoff_ms - search_end_ms),
+            false => cutoff_ms - search_end_ms,
+        };
+        times[place] = [search_end_ms, search_end_ms + closing_ms * 3 / 5, cutoff_ms];
+    }
+    times
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load(writing_ms: u64, due_ms: u64) -> Load {
+        Load {
+            due_ms,
+            job_ms: due_ms,
+            writing_ms,
+            save_ms: 10,
+            region_gates: 100_000,
+            ..Load::default()
+        }
+    }
+
+    #[test]
+    fn a_usual_circuit_of_a_two_minute_night_is_searched_until_115_s() {
+        let [search_end_ms, _, cutoff_ms] = times(&[load(400, 120_000)], 1)[0];
+        assert!(search_end_ms >= 115_000 && cutoff_ms + 400 < 119_000);
+    }
+
+    #[test]
+    fn a_stopped_circuit_has_time_for_the_review_of_a_large_group() {
+        let stopped = Load {
+            due_ms: 60_000,
+            since_ms: 60_000,
+            least_cutoff_ms: 60_000 + super::super::tenure::STOPPING_MS,
+            region_gates: 2_000_000,
+            ..load(400, 1_200_000)
+        };
+        let [search_end_ms, settled_ms, cutoff_ms] = times(&[stopped], 1)[0];
+        assert_eq!(search_end_ms, 60_000);
+        assert!(cutoff_ms - settled_ms >= 5_000 && cutoff_ms <= 69_500);
+    }
+
+    #[test]
+    fn results_take_turns_on_each_core_and_only_if_they_are_due_together() {
+        let cutoffs =
+            |loads: &[Load], cores| Vec::from_iter(times(loads, cores).iter().map(|it| it[2]));
+        let last_ms = cutoffs(&[load(0, 120_000)], 1)[0];
+        let loads = [
+            load(5_000, 120_000),
+            load(1_000, 120_000),
+            load(9_000, 600_000),
+        ];
+        assert_eq!(cutoffs(&loads, 1)[..2], [last_ms - 6_000, last_ms - 1_000]);
+        assert_eq!(cutoffs(&loads, 2)[..2], [last_ms - 5_000, last_ms - 1_000]);
+    }
+
+    #[test]
+    fn far_nodes_and_a_large_review_bring_the_end_forward() {
+        let (near, gap) = (load(0, 600_000), |it: Load| {
+            times(&[it], 1)[0].map(|at| it.due_ms - at)
+        });
+        assert!(
+            gap(Load {
+                save_ms: 400,
+                ..near
+            })[2]
+                >= gap(near)[2] + 1_500
+        );
+        assert!(
+            gap(Load {
+                region_gates: 2_000_000,
+                ..near
+            })[0]
+                >= gap(near)[0] + 4_000
+        );
+    }
+
+    #[test]
+    fn the_moments_stay_in_order_however_short_the_time() {
+        for due_ms in [0, 100, 5_000] {
+            for least_cutoff_ms in [0, due_ms / 2, due_ms + 1_500] {
+                let times = times(
+                    &[Load {
+                        least_cutoff_ms,
+                        ..load(8_000, due_ms)
+                    }],
+                    1,
+                )[0];
+                assert!(times.is_sorted() && times[0] <= due_ms && times[2] == least_cutoff_ms);
+            }
+        }
+    }
+}

@@ -1,0 +1,406 @@
+//! One circuit on one node, for one epoch: it is read, searched and saved, and then finished.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use regraft_control::{Brief, Command, Ending, Fence, Ownership, Refusal};
+use regraft_job::stored::{FileGroup, Note, Notes, OwnerAddress, SavedResult};
+use regraft_node::Error;
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::task::{JoinSet, spawn};
+use regraft_runtime::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use super::crashes::{Deaths, Marks};
+use super::intake::{Dossier, JobCache};
+use super::results::Work;
+use super::schedule::{self, Load};
+use super::splitting::Splitting;
+use crate::owner::{Moments, RETRY, commit};
+
+/// A circuit's epoch rises with its upload, and with its first owner.
+pub(super) const FIRST_EPOCH: u32 = 2;
+/// What a circuit whose deadline has passed still gets for its last diffs.
+pub(super) const GRACE_MS: u64 = 1_500;
+/// What one that is stopped gets at most, since its steward may have to be replaced. Without a fault it ends at once.
+pub(super) const STOPPING_MS: u64 = 7_000;
+/// What is out of reach for this long, and past the deadline, counts as lost. An ending is for good, so
+/// machines have time to start again.
+const LOST_AFTER: Duration = Duration::from_secs(600);
+/// The pause before an owner whose node fails it gives its circuit up. It may get it again.
+const RESIGNING: Duration = Duration::from_secs(1);
+/// Control takes no longer reason for a failure.
+const MAX_REASON_BYTES: usize = 1_000;
+/// Moments that have moved by less are left as they are.
+const LEAST_CHANGE: Duration = Duration::from_millis(50);
+
+/// Says of an error that this node is the cause, so that another may do better.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(super) enum NodeFault {
+    #[error("its owner's disk has failed")]
+    Disk,
+    #[error("its owner's node is short of memory")]
+    Memory,
+    #[error("its owner cannot check what earlier ones have")]
+    Check,
+}
+
+/// See the module.
+pub(super) struct Tenure {
+    pub node: Arc<Node>,
+    pub job: Arc<JobCache>,
+    pub fence: Fence,
+    /// Set once it is told to end at once, or is deposed.
+    pub is_stopped: AtomicBool,
+    /// Whether its deadline is that of a stopped job.
+    pub is_interrupted: AtomicBool,
+    pub moments: watch::Sender<Moments>,
+    load: Mutex<Load>,
+    files: OnceLock<FileGroup>,
+    /// From the lowering until the result is saved.
+    work: Mutex<Option<Arc<Work>>>,
+    warnings: Mutex<Vec<String>>,
+}
+
+impl Tenure {
+    pub fn new(
+        node: Arc<Node>,
+        job: Arc<JobCache>,
+        Ownership {
+            fence, deadline_ms, ..
+        }: Ownership,
+    ) -> Self {
+        let due = node.client.control().instant_of(deadline_ms);
+        Self {
+            node,
+            job,
+            fence,
+            is_stopped: AtomicBool::new(false),
+            is_interrupted: AtomicBool::new(false),
+            moments: watch::Sender::new(Moments {
+                search_end: due,
+                settled_by: due,
+                cutoff: due,
+            }),
+            load: Mutex::new(Load {
+                due_ms: deadline_ms,
+                ..Load::default()
+            }),
+            files: OnceLock::new(),
+            work: Mutex::default(),
+            warnings: Mutex::default(),
+        }
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.node.client.control().now_ms()
+    }
+
+    pub fn due_ms(&self) -> u64 {
+        self.load.lock().due_ms
+    }
+
+    pub fn time_left(&self) -> Duration {
+        Duration::from_millis(self.due_ms().saturating_sub(self.now_ms()))
+    }
+
+    /// A small save takes two.
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_millis(self.load.lock().save_ms) / 2
+    }
+
+    pub fn warn(&self, warning: String) {
+        self.warnings.lock().push(warning);
+    }
+
+    pub fn warnings(&self) -> Vec<String> {
+        self.warnings.lock().clone()
+    }
+
+    pub fn depose(&self) {
+        self.is_stopped.store(true, Relaxed);
+    }
+
+    /// What it gets for its last diffs once its deadline has come.
+    fn grace_ms(&self) -> u64 {
+        match self.is_interrupted.load(Relaxed) {
+            true => STOPPING_MS,
+            false => GRACE_MS,
+        }
+    }
+
+    /// Tells whether the deadline has moved.
+    pub fn set_deadline(&self, ownership: Ownership) -> bool {
+        self.is_interrupted.store(ownership.is_interrupted, Relaxed);
+        let (due_ms, load) = (ownership.deadline_ms, &mut *self.load.lock());
+        if due_ms >= load.due_ms {
+            return false;
+        }
+        let (now_ms, planned) = (self.now_ms(), self.moments.borrow().cutoff - Instant::now());
+        let is_stop = due_ms <= now_ms + RETRY.as_millis() as u64;
+        self.is_stopped.fetch_or(is_stop, Relaxed);
+        let least_ms = if is_stop {
+            self.grace_ms()
+        } else {
+            (due_ms - now_ms) / 3
+        };
+        (load.due_ms, load.since_ms) = (due_ms, now_ms);
+        load.least_cutoff_ms = now_ms + least_ms.min(planned.as_millis() as u64);
+        true
+    }
+
+    /// Notes that the search begins or goes on now. However short the time, half of it goes to that, and
+    /// one that `is_resumed` gets a look at its regions.
+    pub fn begin_search(&self, is_resumed: bool) {
+        let (now_ms, half_ms) = (self.now_ms(), self.time_left().as_millis() as u64 / 2);
+        let mut load = self.load.lock();
+        load.since_ms = now_ms;
+        load.least_cutoff_ms = now_ms
+            + if is_resumed && half_ms == 0 {
+                self.grace_ms()
+            } else {
+                half_ms
+            };
+        drop(load);
+        self.load()
+            .inspect(|&it| self.set_times(schedule::times(&[it], 1)[0]));
+    }
+
+    pub fn work(&self) -> Option<Arc<Work>> {
+        self.work.lock().clone()
+    }
+
+    /// What it needs, once its circuit is lowered.
+    pub fn load(&self) -> Option<Load> {
+        let work = self.work()?;
+        Some(Load {
+            writing_ms: work.writing_ms(),
+            cold_ms: regraft_job::link::cluster_grace_ms(&self.node.client),
+            region_gates: work.region_gates(),
+            ..*self.load.lock()
+        })
+    }
+
+    pub fn set_times(&self, times: [u64; 3]) {
+        let (new, now) = (
+            times.map(|it| self.node.client.control().instant_of(it)),
+            Instant::now(),
+        );
+        self.moments.send_if_modified(|moments| {
+            let old = [moments.search_end, moments.settled_by, moments.cutoff];
+            let has_moved = |(old, new): (&Instant, &Instant)| {
+                let (old, new) = (now.max(*old), now.max(*new));
+                old.max(new) - old.min(new) > LEAST_CHANGE
+            };
+            let is_news = old.iter().zip(&new).any(has_moved);
+            if is_news {
+                [moments.search_end, moments.settled_by, moments.cutoff] = new;
+            }
+            is_news
+        });
+    }
+
+    /// Repeats `attempt` for as long as the store may yet answer it.
+    pub async fn insist<T, E: Into<anyhow::Error>, F: Future<Output = Result<T, E>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> anyhow::Result<T> {
+        let mut first_failure = None;
+        loop {
+            let cause = match attempt().await {
+                Ok(value) => return Ok(value),
+                Err(cause) => cause.into(),
+            };
+            if cause.downcast_ref().is_none_or(Error::is_permanent) {
+                return Err(cause);
+            }
+            let since = first_failure.get_or_insert_with(|| {
+                tracing::warn!(circuit = ?self.fence.circuit, "an owner waits for the store: {cause:#}");
+                Instant::now()
+            });
+            if since.elapsed() >= LOST_AFTER && self.time_left().is_zero() {
+                return Err(cause);
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Sees the circuit through. A panic fails the circuit, and nothing else.
+    pub async fn serve(self: Arc<Self>) {
+        let mut task = JoinSet::from_iter([self.clone().see_through()]);
+        let outcome = task.join_next().await.expect("there is one");
+        if let Some(work) = self.work.lock().take() {
+            work.discard();
+        }
+        let ending =
+            match outcome.unwrap_or_else(|panic| Err(anyhow!("a bug in its owner: {panic}"))) {
+                Ok(ending) => ending,
+                // The next orders say the same.
+                Err(cause)
+                    if matches!(
+                        cause.downcast_ref(),
+                        Some(Refusal::Finished | Refusal::NoSuchJob)
+                    ) =>
+                {
+                    return;
+                }
+                Err(cause) if self.may_another_succeed(&cause) => {
+                    tracing::warn!(circuit = ?self.fence.circuit, "an owner gives up: {cause:#}");
+                    sleep(RESIGNING).await;
+                    return drop(commit(&self.node.client, Command::Resign(self.fence)).await);
+                }
+                Err(cause) => {
+                    let reason = format!("{cause:#}");
+                    Ending::Failed(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into())
+                }
+            };
+        // The orders that follow `Finish` end this task, and the copy must be saved all the same.
+        spawn(self.finish(ending));
+    }
+
+    pub fn may_another_succeed(&self, cause: &anyhow::Error) -> bool {
+        let is_in_time =
+            self.now_ms() < self.due_ms().saturating_add(LOST_AFTER.as_millis() as u64);
+        is_in_time
+            && (cause.is::<NodeFault>() || cause.downcast_ref() == Some(&Refusal::Superseded))
+    }
+
+    async fn see_through(self: Arc<Self>) -> anyhow::Result<Ending> {
+        let (client, Fence { circuit, epoch }) = (&self.node.client, self.fence);
+        let brief = self.brief().await?;
+        self.load.lock().job_ms = brief.submission.time_ms;
+        let stored = brief.circuit.input.context("it has no input")?.files;
+        let files = FileGroup::new(client, self.insist(|| client.locate(stored.group)).await?);
+        self.files.get_or_init(|| files.clone());
+        let _greeting = JoinSet::from_iter([self.clone().save_address(files.clone())]);
+        let is_successor = epoch > FIRST_EPOCH;
+        let mut inherited = None;
+        if is_successor {
+            let notes = self.insist(|| files.notes()).await?;
+            inherited = Notes::from_iter(notes.clone())
+                .circuits
+                .remove(&circuit.place)
+                .and_then(|it| it.best);
+            let will_do = |it: &SavedResult| {
+                it.is_last
+                    && brief
+                        .circuit
+                        .best
+                        .as_ref()
+                        .is_none_or(|best| it.cost <= best.cost)
+            };
+            if let Some(saved) = inherited.filter(will_do) {
+                return Ok(Ending::Final(saved.cost, saved.files));
+            }
+            Deaths::of(&notes, circuit.place).wait_out(&self).await?;
+        }
+        let manifest = self.insist(|| files.input(stored.manifest)).await?;
+        let (path, marks) = (
+            manifest.path.clone(),
+            Marks::new(is_successor.then(|| files.clone()), &self),
+        );
+        let dossier = Dossier {
+            brief,
+            files,
+            manifest,
+            manifest_id: stored.manifest,
+            marks,
+            inherited,
+        };
+        let (recipe, began) = (
+            self.recipe(&dossier).await.context(path.clone())?,
+            Instant::now(),
+        );
+        let lowered = Box::pin(self.lower(&dossier, &recipe))
+            .await
+            .context(path.clone())?;
+        if lowered.input.is_huge() {
+            return Box::pin(Splitting::see_through(
+                self,
+                (dossier, recipe),
+                (lowered, began),
+            ))
+            .await
+            .context(path);
+        }
+        let work = Arc::new(
+            Box::pin(Work::open(&self, (dossier, recipe), lowered))
+                .await
+                .context(path)?,
+        );
+        *self.work.lock() = Some(work.clone());
+        Box::pin(work.see_through(&self)).await
+    }
+
+    async fn brief(&self) -> anyhow::Result<Brief> {
+        loop {
+            match self.node.client.control().circuit(self.fence.circuit).await {
+                // An earlier one may lack what the last owner has committed.
+                Ok(brief) if brief.circuit.epoch >= self.fence.epoch => {
+                    ensure!(brief.circuit.epoch == self.fence.epoch, Refusal::Finished);
+                    return Ok(brief);
+                }
+                _ => sleep(RETRY).await,
+            }
+        }
+    }
+
+    /// Says whom to ask for the best so far, and learns how long a save takes.
+    async fn save_address(self: Arc<Self>, files: FileGroup) -> anyhow::Result<()> {
+        let (profile, Fence { circuit, epoch }) = (&self.node.profile, self.fence);
+        let address = OwnerAddress {
+            epoch,
+            node: profile.name.parse().map_err(anyhow::Error::msg)?,
+            address: profile.address.clone(),
+        };
+        let (note, mut least) = (Note::Owner(circuit.place, address), Duration::MAX);
+        // The first may have to connect, or meet the rush of a job's start.
+        for _ in 0..4 {
+            let began = Instant::now();
+            self.insist(|| files.save_note(&note)).await?;
+            least = least.min(began.elapsed());
+            self.load.lock().save_ms = least.as_millis() as u64;
+            if least < LEAST_CHANGE {
+                break;
+            }
+            sleep(self.time_left() / 4).await;
+        }
+        Ok(())
+    }
+
+    /// Commits `ending` once control is there, and copies it beside the result.
+    async fn finish(self: Arc<Self>, ending: Ending) {
+        match commit(
+            &self.node.client,
+            Command::Finish(self.fence, ending.clone()),
+        )
+        .await
+        {
+            Ok(()) => {
+                let Some(files) = self.files.get() else {
+                    return;
+                };
+                let note = Note::Finish(self.fence.circuit.place, ending);
+                let _a_client_copies_it_too =
+                    timeout(LOST_AFTER, self.insist(|| files.save_note(&note))).await;
+            }
+            Err(Refusal::Superseded | Refusal::Finished | Refusal::NoSuchJob) => {}
+            Err(refusal) => {
+                let failure = Ending::Failed(format!("control refused its result: {refusal}"));
+                drop(commit(&self.node.client, Command::Finish(self.fence, failure)).await);
+            }
+        }
+    }
+
+    /// Saves the checked best as a result that is not final.
+    pub async fn save_best_so_far(self: Arc<Self>) -> anyhow::Result<SavedResult> {
+        let work = self
+            .work()
+            .context("its owner has nothing to save at present")?;
+        spawn(async move { work.save_copy(&self).await }).await?
+    }
+}

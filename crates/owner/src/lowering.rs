@@ -1,0 +1,237 @@
+//! From a circuit's text to the gates that are searched.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use regraft_circuit::limits::{MAX_GATES, MAX_SLICED_GATES};
+use regraft_circuit::{
+    Angle, Circuit, Coupling, Directions, Gate, Gates, Held, NO_WIRE, Op, SlicedCircuit,
+};
+use regraft_qasm::{Basis, Era, Program, Vocabulary, read_input_within, read_qasm_as_in};
+use regraft_rules::{Library, RulesChoice};
+use regraft_runtime::time::Instant;
+
+use crate::baseline::Baseline;
+use crate::depth::MaxDepth;
+use crate::libraries::{JobLibraries, JobLibrary};
+use crate::original::Original;
+use crate::recipe::{CouplingChoice, LayoutChoice, Recipe, Syndromes};
+
+/// So much of a long file is read to guess its library, with room for so many gates.
+const HEAD_BYTES: usize = 32 << 10;
+const HEAD_GATES: usize = 32 << 10;
+
+/// The gates that a long `text` begins with. If the rest has no others, it need be lowered only once.
+fn first_gates(text: &[u8]) -> Option<Vocabulary> {
+    (text.len() > 2 * HEAD_BYTES).then_some(())?;
+    let last = text[..HEAD_BYTES].iter().rposition(|&byte| byte == b';')?;
+    let head = read_input_within(&text[..=last], &Basis::nam(), HEAD_GATES);
+    Some(head.ok()??.1)
+}
+
+/// An input in its library's gates, which has yet to be [placed](Lowered::place).
+pub struct Lowered {
+    /// In the layout that it came in.
+    pub input: Original,
+    /// What it shares with the others of its library.
+    pub library: Arc<JobLibrary>,
+    /// How long the lowering would have taken, had the library been known and loaded.
+    pub took: Duration,
+    /// A proof whose layout it may take, if that is free.
+    pub earlier: Option<Vec<u8>>,
+    /// Its file, if that has calls which are kept for a reader's sake, and which may keep it from being placed.
+    pub(crate) text_with_kept_calls: Option<Vec<u8>>,
+    pub(crate) is_routed: bool,
+    pub(crate) max_depth: MaxDepth,
+}
+
+/// Reads a `text` of any size up to the limit on gates.
+pub fn read_whole(text: &[u8], gates: &Basis) -> anyhow::Result<(Program, Vocabulary)> {
+    Ok(read_input_within(text, gates, MAX_GATES)?.expect("it has all the room"))
+}
+
+/// Lowers `text` by `recipe`. `read` is [`read_whole`] or [`Recipe::read`], or does the same within a bound on memory.
+pub fn lower<G: Into<SlicedCircuit>>(
+    text: impl Deref<Target = [u8]>,
+    recipe: &Recipe,
+    libraries: &JobLibraries,
+    read: impl Fn(&[u8], &Basis) -> anyhow::Result<(Program<G>, Vocabulary)>,
+) -> anyhow::Result<Lowered> {
+    if recipe.is_piece {
+        return crate::huge::lower_piece(&text, recipe, libraries);
+    }
+    let (program, vocabulary, shared, began) =
+        lower_into_its_library(&text, &recipe.rules, libraries, read)?;
+    let (mut input, is_routed) = with_its_terms(program.into_sliced(), &text, recipe, &shared)?;
+    let is_named = matches!(recipe.rules, RulesChoice::Named(_));
+    input.baseline = Baseline::new(&input, (&text, &vocabulary), is_named)?;
+    let took = began.elapsed();
+    let is_for_a_device = !matches!(recipe.coupling, CouplingChoice::Auto)
+        || input.frame.has_hardware_qubits()
+        || vocabulary.device_gates().is_some();
+    let max_depth = (recipe.max_depth).settled(input.coupling.is_some() && is_for_a_device);
+    input.depth = max_depth.limit(&input)?;
+    let may_be_read_again = recipe.layout == LayoutChoice::Free
+        && input.frame.can_lower_misread_calls()
+        && !input.is_huge();
+    Ok(Lowered {
+        earlier: None,
+        text_with_kept_calls: may_be_read_again.then(|| text.to_vec()),
+        input,
+        library: shared,
+        took,
+        max_depth,
+        is_routed,
+    })
+}
+
+impl Lowered {
+    /// What its user must be told of the circuit `name`, before any search.
+    pub fn warning(&self, name: &str, recipe: &Recipe) -> Option<String> {
+        let map = recipe.coupling.map()?;
+        (self.input.warning_on(map, name)).filter(|_| recipe.layout == LayoutChoice::Keep)
+    }
+
+    /// Reads its `text` again, with the calls that were kept for a reader's sake lowered as their include
+    /// defines them.
+    pub(crate) fn lower_kept_calls(&mut self, text: &[u8], recipe: &Recipe) -> anyhow::Result<()> {
+        let gates = self.library.checker.library().gate_set();
+        let program = read_qasm_as_in(text, gates, Era::Second)?.0.into_sliced();
+        let source = self.input.source.take();
+        (self.input, self.is_routed) = with_its_terms(program, text, recipe, &self.library)?;
+        self.input.depth = self.max_depth.limit(&self.input)?;
+        self.input.source = source;
+        Ok(())
+    }
+}
+
+/// The `program` that was read from `text`, with its pairs and its held gates. Also says whether it lies on
+/// those pairs.
+fn with_its_terms(
+    program: Program<SlicedCircuit>,
+    text: &[u8],
+    recipe: &Recipe,
+    shared: &JobLibrary,
+) -> anyhow::Result<(Original, bool)> {
+    let (library, map) = (shared.checker.library(), recipe.coupling.map());
+    let pairs = (recipe.coupling.for_input(&program, library, text)?).map(|it| Arc::new(it.kept));
+    let most = (program.circuit.as_listed()).map_or(MAX_SLICED_GATES, |_| MAX_GATES);
+    ensure!(
+        fits_once_spelt(&program.circuit, library, shared.growth, most),
+        "in the library's gates, the circuit is over the limit of {most} gates"
+    );
+    let is_routed = match map.map_or(Ok(()), |it| check_routed(&program, it)) {
+        Err(error) if recipe.layout == LayoutChoice::Keep => return Err(error),
+        checked => checked.is_ok(),
+    };
+    let held = match recipe.syndromes {
+        Syndromes::Keep => program.syndrome_extraction(library.gate_set()),
+        Syndromes::Free => Held::default(),
+    };
+    let mut input = Original::new(program, shared.checker.clone(), pairs);
+    (input.held, input.is_on_a_map) = (held, Some(map.is_some()));
+    input.has_default_depth = recipe.max_depth == MaxDepth::Auto;
+    Ok((input, is_routed))
+}
+
+/// Lowers `text` for the library that its gates call for. Also returns when that would have begun, had
+/// the library been known and loaded.
+fn lower_into_its_library<G>(
+    text: &[u8],
+    rules: &RulesChoice,
+    libraries: &JobLibraries,
+    read: impl Fn(&[u8], &Basis) -> anyhow::Result<(Program<G>, Vocabulary)>,
+) -> anyhow::Result<(Program<G>, Vocabulary, Arc<JobLibrary>, Instant)> {
+    let read = |gates: &Basis| {
+        let began = Instant::now();
+        let (program, vocabulary) = read(text, gates)?;
+        anyhow::Ok((program, vocabulary, began.elapsed()))
+    };
+    let for_a_device = || {
+        let gates = first_gates(text)?;
+        let device = gates.device_gates()?;
+        Some((
+            Some(device),
+            read(rules.for_circuit(&gates).gate_set()).ok()?,
+        ))
+    };
+    let (device, (mut program, mut vocabulary, mut took)) = match rules {
+        RulesChoice::Named(library) => (None, read(library.gate_set())?),
+        RulesChoice::Auto => match for_a_device() {
+            Some(reading) => reading,
+            None => (None, read(&Basis::nam())?),
+        },
+    };
+    let library = rules.for_circuit(&vocabulary);
+    if matches!(rules, RulesChoice::Auto) && vocabulary.device_gates() != device {
+        drop(program);
+        (program, vocabulary, took) = read(library.gate_set())?;
+    }
+    Ok((
+        program,
+        vocabulary,
+        libraries.get(&library),
+        Instant::now() - took,
+    ))
+}
+
+/// Checks that all the two-qubit gates of `program` lie on the pairs of `map`.
+fn check_routed(program: &Program<impl Gates>, map: &Coupling) -> anyhow::Result<()> {
+    let pairs = Coupling::of_circuit(&program.circuit).pairs();
+    if let Some((a, b)) = pairs.into_iter().find(|&(a, b)| !map.allows(a, b)) {
+        bail!(
+            "it is not routed: qubits {a} and {b} share a gate, but are not coupled; give \
+             --layout free to place and route it"
+        );
+    }
+    Ok(program.frame.check_fences(map)?)
+}
+
+/// The most gates that one gate is spelt in. It takes milliseconds to find.
+pub(crate) fn growth(library: &Library) -> usize {
+    let gates = library.gate_set();
+    let growth = gates.kinds().map(|kind| {
+        let wires = [0, if gates.arity(kind) == 2 { 1 } else { NO_WIRE }];
+        let op = Op::new(kind, Angle::from_turns(gates.has_angle(kind).into()));
+        let alone = Circuit::from_iter([Gate { op, wires }]);
+        library.spelt(&alone).gates.len()
+    });
+    growth.fold(1, usize::max)
+}
+
+/// Whether `circuit` has at most `most` gates as a result would be written, given the [`growth`].
+fn fits_once_spelt(circuit: &SlicedCircuit, library: &Library, growth: usize, most: usize) -> bool {
+    // Spelling takes time, which a circuit far below the limit need not spend.
+    let is_far_below = circuit.size() * 2 * growth <= most;
+    is_far_below
+        || library
+            .written_in_slices(circuit.clone(), &Directions::default())
+            .size()
+            <= most
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use regraft_qasm::read_input;
+
+    use super::*;
+
+    #[test]
+    fn the_limit_on_gates_applies_to_the_circuit_as_it_is_spelt() {
+        let text = format!(
+            "OPENQASM 2.0; qreg q[2]; {}",
+            "cx q[0],q[1]; cx q[1],q[0];".repeat(50)
+        );
+        let fits = |name: &str, most| {
+            let library = Library::resolve(Some(Path::new(name))).unwrap();
+            let program = read_input(text.as_bytes(), library.gate_set()).unwrap();
+            fits_once_spelt(&program.circuit.into(), &library, growth(&library), most)
+        };
+        assert!(fits("h-x-rz-cx", 100) && fits("rz-sx-x-cz", 700));
+        assert!(!fits("rz-sx-x-cz", 400));
+    }
+}

@@ -1,0 +1,328 @@
+//! Makes a circuit's rounds, from what its owner has checked itself.
+//!
+//! The old regions are halted only once the round is committed. So a cut that fails, for lack of memory or
+//! of control, leaves them open, and workers go on in them.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use regraft_carry::Carried;
+use regraft_control::{Command, Pick, Refusal, Round, Terms};
+use regraft_diff::Rewrite;
+use regraft_job::pace::{TRIES_PER_MS, review_lap};
+use regraft_job::protocol::{Experience, Tally};
+use regraft_job::{Plan, learned};
+use regraft_node::{Error, GroupSpec};
+use regraft_runtime::task::{JoinSet, spawn};
+use regraft_runtime::time::Instant;
+use regraft_store::{Batch, Halt, Record, Wire};
+use tokio::time::timeout;
+
+use super::founding::{NewRegion, Unlisted};
+use super::{Owner, commit};
+use crate::blocking::{side_by_side, work_on};
+use crate::carrying::{batches_of, experience_after, refused, take_batch};
+use crate::cut::Cut;
+use crate::following::COUNTS_PATIENCE;
+use crate::line::{Line, Region};
+use crate::weighing::weighed;
+
+const REFUSED: &str = "the cluster refused the circuit";
+/// How long a review is waited for before a cut, besides two of its laps.
+const REVIEW: Duration = Duration::from_millis(1_500);
+/// Saving a round's regions is given up after this long and so many of its pauses. Workers have gone on by then.
+const SAVING: (Duration, u64) = (Duration::from_secs(5), 3);
+/// A circuit that is to be cut may be too large for any one group. What is carried has this long to get one.
+const OPENING: Duration = Duration::from_secs(60);
+/// Control takes less to commit a round, even with an election.
+const CONTROL_OVERDUE: Duration = Duration::from_secs(5);
+
+type Founded = Vec<(GroupSpec, Unlisted)>;
+
+/// What the stewards of some regions have learnt, by each one's `tallies`. With none, the next round has a
+/// first pass, which some regions may still need.
+fn experience(tallies: Vec<Vec<Tally>>) -> Option<Experience> {
+    let regions = tallies.len();
+    let all = Vec::from_iter(
+        tallies
+            .into_iter()
+            .filter_map(|it| it.into_iter().find_map(|it| it.experience)),
+    );
+    let merge = |mut all: Experience, more: Experience| {
+        all.merge(&more);
+        all
+    };
+    (all.len() * 10 >= regions * 9)
+        .then_some(all)?
+        .into_iter()
+        .reduce(merge)
+}
+
+impl Owner {
+    /// Saves and commits the first round, and returns its terms.
+    ///
+    /// `carried` diffs would cross the seams of any cut. So their round has one region, and if the circuit is
+    /// to be cut, it ends at once.
+    pub(super) async fn begin(
+        &self,
+        plan: Option<&Plan>,
+        carried: Option<Box<Carried>>,
+        rewrites: &[Arc<Rewrite>],
+        note: Vec<u8>,
+    ) -> anyhow::Result<Terms> {
+        let notes = learned::to_notes(rewrites).into_iter();
+        let rewrites = Vec::from_iter(notes.map(|it| Batch::from(Record::Note(it))));
+        let (mut whole, has_rewrites) = (self.following.checked.line(), !rewrites.is_empty());
+        let round = |terms| Round {
+            terms,
+            note,
+            ..Round::default()
+        };
+        let original = self.following.checked.original();
+        self.following.account.lock().has_carried_layout = original.has_carried_layout();
+        if let Some(carried) = carried {
+            let left = self.search_end().saturating_duration_since(Instant::now());
+            let tries =
+                (left.as_millis() as f64 * self.mandate.demand.cores * TRIES_PER_MS as f64) as u64;
+            // Regions that have any experience get no first pass.
+            let experience =
+                experience_after(&carried, tries).filter(|_| plan.is_none() || carried.is_complete);
+            match self.save_carried(&whole, carried, &rewrites).await? {
+                Ok(founded) => {
+                    let mut terms = self.terms(plan);
+                    if plan.is_some() {
+                        terms.until_ms = self.cluster_ms(Instant::now());
+                    }
+                    terms.experience = experience.map_or_else(Vec::new, |it| it.to_bytes());
+                    return self
+                        .open(whole.uncut(), (0, founded), round(terms), has_rewrites)
+                        .await;
+                }
+                // What has been checked of it stays the result, until the search has a cheaper one.
+                Err(cause) => {
+                    let checked = &self.following.checked;
+                    let warning = refused(&checked.name, cause);
+                    tracing::warn!("{warning}");
+                    self.following.account.lock().cold_start = Some(warning);
+                    whole = Arc::new(work_on(checked.size(), || {
+                        Line::whole(None, original, &checked.buffers)
+                    }));
+                }
+            }
+        }
+        let line = match plan {
+            Some(plan) => self.cut(plan, &whole, (0..1, &[None])).await?,
+            None => whole.uncut(),
+        };
+        let founded = self
+            .found(&line, 0..line.regions.len(), rewrites, Duration::MAX)
+            .await
+            .context(REFUSED)?;
+        self.open(line, (0, founded), round(self.terms(plan)), has_rewrites)
+            .await
+    }
+
+    /// Saves the `whole` input with what is `carried`. Meanwhile it checks that as if a replica had sent
+    /// it, so that the result need not wait for the store.
+    async fn save_carried(
+        &self,
+        whole: &Line,
+        carried: Box<Carried>,
+        rewrites: &[Batch],
+    ) -> anyhow::Result<Result<Founded, Error>> {
+        let checked = &self.following.checked;
+        let batches = work_on(checked.size(), || batches_of(&carried));
+        self.following.account.lock().carried = carried.gain.two_qubit;
+        drop(carried);
+        let mut saving = JoinSet::new();
+        // The search of its regions must have time too.
+        let left = self.search_end().saturating_duration_since(Instant::now());
+        let (waiting, patience) = match self.mandate.demand.pays() {
+            true => (left / 3, OPENING),
+            false => (Duration::MAX, Duration::MAX),
+        };
+        let founding = self.found(&whole.uncut(), 0..1, [&batches, rewrites].concat(), waiting);
+        saving.spawn(timeout(patience, founding));
+        for batch in batches {
+            work_on(checked.size(), || {
+                take_batch(checked, &whole.regions[0], batch)
+            })?;
+            // The cutoff may end this.
+            tokio::task::yield_now().await;
+        }
+        self.following.show_cost();
+        Ok(saving
+            .join_all()
+            .await
+            .remove(0)
+            .unwrap_or(Err(Error::TimedOut)))
+    }
+
+    /// Makes a round in which new regions take the place of a `span` of `line`, and returns its terms.
+    pub(super) async fn replace(
+        &self,
+        plan: &Plan,
+        (line, span): (&Line, Range<usize>),
+        last: &Terms,
+    ) -> anyhow::Result<Terms> {
+        let (old, began) = (&line.regions[span.clone()], Instant::now());
+        let groups = || {
+            old.iter()
+                .map(|it| (self.following.client.clone(), it.spec().clone()))
+        };
+        let reviews = groups().map(|(client, spec)| async move { weighed(&client, &spec).await });
+        let _costs_only_gain = timeout(
+            REVIEW + 2 * review_lap(line.largest_root()),
+            side_by_side(Vec::from_iter(reviews)),
+        )
+        .await;
+        let (picks, reviewed) = (
+            Vec::from_iter(old.iter().map(|it| it.best())),
+            began.elapsed(),
+        );
+        let next = self.cut(plan, line, (span.clone(), &picks)).await?;
+        let (new, cut) = (
+            span.start..span.end + next.regions.len() - line.regions.len(),
+            began.elapsed(),
+        );
+        let patience = SAVING.0 + Duration::from_millis(SAVING.1 * plan.pause_ms);
+        let (founded, tallies) = tokio::join!(
+            timeout(patience, self.found(&next, new, Vec::new(), Duration::MAX)),
+            self.following.count(old, COUNTS_PATIENCE)
+        );
+        let founded = founded.context("new ones could not be saved in time")??;
+        tracing::debug!(?reviewed, ?cut, saved = ?began.elapsed(), "a round is ready");
+        let experience =
+            experience(tallies).map_or_else(|| last.experience.clone(), |it| it.to_bytes());
+        let round = Round {
+            old: old.iter().map(|it| it.spec().id).zip(picks).collect(),
+            terms: Terms {
+                experience,
+                ..self.terms(Some(plan))
+            },
+            ..Round::default()
+        };
+        let terms = self.open(next, (span.start, founded), round, false).await?;
+        for (client, spec) in groups() {
+            spawn(async move { client.save(&spec, Record::from(Halt).into()).await });
+        }
+        Ok(terms)
+    }
+
+    /// The line in which a `span` of `line` has ended at `picks`. Its new regions have no groups yet.
+    async fn cut(
+        &self,
+        plan: &Plan,
+        line: &Line,
+        (span, picks): (Range<usize>, &[Pick]),
+    ) -> anyhow::Result<Line> {
+        let (checked, capacity) = (&self.following.checked, &self.following.capacity);
+        let others = line.regions[..span.start]
+            .iter()
+            .chain(&line.regions[span.end..]);
+        let cut = Cut {
+            plan,
+            number: line.rounds + 1,
+            seed: self.mandate.seed,
+            other_gates: others.map(|it| it.cost().gates as usize).sum(),
+        };
+        let work = || match (line.rounds == 0).then(|| cut.of(&[line.regions[0].root.circuit()])) {
+            Some(roots) if roots.len() == 1 => Ok(line.uncut()),
+            roots => line.next(
+                (span, picks),
+                |parts| roots.unwrap_or_else(|| cut.of(parts)),
+                checked,
+            ),
+        };
+        capacity.compute(checked.size(), work).await
+    }
+
+    /// Saves the regions of `line` at these `places`, the first with `more` after its root. It is so long
+    /// `waiting` for room.
+    fn found(
+        &self,
+        line: &Line,
+        places: Range<usize>,
+        mut more: Vec<Batch>,
+        waiting: Duration,
+    ) -> impl Future<Output = Result<Founded, Error>> + use<> {
+        let name = &self.following.checked.name;
+        let all = Vec::from_iter(places.map(|place| {
+            let name = match line.is_uncut() {
+                true => name.clone(),
+                false => format!("{name}/{}.{place}", line.rounds),
+            };
+            let region = &line.regions[place];
+            NewRegion {
+                name,
+                root: (region.root.circuit().clone(), region.depth.clone()),
+                more: std::mem::take(&mut more),
+            }
+        }));
+        self.founder().found_all(all, waiting)
+    }
+
+    /// The terms of a round that opens now.
+    fn terms(&self, plan: Option<&Plan>) -> Terms {
+        let (end, now_ms) = (self.search_end(), self.job_ms(Instant::now()));
+        let (end_ms, pause) = (
+            self.cluster_ms(end),
+            plan.and_then(|it| it.next_pause_ms(now_ms, self.job_ms(end))),
+        );
+        Terms {
+            until_ms: pause.map_or(end_ms, |it| self.mandate.submitted_ms + it),
+            pause_ms: plan.map_or(0, |it| it.pause_ms),
+            end_ms,
+            seed: self.mandate.seed,
+            experience: Vec::new(),
+        }
+    }
+
+    /// Commits `round` with the groups that were `founded` for the regions of `line` from `first` on, and
+    /// follows that line.
+    async fn open(
+        &self,
+        line: Line,
+        (first, founded): (usize, Founded),
+        mut round: Round,
+        mut has_rewrites: bool,
+    ) -> anyhow::Result<Terms> {
+        let list = |(region, (spec, unlisted)): (&Arc<Region>, (GroupSpec, Unlisted))| {
+            unlisted.keep();
+            regraft_control::Region {
+                group: region.spec.get_or_init(|| spec).id,
+                cost: region.root_cost,
+                has_rewrites: std::mem::take(&mut has_rewrites),
+            }
+        };
+        round.new = line.regions[first..]
+            .iter()
+            .zip(founded)
+            .map(list)
+            .collect();
+        let terms = round.terms.clone();
+        self.commit_round(round).await?;
+        let (name, regions) = (&self.following.checked.name, line.regions.len());
+        tracing::debug!(name, number = line.rounds, regions, "a round is committed");
+        self.following.adopt(line);
+        Ok(terms)
+    }
+
+    /// The search may end while this waits. Control is blamed for that only once it is overdue.
+    async fn commit_round(&self, round: Round) -> Result<(), Refusal> {
+        let client = &self.following.client;
+        let command = Command::CommitRound(self.mandate.fence, round);
+        let mut committed = std::pin::pin!(commit(client, command));
+        self.searched.lock().symptom = None;
+        if let Ok(outcome) = timeout(CONTROL_OVERDUE, &mut committed).await {
+            return outcome;
+        }
+        self.searched.lock().symptom = (client.has_cluster())
+            .then(|| "control did not answer, so it could not be opened to workers".into());
+        let outcome = committed.await;
+        self.searched.lock().symptom = None;
+        outcome
+    }
+}

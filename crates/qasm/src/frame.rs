@@ -1,0 +1,186 @@
+//! Everything in a file that is not a library gate.
+
+mod comparison;
+pub(crate) mod devices;
+mod effects;
+mod encoding;
+mod kept_calls;
+mod readers;
+mod undefined;
+
+use regraft_circuit::{Circuit, Cost, SlicedCircuit};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::undefined::Undefined;
+use crate::dialect::{Dialect, Preamble};
+use crate::pairs::Pairs;
+use crate::registers::{Form, Holds, Register};
+use crate::split::Split;
+use crate::version::Version;
+
+/// A file, read and lowered.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Program<G = Circuit> {
+    /// Library gates and fences. The qubits come first, in order of declaration, and then the bits.
+    pub circuit: G,
+    /// What is needed to write any equal circuit as a file like this one.
+    pub frame: Frame,
+}
+
+/// The gates of a file before lowering. A call on whole registers counts once for each wire.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenCounts {
+    /// All gates that are not conditioned.
+    pub gates: u64,
+    /// Those on two qubits.
+    pub two_qubit: u64,
+    /// Those on three qubits or more.
+    pub wider: u64,
+}
+
+impl WrittenCounts {
+    /// What the file costs in its own gates, given its `lowered` cost and its
+    /// [`surplus`](crate::Vocabulary::surplus).
+    pub fn cost(&self, lowered: Cost, surplus: u64) -> Cost {
+        let gates = lowered.gates.min(self.gates as i64);
+        Cost::new(lowered.two_qubit - surplus as i64, gates)
+    }
+}
+
+/// The declarations of a file, and the statements that its fences stand for.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Frame {
+    pub(crate) version: Version,
+    pub(crate) registers: Vec<Register>,
+    pub(crate) texts: Texts,
+    pub(crate) written: WrittenCounts,
+    pub(crate) manner: Manner,
+    pub(crate) findings: Findings,
+    pub(crate) undefined: Undefined,
+}
+
+/// What a result has besides its registers and its library gates.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Texts {
+    /// Parameters and constants, then gates that the standard include file lacks, then statements on
+    /// no wire.
+    pub declarations: Vec<String>,
+    /// Distinct, and in the order of their standard wording.
+    pub statements: Vec<String>,
+}
+
+/// What else reading has found out about a file.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Findings {
+    /// The digit after the point in the version.
+    pub minor_version: u8,
+    /// The texts with each gate that is a standard one up to a phase as that, with every barrier's
+    /// qubits, and with no statement on no wire, if that differs. Results may be worded either way.
+    pub standard_texts: Option<Texts>,
+    /// Whether those would have other phases.
+    pub has_own_phases: bool,
+    /// Whether the file runs a standard gate on three qubits or more, outside of its fences.
+    pub has_wide_gate: bool,
+    /// Whether it keeps gates for Braket with their arguments as written, and with names that capture
+    /// none of the file's. An earlier release's frame may do neither.
+    pub is_spelt: bool,
+    /// The pairs of the two-qubit gates in its fences.
+    pub pairs: Pairs,
+}
+
+/// How a result is written, beyond what it means.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Manner {
+    pub dialect: Dialect,
+    pub preamble: Preamble,
+    /// The positions of the declarations that the dialect has built in.
+    pub unwritten: Vec<u32>,
+    /// For readers that leave out a qubit with no gate: the qubits that had one, and have no kept one.
+    pub busy: Vec<u32>,
+    /// The other operands of the file's gates that have a `gphase`. Braket's simulator counts those
+    /// too, and its circuits do not.
+    pub phased: Vec<u32>,
+    /// The names of annotated registers, each with the lines to write before it.
+    pub annotations: Vec<(String, String)>,
+    pub split: Split,
+}
+
+impl Frame {
+    /// The frame of an OpenQASM 2 file with one register, `q`, and no fences. Only suits a gate set
+    /// whose gates are all in the original `qelib1.inc`.
+    pub fn plain(qubits: u32) -> Frame {
+        let register = Register {
+            name: "q".into(),
+            holds: Holds::Qubits,
+            form: Form::Array,
+            size: qubits,
+        };
+        Frame {
+            registers: vec![register],
+            ..Frame::default()
+        }
+    }
+
+    /// The version of OpenQASM that the file is in.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// The number of qubits. Wires from this number on are classical bits.
+    pub fn qubits(&self) -> u32 {
+        self.holding(Holds::Qubits)
+            .map(|register| register.size)
+            .sum()
+    }
+
+    /// Whether the file names a device's own qubits, such as `$3`.
+    pub fn has_hardware_qubits(&self) -> bool {
+        (self.registers.iter()).any(|register| register.form == Form::Hardware)
+    }
+
+    /// The qubits that a result gives a gate that does nothing, if it has no other for them.
+    pub fn busy_qubits(&self) -> impl Iterator<Item = u32> {
+        (self.manner.busy.iter().chain(&self.manner.phased)).copied()
+    }
+
+    /// What the file calls `wire`, such as `q[3]`.
+    pub fn wire_name(&self, wire: u32) -> Option<String> {
+        let (register, index) = self.wire(wire)?;
+        Some(register.wire_name(index).to_string())
+    }
+
+    /// The register that has `wire`, and its index there.
+    pub(crate) fn wire(&self, wire: u32) -> Option<(&Register, u32)> {
+        let mut index = wire;
+        for register in self.holding(Holds::Qubits).chain(self.holding(Holds::Bits)) {
+            if index < register.size {
+                return Some((register, index));
+            }
+            index -= register.size;
+        }
+        None
+    }
+
+    /// The gates of the file before lowering.
+    pub fn written(&self) -> WrittenCounts {
+        self.written
+    }
+
+    pub(crate) fn pairs_in_fences(&self) -> &Pairs {
+        &self.findings.pairs
+    }
+
+    pub(crate) fn holding(&self, holds: Holds) -> impl Iterator<Item = &Register> {
+        self.registers
+            .iter()
+            .filter(move |register| register.holds == holds)
+    }
+}
+
+impl<G: Into<SlicedCircuit>> Program<G> {
+    /// The same file, in the form that a huge one has. No gate is copied.
+    pub fn into_sliced(self) -> Program<SlicedCircuit> {
+        let (circuit, frame) = (self.circuit.into(), self.frame);
+        Program { circuit, frame }
+    }
+}

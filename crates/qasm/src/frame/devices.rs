@@ -1,0 +1,58 @@
+//! How a file lies on the pairs of a device, with its kept statements.
+
+use regraft_circuit::{Coupling, Directions, Gates};
+
+use super::{Frame, Program};
+
+/// Why the kept statements of a file cannot be said to lie on a map.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum OffMap {
+    /// They have a gate on this pair.
+    #[error("qubits {0} and {1} share a gate in a kept statement, but are not coupled")]
+    Pair(u32, u32),
+    /// They have a gate whose pairs the file does not say.
+    #[error(
+        "it is not known whether a kept statement lies on the map: one has a gate on qubits that \
+         are chosen when it runs, a wide gate that cannot be opened, or pulses"
+    )]
+    Unknown,
+}
+
+impl Frame {
+    /// Checks the two-qubit gates in its conditions, loops, boxes, subroutines and other fences
+    /// against `map`.
+    pub fn check_fences(&self, map: &Coupling) -> Result<(), OffMap> {
+        let pairs = self.pairs_in_fences();
+        match pairs.known.iter().find(|&&(a, b)| !map.allows(a, b)) {
+            Some(&(a, b)) => Err(OffMap::Pair(a.min(b), a.max(b))),
+            None if pairs.has_unknown => Err(OffMap::Unknown),
+            None => Ok(()),
+        }
+    }
+
+    /// What a result for its `circuit` must keep to on `map`. A pair's direction is that of the map,
+    /// or else of the circuit's gates, or else of the gates in the fences.
+    pub fn directions_on(&self, map: &Coupling, circuit: &impl Gates) -> Directions {
+        let in_fences = self.pairs_in_fences().known.iter().map(|&(a, b)| [a, b]);
+        map.directions()
+            .clone()
+            .and(&Directions::with_fences(circuit, in_fences))
+    }
+
+    /// The qubits of a gate against `directions` that its fences run, and those of its `input` do not.
+    pub fn first_new_against(&self, directions: &Directions, input: &Frame) -> Option<[u32; 2]> {
+        let new = (self.pairs_in_fences().known).difference(&input.pairs_in_fences().known);
+        new.map(|&(a, b)| [a, b])
+            .find(|&pair| directions.lacks(pair))
+    }
+}
+
+impl<G: Gates> Program<G> {
+    /// Its pairs, if it names hardware qubits or [may have been routed](Coupling::if_routed).
+    pub fn coupling_if_routed(&self) -> Option<Coupling> {
+        match self.frame.has_hardware_qubits() {
+            true => Some(Coupling::of_circuit(&self.circuit)),
+            false => Coupling::if_routed(&self.circuit, self.frame.findings.has_wide_gate),
+        }
+    }
+}

@@ -1,0 +1,360 @@
+//! Statements that are copied token by token: loops, blocks, pragmas and classical code.
+//!
+//! Nothing here knows what such a statement does. It only finds where the statement ends, which gates
+//! it names, and every wire that it could touch. All classical variables count as one more wire, so
+//! these statements keep their order.
+//!
+//! This file has the grammar of statements. Their `calls`, `names` and other `tokens` are copied apart.
+
+mod calls;
+mod lookahead;
+mod loops;
+mod names;
+mod parameters;
+mod placing;
+mod tokens;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use self::lookahead::has_operands;
+use self::loops::Loops;
+use self::parameters::Parameters;
+use crate::error::Result;
+use crate::keywords::{VERBS, begins_a_declaration};
+use crate::lexer::{Cursor, Token};
+use crate::namespace::{Namespace, Role};
+use crate::pair_finder::PairFinder;
+use crate::registers::{Operand, Registers, VARIABLES};
+use crate::scope::Scope;
+use crate::statement::Statement;
+use crate::version::Version;
+use crate::words::{is_among, words};
+
+/// A statement as it was written.
+pub(crate) struct Copy<'a> {
+    pub statement: Statement,
+    /// The first name that it declares.
+    pub declared: Option<&'a str>,
+    /// Whether it names something that a result does not have at its top.
+    pub needs_its_place: bool,
+}
+
+/// Copies one statement.
+pub(crate) struct Copier<'r, 'a> {
+    registers: &'r mut Registers<'a>,
+    scope: &'r Scope<'a>,
+    namespace: &'r mut Namespace<'a>,
+    pairs: &'r mut PairFinder,
+    copy: Statement,
+    declared: Option<&'a str>,
+    needs_its_place: bool,
+    loops: Loops<'a>,
+    /// Those of the subroutine that this is inside. They may have the names of registers.
+    parameters: Option<Parameters<'a>>,
+}
+
+impl<'r, 'a> Copier<'r, 'a> {
+    pub fn new(
+        registers: &'r mut Registers<'a>,
+        scope: &'r Scope<'a>,
+        namespace: &'r mut Namespace<'a>,
+        pairs: &'r mut PairFinder,
+    ) -> Self {
+        Copier {
+            registers,
+            scope,
+            namespace,
+            pairs,
+            copy: Statement::default(),
+            declared: None,
+            needs_its_place: false,
+            loops: Loops::default(),
+            parameters: None,
+        }
+    }
+
+    pub fn read(mut self, cursor: &mut Cursor<'a>) -> Result<Copy<'a>> {
+        self.copy.operands.push(Operand::Wire(VARIABLES));
+        self.statement(cursor)?;
+        self.copy.text.truncate(self.copy.text.trim_end().len());
+        Ok(Copy {
+            statement: self.copy,
+            declared: self.declared,
+            needs_its_place: self.needs_its_place,
+        })
+    }
+
+    /// Runs `inner` in a scope of its own.
+    fn scoped(&mut self, inner: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.namespace.open_block();
+        let outcome = inner(self);
+        self.namespace.close_block();
+        outcome
+    }
+
+    /// The same, for a scope that every reader has.
+    fn firmly_scoped(&mut self, inner: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.namespace.firm_blocks += 1;
+        let outcome = self.scoped(inner);
+        self.namespace.firm_blocks -= 1;
+        outcome
+    }
+
+    fn statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        cursor.nested(|cursor| self.statement_by_its_first_word(cursor))
+    }
+
+    fn statement_by_its_first_word(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        while cursor.peek() == Token::At {
+            self.line(cursor);
+        }
+        let word = cursor.text();
+        let is_call = matches!(
+            cursor.peek_second(),
+            Token::Name | Token::HardwareQubit | Token::OpenRound | Token::At | Token::Semicolon
+        );
+        match word {
+            "barrier" | "delay" => self.pause(cursor),
+            _ if is_call && self.gate_named(word).is_some() => self.call(cursor),
+            "if" => self.branches(cursor),
+            _ if cursor.version == Version::Two => self.simple(cursor),
+            "ctrl" | "negctrl" | "inv" | "pow" => self.call(cursor),
+            "{" => self.block(cursor),
+            "#" | "pragma" => self.pragma(cursor),
+            "switch" | "box" | "case" | "default" => self.headed(cursor),
+            "while" => self.firmly_scoped(|copier| copier.headed(cursor)),
+            "for" => self.firmly_scoped(|copier| copier.for_loop(cursor)),
+            "def" => self.firmly_scoped(|copier| copier.subroutine(cursor)),
+            "cal" | "defcalgrammar" => self.pulses(cursor),
+            "defcal" => Err(cursor.refuse("`defcal` is not supported: it redefines a gate")),
+            "let" | "extern" => {
+                self.take(cursor)?;
+                let is_alias = word == "let";
+                self.pairs.pairs.has_unknown |= is_alias && self.aliases_a_loop(cursor.clone());
+                self.declare(
+                    cursor,
+                    if is_alias {
+                        Role::Alias
+                    } else {
+                        Role::Subroutine
+                    },
+                )?;
+                self.rest(cursor)
+            }
+            _ if begins_a_declaration(word) => {
+                self.typed_name(cursor)?;
+                self.rest(cursor)
+            }
+            _ => self.simple(cursor),
+        }
+    }
+
+    /// A statement that begins with a verb, or an assignment, or a call of a subroutine.
+    fn simple(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        let word = cursor.text();
+        if cursor.peek() != Token::Name {
+            return Err(cursor.unexpected("a statement"));
+        } else if matches!(self.namespace.role(word), Some(Role::Number(_))) {
+            let cause =
+                format!("assigning to `{word}`, a constant or a parameter, is not supported");
+            return Err(cursor.refuse(cause));
+        } else if word == "end" {
+            self.touch_everything();
+        } else if !is_among(VERBS, word) && !self.is_classical(cursor) {
+            return Err(cursor.refuse(format!("unknown gate `{word}`")));
+        }
+        // A loop's variable may be assigned to, and a subroutine may be called as a gate is.
+        let has_qubits = self.namespace.is_subroutine(word) && has_operands(cursor.clone());
+        self.pairs.pairs.has_unknown |= self.loops.has(word) || has_qubits;
+        self.rest(cursor)
+    }
+
+    /// Whether the `let` at `cursor` gives another name to bits of a loop's variable.
+    fn aliases_a_loop(&self, mut cursor: Cursor<'a>) -> bool {
+        let mut depth = 0;
+        while !matches!(cursor.peek(), Token::Semicolon | Token::End) {
+            let token = cursor.peek();
+            depth += i64::from(token == Token::OpenSquare) - i64::from(token == Token::CloseSquare);
+            if self.loops.has(cursor.take()) && depth == 0 {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn pause(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        self.take(cursor)?;
+        if cursor.peek() == Token::OpenSquare {
+            self.item(cursor)?;
+        }
+        if cursor.peek() == Token::Semicolon {
+            self.touch_everything();
+        }
+        self.rest(cursor)
+    }
+
+    fn branches(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        self.headed(cursor)?;
+        if cursor.text() == "else" {
+            self.take(cursor)?;
+            self.scoped(|copier| copier.statement(cursor))?;
+        }
+        Ok(())
+    }
+
+    /// A keyword, what it tests, and the statement that it governs.
+    fn headed(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        let has_condition = matches!(cursor.text(), "if" | "while" | "switch");
+        self.take(cursor)?;
+        match (has_condition, cursor.peek()) {
+            (true, Token::OpenRound) => self.item(cursor)?,
+            (true, _) => return Err(cursor.unexpected("`(`")),
+            (false, _) => self.until(cursor, Token::OpenCurly, "`{`")?,
+        }
+        self.scoped(|copier| copier.statement(cursor))
+    }
+
+    fn for_loop(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        self.take(cursor)?;
+        let range = self.range_of_type(cursor.clone());
+        let variable = self.typed_name(cursor)?;
+        if cursor.text() != "in" {
+            return Err(cursor.unexpected("`in`"));
+        }
+        self.take(cursor)?;
+        let values = range.and_then(|range| {
+            (self.loops).values_inside(cursor, range, self.namespace, self.pairs)
+        });
+        let is_named = cursor.peek() == Token::Name;
+        self.item(cursor)?;
+        if is_named && cursor.peek() == Token::OpenSquare {
+            self.item(cursor)?;
+        }
+        let outer = self.loops.0.len();
+        self.loops.0.extend(values.map(|values| (variable, values)));
+        self.statement(cursor)?;
+        self.loops.0.truncate(outer);
+        Ok(())
+    }
+
+    /// Whole numbers that the type at `cursor` holds without rounding or wrapping.
+    fn range_of_type(&self, mut cursor: Cursor<'a>) -> Option<Range<i64>> {
+        let kind = cursor.take();
+        let bits = match cursor.peek() {
+            Token::OpenSquare => cursor.plain_index()?.clamp(1, 32),
+            _ => 32,
+        };
+        match kind {
+            "int" => Some(-(1 << (bits - 1))..1 << (bits - 1)),
+            "uint" => Some(0..1 << bits),
+            // A variable with no type is an `int`.
+            _ if cursor.text() == "in" => Some(i32::MIN.into()..i32::MAX.into()),
+            _ => None,
+        }
+    }
+
+    fn subroutine(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        self.take(cursor)?;
+        let name = cursor.text();
+        self.declare(cursor, Role::Subroutine)?;
+        let parameters = Parameters::read(cursor.clone(), &|name| self.namespace.meaning(name));
+        self.pairs.pairs.has_unknown |= parameters.is_none();
+        let outer = self.parameters.replace(parameters.unwrap_or_default());
+        let mut depth = 0;
+        while cursor.peek() != Token::OpenCurly {
+            let (token, word) = (cursor.peek(), cursor.text());
+            depth += i64::from(token == Token::OpenSquare) - i64::from(token == Token::CloseSquare);
+            let is_parameter = depth == 0 && !begins_a_declaration(word);
+            if token == Token::Name && (is_parameter || !self.is_known(word)) {
+                self.namespace.declare(cursor, Role::Variable)?;
+            }
+            self.take(cursor)?;
+        }
+        self.block(cursor)?;
+        let own = std::mem::replace(&mut self.parameters, outer).unwrap_or_default();
+        (self.pairs.subroutines).insert(name.to_owned(), Arc::new(own.into_subroutine()));
+        Ok(())
+    }
+
+    fn block(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        self.scoped(|copier| {
+            copier.take(cursor)?;
+            while cursor.peek() != Token::CloseCurly {
+                copier.statement(cursor)?;
+            }
+            copier.take(cursor)
+        })
+    }
+
+    /// Code in another language, which may do anything.
+    fn pulses(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        self.touch_everything();
+        self.pairs.pairs.has_unknown |= cursor.text() == "cal";
+        let mut depth = 0;
+        loop {
+            let token = cursor.peek();
+            depth += i64::from(token == Token::OpenCurly) - i64::from(token == Token::CloseCurly);
+            self.take(cursor)?;
+            if depth <= 0 && matches!(token, Token::CloseCurly | Token::Semicolon) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn pragma(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        let line = self.line(cursor);
+        if !line.trim_start_matches('#').starts_with("pragma") {
+            return Err(cursor.error("expected `#pragma`"));
+        }
+        if line.split_whitespace().nth(1) == Some("braket") {
+            // Such a file is Braket's even if it calls nothing but `U`.
+            self.scope.used("i");
+            self.note_matrix_gate(line);
+        }
+        self.touch_everything();
+        match (
+            line.split_whitespace().skip(1).eq(["braket", "verbatim"]),
+            cursor.text(),
+        ) {
+            (true, "box") => self.statement(cursor),
+            (true, _) => Err(cursor.unexpected("the `box` that is to be verbatim")),
+            (false, _) => Ok(()),
+        }
+    }
+
+    /// Adds the pair of `#pragma braket unitary(...) q[0], q[2]`, if `line` is such a gate.
+    fn note_matrix_gate(&mut self, line: &str) {
+        let is_gate = words(line).nth(2) == Some("unitary");
+        let Some((_, operands)) = line.rsplit_once(')').filter(|_| is_gate) else {
+            return;
+        };
+        let qubits = self.registers.totals()[0];
+        let operand = |text: &str| match text.trim().strip_prefix('$') {
+            // A pragma does not widen the file.
+            Some(number) => number
+                .parse()
+                .ok()
+                .filter(|&it| it < qubits)
+                .map(Operand::Wire),
+            None => {
+                let mut cursor = Cursor::new(text);
+                cursor.version = Version::Three;
+                self.registers.fixed_operand(&mut cursor)
+            }
+        };
+        let operands: Option<Vec<_>> = operands.split(',').map(operand).collect();
+        let wires = operands.map(|it| Vec::from_iter(it.iter().flat_map(Operand::wires).take(3)));
+        match wires.as_deref() {
+            Some([_]) => {}
+            Some(&[a, b]) if a != b && a.max(b) < qubits && self.parameters.is_none() => {
+                self.pairs.pairs.known.insert((a, b));
+            }
+            _ => self.pairs.pairs.has_unknown = true,
+        }
+    }
+
+    fn touch_everything(&mut self) {
+        self.copy.operands.extend(self.registers.everything());
+    }
+}

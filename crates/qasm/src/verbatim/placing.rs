@@ -1,0 +1,126 @@
+//! Finds the pairs of qubits that the calls in a copied statement act on.
+
+use std::sync::Arc;
+
+use regraft_circuit::real::Real;
+
+use super::Copier;
+use super::lookahead::{skip_argument, skip_brackets};
+use super::parameters::Parameters;
+use crate::definition::{Definition, Modifier};
+use crate::expression::{Names, whole_number};
+use crate::lexer::{Cursor, Token};
+use crate::limits::MAX_NESTING;
+use crate::pairs::Pairs;
+use crate::registers::{Holds, Operand, Operands, Registers};
+use crate::statement::check_operands;
+
+impl<'a> Copier<'_, 'a> {
+    /// Notes the pairs of the call of a gate at `cursor`.
+    pub(super) fn place_gate(&mut self, mut cursor: Cursor<'a>) {
+        let placed = self.called_gate(&mut cursor).and_then(|gate| {
+            skip_brackets(&mut cursor)?;
+            self.place(gate.pairs(), cursor, |registers, cursor, names| {
+                let operands = registers.qubit_list(cursor, names).ok()?;
+                check_operands(cursor, &gate, &operands).ok()?;
+                Some(operands)
+            })
+        });
+        self.pairs.pairs.has_unknown |= placed.is_none();
+    }
+
+    /// Notes the pairs that the subroutine which is called at `cursor` has among its arguments.
+    pub(super) fn place_subroutine(&mut self, mut cursor: Cursor<'a>) {
+        let name = cursor.take();
+        // It has none if it is an `extern`, and none yet if it calls itself.
+        let Some(called) = self.pairs.subroutines.get(name).cloned() else {
+            let is_recursive = self.parameters.is_some() && self.declared == Some(name);
+            self.pairs.pairs.has_unknown |= is_recursive;
+            return;
+        };
+        let placed = self.place(&called.pairs, cursor, |registers, cursor, names| {
+            let mut wires = Operands::new();
+            cursor.accept(Token::OpenRound).then_some(())?;
+            for &size in &called.sizes {
+                if size > 0 {
+                    let operand = registers.operand(cursor, Holds::Qubits, names).ok()?;
+                    let is_whole = matches!(cursor.peek(), Token::Comma | Token::CloseRound);
+                    (is_whole && operand.size() == size).then_some(())?;
+                    wires.extend(operand.wires().map(Operand::Wire));
+                }
+                skip_argument(cursor)?;
+            }
+            Some(wires)
+        });
+        self.pairs.pairs.has_unknown |= placed.is_none();
+    }
+
+    /// Reads modifiers and a name, as a gate that has the same pairs.
+    fn called_gate(&self, cursor: &mut Cursor<'a>) -> Option<Arc<Definition>> {
+        let mut modifiers = Vec::new();
+        while self.gate_named(cursor.text()).is_none() {
+            modifiers.push(match cursor.take() {
+                "ctrl" | "negctrl" => {
+                    let names = &|name: &str| self.namespace.meaning(name);
+                    let count = cursor.bracketed(|it| whole_number(it, names)).ok()?;
+                    let count = u16::try_from(*count.first().unwrap_or(&1)).ok()?.into();
+                    let on_zero = false;
+                    Modifier::Control { count, on_zero }
+                }
+                "pow" => skip_brackets(cursor).map(|()| Modifier::Root(Real::default()))?,
+                _ => Modifier::Inverse,
+            });
+            (cursor.accept(Token::At) && modifiers.len() <= MAX_NESTING as usize).then_some(())?;
+        }
+        let gate = self.gate_named(cursor.take())?.clone();
+        Some((modifiers.into_iter().rev()).fold(gate, |gate, it| it.apply(gate)))
+    }
+
+    /// Notes the pairs `own` on the operands that `read` finds at `cursor`, for each turn of the loops
+    /// around them. `None` if those are not known.
+    fn place(
+        &mut self,
+        own: &Pairs,
+        mut cursor: Cursor<'a>,
+        read: impl Fn(&mut Registers<'a>, &mut Cursor<'a>, Names) -> Option<Operands>,
+    ) -> Option<()> {
+        // One call that is not known settles the answer, and each further one would take time.
+        (!own.has_unknown && !self.pairs.pairs.has_unknown).then_some(())?;
+        if own.known.is_empty() {
+            return Some(());
+        }
+        let (mut ahead, mut has_loop_variable, mut has_parameter) = (cursor.clone(), false, false);
+        while !matches!(ahead.peek(), Token::Semicolon | Token::End) {
+            let name = ahead.take();
+            has_loop_variable |= self.loops.has(name);
+            if (self.parameters.as_ref()).is_some_and(|it| it.qubits.holds(name).is_some()) {
+                has_parameter = true;
+            } else if self.namespace.is_local(name)
+                && self.registers.holds(name) == Some(Holds::Qubits)
+            {
+                return None;
+            }
+        }
+        let turns = if has_loop_variable {
+            self.loops.turns()
+        } else {
+            1
+        };
+        let length = ahead.start() - cursor.start();
+        (self.pairs.affords(turns.saturating_mul(length))).then_some(())?;
+        cursor.divides_whole_numbers = true;
+        for turn in 0..turns {
+            let names = &|name: &str| self.loops.meaning(name, turn, self.namespace);
+            let parameters = self.parameters.as_mut().filter(|_| has_parameter);
+            let (registers, pairs) = match parameters {
+                Some(Parameters { qubits, pairs, .. }) => (qubits, Some(pairs)),
+                None => (&mut *self.registers, None),
+            };
+            let operands = registers.without_counting(|it| read(it, &mut cursor.clone(), names))?;
+            let wires: usize = operands.iter().map(|it| it.size() as usize).sum();
+            (self.pairs.affords(wires + own.known.len())).then_some(())?;
+            pairs.unwrap_or(self.pairs).add(own, &operands);
+        }
+        Some(())
+    }
+}

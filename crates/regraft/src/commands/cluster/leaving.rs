@@ -1,0 +1,114 @@
+//! `regraft cluster drain` and `regraft cluster remove`.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use regraft_control::{Command, Node, NodeId, Refusal};
+use regraft_controller::Overview;
+use regraft_node::{Client, NodeName};
+use regraft_store::MAX_REPLICAS;
+use tokio::time::{sleep, timeout};
+
+use crate::display::note;
+
+const POLL: Duration = Duration::from_millis(250);
+const PROGRESS_GAP: Duration = Duration::from_secs(10);
+const NO_LEADER: &str = "control has no leader within reach; `regraft status` says why";
+
+/// How the cluster stands, if its leader answers within the client's patience.
+pub async fn overview(client: &Client) -> anyhow::Result<Overview> {
+    let overview = timeout(client.patience(), client.overview())
+        .await
+        .ok()
+        .context(NO_LEADER)??;
+    client.cluster().inspect(|it| it.remember(&overview));
+    Ok(overview)
+}
+
+/// Likewise for a command.
+pub async fn propose(
+    client: &Client,
+    command: Command,
+) -> anyhow::Result<regraft_control::Outcome> {
+    let outcomes = timeout(client.patience(), client.control().propose(vec![command])).await;
+    Ok(outcomes.ok().context(NO_LEADER)??.remove(0))
+}
+
+pub fn member<'a>(overview: &'a Overview, name: &NodeName) -> Option<&'a (NodeId, Node)> {
+    overview
+        .nodes
+        .iter()
+        .find(|it| it.1.profile.name == name.as_str())
+}
+
+/// Fails if no other machine could take what the member `id` has.
+fn check_heirs(overview: &Overview, (id, node): &(NodeId, Node)) -> anyhow::Result<()> {
+    let others = overview
+        .nodes
+        .iter()
+        .filter(|it| it.0 != *id)
+        .map(|it| &it.1);
+    let heirs = others.filter(|it| it.is_up() && it.profile.stores && !it.is_draining);
+    let machines = BTreeSet::from_iter(heirs.map(|it| &it.profile.machine)).len();
+    let (name, held) = (
+        &node.profile.name,
+        overview.seats.get(id).copied().unwrap_or(0),
+    );
+    ensure!(
+        machines > 0,
+        "{name} cannot leave, since no other storing node is up. Add one first"
+    );
+    ensure!(
+        held == 0 || machines >= MAX_REPLICAS,
+        "{name} holds {held} replicas, and their groups need {MAX_REPLICAS} other storing machines, of which \
+         {machines} are up. Add machines, delete its jobs, or start its replacement under the name {name}"
+    );
+    Ok(())
+}
+
+/// Has the node hand over its replicas, its circuits and its vote, and waits until it has.
+pub async fn drain(client: &Client, name: &NodeName) -> anyhow::Result<NodeId> {
+    let mut noted = Instant::now();
+    loop {
+        let overview = overview(client).await?;
+        let found @ (id, node) = member(&overview, name)
+            .with_context(|| format!("the cluster has no member named {name}"))?;
+        if node.is_draining && overview.dispensable.contains(name.as_str()) {
+            return Ok(*id);
+        }
+        check_heirs(&overview, found)?;
+        if !node.is_draining {
+            match propose(client, Command::Drain(*id, node.starts)).await? {
+                Ok(_) | Err(Refusal::Superseded) => continue,
+                Err(refusal) => bail!("cannot drain {name}: {refusal}"),
+            }
+        }
+        if noted.elapsed() >= PROGRESS_GAP {
+            noted = Instant::now();
+            let held = overview.seats.get(id).unwrap_or(&0);
+            note(format_args!(
+                "{name} has {held} replicas left. It goes on draining if this is interrupted"
+            ));
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// Drains the node, and has control forget it. If it runs, it then exits.
+pub async fn remove(client: &Client, name: &NodeName) -> anyhow::Result<()> {
+    while !overview(client)
+        .await?
+        .departed
+        .iter()
+        .any(|it| it == name.as_str())
+    {
+        match propose(client, Command::Remove(drain(client, name).await?)).await? {
+            Ok(_) => break,
+            // It has come back, with logs to merge or on another folder.
+            Err(Refusal::StillHolds(_) | Refusal::Superseded) => sleep(POLL).await,
+            Err(refusal) => bail!("cannot remove {name}: {refusal}"),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,375 @@
+//! What `regraft status` tells its user that is amiss, and what to do where the cluster cannot mend it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use regraft_circuit::Cost;
+use regraft_consensus::Peer;
+use regraft_control::{Health, Kind, Seated, Seating, Stage};
+use regraft_controller::{Overview, split_contact};
+use regraft_node::GroupStatus;
+use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
+use serde::Serialize;
+
+use super::Report;
+use super::survey::{Sighting, Survey};
+use crate::commands::cluster::recover::choice::choose;
+
+/// One thing to know or do.
+#[derive(Serialize)]
+#[serde(transparent)]
+pub struct Advice {
+    pub text: String,
+    /// Whether `--wait` waits for it.
+    #[serde(skip)]
+    pub is_pressing: bool,
+}
+
+fn pressing(text: String) -> Advice {
+    Advice {
+        text,
+        is_pressing: true,
+    }
+}
+
+fn remark(text: String) -> Advice {
+    Advice {
+        text,
+        is_pressing: false,
+    }
+}
+
+fn groups(count: usize) -> String {
+    format!("{count} group{}", if count == 1 { "" } else { "s" })
+}
+
+pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
+    let mut all = Vec::from_iter(on_control(survey, report));
+    all.extend(on_unheard(survey));
+    all.extend(losses(survey).map(pressing));
+    all.extend(steps(survey));
+    all.extend(on_shortness(survey, report));
+    all.extend(on_unimported(survey));
+    all.extend(report.lacking_zones.iter().map(|zone| {
+        remark(format!(
+            "zone {} is lacking: none of its storing nodes is up",
+            zone.escape_debug()
+        ))
+    }));
+    if let Some(overview) = &survey.overview {
+        all.extend(on_deletions(&overview.health));
+        let exposed = Some(overview.health.groups_in_one_zone).filter(|&it| it > 0);
+        all.extend(exposed.map(|it| {
+            remark(format!(
+                "the loss of one zone would take most replicas of {}",
+                groups(it)
+            ))
+        }));
+        let live = Vec::from_iter(survey.nodes.iter().filter(|it| it.samples.is_ok()));
+        let listed = live
+            .iter()
+            .filter_map(|it| survey.cluster.member(&it.name))
+            .take(SAVED_COPIES)
+            .count();
+        all.extend((listed < SAVED_COPIES.min(live.len())).then(|| {
+            remark(format!("the cluster file lists {listed} running nodes; add some with `cluster init`, so that new nodes and clients find the cluster"))
+        }));
+    }
+    all
+}
+
+fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
+    let missing = report.control.missing_voters.join(", ");
+    let answers = survey.nodes.iter();
+    let answers =
+        answers.filter_map(|it| Some((&it.name, &it.samples.as_ref().ok()?.after.control)));
+    let answers = Vec::from_iter(answers);
+    let voters_up = |it: &Overview| {
+        let is_up = |voter: &&Peer| survey.samples(split_contact(&voter.address).0).is_some();
+        it.voters.iter().filter(is_up).count()
+    };
+    // The overview is read first, so it cannot speak for a node that has joined since.
+    let is_new =
+        |it: &Sighting| it.member.is_none() && it.samples.as_ref().is_ok_and(|it| it.after.joined);
+    let is_settled = |it: &Overview| it.are_voters_settled && !survey.nodes.iter().any(is_new);
+    Some(pressing(match &survey.overview {
+        Some(overview) if voters_up(overview) < SAVED_COPIES.min(overview.voters.len()) => format!(
+            "fewer than {SAVED_COPIES} of control's voters run, so no job can begin, finish or be deleted: start or add a node"
+        ),
+        Some(overview) if is_settled(overview) => return None,
+        Some(_) => "control is changing its voters".into(),
+        None if report.nodes.iter().all(|it| it.load.is_none()) => return None,
+        None if survey.nodes.iter().flat_map(|it| &it.samples).any(|it| it.after.disk_fault.is_some()) => {
+            "control has no leader, and some nodes cannot write: mend their disks or make room first".into()
+        }
+        None if let Err(hazard) = choose(&answers) => format!("control has no majority: {hazard}"),
+        None if report.control.voters.is_empty() => {
+            "no node that answers has control's log. Start the others with their data. If they are new or lost \
+             for good, and will never start, run `cluster recover`".into()
+        }
+        None if missing.is_empty() => "control has no leader, though its voters answer: mend the links between them".into(),
+        None => format!(
+            "control has no majority, so no job can begin or finish, and nothing is repaired. Start {missing} with \
+             their data, or if that is lost for good run `cluster recover`. With --dry-run it says what it would drop"
+        ),
+    }))
+}
+
+/// Names the nodes that answer this client, and that control counts as down. They may hold no replica that would tell.
+fn on_unheard(survey: &Survey) -> Option<Advice> {
+    let is_unheard = |it: &&Sighting| {
+        it.samples.is_ok() && (it.member.iter()).any(|it| !it.is_up() && !it.is_removed)
+    };
+    let names = Vec::from_iter(
+        survey
+            .nodes
+            .iter()
+            .filter(is_unheard)
+            .map(|it| it.name.as_str()),
+    );
+    (!names.is_empty()).then(|| {
+        pressing(format!(
+            "mend the links between control and {}: it counts as down what this client can reach",
+            names.join(", ")
+        ))
+    })
+}
+
+fn on_unimported(survey: &Survey) -> Option<Advice> {
+    let samples = survey.nodes.iter().flat_map(|it| &it.samples);
+    let ids = BTreeSet::from_iter(
+        samples
+            .flat_map(|it| &it.after.unimported_jobs)
+            .map(String::as_str),
+    );
+    (!ids.is_empty()).then(|| {
+        remark(format!(
+            "an earlier release has stored jobs that the import has not seen, so only that release can fetch them, \
+             from copies of the data folders as it left them: {}",
+            Vec::from_iter(ids).join(", ").escape_debug()
+        ))
+    })
+}
+
+/// The deletions that no user has asked for, and those that a full disk has made final.
+fn on_deletions(health: &Health) -> impl Iterator<Item = Advice> {
+    let set_aside = Some(&health.set_aside).filter(|it| !it.is_empty()).map(|ids| {
+        format!(
+            "after an upgrade, a restore or a recovery, these jobs count as deleted, and will be purged within \
+             seven days. Run `cluster undelete` for any that you miss, and `cluster delete` for the rest: {}",
+            ids.join(", ").escape_debug()
+        )
+    });
+    let mut purges = BTreeMap::<_, Vec<_>>::new();
+    for purge in &health.early_purges {
+        purges
+            .entry(&purge.node)
+            .or_default()
+            .push(purge.id.as_str());
+    }
+    let purges = purges.into_iter().map(|(node, ids)| {
+        format!(
+            "{node} was short of room, so these deleted jobs were purged early: {}",
+            ids.join(", ").escape_debug()
+        )
+    });
+    set_aside.into_iter().chain(purges).map(remark)
+}
+
+fn on_shortness(survey: &Survey, report: &Report) -> Option<Advice> {
+    let short = groups(report.short_groups.filter(|&it| it > 0)?);
+    let machines = BTreeSet::from_iter(
+        survey
+            .storing()
+            .filter(|it| it.1)
+            .map(|it| &it.0.profile.machine),
+    );
+    let outlook = match report.repairs {
+        0 if survey.overview.is_none() => "repair waits for control".into(),
+        0 if machines.len() < MAX_REPLICAS && survey.storing().any(|it| !it.1) => {
+            format!(
+                "only {} storing machines are up, so start or add some",
+                machines.len()
+            )
+        }
+        0 => "copies begin after --repair-after, on nodes that have room".into(),
+        count => format!("{count} are being copied"),
+    };
+    Some(pressing(format!(
+        "replicas are lacking in {short}: {outlook}"
+    )))
+}
+
+/// Whether it was founded for inputs that never came, as when their sender died. It is retired with its job all the same.
+fn is_unused(survey: &Survey, group: &regraft_control::Seating) -> bool {
+    let is_for_inputs = ["files ", "piece "]
+        .iter()
+        .any(|it| group.name.starts_with(it));
+    let has_none = |jobs: &Vec<regraft_control::Job>| {
+        let mut inputs = jobs
+            .iter()
+            .flat_map(|it| &it.circuits)
+            .filter_map(|it| it.input);
+        inputs.all(|it| it.files.group != group.group)
+    };
+    group.kind == Kind::Files && is_for_inputs && survey.jobs.as_ref().is_some_and(has_none)
+}
+
+/// Whether all replicas of a bare `group` have caught up, and are dearer than its `mark`.
+fn has_gone_back(survey: &Survey, group: &Seating, mark: Cost) -> bool {
+    let mut replicas = group
+        .seats
+        .iter()
+        .filter_map(|it| survey.serving(group, it));
+    survey.caught_up(group) == group.seats.len()
+        && replicas.all(|it| it.cost().is_some_and(|cost| cost > mark))
+}
+
+/// One line for each job that has lost a part, or may have.
+fn losses(survey: &Survey) -> impl Iterator<Item = String> {
+    let (mut losses, mut doubts) = (BTreeMap::new(), BTreeMap::new());
+    for (job, circuit) in &survey.lost_results {
+        losses.insert(
+            job,
+            format!("no replica has the result of {}", circuit.escape_debug()),
+        );
+    }
+    let marks = survey.jobs.iter().flatten().flat_map(|it| &it.attested);
+    let marks = BTreeMap::from_iter(marks.map(|(&group, &cost)| (group, cost)));
+    for group in survey.groups.values() {
+        let is_empty = |it: &GroupStatus| match group.kind {
+            Kind::Files => it.version == 0 && group.stage != Stage::Placed,
+            Kind::Region(_) => it.input_cost.is_none() && group.stage != Stage::Placed,
+            Kind::Bare => it.input_cost.is_none() && marks.contains_key(&group.group),
+        };
+        // Five new disks never catch up.
+        let is_blank = |seat: &regraft_control::Seated| {
+            let replica = survey
+                .samples(&seat.name)
+                .and_then(|it| it.after.group(group.group));
+            let is_new = seat.generation > 0 && !seat.is_serving;
+            replica.is_some_and(|it| {
+                is_empty(it)
+                    && (it.ready || is_new && it.stats.disk_bytes > 0 && it.stats.held == 0)
+            })
+        };
+        if !group.seats.is_empty() && group.seats.iter().all(is_blank) && !is_unused(survey, group)
+        {
+            losses.insert(
+                &group.job_id,
+                format!("no replica has anything of group {}", group.group),
+            );
+        } else if (marks.get(&group.group).copied().flatten())
+            .is_some_and(|mark| has_gone_back(survey, group, mark))
+        {
+            losses.insert(
+                &group.job_id,
+                format!(
+                    "no replica of group {} has a best that was read",
+                    group.group
+                ),
+            );
+        } else if group.may_lack_saved {
+            doubts.insert(&group.job_id, group.group);
+        }
+    }
+    losses.extend(
+        survey
+            .unknown_jobs
+            .iter()
+            .map(|job| (job, "control has no record of it".into())),
+    );
+    doubts.retain(|job, _| !losses.contains_key(job));
+    let doubts = doubts.into_iter().map(|(job, group)| {
+        format!("group {group} of job {} goes on without nodes that may hold more of it: start them, or `cluster remove` those that are gone for good. If none is away, fetch the job and delete it", job.escape_debug())
+    });
+    losses.into_iter().map(|(job, loss)| {
+        format!("the cluster has lost part of job {}: {loss}; restore it, or fetch what is left and delete the job", job.escape_debug())
+    }).chain(doubts)
+}
+
+/// Something to do for a group, the most pressing kind first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Step<'a> {
+    /// Of a node that shares its machine in a group on too few.
+    Move(&'a str),
+    /// For a group with too few replicas to be on enough machines.
+    AllowFewHosts,
+    Start(&'a str),
+    /// Of a node whose replica answers and cannot save, though enough others answer.
+    MendLinks(&'a str),
+}
+
+fn machines<'a>(seats: impl IntoIterator<Item = &'a Seated>) -> usize {
+    BTreeSet::from_iter(seats.into_iter().map(|it| &it.machine)).len()
+}
+
+/// One line for each step without which some groups cannot save, or cannot tell that what they show is the latest.
+fn steps(survey: &Survey) -> impl Iterator<Item = Advice> {
+    // How many groups suffer until each is taken, and whether any of them cannot save.
+    let mut harms = BTreeMap::<Step, (usize, bool)>::new();
+    for group in survey.groups.values() {
+        let (seats, serving) = (&group.seats, |seat| survey.serving(group, seat));
+        let ready = Vec::from_iter(seats.iter().filter(|it| serving(it).is_some()));
+        let is_stuck = ready.len() < SAVED_COPIES.min(seats.len())
+            || machines(ready.iter().copied()) < SAVED_COPIES.min(machines(seats));
+        let is_stale = seats.iter().filter_map(serving).any(|it| it.stale);
+        let absent = seats
+            .iter()
+            .filter(|it| (is_stuck || is_stale) && survey.samples(&it.name).is_none());
+        let cut_off = seats
+            .iter()
+            .filter(|it| serving(it).is_some_and(|it| it.cannot_save));
+        let cut_off = Vec::from_iter(cut_off.map(|it| Step::MendLinks(&it.name)));
+        let mut repairs = spreading(survey, group);
+        if repairs.is_empty() && !is_stuck {
+            repairs = cut_off;
+        }
+        let is_harmed = is_stuck || !repairs.is_empty();
+        for step in absent.map(|it| Step::Start(&it.name)).chain(repairs) {
+            let harm = harms.entry(step).or_default();
+            *harm = (harm.0 + 1, harm.1 || is_harmed);
+        }
+    }
+    harms
+        .into_iter()
+        .map(|(step, (count, is_stuck))| line(step, &groups(count), is_stuck))
+}
+
+/// The steps that let `group` save, if it is on too few machines for that.
+fn spreading<'a>(survey: &Survey, group: &'a Seating) -> Vec<Step<'a>> {
+    let lacking = SAVED_COPIES.saturating_sub(machines(&group.seats));
+    if lacking == 0 || survey.cluster.allows_few_hosts() {
+        return Vec::new();
+    }
+    if group.seats.len() < SAVED_COPIES {
+        return vec![Step::AllowFewHosts];
+    }
+    // By name, so that groups on the same nodes ask for the same moves.
+    let (mut seats, mut machines) = (Vec::from_iter(&group.seats), BTreeSet::new());
+    seats.sort_by_key(|it| &it.name);
+    seats.retain(|it| !machines.insert(&it.machine));
+    seats
+        .into_iter()
+        .take(lacking)
+        .map(|it| Step::Move(&it.name))
+        .collect()
+}
+
+fn line(step: Step, victims: &str, is_stuck: bool) -> Advice {
+    let too_few = format!("saves wait in {victims}, on fewer than {SAVED_COPIES} machines");
+    match step {
+        Step::Move(name) => pressing(format!("move {name} to a machine of its own: {too_few}")),
+        Step::AllowFewHosts => pressing(format!(
+            "add machines, or run `cluster init` with --allow-few-hosts: {too_few}"
+        )),
+        Step::MendLinks(name) => pressing(format!(
+            "mend the links between {name} and its peers: saves wait in {victims}"
+        )),
+        Step::Start(name) if is_stuck => pressing(format!(
+            "start or replace {name}: without it saves wait in {victims}"
+        )),
+        Step::Start(name) => remark(format!(
+            "start or replace {name}: without it reads are stale in {victims}"
+        )),
+    }
+}

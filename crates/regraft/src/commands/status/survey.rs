@@ -1,0 +1,281 @@
+//! What control and the nodes say at about one moment.
+//!
+//! Control takes seconds to call a node down. So whatever the nodes can show for themselves is taken from them.
+//! They answer only for what control has said before their last samples, and still says after them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use regraft_control::{Job, Node, Refusal, Seated, Seating};
+use regraft_controller::{Link, Overview};
+use regraft_node::{Client, Cluster, Error, GroupStatus, NodeName};
+use regraft_store::GroupId;
+use tokio::time::timeout;
+
+use super::results::lost_results;
+use super::samples::Samples;
+
+/// Longer than an election.
+const LEADER_PATIENCE: Duration = Duration::from_millis(3_500);
+const JOBS_AT_ONCE: usize = 32;
+
+/// One node.
+pub struct Sighting {
+    pub name: NodeName,
+    pub address: String,
+    /// What control holds of it.
+    pub member: Option<Node>,
+    pub samples: Result<Samples, Error>,
+}
+
+impl Sighting {
+    async fn finish(mut self, client: &Client) -> Self {
+        if let Ok(begun) = self.samples {
+            self.samples = begun.finish(client, &self.name).await;
+        }
+        self
+    }
+}
+
+/// See the module.
+pub struct Survey {
+    pub cluster: Arc<Cluster>,
+    /// `None` if no leader has answered.
+    pub overview: Option<Overview>,
+    /// Those of the cluster file in its order, and then the others.
+    pub nodes: Vec<Sighting>,
+    places: BTreeMap<String, usize>,
+    /// `None` if control has not told them all. The `groups` are then those that the nodes hold.
+    pub jobs: Option<Vec<Job>>,
+    pub groups: BTreeMap<GroupId, Seating>,
+    /// The jobs of which nodes hold a part, and control knows nothing.
+    pub unknown_jobs: BTreeSet<String>,
+    /// See [`lost_results`].
+    pub lost_results: BTreeMap<String, String>,
+}
+
+impl Survey {
+    pub async fn take(client: &Client, is_thorough: bool) -> anyhow::Result<Self> {
+        let cluster = client.cluster().context("there is no cluster")?;
+        let grace = Duration::from_millis(regraft_job::link::cluster_grace_ms(client));
+        let overview = timeout(
+            (LEADER_PATIENCE + grace).min(client.patience()),
+            client.overview(),
+        )
+        .await;
+        let overview = overview.ok().and_then(Result::ok);
+        let sight = async |(name, address, member): (NodeName, _, _)| Sighting {
+            samples: Samples::begin(client, &name, is_thorough).await,
+            name,
+            address,
+            member,
+        };
+        let sampling = join_all(
+            roll(client, &cluster, overview.as_ref())
+                .await
+                .into_iter()
+                .map(sight),
+        );
+        let reading = async {
+            if let Some(overview) = &overview {
+                cluster.remember(overview);
+                if let Ok(Some((jobs, groups))) =
+                    timeout(client.patience(), read_jobs(client.control())).await
+                {
+                    return (Some(jobs), groups);
+                }
+            }
+            (None, client.census(None).await)
+        };
+        let (nodes, (mut jobs, mut groups)) = tokio::join!(sampling, reading);
+        let mut nodes = join_all(nodes.into_iter().map(|it| it.finish(client))).await;
+        if let Some(jobs) = &mut jobs {
+            drop_deleted(client, (jobs, &mut groups), &mut nodes).await;
+        }
+        let mut survey = Self {
+            cluster,
+            overview,
+            places: nodes
+                .iter()
+                .map(|it| it.name.to_string())
+                .zip(0..)
+                .collect(),
+            nodes,
+            jobs,
+            groups: groups.into_iter().map(|it| (it.group, it)).collect(),
+            unknown_jobs: BTreeSet::new(),
+            lost_results: BTreeMap::new(),
+        };
+        survey.find_unknown_jobs(client).await;
+        survey.lost_results = lost_results(client, &survey).await;
+        Ok(survey)
+    }
+
+    async fn find_unknown_jobs(&mut self, client: &Client) {
+        let holds_more = |it: &Samples| {
+            let mut held = it
+                .before
+                .groups
+                .iter()
+                .map(|it| &it.id)
+                .chain(it.before.stopped.keys());
+            it.before.has_strays || held.any(|id| !self.groups.contains_key(id))
+        };
+        let Some(jobs) = self
+            .jobs
+            .as_ref()
+            .filter(|_| self.nodes.iter().flat_map(|it| &it.samples).any(holds_more))
+        else {
+            return;
+        };
+        let mut held = client.census(None).await;
+        let mut ids = BTreeSet::from_iter(held.iter().map(|it| it.job_id.clone()));
+        jobs.iter().for_each(|it| _ = ids.remove(&it.submission.id));
+        for id in ids {
+            let answer = timeout(client.patience(), client.control().job(&id)).await;
+            if answer.is_ok_and(|it| it.err() == Some(Refusal::NoSuchJob.into())) {
+                self.unknown_jobs.insert(id);
+            }
+        }
+        held.retain(|it| self.unknown_jobs.contains(&it.job_id));
+        self.groups
+            .extend(held.into_iter().map(|it| (it.group, it)));
+    }
+
+    /// Those of the node `name`, if it has answered.
+    pub fn samples(&self, name: &str) -> Option<&Samples> {
+        self.nodes[*self.places.get(name)?].samples.as_ref().ok()
+    }
+
+    /// The replica in one `seat` of `group`, if that answers clients.
+    pub fn serving(&self, group: &Seating, seat: &Seated) -> Option<&GroupStatus> {
+        self.samples(&seat.name)?
+            .after
+            .group(group.group)
+            .filter(|it| it.ready)
+    }
+
+    /// How many replicas of `group` have caught up.
+    pub fn caught_up(&self, group: &Seating) -> usize {
+        let serving = group
+            .seats
+            .iter()
+            .filter_map(|seat| self.serving(group, seat));
+        serving.filter(|it| it.is_caught_up()).count()
+    }
+
+    pub fn short_groups(&self) -> usize {
+        let short = self
+            .groups
+            .values()
+            .filter(|it| self.caught_up(it) < it.seats.len());
+        short.count().max(
+            self.overview
+                .as_ref()
+                .map_or(0, |it| it.health.short_groups),
+        )
+    }
+
+    pub fn repairs(&self) -> usize {
+        let copying = |group: &Seating| {
+            let answering = group.seats.iter().filter_map(|it| self.samples(&it.name));
+            answering.count() - self.caught_up(group)
+        };
+        self.groups.values().map(copying).sum()
+    }
+
+    /// The members that may have seats, each with whether it has answered.
+    pub fn storing(&self) -> impl Iterator<Item = (&Node, bool)> {
+        let members = self
+            .nodes
+            .iter()
+            .filter_map(|it| Some((it.member.as_ref()?, it.samples.is_ok())));
+        members.filter(|(it, _)| it.profile.stores && !it.is_draining)
+    }
+
+    pub fn lacking_zones(&self) -> BTreeSet<String> {
+        let zones = |answers| {
+            let nodes = self.storing().filter(move |it| it.1 == answers);
+            BTreeSet::from_iter(nodes.filter_map(|it| it.0.profile.zone.clone()))
+        };
+        &zones(false) - &zones(true)
+    }
+}
+
+/// The nodes to ask: the members, and those that are listed and may yet join.
+async fn roll(
+    client: &Client,
+    cluster: &Cluster,
+    overview: Option<&Overview>,
+) -> Vec<(NodeName, String, Option<Node>)> {
+    let mut others = BTreeMap::new();
+    match overview {
+        Some(overview) => others.extend(overview.nodes.iter().filter_map(|(_, it)| {
+            Some((
+                it.profile.name.parse().ok()?,
+                (it.profile.address.clone(), Some(it.clone())),
+            ))
+        })),
+        None => {
+            let possible = client.possible_nodes().await.into_iter();
+            others.extend(possible.map(|(name, address)| (name, (address.to_string(), None))));
+        }
+    }
+    let departed = BTreeSet::from_iter(
+        overview
+            .iter()
+            .flat_map(|it| &it.departed)
+            .map(String::as_str),
+    );
+    let mut all = Vec::from_iter(cluster.members().iter().filter_map(|listed| {
+        let unseen = (!departed.contains(listed.name.as_str()))
+            .then(|| (listed.address().to_string(), None));
+        Some((listed.name.clone(), others.remove(&listed.name).or(unseen)?))
+    }));
+    all.extend(others);
+    all.into_iter()
+        .map(|(name, (address, member))| (name, address, member))
+        .collect()
+}
+
+/// Leaves out the `jobs` that have been deleted since they were read, and their `groups`.
+async fn drop_deleted(
+    client: &Client,
+    (jobs, groups): (&mut Vec<Job>, &mut Vec<Seating>),
+    nodes: &mut [Sighting],
+) {
+    let Ok(Ok(kept)) = timeout(client.patience(), client.control().jobs()).await else {
+        return;
+    };
+    let kept = BTreeSet::from_iter(kept.into_iter().map(|it| it.submission.id));
+    jobs.retain(|it| kept.contains(&it.submission.id));
+    let deleted = groups.extract_if(.., |it| !kept.contains(&it.job_id));
+    let deleted = BTreeSet::from_iter(deleted.map(|it| it.group));
+    for samples in nodes.iter_mut().flat_map(|it| &mut it.samples) {
+        samples.after.groups.retain(|it| !deleted.contains(&it.id));
+    }
+}
+
+/// Every job and its groups. One that is deleted meanwhile is left out.
+async fn read_jobs(control: &Link) -> Option<(Vec<Job>, Vec<Seating>)> {
+    let read = async |id: String| {
+        let (key, job) = control.job(&id).await.ok()?;
+        Some((job, control.groups(key).await.ok()?))
+    };
+    let ids = control
+        .jobs()
+        .await
+        .ok()?
+        .into_iter()
+        .map(|it| it.submission.id);
+    let all: Vec<_> = stream::iter(ids.map(read))
+        .buffer_unordered(JOBS_AT_ONCE)
+        .collect()
+        .await;
+    let (jobs, groups): (_, Vec<_>) = all.into_iter().flatten().unzip();
+    Some((jobs, groups.concat()))
+}

@@ -1,0 +1,40 @@
+"""Finds the qubits of a target on which a circuit has the lowest error."""
+
+from qiskit.circuit import QuantumCircuit
+from qiskit.converters import circuit_to_dag
+from qiskit.transpiler import Target
+from qiskit.transpiler.passes import VF2PostLayout
+
+from regraft._qiskit_fit import dead_sites
+
+# The steps that the search may take, which is a fraction of a second.
+_MATCHING_STEPS = 1_000_000
+
+
+def onto_better_qubits(target: Target, circuit: QuantumCircuit) -> list[int] | None:
+    """A new place for each qubit, if other live ones run the same operations with a lower error.
+    The target must run `circuit` where it is."""
+    if not any(on and len(on) == 2 for on in target.qargs or ()):
+        return None
+    search = VF2PostLayout(_without_dead(target), seed=-1, call_limit=_MATCHING_STEPS)
+    search.run(circuit_to_dag(circuit, copy_operations=False))
+    if (layout := search.property_set["post_layout"]) is None:
+        return None
+    found = {circuit.find_bit(it).index: site for it, site in layout.get_virtual_bits().items()}
+    idle = iter(sorted(set(range(target.num_qubits)) - set(found.values())))
+    return [found[it] if it in found else next(idle) for it in range(target.num_qubits)]
+
+
+def _without_dead(target: Target) -> Target:
+    live, dead = Target(num_qubits=target.num_qubits), dead_sites(target)
+
+    def is_live(on: tuple[int, ...] | None) -> bool:
+        return on is None or dead.isdisjoint(map(frozenset, (on, *zip(on))))
+
+    for name in target:
+        operation = target.operation_from_name(name)
+        if isinstance(operation, type):
+            live.add_instruction(operation, name=name)
+        elif properties := {on: it for on, it in target[name].items() if is_live(on)}:
+            live.add_instruction(operation, properties, name=name)
+    return live
