@@ -154,7 +154,8 @@ impl Turns {
 
     /// Does [`Turns::take`] for a circuit that may have a turn for a `guessed` size.
     pub async fn correct(&self, guessed: Option<Turn>, gates: u64) -> Turn {
-        (self.room.exchange(guessed, gates * FETCH_BYTES_PER_GATE)).await
+        let bytes = gates.saturating_mul(FETCH_BYTES_PER_GATE);
+        self.room.exchange(guessed, bytes).await
     }
 }
 

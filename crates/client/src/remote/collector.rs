@@ -34,7 +34,6 @@ use tokio::time::sleep;
 use self::meter::{Meter, Metered};
 pub(super) use self::stand_in::{Search, StandIn};
 use super::check::check;
-use super::gate_count::GateCount;
 use super::groups::{Memo, Transfers};
 use super::schedule::check_s;
 use crate::deadline::GLANCE;
@@ -75,6 +74,8 @@ pub(super) struct Downloaded<'a> {
     part: Part,
     input: InputManifest,
     recipe: Recipe,
+    /// Its input's gates in memory by its owner's word, if it was held whole. A report leaves the fences out.
+    size: Option<u64>,
     proof_bytes: u64,
     /// Its circuit and proof, unless those very files have their names already.
     staged: Option<(Staged, Staged)>,
@@ -320,8 +321,13 @@ impl Collector {
                 .filter(|_| is_needed)?;
             Gain::from_bytes(&self.patiently(group.attached(stored)).await.ok()?).ok()
         };
-        let (staged, earnings, gain) =
-            tokio::join!(self.download_pair(group, &result, &paths), earnings, gain);
+        let size = async {
+            let stored = result.attachments.get(attachment::SIZE)?;
+            let bytes = self.patiently(group.attached(stored)).await.ok()?;
+            Some(u64::from_le_bytes(bytes.try_into().ok()?))
+        };
+        let pair = self.download_pair(group, &result, &paths);
+        let (staged, earnings, gain, size) = tokio::join!(pair, earnings, gain, size);
         let mut layout = None;
         if let Some(file) = result.attachments.get(attachment::LAYOUT) {
             layout = Some(ChosenLayout::from_bytes(
@@ -333,6 +339,7 @@ impl Collector {
             part,
             input,
             recipe,
+            size,
             proof_bytes: result.proof.bytes,
             staged: staged?,
             earnings,
@@ -389,13 +396,9 @@ impl Collector {
         });
 
         let gates = part.circuit.before.gates.max(0) as u64;
-        // A report does not count fences, and they take memory too.
-        let result = pair[0].clone();
-        let counted = spawn_blocking(move || GateCount::of_file(&result)).await?;
-        let fences = counted.unwrap_or(0).saturating_sub(gates);
-        let fence_bytes = fences.min(u32::MAX.into()) * PROOF_BYTES_PER_GATE;
+        let size = files.size.unwrap_or(u64::MAX);
         let _turn = self
-            .turn_to_check((gates, files.proof_bytes + fence_bytes), &recipe)
+            .turn_to_check((size, files.proof_bytes), &recipe)
             .await?;
         let (stored, is_given) = (files.input.text.hash, wanted.file.is_some());
         let (path, text) = self.text(wanted, files.input).await?;

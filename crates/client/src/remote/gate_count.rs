@@ -12,7 +12,9 @@ const MAX_NAMES: usize = 1 << 18;
 fn standard_gates(name: &[u8]) -> u64 {
     match name {
         b"cx" | b"CX" | b"cnot" | b"h" | b"x" | b"rz" | b"t" | b"tdg" | b"s" | b"sdg" | b"z"
-        | b"p" | b"u1" | b"measure" | b"reset" | b"barrier" => 1,
+        | b"p" | b"u1" | b"measure" | b"reset" => 1,
+        // For each qubit.
+        b"barrier" => 2,
         b"y" | b"sx" | b"sxdg" | b"rx" | b"u2" | b"cz" | b"cy" | b"swap" | b"rzz" => 3,
         b"ccx" | b"ccz" | b"ccnot" | b"cswap" | b"rccx" | b"rc3x" | b"cu" | b"cu3" | b"ryy" => 15,
         b"c3x" | b"c3sqrtx" => 50,
@@ -32,6 +34,8 @@ pub(crate) struct GateCount {
     defining: Option<(Vec<u8>, u64)>,
     /// The start of the current statement.
     statement: Vec<u8>,
+    /// How many commas all of it has, if it is a barrier.
+    commas: u64,
     is_in_comment: bool,
 }
 
@@ -41,14 +45,11 @@ fn words(statement: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> + Clone {
 }
 
 impl GateCount {
-    /// That of a whole file.
-    pub fn of_file(path: &std::path::Path) -> std::io::Result<u64> {
-        let (mut file, mut count) = (std::fs::File::open(path)?, Self::default());
-        let mut piece = vec![0; 64 << 10];
-        while let length @ 1.. = std::io::Read::read(&mut file, &mut piece)? {
-            count.scan(&piece[..length]);
-        }
-        Ok(count.gates())
+    /// The guess for a whole `text`.
+    pub fn of(text: &[u8]) -> u64 {
+        let mut count = Self::default();
+        count.scan(text);
+        count.gates
     }
 
     /// The count so far.
@@ -71,6 +72,9 @@ impl GateCount {
                 };
                 let room = MAX_WORD_BYTES.saturating_sub(self.statement.len());
                 (self.statement).extend_from_slice(&before[..before.len().min(room)]);
+                if self.statement.starts_with(b"barrier") {
+                    self.commas += before.iter().filter(|&&it| it == b',').count() as u64;
+                }
             }
             let Some((&mark, rest)) = rest.split_first() else {
                 return;
@@ -88,6 +92,7 @@ impl GateCount {
             _ => {
                 self.end_statement(mark);
                 self.statement.clear();
+                self.commas = 0;
             }
         }
     }
@@ -114,7 +119,8 @@ impl GateCount {
                         words.next_back().and_then(|it| self.registers.get(it)),
                     ),
                 };
-                *sum = sum.saturating_add(each.saturating_mul(*times.unwrap_or(&1)));
+                let times = times.unwrap_or(&1).saturating_add(self.commas);
+                *sum = sum.saturating_add(each.saturating_mul(times));
             }
             _ => {}
         }
@@ -145,6 +151,11 @@ mod tests {
             "cx q[0],q[1];\nrz(pi/4) q[1]; // ccx; {\n".repeat(500),
             "ccx q[0],q[1],q[2]; u3(1,2,3) q[0]; cz q[0],q[1]; sx q[3];".repeat(100),
             "h q;".repeat(30),
+            "barrier q;".repeat(30),
+            format!(
+                "barrier {}q[0];",
+                String::from_iter((1..100).map(|it| format!("q[{it}],")))
+            ),
             format!(
                 "gate g0 a,b,c {{ ccx a,b,c; }}\n{}g8 q[0],q[1],q[2];",
                 String::from_iter(nested)

@@ -30,6 +30,8 @@ pub mod attachment {
     pub const FINGERPRINT: &str = "fingerprint";
     /// Of a result: what its diffs remove, in the search's gates.
     pub const GAIN: &str = "gain";
+    /// Of a result whose circuit is held whole: its input's gates in memory, fences included, as a little-endian `u64`.
+    pub const SIZE: &str = "size";
 }
 
 /// A file: its pieces in order, each one zstd frame in one blob.

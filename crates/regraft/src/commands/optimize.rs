@@ -80,9 +80,7 @@ fn run_job(args: Args, standing: Arc<Standing>) -> anyhow::Result<ExitCode> {
         || std::thread::available_parallelism().map_or(1, NonZero::get),
         usize::from,
     );
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(threads)
-        .build_global()?;
+    super::start_pool_of(threads)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.clamp(2, 8))
         .enable_all()

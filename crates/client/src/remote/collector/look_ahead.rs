@@ -9,7 +9,7 @@ use super::Collector;
 use crate::destination::{Destination, Verdict};
 use crate::earlier::bytes_of;
 use crate::inputs::InputFile;
-use crate::remote::check;
+use crate::remote::{GateCount, check};
 use crate::seal;
 
 impl Collector {
@@ -26,10 +26,17 @@ impl Collector {
         );
         let bytes = proof.metadata().ok().filter(|it| it.is_file())?.len();
         (!self.resources.force && input.path.is_file()).then_some(())?;
-        let _turn = self
-            .turn_to_check((input.gates, bytes), &recipe)
-            .await
-            .ok()?;
+        let take_turn = async |gates| self.turn_to_check((gates, bytes), &recipe).await.ok();
+        let mut _turn = take_turn(input.gates).await?;
+        if input.gates <= recipe.max_whole() as u64 {
+            let path = input.path.clone();
+            let count = spawn_blocking(move || bytes_of(&path).map(|it| GateCount::of(&it)));
+            let gates = count.await.ok()?.ok()?;
+            if gates > input.gates {
+                drop(_turn);
+                _turn = take_turn(gates).await?;
+            }
+        }
         let this = self.clone();
         // Not on one of the cores, for which new results would then wait.
         let look = spawn_blocking(move || {

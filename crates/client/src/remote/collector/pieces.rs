@@ -64,6 +64,7 @@ impl Collector {
             part,
             input,
             recipe,
+            size: None,
             proof_bytes: written.figures.proof.bytes,
             staged: Some((written.circuit, proof)),
             earnings: None,

@@ -27,6 +27,7 @@ use super::Collector;
 use crate::destination::{Destination, Verdict};
 use crate::inputs::InputFile;
 use crate::memory::Turn;
+use crate::remote::GateCount;
 use crate::remote::best::circuit_of;
 
 /// How long the first answer of a group is waited for.
@@ -139,7 +140,12 @@ impl Collector {
             "it is searched in pieces, and only control knows of those; fetch it once control answers"
         );
         let slot = self.stand_ins.clone().acquire_owned().await?;
-        let (turn, text) = (self.turn(input.gates, 0).await?, text.await?);
+        let (mut turn, text) = (self.turn(input.gates, 0).await?, text.await?);
+        // A short text may stand for many gates.
+        let (gates, text) = spawn_blocking(move || (GateCount::of(&text), text)).await?;
+        if gates > 2 * input.gates {
+            turn = self.turns.correct(Some(turn), gates).await;
+        }
         let open = move |this: &Self| {
             let has_layout = layout.is_some();
             let (checked, destination) = this.read((input, text), &recipe, layout)?;

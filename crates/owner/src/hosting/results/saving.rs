@@ -157,10 +157,16 @@ impl Work {
         let is_last = stopped != StopReason::Fetched
             && brief.circuit.best.as_ref().is_none_or(|it| cost <= it.cost);
         let (mut part, mut more) = work_on(checked.size(), || {
-            let mut more = vec![(
-                attachment::FINGERPRINT,
-                Fingerprint::of(checked.original()).encode(),
-            )];
+            let mut more = vec![
+                (
+                    attachment::FINGERPRINT,
+                    Fingerprint::of(checked.original()).encode(),
+                ),
+                (
+                    attachment::SIZE,
+                    (checked.size() as u64).to_le_bytes().into(),
+                ),
+            ];
             if pair.figures.gain > Cost::ZERO {
                 more.push((attachment::GAIN, Gain(pair.figures.gain).to_bytes()));
             }
