@@ -14,7 +14,7 @@ from checks.outing import HEAD
 from checks.trial import Trial
 
 CUT = ("--regions", 2)
-QUARTZ = Path(__file__).parents[1] / "crates/fuzzing/seeds/quartz.json"
+QUARTZ = Path(__file__).parents[1] / "crates/testing/fuzzing/seeds/quartz.json"
 SILENCE_SECONDS = 7
 """Longer than control waits before it counts a node as down."""
 

@@ -55,7 +55,7 @@ A log is kept for ever if its group never saves again, or if it has an entry tha
 
 A status grows by 9 bytes, and a move costs each peer one event of 14 bytes. A log's first such event changes its title to format 4, so its index is made anew once. Throughput was not measured.
 
-The [exhaustive bounds](../crates/sim/README.md#model-check) are small. Two moves with one restart did not end in eight minutes, and found nothing by then. Random walks of 18 million steps, with up to five
+The [exhaustive bounds](../crates/testing/store-sim/README.md#model-check) are small. Two moves with one restart did not end in eight minutes, and found nothing by then. Random walks of 18 million steps, with up to five
 moves and six restarts, found nothing. Neither the model nor the seeds have closures, and the model has no late statuses. Seeds 0 to 3,999 pass, with 7,711 moves.
 
 What nodes do with this is in [Healing](healing.md).

@@ -84,7 +84,7 @@ fn a_time_that_loading_has_used_up_is_not_blamed_on_the_cluster() {
     // Only a library that has not been prepared takes that long.
     let rules = concat!(
         env!("CARGO_MANIFEST_DIR"),
-        "/../rules/libraries/h-x-rz-cx.rules"
+        "/../model/rules/libraries/h-x-rz-cx.rules"
     );
     let (cluster, text) = (Cluster::new(1), std::fs::read_to_string(rules).unwrap());
     std::fs::write(cluster.path("own.rules"), text + "# edited\n").unwrap();
