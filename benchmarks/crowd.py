@@ -4,7 +4,7 @@ Each machine is a process that gets a fixed part of a core, and whose clocks run
 Disks and the network are quicker than real ones. It needs Linux, root and a `cpu` control group of
 version 1. Build first:
 
-    cargo build --release -p regraft -p regraft-sim --bin regraft --example slow_clock
+    cargo build --release -p regraft -p regraft-store-sim --bin regraft --example slow_clock
 """
 
 import argparse

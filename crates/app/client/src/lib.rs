@@ -47,7 +47,7 @@ pub use inputs::{files_under, result_names};
 pub use journal::Salvage;
 pub use optimize::{link_folders, optimize};
 pub use options::Options;
-pub use regraft_import::needs_its_files;
 pub use regraft_owner::{CouplingChoice, LayoutChoice, Limit, MaxDepth, Recipe, Syndromes};
+pub use regraft_upgrade::needs_its_files;
 pub use remote::JobFiles;
 pub use standing::Standing;

@@ -7,9 +7,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use regraft_import::Upgrade;
 use regraft_node::memory_limit::Gauge;
 use regraft_node::{Address, Cluster, Host, Member, NodeName, Startup};
+use regraft_upgrade::Upgrade;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::allocator::unmap_when_freed;

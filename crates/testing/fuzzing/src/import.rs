@@ -1,6 +1,6 @@
 //! The catalogue of an earlier release.
 
-use regraft_import::fuzzing::{check_notes, sample_notes};
+use regraft_upgrade::fuzzing::{check_notes, sample_notes};
 
 use crate::script::{messages, script};
 

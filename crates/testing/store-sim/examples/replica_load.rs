@@ -6,11 +6,11 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use regraft_sim::load::{Load, Shape};
 use regraft_store::{
     Batch, Config, Folder, Libraries, Limits, Output, Replica, Request, Response, Seat, StartId,
     Token,
 };
+use regraft_store_sim::load::{Load, Shape};
 
 const BATCH_DIFFS: usize = 16;
 const BATCHES_PER_SYNC: usize = 25;

@@ -1,6 +1,6 @@
 //! The model check at its quick bounds, and the rules without which it fails.
 
-use regraft_sim::model::Bounds;
+use regraft_store_sim::model::Bounds;
 use stateright::{Checker, Model};
 
 const TWO_DISKS_LOST: Bounds = Bounds {
@@ -81,9 +81,9 @@ fn each_rule_is_needed() {
 #[cfg(debug_assertions)]
 #[test]
 fn a_record_cannot_slip_past_a_replica_that_copies_from_all() {
-    use regraft_sim::model::Action::{Acknowledge, Ask, Restart};
-    use regraft_sim::model::Fate::Wiped;
     use regraft_store::planted::Bug;
+    use regraft_store_sim::model::Action::{Acknowledge, Ask, Restart};
+    use regraft_store_sim::model::Fate::Wiped;
 
     let keeps_three_copies = |bug| {
         let bounds = Bounds {
@@ -108,7 +108,7 @@ fn a_record_cannot_slip_past_a_replica_that_copies_from_all() {
 
 #[test]
 fn all_five_may_restart_and_go_on_stale_in_any_order() {
-    let checker = regraft_sim::model::Straggler::default().checker();
+    let checker = regraft_store_sim::model::Straggler::default().checker();
     checker.threads(4).spawn_dfs().join().assert_properties();
 }
 
@@ -122,16 +122,16 @@ fn following_one_replica_through_a_blackout_finds_the_bugs_in_catching_up() {
         Bug::CopyFromAnyThree,
         Bug::TrustFourOfFive,
     ] {
-        let checker = regraft_sim::model::Straggler { bug: Some(bug) }.checker();
+        let checker = regraft_store_sim::model::Straggler { bug: Some(bug) }.checker();
         let checker = checker.finish_when(stateright::HasDiscoveries::AnyFailures);
         (checker.spawn_dfs().join()).assert_any_discovery("it never catches up without the record");
     }
 }
 
 mod reseating {
-    use regraft_sim::model::Reseating;
-    use regraft_sim::model::reseating::Action::{self, Acknowledge, CatchUp, Move};
     use regraft_store::Seat;
+    use regraft_store_sim::model::Reseating;
+    use regraft_store_sim::model::reseating::Action::{self, Acknowledge, CatchUp, Move};
     use stateright::{Checker, HasDiscoveries, Model};
 
     fn bounds(moves: u8, restarts: u8, impatient: bool) -> Reseating {
@@ -220,7 +220,7 @@ mod reseating {
     #[cfg(debug_assertions)]
     #[test]
     fn going_on_stale_must_wait_for_control() {
-        let restore = |at| Action::Restart(at, regraft_sim::model::Fate::RolledBack, false);
+        let restore = |at| Action::Restart(at, regraft_store_sim::model::Fate::RolledBack, false);
         let actions = [
             Move(Seat(0)),
             CatchUp(5, vec![1, 2, 3]),
@@ -241,7 +241,7 @@ mod reseating {
     #[cfg(debug_assertions)]
     #[test]
     fn catching_up_from_all_peers_must_wait_for_control() {
-        let restore = |at| Action::Restart(at, regraft_sim::model::Fate::RolledBack, false);
+        let restore = |at| Action::Restart(at, regraft_store_sim::model::Fate::RolledBack, false);
         let actions = [
             Move(Seat(0)),
             CatchUp(5, vec![1, 2, 3]),
@@ -264,7 +264,7 @@ mod reseating {
 }
 
 mod succession {
-    use regraft_sim::model::Succession;
+    use regraft_store_sim::model::Succession;
     use stateright::{Checker, Model};
 
     fn rules(survivors: usize) -> Succession {

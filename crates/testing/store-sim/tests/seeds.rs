@@ -1,7 +1,7 @@
 //! The simulation keeps every promise, and notices when the store does not.
 
 use rayon::prelude::*;
-use regraft_sim::simulation::{Tally, simulate};
+use regraft_store_sim::simulation::{Tally, simulate};
 
 #[test]
 fn four_hundred_seeds_keep_every_promise() {

@@ -9,12 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use regraft_control::{CircuitId, Ending, Kind, Seating, Stored};
-use regraft_import::{Source, needs_its_files};
 use regraft_job::stored::{CircuitNotes, FileGroup, Note, Notes, ResultRequest, SavedResult};
 use regraft_node::Client;
 use regraft_owner::{CouplingChoice, stored_layout};
 use regraft_report::{Failure, Part, Report, StopReason};
 use regraft_runtime::collections::HashMap;
+use regraft_upgrade::{Source, needs_its_files};
 use tokio::sync::OnceCell;
 
 use super::collector::{Collector, Search, Wanted};

@@ -19,7 +19,7 @@ use clap::{Parser, ValueEnum};
 use regraft_control::Purpose;
 use regraft_node::{Client, Cluster, replica_bytes, testing};
 use regraft_runtime::random::random;
-use regraft_sim::load::{Load, Shape};
+use regraft_store_sim::load::{Load, Shape};
 
 use writers::Run;
 

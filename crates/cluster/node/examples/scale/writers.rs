@@ -13,8 +13,8 @@ use regraft_runtime::collections::HashSet;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
 use regraft_runtime::time::Instant;
-use regraft_sim::load::{Load, Writer};
 use regraft_store::{Batch, Record, Refusal};
+use regraft_store_sim::load::{Load, Writer};
 use tokio::time::sleep_until;
 
 use crate::{Args, Scenario};

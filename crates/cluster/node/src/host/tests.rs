@@ -3,8 +3,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use regraft_control::Purpose;
-use regraft_sim::load::{Load, Shape};
 use regraft_store::{Digest, Folder, GroupId, Refusal, Request, Response};
+use regraft_store_sim::load::{Load, Shape};
 use tokio::time::{sleep, timeout};
 
 use super::*;

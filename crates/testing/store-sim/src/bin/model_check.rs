@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use regraft_sim::model::{Bounds, Reseating, Straggler};
+use regraft_store_sim::model::{Bounds, Reseating, Straggler};
 use stateright::{Checker, HasDiscoveries, Model, UniformChooser};
 
 /// Checks saving, catch-up and reading the best, exhaustively.

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use regraft_sim::simulation::{Tally, simulate};
+use regraft_store_sim::simulation::{Tally, simulate};
 
 /// Simulates a group of five replicas under faults, and checks the promises.
 #[derive(Parser)]

@@ -3,10 +3,10 @@
 use fastrand::Rng;
 use regraft_circuit::Cost;
 use regraft_diff::Selection;
-use regraft_sim::simulation::{Workload, config, open};
 use regraft_store::{
     Batch, Digest, Disk, Follow, Limits, Message, Output, Record, Request, Response, Token, Wire,
 };
+use regraft_store_sim::simulation::{Workload, config, open};
 
 use crate::Group;
 use crate::damage::frames;

@@ -1,7 +1,7 @@
 //! A save by replicas that have gone on without the fifth after a blackout.
 
 use fastrand::Rng;
-use regraft_sim::simulation::SimDisk;
+use regraft_store_sim::simulation::SimDisk;
 
 use crate::{five, load};
 

@@ -1,8 +1,8 @@
 //! Groups that are halted, and those that an earlier release has closed.
 
 use regraft_diff::{Rank, Selection};
-use regraft_sim::simulation::SimDisk;
 use regraft_store::{BestRead, Closure, Halt, Limits, Record, Refusal, Request, Seat};
+use regraft_store_sim::simulation::SimDisk;
 
 use crate::Group;
 use crate::saving::{batch, searched, select};

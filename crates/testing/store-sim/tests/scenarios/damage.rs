@@ -8,9 +8,9 @@ use fastrand::Rng;
 use regraft_circuit::{Angle, Circuit, Gate, Op};
 use regraft_diff::{Rewrite, Selection};
 use regraft_qasm::read_angle;
-use regraft_sim::load::{Load, Shape};
-use regraft_sim::simulation::SimDisk;
 use regraft_store::{Allowance, Batch, Digest, Limits, Memory, Record, Refusal, Reservation};
+use regraft_store_sim::load::{Load, Shape};
+use regraft_store_sim::simulation::SimDisk;
 
 use crate::{Group, five, load};
 

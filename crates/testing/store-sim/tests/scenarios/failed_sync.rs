@@ -1,7 +1,7 @@
 //! A failed sync leaves bytes that can be read and are not on the disk.
 
-use regraft_sim::simulation::{Failure, SimDisk, config, open};
 use regraft_store::{Batch, Limits, Replica, Request, Seat, Token};
+use regraft_store_sim::simulation::{Failure, SimDisk, config, open};
 
 use crate::{Group, five, load};
 

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use fastrand::Rng;
-use regraft_sim::simulation::{SimDisk, config, open};
 use regraft_store::{
     Batch, Config, Digest, Generations, GroupId, Limits, Message, Output, Receipt, Refusal,
     Replica, Request, Response, StartId, Token, Wire,
 };
+use regraft_store_sim::simulation::{SimDisk, config, open};
 
 pub struct Group {
     pub id: GroupId,

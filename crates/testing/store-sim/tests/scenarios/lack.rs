@@ -1,11 +1,11 @@
 //! A replica that lacks something gets it, or says so. It never takes the lack for absence.
 
 use fastrand::Rng;
-use regraft_sim::simulation::{config, open};
 use regraft_store::{
     Batch, ClusterTag, Config, GroupId, Limits, Message, Output, Record, Refusal, Request,
     Response, Token, Wire,
 };
+use regraft_store_sim::simulation::{config, open};
 
 use crate::damage::{frames, log, spoil};
 use crate::{Group, five, load};
@@ -58,7 +58,7 @@ fn a_library_that_nobody_has_keeps_the_group_from_answering_until_it_is_back() {
         assert_eq!(group.digest(seat), Err(Refusal::Unknown));
         assert_eq!(group.replica(seat).stats().lacking_blobs, 1);
     }
-    group.disks[2] = regraft_sim::simulation::SimDisk::with_image(backup);
+    group.disks[2] = regraft_store_sim::simulation::SimDisk::with_image(backup);
     group.start(2);
     group.wait(70_000);
     assert_eq!(group.agreed().diffs, 8);

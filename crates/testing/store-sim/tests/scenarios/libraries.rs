@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use regraft_sim::simulation::config;
 use regraft_store::{Config, Libraries, Limits, Replica};
+use regraft_store_sim::simulation::config;
 
 use crate::{Group, load};
 

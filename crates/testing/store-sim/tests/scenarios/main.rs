@@ -22,8 +22,8 @@ mod widening;
 
 use std::sync::Arc;
 
-use regraft_sim::load::{Load, Shape};
 use regraft_store::Limits;
+use regraft_store_sim::load::{Load, Shape};
 
 use group::Group;
 

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use fastrand::Rng;
 use regraft_circuit::{Circuit, Cost};
 use regraft_diff::{DiffId, GateId, Placed};
-use regraft_sim::simulation::Workload;
 use regraft_store::{Limits, Merge, Record, Request, Response};
+use regraft_store_sim::simulation::Workload;
 
 use crate::Group;
 use crate::saving::{batch, select};

@@ -1,10 +1,10 @@
 //! Founding, catching up, and disks that fail.
 
 use fastrand::Rng;
-use regraft_sim::simulation::{Failure, SimDisk, config};
 use regraft_store::{
     Disk, GroupId, Limits, Record, Refusal, Replica, Request, Response, Stop, Token,
 };
+use regraft_store_sim::simulation::{Failure, SimDisk, config};
 
 use crate::{Group, five, load};
 

@@ -1,10 +1,10 @@
 //! Seats that move to other nodes.
 
-use regraft_sim::simulation::{SimDisk, config, open};
 use regraft_store::{
     BestAnswer, BestRead, FormerLog, Generations, Halt, Libraries, Machines, Output, Record,
     Refusal, Replica, Request, Seat, Stop, Token,
 };
+use regraft_store_sim::simulation::{SimDisk, config, open};
 
 use crate::{Group, five, load};
 

@@ -4,11 +4,11 @@ use fastrand::Rng;
 use regraft_circuit::Circuit;
 use regraft_diff::{Placed, Rewrite, Selection, Snapshot, Step};
 use regraft_rules::RuleIx;
-use regraft_sim::simulation::Workload;
 use regraft_store::{
     Batch, BestAnswer, Follow, Limits, MAX_BLOB_BYTES, Proofs, Record, RecordId, Refusal, Replica,
     Request, Response, Seat,
 };
+use regraft_store_sim::simulation::Workload;
 
 use crate::{Group, five, load};
 

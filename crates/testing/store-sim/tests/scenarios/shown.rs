@@ -2,8 +2,8 @@
 
 use fastrand::Rng;
 use regraft_diff::Rank;
-use regraft_sim::simulation::SimDisk;
 use regraft_store::{Halt, Limits, Record, Replica, better};
+use regraft_store_sim::simulation::SimDisk;
 
 use crate::Group;
 use crate::closing::{close, read, restart, selected};

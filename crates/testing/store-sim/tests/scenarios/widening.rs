@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use regraft_sim::simulation::{SimDisk, config};
 use regraft_store::{
     Config, GroupId, Limits, Machines, Message, Output, Record, Replica, Request, Response, Token,
 };
+use regraft_store_sim::simulation::{SimDisk, config};
 
 const SEATS: usize = 5;
 const STEP_MS: u64 = 5;

@@ -1,7 +1,7 @@
 //! The best of what an earlier release has stored. That may lie in any round or in a spare, or be fixed as final.
 
 use regraft_control::{Ending, JobKey, Kind};
-use regraft_import::{ImportedCircuit, Way};
+use regraft_upgrade::{ImportedCircuit, Way};
 
 use super::{BestReader, Reading, in_time};
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use regraft_import::{ImportedCircuit, Source, Way};
 use regraft_owner::{CheckedCircuit, Following, Pair};
 use regraft_report::{Part, StopReason};
 use regraft_runtime::task::block_in_place;
+use regraft_upgrade::{ImportedCircuit, Source, Way};
 
 use super::Collector;
 use crate::destination::Destination;
