@@ -541,6 +541,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Some tests of nodes showed less than they seemed to](tests-that-showed-nothing.md)
 - [Some tests were weaker than they looked](tests-weaker-than-they-looked.md)
 - [Large inputs that were read side by side ended their job](texts-read-side-by-side.md)
+- [The thin client counted neither fences nor stacks](the-thin-client-counted-no-fences-or-stacks.md)
 - [A trickle of work kept all of a node's threads](threads-kept-by-a-trickle.md)
 - [A client that ended for lack of memory filled the rest with threads](threads-took-the-last-memory.md)
 - [On five to seven machines, losing three can stop a group and the catalogue together](three-of-seven-machines.md)

@@ -54,7 +54,12 @@ fn a_cut_that_finds_no_room_halts_nothing_and_is_made_once_there_is_some() {
 #[test]
 #[should_panic(expected = "the next round lacks a diff that was confirmed")]
 fn known_issue_a_diff_that_is_confirmed_during_a_cut_is_not_in_the_next_round() {
-    run(1, 5, async |script| {
+    // Whether the paused worker holds any gain depends on the seed.
+    (1..=8).for_each(expect_late_diffs_in_the_next_round);
+}
+
+fn expect_late_diffs_in_the_next_round(seed: u64) {
+    run(seed, 5, async |script| {
         submit(&script, 40.0).await?;
         let (client, searcher) = (&script.client, [script.nodes]);
         let first = script.gained().await.rounds.remove(0);

@@ -101,6 +101,8 @@ async fn a_replica_that_only_waits_for_its_peers_gives_up_its_turn_at_once() {
 
 /// Has `job` purged once `host` has seen it hidden. A node whose folder is a copy follows no other purge.
 async fn delete_in_sight(host: &Host, job: &str) {
+    // A node on a moved folder doubts what was deleted before its first orders, and no full disk may purge that.
+    until(|| host.has_joined()).await;
     let (client, control) = (host.client(), host.client().control().clone());
     let (key, _) = control.job(job).await.unwrap();
     let delete = regraft_control::Command::Delete(key.into());
