@@ -255,6 +255,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [What was left after five lost disks passed for all](lost-catalogue-looked-whole.md)
 - [Running nodes kept a deletion that the catalogue had lost](lost-deletion-was-kept.md)
 - [A last entry that was damaged everywhere silenced its group](lost-last-entry.md)
+- [A circuit whose round was lost was searched no further](lost-round-ended-the-search.md)
 - [A round that had lost every log gave way to a worse one, marked fresh](lost-round-looks-restored.md)
 - [A manifest's options were dropped in silence](manifest-lost-its-options.md)
 - [Sending all but stopped with thousands of cut circuits](many-cut-circuits.md)
@@ -329,6 +330,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A file was refused for a gate called `rz_custom`](own-gate-taken-for-renamed.md)
 - [A Braket file with its own `i` or `v` was refused](own-i-refused.md)
 - [A file's own `crz` got a float for an integer](own-standard-gate-got-a-float.md)
+- [An owner died with its steward, and readers waited for both](owner-died-with-its-steward.md)
 - [Commands panicked if they could not start a thread](panic-without-a-thread.md)
 - [A parameter called λ, or one that cancels, made the Qiskit pass raise](parameter-clashed-with-a-template.md)
 - [A parameter with a gate's name cost the result](parameter-taken-for-a-gate.md)

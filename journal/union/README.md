@@ -50,8 +50,8 @@ So the union is not yet as strict as the release. Two weaker tests hid bugs.
 | `a729cc34`'s bugs that the release has fixed, and ten newer ones | 150 | 141 | 2 | 7 |
 | Earlier releases' bugs | 98 | 80 | 3 | 15 |
 
-- `slow-takeover` is a regression. A new best took 5.7 to 9.1 s in four runs, where the release was under 5 s in both of its runs. The cause is unknown.
-- `carried-circuit-never-moves` and `group-cannot-move` count a move by `rounds`, which a repair no longer raises. The search goes on in both.
+- `slow-takeover` was a regression, and is [fixed](../bugs/owner-died-with-its-steward.md).
+- `carried-circuit-never-moves` and `group-cannot-move` count a move by `rounds`, which a repair no longer raises. The search goes on in both: with three of a group's replicas killed, gain resumed after 19 to 23 s, and on the release after 13 to 17 s. `group-cannot-move` misses its set-up on the release.
 - `moved-folders-undo-a-deletion` counts a hidden job's folders as a fault. `documented-proof-format` fails on the release too.
 - `one-upgraded-folder-outvotes-four` counts as holding once it follows the refusal of `cluster recover`: it stops the one node, and recovers.
 

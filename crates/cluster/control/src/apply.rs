@@ -114,6 +114,7 @@ impl State {
             Command::AddPiece(fence, piece) => self.add_piece(fence, piece),
             Command::Resign(fence) => self.resign(fence),
             Command::Improve(fence, best) => self.improve(fence, best),
+            Command::Retract(fence, best) => self.retract(fence, &best),
             Command::Finish(fence, ending) => self.finish(fence, ending),
         }
         .map(|()| Applied::Done)

@@ -118,6 +118,8 @@ pub enum Command {
     Resign(Fence),
     /// Reports a best. One that is no cheaper than the last changes nothing.
     Improve(Fence, Best),
+    /// Says that every copy of this best is lost, so that what is left can be reported.
+    Retract(Fence, Best),
     /// Ends a circuit, for good.
     Finish(Fence, Ending),
 

@@ -142,6 +142,9 @@ pub struct Timing {
 /// The first round has no old region, and its new ones are the lowered input.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Round {
+    /// The number of the round whose regions it ends, unless that is the one before it. The input has 0.
+    /// The rounds between the two then lead nowhere.
+    pub parent: Option<u32>,
     /// The regions that end.
     pub old: Vec<(GroupId, Pick)>,
     /// Those that were cut from them.
@@ -150,6 +153,32 @@ pub struct Round {
     pub terms: Terms,
     /// For the owner's successor. Control does not read it.
     pub note: Vec<u8>,
+}
+
+impl Round {
+    /// The numbers of those `rounds` that lead to the last, from 1 and in order.
+    pub fn way_through(rounds: &[Self]) -> Vec<u32> {
+        let (mut way, mut number) = (Vec::new(), rounds.len() as u32);
+        while let Some(before) = number.checked_sub(1) {
+            way.push(number);
+            number = (rounds[before as usize].parent).map_or(before, |it| it.min(before));
+        }
+        way.reverse();
+        way
+    }
+
+    /// The regions that there are after `rounds`, in order.
+    pub fn regions_after(rounds: &[Self]) -> Vec<&Region> {
+        let mut regions = Vec::<&Region>::new();
+        for number in Self::way_through(rounds) {
+            let Self { old, new, .. } = &rounds[number as usize - 1];
+            let is_old = |it: &&Region| old.iter().any(|old| old.0 == it.group);
+            let start = regions.iter().position(is_old).unwrap_or(0);
+            regions.retain(|it| !is_old(it));
+            regions.splice(start..start, new);
+        }
+        regions
+    }
 }
 
 /// A checked result that can be written.
@@ -205,7 +234,8 @@ pub enum Ending {
     Imported(Vec<u8>),
 }
 
-/// A circuit. Its `best` only falls and its `rounds` only grow, and nothing changes once it has an `ending`.
+/// A circuit. What it has [promised](Circuit::promised) only falls and its `rounds` only grow, and nothing changes
+/// once it has an `ending`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Circuit {
     /// The file name of its result.
@@ -222,6 +252,8 @@ pub struct Circuit {
     pub regions: Vec<GroupId>,
     /// What has been reported.
     pub best: Option<Best>,
+    /// The least cost that was reported and then [retracted](crate::Command::Retract).
+    pub lost: Option<Cost>,
     /// `None` while it runs.
     pub ending: Option<Ending>,
     /// Its own deadline, if it has been given one.
@@ -240,6 +272,11 @@ impl Circuit {
     /// The places of its pieces.
     pub fn pieces(&self) -> &[u32] {
         self.split.as_ref().map_or(&[], |it| &it.places)
+    }
+
+    /// The least cost that has ever been reported. No final result is worse.
+    pub fn promised(&self) -> Option<Cost> {
+        self.best.iter().map(|it| it.cost).chain(self.lost).min()
     }
 
     /// The cost of its lowered input, once it has a round or is split.

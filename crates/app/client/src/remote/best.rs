@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use regraft_circuit::Cost;
-use regraft_control::{Circuit, CircuitId, Ending, JobKey, Kind, Region, Seating, Stored};
+use regraft_control::{Circuit, CircuitId, Ending, JobKey, Kind, Region, Round, Seating, Stored};
 use regraft_controller::Recency;
 use regraft_diff::Rank;
 use regraft_job::stored::{FileGroup, OwnerAddress, ReportRequest};
@@ -143,13 +143,7 @@ impl Reading {
     /// That of one graph of `circuit`.
     fn of(circuit: &Circuit, Picks { rounds, picks }: Picks) -> Self {
         let rounds = &circuit.rounds[..circuit.rounds.len().min(rounds.max(1) as usize)];
-        let mut regions = Vec::<&Region>::new();
-        for round in rounds {
-            let is_old = |it: &&Region| round.old.iter().any(|old| old.0 == it.group);
-            let start = regions.iter().position(is_old).unwrap_or(0);
-            regions.retain(|it| !is_old(it));
-            regions.splice(start..start, &round.new);
-        }
+        let regions = Round::regions_after(rounds);
         let regions = Vec::from_iter(regions.iter().enumerate().map(|(place, region)| {
             let rank = picks.get(place).copied().flatten();
             (region.group, rank, rank.map_or(region.cost, |it| it.cost))
@@ -318,7 +312,8 @@ impl BestReader {
             Some(Ending::Final(..)) => self.final_picks.is_none(),
             Some(_) => true,
             // Its pieces' replicas have not been asked.
-            None => circuit.split.is_some(),
+            None if circuit.split.is_some() => true,
+            None => circuit.promised() != circuit.best.as_ref().map(|it| it.cost),
         };
         if circuit.split.is_some() {
             reading.cost = circuit.cost();

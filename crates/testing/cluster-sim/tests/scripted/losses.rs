@@ -1,8 +1,11 @@
 //! A best that was reported can be fetched, whatever has become of its owner and of the groups on its way.
 
+use std::cell::Cell;
+
 use anyhow::Result;
 use regraft_client::remote;
-use regraft_control::{Circuit, CircuitId, Command, Ending, Fence, Seating};
+use regraft_control::{Circuit, CircuitId, Command, Ending, Fence, Purpose, Seating};
+use regraft_controller::split_contact;
 use regraft_generate::Family;
 use regraft_job::stored::{FileGroup, Notes};
 use regraft_owner::{CouplingChoice, LayoutChoice, Recipe};
@@ -29,14 +32,44 @@ fn has_gained_in(round: u32) -> impl Fn(&Circuit) -> bool {
     move |it| it.best.as_ref().is_some_and(|it| it.rounds >= round)
 }
 
-/// Ends all five replicas of `group`, before repair can copy it. Its owner and control live on.
-async fn lose(script: &Script, group: GroupId) -> Result<()> {
+/// Says that the loss of a group would take more with it than a script is about.
+const MISPLACED: &str = "the input or control would be lost too";
+
+/// An idle cluster would put a job's input and its first region on the same five voters. So another job takes memory
+/// on those, and more disk on the next five.
+async fn crowd(script: Script) -> Result<Script> {
+    for (id, purpose, bytes) in [(1, Purpose::Bare, 1 << 26), (2, Purpose::Files, 1 << 30)] {
+        let id = GroupId([id; 16]);
+        (script
+            .client
+            .found_unowned(("other", "a"), id, purpose, bytes))
+        .await?;
+    }
+    Ok(script)
+}
+
+/// Runs `script` on so many `nodes`, with the first seed for which it can [`lose`] its group.
+pub fn run_apart(nodes: usize, script: impl AsyncFn(Script) -> Result<()> + Copy + 'static) {
+    thread_local!(static IS_MISPLACED: Cell<bool> = const { Cell::new(false) });
+    let is_apart = |seed| {
+        run(seed, nodes, async move |it| {
+            match script(crowd(it).await?).await {
+                Err(cause) if cause.to_string() == MISPLACED => {
+                    IS_MISPLACED.set(true);
+                    Ok(())
+                }
+                outcome => outcome,
+            }
+        });
+        !IS_MISPLACED.take()
+    };
+    assert!((1..10).any(is_apart), "{MISPLACED}");
+}
+
+/// Ends all five replicas of `group` at once. Its owner and control live on.
+pub async fn lose(script: &Script, group: GroupId) -> Result<()> {
     let files = script.gained().await.input.unwrap().files.group;
     let (dead, files) = (script.replicas(group).await?, script.replicas(files).await?);
-    anyhow::ensure!(
-        files.iter().any(|it| !dead.contains(it)),
-        "its input would be lost too"
-    );
     while let owner = script.owner().await?
         && dead.contains(&owner)
     {
@@ -44,10 +77,15 @@ async fn lose(script: &Script, group: GroupId) -> Result<()> {
         script.set_paused(&[owner], false);
         sleep(seconds(2.0)).await;
     }
-    // Control must replace some as voters first.
-    script.set_paused(&dead[..2], true);
-    sleep(seconds(12.0)).await;
-    assert_eq!(script.replicas(group).await?, dead);
+    let overview = script.client.overview().await?;
+    let voters = (overview.voters.iter()).map(|it| split_contact(&it.address).0);
+    let is_dead = |name: &&str| dead.iter().any(|it| *name == format!("n{it}"));
+    let dead_voters = voters.filter(is_dead).count();
+    let is_input_left = files.iter().any(|it| !dead.contains(it));
+    anyhow::ensure!(
+        is_input_left && 2 * dead_voters < overview.voters.len(),
+        MISPLACED
+    );
     script.set_paused(&dead, true);
     Ok(())
 }
@@ -61,16 +99,6 @@ async fn replace_owner(script: &Script) -> Result<()> {
 
 /// Has the owner replaced, and expects the best that it has reported, at once and at the end.
 async fn expect_it_without_the_owner(script: &Script) -> Result<()> {
-    // The owner may hold the last copy of its files until those are repaired.
-    let files = [script.gained().await.input.unwrap().files.group];
-    let is_whole = |it: &Seating| it.seats.iter().all(|seat| seat.is_serving);
-    let locate = || script.client.control().locate(&files);
-    while !locate()
-        .await
-        .is_ok_and(|it| it.iter().flatten().all(is_whole))
-    {
-        sleep(seconds(0.5)).await;
-    }
     let reported = script.gained().await.cost().unwrap();
     replace_owner(script).await?;
     let early = script.fetch_now("early").await?;
@@ -88,7 +116,7 @@ async fn expect_it_without_the_owner(script: &Script) -> Result<()> {
 
 #[test]
 fn a_job_that_ends_just_after_all_replicas_of_its_group_have_died_has_its_reported_best() {
-    run(3, 16, async |script| {
+    run_apart(12, async |script| {
         script.submit_by(in_regions(1), 36_000.0).await?;
         let circuit = script.gained().await;
         lose(&script, circuit.regions[0]).await?;
@@ -101,7 +129,7 @@ fn a_job_that_ends_just_after_all_replicas_of_its_group_have_died_has_its_report
 
 #[test]
 fn what_a_circuit_gains_after_all_replicas_of_its_group_have_died_outlives_its_owner() {
-    run(3, 16, async |script| {
+    run_apart(12, async |script| {
         script.submit_by(in_regions(1), 36_000.0).await?;
         lose(&script, script.gained().await.regions[0]).await?;
         script.until(has_gained_in(2)).await;
@@ -111,13 +139,23 @@ fn what_a_circuit_gains_after_all_replicas_of_its_group_have_died_outlives_its_o
 
 #[test]
 fn a_cut_circuits_best_outlives_a_group_of_an_earlier_round_and_then_its_owner() {
-    run(3, 16, async |script| {
+    run_apart(18, async |script| {
         script.submit_by(in_regions(2), 200.0).await?;
         let circuit = script.until(has_gained_in(2)).await;
         lose(&script, circuit.rounds[0].new[0].group).await?;
         let files = FileGroup::locate(&script.client, circuit.input.unwrap().files.group).await?;
         let has_copy = |notes| Notes::from_iter(notes).circuits[&0].best.is_some();
         while !files.notes().await.is_ok_and(has_copy) {
+            sleep(seconds(0.5)).await;
+        }
+        // The owner may hold the last copy of its files until those are repaired.
+        let files = [circuit.input.unwrap().files.group];
+        let is_whole = |it: &Seating| it.seats.iter().all(|seat| seat.is_serving);
+        let locate = || script.client.control().locate(&files);
+        while !locate()
+            .await
+            .is_ok_and(|it| it.iter().flatten().all(is_whole))
+        {
             sleep(seconds(0.5)).await;
         }
         expect_it_without_the_owner(&script).await

@@ -3,8 +3,11 @@
 mod cuts;
 mod deadlines;
 mod interruptions;
+mod late;
 mod losses;
+mod lost_rounds;
 mod owners;
+mod pairs;
 mod reads;
 mod script;
 mod strays;

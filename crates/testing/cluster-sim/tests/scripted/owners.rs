@@ -7,40 +7,16 @@ use regraft_owner::{CouplingChoice, LayoutChoice, Recipe};
 use regraft_simulator::elapsed;
 use tokio::time::{sleep, sleep_until};
 
+use crate::losses::{lose, run_apart};
 use crate::script::{JOB, run, seconds};
 
 #[test]
 fn a_circuit_is_searched_on_though_all_five_replicas_of_a_group_die() {
     for regions in [1, 2] {
-        run(3, 16, async move |script| {
+        run_apart(12, async move |script| {
             let strike = async {
                 let circuit = script.gained().await;
-                let files = circuit.input.unwrap().files.group;
-                let (dead, files) = (
-                    script.replicas(circuit.regions[0]).await?,
-                    script.replicas(files).await?,
-                );
-                anyhow::ensure!(
-                    files.iter().any(|it| !dead.contains(it)),
-                    "its input would be lost too"
-                );
-                // Its owner must not be among them.
-                while let owner = script.owner().await?
-                    && dead.contains(&owner)
-                {
-                    let epoch = script.gained().await.epoch;
-                    script.set_paused(&[owner], true);
-                    script
-                        .until(|it| it.epoch > epoch && it.owner.is_some())
-                        .await;
-                    script.set_paused(&[owner], false);
-                    sleep(seconds(2.0)).await;
-                }
-                // Control must replace some as voters first.
-                script.set_paused(&dead[..2], true);
-                sleep(seconds(12.0)).await;
-                assert_eq!(script.replicas(circuit.regions[0]).await?, dead);
-                script.set_paused(&dead, true);
+                lose(&script, circuit.regions[0]).await?;
                 script
                     .until(|it| it.best.as_ref().is_some_and(|it| it.rounds > 1))
                     .await;

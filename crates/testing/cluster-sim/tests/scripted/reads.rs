@@ -8,6 +8,7 @@ use regraft_owner::Recipe;
 use regraft_store::Input;
 use tokio::time::sleep;
 
+use crate::pairs;
 use crate::script::{JOB, Script, run, seconds};
 
 #[test]
@@ -100,6 +101,30 @@ fn a_final_result_that_lacks_some_saved_gain_has_all_that_was_shown() {
         assert!(!result.stale);
         Ok(())
     });
+}
+
+#[test]
+fn a_new_best_is_read_within_5_s_of_a_stewards_silence() {
+    for seed in 1..=8 {
+        run(seed, 5, async |script| {
+            let (script, first) = pairs::begin(script, 1, 600.0).await?;
+            let (group, replicas) = (
+                script.client.locate(first[0]).await?,
+                script.replicas(first[0]).await?,
+            );
+            let diff = pairs::cancellation(&script, first[0], 0).await?;
+            script.set_paused(&replicas[..1], true);
+            let began = regraft_runtime::time::Instant::now();
+            (script.client.save(
+                &group,
+                regraft_store::Batch::of_diffs([&diff], |_| false).remove(0),
+            ))
+            .await?;
+            while script.best(&group).await?.cost.is_none() {}
+            assert!(began.elapsed() < seconds(5.0), "{:?}", began.elapsed());
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -89,19 +89,13 @@ impl Work {
 
     /// Tells control of each better cost that can be written, at a bounded rate, until the search ends.
     pub(super) async fn report_gains(self: Arc<Self>, tenure: Arc<Tenure>) -> anyhow::Result<()> {
-        let (
-            Following {
-                client,
-                checked,
-                capacity,
-                ..
-            },
-            brief,
-        ) = (&self.following, &self.dossier.brief);
-        let (mut appraised, mut reported) = (
-            checked.input_cost,
-            brief.circuit.best.as_ref().map(|it| it.cost),
-        );
+        let Following {
+            client,
+            checked,
+            capacity,
+            ..
+        } = &self.following;
+        let (mut appraised, mut reported) = (checked.input_cost, self.accepted().map(|it| it.cost));
         loop {
             self.unless_hastened(sleep(self.report_gap())).await;
             // What is carried is checked before the first round, without which it cannot be reported.

@@ -154,8 +154,8 @@ impl Work {
             manifest_id,
             ..
         } = &self.dossier;
-        let is_last = stopped != StopReason::Fetched
-            && brief.circuit.best.as_ref().is_none_or(|it| cost <= it.cost);
+        let is_last =
+            stopped != StopReason::Fetched && brief.circuit.promised().is_none_or(|it| cost <= it);
         let (mut part, mut more) = work_on(checked.size(), || {
             let mut more = vec![
                 (
