@@ -18,3 +18,5 @@ With `--tries`, results and proofs of 400 and 5,000 gates are the same bytes as 
 - `a_new_worker_searches_within_2_s` takes `tries > 0` for the end of the first pass, and now goes on while that is under way.
 
 **Test.** Those three, unchanged; `progress_is_told_within_walks_and_changes_no_result`; `tries_show_before_their_search_ends_and_each_counts_once`.
+
+`shorter_sum` now looks at the stop signal after every 65,536 values that it tries, and tells its tries then. Test: `the_search_for_a_shorter_sum_ends_at_a_stop`.
