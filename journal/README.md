@@ -190,6 +190,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [A result that stands alone](results-stand-alone.md)
 - [A client that holds no batch](thin-client.md)
 - [Carrying past an edit inside a large rewrite](carrying-edits.md)
+- [Carrying a night from before the libraries with `rzz`](carrying-across-libraries.md)
 - [Carrying effort](carrying-effort.md)
 - [Carrying a free layout](carrying-layouts.md)
 - [The size of a proof after 30 nights](chained-proofs.md)

@@ -80,3 +80,38 @@ fn a_job_whose_nodes_all_die_while_it_opens_a_carried_group_has_lost_nothing() {
         earlier["totals"]["two_qubit_after"]
     );
 }
+
+/// Last night's proofs of 0.3.0, which had no library with `rzz`, and tonight's input. 26 gates of its 36 were gained.
+pub fn night_in_rzz(cluster: &Cluster) {
+    let released = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/local/released/rzz");
+    std::fs::create_dir(cluster.path("out")).unwrap();
+    for (old, new) in [("rzz.proof", "out/old.proof"), ("rzz.qasm", "a.qasm")] {
+        std::fs::copy(format!("{released}/{old}"), cluster.path(new)).unwrap();
+    }
+}
+
+#[test]
+fn a_night_of_0_3_0_in_rzz_is_carried_and_so_is_the_job_that_went_on_from_it() {
+    let cluster = Cluster::searching(5);
+    night_in_rzz(&cluster);
+    let mut gain = 26;
+    for (from, out) in [("out", "new"), ("latest", "next")] {
+        let line = [
+            "optimize",
+            "a.qasm",
+            "--time=8s",
+            "--from",
+            from,
+            "--out",
+            out,
+        ];
+        succeed(cluster.command(&line).current_dir(cluster.path("")));
+        let report = faults::result(&cluster, out);
+        assert_eq!(report["library"], "h-x-rz-cx");
+        assert_eq!(
+            (&report["carried"], &report["stale"]),
+            (&gain.into(), &false.into())
+        );
+        gain = 36 - report["after"]["two_qubit"].as_i64().unwrap();
+    }
+}

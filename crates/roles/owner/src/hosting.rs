@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use self::intake::JobCache;
-pub use self::intake::stored_layout;
+pub use self::intake::{stored_layout, stored_library};
 use self::tenure::Tenure;
 use crate::capacity::Capacity;
 use crate::line::Buffers;

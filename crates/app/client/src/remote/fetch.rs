@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use regraft_control::{CircuitId, Ending, Kind, Seating, Stored};
 use regraft_job::stored::{CircuitNotes, FileGroup, Note, Notes, ResultRequest, SavedResult};
 use regraft_node::Client;
-use regraft_owner::{CouplingChoice, stored_layout};
+use regraft_owner::{CouplingChoice, stored_layout, stored_library};
 use regraft_report::{Failure, Part, Report, StopReason};
 use regraft_runtime::collections::HashMap;
 use regraft_upgrade::{Source, needs_its_files};
@@ -358,6 +358,7 @@ impl Fetch<'_> {
             return (self.collector.join_pieces((id, split), &wanted, manifest)).await;
         }
         let recipe = self.collector.recipe(&group, &manifest).await?;
+        let library = decided.and_then(|it| stored_library(&it.rounds));
         let layout = stored_layout(&group, decided.map_or(&[], |it| &it.rounds)).await?;
         let file = InputFile::new(
             manifest.path.into(),
@@ -372,7 +373,7 @@ impl Fetch<'_> {
         };
         let stand_in = self
             .collector
-            .stand_in(file, (recipe, layout), text)
+            .stand_in(file, (recipe, library, layout), text)
             .await?;
         let mut groups = Vec::new();
         if decided.is_none() {

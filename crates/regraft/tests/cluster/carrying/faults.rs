@@ -267,3 +267,18 @@ fn a_fetch_that_stands_in_for_a_dead_owner_tells_carried_gain_from_new() {
     assert!(is_fetched(&cluster, &job));
     assert_eq!(result(&cluster, "fetched")["carried"], 40);
 }
+
+#[test]
+fn a_fetch_after_an_owners_death_keeps_to_the_library_that_was_carried() {
+    let cluster = Cluster::new(5);
+    super::night_in_rzz(&cluster);
+    let (_client, _log, job) = tonight(&cluster, &["--time=10m", "--regions=1"]);
+    eventually("the carried gain is saved", || {
+        cluster.status()["circuits"][0]["best_cost"]["two_qubit"]
+            .as_i64()
+            .is_some_and(|it| it <= 10)
+    });
+    cluster.kill(&next_owner(&Submitted::named(&cluster, &job), ""));
+    assert!(is_fetched(&cluster, &job));
+    assert_eq!(result(&cluster, "fetched")["carried"], 26);
+}

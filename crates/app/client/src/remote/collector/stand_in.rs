@@ -15,9 +15,11 @@ use regraft_node::{Client, GroupSpec};
 use regraft_owner::carrying::{batches_of, take_batch};
 use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{
-    CheckedCircuit, ChosenLayout, Following, Limit, Placing, Recipe, Room, lower, read_whole,
+    CheckedCircuit, ChosenLayout, Following, Limit, Placing, Precedent, Recipe, Room, lower_after,
+    read_whole,
 };
 use regraft_report::{Part, StopReason};
+use regraft_rules::LibraryId;
 use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::thread::Pool;
 use tokio::sync::OwnedSemaphorePermit;
@@ -29,6 +31,7 @@ use crate::inputs::InputFile;
 use crate::memory::Turn;
 use crate::remote::GateCount;
 use crate::remote::best::circuit_of;
+use crate::source::Source;
 
 /// How long the first answer of a group is waited for.
 const GREETING: Duration = Duration::from_millis(300);
@@ -127,11 +130,17 @@ impl StandIn {
 }
 
 impl Collector {
-    /// Lowers the `input` that has this `text`, once there is room for it. It takes its owner's `layout`, if that is known.
+    /// What a circuit's library follows: its owner's, if that is known, or else the proofs of `--from`.
+    pub(super) fn precedent(&self, library: Option<LibraryId>) -> Precedent<'_, Source> {
+        let proofs = self.sources.as_ref().map_or(&[][..], |it| &it.proofs);
+        library.map_or(Precedent::Proofs(proofs), Precedent::Library)
+    }
+
+    /// Lowers the `input` that has this `text`, once there is room for it. It takes its owner's `library` and `layout`, if those are known.
     pub(in crate::remote) async fn stand_in(
         self: &Arc<Self>,
         input: InputFile,
-        (recipe, layout): (Recipe, Option<ChosenLayout>),
+        (recipe, library, layout): (Recipe, Option<LibraryId>, Option<ChosenLayout>),
         text: impl Future<Output = anyhow::Result<Vec<u8>>>,
     ) -> anyhow::Result<StandIn> {
         self.paths(&input.name)?;
@@ -148,7 +157,7 @@ impl Collector {
         }
         let open = move |this: &Self| {
             let has_layout = layout.is_some();
-            let (checked, destination) = this.read((input, text), &recipe, layout)?;
+            let (checked, destination) = this.read((input, text), &recipe, (library, layout))?;
             let capacity = this.resources.capacity.clone();
             Ok(StandIn {
                 client: this.client.clone(),
@@ -249,7 +258,7 @@ impl Collector {
         &self,
         (input, text): (InputFile, Vec<u8>),
         recipe: &Recipe,
-        layout: Option<ChosenLayout>,
+        (library, layout): (Option<LibraryId>, Option<ChosenLayout>),
     ) -> anyhow::Result<(Arc<CheckedCircuit>, Arc<Destination>)> {
         let InputFile { path, name, .. } = input;
         let placing = Placing {
@@ -264,7 +273,8 @@ impl Collector {
             stop: &AtomicBool::new(true),
             warn: &|it| tracing::warn!("{it}"),
         };
-        let placed = lower(text, recipe, &self.libraries, read_whole).and_then(|mut it| {
+        let (precedent, terms) = (self.precedent(library), (recipe, &self.libraries));
+        let placed = lower_after(&precedent, text, terms, read_whole).and_then(|mut it| {
             it.input.source = Some(path.clone());
             let warning = it.warning(&path.display().to_string(), recipe);
             warning.into_iter().for_each(placing.warn);

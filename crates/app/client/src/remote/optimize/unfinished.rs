@@ -141,9 +141,10 @@ impl Race<'_> {
         } = self.run;
         let input = input?;
         let task = Task::writing(input.gates as usize, self.progress().is_open());
+        let library = regraft_owner::stored_library(&self.progress().circuit.rounds);
         let open = collector.stand_in(
             input.clone(),
-            (upload.recipe(self.place), None),
+            (upload.recipe(self.place), library, None),
             self.text(&input),
         );
         match task {
