@@ -123,6 +123,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`store export` left its scratch folder on a signal](export-left-scratch.md)
 - [`store export` of a region said "the data ends too soon"](export-of-a-region.md)
 - [`store export` refused the circuits of jobs and of earlier releases](export-with-another-library.md)
+- [Loops in gates and Qibo's gates were refused, and tequila refuses sums](exports-were-refused.md)
 - [A fifth new job waited for the first four to end](extra-workers-kept-to-their-jobs.md)
 - [A failed input hid its circuit's fault](failure-hid-its-fault.md)
 - [A short job ended stale because its client was far away](far-client-ends-stale.md)
@@ -236,6 +237,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A later definition changed an earlier call](later-definition.md)
 - [`layout.two_qubit` left out Quantinuum's kept calls](layouts-count-omitted-kept-calls.md)
 - [A free layout failed under users' libraries, and beside held gates](layouts-under-own-libraries.md)
+- [The limit on work left out lemmas and the sum of phases](lemmas-and-phases-were-free.md)
 - [`verify` accepted malformed lemmas, and `explain --lemma` any input](lemmas-unchecked.md)
 - [The library of a kept job was removed while its folder was away](library-pruned-on-a-guess.md)
 - [A replaced node was sent the rule library for every circuit](library-sent-for-every-group.md)
