@@ -216,6 +216,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [How `bfebd4b7` and `296f3b10` became 0.4.0](union/README.md)
 - [A token for the first start](founding-token.md)
 - [A deleted job is hidden in control](hidden-jobs.md)
+- [Control adopts a job from its holders](adoption.md)
 - [Which proofs are of version 6](proof-version-6.md)
 - [Each test has its own share of the processor](tests-own-share.md)
 

@@ -1,5 +1,6 @@
 //! Applies the log. What a command does, and when it is refused, is part of the stored format.
 
+mod adoptions;
 mod circuits;
 mod deletions;
 mod groups;
@@ -72,6 +73,10 @@ impl State {
             }
             Command::Purge(job, full) => self.purge(job, full),
             Command::SetAside(job, id) => self.set_aside(job, id),
+            Command::Retain(job, id) => self.retain(job, id),
+            Command::Adopt { part, first, count } => {
+                self.adopt(*part, first as usize, count as usize)
+            }
             Command::Doubt(job) => self.doubt(job),
             Command::Undelete(job) => self.undelete(job),
             Command::Recover(count) => self.recover(count),

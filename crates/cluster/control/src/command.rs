@@ -5,6 +5,7 @@ use regraft_circuit::Cost;
 use regraft_store::{GroupId, Seat, Wire};
 use serde::{Deserialize, Serialize};
 
+use crate::adoption::Adoption;
 use crate::deletion::JobFence;
 use crate::group::NewGroup;
 use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId};
@@ -151,6 +152,20 @@ pub enum Command {
     /// Records that a bare group has saved its input, and a selection of this cost. Its
     /// [mark](crate::Job::attested) only falls.
     Attest(GroupId, Option<Cost>),
+
+    /// Takes in what only nodes have of a job that is not running, so that it is repaired. It is listed, unless it
+    /// is hidden. [`Adoption::commands`] makes these.
+    Adopt {
+        /// Some of its groups and circuits.
+        part: Box<Adoption>,
+        /// The place of the first of those circuits.
+        first: u32,
+        /// How many the job has. Each is [forgotten](Ending::Forgotten) until a part brings it.
+        count: u32,
+    },
+    /// Hides a purged job with this ID again, for a node that holds it and was away from its deletion to its purge.
+    /// Unlike [`Command::SetAside`], it takes the deletion for a user's.
+    Retain(JobFence, String),
 }
 
 /// What a command that is accepted returns.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use regraft_store::{MAX_REPLICAS, quorum};
 use serde::{Deserialize, Serialize};
 
-use crate::deletion::EarlyPurge;
+use crate::deletion::{EarlyPurge, Fate};
 use crate::group::Group;
 use crate::node::Node;
 use crate::state::State;
@@ -49,7 +49,9 @@ impl State {
                 .take(MOST_NAMED)
                 .collect(),
             early_purges: (self.tables.early_purges.iter())
-                .filter(|it| self.now_ms() < it.due_ms)
+                .filter(|it| {
+                    self.now_ms() < it.due_ms && matches!(self.fate(&it.id), Fate::Purged(_))
+                })
                 .cloned()
                 .collect(),
             ..Health::default()

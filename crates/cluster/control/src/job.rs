@@ -232,6 +232,8 @@ pub enum Ending {
     Failed(String),
     /// Before there was control. The bytes say how its job's groups lead to a result, which may be stale.
     Imported(Vec<u8>),
+    /// Control had lost its job, and no holder knew how it ended. What its groups still have is stale.
+    Forgotten,
 }
 
 /// A circuit. What it has [promised](Circuit::promised) only falls and its `rounds` only grow, and nothing changes
@@ -297,7 +299,7 @@ impl Circuit {
     pub fn cost(&self) -> Option<Cost> {
         match &self.ending {
             Some(Ending::Final(cost, _) | Ending::Stale(cost, _)) => Some(*cost),
-            Some(Ending::Failed(_) | Ending::Imported(_)) => None,
+            Some(Ending::Failed(_) | Ending::Imported(_) | Ending::Forgotten) => None,
             None => self.best.as_ref().map(|it| it.cost).or(self.first_cost()),
         }
     }

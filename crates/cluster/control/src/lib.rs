@@ -13,6 +13,7 @@
 //! [`State::apply`] only checks and records. Every choice, such as a group's nodes, is made on the
 //! leader and spelt out in its command, so a later release may choose otherwise and still replay the log.
 
+mod adoption;
 mod apply;
 mod assignment;
 mod board;
@@ -31,6 +32,7 @@ mod state;
 mod tables;
 mod views;
 
+pub use adoption::{Adoption, FoundGroup};
 pub use assignment::{Assignment, Duty, Holding, Ownership};
 pub use board::{Board, Opening, Posting, Postings, WARDENS};
 pub use command::{Applied, Command, Fence, Outcome, Proposal, Refusal};

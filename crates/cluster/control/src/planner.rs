@@ -136,8 +136,8 @@ impl Planner {
             commands.extend(repair::plan(state, self.placer(state), now_ms, is_dead));
             commands.extend(self.forgotten_nodes(state, now_ms).map(Command::Remove));
         }
-        let expired = state.jobs().iter().filter(|(_, job)| {
-            let times = job.finished_ms.zip(job.submission.keep_ms);
+        let expired = state.jobs().iter().filter(|&(&key, job)| {
+            let times = job.finished_ms.zip(state.keep_ms(key));
             times.is_some_and(|(finished_ms, keep_ms)| {
                 now_ms.saturating_sub(finished_ms) >= keep_ms.saturating_add(job.skipped_ms)
             })

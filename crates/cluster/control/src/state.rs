@@ -62,7 +62,7 @@ impl State {
             submitted: BTreeMap::from([(epoch, 0)]),
             nodes: BTreeMap::new(),
             departed: Vec::new(),
-            purged: Default::default(),
+            found: BTreeMap::new(),
             purged_ids: Vec::new(),
             early_purges: Vec::new(),
             deleted: BTreeMap::new(),

@@ -223,7 +223,13 @@ impl BestReader {
         if self.add_spares(&mut reading).await.is_some() {
             silence = None;
         }
-        let ending = self.decided.as_ref().map(|it| it.1.ending.clone());
+        // Control has no rounds of a job that it has adopted, so it cannot speak for that one's groups.
+        let is_adopted = |it: &Circuit| {
+            let has_ended = !matches!(it.ending, None | Some(Ending::Imported(_)));
+            has_ended && it.first_cost().is_none() && self.group.is_some()
+        };
+        let decided = self.decided.as_ref().filter(|it| !is_adopted(&it.1));
+        let ending = decided.map(|it| it.1.ending.clone());
         match ending {
             None => reading = self.undecided(reading, silence.is_none()).await,
             Some(Some(Ending::Imported(bytes))) => self.add_imported(&bytes, &mut reading).await,

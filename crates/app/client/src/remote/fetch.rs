@@ -266,6 +266,7 @@ impl Fetch<'_> {
             Ending::Final(_, files) => (*files, false),
             Ending::Stale(_, files) => (*files, true),
             Ending::Failed(cause) => return self.failed(entry, cause).await,
+            Ending::Forgotten => bail!(regraft_node::Error::wrong_answer()),
             Ending::Imported(bytes) => {
                 let source = |it: InputFile| match self.files.inputs.is_empty() {
                     true => Source::on_stored_pairs(it.path),

@@ -157,7 +157,7 @@ impl CircuitStatus {
     pub(super) fn of(circuit: &Circuit) -> Self {
         let (state, error) = match &circuit.ending {
             Some(Ending::Final(..)) => (CircuitState::Final, None),
-            Some(Ending::Stale(..)) => (CircuitState::Stale, None),
+            Some(Ending::Stale(..) | Ending::Forgotten) => (CircuitState::Stale, None),
             Some(Ending::Failed(cause)) => (
                 CircuitState::Failed,
                 Some(failure(&circuit.name, &anyhow!(cause.clone())).error),

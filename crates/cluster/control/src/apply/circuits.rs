@@ -241,10 +241,8 @@ impl State {
             }
             Ending::Final(_, files) | Ending::Stale(_, files) => self.use_files(id, *files)?,
             Ending::Failed(reason) => require_short([reason])?,
-            Ending::Imported(_) => {
-                return Err(Refusal::Invalid(
-                    "only a first state has imported circuits".into(),
-                ));
+            Ending::Imported(_) | Ending::Forgotten => {
+                return Err(Refusal::Invalid("no owner ends a circuit so".into()));
             }
         }
 

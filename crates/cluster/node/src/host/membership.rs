@@ -14,6 +14,7 @@ mod founding;
 mod heartbeats;
 mod recognition;
 mod record;
+mod restoration;
 mod voter;
 
 use std::io;
@@ -53,6 +54,7 @@ pub(super) struct Membership {
     /// `None` in a run with no cluster.
     keeper: Option<Keeper>,
     founding: founding::Founding,
+    restored: restoration::Restored,
     /// `None` until it has joined.
     reporter: Mutex<Option<Reporter>>,
     /// Why it has had no orders since it started, unless it has.
@@ -70,6 +72,7 @@ impl Membership {
             controller: watch::Sender::new(controller),
             keeper: None,
             founding: founding::Founding::default(),
+            restored: restoration::Restored::default(),
             reporter: Mutex::default(),
             obstacle: Mutex::new(Some(heartbeats::NO_LEADER.into())),
             may_take_log: AtomicBool::new(false),
@@ -112,6 +115,7 @@ impl Membership {
             threads: startup.threads as u32,
         };
         let mut membership = Self::new(profile, None);
+        membership.restored.note_start(&keeper, 0);
         (membership.keeper, membership.founding.import) = (Some(keeper), startup.import);
         Ok(membership)
     }

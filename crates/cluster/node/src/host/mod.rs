@@ -6,6 +6,7 @@
 //!              └── reporting ◀───────────────────────────────────────┘
 //! ```
 
+pub(crate) mod adoption;
 mod assistants;
 mod calls;
 mod copying;
@@ -84,6 +85,7 @@ struct Shared {
     slots: Mutex<Slots>,
     has_reports: Notify,
     has_inquiries: Notify,
+    has_unmentioned: Notify,
     plug: Mutex<Plug>,
     pool: Pool,
     assistants: Assistants,
@@ -140,6 +142,7 @@ impl Host {
             slots: Mutex::default(),
             has_reports: Notify::new(),
             has_inquiries: Notify::new(),
+            has_unmentioned: Notify::new(),
             plug: Mutex::default(),
             pool: Pool::new(),
             assistants: Assistants::new(),

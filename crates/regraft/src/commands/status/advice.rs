@@ -46,6 +46,12 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
     let mut all = Vec::from_iter(on_control(survey, report));
     all.extend(on_unheard(survey));
     all.extend(losses(survey).map(pressing));
+    all.extend(survey.unknown_jobs.iter().map(|job| {
+        pressing(format!(
+            "control has no record of job {} yet: its holders are having it listed again",
+            job.escape_debug()
+        ))
+    }));
     all.extend(steps(survey));
     all.extend(on_shortness(survey, report));
     all.extend(on_unimported(survey));
@@ -272,12 +278,6 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
             doubts.insert(&group.job_id, group.group);
         }
     }
-    losses.extend(
-        survey
-            .unknown_jobs
-            .iter()
-            .map(|job| (job, "control has no record of it".into())),
-    );
     doubts.retain(|job, _| !losses.contains_key(job));
     let doubts = doubts.into_iter().map(|(job, group)| {
         format!("group {group} of job {} goes on without nodes that may hold more of it: start them, or `cluster remove` those that are gone for good. If none is away, fetch the job and delete it", job.escape_debug())

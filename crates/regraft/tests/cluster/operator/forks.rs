@@ -499,6 +499,8 @@ fn a_deletion_outlives_the_move_of_its_holders_folders() {
     });
     running.extend(nodes[1..].iter().map(|node| cluster.run(node)));
     expect_success(wait(&cluster, "1m"));
+    // The node that was down has had it hidden again.
+    cluster.purge(deleted.field("job"));
     expect_only(&cluster, &kept, &saved, &deleted);
 }
 
@@ -568,9 +570,8 @@ fn expect_job_to_be_set_aside(size: usize, pass_for_it: impl Fn(&Cluster, &str, 
         eventually("the job is fetched", || job.fetch("after").status.success());
         let [before, after] = ["before", "after"].map(|it| submitted::contents(&cluster.path(it)));
         assert!(before == after);
-        if purges {
-            expect_failure(wait(&cluster, "0s"), 1, "control has no record");
-        }
+        expect_success(wait(&cluster, "1m"));
+        assert_eq!(jobs(&cluster), [job.id.as_str()]);
         delete_in(&cluster, &job.id, true);
         expect_success(wait(&cluster, "1m"));
         expect_no_job();
@@ -619,8 +620,9 @@ fn a_node_sets_jobs_aside_if_it_has_run_on_another_folder_and_not_if_it_was_only
     cluster.kill("node3");
     delete_in(&cluster, missed.field("job"), true);
     up(&cluster);
-    eventually("it is removed", || !missed.folder("node3").exists());
     assert!(!is_set_aside(&cluster, missed.field("job")));
+    cluster.purge(missed.field("job"));
+    eventually("it is removed", || !missed.folder("node3").exists());
 
     back_up(&cluster, "apart");
     swap(&cluster, &nodes);
@@ -631,4 +633,29 @@ fn a_node_sets_jobs_aside_if_it_has_run_on_another_folder_and_not_if_it_was_only
     up(&cluster);
     assert!(is_set_aside(&cluster, doubtful.field("job")));
     assert!(doubtful.folder("node3").join("log").exists());
+}
+
+/// Nothing tells it whether the others are the cluster, or a copy with its keys. It has all that is left of the job.
+#[test]
+fn a_node_that_was_only_down_keeps_a_job_that_was_purged_meanwhile() {
+    let cluster = Cluster::searching(5);
+    generate(&cluster, "a.qasm", "1k");
+    let job = Submitted::new(&cluster, &["--time=10m"]);
+    expect_success(job.run("stop"));
+    expect_success(job.fetch("before"));
+    expect_success(wait(&cluster, "1m"));
+    cluster.kill("node4");
+    delete_in(&cluster, &job.id, true);
+    let is_empty = |it: &String| contents(&folder(&cluster, it, "data/groups")).is_empty();
+    eventually("the others have removed it", || {
+        nodes(&cluster)[..4].iter().all(is_empty)
+    });
+
+    up(&cluster);
+    assert_eq!(jobs(&cluster), [""; 0]);
+    eventually("it is repaired", || !nodes(&cluster).iter().any(is_empty));
+    succeed(&mut cluster.command(&["cluster", "undelete", &job.id]));
+    expect_success(job.fetch("after"));
+    let [before, after] = ["before", "after"].map(|it| submitted::contents(&cluster.path(it)));
+    assert!(before == after);
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use regraft_circuit::Cost;
-use regraft_control::{Ending, JobKey, Stored};
+use regraft_control::{Circuit, Ending, Input, JobKey, Stored};
 use regraft_node::NodeName;
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
@@ -130,11 +130,24 @@ impl Notes {
                 let rank = match it {
                     Ending::Final(cost, _) => (0, *cost),
                     Ending::Stale(cost, _) => (1, *cost),
-                    Ending::Failed(_) | Ending::Imported(_) => (2, Cost::ZERO),
+                    Ending::Failed(_) | Ending::Imported(_) | Ending::Forgotten => (2, Cost::ZERO),
                 };
                 (rank, Note::Finish(place, it.clone()).to_bytes())
             }),
         }
+    }
+
+    /// All of the job's circuits, for a control that has lost them.
+    pub fn into_circuits(mut self) -> Vec<Circuit> {
+        let circuit = |place| {
+            let notes = self.circuits.remove(&place).unwrap_or_default();
+            let (mut circuit, owner_bytes) = (Circuit::default(), 0);
+            circuit.name = notes.name.unwrap_or_default();
+            circuit.input = notes.input.map(|files| Input { files, owner_bytes });
+            circuit.ending = Some(notes.ending.unwrap_or(Ending::Forgotten));
+            circuit
+        };
+        (0..self.job.map_or(0, |it| it.1)).map(circuit).collect()
     }
 
     fn at(&mut self, place: u32) -> &mut CircuitNotes {

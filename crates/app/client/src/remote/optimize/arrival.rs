@@ -151,6 +151,10 @@ impl<'a> Race<'a> {
                 bail!("{cause}; `regraft fetch {id}` gets the best that was reported")
             }
             Ending::Failed(cause) => bail!(cause.clone()),
+            Ending::Forgotten => {
+                let id = &self.run.upload.id;
+                bail!("control has lost track of it; `regraft fetch {id}` gets what is left")
+            }
             Ending::Imported(_) => bail!(regraft_node::Error::wrong_answer()),
         };
         let collector = self.run.collector;

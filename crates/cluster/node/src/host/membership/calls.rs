@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use regraft_consensus::Peer;
-use regraft_control::{Command, Fence, Profile, State};
+use regraft_control::{Command, Fence, JobKey, Profile, State};
 use regraft_controller::{Position, Request};
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
 
 use super::founding::{Candidate, Consent, Founders};
+use super::restoration::Restoration;
+use crate::host::adoption::Find;
 use crate::{Address, Error, Host, NodeName};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +38,10 @@ pub(crate) enum Ask {
     Found(Consent),
     /// See [`Client::recover_control`](crate::Client::recover_control).
     Recover,
+    /// What does it hold of this job, hidden or not? Answered by [`Told::Found`].
+    Find(JobKey),
+    /// Has it started on a restored folder? Answered by [`Told::Restored`].
+    Restored,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +70,8 @@ pub(crate) enum Told {
     /// It knows that the cluster exists, and these contacts for it.
     Founded(Vec<String>),
     Done,
+    Found(Vec<Find>),
+    Restored(Option<Restoration>),
 }
 
 impl Ask {
@@ -80,6 +88,8 @@ impl Ask {
             | Self::Pledge(..)
             | Self::Holds(_)
             | Self::Holdings
+            | Self::Find(_)
+            | Self::Restored
             | Self::BeginLog(..)
             | Self::Knock(_) => false,
         }
@@ -132,6 +142,8 @@ impl Host {
                     &controller,
                     position,
                 ))),
+                Ask::Find(job) => Ok(Told::Found(self.find(job).await)),
+                Ask::Restored => Ok(Told::Restored(self.restoration())),
                 Ask::Holdings => self.earlier_holdings().await.map(Told::Bytes),
                 Ask::BeginLog(voters, state) => {
                     super::founding::begin_log(&controller, &voters, *state)

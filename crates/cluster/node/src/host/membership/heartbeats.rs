@@ -111,13 +111,21 @@ impl Host {
     /// been told of those.
     async fn has_objected(&self, orders: &Orders, earlier_joins: u64) -> Result<bool, Error> {
         let membership = &self.0.membership;
-        let doubts = membership
+        let Some((keeper, jobs)) = membership
             .keeper
-            .iter()
-            .any(|it| it.doubts(orders, earlier_joins));
-        let Some(jobs) = orders.assignment.jobs.as_ref().filter(|_| doubts) else {
+            .as_ref()
+            .zip(orders.assignment.jobs.as_ref())
+        else {
             return Ok(false);
         };
+        if !keeper.doubts(orders, earlier_joins) {
+            // While one leader lasts, no other history can have come in between.
+            return Ok(orders.is_whole && self.retain_unseen_purges(jobs).await?);
+        }
+        membership.restored.note_start(keeper, earlier_joins);
+        if self.undo_missed_restore(jobs).await? {
+            return Ok(true);
+        }
         let earlier = match membership.founding.import.clone() {
             Some(import) => spawn_blocking(move || import.jobs())
                 .await
@@ -160,6 +168,7 @@ impl Host {
                 self.store_record().await;
             }
         }
+        self.0.membership.restored.note_orders(orders);
         self.follow_orders(orders);
         if let Some((import, jobs)) =
             (self.0.membership.founding.import.clone()).zip(orders.assignment.jobs.clone())

@@ -240,13 +240,21 @@ impl Keeper {
             .for_each(|(node, address)| network.learn(&node, address));
     }
 
-    /// Whether the deletions in `orders` may be another history's: the folder is a copy, it lacks some of its
-    /// node's `earlier_joins`, it has never followed control, or it has yet to follow a recovery.
+    /// Whether the folder is a copy, or lacks some of its node's `earlier_joins`. That ends with its first orders.
+    pub fn is_restored(&self, earlier_joins: u64) -> bool {
+        self.is_copy() || self.position().is_some() && earlier_joins > self.current.lock().0.joins
+    }
+
+    /// Whether the deletions in `orders` may be another history's: the folder is restored, it has never
+    /// followed control, or it has yet to follow a recovery.
     pub fn doubts(&self, orders: &Orders, earlier_joins: u64) -> bool {
         let (known, now) = (self.position(), orders.assignment.version);
-        self.is_copy()
-            || earlier_joins > self.current.lock().0.joins
-            || known.is_none_or(|it| it.0.recoveries != now.recoveries)
+        self.is_restored(earlier_joins) || known.is_none_or(|it| it.0.recoveries != now.recoveries)
+    }
+
+    /// The jobs that were hidden when the folder last had orders.
+    pub fn hidden(&self) -> Hidden {
+        self.current.lock().0.hidden.clone()
     }
 
     /// Notes that the folder has had orders after so many `joins`, and tells whether that is news.
@@ -283,7 +291,7 @@ impl Host {
     /// The jobs that were hidden when the node last had orders.
     pub(in crate::host) fn hidden_at_start(&self) -> Hidden {
         let keeper = self.0.membership.keeper.as_ref();
-        keeper.map_or_else(Hidden::new, |it| it.current.lock().0.hidden.clone())
+        keeper.map_or_else(Hidden::new, Keeper::hidden)
     }
 
     /// Writes the file, if it has changed, and tells whether it is up to date. A member goes on if it is not, so

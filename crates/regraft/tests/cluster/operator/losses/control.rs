@@ -7,9 +7,8 @@ use super::{
     copy, expect_success, expect_the_same, finish, gaining, groups, nodes, wait, while_down,
 };
 use crate::harness::{Cluster, Node, eventually, succeed};
-use crate::jobs::submitted::{Submitted, expect, json};
-
-const LOST: &str = "the cluster has lost part of job";
+use crate::jobs::submitted::{Submitted, json};
+use crate::operator::jobs;
 
 /// Stops all nodes, and does `work` on each one's part of control and the place of its backup.
 fn on_control(cluster: &Cluster, work: fn(&Path, &Path)) {
@@ -40,21 +39,49 @@ fn delete(cluster: &Cluster, job: &Submitted) {
     expect_success(wait(cluster, "1m"));
 }
 
+/// Demands that the finished `job` is listed as final, and gives the same files.
+fn expect_listed(cluster: &Cluster, job: &Submitted, out: &str) {
+    expect_success(wait(cluster, "2m"));
+    assert_eq!(job.status()["details"][0]["state"], "final");
+    assert_eq!(jobs(cluster), [job.id.as_str()]);
+    expect_the_same(cluster, job, out);
+}
+
 #[test]
-fn a_cut_job_that_control_has_lost_is_named_and_fetched_whole_and_can_be_deleted() {
+fn a_cut_job_that_control_has_lost_is_listed_again_and_outlives_its_first_holders() {
     let cluster = Cluster::searching(8);
     back_up(&cluster);
     let job = gaining(&cluster, &["--time=10m", "--regions=3"]);
     finish(&job);
     restore(&cluster);
-    cluster.try_up(8);
-    expect(&wait(&cluster, "3s"), 1, LOST);
-    expect_the_same(&cluster, &job, "later");
+    cluster.up(8);
+    expect_listed(&cluster, &job, "later");
+    for seat in groups(&cluster, &job).0.seats {
+        cluster.destroy(&seat.name);
+        cluster.up(8);
+        expect_success(wait(&cluster, "2m"));
+    }
+    expect_listed(&cluster, &job, "repaired");
     delete(&cluster, &job);
 }
 
 #[test]
-fn a_job_that_control_has_lost_is_named_though_its_replicas_are_stopped_at_the_start() {
+fn a_job_that_control_has_lost_while_it_ran_is_listed_as_stale_and_keeps_its_gain() {
+    let cluster = Cluster::searching(5);
+    back_up(&cluster);
+    let job = gaining(&cluster, &["--time=10m", "--regions=1"]);
+    let cost = |out| json(&job.fetch(out))["totals"]["two_qubit_after"].as_i64();
+    let before = cost("before").unwrap();
+    restore(&cluster);
+    cluster.up(5);
+    expect_success(wait(&cluster, "2m"));
+    assert_eq!(job.status()["details"][0]["state"], "stale");
+    assert!(cost("after").unwrap() <= before);
+    assert_eq!(json(&job.fetch("after"))["circuits"][0]["stale"], true);
+}
+
+#[test]
+fn a_job_that_control_has_lost_is_listed_again_though_its_replicas_are_stopped_at_the_start() {
     let cluster = Cluster::new(10);
     back_up(&cluster);
     let group = cluster.create_pairs(1);
@@ -67,8 +94,10 @@ fn a_job_that_control_has_lost_is_named_though_its_replicas_are_stopped_at_the_s
         fs::create_dir(log).unwrap();
     }
     cluster.try_up(10);
-    let lost = format!("{LOST} {}", group.field("job"));
-    expect(&wait(&cluster, "3s"), 1, &lost);
+    eventually("control lists it", || {
+        let listed = cluster.command(&["jobs", group.field("job")]).output();
+        listed.unwrap().status.success()
+    });
 
     expect_success(cluster.down());
     for log in &logs {
@@ -118,7 +147,7 @@ fn a_deletion_that_control_has_lost_leaves_its_job_whole() {
     cluster.try_up(8);
     let is_ready = wait(&cluster, "15s").status.success();
     assert!(is_ready, "the nodes still take the job for deleted");
-    expect_the_same(&cluster, &job, "later");
+    expect_listed(&cluster, &job, "later");
     delete(&cluster, &job);
 }
 
@@ -126,14 +155,21 @@ fn a_deletion_that_control_has_lost_leaves_its_job_whole() {
 fn a_deleted_job_that_control_has_forgotten_keeps_what_one_of_its_holders_had_missed() {
     let cluster = Cluster::new(8);
     back_up(&cluster);
-    let group = cluster.create_pairs(2);
+    let [gone, group] = [1, 2].map(|pairs| cluster.create_pairs(pairs));
+    succeed(&mut cluster.command(&["cluster", "delete", gone.field("job")]));
+    cluster.purge(gone.field("job"));
+    let is_gone = || nodes(&cluster).iter().all(|it| !gone.folder(it).exists());
+    eventually("its folders are gone", is_gone);
     expect_success(wait(&cluster, "1m"));
     cluster.kill(group.replicas()[0]);
     let saved = group.save(&group.cancellations(0..2));
     succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
     restore(&cluster);
-    cluster.try_up(8);
+    cluster.up(8);
+    expect_success(wait(&cluster, "1m"));
     group.expect_contents(&group.replicas(), &saved);
+    assert_eq!(jobs(&cluster), [group.field("job")]);
+    assert!(is_gone());
 }
 
 #[test]
@@ -154,4 +190,6 @@ fn a_result_outlives_all_of_control_and_damage_to_each_of_its_copies_but_one() {
     }
     let _nodes: Vec<Node> = nodes(&cluster).iter().map(|it| cluster.run(it)).collect();
     expect_the_same(&cluster, &job, "later");
+    succeed(&mut cluster.command(&["cluster", "recover"]));
+    expect_listed(&cluster, &job, "recovered");
 }

@@ -265,7 +265,7 @@ impl Pieces {
                 self.tenure.insist(|| self.read(number, files)).await?
             }
             Ending::Failed(reason) => Err(reason),
-            Ending::Imported(_) => unreachable!("control takes no such ending"),
+            Ending::Imported(_) | Ending::Forgotten => unreachable!("control takes no such ending"),
         }))
     }
 
