@@ -406,6 +406,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A renumbering that exchanged blocks of one shape lost gain](renumbering-exchanged-like-blocks.md)
 - [A repair could double a log](repair-doubled-the-log.md)
 - [Copies and a repair waited for each other](repairs-waited-for-each-other.md)
+- [A repeated `submit --id` compared the wrong terms](repeated-submit-compared-the-wrong-terms.md)
 - [A repeated `submit --id` was refused as another input](repeated-submit-was-refused.md)
 - [A proof of 510 bytes took gigabytes](replay-memory.md)
 - [A report had the counts from the time of a move](report-counts-stopped-at-a-move.md)

@@ -418,7 +418,7 @@ impl Upload {
         client: &Client,
         (run, attempt): (usize, u32),
     ) -> anyhow::Result<Founded> {
-        let attachments = self
+        let mut attachments = self
             .common
             .get_or_try_init(|| self.save_common(client))
             .await?
@@ -433,6 +433,9 @@ impl Upload {
         {
             let file = writer.add(library.compressed_text()).await?;
             libraries.insert(library.id(), file.into());
+        }
+        if let Some(from) = self.origin() {
+            attachments.insert(attachment::FROM.into(), writer.add(&from).await?.into());
         }
         writer.note(Note::Serves(Serves {
             job: self.id.clone(),

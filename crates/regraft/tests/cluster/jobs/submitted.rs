@@ -543,6 +543,16 @@ fn a_repeated_submission_is_the_same_by_its_texts_and_options_alone() {
     succeed(again.args(options).current_dir(cluster.path("")));
     let refused = "has another input of that name, or other options";
     expect(&again.arg("--seed=1").output().unwrap(), 1, refused);
+    let from = |id, from| {
+        submit(&cluster, &["--time=10m", id, from])
+            .output()
+            .unwrap()
+    };
+    expect(&from("--id=monday", "--from=latest"), 1, refused);
+    for _ in 0..2 {
+        expect(&from("--id=tuesday", "--from=latest"), 0, "");
+    }
+    expect(&from("--id=tuesday", "--from=monday"), 1, refused);
     write(&cluster, "a.qasm", &PAIR.replace("cx", "cz"));
     expect(&submit(&cluster, &options).output().unwrap(), 1, refused);
     assert_eq!(job.status()["circuits"]["failed"], 0);

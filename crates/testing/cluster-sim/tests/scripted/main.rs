@@ -2,6 +2,7 @@
 
 mod cuts;
 mod deadlines;
+mod deletions;
 mod interruptions;
 mod late;
 mod losses;

@@ -52,13 +52,23 @@ impl Upload {
         Ok((group, manifest))
     }
 
+    /// What `--from` names. A folder has one name, however it was spelt.
+    pub(super) fn origin(&self) -> Option<Vec<u8>> {
+        let from = self.batch.from.as_ref()?;
+        let path = from.canonicalize().unwrap_or_else(|_| from.clone());
+        Some(path.into_os_string().into_encoded_bytes())
+    }
+
     fn compare(&self, place: usize, hash: [u8; 32], first: &InputManifest) -> anyhow::Result<()> {
         let recipe = self.recipe(place);
         let library =
             (recipe.attached_library()).map(|it| *blake3::hash(it.compressed_text()).as_bytes());
         let first_library = first.attachments.get(attachment::LIBRARY);
+        let origin = self.origin().map(|it| *blake3::hash(&it).as_bytes());
+        let first_origin = first.attachments.get(attachment::FROM);
         ensure!(
             first.text.hash == hash
+                && first_origin.map(|it| it.file.hash) == origin
                 && first.recipe == recipe.to_bytes()
                 && first_library.map(|it| it.file.hash) == library,
             "job {} has another input of that name, or other options",

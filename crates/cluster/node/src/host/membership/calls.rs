@@ -58,6 +58,8 @@ pub(crate) enum Told {
         has_token: bool,
         /// Whether they have a mark that the cluster was founded.
         has_mark: bool,
+        /// The voters that its machine has seen, and that its cluster file does not list.
+        unlisted: Founders,
         /// The voters of each founding that it has agreed to.
         foundings: Vec<Founders>,
     },

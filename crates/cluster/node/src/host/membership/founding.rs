@@ -220,7 +220,7 @@ impl<'a> Assembly<'a> {
         let (mut profiles, mut recoveries, mut silent, mut has_rival) =
             (Vec::new(), 0, Vec::new(), false);
         let (mut earlier, mut has_begun, mut attempts) = (0, false, BTreeSet::new());
-        let (mut have_tokens, mut is_marked) = (true, false);
+        let (mut have_tokens, mut is_marked, mut unlisted) = (true, false, Founders::new());
         for (answer, node) in join_all(calls).await.into_iter().zip(self.lines.keys()) {
             match answer {
                 Ok(Ok(Told::Founded(contacts))) => {
@@ -233,10 +233,12 @@ impl<'a> Assembly<'a> {
                     is_earlier,
                     has_token,
                     has_mark,
+                    unlisted: its_unlisted,
                     foundings,
                 })) => {
                     have_tokens &= has_token;
                     is_marked |= has_mark;
+                    unlisted.extend(its_unlisted);
                     attempts.extend(foundings);
                     earlier += usize::from(is_earlier);
                     profiles.push(profile);
@@ -267,8 +269,9 @@ impl<'a> Assembly<'a> {
             Err(Setback::Silent(false, silent))
         } else if !is_first && !silent.is_empty() {
             Err(Setback::MayExist(self::silent(&silent)))
-        } else if !is_first && self.network.cluster().has_unlisted_voters() {
-            Err(Setback::MayExist("the nodes in `last-voters`".into()))
+        } else if !is_first && !unlisted.is_empty() {
+            let names = Vec::from_iter(unlisted).join(", ");
+            Err(Setback::MayExist(format!("its earlier voters {names}")))
         } else if suffices(consent) {
             Ok((profiles, recoveries))
         } else {
@@ -450,6 +453,8 @@ impl Host {
             is_earlier: self.awaits_import(),
             has_token: (self.network()).is_some_and(|it| it.cluster().has_founding_token()),
             has_mark: (self.network()).is_some_and(|it| it.cluster().is_marked_as_founded()),
+            unlisted: (self.network())
+                .map_or_else(Founders::new, |it| it.cluster().unlisted_voters()),
             foundings: keeper.foundings(),
         })
     }
@@ -525,12 +530,22 @@ impl Host {
         None
     }
 
-    /// Removes the founding token once the node knows that the cluster exists.
+    /// Removes the founding token once the node knows that the cluster exists, and keeps the mark up to date.
     pub(super) async fn spend_token(self, network: Arc<Network>) {
         while !self.knows_of_cluster(&*self.started_controller().await) {
             sleep(ASKING_GAP).await;
         }
-        let _stopped = spawn_blocking(move || network.cluster().mark_as_founded()).await;
+        let mut marked = None;
+        loop {
+            let contacts = network.control.learnt();
+            let voters = Founders::from_iter(contacts.iter().map(|it| split_contact(it).0.into()));
+            if marked.as_ref() != Some(&voters) {
+                let cluster = network.cluster();
+                let mark = move || cluster.mark_as_founded(&voters).ok().map(|()| voters);
+                marked = spawn_blocking(mark).await.ok().flatten();
+            }
+            sleep(KNOCK_GAP).await;
+        }
     }
 
     /// While this node votes and the cluster file does not list it, tells some listed nodes of the cluster.
