@@ -34,6 +34,8 @@ or has had one leader all along. Otherwise it has the job hidden again, and adop
 That deletion counts as a user's. If it were doubted, a node that returns after an early purge would have the job copied back to the full disk, which could then not purge it. The price is that a job which was purged on purpose stays for another week
 if a holder was away from its deletion to its purge.
 
+The first version brought back a purged job with nothing in it. A node that starts without control takes seats on its peers' word, and a folder from another history had told it of that job. Such a seat now objects to no purge.
+
 ## A whole restore that misses a voter
 
 Control goes on from the missed voter's log, with its deletions. Counting the nodes that doubt a deletion does not help: five restores in turn give five doubts too, and there the deletion must stand. What differs is time. So a restored node asks the voters

@@ -134,7 +134,11 @@ impl Host {
     pub(super) fn unseen_deletions(&self, jobs: &JobRegister) -> BTreeMap<JobKey, String> {
         let slots = self.0.slots.lock();
         let shown = (slots.groups.values()).filter(|it| !it.is_purged && !slots.is_hidden(it));
-        let deleted = shown.filter(|it| jobs.is_deleted(it.tenure.job));
+        // A seat that was taken on a peer's word may be of a job that this node had purged long before.
+        let is_hearsay = |it: &Slot| {
+            it.tenure.is_behind && (it.tenure.post_of(self.name())).is_some_and(|it| it.1 == 0)
+        };
+        let deleted = shown.filter(|it| jobs.is_deleted(it.tenure.job) && !is_hearsay(it));
         (deleted.map(|it| (it.tenure.job, it.tenure.job_id.clone()))).collect()
     }
 
