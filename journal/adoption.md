@@ -46,3 +46,5 @@ On three nodes nothing differs from the restore of two, so the job stays hidden 
 ## Late commands
 
 A job that is purged, hidden again and purged again would have met the late commands of its first week. Control keeps such a job's count of undeletions, for up to 10,000 jobs.
+
+A seeded test sends each command that has had an effect again at later times. It found that a late `Place` gave an adopted job an empty group, which would have stood in for the real one.

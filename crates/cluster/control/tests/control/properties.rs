@@ -308,11 +308,13 @@ fn rare_command(fleet: &Fleet, rng: &mut Rng, found: &mut Vec<Adoption>) -> Opti
         5 => Command::Doubt(job),
         6 => Command::SetAside(job, id),
         7 => Command::Retain(job, id),
-        8 => rng
-            .choice(found.iter().filter(|it| it.job == key).collect::<Vec<_>>())?
-            .clone()
-            .commands()
-            .pop()?,
+        8 => {
+            let mut last = found.iter().rfind(|it| it.job == key)?.clone();
+            // As holders do.
+            let seats = last.groups.iter_mut().flat_map(|it| &mut it.seats);
+            seats.for_each(|it| it.generation += 256);
+            last.commands().pop()?
+        }
         9 => Command::Recover(state.version().recoveries + 1),
         10 => Command::Split(owner?.1, Cost::new(9, 9), 3),
         11 => {
@@ -373,8 +375,13 @@ fn a_command_that_has_had_its_effect_has_none_at_any_later_time() {
             for late in (0..10).filter_map(|_| rng.choice(&effective)) {
                 let mut after = state.clone();
                 apply(&mut after, vec![late.clone()]);
-                // A job that is hidden again takes what any holder has found of it.
-                let is_welcome = matches!(late, Command::Adopt { .. });
+                let is_welcome = match late {
+                    // A job that is hidden again takes what any holder has found of it.
+                    Command::Adopt { .. } => true,
+                    // The planner sends it again too, for a removed node that was listed for hidden seats.
+                    Command::Remove(node) => state.node(*node).is_err(),
+                    _ => false,
+                };
                 let fates = |it: &State| it.job_register().hidden().clone();
                 assert_eq!(fates(&after), fates(&state), "seed {seed}: {late:?}");
                 assert!(

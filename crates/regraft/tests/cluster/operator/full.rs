@@ -217,6 +217,7 @@ fn jobs_begin_on_added_machines_and_are_deleted_though_all_voters_are_nearly_ful
         for more in $(seq 50); do
             if ask store create in.qasm --timeout 1m | grep 'node[0-4]'; then exit 1; fi
         done
+        fill small/rest
         ask cluster delete "$job" --timeout 1m
     "#);
 }
@@ -236,6 +237,7 @@ fn jobs_begin_and_are_deleted_though_most_voters_are_nearly_full() {
         for more in $(seq 50); do
             ask store create in.qasm --timeout 1m
         done
+        fill small/rest
         ask cluster delete "$job" --timeout 1m
 
         rm small/filler
