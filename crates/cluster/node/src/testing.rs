@@ -11,7 +11,7 @@ use socket2::{Domain, Socket, Type};
 pub use self::bare_controller::BareController;
 use crate::client::Connections;
 use crate::cluster::Role;
-pub use crate::host::sample_seats_files;
+pub use crate::host::{is_at_rest, sample_seats_files};
 use crate::network::Network;
 use crate::{Client, GroupSpec};
 

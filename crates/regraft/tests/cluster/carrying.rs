@@ -3,9 +3,12 @@
 mod faults;
 mod folder;
 
+use std::path::Path;
+use std::process::{Command, Output};
+
 use serde_json::Value;
 
-use crate::harness::{Cluster, regraft, succeed};
+use crate::harness::{Cluster, is_down_to, regraft, succeed};
 use crate::jobs::submitted::{Submitted, generate, json};
 
 #[test]
@@ -17,22 +20,33 @@ fn a_job_and_its_fetch_have_the_carried_gain_whether_or_not_the_circuit_is_cut()
             .args(["generate", "--gates=6000", "--out"])
             .arg(&input),
     );
-    let report = |command: &mut std::process::Command, out: &std::path::Path| {
-        let run = succeed(command.args(["--json", "--out"]).arg(out));
+    let verified = |run: Output, out: &Path| {
         let files = ["a.qasm", "a.proof"].map(|it| out.join(it));
         succeed(regraft().arg("verify").arg(&input).args(files));
-        serde_json::from_slice::<Value>(&run.stdout).unwrap()
+        json(&run)
+    };
+    let report = |command: &mut Command, out: &Path| {
+        verified(succeed(command.args(["--json", "--out"]).arg(out)), out)
     };
     let gain = |report: &Value| {
         let total = |name: &str| report["totals"][name].as_i64().unwrap();
         total("two_qubit_before") - total("two_qubit_after")
     };
     let first = report(regraft().args(["optimize", "--tries=3M"]).arg(&input), &old);
+    let before = first["totals"]["two_qubit_before"].as_i64().unwrap();
     let (mut from, mut earlier) = (old, gain(&first));
     for regions in ["3", "1"] {
-        let mut job = cluster.command(&["optimize", "--time=8s", "--regions", regions]);
+        let mut job = cluster.command(&["optimize", "--json", "--regions", regions]);
         let out = cluster.path(&format!("new-{regions}"));
-        let job = report(job.arg(&input).arg("--from").arg(&from), &out);
+        job.arg(&input)
+            .arg("--from")
+            .arg(&from)
+            .arg("--out")
+            .arg(&out);
+        let run = cluster.optimize_until(&mut job, |it| {
+            it.regions.len().to_string() == regions && is_down_to(it, before - earlier)
+        });
+        let job = verified(run, &out);
         assert_eq!(job["totals"]["carried"], earlier, "{regions}");
         from = cluster.path(&format!("fetched-{regions}"));
         let fetched = report(

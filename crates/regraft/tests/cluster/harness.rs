@@ -1,6 +1,7 @@
 //! A cluster of real processes, driven only through the command line.
 
 mod placement;
+mod probe;
 
 use std::collections::BTreeMap;
 use std::io::{Read, Seek, Write};
@@ -13,6 +14,8 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
+
+pub use self::probe::{AMPLE_TIME, Probe, is_down_to};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -183,6 +186,10 @@ impl Cluster {
         self.ports.lock().unwrap().extend(held);
     }
 
+    pub fn file(&self) -> regraft_node::Cluster {
+        regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap()
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }
@@ -239,7 +246,7 @@ impl Cluster {
 
     /// Has the deleted `job` purged, as a full disk would.
     pub fn purge(&self, job: &str) {
-        let file = regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap();
+        let file = self.file();
         let purge = async {
             regraft_node::testing::purge_job(&regraft_node::Client::connect(&file).unwrap(), job)
                 .await

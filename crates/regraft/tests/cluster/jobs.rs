@@ -8,6 +8,7 @@ pub mod submitted;
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use nix::sys::signal::Signal::{self, SIGINT, SIGSTOP};
 use nix::sys::signal::kill;
@@ -201,16 +202,19 @@ fn a_fetch_that_races_a_deletion_never_spoils_a_result() {
     job.interrupt();
     let id = id.as_str().unwrap();
     let left = job.verified()["after"]["two_qubit"].as_i64();
+    let fetches = AtomicUsize::new(0);
     let fetch = || {
         let mut command = cluster.command(&["fetch", id, "--timeout", "1s", "--out"]);
-        command.arg(cluster.path("out")).output().unwrap().status
+        let output = command.arg(cluster.path("out")).output().unwrap();
+        fetches.fetch_add(1, Relaxed);
+        output.status
     };
     std::thread::scope(|scope| {
         // Several at once, which must not mix their pairs either.
         for _ in 0..3 {
             scope.spawn(|| eventually("fetch fails", || !fetch().success()));
         }
-        std::thread::sleep(std::time::Duration::from_millis(300));
+        eventually("the race is on", || fetches.load(Relaxed) >= 3);
         succeed(&mut cluster.command(&["cluster", "delete", id]));
     });
     let files = ["a.qasm", "out/a.qasm", "out/a.proof"].map(|name| cluster.path(name));

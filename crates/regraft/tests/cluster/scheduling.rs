@@ -107,11 +107,9 @@ fn a_worker_that_is_cut_off_with_an_exhausted_tile_searches_another_circuit() {
 }
 
 #[test]
-fn a_read_of_the_best_gets_a_steward_for_a_group_that_began_asleep() {
+fn a_read_of_the_best_gets_a_steward_for_an_old_group_after_a_start() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(1);
-    // A node starts with its 16 newest groups awake.
-    std::thread::sleep(std::time::Duration::from_millis(1_100));
     (0..17).for_each(|more| _ = cluster.create_pairs(2 + more));
     let (replicas, saved) = (group.replicas(), group.save(&group.cancellations(0..1)));
     eventually("the diff is chosen", || {

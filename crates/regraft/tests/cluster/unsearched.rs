@@ -9,11 +9,12 @@ use std::net::TcpListener;
 use std::process::{Command, Output, Stdio};
 use std::sync::Arc;
 
+use regraft_control::Condition;
 use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service, Startup};
 use regraft_store::GroupId;
 use serde_json::Value;
 
-use crate::harness::{Cluster, Node, eventually, regraft, succeed};
+use crate::harness::{Cluster, Node, Probe, eventually, regraft, succeed};
 use crate::jobs::Job;
 use crate::jobs::shortage::claim_all_but;
 
@@ -322,10 +323,9 @@ fn one_dead_machine_of_three_is_named() {
     with_starved_node(&cluster, |file| {
         let client = optimize(&cluster, "20s").spawn().unwrap();
         eventually("the circuit is saved", || {
-            cluster.status()["circuits"][0]["input_cost"].is_object()
+            let circuit = &cluster.status()["circuits"][0];
+            circuit["input_cost"].is_object() && circuit["ready_replicas"] == 3
         });
-        // Its announcement follows.
-        std::thread::sleep(std::time::Duration::from_secs(2));
         let dead = file.members()[0].name.as_str();
         cluster.kill(dead);
         expect_fault(&client.wait_with_output().unwrap(), dead);
@@ -355,7 +355,11 @@ fn a_new_group_is_not_placed_on_nodes_that_answer_and_cannot_call() {
     let (_nodes, cluster) = partable(8, "0");
     let mute = ["node0", "node3", "node6"];
     let _silent = mute.map(|node| write_island(&cluster, node));
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    let probe = Probe::new(&cluster);
+    eventually("control misses them", || {
+        let is_missed = |node| matches!(probe.condition(node), Some(Condition::Down { .. }));
+        mute.into_iter().all(is_missed)
+    });
     let group = cluster.create_pairs(1);
     let replicas = group.replicas();
     assert!(!replicas.iter().any(|it| mute.contains(it)), "{replicas:?}");

@@ -21,7 +21,7 @@ use regraft_store::{
 
 pub(super) use self::reserve::no_room;
 pub(super) use self::seats::SeatsFile;
-pub use self::seats::{check_seats_file, sample_seats_files};
+pub use self::seats::{check_seats_file, is_at_rest, sample_seats_files};
 use super::owner;
 use super::stall::{self, Stopwatch};
 use super::tenure::Tenure;

@@ -49,7 +49,9 @@ use regraft_runtime::time::Instant;
 use regraft_store::{Libraries, StartId};
 use tokio::sync::{Notify, Semaphore, watch};
 
-pub use data::{check_seats_file, jobs_to_undelete, remove_group_folder, sample_seats_files};
+pub use data::{
+    check_seats_file, is_at_rest, jobs_to_undelete, remove_group_folder, sample_seats_files,
+};
 pub use group::GroupHandle;
 pub use plug::Service;
 pub use serve::StartError;

@@ -234,13 +234,10 @@ fn a_start_leaves_the_logs_of_a_finished_job_unread_until_they_are_asked_for() {
             .args(["generate", "--gates=2k", "--out"])
             .arg(&input),
     );
-    succeed(
-        cluster
-            .command(&["optimize", "--time=6s"])
-            .arg(input)
-            .arg("--out")
-            .arg(out),
-    );
+    let mut optimize = cluster.command(&["optimize"]);
+    cluster.optimize_until(optimize.arg(input).arg("--out").arg(out), |it| {
+        it.best.is_some()
+    });
     let group = cluster.status()["circuits"][0]["group"].take();
     let group = group.as_str().unwrap();
     let digest = || {
@@ -249,8 +246,17 @@ fn a_start_leaves_the_logs_of_a_finished_job_unread_until_they_are_asked_for() {
             &[],
         )
     };
+    let await_rest = |node: &str| {
+        let (file, folder) = (
+            cluster.file(),
+            cluster.path(node).join("data/groups").join(group),
+        );
+        eventually("the log is at rest", || {
+            regraft_node::testing::is_at_rest(&folder, &file)
+        });
+    };
+    await_rest("node0");
     let before = digest();
-    std::thread::sleep(Duration::from_secs(12));
     cluster.kill("node0");
 
     let log = cluster.path(&format!("node0/data/groups/{group}/log"));
@@ -274,7 +280,7 @@ fn a_start_leaves_the_logs_of_a_finished_job_unread_until_they_are_asked_for() {
     assert!(is_read());
 
     // Without its library, a log does not count unread.
-    std::thread::sleep(Duration::from_secs(8));
+    await_rest("node1");
     cluster.kill("node1");
     let libraries = cluster.path("node1/data/libraries");
     let count = || {

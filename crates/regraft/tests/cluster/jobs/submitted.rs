@@ -1,6 +1,6 @@
 //! Jobs whose client leaves: `submit`, `jobs`, `wait`, `stop` and `fetch`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -12,7 +12,7 @@ use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use serde_json::Value;
 
-use crate::harness::{Cluster, eventually, regraft, succeed};
+use crate::harness::{Cluster, eventually, is_down_to, regraft, succeed};
 
 /// Two gates that cancel.
 const PAIR: &str =
@@ -469,8 +469,9 @@ fn optimize_takes_a_library_rewrites_and_its_own_earlier_result_to_the_cluster()
         builtin.text().trim_end().rfind('\n').unwrap(),
     );
     fs::write(&rules, &text[..=last]).unwrap();
-    let night = || {
-        let mut command = cluster.command(&["optimize", "--time=15s", "--json"]);
+    // It ends once it has shown so many `bests`, of which the last has at most `count` two-qubit gates.
+    let night = |bests: usize, count: i64| {
+        let mut command = cluster.command(&["optimize", "--json"]);
         command
             .arg(cluster.path("in"))
             .arg("--out")
@@ -480,14 +481,19 @@ fn optimize_takes_a_library_rewrites_and_its_own_earlier_result_to_the_cluster()
             .arg(&rules)
             .arg("--rewrites")
             .arg(&rewrites);
-        let output = succeed(command.env("REGRAFT_CACHE", cluster.path("cache")));
+        command.env("REGRAFT_CACHE", cluster.path("cache"));
+        let mut shown = BTreeSet::new();
+        let output = cluster.optimize_until(&mut command, |it| {
+            shown.extend(it.best.as_ref().map(|it| it.cost.two_qubit));
+            shown.len() >= bests && is_down_to(it, count)
+        });
         assert!(
             !String::from_utf8_lossy(&output.stderr).contains("WARN"),
             "{output:?}"
         );
         json(&output)
     };
-    let first = night();
+    let first = night(3, i64::MAX);
     assert!(rewrites.metadata().unwrap().len() > 1_000);
     let counts = first["timeline"]
         .as_array()
@@ -503,7 +509,7 @@ fn optimize_takes_a_library_rewrites_and_its_own_earlier_result_to_the_cluster()
     );
     assert_eq!((counts[0], counts[counts.len() - 1]), (before, after));
 
-    let second = night();
+    let second = night(0, after);
     assert_eq!(second["totals"]["carried"], before - after);
     let mut fetch = cluster.command(&["fetch", second["job"].as_str().unwrap(), "--json"]);
     let fetched = json(&succeed(fetch.arg("--out").arg(cluster.path("fetched"))));

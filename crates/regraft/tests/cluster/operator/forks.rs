@@ -10,8 +10,11 @@ use std::time::Duration;
 use serde_json::Value;
 
 use super::{copy, expect_failure, expect_success, file_of, jobs, wait};
-use crate::harness::{Cluster, Group, Node, eventually, strings, succeed};
+use crate::harness::{Cluster, Group, Node, Probe, eventually, strings, succeed};
 use crate::jobs::submitted::{self, Submitted, generate};
+
+/// By then a node has given up waiting for control, or has found a leader.
+const GIVING_UP: Duration = Duration::from_secs(7);
 
 /// How the restored nodes meet the others.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,12 +28,20 @@ enum Start {
 }
 
 impl Start {
-    fn wait(self) {
-        sleep(Duration::from_secs(match self {
-            Self::First => 2,
-            Self::LongBefore => 7,
-            _ => 0,
-        }));
+    /// Waits until each of the `early` nodes has run alone for long enough, or has stopped.
+    fn wait(self, cluster: &Cluster, names: &[String], early: &mut [Node]) {
+        let alone_s = match self {
+            Self::First => 2.0,
+            Self::LongBefore => GIVING_UP.as_secs_f64(),
+            _ => return,
+        };
+        let probe = Probe::new(cluster);
+        for (name, Node(process)) in names.iter().zip(early) {
+            eventually("it has run alone", || {
+                process.try_wait().unwrap().is_some()
+                    || (probe.status(name)).is_some_and(|it| it.uptime_seconds >= alone_s)
+            });
+        }
     }
 }
 
@@ -133,7 +144,7 @@ fn expect_refusal(cluster: &Cluster, restored: &[String], start: Start, source: 
     let before = files();
     let spawn = |node: &String| Node::spawn(cluster.node_command(node).stderr(Stdio::piped()));
     let mut refused = Vec::from_iter(restored.iter().map(spawn));
-    start.wait();
+    start.wait(cluster, restored, &mut refused);
     let others = nodes(cluster)
         .into_iter()
         .filter(|it| start != Start::Last && !restored.contains(it));
@@ -329,13 +340,13 @@ fn nor_do_they_if_they_start_before_the_others_or_beside_them() {
                 .iter()
                 .for_each(|node| restore(cluster, node, (cluster, "tuesday")));
             let mut running = Vec::from_iter(foreign.iter().map(|node| cluster.run(node)));
-            start.wait();
+            start.wait(cluster, foreign, &mut running);
             running.extend(
                 own.iter()
                     .filter(|_| start != Start::Last)
                     .map(|node| cluster.run(node)),
             );
-            Start::LongBefore.wait();
+            sleep(GIVING_UP);
             assert!(cluster.status()["control"]["leader"].is_null());
             drop(running);
             foreign

@@ -29,6 +29,16 @@ const STEPS: &str = r#"
         done
         false
     }
+    # Each circuit of the job $1 has gained.
+    await_gain() {
+        gained='/"two_qubit_before"/ { before = $2 + 0 } /"two_qubit":/ && $2 + 0 >= before { exit 1 }'
+        for attempt in $(seq 600); do
+            ask jobs "$1" --json > shown
+            if awk "$gained" shown; then return; fi
+            sleep 0.1
+        done
+        false
+    }
     await_no_space() { until ask status --json | grep -q 'no space'; do kill -0 $alone; done; }
 "#;
 
@@ -142,7 +152,6 @@ fn a_wait_fails_while_a_disk_is_full_though_no_replica_has_stopped() {
             ask status --wait 2s 2> said || code=$?
             test $code -eq 1
             grep 'node0 is full.*no space' said
-            sleep 4
             ask store create in.qasm
             crash node0
             up 5 || true
@@ -296,7 +305,9 @@ fn expect_result_after(spoil: &str, nodes: usize) {
         done
         "$0" cluster up --nodes 5 --threads 1 --repair-after 1s --dir D
         "$0" generate --gates 2000 --circuits 2 --out batch
-        job=$(ask submit batch --time 5s)
+        job=$(ask submit batch --time 2m)
+        await_gain "$job"
+        ask stop "$job"
         ask wait "$job"
         ask fetch "$job" --out first
         ask status --wait 1m
