@@ -219,6 +219,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Control adopts a job from its holders](adoption.md)
 - [Which proofs are of version 6](proof-version-6.md)
 - [Each test has its own share of the processor](tests-own-share.md)
+- [Set-ups without clocks](set-ups-without-clocks.md)
 
 ## Bugs
 
