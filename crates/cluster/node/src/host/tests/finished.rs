@@ -111,6 +111,7 @@ async fn finish_circuit(client: &Client, regions: u8) -> Vec<GroupId> {
         has_rewrites: false,
     };
     let round = Round {
+        parent: Default::default(),
         old: Vec::new(),
         new: groups.iter().map(region).collect(),
         terms: Terms::default(),
