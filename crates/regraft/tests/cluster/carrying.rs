@@ -110,16 +110,13 @@ fn a_night_of_0_3_0_in_rzz_is_carried_and_so_is_the_job_that_went_on_from_it() {
     night_in_rzz(&cluster);
     let mut gain = 26;
     for (from, out) in [("out", "new"), ("latest", "next")] {
-        let line = [
-            "optimize",
-            "a.qasm",
-            "--time=8s",
-            "--from",
-            from,
-            "--out",
-            out,
-        ];
-        succeed(cluster.command(&line).current_dir(cluster.path("")));
+        let run = |line: &[&str]| succeed(cluster.command(line).current_dir(cluster.path("")));
+        let printed = run(&["submit", "a.qasm", "--time=10m", "--from", from]).stdout;
+        let job = Submitted::named(&cluster, str::from_utf8(&printed).unwrap().trim_end());
+        job.improves_on(36 - gain + 1);
+        job.run("stop");
+        job.run("wait");
+        run(&["fetch", &job.id, "--out", out]);
         let report = faults::result(&cluster, out);
         assert_eq!(report["library"], "h-x-rz-cx");
         assert_eq!(
