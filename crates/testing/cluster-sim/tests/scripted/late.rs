@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use regraft_control::Stage;
 use regraft_diff::{GateId, Placed};
-use regraft_store::{Batch, GroupId};
+use regraft_store::{Batch, GroupId, Request};
 use tokio::time::{sleep, sleep_until};
 
 use crate::pairs::{begin, cancel, cancellation, end, expect_reported, in_round, save};
@@ -206,7 +206,12 @@ fn a_diff_whose_holders_are_back_only_after_later_rounds_is_carried_on() {
                 Batch::of_diffs([&late], |_| false).remove(0),
             );
             script.part(&[others, &[owner]].concat());
-            script.client.save(&group, batch).await?;
+            // A try at a replica that is cut off would arrive once the client reaches that again.
+            let (holder, save) = (
+                format!("n{}", holders[0]).parse().unwrap(),
+                Request::Save(batch),
+            );
+            script.client.ask(&holder, group.id, save).await?;
             script.set_paused(holders, true);
             // Nothing that they have sent must arrive after all.
             script.part(holders);
