@@ -121,6 +121,12 @@ fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     }
 }
 
+/// It reads no file, since the node may be removing those.
+fn has_no_group(cluster: &Cluster, node: &str) -> bool {
+    let groups = folder(cluster, node, "data/groups").read_dir();
+    groups.unwrap().next().is_none()
+}
+
 /// Starts the `restored` nodes on the folders of `source`. Each must stop by itself, and leave its folder as it was.
 fn expect_refusal(cluster: &Cluster, restored: &[String], start: Start, source: (&Cluster, &str)) {
     match start {
@@ -586,7 +592,7 @@ fn expect_job_to_be_set_aside(size: usize, pass_for_it: impl Fn(&Cluster, &str, 
         delete_in(&cluster, &job.id, true);
         expect_success(wait(&cluster, "1m"));
         expect_no_job();
-        let is_empty = |it: &String| contents(&folder(&cluster, it, "data/groups")).is_empty();
+        let is_empty = |it: &String| has_no_group(&cluster, it);
         eventually("the job's folders are gone", || {
             nodes(&cluster).iter().all(is_empty)
         });
@@ -657,7 +663,7 @@ fn a_node_that_was_only_down_keeps_a_job_that_was_purged_meanwhile() {
     expect_success(wait(&cluster, "1m"));
     cluster.kill("node4");
     delete_in(&cluster, &job.id, true);
-    let is_empty = |it: &String| contents(&folder(&cluster, it, "data/groups")).is_empty();
+    let is_empty = |it: &String| has_no_group(&cluster, it);
     eventually("the others have removed it", || {
         nodes(&cluster)[..4].iter().all(is_empty)
     });
