@@ -220,6 +220,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Which proofs are of version 6](proof-version-6.md)
 - [Each test has its own share of the processor](tests-own-share.md)
 - [Set-ups without clocks](set-ups-without-clocks.md)
+- [The last diffs of a final result](last-diffs.md)
 
 ## Bugs
 

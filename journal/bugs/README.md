@@ -125,6 +125,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`store export` refused the circuits of jobs and of earlier releases](export-with-another-library.md)
 - [Loops in gates and Qibo's gates were refused, and tequila refuses sums](exports-were-refused.md)
 - [A fifth new job waited for the first four to end](extra-workers-kept-to-their-jobs.md)
+- [A piece that failed took its gain with it](failed-piece-lost-its-gain.md)
 - [A failed input hid its circuit's fault](failure-hid-its-fault.md)
 - [A short job ended stale because its client was far away](far-client-ends-stale.md)
 - [Fault tests passed without running](fault-tests-passed-unrun.md)
@@ -322,6 +323,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [With a target, a condition inside an instruction read another bit](opened-condition-read-another-bit.md)
 - [Classical code crashed the Qiskit pass](opened-instruction-crashed-the-pass.md)
 - [A carried circuit lost all new gain with its opening](opening-died-unread.md)
+- [`optimize` wrote nothing for a circuit that failed after a best was reported](optimize-left-a-failed-best.md)
 - [A circuit with no client was never moved if its three watchers were dead](orphan-never-moved.md)
 - [A rerun with an imported library replaced a cheaper result, with no copy](other-numbering-of-gates.md)
 - [A run that ran out of memory left no report](out-of-memory-left-no-report.md)
@@ -411,6 +413,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A proof of 510 bytes took gigabytes](replay-memory.md)
 - [A report had the counts from the time of a move](report-counts-stopped-at-a-move.md)
 - [The report forgot a move if the old group ended best](report-forgot-a-move.md)
+- [Three false statements about a result](reports-said-what-was-not-so.md)
 - [A rerun lost an edited circuit, or a cheaper result](rerun-lost-edited-and-cheaper-results.md)
 - [A job was ended for address space that was only reserved](reserved-heaps-ended-a-job.md)
 - [A restart right after a deletion kept the job's library for good](restart-kept-a-deleted-library.md)

@@ -58,4 +58,4 @@ pub use precedent::Precedent;
 pub use proof_writer::ProofWriter;
 pub use readback::stage_checked;
 pub use recipe::{CouplingChoice, LayoutChoice, Limit, Recipe, Syndromes};
-pub use target::Target;
+pub use target::{Scratch, Target};

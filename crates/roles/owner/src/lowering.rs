@@ -261,6 +261,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_huge_input_that_is_unchanged_has_the_depths_of_its_own_gates() {
+        let text = format!(
+            "OPENQASM 2.0; include \"qelib1.inc\"; qreg a[1000]; qreg b[1000]; qreg c[1000]; {}",
+            "ccx a,b,c; barrier a,b; h b;".repeat(300)
+        );
+        let recipe = Recipe::default();
+        let read = |text: &[u8], gates: &Basis| recipe.read(text, gates);
+        let lowered = lower(text.as_bytes(), &recipe, &Default::default(), read);
+        let input = lowered.unwrap().input;
+        assert!(input.size > crate::huge::MAX_WHOLE_GATES);
+        let counts = input.baseline_counts(input.counts().unwrap(), input.frame.written());
+        let depths = counts.map(|it| [it.depth, it.two_qubit_depth]);
+        assert_eq!(depths.unwrap(), [600, 300]);
+    }
+
+    #[test]
     fn the_limit_on_gates_applies_to_the_circuit_as_it_is_spelt() {
         let text = format!(
             "OPENQASM 2.0; qreg q[2]; {}",

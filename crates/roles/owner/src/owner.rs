@@ -136,6 +136,11 @@ pub fn is_ample(time: Duration, circuits: usize, gates: u64) -> bool {
 }
 
 impl Searched {
+    /// Whether diffs may be saved whose gain it lacks. An earlier owner may have `had_rounds`.
+    pub fn may_lack_gain(&self, had_rounds: bool) -> bool {
+        !self.is_complete && (self.is_open || had_rounds)
+    }
+
     /// Says in `report` which fault has kept the circuit from being searched, if one has. In a job that
     /// [`had_time`](is_ample), it is a fault even if nothing shows which.
     pub fn explain(&self, report: &mut CircuitReport, had_time: bool) {
@@ -243,6 +248,7 @@ impl Owner {
 
     /// Tries for so much `time` to get every best that a reader may have been shown, unless the search has
     /// ended with those. Tells whether it has them. Readers show nothing new of a group that is halted.
+    /// It then waits briefly for the gain of the last diffs.
     pub async fn complete(&self, time: Duration) -> bool {
         let Searched {
             is_open,
@@ -262,7 +268,16 @@ impl Owner {
             self.following.look_at_all().await
                 && halted.is_ok_and(|all| all.into_iter().all(|it| it))
         };
-        timeout(time, attempt).await.unwrap_or(false)
+        let end = Instant::now() + time;
+        let has_them = timeout_at(end, attempt).await.unwrap_or(false);
+        let weigh = async {
+            self.drain_all(time / 4).await;
+            self.following.look_at_all().await
+        };
+        if has_them && timeout_at(end.min(Instant::now() + time / 4), weigh).await == Ok(true) {
+            self.searched.lock().is_complete = true;
+        }
+        has_them
     }
 
     /// Has the next call of [`Owner::complete`] look again.
@@ -523,19 +538,27 @@ impl Owner {
 
     /// Halts the regions, so that a steward can review all their diffs, and checks what comes of that.
     async fn conclude(&self, tracks: &mut Option<Tracks>) {
-        let line = self.following.checked.line();
-        let each = || {
-            line.regions
-                .iter()
-                .map(|it| (self.following.clone(), it.clone()))
-        };
-        let drains = each().map(|(it, region)| async move {
-            it.capacity.ask(drain(&it.client, region.spec())).await
-        });
-        let drained = timeout(WEIGHING, side_by_side(Vec::from_iter(drains))).await;
+        let left = self.mandate.moments.borrow().cutoff - Instant::now();
+        let drained = timeout(WEIGHING, self.drain_all(left.min(WEIGHING))).await;
         self.stop(tracks).await;
         let is_vouched = self.following.look_at_all().await;
         self.searched.lock().is_complete = drained.is_ok() && is_vouched;
+    }
+
+    /// [Drains](drain) the regions, for which there is so much `time`.
+    async fn drain_all(&self, time: Duration) {
+        let drain = |region: &Arc<Region>| {
+            let (it, region) = (self.following.clone(), region.clone());
+            async move {
+                it.capacity
+                    .ask(drain(&it.client, region.spec(), time / 4))
+                    .await
+            }
+        };
+        side_by_side(Vec::from_iter(
+            self.following.checked.line().regions.iter().map(drain),
+        ))
+        .await;
     }
 
     async fn stop(&self, tracks: &mut Option<Tracks>) {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
-use regraft_control::{CircuitId, Ending, Kind, Seating, Stored};
+use regraft_control::{Circuit, CircuitId, Ending, Kind, Seating, Stored};
 use regraft_job::stored::{CircuitNotes, FileGroup, Note, Notes, ResultRequest, SavedResult};
 use regraft_node::Client;
 use regraft_owner::{CouplingChoice, stored_layout, stored_library};
@@ -151,6 +151,38 @@ pub(super) async fn fetch_one(
         census: OnceCell::new(),
     };
     fetch.circuit(&entry).await
+}
+
+/// Like [`fetch`] for one circuit of the job `id`. It has failed for this `cause`, and control has it as `decided`.
+pub(super) async fn fetch_failed(
+    (client, collector): (&Client, &Arc<Collector>),
+    (id, circuit): (&str, CircuitId),
+    (decided, cause): (Circuit, &str),
+) -> anyhow::Result<Part> {
+    let input = decided.input.context(cause.to_owned())?.files;
+    let group = FileGroup::locate(client, input.group).await?;
+    let mut notes = Notes::from_iter(group.notes().await?);
+    let entry = Entry {
+        place: circuit.place,
+        name: decided.name.clone(),
+        notes: notes.circuits.remove(&circuit.place).unwrap_or_default(),
+        decided: Some(decided),
+    };
+    let fetch = Fetch {
+        client,
+        id,
+        collector: collector.clone(),
+        given: HashMap::default(),
+        files: &JobFiles::default(),
+        survey: Survey {
+            key: circuit.job,
+            entries: Vec::new(),
+            missing: 0,
+            groups: [(input.group, Ok(group))].into(),
+        },
+        census: OnceCell::new(),
+    };
+    fetch.failed(&entry, cause).await
 }
 
 /// What an unfinished `circuit` has so far: what its owner saves when it is asked, or has saved at its

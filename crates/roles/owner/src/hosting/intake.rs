@@ -45,7 +45,7 @@ const REWRITE_HOLDERS: u32 = 8;
 /// What the circuits of one job share on a node.
 #[derive(Default)]
 pub(super) struct JobCache {
-    libraries: JobLibraries,
+    pub libraries: JobLibraries,
     /// By the hash of their text.
     attached: tokio::sync::Mutex<BTreeMap<[u8; 32], Arc<Library>>>,
     /// What `--from` stands for. It has an entry for each circuit, so each must not read it anew.

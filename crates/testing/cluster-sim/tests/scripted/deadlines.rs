@@ -211,3 +211,25 @@ fn a_region_that_cannot_save_from_before_the_middle_is_a_fault_though_its_result
         Ok(())
     });
 }
+
+#[test]
+fn the_loss_of_most_nodes_is_a_fault_only_before_the_middle_and_costs_no_reported_gain() {
+    for (at_s, is_fault) in [(4.0, true), (8.0, true), (9.5, false), (15.0, false)] {
+        run(1, 5, async move |script| {
+            let began = Instant::now();
+            let strike = async {
+                let reported = script.gained().await.cost().unwrap();
+                assert!(began.elapsed() < seconds(at_s));
+                sleep_until(began + seconds(at_s)).await;
+                script.set_paused(&[0, 1, 2], true);
+                Ok(reported)
+            };
+            let (report, reported) = tokio::try_join!(script.optimize(20.0, 2), strike)?;
+            let written = &report.circuits[0];
+            assert!(began.elapsed() <= seconds(20.0), "{:?}", began.elapsed());
+            assert!(written.stale && written.after.cost() <= reported);
+            assert_eq!(written.fault.is_some(), is_fault, "{at_s}: {written:?}");
+            Ok(())
+        });
+    }
+}

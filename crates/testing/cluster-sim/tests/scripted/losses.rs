@@ -3,16 +3,19 @@
 use std::cell::Cell;
 
 use anyhow::Result;
+use regraft_circuit::Cost;
 use regraft_client::remote;
 use regraft_control::{Circuit, CircuitId, Command, Ending, Fence, Purpose, Seating};
 use regraft_controller::split_contact;
 use regraft_generate::Family;
 use regraft_job::stored::{FileGroup, Notes};
+use regraft_node::Client;
 use regraft_owner::{CouplingChoice, LayoutChoice, Recipe};
+use regraft_runtime::time::Instant;
 use regraft_store::GroupId;
 use tokio::time::sleep;
 
-use crate::script::{JOB, Script, run, seconds};
+use crate::script::{JOB, Script, run, seconds, standing};
 
 fn in_regions(regions: u32) -> Recipe {
     Recipe {
@@ -162,24 +165,36 @@ fn a_cut_circuits_best_outlives_a_group_of_an_earlier_round_and_then_its_owner()
     });
 }
 
-/// Fails the circuit once it `is_ready`, as its owner would, and expects its reported best all the same.
+/// Fails a `circuit` as its owner would, by a `client` with a node's key.
+async fn fail(client: &Client, circuit: CircuitId) -> Result<()> {
+    let epoch = client.control().circuit(circuit).await?.circuit.epoch;
+    let fail = Command::Finish(Fence { circuit, epoch }, Ending::Failed("bad luck".into()));
+    client.control().propose(vec![fail]).await?.remove(0)?;
+    Ok(())
+}
+
+/// Fails the circuit once it `is_ready`, and expects its reported best all the same, from `optimize` and `fetch`.
 async fn fail_and_fetch(
     script: Script,
     recipe: Recipe,
     is_ready: fn(&Circuit) -> bool,
 ) -> Result<()> {
-    script.submit_by(recipe, 60.0).await?;
-    let Circuit { epoch, best, .. } = script.until(|it| it.best.is_some() && is_ready(it)).await;
-    let job = script.client.control().job(JOB).await?.0;
-    let circuit = CircuitId { job, place: 0 };
-    let fail = Command::Finish(Fence { circuit, epoch }, Ending::Failed("bad luck".into()));
-    let client = script.nodes_client();
-    client.control().propose(vec![fail]).await?.remove(0)?;
-    let report = script.fetch().await?;
-    assert!(report.failures.is_empty(), "{:?}", report.failures);
-    let result = &report.circuits[0];
-    assert!(result.after.cost() <= best.unwrap().cost, "{result:?}");
-    assert!(result.stale && result.fault.as_deref() == Some("bad luck"));
+    let strike = async {
+        let Circuit { best, .. } = script.until(|it| it.best.is_some() && is_ready(it)).await;
+        let job = script.client.control().job(JOB).await?.0;
+        fail(&script.nodes_client(), CircuitId { job, place: 0 }).await?;
+        Ok(best.unwrap().cost)
+    };
+    let began = Instant::now();
+    let (written, reported) =
+        tokio::try_join!(script.optimize_by(standing(), recipe, 60.0), strike)?;
+    assert!(began.elapsed() < seconds(60.0));
+    for report in [written, script.fetch().await?] {
+        assert!(report.failures.is_empty(), "{:?}", report.failures);
+        let result = &report.circuits[0];
+        assert!(result.after.cost() <= reported, "{result:?}");
+        assert!(result.stale && result.fault.as_deref() == Some("bad luck"));
+    }
     Ok(())
 }
 
@@ -229,6 +244,58 @@ fn a_circuit_in_pieces_has_its_reported_best_to_fetch_before_and_after_its_seams
             assert!(result.stale && result.fault.is_none(), "{result:?}");
             assert!(result.after.cost() <= reported, "{out}: {result:?}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_gain_of_pieces_that_have_failed_is_in_the_final_result() {
+    for (has_later_pieces, loses_owner) in [(false, false), (false, true), (true, false)] {
+        run(1, 5, async move |script| {
+            script.submit_by(in_pieces(), 150.0).await?;
+            let first_count = script.gained().await.split.unwrap().count as usize;
+            let count = first_count + usize::from(has_later_pieces) * (first_count - 1);
+            let whole = script.until(|it| it.pieces().len() == count).await;
+            let (client, job) = (
+                script.nodes_client(),
+                script.client.control().job(JOB).await?.0,
+            );
+            let mut gain = Cost::ZERO;
+            for &place in whole.pieces() {
+                let id = CircuitId { job, place };
+                let piece = async || anyhow::Ok(client.control().circuit(id).await?.circuit);
+                while piece().await?.rounds.is_empty() {
+                    sleep(seconds(0.1)).await;
+                }
+                sleep(seconds(3.0)).await;
+                if piece().await?.ending.is_none() {
+                    fail(&client, id).await?;
+                }
+                let piece = piece().await?;
+                let first = piece.first_cost().unwrap();
+                gain += first - piece.best.map_or(first, |it| it.cost);
+                if loses_owner && place == whole.pieces()[0] {
+                    replace_owner(&script).await?;
+                }
+            }
+            let result = script.fetch().await?.circuits.remove(0);
+            assert!(!result.stale && result.fault.is_none(), "{result:?}");
+            assert!(result.after.cost() <= whole.first_cost().unwrap() - gain);
+            assert!(result.incomplete, "its pieces were not weighed to the end");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_search_is_counted_though_no_replica_answers_at_its_end() {
+    run(3, 16, async |script| {
+        script.submit_by(in_regions(1), 36_000.0).await?;
+        lose(&script, script.gained().await.regions[0]).await?;
+        remote::stop(&script.client, JOB).await?;
+        let result = script.fetch().await?.circuits.remove(0);
+        assert!(result.search_seconds > Some(0.0), "{result:?}");
+        assert!(result.diffs.saved >= result.diffs.chosen.max(1));
         Ok(())
     });
 }

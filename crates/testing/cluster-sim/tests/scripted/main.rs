@@ -3,6 +3,7 @@
 mod cuts;
 mod deadlines;
 mod deletions;
+mod endings;
 mod interruptions;
 mod late;
 mod losses;

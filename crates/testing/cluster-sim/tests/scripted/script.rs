@@ -311,14 +311,24 @@ impl Script {
         time_s: f64,
         regions: u32,
     ) -> Result<Report> {
+        let recipe = Recipe {
+            regions: Some(regions),
+            ..Recipe::default()
+        };
+        self.optimize_by(standing, recipe, time_s).await
+    }
+
+    pub async fn optimize_by(
+        &self,
+        standing: Arc<Standing>,
+        recipe: Recipe,
+        time_s: f64,
+    ) -> Result<Report> {
         let (input, terms) = self.job()?;
         let options = Options {
             inputs: vec![input],
             out: self.disk.join("out"),
-            recipe: Recipe {
-                regions: Some(regions),
-                ..Recipe::default()
-            },
+            recipe,
             limit: Limit::Time(seconds(time_s)),
             threads: 2,
             from: None,

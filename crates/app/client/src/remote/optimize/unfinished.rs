@@ -224,7 +224,8 @@ impl Race<'_> {
         // Nodes that all answer, but not each other, save nothing. An early gain must not hide that.
         let is_parted =
             run.following.is_long_gone() && files.is_some_and(|it| it.absent().is_empty());
-        if fault.is_some() && (!has_found_gain || is_parted) {
+        let has_failed = self.progress().failure_after_gain().is_some();
+        if fault.is_some() && (!has_found_gain || is_parted || has_failed) {
             (part.circuit.fault, part.circuit.stopped) = (fault, StopReason::Fault);
         }
         Ok(part)
@@ -248,6 +249,10 @@ impl Run<'_> {
             (!absent.is_empty()).then(|| format!("cannot reach {}", absent.join(", ")));
         if let Some(fault) = self.standing.fault.get() {
             return Some(fault.clone());
+        } else if let Some(cause) = progress.failure_after_gain() {
+            return Some(format!(
+                "{cause}; `regraft fetch {id}` gets the best that was reported"
+            ));
         } else if self.following.is_silent() {
             let sign = unreachable
                 .as_deref()

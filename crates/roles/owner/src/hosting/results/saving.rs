@@ -66,9 +66,15 @@ impl Work {
         );
         // A job whose time was gone before it began would have had no search anyway.
         let lacks_workers = brief.threads == 0 && brief.submission.time_ms > 0;
-        self.owner
-            .searched()
-            .explain(&mut circuit, had_time || lacks_workers);
+        let searched = self.owner.searched();
+        searched.explain(&mut circuit, had_time || lacks_workers);
+        circuit.incomplete = searched.may_lack_gain(!brief.circuit.rounds.is_empty());
+        if self.following.has_found_gain() {
+            // Even if no replica has told its counts.
+            let diffs = &mut circuit.diffs;
+            diffs.saved = diffs.saved.max(diffs.chosen);
+            diffs.proposed = diffs.proposed.max(diffs.saved);
+        }
         // A steward takes carried diffs for a sign of search.
         let is_only_carried = circuit.carried > 0
             && circuit.stopped == StopReason::Deadline
