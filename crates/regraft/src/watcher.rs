@@ -58,7 +58,10 @@ impl Watcher {
                     SigSet::from_iter([SIGINT, SIGTERM, SIGHUP]).thread_block();
                 if let Some((journal, cause)) = await_death(&own_end, earlier_kills) {
                     outlet::end_by(Instant::now());
-                    if let Ok(report) = salvage.write_report(&journal, cause) {
+                    // The kill may have had another cause, and the earlier report is still true of every file.
+                    let leaves_report =
+                        cause == KILLED && journal.is_empty() && salvage.has_earlier_report();
+                    if !leaves_report && let Ok(report) = salvage.write_report(&journal, cause) {
                         let _the_files_say_the_same = display::summary(&report, out, json);
                         outlet::flush();
                         let _it_was_killed = (&own_end).write_all(&[REPORTED]);

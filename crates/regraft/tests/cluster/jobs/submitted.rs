@@ -389,8 +389,8 @@ fn a_client_that_is_cut_off_says_so_in_time_and_can_fetch_later() {
     assert!(circuit["after"]["two_qubit"].as_i64() <= Some(reported) && circuit["stale"] == false);
 }
 
-#[test]
-fn optimize_writes_the_reported_best_in_time_though_most_nodes_have_died() {
+/// Kills three of five nodes once a job of 20 s has reported twice, and has run for `least_s`.
+fn lose_most_nodes(least_s: u64) {
     let cluster = Cluster::searching(5);
     generate(&cluster, "a.qasm", "20k");
     let (began, mut command) = (
@@ -415,6 +415,7 @@ fn optimize_writes_the_reported_best_in_time_though_most_nodes_have_died() {
     // By the second report, every replica has long had the first.
     let reported = job.improves_on(i64::MAX);
     job.improves_on(reported);
+    std::thread::sleep(Duration::from_secs(least_s).saturating_sub(began.elapsed()));
     let dying_s = began.elapsed().as_secs_f64();
     cluster.kill_all(&["node0", "node1", "node2"]);
     let dead_s = began.elapsed().as_secs_f64();
@@ -429,6 +430,16 @@ fn optimize_writes_the_reported_best_in_time_though_most_nodes_have_died() {
     });
     expect(&output, has_fault.into(), "a.qasm is stale");
     assert!(json(&output)["totals"]["two_qubit_after"].as_i64().unwrap() <= reported);
+}
+
+#[test]
+fn optimize_writes_the_reported_best_in_time_though_most_nodes_have_died() {
+    lose_most_nodes(0);
+}
+
+#[test]
+fn optimize_exits_with_0_and_the_reported_best_if_most_nodes_die_in_its_second_half() {
+    lose_most_nodes(10);
 }
 
 #[test]

@@ -190,8 +190,6 @@ fn without_a_client_a_group_whose_replicas_cannot_catch_up_is_fetched() {
     let replicas = strings(&circuit["replicas"]);
     cluster.kill_all(&replicas);
     let _restarted = Vec::from_iter(replicas[3..].iter().map(|node| cluster.run(node)));
-    eventually("its gain is fetched", || {
-        let report = serde_json::from_slice::<Value>(&fetch.output().unwrap().stdout);
-        report.is_ok_and(|it| it["circuits"][0]["after"]["gates"] == 0)
-    });
+    let report = json(&succeed(&mut fetch));
+    assert_eq!(report["circuits"][0]["after"]["gates"], 0, "{report}");
 }
