@@ -108,12 +108,15 @@ impl Ended {
         let (spec, mut carried) = (self.region.spec(), None);
         loop {
             let is_drained = capacity
-                .ask(timeout(PATIENCE, drain(client, spec)))
+                .ask(timeout(PATIENCE, drain(client, spec, Duration::MAX)))
                 .await
                 .is_ok();
             let (saved, is_whole) = tokio::join!(self.saved_diffs(), self.is_whole());
             // Logs may have been merged since it was drained.
-            let is_drained = is_drained && timeout(PATIENCE, drain(client, spec)).await.is_ok();
+            let is_drained = is_drained
+                && timeout(PATIENCE, drain(client, spec, Duration::MAX))
+                    .await
+                    .is_ok();
             let is_vouched = self.following.look(&self.region).await.unwrap_or(false);
             checked.offer(&self.line);
             self.following.show_cost();
