@@ -289,7 +289,7 @@ fn the_gain_of_pieces_that_have_failed_is_in_the_final_result() {
 
 #[test]
 fn a_search_is_counted_though_no_replica_answers_at_its_end() {
-    run(3, 16, async |script| {
+    run_apart(12, async |script| {
         script.submit_by(in_regions(1), 36_000.0).await?;
         lose(&script, script.gained().await.regions[0]).await?;
         remote::stop(&script.client, JOB).await?;
