@@ -178,6 +178,11 @@ impl State {
         hidden.map(|(&job, it)| (job, it))
     }
 
+    /// Whether control has its record of `job` from the holders.
+    pub(crate) fn is_adopted(&self, job: JobKey) -> bool {
+        self.tables.found.contains_key(&job)
+    }
+
     pub(crate) fn is_hidden(&self, job: JobKey) -> bool {
         self.tables.deleted.get(&job).is_some_and(|it| it.is_hidden)
     }

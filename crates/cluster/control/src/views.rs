@@ -91,6 +91,8 @@ pub struct JobSummary {
     pub failed: u32,
     /// How many of those are [imported](Ending::Imported).
     pub imported: u32,
+    /// Whether it was [adopted](crate::Command::Adopt), so that only the costs of its results are known.
+    pub is_adopted: bool,
     /// The two-qubit gates that the circuits with a [cost](Circuit::cost) began with.
     pub two_qubit_before: i64,
     /// Those that they have now.
@@ -203,6 +205,7 @@ impl State {
             stale: count(|it| matches!(it.ending, Some(Ending::Stale(..) | Ending::Forgotten))),
             failed: count(|it| matches!(it.ending, Some(Ending::Failed(_)))),
             imported: count(|it| matches!(it.ending, Some(Ending::Imported(_)))),
+            is_adopted: self.is_adopted(key),
             two_qubit_before,
             two_qubit,
             threads,

@@ -92,7 +92,9 @@ pub async fn fetch(
     let mut outcomes = Vec::from_iter(outcomes.into_values());
     let is_provisional = |it: &Part| it.circuit.stopped == StopReason::Fetched;
     let is_unfinished = zip(&fetch.survey.entries, &outcomes).any(|(entry, outcome)| {
-        entry.ending().is_none() && outcome.as_ref().map_or(true, is_provisional)
+        !fetch.survey.is_over
+            && entry.ending().is_none()
+            && outcome.as_ref().map_or(true, is_provisional)
     });
     if let missing @ 1.. = fetch.survey.missing {
         let all = circuits + missing;
@@ -175,6 +177,7 @@ pub(super) async fn fetch_failed(
         given: HashMap::default(),
         files: &JobFiles::default(),
         survey: Survey {
+            is_over: false,
             key: circuit.job,
             entries: Vec::new(),
             missing: 0,
@@ -391,8 +394,9 @@ impl Fetch<'_> {
             return (self.collector.join_pieces((id, split), &wanted, manifest)).await;
         }
         let recipe = self.collector.recipe(&group, &manifest).await?;
-        let library = decided.and_then(|it| stored_library(&it.rounds));
-        let layout = stored_layout(&group, decided.map_or(&[], |it| &it.rounds)).await?;
+        let noted = entry.notes.first_rounds();
+        let rounds = decided.map_or(&noted, |it| &it.rounds);
+        let (library, layout) = (stored_library(rounds), stored_layout(&group, rounds).await?);
         let file = InputFile::new(
             manifest.path.into(),
             entry.name.clone(),
@@ -418,7 +422,7 @@ impl Fetch<'_> {
             );
         }
         let search = Search {
-            rounds: decided.map_or(&[], |it| &it.rounds),
+            rounds,
             best: decided.and_then(|it| it.best.as_ref()),
             groups: &groups,
         };

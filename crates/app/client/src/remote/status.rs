@@ -81,6 +81,8 @@ pub struct JobStatus {
     pub circuits: CircuitCounts,
     /// Whether an earlier release ran it. The next two are then 0, and only `fetch` tells its costs.
     pub imported: bool,
+    /// Whether control had lost it. Both counts are then those of its final results alone.
+    pub adopted: bool,
     /// The two-qubit gates of those that have been read.
     pub two_qubit_before: i64,
     /// Those of their checked bests.
@@ -136,6 +138,7 @@ impl JobStatus {
             deadline: deadline.map(|it| humantime::format_rfc3339_seconds(it).to_string()),
             seconds_left: end_ms.saturating_sub(now_ms) as f64 / 1e3,
             imported: job.imported > 0,
+            adopted: job.is_adopted,
             circuits: CircuitCounts {
                 all: job.circuits,
                 uploaded: job.uploaded,

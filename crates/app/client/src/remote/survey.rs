@@ -50,6 +50,8 @@ pub(super) struct Survey {
     pub entries: Vec<Entry>,
     /// How many further circuits the job has, of which nothing is in reach.
     pub missing: usize,
+    /// Whether control says that the job has finished, though it may have forgotten how.
+    pub is_over: bool,
     /// Each group of files, or why its notes could not be read.
     pub groups: BTreeMap<GroupId, Result<FileGroup, regraft_node::Error>>,
 }
@@ -115,6 +117,7 @@ impl Survey {
         while let Some((read, group)) = reads.next().await {
             groups.insert(group.id(), read.map(|it| notes.extend(it)).map(|()| group));
         }
+        let is_over = job.as_ref().is_some_and(|it| it.1.finished_ms.is_some());
         let (key, mut circuits) = match job {
             Some((key, job)) => (key, Vec::from_iter(job.circuits.into_iter().map(Some))),
             None => (notes.job?.0, Vec::new()),
@@ -142,6 +145,7 @@ impl Survey {
             key,
             entries,
             missing,
+            is_over,
             groups,
         })
     }

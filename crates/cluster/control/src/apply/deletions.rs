@@ -103,8 +103,8 @@ impl State {
         }
         if self.jobs().contains_key(&job) {
             // It may have been adopted since its user asked.
-            let is_adopted = self.tables.found.contains_key(&job);
-            return require(is_adopted, Refusal::Superseded).and_then(|()| self.delete(fence));
+            return require(self.is_adopted(job), Refusal::Superseded)
+                .and_then(|()| self.delete(fence));
         }
         require_short([&id])?;
         let (is_purged, id) = (self.is_purged(job), self.free_id(job, id));

@@ -75,8 +75,10 @@ impl State {
             );
         }
         // An empty group would take the place of one that its holders have yet to bring.
-        let is_adopted = self.tables.found.contains_key(&job);
-        require(!is_adopted || kind == Kind::Bare, Refusal::Finished)?;
+        require(
+            !self.is_adopted(job) || kind == Kind::Bare,
+            Refusal::Finished,
+        )?;
         let distinct = BTreeSet::from_iter(nodes).len();
         let is_valid = distinct == nodes.len() && (1..=MAX_REPLICAS).contains(&distinct);
         require_valid(is_valid, "a group has one to five nodes, each once")?;

@@ -39,8 +39,9 @@ impl State {
     pub(super) fn submit(&mut self, submission: Submission, names: Vec<String>) -> Checked<JobKey> {
         if let Some(key) = self.job_with_id(&submission.id) {
             let job = &self.jobs()[&key];
-            let is_retry =
-                job.submission == submission && job.listed().iter().map(|it| &it.name).eq(&names);
+            // An adopted job's terms are lost. Its client compares the inputs.
+            let is_retry = (job.submission == submission || self.is_adopted(key))
+                && job.listed().iter().map(|it| &it.name).eq(&names);
             return require_valid(is_retry, "another job has that ID").map(|()| key);
         }
         match self.fate(&submission.id) {

@@ -34,6 +34,11 @@ fn an_adopted_job_is_listed_outlives_all_of_its_holders_and_has_its_week() {
         fleet.state.jobs()[&job].circuits[0].cost(),
         Some(Cost::new(1, 1))
     );
+    let again = Submission {
+        gates: 9,
+        ..submission("night")
+    };
+    assert_eq!(fleet.submit_as(again, 1), job, "its terms are not known");
     for node in fleet.nodes_of(group) {
         fleet.silent.insert(node);
         fleet.wait(2 * REPAIR_AFTER_MS);

@@ -1,6 +1,7 @@
 //! A lowered circuit on a node: its search, its reports to control, and the saving of its results.
 
 mod reporting;
+mod rounds;
 mod saving;
 mod staging;
 mod starting;

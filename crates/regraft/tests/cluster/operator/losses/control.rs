@@ -2,13 +2,17 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
+
+use regraft_job::stored::{FileGroup, Notes};
+use regraft_node::Client;
 
 use super::{
     copy, expect_success, expect_the_same, finish, gaining, groups, nodes, wait, while_down,
 };
 use crate::harness::{Cluster, Node, eventually, succeed};
-use crate::jobs::submitted::{Submitted, json};
-use crate::operator::jobs;
+use crate::jobs::submitted::{Submitted, expect, json};
+use crate::operator::{file_of, jobs};
 
 /// Stops all nodes, and does `work` on each one's part of control and the place of its backup.
 fn on_control(cluster: &Cluster, work: fn(&Path, &Path)) {
@@ -65,19 +69,52 @@ fn a_cut_job_that_control_has_lost_is_listed_again_and_outlives_its_first_holder
     delete(&cluster, &job);
 }
 
-#[test]
-fn a_job_that_control_has_lost_while_it_ran_is_listed_as_stale_and_keeps_its_gain() {
+/// Has control lose a running job with this `option`, once it has reported gain, and has noted its rounds if it `is_cut`.
+fn lose_a_running_job(option: &str, is_cut: bool) {
     let cluster = Cluster::searching(5);
     back_up(&cluster);
-    let job = gaining(&cluster, &["--time=10m", "--regions=1"]);
-    let cost = |out| json(&job.fetch(out))["totals"]["two_qubit_after"].as_i64();
-    let before = cost("before").unwrap();
+    let job = gaining(&cluster, &["--time=10m", option]);
+    let reported = job.status()["two_qubit"].as_i64().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&file_of(&cluster)).unwrap();
+        let (_, mut decided) = client.control().job(&job.id).await.unwrap();
+        let circuit = decided.circuits.remove(0);
+        let files = FileGroup::locate(&client, circuit.input.unwrap().files.group);
+        let files = files.await.unwrap();
+        let rounds = |notes: Notes| notes.circuits[&0].first_rounds().len();
+        while is_cut
+            && rounds(Notes::from_iter(files.notes().await.unwrap())) < circuit.rounds.len()
+        {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    });
     restore(&cluster);
     cluster.up(5);
     expect_success(wait(&cluster, "2m"));
     assert_eq!(job.status()["details"][0]["state"], "stale");
-    assert!(cost("after").unwrap() <= before);
-    assert_eq!(json(&job.fetch("after"))["circuits"][0]["stale"], true);
+    expect(&job.run("wait"), 1, "control had lost its job");
+    let fetched = job.fetch("after");
+    let circuit = json(&fetched)["circuits"][0].take();
+    let cost = circuit["after"]["two_qubit"].as_i64().unwrap();
+    assert!(cost <= reported, "its gain is lost: {cost}, not {reported}");
+    assert_eq!(circuit["stale"], true);
+    assert!(!String::from_utf8_lossy(&fetched.stderr).contains("unfinished"));
+}
+
+#[test]
+fn a_job_that_control_has_lost_while_it_ran_is_listed_as_stale_and_keeps_its_gain() {
+    lose_a_running_job("--regions=1", false);
+}
+
+#[test]
+fn a_cut_job_that_control_has_lost_while_it_ran_keeps_its_gain() {
+    lose_a_running_job("--regions=3", true);
+}
+
+#[test]
+#[should_panic(expected = "its gain is lost")]
+fn known_issue_a_circuit_in_pieces_that_control_has_lost_while_it_ran_loses_its_gain() {
+    lose_a_running_job("--max-whole=20k", false);
 }
 
 #[test]

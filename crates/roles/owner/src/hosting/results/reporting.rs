@@ -33,7 +33,7 @@ impl Work {
         self.dossier.files.save_note(&note).await
     }
 
-    fn report_gap(&self) -> Duration {
+    pub(super) fn report_gap(&self) -> Duration {
         REPORT_GAP.0 + REPORT_GAP.1 * self.dossier.brief.job_circuits
     }
 

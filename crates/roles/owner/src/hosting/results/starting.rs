@@ -61,6 +61,7 @@ impl Work {
         tenure.begin_search(matches!(start, Start::Resumed { .. }));
         let _reporter = JoinSet::from_iter([self.clone().report_gains(tenure.clone())]);
         let _keeper = JoinSet::from_iter([self.clone().keep_timeline(tenure.clone())]);
+        let _copier = JoinSet::from_iter([self.clone().keep_rounds(tenure.fence.circuit)]);
         let _counter = JoinSet::from_iter([self.clone().keep_counts()]);
         let _guard = JoinSet::from_iter([self.clone().guard_best(tenure.clone())]);
         assert!(!Bug::PanicInOwner.is_planted(), "a planted bug");
