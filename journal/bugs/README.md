@@ -465,6 +465,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A replica that lacked the memory to salvage stopped](salvage-lacked-memory.md)
 - [A replica that lacks the memory to salvage stops](salvage-stops-without-memory.md)
 - [`store save` gave its lines no outcome if it could not look its group up](save-gave-no-outcomes.md)
+- [A save waited 2 s for a replica that was cut off from its peers](save-waited-for-a-cut-off-replica.md)
 - [An earlier job's best was fetched as the bare input, marked fresh](saved-best-fetched-as-input.md)
 - [The scrub read the page cache, so rot added up](scrub-read-the-cache.md)
 - [The scrub rested ten times as long as it had waited](scrub-rested-for-its-waits.md)

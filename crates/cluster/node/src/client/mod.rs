@@ -43,8 +43,8 @@ pub(crate) struct Connections {
     pub network: Option<Arc<Network>>,
     control: Arc<regraft_controller::Link>,
     pub seats: KnownSeats,
-    /// For each group lately used, the seat that answered last.
-    favourites: Mutex<HashMap<GroupId, usize>>,
+    /// For each group lately used.
+    favourites: Mutex<HashMap<GroupId, failover::Favourite>>,
     library_holders: Mutex<input::LibraryHolders>,
     /// The bytes of all that is [`Borrowed`].
     borrowed: AtomicU64,

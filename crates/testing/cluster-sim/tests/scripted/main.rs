@@ -11,5 +11,6 @@ mod lost_rounds;
 mod owners;
 mod pairs;
 mod reads;
+mod saves;
 mod script;
 mod strays;

@@ -220,6 +220,18 @@ impl Script {
         }));
     }
 
+    /// Cuts each of `these` off from each of `those`. Other links stay as they are.
+    pub fn cut(&self, these: &[usize], those: &[usize]) {
+        let (these, those) = (these.to_vec(), those.to_vec());
+        self.orders.borrow_mut().push(Box::new(move |world, all| {
+            for (&a, &b) in these.iter().flat_map(|a| those.iter().map(move |b| (a, b))) {
+                if a != b {
+                    world.set_cut(all[a], all[b], Some(Cut::Silent));
+                }
+            }
+        }));
+    }
+
     /// Leaves `node` no memory to check diffs in.
     pub fn fill_memory(&self, node: usize) {
         self.orders.borrow_mut().push(Box::new(move |world, all| {
