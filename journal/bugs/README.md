@@ -282,6 +282,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`verify` accepted a changed phase under a control in a copied definition](modifier-in-copied-body.md)
 - [`--regions 2` on a circuit of one gate did not end early](more-regions-than-gates.md)
 - [A data folder that was moved under its node was made anew](moved-folder-made-anew.md)
+- [A group whose first nodes had all died could not be read without control](moved-group-needed-control.md)
 - [A diff was saved on two machines after a node moved](moved-node-counted-twice.md)
 - [A moved node kept the name of its old machine](moved-node-kept-its-machine.md)
 - [A group that could not save was moved onto the same nodes](moved-onto-the-same-nodes.md)
@@ -359,6 +360,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The Qiskit pass's result took minutes to bind](phase-slow-to-bind.md)
 - [A node's `pid` file stayed empty after a full disk](pid-file-stayed-empty.md)
 - [A long file was lowered differently on several threads](pieces-read-otherwise.md)
+- [A group that was placed just after a blackout read stale](placed-before-nodes-had-joined.md)
 - [A placed input was reported with no new pairs](placed-input-has-no-new-pairs.md)
 - [A free layout used qubits that are dead, or that the device lacks](placed-on-dead-qubits.md)
 - [A placed circuit had each `rzz` as two gates](placed-rzz-were-opened.md)

@@ -391,7 +391,7 @@ impl BestReader {
     /// Finds out what the named group is, unless that is known.
     async fn identify(&mut self, client: &Client) -> Result<(), Error> {
         if let (None, Some(group)) = (&self.circuit, &self.group) {
-            let seating = client.seating(group).await?;
+            let seating = client.seek_seating(group).await?;
             // A list that leaves nodes out would make a majority of the rest.
             self.group = Some(GroupSpec::of(&seating).ok_or_else(Error::wrong_answer)?);
             self.circuit = Some(circuit_of(&seating));

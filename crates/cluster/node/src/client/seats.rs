@@ -249,7 +249,20 @@ impl Client {
     /// The seats of a group that a user has `named`. A list in another order would misname the holders of a
     /// record, and a shorter one would take a minority for a majority.
     pub async fn true_seats(&self, named: &GroupSpec) -> Result<GroupSpec, Error> {
-        Ok(self.learn_seats(&self.persist(|| self.seating(named)).await?))
+        Ok(self.learn_seats(&self.persist(|| self.seek_seating(named)).await?))
+    }
+
+    /// [`Client::seating`] for a group that a user has `named`. If its nodes and control are all silent, every
+    /// node is asked: its seats may have moved.
+    pub async fn seek_seating(&self, named: &GroupSpec) -> Result<Seating, Error> {
+        match self.seating(named).await {
+            Err(error) if !error.is_permanent() && error != Error::Hidden => {
+                let all = timeout(self.patience, self.census(None)).await;
+                let found = all.into_iter().flatten().find(|it| it.group == named.id);
+                found.ok_or(error)
+            }
+            told => told,
+        }
     }
 
     /// The nodes that a `receipt` of `group` speaks of. One whose seat has moved since is left out.
