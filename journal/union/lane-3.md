@@ -53,7 +53,7 @@ Three in these crates are missing, all in `carry`, and each is there in other wo
 
 ## Open
 
-- Three deaths and two restarts at once among seven voters leave a group unread: `known_issue_three_deaths_and_two_restarts_among_seven_voters_leave_a_group_unread`.
+- Three deaths and two restarts at once among seven voters left a group unread. That is [closed](../intact-disks.md), unless the two have rebooted.
 - A final result lacks the confirmed diffs that no steward has weighed by its cutoff. `a_job_whose_extractor_is_paused_at_its_end_is_final_all_the_same` shows the ending.
 - The fifth slow steward in a row stays for over 5 s: `known_issue_the_fifth_slow_steward_in_a_row_stays_for_over_5_s`.
 - The best of many rivals for spare T gates depends on their order: `known_issue_the_best_of_many_rivals_for_spare_t_gates_depends_on_their_order`.

@@ -38,6 +38,13 @@ pub fn write_quick_keys(dir: &std::path::Path) -> Result<(), crate::ClusterError
     crate::cluster::keys::generate_with(&dir.join("keys"), new_key)
 }
 
+/// Makes this machine forget what it knows of a `node` that is down, as it would by a restart of its own.
+pub fn reboot(cluster: &crate::Cluster, node: &crate::NodeName) {
+    if let Some(mark) = crate::host::membership::voter::mark_of(cluster, node) {
+        let _or_it_has_never_voted = std::fs::remove_file(mark);
+    }
+}
+
 /// Founds the group `id` in the job named `job`, which no worker searches.
 pub async fn found(client: &Client, id: GroupId, purpose: Purpose) -> GroupSpec {
     let founded = client.found_unowned(("job", "test"), id, purpose, 0).await;

@@ -224,6 +224,14 @@ impl Cluster {
         nodes().for_each(|node| self.await_exit(node));
     }
 
+    /// Has the machines of these nodes, which are down, lose power. Their disks then cannot be told from old ones.
+    pub fn cut_power(&self, nodes: impl IntoIterator<Item = impl AsRef<str>>) {
+        let file = regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap();
+        for node in nodes {
+            regraft_node::testing::reboot(&file, &node.as_ref().parse().unwrap());
+        }
+    }
+
     pub fn await_exit(&self, node: &str) {
         let pid = std::fs::File::open(self.path(node).join("pid"));
         pid.unwrap().lock().unwrap();

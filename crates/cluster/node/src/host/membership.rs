@@ -15,7 +15,7 @@ mod heartbeats;
 mod recognition;
 mod record;
 mod restoration;
-mod voter;
+pub(crate) mod voter;
 
 use std::io;
 use std::sync::Arc;

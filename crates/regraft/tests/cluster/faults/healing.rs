@@ -182,6 +182,7 @@ fn moved_seats_are_served_after_a_restart_without_control() {
         .filter(|it| it != gone && !seats[2..].contains(it))
         .for_each(|node| cluster.kill(&node));
 
+    cluster.cut_power(&seats[..2]);
     let _running = Vec::from_iter(seats[..2].iter().map(|node| cluster.run(node)));
     expect_on(&group, &seats, &saved);
     saved.extend(group.save(&group.cancellations(5..10)));

@@ -289,6 +289,7 @@ fn after_a_blackout_that_the_leader_does_not_survive_jobs_are_fetched_and_submit
     let names = (0..8)
         .map(|it| format!("node{it}"))
         .filter(|it| *it != leader);
+    cluster.cut_power(names.clone());
     let _nodes = Vec::from_iter(names.map(|name| {
         Node::spawn(
             cluster
@@ -300,6 +301,16 @@ fn after_a_blackout_that_the_leader_does_not_survive_jobs_are_fetched_and_submit
     let next = finish(&cluster);
     expect_final_result(&cluster, &job);
     expect_final_result(&cluster, &next);
+}
+
+#[test]
+#[should_panic(expected = "control has stopped")]
+fn known_issue_three_deaths_stop_control_on_six_machines() {
+    let cluster = Cluster::new(6);
+    eventually("all vote", || cluster.voters_and_others().0.len() == 6);
+    cluster.kill_all(&["node3", "node4", "node5"]);
+    let listed = cluster.command(&["jobs", "--timeout=15s"]).output();
+    assert!(listed.unwrap().status.success(), "control has stopped");
 }
 
 #[test]
