@@ -154,6 +154,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Founding a cluster once](founding.md)
 - [Healing](healing.md)
 - [Importing the clusters of earlier releases](import.md)
+- [Folders that come after the import](late-folders.md)
 - [What a node hears of the open regions](postings.md)
 - [Recovery, and which folders are foreign](recovery.md)
 - [The cluster's time through a blackout](blackout-time.md)

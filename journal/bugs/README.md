@@ -259,6 +259,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Running nodes kept a deletion that the catalogue had lost](lost-deletion-was-kept.md)
 - [A last entry that was damaged everywhere silenced its group](lost-last-entry.md)
 - [A circuit whose round was lost was searched no further](lost-round-ended-the-search.md)
+- [An empty file `inputs` showed that a disk had never purged a group](lost-marks-were-a-witness.md)
 - [A round that had lost every log gave way to a worse one, marked fresh](lost-round-looks-restored.md)
 - [A manifest's options were dropped in silence](manifest-lost-its-options.md)
 - [Sending all but stopped with thousands of cut circuits](many-cut-circuits.md)
@@ -503,6 +504,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A small circuit that was refused once waited behind large ones](small-circuit-waited-behind-large.md)
 - [A node that lacked the memory for its replicas died, and again at each start](small-node-outgrown.md)
 - [A slow reader on a socket got half of the report](socket-reader-cut-off.md)
+- [`status --wait` failed for ever beside a spare of 0.3.0](spare-ahead-counted-as-a-loss.md)
 - [A client could not follow a spare from a selection that the spare lacks](spare-lacks-the-clients-branch.md)
 - [A batch of thousands was not read in time under a hardware library](speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](spelling-overruns-time.md)

@@ -14,7 +14,7 @@ use crate::job::{Circuit, Submission};
 use crate::state::State;
 use crate::views::Seated;
 
-/// A command has at most so many bytes of groups and circuits, unless one alone has more.
+/// A command has at most so many bytes of groups and circuits, and one circuit more.
 const PART_BYTES: usize = 256 << 10;
 
 /// See the module. A later one may bring what this lacks.
@@ -53,8 +53,8 @@ pub struct FoundGroup {
 }
 
 impl Adoption {
-    /// To be proposed one by one, in order. Regions come before the circuits that refer to them. Files come last, so
-    /// that their holders go on if the sender dies.
+    /// To be proposed one by one, in order. Each circuit comes with the last of its regions, and files come last.
+    /// So some holder's group is still lacking if the sender dies, and that one goes on.
     pub fn commands(mut self) -> Vec<Command> {
         enum Item {
             Group(FoundGroup),
@@ -65,13 +65,24 @@ impl Adoption {
         let count = circuits.len() as u32;
         let group = |it: FoundGroup| (size_of_stored(&it), Item::Group(it));
         let circuit = |it: Circuit| (size_of_stored(&it), Item::Circuit(it.into()));
+        let mut regions = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for it in groups.extract_if(.., |it| matches!(it.kind, Kind::Region(at) if at < count)) {
+            regions.entry(it.kind).or_default().push(group(it));
+        }
+        let with_regions = |(place, it)| {
+            let regions = regions.remove(&Kind::Region(place)).unwrap_or_default();
+            regions.into_iter().chain([circuit(it)])
+        };
         let items = (groups.into_iter().map(group))
-            .chain(circuits.into_iter().map(circuit))
+            .chain((0..).zip(circuits).flat_map(with_regions))
             .chain(files.into_iter().map(group));
+        let mut follows_group = false;
         let (mut parts, mut bytes) = (vec![self.clone()], 0);
         for (size, item) in items {
             bytes += size;
-            if bytes > PART_BYTES {
+            let is_group = matches!(item, Item::Group(_));
+            let may_part = !std::mem::replace(&mut follows_group, is_group) || is_group;
+            if bytes > PART_BYTES && may_part {
                 parts.push(self.clone());
                 bytes = size;
             }

@@ -108,6 +108,10 @@ impl State {
                 self.skip_to(at_ms);
                 Ok(())
             }
+            Command::Earlier(earlier) => {
+                self.hear_earlier(earlier);
+                Ok(())
+            }
             Command::Stop(job) => self.stop(job),
             Command::Due(circuit, at_ms) => self.bring_forward(circuit, at_ms),
             Command::Delete(job) => self.delete(job),

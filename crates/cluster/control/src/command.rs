@@ -166,6 +166,8 @@ pub enum Command {
     /// Hides a purged job with this ID again, for a node that holds it and was away from its deletion to its purge.
     /// Unlike [`Command::SetAside`], it takes the deletion for a user's.
     Retain(JobFence, String),
+    /// Tells of an earlier release's folders.
+    Earlier(crate::Earlier),
 }
 
 /// What a command that is accepted returns.

@@ -50,6 +50,7 @@ pub(crate) struct Tables {
     pub hidden_jobs: BTreeMap<JobKey, Job>,
     pub groups: BTreeMap<GroupId, Group>,
     pub jobs: BTreeMap<JobKey, Job>,
+    pub earlier: crate::earlier::Remains,
 }
 
 impl Tables {

@@ -199,6 +199,19 @@ fn only_the_log_that_was_last_synced_matches_the_mark() {
 }
 
 #[test]
+fn a_log_whose_file_is_missing_empty_or_zeroed_is_no_witness() {
+    let (image, _) = write_samples(&[0, 4], |_, _| {});
+    assert_eq!(open(&image, 1).unwrap().condition, Condition::Whole);
+    for bytes in [None, Some(Vec::new()), Some(vec![0; image["log-a"].len()])] {
+        let mut image = image.clone();
+        image.remove("log-a");
+        image.extend(bytes.map(|it| ("log-a".into(), it)));
+        let log = open(&image, 1).unwrap();
+        assert!(log.condition == Condition::Blank && log.snapshot.is_none());
+    }
+}
+
+#[test]
 fn the_log_of_another_node_or_a_later_format_is_refused() {
     let (mut image, _) = write_samples(&[0], |_, _| {});
     assert!(

@@ -129,14 +129,14 @@ impl State {
         entry.and_modify(|it| it.deletion.undeletions = it.deletion.undeletions.saturating_add(1));
     }
 
-    pub(super) fn doubt(&mut self, fence: JobFence) -> Checked {
+    pub(crate) fn doubt(&mut self, fence: JobFence) -> Checked {
         self.require_current(fence)?;
         require(self.is_hidden(fence.job), Refusal::Superseded)?;
         self.note_doubt(fence.job, self.id_of(fence.job).clone());
         Ok(())
     }
 
-    pub(super) fn undelete(&mut self, fence: JobFence) -> Checked {
+    pub(crate) fn undelete(&mut self, fence: JobFence) -> Checked {
         let key = fence.job;
         require(!self.is_purged(key), Refusal::Deleted)?;
         let deleted = self.tables.deleted.get_mut(&key);

@@ -4,6 +4,7 @@ mod adoptions;
 mod board;
 mod circuits;
 mod deletions;
+mod earlier;
 mod fleet;
 mod format;
 mod members;

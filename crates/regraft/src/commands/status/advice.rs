@@ -54,7 +54,7 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
     }));
     all.extend(steps(survey));
     all.extend(on_shortness(survey, report));
-    all.extend(on_unimported(survey));
+    all.extend(on_spares(survey));
     all.extend(report.lacking_zones.iter().map(|zone| {
         remark(format!(
             "zone {} is lacking: none of its storing nodes is up",
@@ -140,18 +140,14 @@ fn on_unheard(survey: &Survey) -> Option<Advice> {
     })
 }
 
-fn on_unimported(survey: &Survey) -> Option<Advice> {
-    let samples = survey.nodes.iter().flat_map(|it| &it.samples);
-    let ids = BTreeSet::from_iter(
-        samples
-            .flat_map(|it| &it.after.unimported_jobs)
-            .map(String::as_str),
-    );
-    (!ids.is_empty()).then(|| {
+fn on_spares(survey: &Survey) -> Option<Advice> {
+    let jobs = BTreeSet::from_iter(survey.left_to_spares.iter().map(|it| it.job_id.as_str()));
+    (!jobs.is_empty()).then(|| {
         remark(format!(
-            "an earlier release has stored jobs that the import has not seen, so only that release can fetch them, \
-             from copies of the data folders as it left them: {}",
-            Vec::from_iter(ids).join(", ").escape_debug()
+            "only spares are left of {}, so reads of these jobs are stale. The spares are repaired. If the groups' \
+             own nodes still have their data, start them: {}",
+            groups(survey.left_to_spares.len()),
+            Vec::from_iter(jobs).join(", ").escape_debug()
         ))
     })
 }
@@ -220,14 +216,16 @@ fn is_unused(survey: &Survey, group: &regraft_control::Seating) -> bool {
     group.kind == Kind::Files && is_for_inputs && survey.jobs.as_ref().is_some_and(has_none)
 }
 
-/// Whether all replicas of a bare `group` have caught up, and are dearer than its `mark`.
+/// Whether all replicas of a bare `group` have caught up, and are dearer than its `mark`, and those of its spares too.
 fn has_gone_back(survey: &Survey, group: &Seating, mark: Cost) -> bool {
-    let mut replicas = group
-        .seats
-        .iter()
-        .filter_map(|it| survey.serving(group, it));
-    survey.caught_up(group) == group.seats.len()
-        && replicas.all(|it| it.cost().is_some_and(|cost| cost > mark))
+    let is_dearer = |group: &Seating| {
+        let mut replicas = (group.seats.iter()).filter_map(|it| survey.serving(group, it));
+        survey.caught_up(group) == group.seats.len()
+            && replicas.all(|it| it.cost().is_some_and(|cost| cost > mark))
+    };
+    let spares = survey.overview.iter().flat_map(|it| &it.health.spares);
+    let spares = spares.filter(|it| it.0 == group.group);
+    is_dearer(group) && (spares.filter_map(|it| survey.groups.get(&it.1))).all(is_dearer)
 }
 
 /// One line for each job that has lost a part, or may have.

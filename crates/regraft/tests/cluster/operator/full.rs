@@ -167,7 +167,7 @@ fn a_full_disk_of_an_earlier_release_is_upgraded() {
         place node0 small
         up 5
         crash node0
-        sed -i 's/format 5/format 4/' small/owner
+        sed -i 's/format 5/format 2/' small/owner
         rm -f small/reserve
         fill small/filler
 

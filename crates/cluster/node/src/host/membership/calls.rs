@@ -29,7 +29,7 @@ pub(crate) enum Ask {
     /// Is this position of its history? Answered by [`Told::Holds`].
     Holds(Position),
     /// See [`Import::holdings`](super::Import::holdings). Answered by [`Told::Bytes`].
-    Holdings,
+    Holdings(Option<super::JobIds>),
     /// Has it begin the log with these voters and this state. This and the rest are answered by [`Told::Done`].
     BeginLog(Vec<Peer>, Box<State>),
     /// The cluster exists, and has voters at these contacts.
@@ -89,9 +89,9 @@ impl Ask {
             Self::Voter(_)
             | Self::Pledge(..)
             | Self::Holds(_)
-            | Self::Holdings
             | Self::Find(_)
             | Self::Restored
+            | Self::Holdings(_)
             | Self::BeginLog(..)
             | Self::Knock(_) => false,
         }
@@ -146,7 +146,7 @@ impl Host {
                 ))),
                 Ask::Find(job) => Ok(Told::Found(self.find(job).await)),
                 Ask::Restored => Ok(Told::Restored(self.restoration())),
-                Ask::Holdings => self.earlier_holdings().await.map(Told::Bytes),
+                Ask::Holdings(late) => self.earlier_holdings(late).await.map(Told::Bytes),
                 Ask::BeginLog(voters, state) => {
                     super::founding::begin_log(&controller, &voters, *state)
                         .await

@@ -21,12 +21,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::future::join_all;
 use regraft_consensus::{Peer, Role, voter_count};
-use regraft_control::{
-    ClusterEpoch, Command, JobRegister, Profile, Proposal, State, wanted_voters,
-};
+use regraft_control::{ClusterEpoch, Command, Profile, Proposal, State, wanted_voters};
 use regraft_controller::{Controller, peer_of, split_contact};
 use regraft_runtime::random::{random, random_range};
 use regraft_runtime::sync::Mutex;
@@ -64,28 +61,6 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 /// The names of the first voters.
 pub(crate) type Founders = BTreeSet<String>;
 
-/// Brings an earlier release's jobs into a cluster that is being founded. Its methods may block.
-pub trait Import: Send + Sync + 'static {
-    /// What the founder must know of this node's data folder.
-    fn holdings(&self) -> io::Result<Vec<u8>>;
-
-    /// Adds to `state`, which the `nodes` have joined, what their holdings say. An error has the founding
-    /// wait, and says what for.
-    fn first_state(&self, state: State, nodes: &[(Profile, Vec<u8>)]) -> Result<State, String>;
-
-    /// The IDs of the jobs that have groups in the data folder which this release has not opened.
-    fn jobs(&self) -> Vec<String>;
-
-    /// Those of them that control had never heard of when it last told of its jobs. It does not block.
-    fn unknown_jobs(&self) -> Vec<String>;
-
-    /// Puts the groups that were set aside where control's orders will look for them.
-    fn bring_back(&self) -> io::Result<()>;
-
-    /// Removes what the data folder no longer needs, now that control has these `jobs`.
-    fn tidy(&self, jobs: &JobRegister);
-}
-
 /// A node that would found the cluster. It has its place in the cluster file, and of two the later
 /// gives way.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -117,7 +92,6 @@ impl Consent {
 
 #[derive(Default)]
 pub(super) struct Founding {
-    pub import: Option<Arc<dyn Import>>,
     pledge: Mutex<Option<(Candidate, Instant)>>,
     /// Held during an attempt.
     turn: tokio::sync::Mutex<()>,
@@ -280,10 +254,14 @@ impl<'a> Assembly<'a> {
     }
 
     async fn import(&self, state: State, profiles: &[Profile]) -> Result<State, Setback> {
-        let Some(import) = self.host.0.membership.founding.import.clone() else {
+        let Some(import) = self.host.0.membership.importing.import.clone() else {
             return Ok(state);
         };
-        let calls = Vec::from_iter(profiles.iter().map(|it| self.ask(&it.name, Ask::Holdings)));
+        let calls = Vec::from_iter(
+            profiles
+                .iter()
+                .map(|it| self.ask(&it.name, Ask::Holdings(None))),
+        );
         let mut nodes = Vec::new();
         for (answer, profile) in join_all(calls).await.into_iter().zip(profiles) {
             match answer.map_err(|cause| other(format!("{}: {cause}", profile.name)))? {
@@ -457,16 +435,6 @@ impl Host {
                 .map_or_else(Founders::new, |it| it.cluster().unlisted_voters()),
             foundings: keeper.foundings(),
         })
-    }
-
-    pub(super) async fn earlier_holdings(&self) -> Result<Bytes, Error> {
-        let Some(import) = self.0.membership.founding.import.clone() else {
-            return Ok(Bytes::new());
-        };
-        let holdings = spawn_blocking(move || import.holdings())
-            .await
-            .map_err(failure)?;
-        holdings.map(Into::into).map_err(failure)
     }
 
     pub(super) async fn found_now(&self, consent: Consent) -> Result<(), Error> {

@@ -126,32 +126,14 @@ impl Host {
         if self.undo_missed_restore(jobs).await? {
             return Ok(true);
         }
-        let earlier = match membership.founding.import.clone() {
-            Some(import) => spawn_blocking(move || import.jobs())
-                .await
-                .unwrap_or_default(),
-            None => Vec::new(),
-        };
+        let groups = self.with_import(|it| it.groups()).await.unwrap_or_default();
+        let earlier = groups.into_iter().map(|it| it.1).collect();
         self.doubt_deletions(jobs, earlier).await
     }
 
-    /// Returns only once no group that an earlier release has set aside can be taken for lost.
-    async fn bring_back(&self) {
-        let Some(import) = self.0.membership.founding.import.clone() else {
-            return;
-        };
-        let outcome = spawn_blocking(move || import.bring_back()).await;
-        if let Err(cause) = outcome.unwrap_or_else(|it| Err(it.into())) {
-            self.stop(format!(
-                "cannot move its deleted jobs back from `deleted` in its data folder: {cause}"
-            ));
-            std::future::pending().await
-        }
-    }
-
     async fn take_orders(&self, orders: &Orders, joins: u64) {
-        if self.position().is_none() {
-            self.bring_back().await;
+        if !self.has_joined() && self.may_be_earlier() {
+            self.take_folder_over(orders.assignment.jobs.clone()).await;
         }
         if let (Some(network), Some(keeper)) = (self.network(), &self.0.membership.keeper) {
             network.learn_size(orders.members as usize);
@@ -170,10 +152,8 @@ impl Host {
         }
         self.0.membership.restored.note_orders(orders);
         self.follow_orders(orders);
-        if let Some((import, jobs)) =
-            (self.0.membership.founding.import.clone()).zip(orders.assignment.jobs.clone())
-        {
-            spawn_blocking(move || import.tidy(&jobs));
+        if let Some(jobs) = &orders.assignment.jobs {
+            self.0.membership.importing.note(jobs);
         }
         *self.0.membership.obstacle.lock() = None;
         let service = {

@@ -153,8 +153,9 @@ impl Host {
     }
 
     pub(in crate::host) fn control_status(&self) -> ControlStatus {
+        let obstacle = self.0.membership.obstacle.lock().clone();
         let mut status = ControlStatus {
-            obstacle: self.0.membership.obstacle.lock().clone(),
+            obstacle: obstacle.or_else(|| self.0.membership.importing.obstacle()),
             awaits_import: self.awaits_import(),
             ..ControlStatus::default()
         };
