@@ -402,7 +402,7 @@ impl Fetch<'_> {
             entry.name.clone(),
             manifest.text.bytes,
         );
-        let text = async {
+        let text = || async {
             match self.file(entry)? {
                 Some(file) => regraft_runtime::task::spawn_blocking(move || file.text()).await?,
                 None => group.read(&manifest.text).await,

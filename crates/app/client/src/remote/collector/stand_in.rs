@@ -35,6 +35,8 @@ use crate::source::Source;
 
 /// How long the first answer of a group is waited for.
 const GREETING: Duration = Duration::from_millis(300);
+/// A longer text is not held without a turn, but read again.
+const WAITING_TEXT_BYTES: usize = 256 << 10;
 
 /// A circuit in this client's memory, with the best that it has checked.
 pub(in crate::remote) struct StandIn {
@@ -136,24 +138,34 @@ impl Collector {
         library.map_or(Precedent::Proofs(proofs), Precedent::Library)
     }
 
-    /// Lowers the `input` that has this `text`, once there is room for it. It takes its owner's `library` and `layout`, if those are known.
-    pub(in crate::remote) async fn stand_in(
+    /// Lowers the `input` whose text it can `read`, once there is room for it. It takes its owner's `library` and `layout`, if those are known.
+    pub(in crate::remote) async fn stand_in<Text: Future<Output = anyhow::Result<Vec<u8>>>>(
         self: &Arc<Self>,
         input: InputFile,
         (recipe, library, layout): (Recipe, Option<LibraryId>, Option<ChosenLayout>),
-        text: impl Future<Output = anyhow::Result<Vec<u8>>>,
+        read: impl Fn() -> Text,
     ) -> anyhow::Result<StandIn> {
         self.paths(&input.name)?;
         anyhow::ensure!(
             input.gates <= MAX_WHOLE_GATES.max(recipe.max_whole()) as u64,
             "it is searched in pieces, and only control knows of those; fetch it once control answers"
         );
-        let slot = self.stand_ins.clone().acquire_owned().await?;
-        let (mut turn, text) = (self.turn(input.gates, 0).await?, text.await?);
+        let slot = self
+            .stand_ins
+            .clone()
+            .acquire_many_owned(self.places())
+            .await?;
+        let (mut turn, text) = (self.turn(input.gates, 0).await?, read().await?);
         // A short text may stand for many gates.
-        let (gates, text) = spawn_blocking(move || (GateCount::of(&text), text)).await?;
+        let (gates, mut text) = self.aside(move || (GateCount::of(&text), text)).await?;
         if gates > 2 * input.gates {
-            turn = self.turns.correct(Some(turn), gates).await;
+            let kept = Some(text).filter(|it| it.len() <= WAITING_TEXT_BYTES);
+            drop(turn);
+            turn = self.turn(gates, 0).await?;
+            text = match kept {
+                Some(text) => text,
+                None => read().await?,
+            };
         }
         let open = move |this: &Self| {
             let has_layout = layout.is_some();
@@ -162,7 +174,8 @@ impl Collector {
             Ok(StandIn {
                 client: this.client.clone(),
                 can_follow: has_layout || checked.original().placement.is_none(),
-                following: Following::new(this.client.clone(), capacity, checked.clone()),
+                following: Following::new(this.client.clone(), capacity, checked.clone())
+                    .observed_by(this.resources.headroom.clone()),
                 checked,
                 destination,
                 carried: OnceLock::new(),
@@ -198,6 +211,7 @@ impl Collector {
             let carried = sources.carry(&destination, is_wanted).ok()??;
             let checked = CheckedCircuit::new(name, destination, &resources.buffers);
             for batch in batches_of(&carried) {
+                resources.headroom.admit_diffs().ok()?;
                 is_wanted()
                     .then(|| take_batch(&checked, &checked.whole(), batch))?
                     .ok()?;

@@ -145,7 +145,7 @@ impl Race<'_> {
         let open = collector.stand_in(
             input.clone(),
             (upload.recipe(self.place), library, None),
-            self.text(&input),
+            || self.text(&input),
         );
         match task {
             Some(task) => {
