@@ -3,8 +3,11 @@
 One entry for each: who found it, how it showed, its cause, the fix, its cost and its test.
 
 - [A 33rd new job waited for an older one's first pass](33rd-new-job-waited.md)
+- [A killed `store create` kept its room](a-killed-create-kept-its-room.md)
 - [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
 - [An export got dearer, and a fetch made a job stale](a-read-spoilt-a-job.md)
+- [A region whose disks had gone back was read as fresh](a-region-that-went-back-was-fresh.md)
+- [A submitted job hid the loss of its workers](a-submitted-job-hid-its-lost-workers.md)
 - [A copy from before a whole restore deletes a job again](abandoned-deletion-came-back.md)
 - [A node that was down for `undelete` deleted the job again](absent-node-deleted-a-job-again.md)
 - [A result gained an include that its input lacked](added-include-clashed.md)
@@ -132,6 +135,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Two kept calls of different gates became calls of one](fences-of-one-text.md)
 - [Gates in fences gave no direction, and the passes did not hold them to a map](fences-off-the-map.md)
 - [`fetch` failed after a move while the old group was away](fetch-after-move.md)
+- [`fetch` blamed the owner for full disks](fetch-blamed-the-owner-for-full-disks.md)
 - [`fetch` looked for syndrome extraction in the routed circuit](fetch-judged-syndromes-after-routing.md)
 - [Ctrl-C killed `fetch` outright](fetch-killed-by-signal.md)
 - [A fetch in the moment that its job ended could beat the final result](fetch-raced-the-end-of-its-job.md)
@@ -519,6 +523,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Stalled inputs kept later ones unread](stalled-inputs-held-others.md)
 - [With `--tries`, stalled inputs kept later ones unread](stalled-inputs-with-tries.md)
 - [Clients and nodes kept to a replica that answered but had no news](stalled-replica-followed.md)
+- [Stalled uploads held up the others, and a pipe was sent only once](stalled-uploads-held-the-others.md)
 - [A voter whose disk had stalled was never replaced](stalled-voter-stayed.md)
 - [A stand-in reported carried gain as new](stand-in-called-carried-gain-new.md)
 - [A client that was behind wrote bare inputs](stand-in-had-no-chance.md)
@@ -555,6 +560,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Some tests were weaker than they looked](tests-weaker-than-they-looked.md)
 - [Large inputs that were read side by side ended their job](texts-read-side-by-side.md)
 - [The thin client counted neither fences nor stacks](the-thin-client-counted-no-fences-or-stacks.md)
+- [The thin client filled its margin with threads, and a stand-in ignored its gates](the-thin-client-filled-its-margin.md)
 - [A trickle of work kept all of a node's threads](threads-kept-by-a-trickle.md)
 - [A client that ended for lack of memory filled the rest with threads](threads-took-the-last-memory.md)
 - [On five to seven machines, losing three can stop a group and the catalogue together](three-of-seven-machines.md)

@@ -138,6 +138,8 @@ class CircuitStatus:
     two_qubit_before: int | None
     two_qubit: int | None
     error: str | None
+    fault: str | None
+    """What has cut its search short. Only `wait` looks that up."""
 
     @classmethod
     def from_json(cls, circuit: Json) -> Self:

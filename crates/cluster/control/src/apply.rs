@@ -89,6 +89,7 @@ impl State {
                 to,
             } => self.reseat(group, seat, generation, to),
             Command::Attest(group, cost) => self.attest(group, cost),
+            Command::Lapse(group) => self.lapse(group),
             Command::Widen(group, node) => self.widen(group, node),
             Command::Report {
                 group,

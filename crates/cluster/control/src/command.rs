@@ -149,7 +149,7 @@ pub enum Command {
     /// Brings a hidden job back. It is then kept until it is deleted again, whatever its `keep_ms` was.
     Undelete(JobFence),
 
-    /// Records that a bare group has saved its input, and a selection of this cost. Its
+    /// Records that a bare group or a region has saved its input, and a selection of this cost. Its
     /// [mark](crate::Job::attested) only falls.
     Attest(GroupId, Option<Cost>),
 
@@ -168,6 +168,10 @@ pub enum Command {
     Retain(JobFence, String),
     /// Tells of an earlier release's folders.
     Earlier(crate::Earlier),
+
+    /// Gives back the memory of a bare group whose input is [overdue](crate::Job::awaits_input). It keeps its logs,
+    /// and has its memory again if that input is attested after all.
+    Lapse(GroupId),
 }
 
 /// What a command that is accepted returns.

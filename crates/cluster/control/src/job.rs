@@ -41,8 +41,8 @@ pub struct Job {
     pub skipped_ms: u64,
     /// In the order in which the client listed them, and then the pieces of those that are [split](Split).
     pub circuits: Vec<Circuit>,
-    /// Each [bare](crate::Kind::Bare) group whose input was confirmed, with the least cost that a fresh read has
-    /// shown, if any had a selection. A group that has less has gone back.
+    /// Each [bare](crate::Kind::Bare) group whose input was confirmed, and each region that was read by its own ID,
+    /// with the least cost that a fresh read has shown, if any had a selection. A group that has less has gone back.
     pub attested: BTreeMap<GroupId, Option<Cost>>,
 }
 
@@ -50,6 +50,11 @@ impl Job {
     /// The circuits that its client listed.
     pub fn listed(&self) -> &[Circuit] {
         &self.circuits[..self.circuits.partition_point(|it| it.parent.is_none())]
+    }
+
+    /// Whether it has a time in which to send the input of a bare group, and none has been attested.
+    pub fn awaits_input(&self) -> bool {
+        self.circuits.is_empty() && self.submission.time_ms > 0 && self.attested.is_empty()
     }
 
     /// What clients see of it.

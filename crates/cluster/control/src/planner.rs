@@ -143,6 +143,9 @@ impl Planner {
             })
         });
         commands.extend(expired.map(|(&job, _)| Command::Delete(state.job_fence(job))));
+        let overdue =
+            (state.jobs().iter()).flat_map(|(&key, job)| state.overdue_groups(key, job, now_ms));
+        commands.extend(overdue.map(Command::Lapse));
         let due = state.hidden().filter(|it| it.1.deletion.purge_ms <= now_ms);
         commands.extend(due.map(|(job, _)| Command::Purge(state.job_fence(job), None)));
         commands

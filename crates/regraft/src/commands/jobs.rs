@@ -57,9 +57,11 @@ pub fn list(args: ListArgs) -> anyhow::Result<ExitCode> {
 }
 
 pub fn wait(args: JobArgs) -> anyhow::Result<ExitCode> {
-    let job = args
-        .target
-        .run(async |client| follow(&client, &args.job).await)?;
+    let job = args.target.run(async |client| {
+        let mut job = follow(&client, &args.job).await?;
+        remote::add_faults(&client, &mut job).await;
+        Ok(job)
+    })?;
     sum_up(&job, args.json)?;
     Ok(match job.circuits.failed + job.circuits.stale {
         0 => ExitCode::SUCCESS,
@@ -95,7 +97,11 @@ async fn follow(client: &Client, id: &str) -> anyhow::Result<JobStatus> {
 
 fn sum_up(job: &JobStatus, json: bool) -> anyhow::Result<()> {
     for CircuitStatus {
-        name, state, error, ..
+        name,
+        state,
+        error,
+        fault,
+        ..
     } in job.details.iter().flatten()
     {
         if let Some(error) = error {
@@ -106,6 +112,8 @@ fn sum_up(job: &JobStatus, json: bool) -> anyhow::Result<()> {
                 false => "every copy of a better result was lost",
             };
             note(format_args!("error: {name} is stale: {cause}"));
+        } else if let Some(fault) = fault {
+            note(format_args!("warning: {name}: {}", plain(fault)));
         }
     }
     let (id, all, count) = (&job.id, job.circuits.all, count(Some(job.two_qubit)));

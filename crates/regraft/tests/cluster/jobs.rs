@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod memory;
+mod sending;
 pub mod shortage;
 pub mod submitted;
 
@@ -51,9 +52,15 @@ impl<'a> Job<'a> {
 
     /// A job on two gates that cancel, its circuit's status once that is sent, and the diff that removes them.
     pub fn on_one_pair(cluster: &'a Cluster) -> (Self, Value, Value) {
-        let text =
+        Self::on_a_pair_before(cluster, "")
+    }
+
+    /// The same, with the `rest` of a circuit after those two.
+    pub fn on_a_pair_before(cluster: &'a Cluster, rest: &str) -> (Self, Value, Value) {
+        let pair =
             "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[2];\ncx q[0],q[1];\ncx q[0],q[1];\n";
-        std::fs::write(cluster.path("a.qasm"), text).unwrap();
+        let text = pair.to_owned() + rest;
+        std::fs::write(cluster.path("a.qasm"), &text).unwrap();
         let library = Library::builtin().listed().with_lemmas();
         let input = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
         let root = root_id(&input.circuit, library.id());

@@ -318,6 +318,31 @@ fn a_circuit_that_waits_for_memory_does_not_blame_busy_nodes() {
 }
 
 #[test]
+fn a_circuit_that_had_waited_for_memory_does_not_blame_busy_nodes() {
+    let cluster = Cluster::new(1);
+    let said = with_starved_node(&cluster, |_| {
+        std::thread::scope(|scope| scope.spawn(|| claim_all_but(&cluster, 0)).join().unwrap());
+        let mut command = optimize(&cluster, "12s");
+        let text = format!("OPENQASM 2.0; qreg q[1000]; {}", "h q;".repeat(5));
+        std::fs::write(cluster.path("a.qasm"), text).unwrap();
+        let client = command.spawn().unwrap();
+        eventually("the circuit is sent", || {
+            let jobs = cluster.command(&["jobs", "--json"]).output().unwrap();
+            String::from_utf8_lossy(&jobs.stdout).contains(r#""uploaded": 1"#)
+        });
+        // The length of the shortage.
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        crate::harness::succeed(&mut cluster.command(&["cluster", "delete", "rest"]));
+        String::from_utf8(client.wait_with_output().unwrap().stderr).unwrap()
+    });
+    let error = said.lines().find(|it| it.starts_with("error: "));
+    assert!(
+        error.is_some_and(|it| it.contains("lacks the memory")),
+        "{said}"
+    );
+}
+
+#[test]
 fn one_dead_machine_of_three_is_named() {
     let cluster = Cluster::new(3);
     with_starved_node(&cluster, |file| {

@@ -51,7 +51,7 @@ pub use lowering::{Lowered, lower, lower_after, read_whole};
 pub use original::Original;
 pub use owner::{Mandate, Moments, Owner, Searched, Start, is_ample};
 pub use pair::{Figures, Pair};
-pub use picks::Picks;
+pub use picks::{Picks, Rounds};
 pub use placement::{ChosenLayout, Placement};
 pub use placing::{Placing, Room};
 pub use precedent::Precedent;

@@ -216,6 +216,8 @@ pub struct Owner {
     searched: Arc<Mutex<Searched>>,
     /// How many [`Timing`]s it has sent.
     timings: AtomicU64,
+    /// The rounds that it has committed.
+    pub(crate) committed: Mutex<Vec<regraft_control::Round>>,
     /// How many rounds control has.
     rounds: AtomicU32,
 }
@@ -228,6 +230,7 @@ impl Owner {
             mandate,
             searched: Arc::default(),
             timings: AtomicU64::new(0),
+            committed: Mutex::default(),
             rounds: AtomicU32::new(0),
         }
     }

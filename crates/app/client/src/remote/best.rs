@@ -3,7 +3,7 @@
 //! A circuit's regions may save gain that its owner never gets: it comes after a cut or after the last look, its
 //! replicas fall silent, or there is no time to check it. So what the replicas hold only decides whether a read is fresh.
 //! What is shown is what the owner has reported to control, which never gets worse and binds the final result.
-//! Without control that is taken [from its copies](notes). A bare group has no owner, and is held to [a mark](marks).
+//! Without control that is taken [from its copies](notes). A bare group, or a region by its own ID, is held to [marks].
 //!
 //! ```text
 //! replicas ── have saved a cost ──▶ reader ── asks for it ──▶ owner ── checks, reports ──▶ control ──▶ reader
@@ -260,18 +260,23 @@ impl BestReader {
                 saved.is_stale = saved.is_stale || !marks::uphold(client, seating, &saved).await;
                 return saved;
             }
-            // A region is no result, and an imported circuit has no other record than its groups.
-            (Some(_), Some(None)) => return saved,
+            // An imported circuit has no other record than its groups.
             (Some(seating), _) if seating.job == JobKey::imported(&seating.job_id) => return saved,
-            (Some(_), Some(Some((job, place)))) => {
-                let found = notes::binding_pick(client, job, *place);
+            (Some(seating), Some(None)) => {
+                saved.is_stale = saved.is_stale
+                    || !marks::has_picks(client, seating, &saved).await
+                    || !marks::uphold(client, seating, &saved).await;
+                return saved;
+            }
+            (_, Some(Some((job, place)))) => {
+                let found = notes::binding_best(client, job, *place);
                 timeout(2 * CONTROL_PATIENCE, found).await.ok().flatten()
             }
             _ => None,
         };
         Reading {
             is_stale: true,
-            ..Reading::of_group(binding)
+            ..binding.unwrap_or_default()
         }
     }
 

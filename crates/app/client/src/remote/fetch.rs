@@ -19,6 +19,7 @@ use tokio::sync::OnceCell;
 
 use super::collector::{Collector, Search, Wanted};
 use super::control::{answer, is_gone};
+use super::inquest::Inquest;
 use super::survey::{Entry, Survey};
 use crate::deadline::{Deadline, GRACE, Task};
 use crate::inputs::{self, InputFile};
@@ -74,6 +75,7 @@ pub async fn fetch(
         files,
         survey,
         census: OnceCell::new(),
+        inquest: OnceCell::new(),
     };
     standing.expect(circuits);
     let (deadline, standing) = (&deadline, &standing);
@@ -151,6 +153,7 @@ pub(super) async fn fetch_one(
         files: &JobFiles::default(),
         survey,
         census: OnceCell::new(),
+        inquest: OnceCell::new(),
     };
     fetch.circuit(&entry).await
 }
@@ -184,6 +187,7 @@ pub(super) async fn fetch_failed(
             groups: [(input.group, Ok(group))].into(),
         },
         census: OnceCell::new(),
+        inquest: OnceCell::new(),
     };
     fetch.failed(&entry, cause).await
 }
@@ -225,6 +229,8 @@ struct Fetch<'a> {
     given: HashMap<String, InputFile>,
     /// The groups that nodes hold of the job, once that has been asked.
     census: OnceCell<Vec<Seating>>,
+    /// Likewise what is wrong with the nodes.
+    inquest: OnceCell<Inquest>,
 }
 
 impl Fetch<'_> {
@@ -323,6 +329,12 @@ impl Fetch<'_> {
         };
         let mut part = tokio::join!(self.collect(entry, files), noting).0?;
         part.circuit.stale |= is_stale;
+        // It may be a copy that was saved before the loss.
+        if is_stale && part.circuit.fault.is_none() {
+            part.circuit.stopped = StopReason::Fault;
+            part.circuit.fault =
+                Some("a part of its search is lost, and this is what survives".into());
+        }
         Ok(part)
     }
 
@@ -430,8 +442,27 @@ impl Fetch<'_> {
         let mut part = (self.collector.write(stand_in, StopReason::Fetched, None)).await?;
         // The bare input must not pass for a best that has gained.
         if part.circuit.proof.diffs == 0 && decided.is_none_or(|it| it.cost() < it.first_cost()) {
-            part.circuit.fault = Some(format!("its best so far is out of reach: {cause:#}"));
+            let loss = self.loss(decided, &groups).await;
+            let cause = loss.unwrap_or_else(|| format!("{cause:#}"));
+            part.circuit.fault = Some(format!("its best so far is out of reach: {cause}"));
         }
         Ok(part)
+    }
+
+    /// What is wrong with the nodes that hold the regions of a circuit, if anything is. Those are the ones that
+    /// control has `decided`, or else the `groups` that nodes have.
+    async fn loss(&self, decided: Option<&Circuit>, groups: &[Seating]) -> Option<String> {
+        let mut groups = groups.to_vec();
+        if let Some(circuit) = decided {
+            let located = answer(self.client, self.client.control().locate(&circuit.regions));
+            groups.extend(located.await.ok()?.into_iter().flatten());
+        }
+        let survey = async || {
+            let inquest = Inquest::default();
+            inquest.survey(self.client).await;
+            inquest
+        };
+        let seats = Vec::from_iter(groups.into_iter().map(|it| it.seats));
+        self.inquest.get_or_init(survey).await.loss(&seats)
     }
 }

@@ -113,6 +113,8 @@ pub struct CircuitStatus {
     pub two_qubit: Option<i64>,
     /// Why it has failed.
     pub error: Option<String>,
+    /// What has cut its search short, if that has been [looked up](super::add_faults).
+    pub fault: Option<String>,
 }
 
 impl JobStatus {
@@ -178,6 +180,7 @@ impl CircuitStatus {
             two_qubit_before: circuit.first_cost().map(|it| it.two_qubit),
             two_qubit: circuit.cost().map(|it| it.two_qubit),
             error,
+            fault: None,
         }
     }
 }

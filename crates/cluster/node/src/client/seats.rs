@@ -108,16 +108,36 @@ impl Client {
     /// Founds the group `id`, of so many `bytes`, in a `job` that has no circuits and is submitted if it is new.
     pub async fn found_unowned(
         &self,
-        (job, name): (&str, &str),
+        names: (&str, &str),
         id: GroupId,
         purpose: Purpose,
         bytes: u64,
+    ) -> Result<GroupSpec, Error> {
+        self.found_in_own_job(names, (id, purpose, bytes), 0).await
+    }
+
+    /// The same for a bare group, whose memory is given back unless it is [attested](Client::attest) within a minute.
+    pub async fn found_bare(
+        &self,
+        names: (&str, &str),
+        id: GroupId,
+        bytes: u64,
+    ) -> Result<GroupSpec, Error> {
+        const SENDING_MS: u64 = 60_000;
+        (self.found_in_own_job(names, (id, Purpose::Bare, bytes), SENDING_MS)).await
+    }
+
+    async fn found_in_own_job(
+        &self,
+        (job, name): (&str, &str),
+        (id, purpose, bytes): (GroupId, Purpose, u64),
+        time_ms: u64,
     ) -> Result<GroupSpec, Error> {
         let submission = Submission {
             id: job.into(),
             name: None,
             priority: 0,
-            time_ms: 0,
+            time_ms,
             keep_ms: None,
             gates: 0,
         };
@@ -141,7 +161,7 @@ impl Client {
         .await
     }
 
-    /// Has control [record](Command::Attest) that the bare `group` has its input, and a selection of this `cost`.
+    /// Has control [record](Command::Attest) that `group` has its input, and a selection of this `cost`.
     pub async fn attest(&self, group: GroupId, cost: Option<Cost>) -> Result<(), Error> {
         let proposed = self.control().propose(vec![Command::Attest(group, cost)]);
         let outcomes = timeout(self.patience, proposed).await;

@@ -216,7 +216,7 @@ fn is_unused(survey: &Survey, group: &regraft_control::Seating) -> bool {
     group.kind == Kind::Files && is_for_inputs && survey.jobs.as_ref().is_some_and(has_none)
 }
 
-/// Whether all replicas of a bare `group` have caught up, and are dearer than its `mark`, and those of its spares too.
+/// Whether all replicas of `group` have caught up, and are dearer than its `mark`, and those of its spares too.
 fn has_gone_back(survey: &Survey, group: &Seating, mark: Cost) -> bool {
     let is_dearer = |group: &Seating| {
         let mut replicas = (group.seats.iter()).filter_map(|it| survey.serving(group, it));
@@ -236,6 +236,18 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
             job,
             format!("no replica has the result of {}", circuit.escape_debug()),
         );
+    }
+    for job in survey.jobs.iter().flatten() {
+        let mut circuits = job.circuits.iter();
+        if let Some(it) =
+            circuits.find(|it| matches!(it.ending, Some(regraft_control::Ending::Stale(..))))
+        {
+            let loss = format!(
+                "the result of {} is only what survives of its search",
+                it.name.escape_debug()
+            );
+            losses.entry(&job.submission.id).or_insert(loss);
+        }
     }
     let marks = survey.jobs.iter().flatten().flat_map(|it| &it.attested);
     let marks = BTreeMap::from_iter(marks.map(|(&group, &cost)| (group, cost)));

@@ -348,6 +348,52 @@ fn a_result_is_fetched_from_full_disks_while_added_machines_take_their_seats() {
     expect_result_after("fill $disk/filler", 10);
 }
 
+/// Five nodes that have gained on a running job, and have started again on full disks.
+const FULL_IN_A_JOB: &str = r#"
+    for node in 0 1 2 3 4; do
+        mount_small small$node
+        place node$node small$node/data
+    done
+    "$0" cluster up --nodes 5 --threads 0 --dir D
+    "$0" cluster up --nodes 6 --threads 1 --dir D
+    "$0" generate --gates 20000 --shape non-repeating --out a.qasm
+    job=$(ask submit a.qasm --time 1h --regions 1)
+    counts() { ask jobs "$job" --json | grep -m 2 -E '"two_qubit(_before)?"' | grep -oE '[0-9]+' | uniq | wc -l; }
+    until test "$(counts)" -eq 2; do sleep 0.1; done
+    "$0" cluster down --dir D
+    for disk in small?; do
+        rm $disk/data/reserve
+        fill $disk/filler
+    done
+    for node in 0 1 2 3 4; do
+        "$0" node --name node$node --threads 0 --cluster D/cluster.toml --data small$node/data &
+        alone="$alone $!"
+    done
+    until test "$(ask status --json | grep -c '"error": ".*no space')" -ge 5; do sleep 0.1; done
+    code=0
+    ask fetch "$job" --out out --timeout 3s || code=$?
+"#;
+
+#[test]
+fn a_fetch_of_a_running_job_names_the_full_disks_that_keep_its_best() {
+    run(&format!(
+        r#"{FULL_IN_A_JOB}
+        test $code -eq 1
+        grep '"fault": ".*no space' out/report.json
+    "#
+    ));
+}
+
+#[test]
+#[should_panic(expected = "its gain waits for room")]
+fn known_issue_a_running_jobs_best_cannot_be_read_from_full_disks() {
+    run(&format!(
+        r#"{FULL_IN_A_JOB}
+        test $code -eq 0 || {{ echo its gain waits for room >&2; false; }}
+    "#
+    ));
+}
+
 /// The node has room to open its replica, and then copies more than fits.
 #[test]
 fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {

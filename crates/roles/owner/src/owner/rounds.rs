@@ -304,7 +304,8 @@ impl Owner {
         };
         round.new = line.regions.iter().zip(founded).map(list).collect();
         let terms = round.terms.clone();
-        self.commit_round(round).await?;
+        self.commit_round(round.clone()).await?;
+        self.committed.lock().push(round);
         let (name, regions) = (&self.following.checked.name, line.regions.len());
         tracing::debug!(name, number = line.rounds, regions, "a round is committed");
         self.rounds.store(line.rounds, Relaxed);

@@ -1,6 +1,7 @@
 //! Saves a result, with its part of the report.
 
 use std::fs::File;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -80,7 +81,13 @@ impl Work {
             && circuit.stopped == StopReason::Deadline
             && workers.is_empty()
             && !self.following.has_found_gain();
-        if circuit.fault.is_some() && brief.threads == 0 || is_only_carried && lacks_workers {
+        let has_lost_workers = circuit.stopped == StopReason::Deadline
+            && self.is_deserted.load(Relaxed)
+            && (brief.threads > 0 || !workers.is_empty());
+        if circuit.fault.is_some() && brief.threads == 0
+            || is_only_carried && lacks_workers
+            || has_lost_workers
+        {
             circuit.stopped = StopReason::Fault;
             circuit.fault = Some("no node that answers has a search thread".into());
         }
@@ -179,6 +186,7 @@ impl Work {
             if is_last && pair.figures.unchanged.is_none() {
                 let picks = Picks::of(&checked.best_line());
                 more.push((Picks::ATTACHMENT, picks.to_bytes()));
+                more.push((crate::Rounds::ATTACHMENT, self.rounds().to_bytes()));
             }
             if is_last && checked.buffers.keeps_steps {
                 more.push((attachment::EARNINGS, self.following.earnings().encode()));

@@ -64,6 +64,7 @@ impl Work {
         let _copier = JoinSet::from_iter([self.clone().keep_rounds(tenure.fence.circuit)]);
         let _counter = JoinSet::from_iter([self.clone().keep_counts()]);
         let _guard = JoinSet::from_iter([self.clone().guard_best(tenure.clone())]);
+        let _watcher = JoinSet::from_iter([self.clone().watch_workers(tenure.clone())]);
         assert!(!Bug::PanicInOwner.is_planted(), "a planted bug");
         self.owner.search(start).await
     }
