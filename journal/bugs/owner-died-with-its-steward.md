@@ -13,4 +13,7 @@ Where the owner was elsewhere, the same run took 2.8 and 3.3 s. Nothing kept the
 
 **Left.** After the loss of an owner's own node, readers see no new best for about 5 s, or 8 s if it led control. The search does not stop.
 
+With the fix, the script held in three of five runs on four shared cores, and 15 of its 17 takeovers took 1.9 to 4.1 s. The other two took 5.4 and 19.3 s, at a load of about 200 on 32 cores.
+Their logs were not kept. The release took 7.5 s in its one run on those cores.
+
 **Tests.** `a_new_best_is_read_within_5_s_of_a_stewards_silence` and `a_circuits_owner_is_the_last_in_line_to_extract_its_regions`.
