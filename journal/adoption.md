@@ -41,10 +41,14 @@ The first version brought back a purged job with nothing in it. A node that star
 
 ## A whole restore that misses a voter
 
-Control goes on from the missed voter's log, with its deletions. Counting the nodes that doubt a deletion does not help: five restores in turn give five doubts too, and there the deletion must stand. What differs is time. So a restored node asks the voters
-which of them lacked the deletion *during its own uptime*, which needs no common clock. If most did, and at least three, and another voter was not restored, the job is undeleted.
+Control goes on from the missed voter's log, with its deletions. Counting the nodes that doubt a deletion does not help: five restores in turn give five doubts too, and there the deletion must stand. What differs is time. So a restored node asked the voters
+which of them lacked the deletion *during its own uptime*, which needs no common clock. If most did, and at least three, and another voter was not restored, the job was undeleted.
 
-On three nodes nothing differs from the restore of two, so the job stays hidden and is named, as in 0.3.0. A job that the missed voter has purged is also only hidden again: a folder does not show whether it is older or younger than a purge.
+That passed its tests on five and six nodes, and was wrong. Seed 127 of the whole cluster has blackouts in quick succession, and no restore. A node that loses power between its join and its first orders looks restored.
+A user deleted a job before most nodes had their first orders, and half a second after that was confirmed they undid it.
+
+Comparing the deletion's time with the node's start would pass that seed. It would still undo a deletion that was confirmed just before two such blackouts. So the rule is removed: the job stays hidden, and `status` names it.
+That is a known issue on five nodes as on three. 0.3.0 had it only on three.
 
 ## Late commands
 

@@ -15,7 +15,6 @@ mod heartbeats;
 mod import;
 mod recognition;
 mod record;
-mod restoration;
 pub(crate) mod voter;
 
 use std::io;
@@ -55,7 +54,6 @@ pub(super) struct Membership {
     /// `None` in a run with no cluster.
     keeper: Option<Keeper>,
     founding: founding::Founding,
-    restored: restoration::Restored,
     importing: import::Importing,
     /// `None` until it has joined.
     reporter: Mutex<Option<Reporter>>,
@@ -74,7 +72,6 @@ impl Membership {
             controller: watch::Sender::new(controller),
             keeper: None,
             founding: founding::Founding::default(),
-            restored: restoration::Restored::default(),
             importing: import::Importing::default(),
             reporter: Mutex::default(),
             obstacle: Mutex::new(Some(heartbeats::NO_LEADER.into())),
@@ -118,7 +115,6 @@ impl Membership {
             threads: startup.threads as u32,
         };
         let mut membership = Self::new(profile, None);
-        membership.restored.note_start(&keeper, 0);
         membership.keeper = Some(keeper);
         membership.importing = import::Importing::new(startup.import);
         Ok(membership)

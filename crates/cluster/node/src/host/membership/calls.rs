@@ -11,7 +11,6 @@ use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
 
 use super::founding::{Candidate, Consent, Founders};
-use super::restoration::Restoration;
 use crate::host::adoption::Find;
 use crate::{Address, Error, Host, NodeName};
 
@@ -40,8 +39,6 @@ pub(crate) enum Ask {
     Recover,
     /// What does it hold of this job, hidden or not? Answered by [`Told::Found`].
     Find(JobKey),
-    /// Has it started on a restored folder? Answered by [`Told::Restored`].
-    Restored,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +70,6 @@ pub(crate) enum Told {
     Founded(Vec<String>),
     Done,
     Found(Vec<Find>),
-    Restored(Option<Restoration>),
 }
 
 impl Ask {
@@ -90,7 +86,6 @@ impl Ask {
             | Self::Pledge(..)
             | Self::Holds(_)
             | Self::Find(_)
-            | Self::Restored
             | Self::Holdings(_)
             | Self::BeginLog(..)
             | Self::Knock(_) => false,
@@ -145,7 +140,6 @@ impl Host {
                     position,
                 ))),
                 Ask::Find(job) => Ok(Told::Found(self.find(job).await)),
-                Ask::Restored => Ok(Told::Restored(self.restoration())),
                 Ask::Holdings(late) => self.earlier_holdings(late).await.map(Told::Bytes),
                 Ask::BeginLog(voters, state) => {
                     super::founding::begin_log(&controller, &voters, *state)

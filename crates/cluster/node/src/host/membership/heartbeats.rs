@@ -122,10 +122,6 @@ impl Host {
             // While one leader lasts, no other history can have come in between.
             return Ok(orders.is_whole && self.retain_unseen_purges(jobs).await?);
         }
-        membership.restored.note_start(keeper, earlier_joins);
-        if self.undo_missed_restore(jobs).await? {
-            return Ok(true);
-        }
         let groups = self.with_import(|it| it.groups()).await.unwrap_or_default();
         let earlier = groups.into_iter().map(|it| it.1).collect();
         self.doubt_deletions(jobs, earlier).await
@@ -150,7 +146,6 @@ impl Host {
                 self.store_record().await;
             }
         }
-        self.0.membership.restored.note_orders(orders);
         self.follow_orders(orders);
         if let Some(jobs) = &orders.assignment.jobs {
             self.0.membership.importing.note(jobs);

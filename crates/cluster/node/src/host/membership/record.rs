@@ -242,7 +242,7 @@ impl Keeper {
     }
 
     /// Whether the folder is a copy, or lacks some of its node's `earlier_joins`. That ends with its first orders.
-    pub fn is_restored(&self, earlier_joins: u64) -> bool {
+    fn is_restored(&self, earlier_joins: u64) -> bool {
         self.is_copy() || self.position().is_some() && earlier_joins > self.current.lock().0.joins
     }
 
@@ -254,7 +254,7 @@ impl Keeper {
     }
 
     /// The jobs that were hidden when the folder last had orders.
-    pub fn hidden(&self) -> Hidden {
+    fn hidden(&self) -> Hidden {
         self.current.lock().0.hidden.clone()
     }
 
