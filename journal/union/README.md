@@ -30,7 +30,7 @@ Two readers who had written none of it judged the successors, and the tests that
 | Successors | 259 | 198 | 52 | 9 |
 | Changed under the same name | 126 | 114 | 9 | 3 |
 
-So the union is not yet as strict as the release. Two weaker tests hid bugs.
+So the union is not yet as strict as the release. Two weaker tests hid bugs. After the mends, [part 3](review-of-tests-3.md) counts 35 of the weaker ones, and 2 doubtful.
 
 ## Measured at `7054ca74`
 
@@ -55,7 +55,7 @@ So the union is not yet as strict as the release. Two weaker tests hid bugs.
 - `moved-folders-undo-a-deletion` counts a hidden job's folders as a fault. `documented-proof-format` fails on the release too.
 - `one-upgraded-folder-outvotes-four` counts as holding once it follows the refusal of `cluster recover`: it stops the one node, and recovers.
 
-A [first trial under faults](first-trial.md) had 24 nodes lose a zone, upgraded a cluster of the release, and found four bugs.
+A [first trial under faults](first-trial.md) had 24 nodes lose a zone, upgraded a cluster of the release, and found four bugs. A [second](second-trial.md) tried the mends.
 
 ## What went wrong
 
