@@ -59,6 +59,8 @@ On `657fa100`, only control's folders went back while three jobs ran. Circuits i
 | Every node is restored in turn, two at a time, after a deletion | The deletion stayed, on five nodes and on seven. |
 | `rzz` and `rxx` from 0.3.0, over two nights with no search. A constant after a computed variable. | All gain was carried, and the constant kept its place. |
 
+On `b4470efb`, after the last fixes, the first two trials held again with other seeds: 30 faults, 1,340 saved diffs and 107 final results. Faults 1 and 2 showed there too.
+
 ## Not tried
 
 Late diffs across a cut, lost rounds and failed pieces were not provoked on purpose, and no check here would see a late diff that is left out. Nor were held codes, real power loss, clock jumps, real machines or `python3 -m checks`.
