@@ -78,9 +78,7 @@ fn found_group(id: GroupId, finds: &Finds) -> Option<FoundGroup> {
 fn adoption(job: JobKey, finds: &Finds, mut circuits: Vec<Circuit>) -> Option<Adoption> {
     let seatings = || finds.values().flatten().map(|it| &it.seating);
     // So a job whose files are out of reach does not pass for one with no circuits.
-    if circuits.is_empty()
-        && seatings().any(|it| it.kind != Kind::Bare && it.stage != Stage::Placed)
-    {
+    if circuits.is_empty() && seatings().any(|it| it.kind != Kind::Bare) {
         circuits.push(Circuit::default());
         circuits[0].ending = Some(Ending::Forgotten);
     }
@@ -223,5 +221,41 @@ impl Host {
             outcome.inspect_err(refused).ok()?;
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_job_with_no_files_is_adopted_without_circuits() {
+        let job = JobKey::imported("night");
+        let endings = |kind, stage| {
+            let seating = Seating {
+                group: GroupId([1; 16]),
+                job,
+                job_id: "night".into(),
+                name: String::new(),
+                kind,
+                stage,
+                seats: Vec::new(),
+                may_lack_saved: false,
+            };
+            let find = Find {
+                seating,
+                is_whole: false,
+                has_input: false,
+                bytes: 0,
+                notes: Vec::new(),
+            };
+            let finds = Finds::from([("n0".into(), vec![find])]);
+            let circuits = adoption(job, &finds, Vec::new()).unwrap().circuits;
+            Vec::from_iter(circuits.into_iter().map(|it| it.ending))
+        };
+        for stage in [Stage::Placed, Stage::InUse, Stage::Retired] {
+            assert_eq!(endings(Kind::Files, stage), [Some(Ending::Forgotten)]);
+            assert_eq!(endings(Kind::Bare, stage), []);
+        }
     }
 }
