@@ -410,6 +410,7 @@ Signals, terminals, locks, clocks and process IDs.
 - [A slow reader on a socket got half of the report](socket-reader-cut-off.md)
 - [A reader that never read blocked the program](unread-log-blocked.md)
 - [A log line that could not be written was a panic](unwritable-log.md)
+- [A run that ran out of memory left its hidden files](watcher-swept-too-early.md)
 
 ## Circuits
 

@@ -67,7 +67,7 @@ impl Watcher {
                         let _it_was_killed = (&own_end).write_all(&[REPORTED]);
                     }
                     drop(own_end);
-                    while parent_id() == run {
+                    while parent_id() == run || has_dying_threads(run) {
                         std::thread::sleep(Duration::from_millis(1));
                     }
                     salvage.sweep();
@@ -83,6 +83,16 @@ impl Drop for Watcher {
         exhaustion::give_way_to_end();
         let _gone_already = kill(self.0, SIGKILL).and_then(|()| waitpid(self.0, None));
     }
+}
+
+/// Whether a `run` that has given up its child may still hold its locks. A child gets a new parent once all
+/// threads have begun to exit, and the last of them frees the memory before it closes the files.
+fn has_dying_threads(run: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{run}/task"));
+    threads.into_iter().flatten().flatten().any(|thread| {
+        let status = std::fs::read_to_string(thread.path().join("status"));
+        status.is_ok_and(|it| !it.contains("\nState:\tZ"))
+    })
 }
 
 /// How many processes the kernel has killed for lack of memory, in a control group or on the whole machine.
