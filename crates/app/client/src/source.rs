@@ -154,10 +154,6 @@ impl Candidate for Source {
         self.ids
     }
 
-    fn listed(&self) -> Option<LibraryId> {
-        Some(self.outline().ok()?.listed)
-    }
-
     fn bytes(&self) -> u64 {
         self.stamp.bytes
     }

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use regraft_store::{GroupId, MAX_REPLICAS, quorum};
+use regraft_store::{MAX_REPLICAS, quorum};
 use serde::{Deserialize, Serialize};
 
-use crate::deletion::{EarlyPurge, Fate};
+use crate::deletion::EarlyPurge;
 use crate::group::Group;
 use crate::node::Node;
 use crate::state::State;
@@ -29,8 +29,6 @@ pub struct Health {
     pub set_aside: Vec<String>,
     /// The latest jobs that could still be had back, but for a full disk.
     pub early_purges: Vec<EarlyPurge>,
-    /// The imported groups that have a spare, each with that.
-    pub spares: Vec<(GroupId, GroupId)>,
 }
 
 impl State {
@@ -51,18 +49,12 @@ impl State {
                 .take(MOST_NAMED)
                 .collect(),
             early_purges: (self.tables.early_purges.iter())
-                .filter(|it| {
-                    self.now_ms() < it.due_ms && matches!(self.fate(&it.id), Fate::Purged(_))
-                })
+                .filter(|it| self.now_ms() < it.due_ms)
                 .cloned()
                 .collect(),
-            spares: self.spares().collect(),
             ..Health::default()
         };
-        for (&id, group) in self.groups() {
-            if !group.is_kept_whole() || self.is_left_to_spare(id) {
-                continue;
-            }
+        for group in self.groups().values().filter(|it| it.is_kept_whole()) {
             let (serving, up) = (
                 self.serving(group),
                 self.nodes_of(group).filter(|it| it.is_up()),

@@ -36,7 +36,6 @@ impl Original {
             regions: 1,
             stopped: StopReason::Deadline,
             stale: false,
-            incomplete: false,
             kept: false,
             fault: None,
         };

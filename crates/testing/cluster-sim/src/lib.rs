@@ -37,4 +37,3 @@ pub use faults::Fault;
 pub use run::{Outcome, simulate, simulate_many};
 pub use scenario::Scenario;
 pub use shared::Tally;
-pub use workload::diffs_for;

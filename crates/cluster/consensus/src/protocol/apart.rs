@@ -114,7 +114,15 @@ mod tests {
                 } else {
                     (count, process)
                 };
-                (of, Start::new(LogId::default(), count, process))
+                let since = LogId::default();
+                (
+                    of,
+                    Start {
+                        since,
+                        count,
+                        process,
+                    },
+                )
             };
             Some(Report {
                 process: 9,

@@ -16,7 +16,6 @@ use std::io;
 
 use regraft_store::{Disk, File};
 
-use super::mark::{Digest, Mark};
 use super::{CHUNK_BYTES, Condition, Log, Record, decode, encode, invalid};
 use crate::NodeId;
 
@@ -33,9 +32,6 @@ pub struct Files {
     /// The current one first.
     files: [Box<dyn File>; 2],
     generation: u64,
-    /// Of the current one.
-    digest: Digest,
-    mark: Mark,
     /// Where the scrub goes on in the current one.
     scrubbed: u64,
 }
@@ -57,13 +53,12 @@ pub struct Contents {
     /// `None` unless its base is complete.
     generation: Option<u64>,
     pub log: Log,
-    digest: Digest,
     is_damaged: bool,
 }
 
 impl Files {
     /// Reads what can be read, and writes nothing. The first write must be [`Files::rewrite`].
-    pub fn open(disk: &mut dyn Disk, node: NodeId, mark: Mark) -> io::Result<(Self, Log)> {
+    pub fn open(disk: &mut dyn Disk, node: NodeId) -> io::Result<(Self, Log)> {
         let mut files = [disk.open(NAMES[0])?, disk.open(NAMES[1])?];
         files.iter_mut().try_for_each(|file| file.reload())?;
         let mut found = [read(&*files[0], node)?, read(&*files[1], node)?];
@@ -78,17 +73,12 @@ impl Files {
         } else if current.generation.is_none() {
             current.log = Log::default();
         }
-        if current.log.condition != Condition::Whole || !mark.allows(current.digest) {
-            current.log.intact_since = None;
-        }
         let generation = current.generation.unwrap_or_default();
         Ok((
             Self {
                 node,
                 files,
                 generation,
-                digest: current.digest,
-                mark,
                 scrubbed: 0,
             },
             current.log,
@@ -99,37 +89,22 @@ impl Files {
     pub fn rewrite(&mut self, records: &[Record]) -> io::Result<()> {
         self.files.reverse();
         (self.generation, self.scrubbed) = (self.generation.saturating_add(1), 0);
-        let new = &mut self.files[0];
+        let [new, old] = &mut self.files;
         new.clear()?;
         let _is_gone_now = new.inspect()?;
-        let mut digest = Digest::default();
-        for frame in
-            std::iter::once(header(self.node, self.generation)).chain(payloads(BASE, records))
-        {
-            new.append_frame(&frame)?;
-            digest = digest.and(&frame);
-        }
+        new.append_frame(&header(self.node, self.generation))?;
+        payloads(BASE, records).try_for_each(|payload| new.append_frame(&payload))?;
         new.sync()?;
-        self.add_batch(digest, BATCH)?;
-        self.files[1].clear()
+        new.append_frame(BATCH)?;
+        new.sync()?;
+        old.clear()
     }
 
     /// Adds `records`, and syncs.
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
-        batches(records).try_for_each(|frame| self.add_batch(self.digest, &frame))
-    }
-
-    /// Adds `frame` to a file that has this `digest`, and syncs. The mark never allows less than was synced.
-    fn add_batch(&mut self, digest: Digest, frame: &[u8]) -> io::Result<()> {
-        let next = digest.and(frame);
-        match self.mark.allows(self.digest) {
-            true => self.mark.set(&[self.digest, next])?,
-            false => self.mark.set(&[next])?,
-        }
-        self.files[0].append_frame(frame)?;
-        self.files[0].sync()?;
-        self.digest = next;
-        self.mark.set(&[next])
+        let file = &mut *self.files[0];
+        batches(records)
+            .try_for_each(|payload| file.append_frame(&payload).and_then(|()| file.sync()))
     }
 
     /// Whether something else has written to the current file. It fails if that is gone.
@@ -186,9 +161,7 @@ pub fn read(file: &dyn File, node: NodeId) -> io::Result<Contents> {
     let (mut contents, mut offset) = (Contents::default(), 0);
     if let Some(header) = file.read_frame(&mut offset)? {
         let generation = read_header(&header, node)?;
-        contents.digest = contents.digest.and(&header);
         while let Some(frame) = file.read_frame(&mut offset)? {
-            contents.digest = contents.digest.and(&frame);
             let batch = frame.strip_prefix(BATCH);
             contents.generation = contents.generation.or(batch.map(|_| generation));
             let records = batch.or(frame.strip_prefix(BASE));

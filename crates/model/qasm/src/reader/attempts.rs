@@ -2,11 +2,10 @@
 
 use regraft_circuit::limits::MAX_GATES;
 use regraft_circuit::{FileBytes, Releaser};
-use rustc_hash::FxHashSet;
 
 use super::meter::CallMeter;
 use super::reading::{Purpose, Reading};
-use super::values::needed_of;
+use super::values::is_any_needed_first;
 use super::{Aliasing, Reader};
 use crate::basis::Basis;
 use crate::era::Era;
@@ -52,7 +51,7 @@ pub(crate) fn read_packing(
         let mut registers = Registers::default();
         let mut aliasing = Aliasing::WithRenamed;
         let (mut may_be_brakets, mut nameless) = (true, Vec::new());
-        let mut needed_constants = FxHashSet::default();
+        let mut hoists_constants = false;
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
@@ -61,7 +60,7 @@ pub(crate) fn read_packing(
             (reader.registers, reader.aliasing) = (registers, aliasing);
             reader.integers = Integers::new(may_be_brakets);
             reader.nameless.clone_from(&nameless);
-            reader.values.needed_constants.clone_from(&needed_constants);
+            reader.values.hoists_constants = hoists_constants;
             reader.limit_long_angles(most_long_angle_bytes);
             reader.keeps_calls = purpose == Purpose::AsWritten;
             reader.lowered.meter = (purpose == Purpose::Extent).then(CallMeter::default);
@@ -84,12 +83,8 @@ pub(crate) fn read_packing(
                     (Ok(it), _) if nameless.is_empty() && !it.nameless.is_empty() => {
                         (registers, nameless) = (Registers::default(), it.nameless)
                     }
-                    (Ok(it), _)
-                        if let needed = needed_of(&placed, &it.program.frame)
-                            && !needed.is_subset(&needed_constants) =>
-                    {
-                        registers = Registers::default();
-                        needed_constants.extend(needed);
+                    (Ok(it), _) if is_any_needed_first(&placed, &it.program.frame) => {
+                        (registers, hoists_constants) = (Registers::default(), true)
                     }
                     (reading, _) => return reading,
                 }

@@ -5,13 +5,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use regraft_consensus::Peer;
-use regraft_control::{Command, Fence, JobKey, Profile, State};
+use regraft_control::{Command, Fence, Profile, State};
 use regraft_controller::{Position, Request};
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
 
 use super::founding::{Candidate, Consent, Founders};
-use crate::host::adoption::Find;
 use crate::{Address, Error, Host, NodeName};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,7 +27,7 @@ pub(crate) enum Ask {
     /// Is this position of its history? Answered by [`Told::Holds`].
     Holds(Position),
     /// See [`Import::holdings`](super::Import::holdings). Answered by [`Told::Bytes`].
-    Holdings(Option<super::JobIds>),
+    Holdings,
     /// Has it begin the log with these voters and this state. This and the rest are answered by [`Told::Done`].
     BeginLog(Vec<Peer>, Box<State>),
     /// The cluster exists, and has voters at these contacts.
@@ -37,8 +36,6 @@ pub(crate) enum Ask {
     Found(Consent),
     /// See [`Client::recover_control`](crate::Client::recover_control).
     Recover,
-    /// What does it hold of this job, hidden or not? Answered by [`Told::Found`].
-    Find(JobKey),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,8 +52,6 @@ pub(crate) enum Told {
         has_token: bool,
         /// Whether they have a mark that the cluster was founded.
         has_mark: bool,
-        /// The voters that its machine has seen, and that its cluster file does not list.
-        unlisted: Founders,
         /// The voters of each founding that it has agreed to.
         foundings: Vec<Founders>,
     },
@@ -69,7 +64,6 @@ pub(crate) enum Told {
     /// It knows that the cluster exists, and these contacts for it.
     Founded(Vec<String>),
     Done,
-    Found(Vec<Find>),
 }
 
 impl Ask {
@@ -85,8 +79,7 @@ impl Ask {
             Self::Voter(_)
             | Self::Pledge(..)
             | Self::Holds(_)
-            | Self::Find(_)
-            | Self::Holdings(_)
+            | Self::Holdings
             | Self::BeginLog(..)
             | Self::Knock(_) => false,
         }
@@ -139,8 +132,7 @@ impl Host {
                     &controller,
                     position,
                 ))),
-                Ask::Find(job) => Ok(Told::Found(self.find(job).await)),
-                Ask::Holdings(late) => self.earlier_holdings(late).await.map(Told::Bytes),
+                Ask::Holdings => self.earlier_holdings().await.map(Told::Bytes),
                 Ask::BeginLog(voters, state) => {
                     super::founding::begin_log(&controller, &voters, *state)
                         .await

@@ -1,7 +1,6 @@
 //! Runs a node's controller, and shows how that stands.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -9,7 +8,6 @@ use std::time::Duration;
 use regraft_consensus::{Config, Role, Status};
 use regraft_control::{Command, State};
 use regraft_controller::{Controller, peer_of, split_contact};
-use regraft_runtime::fs::memory_folder;
 use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::time::Instant;
 use regraft_store::Folder;
@@ -19,7 +17,7 @@ use super::Ask;
 use super::heartbeats::UPKEEP_GAP;
 use crate::host::data::CONTROL_FOLDER;
 use crate::network::{Channel, Network};
-use crate::{Cluster, ControlStatus, Host, NodeName};
+use crate::{ControlStatus, Host};
 
 /// With no leader to ask, this node may well be the one that is right.
 const OUTNUMBERED: &str = "its data folder is from another history of the cluster than those of most \
@@ -139,7 +137,6 @@ impl Host {
         let config = Config {
             is_copy: (self.0.membership.keeper.as_ref()).is_some_and(|it| it.is_copy()),
             acquaintances: network.control.learnt().iter().map(peer).collect(),
-            mark: mark_of(&network.cluster(), self.name()),
             ..Config::new(me.clone())
         };
         let controller =
@@ -153,9 +150,8 @@ impl Host {
     }
 
     pub(in crate::host) fn control_status(&self) -> ControlStatus {
-        let obstacle = self.0.membership.obstacle.lock().clone();
         let mut status = ControlStatus {
-            obstacle: obstacle.or_else(|| self.0.membership.importing.obstacle()),
+            obstacle: self.0.membership.obstacle.lock().clone(),
             awaits_import: self.awaits_import(),
             ..ControlStatus::default()
         };
@@ -179,12 +175,6 @@ impl Host {
         }
         status
     }
-}
-
-/// See [`Config::mark`]. Every folder that `node` runs on here has the same, so only the last one matches it.
-pub(crate) fn mark_of(cluster: &Cluster, node: &NodeName) -> Option<PathBuf> {
-    let id = String::from_iter(cluster.id().chars().filter(char::is_ascii_alphanumeric));
-    Some(memory_folder()?.join(format!("{id}.{node}.mark")))
 }
 
 async fn failure_of(controller: &Controller) -> String {
