@@ -103,7 +103,7 @@ def job_after_a_blackout(trial: Trial) -> None:
     """All nodes restart but one of the voters. A new job needs none that is dead."""
     cluster = trial.cluster([STORES] * 7 + [BOTH])
     living = cluster.others(cluster.control()["voters"][:1])
-    cluster.stop()
+    cluster.cut_power(*cluster.nodes)
     cluster.start(*living)
     time.sleep(30)
     job = Job(cluster.client, "job", trial.seed, [2_000], 15)

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tomllib
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -132,6 +133,13 @@ class Cluster:
         self._signal(nodes, signal.SIGKILL)
         for node in nodes:
             self._running.pop(node).wait()
+
+    def cut_power(self, *nodes: str) -> None:
+        """Also takes their marks from the machine's memory, so their disks could be old ones."""
+        self.kill(*nodes)
+        cluster = tomllib.loads(self.client.program.cluster_file.read_text())["id"]
+        for node in nodes:
+            Path(f"/dev/shm/regraft-{os.geteuid()}/{cluster}.{node}.mark").unlink(missing_ok=True)
 
     def stop(self) -> None:
         self.kill(*self._running)

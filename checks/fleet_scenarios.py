@@ -152,7 +152,7 @@ def blackout_of_eight(trial: Trial) -> None:
     running.submit()
     running.wait_until_gained()
     gone = [cluster.control()["leader"]]
-    cluster.stop()
+    cluster.cut_power(*cluster.nodes)
     cluster.start(*cluster.others(gone))
     old.fetch()
     trial.record.wait("control answers", client.jobs)

@@ -143,7 +143,7 @@ def four_of_five(trial: Trial) -> None:
     """
     siege = Siege(trial, namespaces=False)
     cluster, (absent,) = siege.cluster, siege.pick(1)
-    cluster.kill(*cluster.nodes)
+    cluster.cut_power(*cluster.nodes)
     _go_on_stale(siege, absent)
     cluster.wipe(absent)
     siege.recover(absent)
@@ -163,7 +163,7 @@ def four_of_five(trial: Trial) -> None:
     conclude(siege.load, siege.job)
 
     # A running job's workers may stay with their tiles for longer than this job lasts.
-    cluster.kill(*cluster.nodes)
+    cluster.cut_power(*cluster.nodes)
     cluster.start(*cluster.others([absent]))
     trial.record.wait("the four answer", lambda: all(map(siege.load.group.digest, others)))
     Job(cluster.client, "refused", trial.seed, [], 10).submit(possible=False)

@@ -148,11 +148,13 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Where a group's five replicas go](placement.md)
 - [The replicated log: openraft, behind our own types](raft-library.md)
 - [The start-up gate: Raft on disks that forget](start-up-gate.md)
+- [Intact disks: a majority goes on through restarts](intact-disks.md)
 - [Control and owners on real machines](control-on-machines.md)
 - [Finding nodes without a list](finding-nodes.md)
 - [Founding a cluster once](founding.md)
 - [Healing](healing.md)
 - [Importing the clusters of earlier releases](import.md)
+- [Folders that come after the import](late-folders.md)
 - [What a node hears of the open regions](postings.md)
 - [Recovery, and which folders are foreign](recovery.md)
 - [The cluster's time through a blackout](blackout-time.md)
@@ -190,6 +192,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [A result that stands alone](results-stand-alone.md)
 - [A client that holds no batch](thin-client.md)
 - [Carrying past an edit inside a large rewrite](carrying-edits.md)
+- [Carrying a night from before the libraries with `rzz`](carrying-across-libraries.md)
 - [Carrying effort](carrying-effort.md)
 - [Carrying a free layout](carrying-layouts.md)
 - [The size of a proof after 30 nights](chained-proofs.md)
@@ -215,8 +218,11 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [How `bfebd4b7` and `296f3b10` became 0.4.0](union/README.md)
 - [A token for the first start](founding-token.md)
 - [A deleted job is hidden in control](hidden-jobs.md)
+- [Control adopts a job from its holders](adoption.md)
 - [Which proofs are of version 6](proof-version-6.md)
 - [Each test has its own share of the processor](tests-own-share.md)
+- [Set-ups without clocks](set-ups-without-clocks.md)
+- [The last diffs of a final result](last-diffs.md)
 
 ## Bugs
 

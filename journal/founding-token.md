@@ -28,3 +28,17 @@ If all listed nodes are wiped while the only other members are silent and in no 
 
 **Tests.** `wiped_nodes_found_nothing_whether_a_member_answers_or_is_silent`, `wiped_nodes_found_nothing_while_the_unlisted_voters_are_silent` and
 `nodes_without_the_token_begin_without_one_machine_once_a_client_that_has_it_waits`.
+
+## A second reading of the mark
+
+| Attack | Outcome |
+|---|---|
+| All listed nodes are wiped while unlisted voters are down, and no client has written `last-voters` on the founder's machine | It founded a second cluster: the mark counted only if a listed node was silent. The mark now names the voters that its node has heard of, and each pledge says whether any of those, or of `last-voters`, is unlisted. |
+| The cluster file is cut down to the wiped nodes | The same, and closed with it |
+| The disk is full when the mark is due | It was never written. The node now tries again. |
+| An editor adds a line end to the mark | It was void. Only its first line is compared now. |
+| New keys are copied over the old folder | The mark stays, and overrules their token. |
+| The keys are read-only, or each machine gets a fresh copy, and all listed nodes are wiped | It cannot be closed: every byte that those nodes can read is as at a first start. Voters that run still knock. |
+| The same for two thirds, within 24 hours, with a copy whose token is unspent | Likewise. Demanding all nodes would stop a fleet of which one machine never starts. |
+
+Refusing every founding beside a mark was not chosen. Wiping all nodes of a cluster that has never had another voter is how users start afresh, and no disk is left that it could harm.

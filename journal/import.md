@@ -60,7 +60,7 @@ Three replicas of five that have all restarted do not answer. So five machines t
 
 ## 0.3.0
 
-That release has three more kinds of note and eight more announcements, which the import had skipped. An unknown one now stops it. Each node looks at its own folder before it writes anything there.
+That release has three more kinds of note and eight more announcements, which the import had skipped. An unknown one now stops it. Each node looks at its own folder before it writes anything there, and the others [leave theirs as they are](late-folders.md#the-folders-format).
 
 | What | How |
 |---|---|

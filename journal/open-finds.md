@@ -39,17 +39,11 @@ Each find and lead above was held against the code of 0.4.0. Verdicts that name 
 
 | Find or lead | Evidence |
 |---|---|
-| A pytket circuit on nodes with gaps stays off the map | It still did, in silence, [under a free layout](bugs/nodes-with-gaps-stayed-off-the-map.md). `test_a_free_layout_brings_nodes_with_gaps_onto_the_map` |
+| A pytket circuit on nodes with gaps stays off the map | It still did, in silence, [under a free layout](bugs/nodes-with-gaps-stayed-off-the-map.md). `test_a_free_layout_brings_nodes_with_gaps_onto_the_map`. With a kept layout it was not refused: `test_a_kept_layout_refuses_nodes_with_gaps_that_are_off_the_map` |
 | A backup from 0.2.0 that lacks `inputs` leaves no doubt | The import doubts any disk that lacks the log of a deleted job, with or without that file. `a_deleted_job_that_three_disks_lack_comes_back_stale_without_their_marks`. Three disks with an older log of it were not tried. |
+| `store best` of a region records no cost | It was [fresh after its disks had gone back](bugs/a-region-that-went-back-was-fresh.md). `a_region_that_goes_back_to_before_a_fresh_read_of_its_own_id_is_stale` |
 | A shorter rerun replaces a routed `rzz` result | `test_a_rerun_keeps_a_cheaper_route_of_rzz` |
 | `--from` carries nothing from a routed `rzz` result, and a rerun on a one-way map calls that worse than its input | On a line of 12 qubits, one-way and two-way, a rerun kept its 392 gates with no warning, and so did `--from` with new angles. After an edit it is placed anew, as the manual says: 521 gates in 20 tries. |
-
-### Still possible
-
-| Lead | Evidence |
-|---|---|
-| `store best` of a region records no cost | **A false answer, beyond the promises.** A job's circuit was cut in two, and one region's own ID read 4,647 gates, fresh. All five of its disks were then put back to before any gain. That ID read as its bare input, and fresh. The circuit's ID rightly kept its best, as stale. `undecided` in the client's `remote/best.rs` holds a region to nothing. It could use the pick that control has for it. There is no test yet. |
-| The same pytket circuit with `layout="keep"` | Pairs are positions, as the manual says. On the nodes 0, 1 and 3, a gate on 1 and 3 passes for one on the pair 1, 2. The pass moves no gate off the map, but does not refuse an input that is off it by its nodes' numbers. |
 
 ### Gone with the old design
 
@@ -68,6 +62,6 @@ Each find and lead above was held against the code of 0.4.0. Verdicts that name 
 | A carried, cut circuit stayed stale after a partition | `stale` claims nothing false. Three such jobs ended final, with their carried gain, after three replicas of a group had been paused for 5, 15 and 35 s of their 30. Paused nodes are no true partition, and that was not tried. |
 | `rccx` beside `RZZ` doubles the gates | The result is right, but dear. `test_known_issue_rzz_beside_a_lowered_rccx_are_doubled` |
 | `orphan-moved` once claimed a loss | The check was wrong, and not the product. |
-| The limit on a proof's work has gaps | They cost time. Those of `verify` are among the [known issues](../docs/known-issues.md). |
+| The limit on a proof's work has gaps | They cost time. Those of `verify` [are closed](bugs/lemmas-and-phases-were-free.md). |
 | Little gain behind a slow uplink; overruns and `unknown` saves under load; a busy core | They cost time or gain. `unknown` confirms nothing. None was tried again. |
 | Other tools refuse some results | They refuse aloud. Those of PennyLane and PyZX that were shown have tests among the known issues. |

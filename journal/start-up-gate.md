@@ -26,6 +26,8 @@ Every start passes the gate. With a majority of q:
 | 6, 7 | 2 | 1 | 2 |
 | 9 | 2 | 2 | 3 |
 
+A disk that is [known to be intact](intact-disks.md) does not count as one that may be lost.
+
 So six machines get six voters: they bear as many deaths as five, and a blackout besides.
 
 ## The model check

@@ -27,4 +27,19 @@ No assertion, limit, workload or seed has changed, no test has left CI, and noth
 
 Load is now applied on purpose, outside CI: `.ci/starve` runs the timed tests on four cores beside eight busy loops.
 
+## What starved runs have found
+
+| Run | Runs | Failed |
+|---|--:|--:|
+| `.ci/starve -j 12`, on the 58 tests that name a short time and take under 16 s in CI | 58 | 0 |
+| 411 of the 428 cluster tests, mostly once each, up to about ten at a time on four busy cores | 988 | 2 |
+| The 19 Python tests with a time or a cluster, on those cores | 95 | 0 |
+
+- `nothing_better_is_saved_after_a_fresh_result_of_a_huge_batch` failed in its one run. It sends 700 circuits to five nodes with `--time=15s`, and shared four cores with six other tests, where CI gives it eight.
+  The client found no leader of control within reach, wrote 11 circuits as they came, and exited with 1 after 29 s. The known issue of hundreds of circuits on a few busy cores has just these signs. It is not fixed.
+- The other failure was a first version of a [new set-up](set-ups-without-clocks.md).
+- `.ci/starve` itself had a bug. nextest joins filters with *or*, so a further `-E` did not narrow the run. The timed tests are now the default filter of a profile.
+
+`.ci/starve` has not been run on all its tests. They take two hours in turn on idle cores.
+
 **Not shown:** how often CI now fails by chance. One in 30 would take 90 clean runs to show.

@@ -1,604 +1,752 @@
 # Bugs
 
-One entry for each: who found it, how it showed, its cause, the fix, its cost and its test.
+One entry for each: who found it, how it showed, its cause, the fix, its cost and its test. Each stands once, under its main cause. The causes are model-labelled.
 
-- [A 33rd new job waited for an older one's first pass](33rd-new-job-waited.md)
-- [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
-- [An export got dearer, and a fetch made a job stale](a-read-spoilt-a-job.md)
-- [A copy from before a whole restore deletes a job again](abandoned-deletion-came-back.md)
-- [A node that was down for `undelete` deleted the job again](absent-node-deleted-a-job-again.md)
-- [A result gained an include that its input lacked](added-include-clashed.md)
-- [`status` gave no advice when ready replicas shared a machine](advice-counts-replicas.md)
-- [Aer refused an opened definition that stores to its register](aer-refused-an-opened-store.md)
-- [A healthy job that lacked time got a `fault`](ample-time-misjudged.md)
-- [`verify` accepted two inputs in another order](annotation-taken-for-a-gate.md)
-- [What answered but could not save looked well](answers-but-cannot-save.md)
-- [A worker on a slow link asked for ever more first passes, and got none](asks-flooded-a-slow-link.md)
-- [A group that began asleep never extracted its last diffs](asleep-never-extracts.md)
-- [Four wrong assumptions about the outside](assumptions-about-the-outside.md)
-- [One bad night lost the gain of all earlier nights](bad-night-lost-all-gain.md)
-- [`barrier;` held only the qubits named before it](bare-barrier.md)
-- [Barriers hid a greater depth](barriers-hid-a-greater-depth.md)
-- [A small file that expands ended a long job at once](batch-ends-at-once.md)
-- [A round that did not fit made nodes refuse new circuits for good](berths-refused-a-circuit.md)
-- [The best of three diffs depended on their order of arrival](best-depended-on-arrival-order.md)
-- [The best depended on when the extractor began](best-depends-on-timing.md)
-- [A written best was replaced by the bare input](best-fell-back-to-input.md)
+## Storage and the cluster
+
+### Nobody could decide
+
+Replicas that only add to a set had to agree on an end, a round or a place. Control now decides those.
+
 - [A fresh best was lost when disks were replaced after a closing](best-lost-after-half-closing.md)
-- [A running job's second fetch was dearer than its first](best-so-far-got-dearer.md)
-- [A better selection hid that a round's pick was lost](better-selection-hides-lost-pick.md)
-- [Braket refused the result of OpenQASM 2 with `ecr` or `iswap`](braket-refused-ecr-in-version-2.md)
-- [A Braket result gained a qubit](braket-result-gained-a-qubit.md)
-- [A kill during a rerun left a damaged proof](bridge-of-two-proofs.md)
-- [After a failed sync, a start acknowledged what was only in the cache](cache-after-a-failed-sync.md)
-- [A free layout cancelled gates across a bare barrier in a block](cancelled-across-a-bare-barrier.md)
-- [A carried circuit never left a lost group](carried-circuit-never-moved.md)
-- [Carried diffs looked like a lost catalogue](carried-diffs-looked-like-a-loss.md)
-- [Carried gain was reported as redone](carried-gain-as-redone.md)
-- [Carried gain was never reported to control](carried-gain-was-never-reported.md)
-- [A cat state with no reset was only partly held](cat-state-was-partly-held.md)
 - [Deaths among the catalogue's machines add up](catalogue-has-fixed-seats.md)
-- [Added machines never widened a small catalogue](catalogue-never-widens.md)
-- [Catch-up fetched each page many times](catch-up-fetched-pages-again.md)
-- [A cheaper result gave way to a dearer one over braces](cheaper-result-in-other-words.md)
-- [A cheaper result on other pairs was replaced with no copy](cheaper-result-off-the-map.md)
-- [A cheaper result that verified was replaced by a worse one](cheaper-result-replaced.md)
-- [A rerun replaced a cheaper route of `rzz`](cheaper-route-of-rzz-was-replaced.md)
-- [The promise check demanded exit 0 from a job that could not save](check-demanded-exit-0-with-no-majority.md)
-- [The promise check missed answers that were wrongly fresh](check-missed-stale-answers.md)
-- [The promise check wanted a final result to be stale](check-refused-a-final-result.md)
-- [The checker's limits refused the router's own work](checker-refused-long-routes.md)
-- [A run could keep its own checkpoint](checkpoint-kept.md)
-- [Cirq could not read an OpenQASM 3 result with `ecr`](cirq-could-not-read-ecr.md)
-- [The client key could make a wiped replica ready](client-could-found-old-group.md)
-- [A client that could not reach one node never closed that node's groups](client-cut-from-steward.md)
 - [A running client could not follow a move through its spare](client-ignored-spares.md)
-- [A client aborted on a batch that its budget had admitted](client-outgrew-its-budget.md)
-- [A running client followed its circuit no further after a restore](client-stuck-after-restore.md)
-- [Stalled files and late work ignored `--time` and signals](client-waits-without-deadline.md)
-- [The client key could write as a replica](client-wrote-as-a-replica.md)
-- [A machine whose clock had fallen back to 1970 was shut out](clock-at-1970.md)
 - [A job's end shut out saved diffs, and called the result fresh](closed-before-extraction.md)
 - [A fresh best went back when a replica started from a closed log](closed-log-with-a-low-ceiling.md)
 - [A circuit with a majority and a steward ended stale](closing-waited-for-silent-replicas.md)
-- [A failed read of the cluster file was never repeated](cluster-file-read-once.md)
-- [`compare` overlooked an input that had failed](compare-overlooked-a-failed-input.md)
-- [A client near its memory limit now and then lost a result](compression-did-not-wait-for-memory.md)
 - [A final best was confirmed after its client had ended](confirmation-cut-off.md)
-- [A circuit whose time ran out as it was opened blamed control](control-blamed-at-once.md)
-- [Control confirmed a deletion on two disks](control-confirmed-on-two-disks.md)
-- [Control's log had no scrub](controls-log-had-no-scrub.md)
-- [A refused folder that had never voted was given control's log](copy-fetched-a-log.md)
-- [A copy that has run apart deletes a job of the original](copy-of-another-history.md)
-- [With two nodes down, one corrected bit ended all saving](corrected-bit-ended-saving.md)
-- [A report took its counts from a replica that was cut off](counts-from-cut-off-replica.md)
-- [A map was not applied to gates in fences](coupling-skips-fences.md)
-- [A dense crowd redoes gain](crowds-redo-gain.md)
-- [Ctrl-C gave up on a cluster that was still answering](ctrl-c-gave-up-on-a-sound-cluster.md)
 - [After a cut circuit had moved, `fetch` still needed old replicas](cut-circuit-needs-old-replicas.md)
-- [A client that was cut off wrote nothing for an input from a pipe](cut-off-client-lost-its-pipe.md)
-- [A cut-off worker with an exhausted tile idled](cut-off-worker-had-nothing-to-try.md)
-- [A worker that was cut off while it rested idled for 12 s](cut-off-worker-rested.md)
-- [Workers that were cut off looked like a lack of time](cut-off-workers-exit-0.md)
-- [The CZ stage planned with rules that its library lacked](cz-stage-without-its-rules.md)
-- [Damage to all five logs undid a deletion that two still held](damaged-holders-undid-a-deletion.md)
-- [Other users could read the data folder](data-folder-readable.md)
-- [A worker that died with a reported harvest kept its tile for 20 s](dead-holder-keeps-tile.md)
-- [Circuits whose first steward died were never searched](dead-steward-never-missed.md)
-- [Circuits whose wardens were all dead went unsearched](dead-wardens-left-circuits-unsearched.md)
 - [A later fresh result was dearer once it was spelt](dearer-once-spelt.md)
 - [Deaths in turn added up](deaths-in-turn-added-up.md)
-- [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
-- [A result that removed no two-qubit gate was over twice as deep](deeper-for-no-two-qubit-gain.md)
-- [A library that defines `h` with T gates raised the T count](defined-gate-hid-rotations.md)
-- [A result held a gate that the library only defines](defined-gate-in-result.md)
-- [A kept definition lost its annotation](definition-lost-its-annotation.md)
-- [An `unchanged` result defined `cp` with another phase](definitions-lost-their-phase.md)
-- [A gate under two modifiers got no result](definitions-reordered.md)
-- [The client of a deleted job founded groups until its deadline](deleted-job-goes-on.md)
-- [A deleted job's claim made an empty cluster refuse a circuit](deleted-job-kept-its-claim.md)
 - [A deletion during a partition stopped a sound node](deletion-in-a-partition-stopped-a-node.md)
-- [A closed group confirmed diffs that could never be chosen](diff-saved-after-closing.md)
-- [One gate against a map dropped its directions in silence](directions-dropped-in-silence.md)
-- [Directions were taken from the lowered gates](directions-from-lowered-gates.md)
-- [Circuits that started cold without a word](displaced-proofs.md)
-- [`cluster down` killed an unrelated process](down-kills-a-stranger.md)
-- [Any download on its node kept a worker with a stuck steward](download-hid-a-stuck-steward.md)
-- [A rerun replaced an earlier release's cheaper result, and its annotated page](earlier-folder-overwritten.md)
-- [An earlier job's right result did not read back, even with `--force`](earlier-job-did-not-read-back.md)
-- [`fetch` wrote an earlier job's gates, which Braket computes otherwise](earlier-job-in-braket.md)
-- [The verdict on an early proof hid reordered measurements](early-proof-hid-reordered-measurements.md)
-- [USR1 killed the Slurm script while its nodes started](early-signal-killed-the-slurm-script.md)
-- [A hung node that woke early in a restore deleted the restored job](early-waking-deleted-a-restored-job.md)
-- [An edit was lost once its folder had lost its attributes](edit-was-lost-with-the-seal.md)
 - [Four intact replicas never saved, and a wiped one counted at its second start](empty-disk-misjudged.md)
-- [An empty selection became a cut circuit's best](empty-group-beats-rounds.md)
-- [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
-- [A result was final before its extractor's review](end-without-review.md)
-- [A job that had ended kept later ones out](ended-job-held-memory.md)
-- [`verify` refused right results of `e74ece1` for files with no include](equal-braket-results-refused.md)
-- [Exit 0 hid a dead cluster](exit-0-hid-a-dead-cluster.md)
 - [`explain` passed a proof that `verify` refused](explain-passed-a-damaged-proof.md)
-- [`store export` failed after a move, though `fetch` worked](export-after-move.md)
-- [`store export` left its scratch folder on a signal](export-left-scratch.md)
-- [`store export` of a region said "the data ends too soon"](export-of-a-region.md)
-- [`store export` refused the circuits of jobs and of earlier releases](export-with-another-library.md)
-- [A fifth new job waited for the first four to end](extra-workers-kept-to-their-jobs.md)
-- [A failed input hid its circuit's fault](failure-hid-its-fault.md)
-- [A short job ended stale because its client was far away](far-client-ends-stale.md)
-- [Fault tests passed without running](fault-tests-passed-unrun.md)
-- [Two kept calls of different gates became calls of one](fences-of-one-text.md)
-- [Gates in fences gave no direction, and the passes did not hold them to a map](fences-off-the-map.md)
 - [`fetch` failed after a move while the old group was away](fetch-after-move.md)
-- [`fetch` looked for syndrome extraction in the routed circuit](fetch-judged-syndromes-after-routing.md)
-- [Ctrl-C killed `fetch` outright](fetch-killed-by-signal.md)
 - [A fetch in the moment that its job ended could beat the final result](fetch-raced-the-end-of-its-job.md)
-- [`fetch --inputs` refused the file of a job that `a729cc34` had placed](fetch-refused-the-file-of-a-placed-job.md)
-- [`fetch` reported nothing as carried](fetch-reported-nothing-as-carried.md)
-- [`fetch --inputs` ignored the file of a placed or `unchanged` circuit](fetch-skipped-placed-circuits.md)
-- [A fifth new job waited for an older one's first pass](fifth-new-job-waited.md)
-- [A final best is beaten after two restores beside an absent node](final-best-beaten-by-four.md)
 - [`fetch` beat a result that `optimize` had called fresh](final-result-beaten.md)
 - [A result was called final or fresh before it was recorded](final-result-was-not-recorded.md)
 - [Five faults of the nodes' spares](first-faults-of-spares.md)
-- [The first `cluster init` after an upgrade undid edits of `cluster.toml`](first-init-undoes-edits.md)
-- [The first `cluster init` after an upgrade undid edits of `store`, `search` and `threads`](first-init-undoes-settings.md)
-- [Every idle worker did the first pass of one small circuit](first-pass-of-small-circuit-repeated.md)
-- [Half of a huge batch was never searched](first-turns-too-long.md)
 - [A result is lost with the five disks of one region](five-disks-of-a-region.md)
-- [A gate that a target has at one angle got any angle](fixed-angle-got-any-angle.md)
-- [One flipped bit lost a large note](flipped-bit-in-large-note.md)
-- [A frame with one flipped bit was lost if it followed worse damage](flipped-frame-after-damage.md)
-- [A kept Braket gate passed an integer to a copied one](float-factor-dropped.md)
-- [The Qiskit pass raised `OverflowError` on a partly bound circuit](folded-expression.md)
-- [The wait for the output folder's lock had no end](folder-lock-hang.md)
-- [A node stayed with a catalogue replica that was cut off or stalled](followed-lagging-catalogue.md)
-- [A client followed a catalogue that a restored node kept alone](followed-outdated-catalogue.md)
-- [Another cluster's catalogue was merged](foreign-catalogue-merged.md)
-- [A foreign folder that looked like an original still deleted jobs](foreign-folders-that-look-original.md)
-- [A user's own report was replaced](foreign-report-replaced.md)
-- [A folder from another history deleted jobs on every node](foreign-tombstones.md)
-- [An index with forged checksums passed a start](forged-index-passed-a-start.md)
-- [A log with forged checksums passed a start](forged-log-passed-a-start.md)
-- [A gain was never chosen once its ancestors were forgotten](forgotten-ancestors.md)
-- [A new group that lost two machines was never healed](founders-never-healed.md)
 - [A fresh best was lost when four replicas took a closure without the fifth](four-closed-too-early.md)
-- [A free layout doubled gates that needed no swap](free-layout-doubled-rzz.md)
-- [A free layout refused teleportation, and some circuits under a library that turns no gate](free-layout-refused-teleportation.md)
-- [Under a `ulimit`, a second job aborted nodes that were empty](freed-memory-stayed-mapped.md)
-- [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
-- [A fresh read passed over a spare that was slow or cut off](fresh-reads-passed-over-spares.md)
-- [A beaten answer was called fresh](fresh-without-evidence.md)
-- [`--from` failed inputs that a cold run optimises](from-failed-sound-inputs.md)
-- [A full disk could still end every start, or keep the catalogue stopped](full-disk-ended-every-start.md)
-- [No job could be deleted once the disks were full](full-disks-could-not-be-emptied.md)
-- [Finished results could not be fetched from full disks](full-disks-hid-results.md)
-- [A batch that full disks kept out of the store exited 0](full-disks-no-fault.md)
-- [Full disks stopped every later night](full-disks-stopped-every-night.md)
-- [A node with a full disk was given new circuits](full-node-gets-circuits.md)
-- [A node whose disk had filled exited at every start](full-node-never-starts.md)
-- [A worker with many gainless wins never searched again](full-worker-never-searched.md)
-- [The report's gain was lost or counted twice at a takeover](gain-counts-lost.md)
-- [`generate` missed a file that its caller had open](generate-missed-an-open-file.md)
-- [A proof that would have served was passed over](good-proof-was-passed-over.md)
-- [A circuit placed on the catalogue's machines could not move](group-on-the-catalogue.md)
-- [A group on two machines went on saving](group-on-two-machines-saved.md)
-- [A group that answered and could not save was called busy, and is not moved](group-that-answers-and-cannot-save.md)
-- [`fetch` took its guess at an earlier job's directions for the map](guess-became-the-map.md)
-- [A kill during a group's removal left its folder for ever](half-removed-group.md)
-- [A halted region lost the room for its next round](halted-region-lost-its-room.md)
-- [A circuit was halted for a round that did not fit](halted-without-room.md)
-- [Closing the terminal lost a local run's search](hangup-lost-the-search.md)
-- [Harmless names were refused](harmless-names-refused.md)
-- [A worker's harvest aborted its node](harvest-aborted-a-node.md)
-- [In a batch, a valid file with no header failed with a false syntax error](headerless-line-misread.md)
-- [Nodes under `ulimit -v` died with memory to spare](heaps-took-the-address-space.md)
-- [The test of a huge batch needs a quick machine](huge-batch-test-needed-a-quick-machine.md)
-- [A huge group kept a slow steward for over 5 s](huge-group-kept-a-slow-steward.md)
-- [A node of the catalogue that hung through a restore deleted the job again](hung-catalogue-node-deleted-a-job.md)
-- [A node that hung through a restore called a live job deleted](hung-node-called-a-job-deleted.md)
-- [A terminal that had hung up, or a non-blocking pipe, gave exit 2](hung-up-or-non-blocking-output.md)
-- [Workers idled from the end of a round that nothing followed](idle-after-round.md)
-- [Idle connections with no key used up a node's files](idle-strangers-used-up-files.md)
-- [`cluster init` and `cluster up` could replace keys that were in use](init-replaces-keys.md)
-- [`cluster init` undid a replacement](init-undoes-a-replacement.md)
-- [Arguments lost their types on the way to Braket](integer-arguments.md)
-- [An interrupted client waited too long for a cluster that answered](interrupted-client-waited-too-long.md)
-- [An interrupted pass left its job on the cluster](interrupted-pass-left-its-job.md)
-- [One replica's invalid record stopped all its peers](invalid-record-stopped-peers.md)
-- [The names in a kept definition captured the file's own](invented-names-captured.md)
-- [A node whose host name has only an IPv6 address could not be reached](ipv6-name.md)
 - [Two jobs could share an ID](job-id-collision.md)
-- [Two nodes that joined on one host counted as two machines](joined-node-was-another-machine.md)
-- [Kept Quantinuum calls counted as nothing, and a cheaper result was lost](kept-calls-counted-as-nothing.md)
-- [Braket divided a kept gate's parameter as an integer](kept-gate-divided-integers.md)
-- [A free layout dropped the map's directions, and `verify` agreed](kept-layout-dropped-directions.md)
-- [A kept result did not suit the run's map](kept-result-did-not-suit-the-map.md)
-- [A rerun kept an earlier release's result with more T gates than its input](kept-result-had-more-t-gates.md)
-- [A kept result had the idle qubits of another input](kept-result-idle-qubits.md)
-- [Verifying an earlier result overran `--time`](kept-result-overruns-time.md)
-- [Keys never expire](keys-never-expire.md)
-- [A killed client's claim stood for a minute](killed-clients-claim-stood.md)
-- [A `rules` command that died left part of a library](killed-write-left-part-of-a-library.md)
-- [A batch that did not fit in memory killed the client](large-batch-killed-the-client.md)
-- [A file whose text only just fitted ended the search of its batch](large-text-ended-its-batch.md)
-- [A whole restore refused the copy that was made last](last-copy-refused.md)
-- [A target whose pairs were all dead was used all the same](last-dead-pair-was-used.md)
-- [A job ended stale after a takeover on a busy machine](last-review-had-no-slack.md)
 - [A diff that is saved during a cut misses the next round](late-diffs-miss-the-next-round.md)
-- [A fault in the last seconds made `optimize` late, and cost it all gain](late-fault-made-optimize-late.md)
 - [Gain that was saved after a round's cut had to be found again](late-gain-not-carried.md)
 - [Notes of fetched results came too late, or were skipped](late-note-beat-a-final-result.md)
 - [A late round took the workers off the current one](late-round-wins.md)
 - [A selection was called invalid, and then saved](late-selection-called-invalid.md)
 - [A spare that is made after a final result beats it in stale reads](late-spare-beats-a-final-result.md)
-- [A client that had used up its time said that it could not reach the cluster](late-start-blamed-the-cluster.md)
-- [A later definition changed an earlier call](later-definition.md)
-- [`layout.two_qubit` left out Quantinuum's kept calls](layouts-count-omitted-kept-calls.md)
-- [A free layout failed under users' libraries, and beside held gates](layouts-under-own-libraries.md)
-- [`verify` accepted malformed lemmas, and `explain --lemma` any input](lemmas-unchecked.md)
-- [The library of a kept job was removed while its folder was away](library-pruned-on-a-guess.md)
-- [A replaced node was sent the rule library for every circuit](library-sent-for-every-group.md)
-- [After a deletion, short jobs were never searched](library-taken-for-present.md)
-- [A test of kept libraries raced the scrub](library-test-raced-the-scrub.md)
-- [A block's alias did not hide a register](local-alias-did-not-hide.md)
-- [On NFS a result's lock did not lock](lock-on-nfs.md)
-- [A batch kept another run out of its folder](lock-starved-second-run.md)
-- [The test of locks had a deadline in its set-up](lock-test-had-a-deadline.md)
-- [A log that was overwritten in place went on acknowledging](log-overwritten-in-place.md)
-- [Long angles let a short proof take gigabytes, or days](long-angles-in-a-short-proof.md)
-- [Long angles in the input lifted the limit on work to hours](long-angles-lifted-the-limit.md)
-- [A small bridge held `verify` for minutes](long-bridge.md)
-- [Long first turns left half of a batch unsearched](long-first-turns-left-no-time.md)
-- [One long line left others without an outcome](long-line-ends-save.md)
-- [Sums of symbols took memory as the square of the circuit](long-sums.md)
-- [What was left after five lost disks passed for all](lost-catalogue-looked-whole.md)
-- [Running nodes kept a deletion that the catalogue had lost](lost-deletion-was-kept.md)
-- [A last entry that was damaged everywhere silenced its group](lost-last-entry.md)
-- [A round that had lost every log gave way to a worse one, marked fresh](lost-round-looks-restored.md)
-- [A manifest's options were dropped in silence](manifest-lost-its-options.md)
-- [Sending all but stopped with thousands of cut circuits](many-cut-circuits.md)
-- [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
-- [A node with many threads on a slow link got no first pass](many-threads-on-a-slow-link.md)
-- [The map check misjudged some loops](map-check-of-loops.md)
-- [A map of whole floats was refused](map-of-floats-was-refused.md)
-- [A gate on a pair that only the map has went either way](map-without-directions.md)
-- [The mark of a bad night went before all gain was carried](mark-went-before-all-was-carried.md)
-- [Braket's matrix gate was left off the map](matrix-pragma-off-the-map.md)
-- [Measurements were reordered, and gates written after them](measurements-reordered.md)
-- [The client's memory budget refused what fitted, and still let many threads abort](memory-budget-refused-what-fits.md)
-- [A node's memory rose from job to job, though each was deleted](memory-rose-over-deleted-jobs.md)
-- [Merging another run's rewrites overran `--time`](merge-not-in-reserve.md)
-- [Unrelated merges brought the order of arrival back](merges-crowded-out-contenders.md)
-- [The sizes of mirror batches overflowed](mirror-sizes-overflowed.md)
-- [One or two foreign folders still deleted a live job](missed-restore-deleted-a-job.md)
-- [A saved parent was called missing while its holders were down](missing-by-a-minority.md)
-- [A night that could not begin broke the chain of folders](missing-input-broke-the-chain.md)
-- [A missing library was taken for a damaged root](missing-library-taken-for-damage.md)
-- [`verify` accepted a changed phase under a control in a copied definition](modifier-in-copied-body.md)
-- [`--regions 2` on a circuit of one gate did not end early](more-regions-than-gates.md)
-- [A data folder that was moved under its node was made anew](moved-folder-made-anew.md)
-- [A diff was saved on two machines after a node moved](moved-node-counted-twice.md)
-- [A moved node kept the name of its old machine](moved-node-kept-its-machine.md)
-- [A group that could not save was moved onto the same nodes](moved-onto-the-same-nodes.md)
-- [A circuit in `rzz` that was only moved showed a gain, or kept a `ccx`](moved-rzz-showed-a-gain.md)
-- [Circuits that had moved and were never searched had no fault](moved-unsearched-exit-0.md)
-- [A mover that died left no spare](mover-died-before-its-spare.md)
-- [Moved folders or damaged logs undid a confirmed deletion](moves-and-damage-undid-deletions.md)
-- [A subroutine was taken for a gate, and a variable for a constant](names-misread.md)
-- [Two inputs whose names are not UTF-8 shared one result](names-not-utf8.md)
 - [A fresh best was lost when one disk was replaced beside a half-saved closure](new-disk-closed-too-early.md)
-- [New kinds of entry under an old format's number](new-entries-under-an-old-format.md)
-- [A new job got no worker during the first passes of an older one](new-job-waits.md)
-- [New jobs used up the reserve of a full catalogue, and then none could be deleted](new-jobs-ate-the-reserve.md)
-- [New jobs ended stale after a blackout](new-jobs-stale-after-a-blackout.md)
-- [The nightly unit never deleted the job of a killed client](nightly-leaks-a-job.md)
+- [A move by a node saved no spare](node-saved-no-spare.md)
+- [A group that was placed just after a blackout read stale](placed-before-nodes-had-joined.md)
+- [Readers disagreed about a spare that was ahead of its group](readers-disagreed-on-spares.md)
+- [Regions that were lost together moved one by one](regions-moved-one-by-one.md)
+- [Copies and a repair waited for each other](repairs-waited-for-each-other.md)
+- [A finished job's result was lost with the catalogue](result-lost-with-the-catalogue.md)
+- [After a second move, `fetch` needed the first spare](second-move-strands-spare.md)
+- [`store best` could beat a final result, or call an old best fresh](shown-best-beat-the-final-result.md)
+- [`store best` went back at a new round, and could beat the final result](shown-best-went-back.md)
+- [A cut circuit moved with no spare of its own group](silent-group-gets-no-spare.md)
+- [A client could not follow a spare from a selection that the spare lacks](spare-lacks-the-clients-branch.md)
+- [A read without control beat the final result](stale-best-beat-the-final-result.md)
+- [Reads of a group from `store create` missed its spare, and left no mark](stored-groups-read-no-catalogue.md)
+- [On five to seven machines, losing three can stop a group and the catalogue together](three-of-seven-machines.md)
+
+### Silence was taken for an answer
+
+An empty disk, a missing file or a failed read passed for proof that there was nothing more.
+
+- [A region whose disks had gone back was read as fresh](a-region-that-went-back-was-fresh.md)
+- [An adopted job had no circuits, and `fetch` exited with 0](adopted-job-had-no-circuits.md)
+- [A better selection hid that a round's pick was lost](better-selection-hides-lost-pick.md)
+- [Carried diffs looked like a lost catalogue](carried-diffs-looked-like-a-loss.md)
+- [An empty selection became a cut circuit's best](empty-group-beats-rounds.md)
+- [A new group that lost two machines was never healed](founders-never-healed.md)
+- [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
+- [A fresh read passed over a spare that was slow or cut off](fresh-reads-passed-over-spares.md)
+- [A beaten answer was called fresh](fresh-without-evidence.md)
+- [The library of a kept job was removed while its folder was away](library-pruned-on-a-guess.md)
+- [What was left after five lost disks passed for all](lost-catalogue-looked-whole.md)
+- [An empty file `inputs` showed that a disk had never purged a group](lost-marks-were-a-witness.md)
+- [A round that had lost every log gave way to a worse one, marked fresh](lost-round-looks-restored.md)
+- [A saved parent was called missing while its holders were down](missing-by-a-minority.md)
+- [A missing library was taken for a damaged root](missing-library-taken-for-damage.md)
+- [A group whose first nodes had all died could not be read without control](moved-group-needed-control.md)
 - [A cut circuit without its first round had a fresh best](no-first-round-read-fresh.md)
+- [A read error beside two new disks gave an empty circuit as fresh](read-error-beside-new-disks.md)
+- [Owners that were taken away in turn failed their circuit](reclaimed-owners-failed-a-circuit.md)
+- [A job that was had back after restores or purges lacked diffs, and read fresh](restored-or-purged-job-was-fresh.md)
+- [`status` called a cluster ready whose results had gone back](results-gone-back.md)
+- [A second deletion made a stale job fresh](second-deletion-cleared-a-doubt.md)
+- [A night with little memory lost the gain that it could not carry](short-memory-lost-carried-gain.md)
+- [`status` misjudged the groups of `store create`](status-misjudged-created-groups.md)
+- [A job that was had back lacked diffs, and read fresh](undeleted-job-was-older-and-fresh.md)
+- [An unreadable disk beside two damaged ones gave an older best as fresh](unreadable-beside-damage.md)
+- [A circuit with an unreadable frame had a fresh best](unreadable-frame-read-fresh.md)
+- [`status` called a group lost that had never held anything](unused-group-called-lost.md)
+- [Nodes whose files had all gone founded their groups anew](vanished-files-founded-anew.md)
+- [Later diffs stood in for one that was unweighed](weighed-by-count.md)
+
+### An old or foreign disk was trusted
+
+A folder had gone back, had missed a restore, or came from a copy of the cluster.
+
+- [A copy from before a whole restore deletes a job again](abandoned-deletion-came-back.md)
+- [A node that was down for `undelete` deleted the job again](absent-node-deleted-a-job-again.md)
+- [A running client followed its circuit no further after a restore](client-stuck-after-restore.md)
+- [Control confirmed a deletion on two disks](control-confirmed-on-two-disks.md)
+- [A refused folder that had never voted was given control's log](copy-fetched-a-log.md)
+- [A copy that has run apart deletes a job of the original](copy-of-another-history.md)
+- [The CZ stage planned with rules that its library lacked](cz-stage-without-its-rules.md)
+- [A deleted job's claim made an empty cluster refuse a circuit](deleted-job-kept-its-claim.md)
+- [USR1 killed the Slurm script while its nodes started](early-signal-killed-the-slurm-script.md)
+- [An edit was lost once its folder had lost its attributes](edit-was-lost-with-the-seal.md)
+- [A final best is beaten after two restores beside an absent node](final-best-beaten-by-four.md)
+- [A client followed a catalogue that a restored node kept alone](followed-outdated-catalogue.md)
+- [Another cluster's catalogue was merged](foreign-catalogue-merged.md)
+- [A foreign folder that looked like an original still deleted jobs](foreign-folders-that-look-original.md)
+- [A folder from another history deleted jobs on every node](foreign-tombstones.md)
+- [A node of the catalogue that hung through a restore deleted the job again](hung-catalogue-node-deleted-a-job.md)
+- [A node that hung through a restore called a live job deleted](hung-node-called-a-job-deleted.md)
+- [A whole restore refused the copy that was made last](last-copy-refused.md)
+- [Running nodes kept a deletion that the catalogue had lost](lost-deletion-was-kept.md)
+- [One or two foreign folders still deleted a live job](missed-restore-deleted-a-job.md)
+- [Moved folders or damaged logs undid a confirmed deletion](moves-and-damage-undid-deletions.md)
+- [New jobs ended stale after a blackout](new-jobs-stale-after-a-blackout.md)
 - [No node moved a lost circuit while the catalogue's reads were stale](no-move-with-four.md)
 - [No round began after a restart that one catalogue node missed](no-rounds-with-four.md)
-- [A library that cannot turn a gate round gave no result](no-rule-to-turn-a-gate.md)
-- [A worker got no standby after its job had ended](no-standby-after-a-job.md)
-- [A large circuit or batch ended stale with no fault](no-time-for-a-review.md)
-- [A new disk held every circuit in memory, and libraries stayed for good](node-growth.md)
-- [A batch within the limits aborted every node](node-memory-unbounded.md)
-- [A move by a node saved no spare](node-saved-no-spare.md)
-- [Nodes did not route with the built-in library](nodes-did-not-route.md)
-- [A pytket circuit on nodes with gaps stayed off the map](nodes-with-gaps-stayed-off-the-map.md)
-- [What a user had added inside a report was overwritten](notes-inside-a-report-lost.md)
-- [A catalogue with some history made every result stale](old-catalogue-makes-stale.md)
-- [An old cluster file with named nodes on two machines forgets `--allow-few-hosts`](old-file-forgets-few-hosts.md)
 - [A node restored with the file of a catalogue of one confirmed saves alone](old-file-saved-alone.md)
-- [`fetch` of an earlier release's job went against its input's directions](old-job-lost-directions.md)
-- [`fetch` returned an earlier release's job that was not equal to its input](old-job-misread.md)
-- [`fetch` of an earlier job with swaps went against a one-way map](old-job-with-swaps.md)
-- [A proof under an old name hid a later one, whose gain was then lost](old-name-hid-a-later-proof.md)
-- [An old `owner` file was believed too much and too little](old-owner-file-misread.md)
-- [Takeovers of long ago delayed the next](old-takeovers-delayed-the-next.md)
-- [One `rzz` cancelled a short search](one-rzz-cancelled-a-short-search.md)
+- [`cluster recover` adopted the log of an upgrade that had been undone](recover-adopted-an-undone-upgrade.md)
+- [A refused folder was changed, now and then](refused-folder-was-tidied.md)
+- [Every start reopened deleted groups](restart-reopened-deleted-groups.md)
+- [After a restore of the whole cluster, nodes were `recovering` for ever](restore-leaves-unlisted-groups.md)
+- [A job that outlived a restore gained nothing more](restored-job-searches-lost-round.md)
+- [After a restore, the best was a round that had no proof](restored-round-without-proof.md)
+- [After a restore across a move, `fetch` failed for good](restored-spare-is-empty.md)
+- [A round whose parent a restore had undone was the best, and could not be fetched](round-without-a-parent.md)
+- [After a whole restore, a replica that was stopped at the start was never listed again](stopped-replica-never-relisted.md)
+- [The log of an abandoned group kept its node from being ready](stray-log-kept-node-unready.md)
+- [Asking for one job back brought another too](undeleting-brought-back-another-job.md)
+
+### Damage was misjudged
+
+A checksum, a failed read or a failed sync led to the wrong repair.
+
+- [After a failed sync, a start acknowledged what was only in the cache](cache-after-a-failed-sync.md)
+- [Control's log had no scrub](controls-log-had-no-scrub.md)
+- [With two nodes down, one corrected bit ended all saving](corrected-bit-ended-saving.md)
+- [One flipped bit lost a large note](flipped-bit-in-large-note.md)
+- [A frame with one flipped bit was lost if it followed worse damage](flipped-frame-after-damage.md)
+- [An index with forged checksums passed a start](forged-index-passed-a-start.md)
+- [A log with forged checksums passed a start](forged-log-passed-a-start.md)
+- [A kill during a group's removal left its folder for ever](half-removed-group.md)
+- [One replica's invalid record stopped all its peers](invalid-record-stopped-peers.md)
+- [A log that was overwritten in place went on acknowledging](log-overwritten-in-place.md)
+- [A last entry that was damaged everywhere silenced its group](lost-last-entry.md)
+- [A passing read error erased an intact log](read-error-cut-the-log.md)
+- [A replica whose log was gone stayed ready](removed-log-still-ready.md)
+- [A repair could double a log](repair-doubled-the-log.md)
+- [Salvage dropped a diff whose parent only another replica had](salvage-dropped-a-child.md)
+- [The scrub read the page cache, so rot added up](scrub-read-the-cache.md)
+- [A failed sync did not always stop the node, and a failed read did](stop-judged-by-error-kind.md)
+- [Asking for a job back stopped a new node's catalogue](undeleting-on-an-empty-folder.md)
+
+### Only one process knew
+
+What it knew was lost when it died or handed over, or when a command was repeated.
+
+- [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
+- [A carried circuit never left a lost group](carried-circuit-never-moved.md)
+- [Carried gain was never reported to control](carried-gain-was-never-reported.md)
+- [A gate under two modifiers got no result](definitions-reordered.md)
+- [A piece that failed took its gain with it](failed-piece-lost-its-gain.md)
+- [An interrupted pass left its job on the cluster](interrupted-pass-left-its-job.md)
+- [After a deletion, short jobs were never searched](library-taken-for-present.md)
+- [A circuit whose round was lost was searched no further](lost-round-ended-the-search.md)
+- [A mover that died left no spare](mover-died-before-its-spare.md)
+- [The nightly unit never deleted the job of a killed client](nightly-leaks-a-job.md)
 - [A client exited with the last copy of a group](only-a-move-saved-spares.md)
-- [With a target, a condition inside an instruction read another bit](opened-condition-read-another-bit.md)
-- [Classical code crashed the Qiskit pass](opened-instruction-crashed-the-pass.md)
 - [A carried circuit lost all new gain with its opening](opening-died-unread.md)
-- [A circuit with no client was never moved if its three watchers were dead](orphan-never-moved.md)
-- [A rerun with an imported library replaced a cheaper result, with no copy](other-numbering-of-gates.md)
 - [A run that ran out of memory left no report](out-of-memory-left-no-report.md)
-- [A node that sought a peer at its former address looked ready](outdated-address-looked-ready.md)
-- [A node that had missed the new cluster file looked ready](outdated-node-looked-ready.md)
-- [A file's own `ccz` or `swap` came back off its device](own-definition-left-its-device.md)
-- [A circuit's own gate became the standard gate of its name](own-gate-taken-for-a-standard-one.md)
-- [A file was refused for a gate called `rz_custom`](own-gate-taken-for-renamed.md)
-- [A Braket file with its own `i` or `v` was refused](own-i-refused.md)
-- [A file's own `crz` got a float for an integer](own-standard-gate-got-a-float.md)
-- [Commands panicked if they could not start a thread](panic-without-a-thread.md)
-- [A parameter called λ, or one that cancels, made the Qiskit pass raise](parameter-clashed-with-a-template.md)
-- [A parameter with a gate's name cost the result](parameter-taken-for-a-gate.md)
-- [Qiskit permuted the angles of a kept gate with 11 parameters](parameters-out-of-order.md)
 - [A killed client's unfinished files stayed for good](parts-of-killed-clients.md)
 - [A killed `rules` or `generate` left hidden files for good](parts-of-killed-commands.md)
+- [A repeated `submit --id` compared the wrong terms](repeated-submit-compared-the-wrong-terms.md)
+- [A repeated `submit --id` was refused as another input](repeated-submit-was-refused.md)
+- [A restart right after a deletion kept the job's library for good](restart-kept-a-deleted-library.md)
+- [A circuit whose saving was tried again had two groups](retried-circuit-had-two-groups.md)
+- [A job was searched again after its deadline](searched-after-deadline.md)
+- [A stand-in reported carried gain as new](stand-in-called-carried-gain-new.md)
+- [A successor forgot that its layout was carried](successor-forgot-a-carried-layout.md)
+
+### An answer was taken for progress
+
+A node that answered could not save, search or reach its peers.
+
+- [`status` gave no advice when ready replicas shared a machine](advice-counts-replicas.md)
+- [What answered but could not save looked well](answers-but-cannot-save.md)
+- [A client that could not reach one node never closed that node's groups](client-cut-from-steward.md)
+- [A worker that was cut off while it rested idled for 12 s](cut-off-worker-rested.md)
+- [Other users could read the data folder](data-folder-readable.md)
+- [A worker that died with a reported harvest kept its tile for 20 s](dead-holder-keeps-tile.md)
+- [Circuits whose first steward died were never searched](dead-steward-never-missed.md)
+- [`cluster down` killed an unrelated process](down-kills-a-stranger.md)
+- [A node stayed with a catalogue replica that was cut off or stalled](followed-lagging-catalogue.md)
+- [A group that answered and could not save was called busy, and is not moved](group-that-answers-and-cannot-save.md)
+- [A group that could not save was moved onto the same nodes](moved-onto-the-same-nodes.md)
+- [A circuit with no client was never moved if its three watchers were dead](orphan-never-moved.md)
+- [A node that sought a peer at its former address looked ready](outdated-address-looked-ready.md)
+- [A node that had missed the new cluster file looked ready](outdated-node-looked-ready.md)
+- [An owner died with its steward, and readers waited for both](owner-died-with-its-steward.md)
+- [A node was `ready` while its listings were stale](ready-with-stale-listings.md)
+- [A node was `ready` without its data](ready-without-data.md)
+- [A save waited 2 s for a replica that was cut off from its peers](save-waited-for-a-cut-off-replica.md)
+- [A very slow worker kept a large first pass, and so cost more than a dead one](slow-worker-kept-a-first-pass.md)
+- [A disk that stalled outside a sync was not noticed](stall-outside-a-sync.md)
+- [A circuit stayed on three stalled disks](stalled-disks-looked-ready.md)
+- [Clients and nodes kept to a replica that answered but had no news](stalled-replica-followed.md)
+- [A voter whose disk had stalled was never replaced](stalled-voter-stayed.md)
+- [A replica that had been stopped could depose a steward that was well](stopped-replica-deposed-a-steward.md)
+- [A steward that had been stopped handed a first pass out again](stopped-steward-blamed-workers.md)
+- [A steward that answered no request held a worker for 20 s](stuck-steward-held-workers.md)
+- [`status --wait` passed though two nodes were parted from control](wait-passed-a-node-that-control-did-not-hear.md)
+- [`status --wait` passed though saves waited](wait-passed-though-saves-waited.md)
+- [A steward whose review had no memory kept its office](waiting-review-kept-its-office.md)
+- [Workers stayed with a steward that was cut off from its group](workers-stay-with-deposed-steward.md)
+
+### The cluster file and the machines disagreed
+
+An edit, a move or a first start left two ideas of who is a member.
+
+- [Added machines never widened a small catalogue](catalogue-never-widens.md)
+- [A failed read of the cluster file was never repeated](cluster-file-read-once.md)
+- [The first `cluster init` after an upgrade undid edits of `cluster.toml`](first-init-undoes-edits.md)
+- [The first `cluster init` after an upgrade undid edits of `store`, `search` and `threads`](first-init-undoes-settings.md)
+- [A circuit placed on the catalogue's machines could not move](group-on-the-catalogue.md)
+- [A group on two machines went on saving](group-on-two-machines-saved.md)
+- [`cluster init` and `cluster up` could replace keys that were in use](init-replaces-keys.md)
+- [`cluster init` undid a replacement](init-undoes-a-replacement.md)
+- [Two nodes that joined on one host counted as two machines](joined-node-was-another-machine.md)
+- [A diff was saved on two machines after a node moved](moved-node-counted-twice.md)
+- [A moved node kept the name of its old machine](moved-node-kept-its-machine.md)
+- [A refused `cluster up` replaced an earlier release's keys](refused-up-replaced-keys.md)
+- [Retiring nodes destroyed a job that had been cut](retiring-loses-rounds.md)
+- [The Slurm example gave no result if a machine never started](slurm-first-start.md)
+- [The Slurm example searched nothing if only its first machine started](slurm-nobody-searched.md)
+- [A machine that died in the Slurm example's second start left no result](slurm-second-start.md)
+- [A first `init` that swapped the storing nodes advised `--allow-few-hosts`](swap-advised-few-hosts.md)
+- [Added nodes that had not started blocked new circuits](unstarted-nodes-block-placement.md)
+- [`cluster up` on a copy used the original's nodes](up-on-a-copy.md)
+- [`cluster up` could not add a node after one was retired](up-reuses-a-name.md)
+
+### Access was too wide
+
+A key or a file allowed more than it had to.
+
+- [The client key could make a wiped replica ready](client-could-found-old-group.md)
+- [The client key could write as a replica](client-wrote-as-a-replica.md)
+- [Damage to all five logs undid a deletion that two still held](damaged-holders-undid-a-deletion.md)
+- [Keys never expire](keys-never-expire.md)
+
+## Time and room
+
+### Memory or disk was not counted
+
+Something grew outside the budget, or a passing lack of room was taken for final.
+
+- [A killed `store create` kept its room](a-killed-create-kept-its-room.md)
+- [A round that did not fit made nodes refuse new circuits for good](berths-refused-a-circuit.md)
+- [A client aborted on a batch that its budget had admitted](client-outgrew-its-budget.md)
+- [A client near its memory limit now and then lost a result](compression-did-not-wait-for-memory.md)
+- [The client of a deleted job founded groups until its deadline](deleted-job-goes-on.md)
+- [A result was final before its extractor's review](end-without-review.md)
+- [Under a `ulimit`, a second job aborted nodes that were empty](freed-memory-stayed-mapped.md)
+- [A full disk could still end every start, or keep the catalogue stopped](full-disk-ended-every-start.md)
+- [No job could be deleted once the disks were full](full-disks-could-not-be-emptied.md)
+- [Finished results could not be fetched from full disks](full-disks-hid-results.md)
+- [Full disks stopped every later night](full-disks-stopped-every-night.md)
+- [A node with a full disk was given new circuits](full-node-gets-circuits.md)
+- [A node whose disk had filled exited at every start](full-node-never-starts.md)
+- [A halted region lost the room for its next round](halted-region-lost-its-room.md)
+- [A circuit was halted for a round that did not fit](halted-without-room.md)
+- [A worker's harvest aborted its node](harvest-aborted-a-node.md)
+- [Nodes under `ulimit -v` died with memory to spare](heaps-took-the-address-space.md)
+- [Idle connections with no key used up a node's files](idle-strangers-used-up-files.md)
+- [A killed client's claim stood for a minute](killed-clients-claim-stood.md)
+- [A batch that did not fit in memory killed the client](large-batch-killed-the-client.md)
+- [A file whose text only just fitted ended the search of its batch](large-text-ended-its-batch.md)
+- [Long angles let a short proof take gigabytes, or days](long-angles-in-a-short-proof.md)
+- [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
+- [The client's memory budget refused what fitted, and still let many threads abort](memory-budget-refused-what-fits.md)
+- [A node's memory rose from job to job, though each was deleted](memory-rose-over-deleted-jobs.md)
+- [New jobs used up the reserve of a full catalogue, and then none could be deleted](new-jobs-ate-the-reserve.md)
+- [A new disk held every circuit in memory, and libraries stayed for good](node-growth.md)
+- [A batch within the limits aborted every node](node-memory-unbounded.md)
+- [Placing and fences took memory that was not counted](placing-and-fences-took-uncounted-memory.md)
+- [Dense QAOA and ZZ circuits aborted nodes and batches](proofs-outgrew-the-memory.md)
+- [A round that did not fit left its first regions behind](refused-round-leaked-groups.md)
+- [Many new jobs at once aborted a searching node](reliefs-aborted-a-node.md)
+- [A proof of 510 bytes took gigabytes](replay-memory.md)
+- [A job was ended for address space that was only reserved](reserved-heaps-ended-a-job.md)
+- [Every start stayed in each acknowledgement](restarts-grew-acknowledgements.md)
+- [A review aborted a node that was short of memory](review-aborted-a-node.md)
+- [A replica that lacked the memory to salvage stopped](salvage-lacked-memory.md)
+- [A replica that lacks the memory to salvage stops](salvage-stops-without-memory.md)
+- [Setting up a search aborted a client that was short of memory](search-setup-aborted.md)
+- [With `--tries`, short files of many gates were all read before their turns](short-files-read-before-their-turns.md)
+- [A moment's lack of memory took a group's majority](short-wait-stopped-a-group.md)
+- [A node that lacked the memory for its replicas died, and again at each start](small-node-outgrown.md)
+- [A file that stalled halfway kept its turn for memory](stalled-file-kept-its-memory.md)
+- [Large inputs that were read side by side ended their job](texts-read-side-by-side.md)
+- [The thin client counted neither fences nor stacks](the-thin-client-counted-no-fences-or-stacks.md)
+- [The thin client filled its margin with threads, and a stand-in ignored its gates](the-thin-client-filled-its-margin.md)
+- [A trickle of work kept all of a node's threads](threads-kept-by-a-trickle.md)
+- [A client that ended for lack of memory filled the rest with threads](threads-took-the-last-memory.md)
+- [Turns for reading failed three kinds of batch that had fitted](turns-for-reading-refused-what-fitted.md)
+- [Each job that was had back made the catalogue five times as long](undeleting-multiplied-the-catalogue.md)
+- [An input that was too large to be read aborted its batch](unreadable-input-lost-its-batch.md)
+- [`cluster up` could not start the nodes of a full disk](up-on-a-full-disk.md)
+- [Ten gates on a wide register ran nodes out of memory](wide-registers.md)
+
+### A wait had the wrong length
+
+It was fixed where the work was not, it had no end, or the plan of the time left some work out.
+
+- [A worker on a slow link asked for ever more first passes, and got none](asks-flooded-a-slow-link.md)
+- [A small file that expands ended a long job at once](batch-ends-at-once.md)
+- [Catch-up fetched each page many times](catch-up-fetched-pages-again.md)
+- [Stalled files and late work ignored `--time` and signals](client-waits-without-deadline.md)
+- [Ctrl-C gave up on a cluster that was still answering](ctrl-c-gave-up-on-a-sound-cluster.md)
+- [A short job ended stale because its client was far away](far-client-ends-stale.md)
+- [The wait for the output folder's lock had no end](folder-lock-hang.md)
+- [A huge group kept a slow steward for over 5 s](huge-group-kept-a-slow-steward.md)
+- [An interrupted client waited too long for a cluster that answered](interrupted-client-waited-too-long.md)
+- [Verifying an earlier result overran `--time`](kept-result-overruns-time.md)
+- [A job ended stale after a takeover on a busy machine](last-review-had-no-slack.md)
+- [A fault in the last seconds made `optimize` late, and cost it all gain](late-fault-made-optimize-late.md)
+- [A node with many threads on a slow link got no first pass](many-threads-on-a-slow-link.md)
+- [Merging another run's rewrites overran `--time`](merge-not-in-reserve.md)
+- [A large circuit or batch ended stale with no fault](no-time-for-a-review.md)
+- [A catalogue with some history made every result stale](old-catalogue-makes-stale.md)
+- [Takeovers of long ago delayed the next](old-takeovers-delayed-the-next.md)
+- [One `rzz` cancelled a short search](one-rzz-cancelled-a-short-search.md)
+- [A pause across the deadline threw a whole run away](pause-discarded-batch.md)
+- [Placing many files, or a large unchanged result, overran `--time`](placing-and-unchanged-results-overran.md)
+- [A full file of rewrites overran `--time`](rewrites-overrun-time.md)
+- [A run gave up on a shared `--rewrites` file while others were taking their turns](rewrites-queue-given-up.md)
+- [The scrub rested ten times as long as it had waited](scrub-rested-for-its-waits.md)
+- [A large circuit in `rzz` got no result in a short `--time`](second-route-missed-the-time.md)
+- [A cut circuit was never sent over a slow link](slow-region-never-sent.md)
+- [A slow disk overran `--time`](slow-sync.md)
+- [A circuit behind a slow uplink started anew for ever](slow-upload-started-anew.md)
+- [A client that was behind wrote bare inputs](stand-in-had-no-chance.md)
+- [The wait for the catalogue ignored Ctrl-C and `--time`](start-ignores-ctrl-c.md)
+- [On a busy machine a short run gave up before it began](starved-start-gave-up.md)
+- [A job ends stale after a partition in its first pass](steward-stalls-before-the-end.md)
+- [A job ended as much later as `submit` had waited for control](submit-wait-not-counted.md)
+- [A node that started without control waited for it twice](two-waits-for-control.md)
+- [A large unchanged result overran `--time`](unchanged-result-overran.md)
+- [Rewrites that no input could use took a run's time and memory](unused-rewrites-took-the-time.md)
+- [`status --wait` called the peers of a silent node down](wait-blamed-healthy-nodes.md)
+- [A client with no memory left overran `--time` by half a minute](wait-for-memory-overran.md)
+- [A circuit that waited to be placed missed its deadline, or got no result](waiting-to-be-placed.md)
+
+### Work waited behind other work
+
+A queue, a lock or a lease kept workers from where they were needed.
+
+- [A 33rd new job waited for an older one's first pass](33rd-new-job-waited.md)
+- [A group that began asleep never extracted its last diffs](asleep-never-extracts.md)
+- [A dense crowd redoes gain](crowds-redo-gain.md)
+- [A client that was cut off wrote nothing for an input from a pipe](cut-off-client-lost-its-pipe.md)
+- [A cut-off worker with an exhausted tile idled](cut-off-worker-had-nothing-to-try.md)
+- [A fifth new job waited for the first four to end](extra-workers-kept-to-their-jobs.md)
+- [A fifth new job waited for an older one's first pass](fifth-new-job-waited.md)
+- [Every idle worker did the first pass of one small circuit](first-pass-of-small-circuit-repeated.md)
+- [Half of a huge batch was never searched](first-turns-too-long.md)
+- [A worker with many gainless wins never searched again](full-worker-never-searched.md)
+- [Workers idled from the end of a round that nothing followed](idle-after-round.md)
+- [A replaced node was sent the rule library for every circuit](library-sent-for-every-group.md)
+- [A batch kept another run out of its folder](lock-starved-second-run.md)
+- [Long first turns left half of a batch unsearched](long-first-turns-left-no-time.md)
+- [Sending all but stopped with thousands of cut circuits](many-cut-circuits.md)
+- [A new job got no worker during the first passes of an older one](new-job-waits.md)
+- [A worker got no standby after its job had ended](no-standby-after-a-job.md)
+- [A race switched the stages' budgets off](race-switched-budgets-off.md)
+- [Workers published nothing for 27 s in `regions-flood`](regions-flood-stall.md)
+- [Under a crowd, a new best came over 5 s after the extractor was lost](slow-takeover.md)
+- [A small circuit that was refused once waited behind large ones](small-circuit-waited-behind-large.md)
+- [Stalled inputs kept later ones unread](stalled-inputs-held-others.md)
+- [With `--tries`, stalled inputs kept later ones unread](stalled-inputs-with-tries.md)
+- [Stalled uploads held up the others, and a pipe was sent only once](stalled-uploads-held-the-others.md)
+- [A circuit went unsearched while others got second turns](starved-holder-kept-a-circuit.md)
+- [Two empty disks waited for each other, circuit by circuit](two-empty-disks-waited.md)
+- [A circuit that was out of reach held up workers](unreachable-circuit-holds-workers.md)
+- [Circuits that waited for the nodes' memory held up the rest, and had no fault](waited-for-memory-in-silence.md)
+- [Circuits that waited for the nodes' memory crowded each other out](waiting-circuits-crowded-each-other.md)
+
+### The operating system did something else
+
+Signals, terminals, locks, clocks and process IDs.
+
+- [Four wrong assumptions about the outside](assumptions-about-the-outside.md)
+- [A machine whose clock had fallen back to 1970 was shut out](clock-at-1970.md)
+- [Circuits that started cold without a word](displaced-proofs.md)
+- [The verdict on an early proof hid reordered measurements](early-proof-hid-reordered-measurements.md)
+- [`store export` failed after a move, though `fetch` worked](export-after-move.md)
+- [Ctrl-C killed `fetch` outright](fetch-killed-by-signal.md)
+- [`generate` missed a file that its caller had open](generate-missed-an-open-file.md)
+- [Closing the terminal lost a local run's search](hangup-lost-the-search.md)
+- [A terminal that had hung up, or a non-blocking pipe, gave exit 2](hung-up-or-non-blocking-output.md)
+- [A node whose host name has only an IPv6 address could not be reached](ipv6-name.md)
+- [On NFS a result's lock did not lock](lock-on-nfs.md)
+- [One long line left others without an outcome](long-line-ends-save.md)
+- [A data folder that was moved under its node was made anew](moved-folder-made-anew.md)
+- [Two inputs whose names are not UTF-8 shared one result](names-not-utf8.md)
+- [Commands panicked if they could not start a thread](panic-without-a-thread.md)
+- [A node's `pid` file stayed empty after a full disk](pid-file-stayed-empty.md)
+- [An unread terminal, or a slow reader of the log, held a run past `--time`](readers-held-the-end.md)
+- [A host's shutdown did not wait for its replicas](shutdown-did-not-wait.md)
+- [A slow reader got half of the report](slow-reader-cut-off.md)
+- [A cancelled Slurm job lost all its gain](slurm-cancel-lost-the-gain.md)
+- [A slow reader on a socket got half of the report](socket-reader-cut-off.md)
+- [A reader that never read blocked the program](unread-log-blocked.md)
+- [A log line that could not be written was a panic](unwritable-log.md)
+- [A run that ran out of memory left its hidden files](watcher-swept-too-early.md)
+
+## Circuits
+
+### Another tool reads the text otherwise
+
+The result was right by the specification, and its reader did not follow that.
+
+- [A result gained an include that its input lacked](added-include-clashed.md)
+- [Aer refused an opened definition that stores to its register](aer-refused-an-opened-store.md)
+- [Braket refused the result of OpenQASM 2 with `ecr` or `iswap`](braket-refused-ecr-in-version-2.md)
+- [A Braket result gained a qubit](braket-result-gained-a-qubit.md)
+- [Cirq could not read an OpenQASM 3 result with `ecr`](cirq-could-not-read-ecr.md)
+- [A kept definition lost its annotation](definition-lost-its-annotation.md)
+- [A kept Braket gate passed an integer to a copied one](float-factor-dropped.md)
+- [Arguments lost their types on the way to Braket](integer-arguments.md)
+- [Braket divided a kept gate's parameter as an integer](kept-gate-divided-integers.md)
+- [A file's own `crz` got a float for an integer](own-standard-gate-got-a-float.md)
+- [Qiskit permuted the angles of a kept gate with 11 parameters](parameters-out-of-order.md)
+- [PennyLane's OpenQASM 3 reader took an input, and not its result](pennylane-cannot-read-results.md)
+- [PennyLane ran a result's `ecr` on the wrong wires](pennylane-misplaced-an-ecr.md)
+- [PennyLane ran `rzz` on new wires, and the cure for `ecr` declared a name again](pennylane-misplaced-an-rzz.md)
+- [Fences lost their phase](phase-of-fences.md)
+- [pytket read a Quantinuum result with `cp` as another circuit](pytket-misread-cp.md)
+- [Qibo's `cu3` came back with another matrix](qibos-cu3-changed.md)
+- [Three faults in the results of files with no include](rejoined-statements-were-refused.md)
+- [The writer made results that the reader took otherwise](result-does-not-read-back.md)
+- [A file with no version line came back as OpenQASM 2](result-in-another-version.md)
+- [A result did not load in its input's tool](result-names-clash.md)
+- [Two kinds of result with no include could not be read](results-with-no-include-were-invalid.md)
+- [PennyLane refused statements that a result had split](split-statements-were-refused.md)
+- [A result returned its values in another order](values-changed-places.md)
+- [Braket's noise simulator skipped the gates of a verbatim box](verbatim-box-folded.md)
+
+### A name or a statement was misread
+
+Scopes, definitions and names that clash.
+
+- [`barrier;` held only the qubits named before it](bare-barrier.md)
+- [A free layout cancelled gates across a bare barrier in a block](cancelled-across-a-bare-barrier.md)
+- [A result held a gate that the library only defines](defined-gate-in-result.md)
+- [An `unchanged` result defined `cp` with another phase](definitions-lost-their-phase.md)
+- [Loops in gates and Qibo's gates were refused, and tequila refuses sums](exports-were-refused.md)
+- [Two kept calls of different gates became calls of one](fences-of-one-text.md)
+- [Harmless names were refused](harmless-names-refused.md)
+- [The names in a kept definition captured the file's own](invented-names-captured.md)
+- [A later definition changed an earlier call](later-definition.md)
+- [A block's alias did not hide a register](local-alias-did-not-hide.md)
+- [A map of whole floats was refused](map-of-floats-was-refused.md)
+- [A subroutine was taken for a gate, and a variable for a constant](names-misread.md)
+- [A file was refused for a gate called `rz_custom`](own-gate-taken-for-renamed.md)
+- [A Braket file with its own `i` or `v` was refused](own-i-refused.md)
+- [A parameter with a gate's name cost the result](parameter-taken-for-a-gate.md)
+- [A long file was lowered differently on several threads](pieces-read-otherwise.md)
+- [A redefined gate under a kept modifier was refused](redefined-gate-under-a-modifier.md)
+- [A file with two kinds of renamed gate gets no result (open)](renamed-fences-sort-otherwise.md)
+- [A file with two kinds of renamed gate got no result](renamed-gates-sort-otherwise.md)
+- [A free layout renamed qubits by bare tokens](statements-renamed-by-tokens.md)
+- [An `unchanged` result was lowered](unchanged-result-was-lowered.md)
+
+### Qiskit or pytket did something else
+
+What the passes hand over and take back, which no proof covers.
+
+- [A gate that a target has at one angle got any angle](fixed-angle-got-any-angle.md)
+- [The Qiskit pass raised `OverflowError` on a partly bound circuit](folded-expression.md)
+- [A target whose pairs were all dead was used all the same](last-dead-pair-was-used.md)
+- [A pytket circuit on nodes with gaps stayed off the map](nodes-with-gaps-stayed-off-the-map.md)
+- [With a target, a condition inside an instruction read another bit](opened-condition-read-another-bit.md)
+- [Classical code crashed the Qiskit pass](opened-instruction-crashed-the-pass.md)
+- [A circuit's own gate became the standard gate of its name](own-gate-taken-for-a-standard-one.md)
+- [A parameter called λ, or one that cancels, made the Qiskit pass raise](parameter-clashed-with-a-template.md)
 - [The Qiskit pass raised KeyError on graph states](pass-braket-names.md)
 - [Each call of a pass left a job on the cluster](pass-leaves-jobs.md)
 - [The Qiskit pass hung on a few hundred parameters](pass-many-parameters.md)
 - [One Qiskit pass in two threads mixed their layouts](pass-mixed-layouts-of-threads.md)
 - [Both passes raised ValueError on pi times a parameter](pass-pi-times-parameter.md)
 - [A pass cancelled the flags of a code whose readout was the user's own instruction](passes-cancelled-flags.md)
-- [The passes returned more gates than they were given](passes-made-circuits-worse.md)
 - [Results of the passes could not run on their device](passes-never-asked-the-target.md)
-- [A pause across the deadline threw a whole run away](pause-discarded-batch.md)
-- [The test of a paused client failed now and then](paused-client-test-hung-up.md)
-- [PennyLane's OpenQASM 3 reader took an input, and not its result](pennylane-cannot-read-results.md)
-- [PennyLane ran a result's `ecr` on the wrong wires](pennylane-misplaced-an-ecr.md)
-- [PennyLane ran `rzz` on new wires, and the cure for `ecr` declared a name again](pennylane-misplaced-an-rzz.md)
-- [A proof of periods stopped at a loss](periods-stopped-at-a-loss.md)
-- [Fences lost their phase](phase-of-fences.md)
 - [The Qiskit pass's result took minutes to bind](phase-slow-to-bind.md)
-- [A node's `pid` file stayed empty after a full disk](pid-file-stayed-empty.md)
-- [A long file was lowered differently on several threads](pieces-read-otherwise.md)
-- [A placed input was reported with no new pairs](placed-input-has-no-new-pairs.md)
-- [A free layout used qubits that are dead, or that the device lacks](placed-on-dead-qubits.md)
-- [A placed circuit had each `rzz` as two gates](placed-rzz-were-opened.md)
-- [Placing and fences took memory that was not counted](placing-and-fences-took-uncounted-memory.md)
-- [Placing many files, or a large unchanged result, overran `--time`](placing-and-unchanged-results-overran.md)
-- [Placing doubled a target's own gates](placing-doubled-a-targets-gates.md)
 - [The Qiskit pass and plugin refused sound inputs](plugin-failed-where-qiskit-works.md)
-- [`(-pi)**17` was refused as not real](power-of-a-negative-number.md)
-- [A fractional power of zero was refused](power-of-zero.md)
 - [With a target, a fractional power became another matrix](power-took-another-root.md)
-- [The page on proofs did not describe the bytes](proof-format-page.md)
-- [Dense QAOA and ZZ circuits aborted nodes and batches](proofs-outgrew-the-memory.md)
 - [The pytket pass did not cancel a rotation against its inverse](pytket-inverse.md)
 - [The pytket pass erased earlier passes' maps](pytket-maps-were-replaced.md)
-- [pytket read a Quantinuum result with `cp` as another circuit](pytket-misread-cp.md)
-- [pytket's native gates came back as more `cx`](pytket-native-gates-doubled.md)
 - [The pytket pass broke a circuit that reads the shot number](pytket-shot-number.md)
-- [Qibo's `cu3` came back with another matrix](qibos-cu3-changed.md)
 - [Merged angles were wrong, or could not be bound](qiskit-adds-angles-wrongly.md)
 - [Qiskit results that their target could not run](qiskit-results-off-the-target.md)
 - [Qiskit results stalled `compose`, ended in phase gates, or lost their layout's registers](qiskit-results-that-qiskit-trips-on.md)
 - [The Qiskit pass refused a circuit that needs a qubit in no pair](qubit-in-no-pair-was-unusable.md)
-- [A race switched the stages' budgets off](race-switched-budgets-off.md)
-- [A read error beside two new disks gave an empty circuit as fresh](read-error-beside-new-disks.md)
-- [A passing read error erased an intact log](read-error-cut-the-log.md)
-- [Readers disagreed about a spare that was ahead of its group](readers-disagreed-on-spares.md)
-- [An unread terminal, or a slow reader of the log, held a run past `--time`](readers-held-the-end.md)
-- [A node was `ready` while its listings were stale](ready-with-stale-listings.md)
-- [A node was `ready` without its data](ready-without-data.md)
-- [Owners that were taken away in turn failed their circuit](reclaimed-owners-failed-a-circuit.md)
-- [`cluster recover` adopted the log of an upgrade that had been undone](recover-adopted-an-undone-upgrade.md)
-- [A redefined gate under a kept modifier was refused](redefined-gate-under-a-modifier.md)
-- [Carried gain that the nodes had not taken beat later fresh reads](refused-carried-gain-beat-fresh-reads.md)
-- [A diff that a cycle kept out was not tried again](refused-diff-not-tried-again.md)
-- [A refused folder was changed, now and then](refused-folder-was-tidied.md)
-- [A round that did not fit left its first regions behind](refused-round-leaked-groups.md)
-- [A refused `cluster up` replaced an earlier release's keys](refused-up-replaced-keys.md)
-- [Workers published nothing for 27 s in `regions-flood`](regions-flood-stall.md)
-- [Regions that were lost together moved one by one](regions-moved-one-by-one.md)
-- [Three faults in the results of files with no include](rejoined-statements-were-refused.md)
-- [An earlier release's right result was refused, and a rerun replaced it](released-lowering-refused.md)
-- [A release's cheaper placed result gave way to a dearer one](released-placed-result-was-replaced.md)
-- [Many new jobs at once aborted a searching node](reliefs-aborted-a-node.md)
-- [A replica whose log was gone stayed ready](removed-log-still-ready.md)
-- [A file with two kinds of renamed gate gets no result (open)](renamed-fences-sort-otherwise.md)
-- [A file with two kinds of renamed gate got no result](renamed-gates-sort-otherwise.md)
-- [A renumbering that exchanged blocks of one shape lost gain](renumbering-exchanged-like-blocks.md)
-- [A repair could double a log](repair-doubled-the-log.md)
-- [Copies and a repair waited for each other](repairs-waited-for-each-other.md)
-- [A repeated `submit --id` was refused as another input](repeated-submit-was-refused.md)
-- [A proof of 510 bytes took gigabytes](replay-memory.md)
-- [A report had the counts from the time of a move](report-counts-stopped-at-a-move.md)
-- [The report forgot a move if the old group ended best](report-forgot-a-move.md)
-- [A rerun lost an edited circuit, or a cheaper result](rerun-lost-edited-and-cheaper-results.md)
-- [A job was ended for address space that was only reserved](reserved-heaps-ended-a-job.md)
-- [A restart right after a deletion kept the job's library for good](restart-kept-a-deleted-library.md)
-- [Every start reopened deleted groups](restart-reopened-deleted-groups.md)
-- [Every start stayed in each acknowledgement](restarts-grew-acknowledgements.md)
-- [After a restore of the whole cluster, nodes were `recovering` for ever](restore-leaves-unlisted-groups.md)
-- [A job that outlived a restore gained nothing more](restored-job-searches-lost-round.md)
-- [A job that was had back after restores or purges lacked diffs, and read fresh](restored-or-purged-job-was-fresh.md)
-- [After a restore, the best was a round that had no proof](restored-round-without-proof.md)
-- [After a restore across a move, `fetch` failed for good](restored-spare-is-empty.md)
+- [Qiskit 2.3 could not load a result from QPY](results-failed-qpy-on-qiskit-2-3.md)
+- [A target overrode a given map's directions](target-overrode-a-maps-directions.md)
+- [The passes refused operations that span qubits without coupling them](uncoupled-operations-refused.md)
+- [The pytket pass turned `YYPhase` round in a wide circuit](wide-yy-turned.md)
+
+### Pairs, directions or order were lost
+
+They were read from the lowered or routed gates, which no longer show them.
+
+- [A written best was replaced by the bare input](best-fell-back-to-input.md)
+- [A cat state with no reset was only partly held](cat-state-was-partly-held.md)
+- [A map was not applied to gates in fences](coupling-skips-fences.md)
+- [A closed group confirmed diffs that could never be chosen](diff-saved-after-closing.md)
+- [One gate against a map dropped its directions in silence](directions-dropped-in-silence.md)
+- [Gates in fences gave no direction, and the passes did not hold them to a map](fences-off-the-map.md)
+- [`fetch` looked for syndrome extraction in the routed circuit](fetch-judged-syndromes-after-routing.md)
+- [A free layout refused teleportation, and some circuits under a library that turns no gate](free-layout-refused-teleportation.md)
+- [A free layout dropped the map's directions, and `verify` agreed](kept-layout-dropped-directions.md)
+- [A free layout failed under users' libraries, and beside held gates](layouts-under-own-libraries.md)
+- [The map check misjudged some loops](map-check-of-loops.md)
+- [A gate on a pair that only the map has went either way](map-without-directions.md)
+- [Braket's matrix gate was left off the map](matrix-pragma-off-the-map.md)
+- [A library that cannot turn a gate round gave no result](no-rule-to-turn-a-gate.md)
+- [A file's own `ccz` or `swap` came back off its device](own-definition-left-its-device.md)
+- [A free layout used qubits that are dead, or that the device lacks](placed-on-dead-qubits.md)
+- [A library that defines `cx` in reverse gave results against the map](reversed-definition-off-map.md)
+- [A routed circuit lost its layout for no gain](routed-circuit-moved-for-nothing.md)
+- [A routed code was refused on its own grid, renumbered](routed-code-could-not-move.md)
+- [A routed circuit came back off its device](routed-off-device.md)
+- [One `swap` voided all directions of a one-way map](swap-voided-a-map.md)
+- [Swaps followed the final measurements](swaps-among-final-measurements.md)
+- [Swaps made a one-way pair two-way](swaps-made-pairs-two-way.md)
+- [Symmetric gates came back against the input's direction](symmetric-gates-turned.md)
+- [Codes lost their flags or their distance](syndromes-not-recognised.md)
+- [An unchanged result kept a `cz` against the map](unchanged-cz-against-the-map.md)
+
+### Costs were counted in different gates
+
+The search, the store and the written file each have their own.
+
+- [An export got dearer, and a fetch made a job stale](a-read-spoilt-a-job.md)
+- [Barriers hid a greater depth](barriers-hid-a-greater-depth.md)
+- [A running job's second fetch was dearer than its first](best-so-far-got-dearer.md)
+- [A rerun replaced a cheaper route of `rzz`](cheaper-route-of-rzz-was-replaced.md)
+- [Circuits whose wardens were all dead went unsearched](dead-wardens-left-circuits-unsearched.md)
+- [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
+- [A result that removed no two-qubit gate was over twice as deep](deeper-for-no-two-qubit-gain.md)
+- [A free layout doubled gates that needed no swap](free-layout-doubled-rzz.md)
+- [Kept Quantinuum calls counted as nothing, and a cheaper result was lost](kept-calls-counted-as-nothing.md)
+- [A circuit in `rzz` that was only moved showed a gain, or kept a `ccx`](moved-rzz-showed-a-gain.md)
+- [The passes returned more gates than they were given](passes-made-circuits-worse.md)
+- [A placed circuit had each `rzz` as two gates](placed-rzz-were-opened.md)
+- [Placing doubled a target's own gates](placing-doubled-a-targets-gates.md)
+- [pytket's native gates came back as more `cx`](pytket-native-gates-doubled.md)
 - [An input in the library's own gates came back at a higher cost](result-dearer-than-input.md)
-- [The writer made results that the reader took otherwise](result-does-not-read-back.md)
-- [A file with no version line came back as OpenQASM 2](result-in-another-version.md)
-- [A finished job's result was lost with the catalogue](result-lost-with-the-catalogue.md)
-- [A result did not load in its input's tool](result-names-clash.md)
+- [A free layout doubled `rzz` that needed a swap](routed-rzz-doubled.md)
+- [Many cancellations on one wire took quadratic time](runs-of-placeholders.md)
+- [A circuit in `rx` and `cz` came back in `sx` and `x`](rx-device-got-sx.md)
+- [A later fresh result is dearer once it is spelt](spelt-best-is-dearer.md)
+- [The report and `verify` counted a spelt input differently](spelt-input-counted-twice.md)
+- [The report's `t` rose with a library that defines `cx` by `ch`](t-count-of-definitions.md)
+- [The T count rose under a library that defines `h` with T gates](t-count-rose-under-a-definition.md)
+- [With costs on one-qubit gates, a better best was dearer once written](turning-had-a-cost.md)
+- [An `unchanged` result was reported in lowered gates](unchanged-result-counted-as-lowered.md)
+- [`verify` counted a turned input otherwise than the report](verify-counted-a-turned-input-otherwise.md)
+- [`verify` and the report gave different costs for an input on a one-way map](verify-counted-swaps-unturned.md)
+
+### The checker left something out
+
+It passed what it should refuse, or set no limit on its work.
+
+- [`verify` accepted two inputs in another order](annotation-taken-for-a-gate.md)
+- [`fetch` wrote an earlier job's gates, which Braket computes otherwise](earlier-job-in-braket.md)
+- [Exit 0 hid a dead cluster](exit-0-hid-a-dead-cluster.md)
+- [`fetch --inputs` ignored the file of a placed or `unchanged` circuit](fetch-skipped-placed-circuits.md)
+- [The limit on work left out lemmas and the sum of phases](lemmas-and-phases-were-free.md)
+- [`verify` accepted malformed lemmas, and `explain --lemma` any input](lemmas-unchecked.md)
+- [Long angles in the input lifted the limit on work to hours](long-angles-lifted-the-limit.md)
+- [A small bridge held `verify` for minutes](long-bridge.md)
+- [Measurements were reordered, and gates written after them](measurements-reordered.md)
+- [`verify` accepted a changed phase under a control in a copied definition](modifier-in-copied-body.md)
+- [The page on proofs did not describe the bytes](proof-format-page.md)
 - [A result that did not verify was reported as checked](result-not-read-back.md)
 - [A result that had lost its include was valid](result-without-its-include-was-valid.md)
-- [Qiskit 2.3 could not load a result from QPY](results-failed-qpy-on-qiskit-2-3.md)
-- [`status` called a cluster ready whose results had gone back](results-gone-back.md)
-- [Two kinds of result with no include could not be read](results-with-no-include-were-invalid.md)
-- [Retiring nodes destroyed a job that had been cut](retiring-loses-rounds.md)
-- [A circuit whose saving was tried again had two groups](retried-circuit-had-two-groups.md)
-- [A library that defines `cx` in reverse gave results against the map](reversed-definition-off-map.md)
-- [A review aborted a node that was short of memory](review-aborted-a-node.md)
+- [A saved selection raised the T count of the best](selection-raised-t-count.md)
+- [`verify` accepted a result that its readers take for another program](verify-ignored-what-readers-go-by.md)
+- [`verify` fell back on an old reading of the result](verify-read-a-result-the-old-way.md)
+- [`verify` looked at no written direction under a symmetric library](verify-skipped-directions-under-cz.md)
+- [`verify` panicked on a valid proof](verify-without-definition-lemma.md)
+
+### Extraction forgot a diff
+
+Its memory is bounded, so its choice depended on the order of arrival.
+
+- [The best of three diffs depended on their order of arrival](best-depended-on-arrival-order.md)
+- [The best depended on when the extractor began](best-depends-on-timing.md)
+- [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
+- [A gain was never chosen once its ancestors were forgotten](forgotten-ancestors.md)
+- [Unrelated merges brought the order of arrival back](merges-crowded-out-contenders.md)
+- [A diff that a cycle kept out was not tried again](refused-diff-not-tried-again.md)
 - [A better rival of an old diff was not chosen, even by a review](review-freezes-too.md)
 - [A review lost the sequels of what it evicted](review-lost-sequels.md)
 - [After an upgrade, a better rival was never chosen if the best had more T gates than the input](review-lost-to-a-best-over-the-bound.md)
 - [A review missed gain that takes a diff and its child](review-misses-families.md)
 - [A review never ended, so a routed result stayed stale](review-never-ended.md)
 - [A review counted as done when nothing showed that it was owed](review-taken-as-done.md)
-- [The `--rewrites` file outgrew its reader](rewrites-file-outgrew-its-reader.md)
-- [A file of rewrites was replaced without a copy](rewrites-file-replaced.md)
-- [A full file of rewrites overran `--time`](rewrites-overrun-time.md)
-- [A run gave up on a shared `--rewrites` file while others were taking their turns](rewrites-queue-given-up.md)
-- [`verify` refused right results of earlier releases](right-old-results-refused.md)
-- [The test of rot failed now and then](rot-test-lost-its-cache.md)
-- [A damaged proof could be kept as checked](rotten-proof-kept.md)
-- [A round whose parent a restore had undone was the best, and could not be fetched](round-without-a-parent.md)
-- [The score of a long route overflowed](route-score-overflowed.md)
-- [A routed circuit lost its layout for no gain](routed-circuit-moved-for-nothing.md)
 - [Large routed circuits ended stale with no replica lost](routed-circuits-ended-stale.md)
-- [A routed code was refused on its own grid, renumbered](routed-code-could-not-move.md)
-- [A routed circuit came back off its device](routed-off-device.md)
-- [A free layout doubled `rzz` that needed a swap](routed-rzz-doubled.md)
+
+### An algorithm was wrong or slow
+
+Overflows, quadratic time and plans that could not be proved.
+
+- [The checker's limits refused the router's own work](checker-refused-long-routes.md)
+- [Workers that were cut off looked like a lack of time](cut-off-workers-exit-0.md)
+- [A library that defines `h` with T gates raised the T count](defined-gate-hid-rotations.md)
+- [Sums of symbols took memory as the square of the circuit](long-sums.md)
+- [The sizes of mirror batches overflowed](mirror-sizes-overflowed.md)
+- [`--regions 2` on a circuit of one gate did not end early](more-regions-than-gates.md)
+- [Nodes did not route with the built-in library](nodes-did-not-route.md)
+- [A proof of periods stopped at a loss](periods-stopped-at-a-loss.md)
+- [`(-pi)**17` was refused as not real](power-of-a-negative-number.md)
+- [A fractional power of zero was refused](power-of-zero.md)
+- [The score of a long route overflowed](route-score-overflowed.md)
 - [Rule files at the documented limits were refused](rule-limits.md)
-- [Many cancellations on one wire took quadratic time](runs-of-placeholders.md)
-- [A circuit in `rx` and `cz` came back in `sx` and `x`](rx-device-got-sx.md)
-- [Salvage dropped a diff whose parent only another replica had](salvage-dropped-a-child.md)
-- [A replica that lacked the memory to salvage stopped](salvage-lacked-memory.md)
-- [A replica that lacks the memory to salvage stops](salvage-stops-without-memory.md)
-- [`store save` gave its lines no outcome if it could not look its group up](save-gave-no-outcomes.md)
-- [An earlier job's best was fetched as the bare input, marked fresh](saved-best-fetched-as-input.md)
-- [The scrub read the page cache, so rot added up](scrub-read-the-cache.md)
-- [The scrub rested ten times as long as it had waited](scrub-rested-for-its-waits.md)
-- [Setting up a search aborted a client that was short of memory](search-setup-aborted.md)
-- [A job was searched again after its deadline](searched-after-deadline.md)
-- [A second deletion made a stale job fresh](second-deletion-cleared-a-doubt.md)
-- [After a second move, `fetch` needed the first spare](second-move-strands-spare.md)
-- [A large circuit in `rzz` got no result in a short `--time`](second-route-missed-the-time.md)
-- [A saved selection raised the T count of the best](selection-raised-t-count.md)
-- [Of two runs with one `--rewrites` file, the last erased what the other learned](shared-rewrites-lost.md)
-- [With `--tries`, short files of many gates were all read before their turns](short-files-read-before-their-turns.md)
-- [A job with less than ample time hid its fault](short-job-hid-its-fault.md)
-- [A night with little memory lost the gain that it could not carry](short-memory-lost-carried-gain.md)
-- [A time too short for an answer was blamed on the cluster](short-time-blamed-the-cluster.md)
-- [A moment's lack of memory took a group's majority](short-wait-stopped-a-group.md)
-- [`store best` could beat a final result, or call an old best fresh](shown-best-beat-the-final-result.md)
-- [`store best` went back at a new round, and could beat the final result](shown-best-went-back.md)
 - [A shuffle gave two entanglers one time](shuffle-gave-two-gates-one-time.md)
-- [A host's shutdown did not wait for its replicas](shutdown-did-not-wait.md)
-- [A cut circuit moved with no spare of its own group](silent-group-gets-no-spare.md)
-- [The cluster's simulation ran out of open files](simulation-ran-out-of-files.md)
-- [A job that overran said that no node has a search thread](slow-node-had-no-search-thread.md)
-- [A slow reader got half of the report](slow-reader-cut-off.md)
-- [A cut circuit was never sent over a slow link](slow-region-never-sent.md)
-- [A slow disk overran `--time`](slow-sync.md)
-- [Under a crowd, a new best came over 5 s after the extractor was lost](slow-takeover.md)
-- [A circuit behind a slow uplink started anew for ever](slow-upload-started-anew.md)
-- [A very slow worker kept a large first pass, and so cost more than a dead one](slow-worker-kept-a-first-pass.md)
-- [A cancelled Slurm job lost all its gain](slurm-cancel-lost-the-gain.md)
-- [The Slurm example gave no result if a machine never started](slurm-first-start.md)
-- [The Slurm example searched nothing if only its first machine started](slurm-nobody-searched.md)
-- [A machine that died in the Slurm example's second start left no result](slurm-second-start.md)
-- [A small circuit that was refused once waited behind large ones](small-circuit-waited-behind-large.md)
-- [A node that lacked the memory for its replicas died, and again at each start](small-node-outgrown.md)
-- [A slow reader on a socket got half of the report](socket-reader-cut-off.md)
-- [A client could not follow a spare from a selection that the spare lacks](spare-lacks-the-clients-branch.md)
 - [A batch of thousands was not read in time under a hardware library](speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](spelling-overruns-time.md)
-- [A later fresh result is dearer once it is spelt](spelt-best-is-dearer.md)
-- [The report and `verify` counted a spelt input differently](spelt-input-counted-twice.md)
-- [PennyLane refused statements that a result had split](split-statements-were-refused.md)
 - [Plans of `stacks` that went unproved](stacks-unproved.md)
-- [A read without control beat the final result](stale-best-beat-the-final-result.md)
-- [A disk that stalled outside a sync was not noticed](stall-outside-a-sync.md)
-- [A circuit stayed on three stalled disks](stalled-disks-looked-ready.md)
-- [A file that stalled halfway kept its turn for memory](stalled-file-kept-its-memory.md)
-- [Stalled inputs kept later ones unread](stalled-inputs-held-others.md)
-- [With `--tries`, stalled inputs kept later ones unread](stalled-inputs-with-tries.md)
-- [Clients and nodes kept to a replica that answered but had no news](stalled-replica-followed.md)
-- [A voter whose disk had stalled was never replaced](stalled-voter-stayed.md)
-- [A stand-in reported carried gain as new](stand-in-called-carried-gain-new.md)
-- [A client that was behind wrote bare inputs](stand-in-had-no-chance.md)
-- [The wait for the catalogue ignored Ctrl-C and `--time`](start-ignores-ctrl-c.md)
-- [A circuit went unsearched while others got second turns](starved-holder-kept-a-circuit.md)
-- [A first pass that was starved in a job's last second passed for lack of time](starved-in-the-last-second.md)
-- [On a busy machine a short run gave up before it began](starved-start-gave-up.md)
-- [A free layout renamed qubits by bare tokens](statements-renamed-by-tokens.md)
-- [`status` compared readings of different times](status-compared-readings-of-different-times.md)
-- [`status` misjudged the groups of `store create`](status-misjudged-created-groups.md)
-- [`status` left spares out of a circuit's `groups`](status-omits-spares.md)
-- [`status` showed a cut circuit at no gates](status-showed-a-cut-circuit-at-zero.md)
-- [A job ends stale after a partition in its first pass](steward-stalls-before-the-end.md)
-- [A failed sync did not always stop the node, and a failed read did](stop-judged-by-error-kind.md)
-- [A replica that had been stopped could depose a steward that was well](stopped-replica-deposed-a-steward.md)
-- [After a whole restore, a replica that was stopped at the start was never listed again](stopped-replica-never-relisted.md)
-- [A steward that had been stopped handed a first pass out again](stopped-steward-blamed-workers.md)
-- [Reads of a group from `store create` missed its spare, and left no mark](stored-groups-read-no-catalogue.md)
-- [The log of an abandoned group kept its node from being ready](stray-log-kept-node-unready.md)
-- [A steward that answered no request held a worker for 20 s](stuck-steward-held-workers.md)
-- [A job ended as much later as `submit` had waited for control](submit-wait-not-counted.md)
-- [A successor forgot that its layout was carried](successor-forgot-a-carried-layout.md)
-- [A first `init` that swapped the storing nodes advised `--allow-few-hosts`](swap-advised-few-hosts.md)
-- [One `swap` voided all directions of a one-way map](swap-voided-a-map.md)
-- [Swaps followed the final measurements](swaps-among-final-measurements.md)
-- [Swaps made a one-way pair two-way](swaps-made-pairs-two-way.md)
-- [Symmetric gates came back against the input's direction](symmetric-gates-turned.md)
-- [Codes lost their flags or their distance](syndromes-not-recognised.md)
-- [The report's `t` rose with a library that defines `cx` by `ch`](t-count-of-definitions.md)
-- [The T count rose under a library that defines `h` with T gates](t-count-rose-under-a-definition.md)
-- [A target overrode a given map's directions](target-overrode-a-maps-directions.md)
-- [A test's node could not listen on its port](test-lost-its-port.md)
-- [Some tests of nodes showed less than they seemed to](tests-that-showed-nothing.md)
-- [Some tests were weaker than they looked](tests-weaker-than-they-looked.md)
-- [Large inputs that were read side by side ended their job](texts-read-side-by-side.md)
-- [The thin client counted neither fences nor stacks](the-thin-client-counted-no-fences-or-stacks.md)
-- [A trickle of work kept all of a node's threads](threads-kept-by-a-trickle.md)
-- [A client that ended for lack of memory filled the rest with threads](threads-took-the-last-memory.md)
-- [On five to seven machines, losing three can stop a group and the catalogue together](three-of-seven-machines.md)
-- [The count of tries stood still while workers searched](tries-stood-still.md)
+
+## Files, reports and tests
+
+### Earlier work was replaced or passed over
+
+The output folder, `--from` or `--rewrites` misjudged what a file was worth.
+
+- [One bad night lost the gain of all earlier nights](bad-night-lost-all-gain.md)
+- [A kill during a rerun left a damaged proof](bridge-of-two-proofs.md)
+- [A cheaper result gave way to a dearer one over braces](cheaper-result-in-other-words.md)
+- [A cheaper result on other pairs was replaced with no copy](cheaper-result-off-the-map.md)
+- [A cheaper result that verified was replaced by a worse one](cheaper-result-replaced.md)
+- [A run could keep its own checkpoint](checkpoint-kept.md)
+- [Directions were taken from the lowered gates](directions-from-lowered-gates.md)
+- [A hung node that woke early in a restore deleted the restored job](early-waking-deleted-a-restored-job.md)
+- [A user's own report was replaced](foreign-report-replaced.md)
+- [`--from` failed inputs that a cold run optimises](from-failed-sound-inputs.md)
+- [A proof that would have served was passed over](good-proof-was-passed-over.md)
+- [A kept result did not suit the run's map](kept-result-did-not-suit-the-map.md)
+- [A rerun kept an earlier release's result with more T gates than its input](kept-result-had-more-t-gates.md)
+- [A kept result had the idle qubits of another input](kept-result-idle-qubits.md)
+- [A `rules` command that died left part of a library](killed-write-left-part-of-a-library.md)
+- [A manifest's options were dropped in silence](manifest-lost-its-options.md)
+- [The mark of a bad night went before all gain was carried](mark-went-before-all-was-carried.md)
+- [A night that could not begin broke the chain of folders](missing-input-broke-the-chain.md)
+- [What a user had added inside a report was overwritten](notes-inside-a-report-lost.md)
+- [A proof under an old name hid a later one, whose gain was then lost](old-name-hid-a-later-proof.md)
+- [`optimize` wrote nothing for a circuit that failed after a best was reported](optimize-left-a-failed-best.md)
+- [A rerun with an imported library replaced a cheaper result, with no copy](other-numbering-of-gates.md)
+- [Carried gain that the nodes had not taken beat later fresh reads](refused-carried-gain-beat-fresh-reads.md)
+- [A renumbering that exchanged blocks of one shape lost gain](renumbering-exchanged-like-blocks.md)
+- [A rerun lost an edited circuit, or a cheaper result](rerun-lost-edited-and-cheaper-results.md)
+- [The `--rewrites` file outgrew its reader](rewrites-file-outgrew-its-reader.md)
+- [A file of rewrites was replaced without a copy](rewrites-file-replaced.md)
+- [A damaged proof could be kept as checked](rotten-proof-kept.md)
+- [Of two runs with one `--rewrites` file, the last erased what the other learned](shared-rewrites-lost.md)
 - [A library that could not be written whole stayed in place](truncated-library-stayed.md)
-- [`fetch` of a routed `b029919` job wrote a proof that `verify` called damaged](turned-gate-in-a-version-2-proof.md)
-- [With costs on one-qubit gates, a better best was dearer once written](turning-had-a-cost.md)
-- [Turns for reading failed three kinds of batch that had fitted](turns-for-reading-refused-what-fitted.md)
-- [Two empty disks waited for each other, circuit by circuit](two-empty-disks-waited.md)
-- [A node that started without control waited for it twice](two-waits-for-control.md)
-- [An unchanged result kept a `cz` against the map](unchanged-cz-against-the-map.md)
-- [An `unchanged` result was reported in lowered gates](unchanged-result-counted-as-lowered.md)
-- [A large unchanged result overran `--time`](unchanged-result-overran.md)
-- [An `unchanged` result was lowered](unchanged-result-was-lowered.md)
-- [The passes refused operations that span qubits without coupling them](uncoupled-operations-refused.md)
-- [A job that was had back lacked diffs, and read fresh](undeleted-job-was-older-and-fresh.md)
-- [Asking for one job back brought another too](undeleting-brought-back-another-job.md)
-- [Each job that was had back made the catalogue five times as long](undeleting-multiplied-the-catalogue.md)
-- [Asking for a job back stopped a new node's catalogue](undeleting-on-an-empty-folder.md)
 - [A cheaper result that could not be judged was replaced](unjudged-result-replaced.md)
+
+### An earlier release's data was read by today's rules
+
+It had stored less, or meant something else.
+
+- [Any download on its node kept a worker with a stuck steward](download-hid-a-stuck-steward.md)
+- [A rerun replaced an earlier release's cheaper result, and its annotated page](earlier-folder-overwritten.md)
+- [An earlier job's right result did not read back, even with `--force`](earlier-job-did-not-read-back.md)
+- [A job that had ended kept later ones out](ended-job-held-memory.md)
+- [`store export` of a region said "the data ends too soon"](export-of-a-region.md)
+- [`store export` refused the circuits of jobs and of earlier releases](export-with-another-library.md)
+- [`fetch --inputs` refused the file of a job that `a729cc34` had placed](fetch-refused-the-file-of-a-placed-job.md)
+- [`fetch` took its guess at an earlier job's directions for the map](guess-became-the-map.md)
+- [New kinds of entry under an old format's number](new-entries-under-an-old-format.md)
+- [An old cluster file with named nodes on two machines forgets `--allow-few-hosts`](old-file-forgets-few-hosts.md)
+- [`fetch` of an earlier release's job went against its input's directions](old-job-lost-directions.md)
+- [`fetch` returned an earlier release's job that was not equal to its input](old-job-misread.md)
+- [`fetch` of an earlier job with swaps went against a one-way map](old-job-with-swaps.md)
+- [An old `owner` file was believed too much and too little](old-owner-file-misread.md)
+- [An earlier release's right result was refused, and a rerun replaced it](released-lowering-refused.md)
+- [A release's cheaper placed result gave way to a dearer one](released-placed-result-was-replaced.md)
+- [`verify` refused right results of earlier releases](right-old-results-refused.md)
+- [An earlier job's best was fetched as the bare input, marked fresh](saved-best-fetched-as-input.md)
+- [`status --wait` failed for ever beside a spare of 0.3.0](spare-ahead-counted-as-a-loss.md)
+- [`fetch` of a routed `b029919` job wrote a proof that `verify` called damaged](turned-gate-in-a-version-2-proof.md)
 - [`verify` refused equal results of files with both `x` and `x_custom`](unkept-gate-took-a-name.md)
-- [A circuit that was out of reach held up workers](unreachable-circuit-holds-workers.md)
-- [A reader that never read blocked the program](unread-log-blocked.md)
-- [An unreadable disk beside two damaged ones gave an older best as fresh](unreadable-beside-damage.md)
-- [A circuit with an unreadable frame had a fresh best](unreadable-frame-read-fresh.md)
-- [An input that was too large to be read aborted its batch](unreadable-input-lost-its-batch.md)
-- [A circuit that Ctrl-C kept from being sent was called stale](unsent-circuit-was-stale.md)
-- [Added nodes that had not started blocked new circuits](unstarted-nodes-block-placement.md)
-- [`status` called a group lost that had never held anything](unused-group-called-lost.md)
-- [Rewrites that no input could use took a run's time and memory](unused-rewrites-took-the-time.md)
-- [A log line that could not be written was a panic](unwritable-log.md)
-- [`cluster up` on a copy used the original's nodes](up-on-a-copy.md)
-- [`cluster up` could not start the nodes of a full disk](up-on-a-full-disk.md)
 - [A copy of an earlier release's folder kept the original's keys](up-on-an-earlier-copy.md)
 - [`cluster up` rewrote the file of an earlier release whose nodes were paused](up-over-a-paused-release.md)
 - [`cluster up` hung over nodes of an earlier release](up-over-another-release.md)
-- [`cluster up` could not add a node after one was retired](up-reuses-a-name.md)
 - [An upgrade took a small catalogue for leave to save on few hosts](upgrade-guessed-few-hosts.md)
-- [A result returned its values in another order](values-changed-places.md)
-- [Nodes whose files had all gone founded their groups anew](vanished-files-founded-anew.md)
-- [Braket's noise simulator skipped the gates of a verbatim box](verbatim-box-folded.md)
-- [`verify` counted a turned input otherwise than the report](verify-counted-a-turned-input-otherwise.md)
-- [`verify` and the report gave different costs for an input on a one-way map](verify-counted-swaps-unturned.md)
-- [`verify` accepted a result that its readers take for another program](verify-ignored-what-readers-go-by.md)
-- [`verify` fell back on an old reading of the result](verify-read-a-result-the-old-way.md)
-- [`verify` looked at no written direction under a symmetric library](verify-skipped-directions-under-cz.md)
-- [`verify` panicked on a valid proof](verify-without-definition-lemma.md)
 - [A change of `status --wait` had no upgrade step](wait-between-moves-had-no-upgrade-step.md)
-- [`status --wait` called the peers of a silent node down](wait-blamed-healthy-nodes.md)
-- [A client with no memory left overran `--time` by half a minute](wait-for-memory-overran.md)
-- [`status --wait` passed though two nodes were parted from control](wait-passed-a-node-that-control-did-not-hear.md)
-- [`status --wait` passed though saves waited](wait-passed-though-saves-waited.md)
-- [Circuits that waited for the nodes' memory held up the rest, and had no fault](waited-for-memory-in-silence.md)
-- [Circuits that waited for the nodes' memory crowded each other out](waiting-circuits-crowded-each-other.md)
-- [A steward whose review had no memory kept its office](waiting-review-kept-its-office.md)
-- [A circuit that waited to be placed missed its deadline, or got no result](waiting-to-be-placed.md)
-- [Later diffs stood in for one that was unweighed](weighed-by-count.md)
-- [Ten gates on a wide register ran nodes out of memory](wide-registers.md)
-- [The pytket pass turned `YYPhase` round in a wide circuit](wide-yy-turned.md)
-- [Workers stayed with a steward that was cut off from its group](workers-stay-with-deposed-steward.md)
+
+### A report or an error said the wrong thing
+
+A sum was taken at the wrong time, or a cause was guessed.
+
+- [A submitted job hid the loss of its workers](a-submitted-job-hid-its-lost-workers.md)
+- [A healthy job that lacked time got a `fault`](ample-time-misjudged.md)
+- [Carried gain was reported as redone](carried-gain-as-redone.md)
+- [`compare` overlooked an input that had failed](compare-overlooked-a-failed-input.md)
+- [A circuit whose time ran out as it was opened blamed control](control-blamed-at-once.md)
+- [A report took its counts from a replica that was cut off](counts-from-cut-off-replica.md)
+- [`verify` refused right results of `e74ece1` for files with no include](equal-braket-results-refused.md)
+- [`store export` left its scratch folder on a signal](export-left-scratch.md)
+- [A failed input hid its circuit's fault](failure-hid-its-fault.md)
+- [`fetch` blamed the owner for full disks](fetch-blamed-the-owner-for-full-disks.md)
+- [`fetch` reported nothing as carried](fetch-reported-nothing-as-carried.md)
+- [A batch that full disks kept out of the store exited 0](full-disks-no-fault.md)
+- [The report's gain was lost or counted twice at a takeover](gain-counts-lost.md)
+- [In a batch, a valid file with no header failed with a false syntax error](headerless-line-misread.md)
+- [A client that had used up its time said that it could not reach the cluster](late-start-blamed-the-cluster.md)
+- [`layout.two_qubit` left out Quantinuum's kept calls](layouts-count-omitted-kept-calls.md)
+- [Circuits that had moved and were never searched had no fault](moved-unsearched-exit-0.md)
+- [A placed input was reported with no new pairs](placed-input-has-no-new-pairs.md)
+- [A report had the counts from the time of a move](report-counts-stopped-at-a-move.md)
+- [The report forgot a move if the old group ended best](report-forgot-a-move.md)
+- [Three false statements about a result](reports-said-what-was-not-so.md)
+- [`store save` gave its lines no outcome if it could not look its group up](save-gave-no-outcomes.md)
+- [A job with less than ample time hid its fault](short-job-hid-its-fault.md)
+- [A time too short for an answer was blamed on the cluster](short-time-blamed-the-cluster.md)
+- [A job that overran said that no node has a search thread](slow-node-had-no-search-thread.md)
+- [A first pass that was starved in a job's last second passed for lack of time](starved-in-the-last-second.md)
+- [`status` compared readings of different times](status-compared-readings-of-different-times.md)
+- [`status` left spares out of a circuit's `groups`](status-omits-spares.md)
+- [`status` showed a cut circuit at no gates](status-showed-a-cut-circuit-at-zero.md)
+- [The count of tries stood still while workers searched](tries-stood-still.md)
+- [A circuit that Ctrl-C kept from being sent was called stale](unsent-circuit-was-stale.md)
+
+### The test was wrong
+
+It raced, passed without running, or demanded what no promise gives.
+
+- [The promise check demanded exit 0 from a job that could not save](check-demanded-exit-0-with-no-majority.md)
+- [The promise check missed answers that were wrongly fresh](check-missed-stale-answers.md)
+- [The promise check wanted a final result to be stale](check-refused-a-final-result.md)
+- [Fault tests passed without running](fault-tests-passed-unrun.md)
+- [The test of a huge batch needs a quick machine](huge-batch-test-needed-a-quick-machine.md)
+- [A test of kept libraries raced the scrub](library-test-raced-the-scrub.md)
+- [The test of locks had a deadline in its set-up](lock-test-had-a-deadline.md)
+- [The test of a paused client failed now and then](paused-client-test-hung-up.md)
+- [The test of rot failed now and then](rot-test-lost-its-cache.md)
+- [The cluster's simulation ran out of open files](simulation-ran-out-of-files.md)
+- [A test's node could not listen on its port](test-lost-its-port.md)
+- [Some tests of nodes showed less than they seemed to](tests-that-showed-nothing.md)
+- [Some tests were weaker than they looked](tests-weaker-than-they-looked.md)

@@ -8,4 +8,4 @@
 
 **Cost.** Such a read wakes the first replica and builds an extractor. It [waits for that](fresh-before-extraction.md).
 
-**Test.** `a_read_of_the_best_gets_a_steward_for_a_group_that_began_asleep`.
+**Test.** `a_read_of_the_best_gets_a_steward_for_an_old_group_after_a_start`.

@@ -38,4 +38,4 @@ All were fresh, and so were three with one or two nodes paused across the round'
 `late_gain_is_carried_on_after_a_long_absence`, `a_region_that_is_not_weighed_in_time_is_carried_and_then_moved`, `known_issue_a_late_diff_that_evicts_is_not_carried_on_after_a_move`
 and `a_moved_group_that_is_back_only_after_later_rounds_is_carried_on` (job).
 
-**Since 0.4.0** there are no spares and no catalogue. A group keeps its ID when it moves, and merges what returns. Gain that comes after a cut [is not carried](late-diffs-miss-the-next-round.md).
+**Since 0.4.0** there are no spares and no catalogue. A group keeps its ID when it moves, and merges what returns. Gain that comes after a cut [is carried by the owner](late-diffs-miss-the-next-round.md).

@@ -13,4 +13,4 @@ and a file that measures a whole register is none. `ctrl @ x` was not chosen: `v
 PennyLane reads a file that defines `cx` from `ctrl @ U` only since it ignores that definition, whose phase differs between editions. The result keeps the `U`.
 
 **Tests.** `a_file_with_no_include_gets_none_and_no_names_of_braket`, `a_file_that_measures_a_whole_register_is_no_export_of_brakets`,
-`known_issue_pyzx_cannot_read_the_result_of_brakets_export`, `known_issue_pennylane_cannot_read_the_result_of_a_cx_that_is_defined_from_u`.
+`known_issue_pyzx_cannot_read_the_result_of_brakets_export`, `a_cx_that_is_defined_from_u_keeps_its_name`.

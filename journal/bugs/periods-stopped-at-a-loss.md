@@ -23,3 +23,12 @@ The guess that instalments [outgrew the extractor's pool](../interludes.md#fault
 
 **A lead, by reading only.** `Proof::advance` still gives up at a loss in three ways: an instalment leaves its wires, its proof fails, or two rotations merge in a landing. Nothing takes the placed instalments back then.
 That would explain a stage that ends at a loss, but not one whose net gain is missing from the result. No run was made.
+
+**A second reading, of the extractor.** It was not run either.
+
+| Suspect | Verdict |
+|---|---|
+| The ration for ancestors | It only puts a diff off, and the next selection weighs it. |
+| A chain that is given up at a loss | The tile is then no longer engaged, so its lease ends and the worker gets the best graph. That costs time, and no gain that was counted. |
+| The pool's room for a chain | It follows only diffs of 65,536 steps or more whose parent is the last such. A small diff between two instalments ends the room, but no measured chain needed any. |
+| The end of the job | The likeliest. The search takes three quarters of the stay, and a chain may pay only with its last instalment, which then arrives near the deadline. A stage's gain is counted when its worker makes it, and not when it is weighed. |

@@ -13,3 +13,6 @@
 **Cost.** While control is away, a read shows no further gain. `status` still shows what the replicas have. An imported circuit is read as before.
 
 **Tests.** `a_read_without_control_does_not_beat_the_final_result`, `a_read_without_control_shows_what_control_has_accepted` (simulation); `a_final_result_is_given_again_once_its_last_holder_is_back` (cluster).
+
+**Since.** A cut circuit showed no selection without control, since only that knew its regions. The owner now gives its rounds with its best, and stores them with its result.
+The cost alone lost: that of a result is as written, and a read's is as searched. `a_cut_circuit_has_its_best_without_control` is the test.

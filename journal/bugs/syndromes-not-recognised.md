@@ -26,3 +26,15 @@ A reset alone does not spread, or any routed circuit that resets its qubits firs
 
 In `circuit/tests/syndromes.rs`: `a_subroutine_may_reset_prepare_or_measure_in_any_basis`, `a_rotation_of_the_data_before_a_check_does_not_free_it`,
 `a_routed_code_is_held_whole`, and the three new ones that end in `needs_no_reset`.
+
+## Circuits that are no code
+
+A tester then found that one reused qubit and one swap held a whole circuit of arbitrary rotations. Swaps now spread the hold only if the pass that follows them finds an ancilla that may check a parity:
+one with two gates by one axis in a Clifford stretch, or with three.
+
+| Gates held | Before | After |
+|---|--:|--:|
+| 288 codes: the distance-3 surface, Steane's and the repetition code, in one round and three, with and without resets and rotated data, routed by Qiskit at levels 0 to 3 in `cz`, `ecr` and `iswap` | 42,120 | 42,120 |
+| 48 random circuits with swaps and early measurements, and 4,059 two-qubit gates | 1,439 | 207 |
+
+Two of those 48 still count as codes, where 17 did. Asking for two checks might free them, but a repetition code on two qubits has one. Test: `a_swap_spreads_nothing_where_no_qubit_checks_a_parity`.

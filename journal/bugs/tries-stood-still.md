@@ -14,7 +14,8 @@ With `--tries`, results and proofs of 400 and 5,000 gates are the same bytes as 
 
 **Open.**
 - Work that never looks at the stop signal shows only when it ends. One node's `tries` still stood for up to 2.4 s of processor time. Four samples of such a node's stack were all in `shorter_sum` of syndrome decoding, where one call took about a second. A stop waits as long.
-- On those cores `so_is_one_that_is_cut_off` also fails at `slowest < ELECTION`: in 2 of 18 runs before the fix and 1 of 20 after. The slowest save took 2.23, 2.24 and 2.27 s, which looks more like a timeout than like load. The cause is not known.
-- `a_new_worker_searches_within_2_s` takes `tries > 0` for the end of the first pass, and now goes on while that is under way.
+- On those cores `so_is_one_that_is_cut_off` also fails at `slowest < ELECTION`: in 2 of 18 runs before the fix and 1 of 20 after. The slowest save took 2.23, 2.24 and 2.27 s, which looks more like a timeout than like load. It [was one](save-waited-for-a-cut-off-replica.md).
 
 **Test.** Those three, unchanged; `progress_is_told_within_walks_and_changes_no_result`; `tries_show_before_their_search_ends_and_each_counts_once`.
+
+`shorter_sum` now looks at the stop signal after every 65,536 values that it tries, and tells its tries then. Test: `the_search_for_a_shorter_sum_ends_at_a_stop`.

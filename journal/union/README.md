@@ -21,7 +21,7 @@ The fleet line decides where code lives and how the cluster works. The release d
 Git takes every fix for merged. So `python3 journal/union/missing.py tests` lists each test of either parent that neither exists nor has a row in `tests-*.tsv`. It lists none.
 
 `missing.py lines` lists about 5,300 lines that the release added and the union lacks, of 14,700 at the start. Most are the catalogue, the spares and their tests. Each lane's file says what reading its part found.
-Lane 7 read its 800 only through the release's diffs, and skipped the old client's `start.rs`, `source.rs` and `submit.rs`, and the files of berths and claims. It missed two bounds on memory that way.
+Lane 7 at first read its 800 only through the release's diffs, and missed two bounds on memory that way.
 
 Two readers who had written none of it judged the successors, and the tests that kept their names and changed: [part 1](review-of-tests-1.md) and [part 2](review-of-tests-2.md). Their verdicts are model-labelled.
 
@@ -30,7 +30,7 @@ Two readers who had written none of it judged the successors, and the tests that
 | Successors | 259 | 198 | 52 | 9 |
 | Changed under the same name | 126 | 114 | 9 | 3 |
 
-So the union is not yet as strict as the release. Two weaker tests hid bugs.
+Two weaker tests hid bugs. Most were then made as strict, and [a third reader](review-of-tests-3.md) has counted those that are not. After the mends, [part 3](review-of-tests-3.md) counts 35 of the weaker ones, and 2 doubtful.
 
 ## Measured at `7054ca74`
 
@@ -50,12 +50,12 @@ So the union is not yet as strict as the release. Two weaker tests hid bugs.
 | `a729cc34`'s bugs that the release has fixed, and ten newer ones | 150 | 141 | 2 | 7 |
 | Earlier releases' bugs | 98 | 80 | 3 | 15 |
 
-- `slow-takeover` is a regression. A new best took 5.7 to 9.1 s in four runs, where the release was under 5 s in both of its runs. The cause is unknown.
-- `carried-circuit-never-moves` and `group-cannot-move` count a move by `rounds`, which a repair no longer raises. The search goes on in both.
+- `slow-takeover` was a regression, and is [fixed](../bugs/owner-died-with-its-steward.md).
+- `carried-circuit-never-moves` and `group-cannot-move` count a move by `rounds`, which a repair no longer raises. The search goes on in both: with three of a group's replicas killed, gain resumed after 19 to 23 s, and on the release after 13 to 17 s. `group-cannot-move` misses its set-up on the release.
 - `moved-folders-undo-a-deletion` counts a hidden job's folders as a fault. `documented-proof-format` fails on the release too.
 - `one-upgraded-folder-outvotes-four` counts as holding once it follows the refusal of `cluster recover`: it stops the one node, and recovers.
 
-A [first trial under faults](first-trial.md) had 24 nodes lose a zone, upgraded a cluster of the release, and found four bugs.
+A [first trial under faults](first-trial.md) had 24 nodes lose a zone, upgraded a cluster of the release, and found four bugs. A [second](second-trial.md) tried the mends.
 
 ## What went wrong
 

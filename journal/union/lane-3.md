@@ -25,7 +25,7 @@ Three in these crates are missing, all in `carry`, and each is there in other wo
 |---|---|
 | The best outlives a whole group and then its follower | [Fixed](../bugs/a-lost-group-left-its-owner-the-only-holder.md) |
 | Five deaths 30 s apart lose nothing | [Fixed](../bugs/deaths-in-turn-outran-repair.md) |
-| The next round has every confirmed diff | [Open](../bugs/late-diffs-miss-the-next-round.md) |
+| The next round has every confirmed diff | [Fixed](../bugs/late-diffs-miss-the-next-round.md), but for diffs that a cut has parted |
 | Three deaths and two restarts at once stop no group on eight machines | Open: control waits |
 
 [Deaths of owners](../bugs/reclaimed-owners-failed-a-circuit.md) no longer fail a circuit.
@@ -43,7 +43,6 @@ Three in these crates are missing, all in `carry`, and each is there in other wo
 - A group that loses its majority keeps its ID, and gets back all that its absent replicas had saved, even diffs that evict others. A move is no longer counted in `rounds`.
 - Deaths in turn no longer add up, for any group or for control, and a group takes saves after a third death.
 - `fetch` gives the reported best of a circuit that has failed, and the best so far of a circuit in pieces.
-- A diff that is saved during a cut, or that returns after its round has ended, is no longer carried into the next round.
 - A result is final at its deadline even if a steward has not weighed its last diffs.
 
 ## Upgrade steps
@@ -54,13 +53,10 @@ Three in these crates are missing, all in `carry`, and each is there in other wo
 
 ## Open
 
-- A diff that is saved during a cut is not in the next round: `known_issue_a_diff_that_is_confirmed_during_a_cut_is_not_in_the_next_round`.
-- Three deaths and two restarts at once among seven voters leave a group unread: `known_issue_three_deaths_and_two_restarts_among_seven_voters_leave_a_group_unread`.
+- Three deaths and two restarts at once among seven voters left a group unread. That is [closed](../intact-disks.md), unless the two have rebooted.
 - A final result lacks the confirmed diffs that no steward has weighed by its cutoff. `a_job_whose_extractor_is_paused_at_its_end_is_final_all_the_same` shows the ending.
 - The fifth slow steward in a row stays for over 5 s: `known_issue_the_fifth_slow_steward_in_a_row_stays_for_over_5_s`.
 - The best of many rivals for spare T gates depends on their order: `known_issue_the_best_of_many_rivals_for_spare_t_gates_depends_on_their_order`.
-- A successor that finds a group of its way lost for good ends the circuit stale, and does not search on. `a_round_whose_parent_is_lost_does_not_count_and_the_result_is_stale` shows the ending.
 - If one piece fails after it has reported gain, its circuit ends stale without that gain. No test.
 - `optimize` writes nothing for a circuit that fails after a best was reported, and names `fetch`. No test.
 - `carry_layout` takes a lack of memory for a layout that does not fit. No test.
-- No test shows that a cut with room for only some regions gives that room back. One attempt, with room for a replica of the whole input, hung while it waited for one placed group and then none. Whether its set-up or the owner is at fault is not known.

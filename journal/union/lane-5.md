@@ -56,10 +56,8 @@ The scripts for manifests and floats were seen to fail on the fleet line. The ot
 
 | Issue | Test |
 |---|---|
-| `submit` cannot send a pipe again after a failed attempt, nor can `optimize` one of over 72 MiB. | None |
+| A pipe of over 72 MiB cannot be sent again after a failed attempt. | None |
 | An earlier result in other gates cannot be judged against a pipe, as in 0.3.0. If it is cheaper, it stays and the input fails. | None |
-| `store best` of a region's own ID is fresh after all five of its disks have gone back. See the [finds](../open-finds.md#still-possible). | None |
-| Four large inputs that stall at once keep the others from being sent to a cluster. Found by reading. | None |
 | `--from latest` after a bad job has only that job's gain. | None |
 | A stand-in does not carry a free layout. The earlier pair is kept as a copy. | None |
 | A circuit that no group can hold whole is searched cold, so its nights do not add up. | None for the search; `a_circuit_that_no_group_can_hold_whole_is_fetched_with_its_carried_gain` |

@@ -69,7 +69,7 @@ Of the new and changed tests, 47 passed 13 times in a row on four cores, short o
 |---|---|
 | A dense crowd redoes gain. | `known_issue_workers_with_under_1000_gates_each_redo_gain` |
 | A fifth new job waits while all extra workers of a node that is short of memory are in first passes. | `known_issue_a_fifth_new_job_waits_for_first_passes_on_a_node_short_of_memory` |
-| Four of five machines do not go on after a blackout. | `known_issue_rounds_wait_after_a_restart_that_one_of_five_nodes_misses` |
-| Any three deaths at once stop control on six machines. The release's catalogue bore half of those. | None |
+| Four of five machines do not go on after a blackout. They [now do](../intact-disks.md) after a restart of their processes. | `known_issue_rounds_wait_after_a_blackout_that_one_of_five_nodes_misses` |
+| Any three deaths at once stop control on six machines. The release's catalogue bore half of those. | `known_issue_three_deaths_stop_control_on_six_machines` |
 | No test shows the fault of a circuit whose memory comes free only during its job. | None |
 | On full disks the `store` commands, and results of earlier releases, wait for room. | None |

@@ -37,13 +37,26 @@ The new and changed tests ran 10 times on four loaded cores, and not 20. That fo
 - A survey of the regions alone missed a full disk, because an input that is kept out has no region.
 - A steward's quote was taken to show a worker, but carried diffs cause one too. The client's survey hid that, except in 2 of 11 loaded runs, in which the carried gain was reported after the middle.
 - A final result was taken to show that its regions could save. It is stored in another group, and the scenario `three-unreachable` got exit 0 for three circuits that had saved nothing since a third of their time.
-- With 31 MiB left, the client lost 84 of 100 results in 1 of 10 runs. It had 64 downloads under way, and lacked the release's bound on threads. It now has one for each 8 MiB that are spare, which is not enough: see Open.
+- With 31 MiB left, the client lost 84 of 100 results in 1 of 10 runs. It had 64 downloads under way, and lacked the release's bound on threads. It now has one for each 8 MiB that are spare, which was [not enough](../bugs/the-thin-client-filled-its-margin.md).
 
 ## The missing lines
 
 Those of `reported.rs`, `berth.rs`, `claims.rs`, `claimant.rs`, `client/notes.rs` and the spares in `status` are of the old design. `fetch.rs` has its fixes in the owner, the check of a stored result and the import.
 One was missed at first, and its Python test found that: a turn in memory must count fences.
 Of `faults.rs`, the catalogue's part is gone.
+
+A second reading covered the lines of the files below.
+
+| The release's file | What its lines did | In the union |
+|---|---|---|
+| `source.rs` | Claims, the half of the gain that makes a start, the end of the time for carrying, and memory for each proof | All are in `source.rs` and the owner's `carrying.rs`. |
+| `start.rs` | Checks what is carried beside its saving, and starts cold if the store refuses that | `save_carried` and `begin` in the owner |
+| `start.rs` | Checks no further diff once the results would not fit | **Forgotten** where the client follows by itself: in a stand-in, in what that carries, and for an imported circuit. Ported, with no test of its own. |
+| `submit.rs` | Tries a second group for the carried diffs, and then starts cold | Each failed attempt takes a new group. If the regions are refused after the opening, the search goes on in that. |
+| `submit.rs` | Holds no turn at uploading while it waits for room | The turn is for one attempt. |
+| `berth.rs` | Counts a long angle as several gates | The owner asks for `replica_bytes` of each root. |
+| `berth.rs`, `claims.rs` | Room that is owed to a halted region, and doubted nodes | Gone. No region is halted before the next round has its room, and control chooses the nodes. |
+| `claimant.rs` | A killed client's claim ends | **Forgotten** for `store create`. [Mended](../bugs/a-killed-create-kept-its-room.md), with a minute in place of the connection's end. |
 
 ## Changelog
 
@@ -63,11 +76,7 @@ Of `faults.rs`, the catalogue's part is gone.
 
 ## Open
 
-- A `store create` that is killed keeps its memory on the nodes until its job is deleted. The release freed it. `known_issue_a_create_that_never_ends_keeps_its_room`.
-- Only `optimize` names a fault that comes after a circuit's first gain, or a standstill. `wait` and `fetch` of a submitted job do not. `known_issue_a_submitted_job_whose_workers_die_after_its_first_gain_has_no_fault`.
 - `submit --id` does not compare `--from`. No test.
-- A `store best` without control shows no selection for a cut circuit, or for a running one whose owner is away. No test.
-- On full disks, `fetch` of a running job writes the bare inputs after 22 s, exits with 1, and blames the owner in place of the disks. See `first-trial.md`. No test.
-- After all five disks of a region go back, `store best` of that region, and not of its circuit, gives its bare root as fresh. No test.
-- A client with 31 MiB left can still fill them as 100 results end at once. `a_client_with_31_mib_left_does_not_fill_them_with_threads` failed 1 of 4 runs after downloads were bounded. The release also did its last work on the threads that it had, and synced four results at once. That is not ported.
-- A `fetch` that stands in for an owner can abort for lack of memory. `fetch_takes_circuits_in_turns_that_fit_and_fails_only_one_that_cannot` failed so in 1 of 5 loaded runs. By reading, the stand-in is admitted by its file's size, and not by its gates.
+- A `store best` without control shows no selection for a circuit in pieces, or for a running one whose owner is away. No test.
+- Only `optimize` names a standstill after a first gain. No test.
+- On full disks a running job's best [waits for room](../bugs/fetch-blamed-the-owner-for-full-disks.md).

@@ -35,7 +35,7 @@ Each held on the release.
 |---|---|---|
 | 6.20, 6.21, 6.31, 6.32, 6.45 | A job that control has lost is named and can be fetched, but is neither listed again nor repaired. 6.45 no longer checks that the other deleted job stays away. | It has an upgrade step. |
 | 6.44 | The release had nodes that run on. Now all stop, and each one's `control` and `member` go back. | Left |
-| 6.63 | Nothing asserts that a steward that searches is the first warden. The code has it. | Left |
+| 6.63 | Nothing asserts that a steward that searches is the first warden. The code has it. | Since made as strict |
 | 6.67 | The memory is never freed during the job. Deleting the job `rest` would do that. | Left. The row says so. |
 | 7.6 | A circuit that waits keeps room for 3 to 24 s, where it kept none. | The row says so. |
 | 7.11 | The small circuit is never refused first. | The row says so. |
@@ -50,7 +50,7 @@ Each held on the release.
 
 | Row | Why |
 |---|---|
-| 6.13 | No successor wipes a disk and counts the groups that are awake. |
+| 6.13 | No successor wipes a disk and counts the groups that are awake. One does now. |
 | 6.23, 6.24 | The 50 jobs never use up the voters' room, so nothing shows that a deletion still fits then. |
 | 6.38, 6.42 | `expect_no_hidden_loss` checks only the stale mark. The release also demanded that `fetch` and `status --wait` fail. In a *run* of 6.42's story the gain survived, so its branch for a loss was not taken. |
 
@@ -69,14 +69,14 @@ Each held on the release.
 | `optimize_writes_the_reported_best_in_time_though_most_nodes_have_died` | Weaker than the fleet line's: the clock decides which exit code it demands, and from 8 to 10 s either passes. |
 | `a_full_disk_of_an_earlier_release_is_upgraded` | Weaker: it starts from format 4, where the release's started from 2. |
 | `a_group_that_goes_back_to_before_a_fresh_best_is_noticed` | Doubtful, as 6.42 |
-| `a_wait_names_a_node_that_is_cut_off_though_the_others_can_save` | Doubtful: it now makes a group first. |
+| `a_wait_names_a_node_that_is_cut_off_though_the_others_can_save` | Doubtful: it made a group first. It no longer does, and a second test has the group. |
 | `folders_from_another_history_delete_no_job_and_an_older_one_brings_none_back` | As strict. But its helper `check` in `upgrade.rs`, which all upgrade tests share, expects the job `rivals` to be fresh where 0.3.0 said stale, and skips its count. That counts as one doubtful test. |
 
 Among helpers, `miss_a_whole_restore` weakens `a_node_that_has_missed_a_whole_restore_deletes_no_job_again` as it does 8.12. In `spelling.rs`, a running job's fetch must now be stale, which has an upgrade step.
 
 ## Set-ups that still have a clock
 
-They were found by a search for sleeps and for a `--time` of 20 s or less in the call. Left out are the length of a fault, a wait in which nothing may happen, and a deadline that is itself under test. None was changed.
+They were found by a search for sleeps and for a `--time` of 20 s or less in the call. Left out are the length of a fault, a wait in which nothing may happen, and a deadline that is itself under test. They have [since been changed](../set-ups-without-clocks.md).
 
 | A sleep makes the premise | Seconds |
 |---|---|

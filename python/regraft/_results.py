@@ -68,6 +68,8 @@ class CircuitReport:
     """What kept the circuit from being searched, if anything did."""
     had_no_time: bool
     """The time ran out, with no fault, before any search of it was reported."""
+    incomplete: bool = False
+    """The result is final, but may lack saved gain that could not be weighed by the deadline."""
 
     @classmethod
     def from_json(cls, circuit: Json, folder: Path) -> Self:
@@ -88,6 +90,7 @@ class CircuitReport:
             syndrome_gates=circuit["syndrome_gates"],
             stopped=circuit["stopped"],
             stale=circuit["stale"],
+            incomplete=circuit.get("incomplete", False),
             fault=circuit.get("fault"),
             had_no_time=circuit["stopped"] == "deadline"
             and circuit["search_seconds"] is None
@@ -135,6 +138,8 @@ class CircuitStatus:
     two_qubit_before: int | None
     two_qubit: int | None
     error: str | None
+    fault: str | None
+    """What has cut its search short. Only `wait` looks that up."""
 
     @classmethod
     def from_json(cls, circuit: Json) -> Self:

@@ -1,6 +1,7 @@
 """A compiler pass for pytket."""
 
 import math
+import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from fractions import Fraction
@@ -138,12 +139,34 @@ def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout |
     return result, layout
 
 
+def _wires(circuit: Circuit, options: PassOptions) -> list[Qubit]:
+    """The qubits, each at the place by which a map knows it. Idle nodes fill the gaps."""
+    qubits, pairs = circuit.qubits, options.get("coupling")
+    nodes = [it for it in qubits if it.reg_name in _DEVICE_REGISTERS and len(it.index) == 1]
+    if not (nodes and has_map(options)) or options.get("layout") == "free":
+        return qubits
+    register = nodes[0].reg_name
+    numbers = [it.index[0] for it in nodes if it.reg_name == register]
+    has_no_higher = isinstance(pairs, list) and all(max(it) < len(qubits) for it in pairs)
+    if has_no_higher and max(numbers) >= len(qubits):
+        warnings.warn(
+            f"the map has no {register}[{max(numbers)}], so its numbers are taken for positions "
+            "in `circuit.qubits`",
+            stacklevel=1,
+        )
+        return qubits
+    wires = [Qubit(register, number) for number in range(max(numbers) + 1)]
+    return wires + sorted(set(qubits) - set(wires))
+
+
 def _search(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | None]:
     is_placed = any(qubit.reg_name in _DEVICE_REGISTERS for qubit in circuit.qubits)
     if is_placed and options.get("coupling") in (None, "auto"):
         options = {**options, "coupling": "input"}
     exchange: Exchange[_Command]
-    exchange = Exchange(circuit.qubits, options, in_half_turns=True, definitions=_DEFINITIONS)
+    exchange = Exchange(
+        _wires(circuit, options), options, in_half_turns=True, definitions=_DEFINITIONS
+    )
     with collector_paused():
         lines, rebased = _lines(circuit, options, exchange)
 

@@ -2,6 +2,7 @@
 
 import random
 from itertools import pairwise
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ from pytket.passes import (
 from pytket.predicates import CompilationUnit, ConnectivityPredicate
 from pytket.unit_id import Node, Qubit, UnitID
 
+from regraft import RegraftError
 from regraft.pytket import RegraftPass, optimize
 
 LINE = [(n, n + 1) for n in range(5)]
@@ -126,3 +128,40 @@ def test_a_free_layout_brings_nodes_with_gaps_onto_the_map(
     assert_equal_through_maps(unit, circuit)
     assert fits.verify(optimize(circuit, coupling=LINE, layout="free", tries=2000))
     assert circuit.qubits == nodes
+
+
+def on_nodes(numbers: tuple[int, ...], pairs: list[tuple[int, int]]) -> Circuit:
+    circuit = Circuit()
+    for number in numbers:
+        circuit.add_qubit(Node(number))
+    for a, b in pairs:
+        circuit.CX(Node(a), Node(b)).Rz(0.3, Node(b)).H(Node(a))
+    return circuit
+
+
+def test_a_kept_layout_refuses_nodes_with_gaps_that_are_off_the_map() -> None:
+    with pytest.raises(RegraftError, match="qubits 1 and 3"):
+        optimize(on_nodes((0, 1, 3), [(0, 1), (1, 3)]), coupling=LINE, tries=2000)
+
+
+@pytest.mark.parametrize("is_a_file", [False, True])
+def test_a_kept_layout_keeps_nodes_with_gaps_on_the_map(tmp_path: Path, is_a_file: bool) -> None:
+    """By positions the three nodes are a triangle, on which one gate would do for four."""
+    pairs = [(0, 1), (1, 2), (0, 2), (1, 3), (3, 5)]
+    pairs += [(b, a) for a, b in pairs]
+    (tmp_path / "map").write_text("".join(f"{a} {b}\n" for a, b in pairs))
+    circuit = on_nodes((1, 3, 5), [])
+    for a, b in [(1, 3), (3, 5)] * 2 + [(1, 3)] * 2:
+        circuit.CX(Node(a), Node(b))
+    result = optimize(circuit, coupling=tmp_path / "map" if is_a_file else pairs, tries=20_000)
+    assert ConnectivityPredicate(Architecture(pairs)).verify(result)
+    assert (result.qubits, result.n_2qb_gates()) == (circuit.qubits, 4)
+    assert np.allclose(result.get_unitary(), circuit.get_unitary())
+
+
+def test_pairs_that_can_only_be_positions_are_taken_for_those() -> None:
+    circuit = on_nodes((4, 7, 9), [(4, 7), (7, 9)])
+    with pytest.warns(UserWarning, match="positions"):
+        result = optimize(circuit, coupling=[(0, 1), (1, 2)], tries=2000)
+    assert result.qubits == circuit.qubits
+    assert np.allclose(result.get_unitary(), circuit.get_unitary())

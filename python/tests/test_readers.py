@@ -125,16 +125,10 @@ CX_FROM_U = BARE + (
 )
 
 
-@known_issue
 @LIBRARIES
-def test_known_issue_pennylane_refuses_the_result_of_a_cx_from_u(
-    tmp_path: Path, rules: str | None
-) -> None:
+def test_each_reader_reads_the_result_of_a_cx_from_u(tmp_path: Path, rules: str | None) -> None:
     found = verdicts(CX_FROM_U, optimized(CX_FROM_U, tmp_path, rules))
-    verdict = found.pop("pennylane")
-    assert found == dict.fromkeys(["qiskit-3", *BRAKET.split(), *found], "same")
-    assert verdict == "same" or verdict.startswith("refused")
-    promise(verdict == "same", verdict)
+    assert found == dict.fromkeys(["qiskit-3", "pennylane", *BRAKET.split(), *found], "same")
 
 
 def controlled_own_gate(name: str) -> str:

@@ -58,13 +58,16 @@ impl Watcher {
                     SigSet::from_iter([SIGINT, SIGTERM, SIGHUP]).thread_block();
                 if let Some((journal, cause)) = await_death(&own_end, earlier_kills) {
                     outlet::end_by(Instant::now());
-                    if let Ok(report) = salvage.write_report(&journal, cause) {
+                    // The kill may have had another cause, and the earlier report is still true of every file.
+                    let leaves_report =
+                        cause == KILLED && journal.is_empty() && salvage.has_earlier_report();
+                    if !leaves_report && let Ok(report) = salvage.write_report(&journal, cause) {
                         let _the_files_say_the_same = display::summary(&report, out, json);
                         outlet::flush();
                         let _it_was_killed = (&own_end).write_all(&[REPORTED]);
                     }
                     drop(own_end);
-                    while parent_id() == run {
+                    while parent_id() == run || has_dying_threads(run) {
                         std::thread::sleep(Duration::from_millis(1));
                     }
                     salvage.sweep();
@@ -80,6 +83,16 @@ impl Drop for Watcher {
         exhaustion::give_way_to_end();
         let _gone_already = kill(self.0, SIGKILL).and_then(|()| waitpid(self.0, None));
     }
+}
+
+/// Whether a `run` that has given up its child may still hold its locks. A child gets a new parent once all
+/// threads have begun to exit, and the last of them frees the memory before it closes the files.
+fn has_dying_threads(run: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{run}/task"));
+    threads.into_iter().flatten().flatten().any(|thread| {
+        let status = std::fs::read_to_string(thread.path().join("status"));
+        status.is_ok_and(|it| !it.contains("\nState:\tZ"))
+    })
 }
 
 /// How many processes the kernel has killed for lack of memory, in a control group or on the whole machine.

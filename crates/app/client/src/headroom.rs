@@ -10,6 +10,7 @@ use anyhow::bail;
 use regraft_node::memory_limit::{Gauge, Usage};
 use regraft_owner::blocking::SPARES_THREADS;
 use regraft_runtime::sync::{Condvar, Mutex};
+use regraft_runtime::task::{JoinError, spawn_blocking};
 
 use crate::standing::Standing;
 
@@ -44,6 +45,12 @@ pub(crate) struct Headroom {
     /// What the work that is under way [with room](Headroom::with_room) may take.
     lent_bytes: Mutex<u64>,
     returned: Condvar,
+}
+
+impl regraft_owner::Observer for Headroom {
+    fn admit_diffs(&self) -> anyhow::Result<()> {
+        Headroom::admit_diffs(self)
+    }
 }
 
 /// Keeps room for the writing of one result, until it is dropped.
@@ -182,12 +189,29 @@ impl Headroom {
         }
     }
 
+    /// Does [`Headroom::admit_work`], and has the process [spare threads](SPARES_THREADS) until that passes again.
+    fn admit_threads(&self) -> anyhow::Result<()> {
+        let admitted = self.admit_work();
+        SPARES_THREADS.store(admitted.is_err(), Relaxed);
+        admitted
+    }
+
+    /// Does `work` on a thread that may block. Near the limit it is done here, since a new thread's stack
+    /// and heap would take the room for the results.
+    pub async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, JoinError> {
+        match self.admit_threads() {
+            Ok(()) => spawn_blocking(work).await,
+            Err(_) => Ok(work()),
+        }
+    }
+
     /// Ends the job if memory runs short while it `is_searching`.
     pub async fn watch(&self, standing: &Standing, is_searching: impl Fn() -> bool) {
         while !standing.interrupted.load(Relaxed) {
-            let admitted = self.admit_work();
-            SPARES_THREADS.store(admitted.is_err(), Relaxed);
-            if let Err(cause) = admitted
+            if let Err(cause) = self.admit_threads()
                 && is_searching()
             {
                 tracing::warn!("the search ends early: {cause}");

@@ -76,12 +76,12 @@ pub(crate) fn list(paths: &[PathBuf], out: &Path) -> anyhow::Result<Vec<InputFil
     Ok(inputs)
 }
 
-/// Lets the pipes among `inputs` be read again, from copies in `out`, if they are short enough to be held whole.
-pub(crate) fn keep_pipes(inputs: &mut [InputFile], out: &Path) {
+/// Lets the pipes among `inputs` be read again, from copies in `folder`, if they are short enough to be held whole.
+pub(crate) fn keep_pipes(inputs: &mut [InputFile], folder: &Path) {
     let most_bytes = MAX_WHOLE_GATES as u64 * BYTES_PER_GATE;
     for input in inputs {
         if input.gates == 0 && !input.path.is_file() {
-            input.pipe = Some(Arc::new(Pipe::new(&input.path, out, most_bytes)));
+            input.pipe = Some(Arc::new(Pipe::new(&input.path, folder, most_bytes)));
         }
     }
 }

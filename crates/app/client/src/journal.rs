@@ -76,6 +76,11 @@ impl Salvage {
         }
     }
 
+    /// Whether the folder had a report before the run began.
+    pub fn has_earlier_report(&self) -> bool {
+        self.earlier_report.is_some()
+    }
+
     /// Writes a report of what `journal` holds, in which every other input has failed for `cause`. One that has
     /// been written since the run began stays.
     pub fn write_report(&self, journal: &[u8], cause: &str) -> anyhow::Result<Report> {

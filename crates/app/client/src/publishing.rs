@@ -8,6 +8,7 @@ use regraft_files::Synced;
 use regraft_owner::blocking::SPARES_THREADS;
 use regraft_owner::{Figures, Pair};
 use regraft_runtime::task::spawn_blocking;
+use regraft_runtime::thread::catch_panic;
 use tokio::sync::oneshot;
 
 use crate::deadline::Task;
@@ -76,6 +77,26 @@ impl Resources {
         published.inspect(|_| self.uncarried.note_result(&stem, gain))
     }
 
+    /// Does `work` that may wait for the disk. The runtime's idle threads take work in turns, and each keeps a heap
+    /// of its own. So a process that spares threads uses the few that it has for computing, if no search needs them.
+    async fn at_the_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let Some(pool) = self
+            .idle_pool
+            .get()
+            .filter(|_| SPARES_THREADS.load(Relaxed))
+        else {
+            return Ok(spawn_blocking(work).await?);
+        };
+        let (done, outcome) = oneshot::channel();
+        pool.spawn(|| _ = done.send(catch_panic(work)));
+        outcome
+            .await?
+            .map_err(|_| anyhow::anyhow!("writing it has panicked"))
+    }
+
     async fn name_in_turn(
         &self,
         destination: Arc<Destination>,
@@ -87,7 +108,10 @@ impl Resources {
             false => 1,
         };
         let turn = self.syncs.acquire_many(turns as u32).await?;
-        let (files, _lock) = match spawn_blocking(move || destination.prepare(pair)).await?? {
+        let (files, _lock) = match self
+            .at_the_disk(move || destination.prepare(pair))
+            .await??
+        {
             Prepared::Kept(earlier) => return Ok(Some(earlier)),
             Prepared::New(files, lock) => (files, lock),
         };
@@ -106,7 +130,7 @@ impl Resources {
             tokio::time::sleep(gathering).await;
         }
         let (lists, callers): (Vec<_>, Vec<_>) = self.unnamed.lock().drain(..).unzip();
-        let outcomes = spawn_blocking(|| Synced::name_all(lists)).await?;
+        let outcomes = self.at_the_disk(|| Synced::name_all(lists)).await?;
         for (caller, outcome) in callers.into_iter().zip(outcomes) {
             let _gone = caller.send(outcome);
         }

@@ -66,6 +66,8 @@ pub(crate) struct Resources {
     pub unnamed: regraft_runtime::sync::Mutex<Vec<Unnamed>>,
     pub naming: Mutex<()>,
     pub examiner: Arc<Examiner>,
+    /// The threads for computing, in a client that does not search.
+    pub idle_pool: OnceLock<Pool>,
 }
 
 /// Verifies earlier results, on threads that new results do not wait for.
@@ -150,6 +152,7 @@ impl Resources {
                 pool: OnceLock::new(),
                 turn: Mutex::default(),
             }),
+            idle_pool: OnceLock::new(),
             syncs: Semaphore::new(syncs_at_once),
             locks: Semaphore::new(LOCKS_PER_SYNC * syncs_at_once),
             unnamed: Default::default(),

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use regraft_job::learned::Learned;
 use regraft_owner::{
-    JobLibraries, JobLibrary, LayoutChoice, Limit, Placing, Room, lower, read_whole,
+    JobLibraries, JobLibrary, LayoutChoice, Limit, Placing, Precedent, Room, lower_after,
+    read_whole,
 };
 use regraft_qasm::Basis;
 use regraft_rules::RulesChoice;
@@ -193,8 +194,13 @@ impl Session {
             ..
         } = &self.options;
         let recipe = &input.recipe(recipe);
-        let mut lowered =
-            lower(text, recipe, &self.libraries, read).with_context(|| path.to_string())?;
+        let mut lowered = lower_after(
+            &Precedent::Proofs(&self.sources.proofs),
+            text,
+            (recipe, &self.libraries),
+            read,
+        )
+        .with_context(|| path.to_string())?;
         lowered.input.source = Some(input.path.clone());
         if recipe.layout == LayoutChoice::Free {
             lowered.earlier = (self.sources)

@@ -154,6 +154,10 @@ impl Candidate for Source {
         self.ids
     }
 
+    fn listed(&self) -> Option<LibraryId> {
+        Some(self.outline().ok()?.listed)
+    }
+
     fn bytes(&self) -> u64 {
         self.stamp.bytes
     }

@@ -153,6 +153,20 @@ impl Wire for Listing {}
 impl Wire for Announcement {}
 impl Wire for Round {}
 
+impl Note {
+    /// The ID of the job that it is of.
+    pub fn job(&self) -> &String {
+        match self {
+            Self::Listing(Listing { job, .. })
+            | Self::Announcement(job, _)
+            | Self::Tombstone(job)
+            | Self::Beginning(job, _)
+            | Self::Creation(job, _)
+            | Self::Undeletion(job, _) => job,
+        }
+    }
+}
+
 impl Listing {
     pub fn to_note(&self) -> Vec<u8> {
         Note::Listing(self.clone()).to_bytes()
@@ -181,6 +195,7 @@ pub(crate) struct Job {
     /// Those of them that are regions, by their circuits' names.
     pub regions: BTreeMap<String, Vec<GroupId>>,
     pub is_announced: bool,
+    pub was_undeleted: bool,
     /// Whether `store create` has confirmed it, if its release has told.
     pub is_created: Option<bool>,
     pub inputs: BTreeSet<String>,
@@ -239,10 +254,8 @@ impl Job {
                 Note::Creation(job, is_done) => {
                     *jobs.entry(job).or_default().is_created.get_or_insert(false) |= is_done
                 }
-                Note::Listing(_)
-                | Note::Tombstone(_)
-                | Note::Beginning(..)
-                | Note::Undeletion(..) => {}
+                Note::Undeletion(job, _) => jobs.entry(job).or_default().was_undeleted = true,
+                Note::Listing(_) | Note::Tombstone(_) | Note::Beginning(..) => {}
             }
         }
         jobs.values_mut().for_each(Self::choose_homes);
@@ -274,6 +287,15 @@ impl Job {
         announced
             .chain(self.spares.iter().map(|it| it.spec.id))
             .collect()
+    }
+
+    /// Each spare, after each group that it stands for. A spare may have had a spare in turn.
+    pub fn stand_ins(&self) -> impl Iterator<Item = (GroupId, &Spare)> {
+        let originals = BTreeMap::from_iter(self.spares.iter().map(|it| (it.spec.id, it.of)));
+        self.spares.iter().flat_map(move |spare| {
+            let chain = std::iter::successors(Some(spare.of), |it| originals.get(it).copied());
+            Vec::from_iter(chain.take(originals.len() + 1).map(|of| (of, spare)))
+        })
     }
 
     fn list(&mut self, group: Listing) {

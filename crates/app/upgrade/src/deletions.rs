@@ -63,12 +63,17 @@ pub(crate) fn deleted(
     ids.into_iter().map(describe).collect()
 }
 
-/// Whether a deletion may have cost `node` something that it had saved of `group`, whose job `is_deleted` now or not.
-pub(crate) fn has_missed(folders: &Folders, node: &str, group: GroupId, is_deleted: bool) -> bool {
+/// Whether a deletion may have cost `node` something that it had saved of a `group` of `job`, which `is_deleted` now or not.
+pub(crate) fn has_missed(
+    folders: &Folders,
+    (node, group): (&str, GroupId),
+    (job, is_deleted): (&Job, bool),
+) -> bool {
     folders
         .get(node)
-        .is_some_and(|it| match it.logs.get(&group) {
-            Some(log) => log.has_missed,
-            None => is_deleted || it.marks.contains(&deletion_mark(group)),
+        .is_some_and(|it| match (it.logs.get(&group), &it.marks) {
+            (Some(log), _) => log.has_missed,
+            (None, Some(marks)) => is_deleted || marks.contains(&deletion_mark(group)),
+            (None, None) => is_deleted || job.was_undeleted,
         })
 }

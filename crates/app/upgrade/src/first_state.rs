@@ -7,16 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_circuit::Cost;
 use regraft_control::{
-    Circuit, Command, Condition, Ending, ImportedGroup, Kind, NodeId, Profile, Proposal, Stage,
-    State, Submission,
+    Circuit, Command, Condition, Earlier, Ending, ImportedGroup, Kind, NodeId, Profile, Proposal,
+    Stage, State, Submission,
 };
-use regraft_store::{Seat, quorum};
+use regraft_store::{GroupId, Seat, quorum};
 
 use crate::catalogue::{Job, Listing, is_bare, result_name, unknown_entry};
 use crate::deletions::{Deleted, deleted, has_missed};
 use crate::folder::Holdings;
 use crate::lineage::Lineage;
-use crate::testimony::are_enough;
+use crate::testimony::{Testimony, are_enough};
 
 /// Stands among a job's circuits for those whose names are lost.
 const UNKNOWN_NAME: &str = "(unknown)";
@@ -53,8 +53,27 @@ pub(crate) fn first_state(
             silent.join(", ")
         ));
     }
+    let spares = add_jobs(&mut state, &disks, folders, absent)?;
+    let starts = Earlier::Imported(disks.into_iter().flat_map(|it| it.starts).collect());
+    state.apply(Proposal::V1 {
+        now_ms: 0,
+        commands: [starts, Earlier::Spares(spares)]
+            .map(Command::Earlier)
+            .into(),
+    });
+    Ok(state)
+}
+
+/// Adds the jobs in `folders` to `state`, with the deletions that the catalogue's `disks` bear out. It returns their
+/// [spares](Earlier::Spares).
+pub(crate) fn add_jobs(
+    state: &mut State,
+    disks: &[Testimony],
+    folders: &Folders,
+    absent: impl Fn(&str) -> Profile,
+) -> Result<Vec<(GroupId, GroupId)>, String> {
     let mut jobs = Job::all_of(&folders.values().flat_map(Holdings::notes).collect())?;
-    let deleted = deleted(&jobs, &disks, folders);
+    let deleted = deleted(&jobs, disks, folders);
     if let Some((id, _)) = jobs
         .iter()
         .find(|it| it.1.is_unreadable && !deleted.contains_key(it.0))
@@ -71,7 +90,7 @@ pub(crate) fn first_state(
         .values()
         .flat_map(|it| &it.groups)
         .flat_map(|it| &it.spec.replicas);
-    let members = admit(&mut state, holders.map(String::as_str).collect(), absent)?;
+    let members = admit(state, holders.map(String::as_str).collect(), absent)?;
     for (now_ms, (id, job)) in (0..).zip(&jobs) {
         // IDs begin with a date, so this keeps the jobs' order.
         state.apply(Proposal::V1 {
@@ -81,8 +100,9 @@ pub(crate) fn first_state(
         let (circuits, saved) = (circuits(id, job), job.saved_groups());
         let group = |Listing { name, spec, .. }: &Listing| {
             let log = |node: &String| folders.get(node.as_str())?.logs.get(&spec.id);
-            let has_missed =
-                |node: &&String| has_missed(folders, node, spec.id, deleted.contains_key(id));
+            let has_missed = |node: &&String| {
+                has_missed(folders, (node, spec.id), (job, deleted.contains_key(id)))
+            };
             // So many can catch up only with each other.
             let is_partial =
                 spec.replicas.iter().filter(has_missed).count() >= quorum(spec.replicas.len());
@@ -138,7 +158,8 @@ pub(crate) fn first_state(
             Deleted::Purged => state.import_purge(&id),
         }
     }
-    Ok(state)
+    let spares = jobs.values().flat_map(Job::stand_ins);
+    Ok(spares.map(|(of, it)| (of, it.spec.id)).collect())
 }
 
 /// The numbers of `nodes`. Those that are no members yet join, as down.

@@ -9,14 +9,14 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use regraft_control::{JobKey, JobRegister};
-use regraft_node::{jobs_to_undelete, remove_group_folder};
+use regraft_node::{JobIds, jobs_to_undelete, remove_group_folder};
 use regraft_runtime::fs::read_dir;
 use regraft_store::{BlobId, ClusterTag, GroupId, Wire};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::catalogue_log::CatalogueCopy;
 pub(crate) use self::set_aside::deletion_mark;
-use crate::catalogue::Listing;
+use crate::catalogue::{Listing, Note};
 
 const GROUPS_FOLDER: &str = "groups";
 const LOG_FILE: &str = "log";
@@ -29,8 +29,9 @@ pub(crate) struct Holdings {
     pub copies: Vec<Vec<u8>>,
     /// Those of the other groups.
     pub logs: BTreeMap<GroupId, Log>,
-    /// The [marks](deletion_mark) of the deleted groups that it has held, or should have.
-    pub marks: BTreeSet<GroupId>,
+    /// The [marks](deletion_mark) of the deleted groups that it has held, or should have. `None` if their file is
+    /// lost.
+    pub marks: Option<BTreeSet<GroupId>>,
     /// The jobs that an operator has asked to have back.
     pub wanted: BTreeSet<String>,
 }
@@ -110,6 +111,18 @@ impl OldFolder {
             marks: self.marks(),
             wanted: (jobs_to_undelete(&self.path)?.into_iter().flatten()).collect(),
         })
+    }
+
+    /// The same for the `late` jobs alone, after the import.
+    pub fn late_holdings(&self, late: &JobIds) -> io::Result<Holdings> {
+        let mut holdings = self.holdings()?;
+        holdings.catalogue = self.last_catalogue();
+        // One of an unknown kind may be of any job.
+        let is_late =
+            |note: &Vec<u8>| Note::from_bytes(note).map_or(true, |it| late.contains(it.job()));
+        holdings.catalogue.notes.retain(is_late);
+        holdings.copies.retain(is_late);
+        Ok(holdings)
     }
 
     /// Those of the groups that this release has not opened, set aside or not.

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! The import writes nothing but that first state, which a cluster has whole or not at all. So it can be
-//! killed at any moment. No other crate knows of catalogues, rival rounds or spares.
+//! killed at any moment. A folder that comes later has control adopt what it brings. No other crate knows of catalogues, rival rounds or spares.
 
 mod catalogue;
 mod circuit;
@@ -18,6 +18,7 @@ mod folder;
 pub mod fuzzing;
 mod input;
 mod job_files;
+mod late;
 mod lineage;
 mod record;
 mod stored_frame;

@@ -108,13 +108,8 @@ impl Lineage {
             }
         }
         let groups = lineage.groups();
-        let originals = BTreeMap::from_iter(job.spares.iter().map(|it| (it.spec.id, it.of)));
-        let spares = job.spares.iter().filter_map(|spare| {
-            // A spare of a spare stands for the same group.
-            let chain = std::iter::successors(Some(spare.of), |it| originals.get(it).copied());
-            let of = chain
-                .take(originals.len() + 1)
-                .find(|it| groups.contains(it))?;
+        let spares = job.stand_ins().filter(|it| groups.contains(&it.0));
+        let spares = spares.filter_map(|(of, spare)| {
             let (best, group) = (spare.best, spare.spec.id);
             best.is_none_or(|it| is_possible(it.cost))
                 .then_some(Spare { of, best, group })

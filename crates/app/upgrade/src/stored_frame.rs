@@ -77,3 +77,18 @@ pub(crate) fn decode_placement(
     reader.finish()?;
     Ok((input, block))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_torn_frame_is_not_taken_for_that_of_an_uncut_circuit() {
+        let mut whole = Vec::new();
+        Frame::plain(5).encode(&mut whole);
+        assert!(StoredFrame::decode(&whole).unwrap().regions.is_empty());
+        for length in 0..whole.len() {
+            assert!(StoredFrame::decode(&whole[..length]).is_err(), "{length}");
+        }
+    }
+}

@@ -1,31 +1,30 @@
 //! The import as a node runs it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 
 use anyhow::anyhow;
-use regraft_control::{FolderId, JobKey, JobRegister, Profile, State};
-use regraft_node::{Cluster, Import, NodeName};
+use regraft_control::{Command, Earlier, FolderId, JobRegister, Profile, State};
+use regraft_node::{Cluster, Import, JobIds, NodeName};
 use regraft_runtime::sync::Mutex;
-use regraft_store::{ClusterTag, Seat, Wire};
+use regraft_store::{ClusterTag, GroupId, Seat, Wire};
 
 use crate::catalogue::{Job, Listing, unknown_entry};
 use crate::first_state::{Folders, first_state};
 use crate::folder::{Holdings, OldFolder};
+use crate::late::{adoptions, testimony};
 
 /// See the module. It does nothing in a folder that no earlier release has used.
 pub struct Upgrade {
     cluster: Cluster,
     folder: OldFolder,
-    /// The old groups that the folder had when the node first heard from control.
-    groups: OnceLock<Vec<(PathBuf, Listing)>>,
-    /// The IDs of those whose jobs control has never had.
-    unknown_jobs: Mutex<BTreeSet<String>>,
+    /// The old groups that the folder had when the node first heard from control. The catalogue's log
+    /// is moved only while this is locked.
+    groups: Mutex<Option<Vec<(PathBuf, Listing)>>>,
 }
 
-/// For this release's first start. The founder checks all folders' entries, but by then they say that they are this release's.
+/// For this release's first start. The founder checks all entries too, but a node that waits would not tell its operator.
 fn check_entries(folder: &OldFolder) -> Result<(), String> {
     if folder.path.join("member").exists() {
         return Ok(());
@@ -52,9 +51,14 @@ impl Upgrade {
         Ok(Self {
             folder,
             cluster: cluster.clone(),
-            groups: OnceLock::new(),
-            unknown_jobs: Mutex::default(),
+            groups: Mutex::default(),
         })
+    }
+
+    /// The node in each of its seats.
+    fn catalogue(&self) -> Vec<&str> {
+        let replicas = self.cluster.catalogue_replicas();
+        replicas.iter().map(NodeName::as_str).collect()
     }
 
     /// All that is known of a node that does not answer. It says the rest if it comes back.
@@ -79,35 +83,53 @@ impl Upgrade {
     }
 }
 
+/// The holdings of these `nodes`.
+fn decode<'a>(
+    nodes: impl Iterator<Item = (&'a String, &'a Vec<u8>)>,
+) -> Result<Folders<'a>, String> {
+    let decode = |(name, bytes): (&'a String, &Vec<u8>)| match Holdings::from_bytes(bytes) {
+        Ok(holdings) => Ok((name.as_str(), holdings)),
+        Err(cause) => Err(format!("{name}: {cause}")),
+    };
+    nodes.map(decode).collect()
+}
+
 impl Import for Upgrade {
-    fn holdings(&self) -> io::Result<Vec<u8>> {
-        Ok(self.folder.holdings()?.to_bytes())
+    fn holdings(&self, late: Option<&JobIds>) -> io::Result<Vec<u8>> {
+        let _stays = self.groups.lock();
+        let holdings = match late {
+            Some(late) => self.folder.late_holdings(late)?,
+            None => self.folder.holdings()?,
+        };
+        Ok(holdings.to_bytes())
     }
 
     fn first_state(&self, state: State, nodes: &[(Profile, Vec<u8>)]) -> Result<State, String> {
-        let mut folders = Folders::new();
-        for (Profile { name, .. }, bytes) in nodes {
-            folders.insert(
-                name,
-                Holdings::from_bytes(bytes).map_err(|cause| format!("{name}: {cause}"))?,
-            );
-        }
-        let catalogue = Vec::from_iter(
-            self.cluster
-                .catalogue_replicas()
-                .iter()
-                .map(NodeName::as_str),
-        );
-        first_state(state, &catalogue, &folders, |name| self.absent(name))
+        let folders = decode(nodes.iter().map(|it| (&it.0.name, &it.1)))?;
+        first_state(state, &self.catalogue(), &folders, |name| self.absent(name))
     }
 
-    fn jobs(&self) -> Vec<String> {
-        let groups = self.folder.groups().unwrap_or_default();
-        groups.into_iter().map(|it| it.1.job).collect()
+    fn adoptions(
+        &self,
+        late: &JobIds,
+        jobs: &JobRegister,
+        members: &BTreeMap<String, Option<Vec<u8>>>,
+    ) -> Result<Vec<Command>, String> {
+        let folders = decode(members.iter().filter_map(|it| Some((it.0, it.1.as_ref()?))))?;
+        let absent = |name: &str| self.absent(name);
+        adoptions((late, jobs), &self.catalogue(), (&folders, members), absent)
     }
 
-    fn unknown_jobs(&self) -> Vec<String> {
-        self.unknown_jobs.lock().iter().cloned().collect()
+    fn groups(&self) -> Vec<(GroupId, String)> {
+        let groups = self.folder.groups().unwrap_or_default().into_iter();
+        groups.map(|(_, it)| (it.spec.id, it.job)).collect()
+    }
+
+    fn testimony(&self, jobs: &JobRegister) -> Option<Earlier> {
+        let catalogue = self.catalogue();
+        let seat = catalogue.iter().position(|it| *it == self.folder.node);
+        let seat = seat.map(|it| (Seat(it as u8), catalogue.len() as u8));
+        testimony(&self.folder.holdings().ok()?, seat, jobs)
     }
 
     fn bring_back(&self) -> io::Result<()> {
@@ -115,15 +137,11 @@ impl Import for Upgrade {
     }
 
     fn tidy(&self, jobs: &JobRegister) {
-        let groups = self.groups.get_or_init(|| {
+        let mut groups = self.groups.lock();
+        let groups = groups.get_or_insert_with(|| {
             self.folder.retire_catalogue();
             self.folder.groups().unwrap_or_default()
         });
         self.folder.remove_purged(groups, jobs);
-        let ids = groups.iter().map(|it| &it.1.job);
-        *self.unknown_jobs.lock() = ids
-            .filter(|id| !jobs.knows(JobKey::imported(id)))
-            .cloned()
-            .collect();
     }
 }

@@ -28,26 +28,21 @@ pub(crate) fn sample_records() -> Vec<Record> {
     };
     let mut snapshot = Snapshot::first(epoch(1), members("a"), b"state".to_vec());
     snapshot.head.id = 9;
+    let start = Start::new(id(1, 0), 3, 4);
     vec![
         Record::Vote(Vote {
             epoch: epoch(2),
             is_elected: true,
         }),
         Record::Snapshot(snapshot.chunk(0)),
-        Record::Start(
-            NODE,
-            Start {
-                since: id(1, 0),
-                count: 3,
-                process: 4,
-            },
-        ),
+        Record::Start(NODE, Start { count: 5, ..start }),
         Record::Condition(Condition::Whole),
         entry(id(1, 1), Payload::Blank),
         Record::Truncate(1),
         entry(id(2, 1), Payload::Command("add".into())),
         entry(id(2, 2), Payload::Members(members("b").into())),
         Record::Commit(id(2, 1)),
+        Record::Passed(start.origin),
     ]
 }
 

@@ -1,6 +1,7 @@
 //! What a node's program holds.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::message::Reply;
 use crate::node::{Node, Running};
 use crate::protocol::Members;
 use crate::raft::Command;
-use crate::storage::{Files, encode};
+use crate::storage::{Files, Mark, encode};
 use crate::{Error, Follower, NodeId, Peer, Role, Stamp, StateMachine, Status, Transport, View};
 
 /// The most that one encoded command may take.
@@ -37,6 +38,9 @@ pub struct Config {
     pub is_copy: bool,
     /// Whom a copy asks besides the members of its log, from whom it may have run apart.
     pub acquaintances: Vec<Peer>,
+    /// A path of the node's own in the [machine's memory](regraft_runtime::fs::memory_folder), by which its
+    /// next process can tell that the disk [is intact](crate::protocol::Survey::is_intact).
+    pub mark: Option<PathBuf>,
 }
 
 impl From<Peer> for Config {
@@ -53,6 +57,7 @@ impl Config {
             compact_after_bytes: 4 << 20,
             is_copy: false,
             acquaintances: Vec::new(),
+            mark: None,
         }
     }
 }
@@ -72,8 +77,8 @@ impl<M: StateMachine> Consensus<M> {
         mut disk: impl Disk + 'static,
         transport: impl Transport,
     ) -> io::Result<Self> {
-        let id = config.me.id;
-        let (files, log) = spawn_blocking(move || Files::open(&mut disk, id)).await??;
+        let (id, mark) = (config.me.id, Mark(config.mark.clone()));
+        let (files, log) = spawn_blocking(move || Files::open(&mut disk, id, mark)).await??;
         let (machine, view) = watch::channel(None);
         let node = Arc::new(Node::new(
             config,

@@ -15,6 +15,7 @@
 //!
 //! - No confirmed command is lost while at most two voters' disks are wiped, damaged or rolled back at
 //!   a time (one, with two or three voters). A disk counts until its node has caught up.
+//! - A majority goes on through restarts of their processes. After a restart of its machine, a disk may be old.
 //! - An empty disk founds no cluster. Only [`Consensus::found`] does.
 //! - A folder from another history is refused, and nothing is written to it.
 //!

@@ -35,6 +35,12 @@ pub enum Bug {
     KeepOldAcknowledgements,
     /// Take a folder from any history.
     AdmitAnyHistory,
+    /// Take a disk that matches its mark to be intact, though its node is known to have started elsewhere.
+    TrustMarkAfterMove,
+    /// The same, though it has missed a change of the voters.
+    TrustMarkUnderNewVoters,
+    /// Pass the gate with half of the voters caught up or intact, as one may with half caught up.
+    TrustHalfIfIntact,
 }
 
 thread_local! {

@@ -1,5 +1,6 @@
 //! Applies the log. What a command does, and when it is refused, is part of the stored format.
 
+mod adoptions;
 mod circuits;
 mod deletions;
 mod groups;
@@ -72,6 +73,10 @@ impl State {
             }
             Command::Purge(job, full) => self.purge(job, full),
             Command::SetAside(job, id) => self.set_aside(job, id),
+            Command::Retain(job, id) => self.retain(job, id),
+            Command::Adopt { part, first, count } => {
+                self.adopt(*part, first as usize, count as usize)
+            }
             Command::Doubt(job) => self.doubt(job),
             Command::Undelete(job) => self.undelete(job),
             Command::Recover(count) => self.recover(count),
@@ -84,6 +89,7 @@ impl State {
                 to,
             } => self.reseat(group, seat, generation, to),
             Command::Attest(group, cost) => self.attest(group, cost),
+            Command::Lapse(group) => self.lapse(group),
             Command::Widen(group, node) => self.widen(group, node),
             Command::Report {
                 group,
@@ -103,6 +109,10 @@ impl State {
                 self.skip_to(at_ms);
                 Ok(())
             }
+            Command::Earlier(earlier) => {
+                self.hear_earlier(earlier);
+                Ok(())
+            }
             Command::Stop(job) => self.stop(job),
             Command::Due(circuit, at_ms) => self.bring_forward(circuit, at_ms),
             Command::Delete(job) => self.delete(job),
@@ -114,6 +124,7 @@ impl State {
             Command::AddPiece(fence, piece) => self.add_piece(fence, piece),
             Command::Resign(fence) => self.resign(fence),
             Command::Improve(fence, best) => self.improve(fence, best),
+            Command::Retract(fence, best) => self.retract(fence, &best),
             Command::Finish(fence, ending) => self.finish(fence, ending),
         }
         .map(|()| Applied::Done)

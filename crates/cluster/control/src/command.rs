@@ -5,6 +5,7 @@ use regraft_circuit::Cost;
 use regraft_store::{GroupId, Seat, Wire};
 use serde::{Deserialize, Serialize};
 
+use crate::adoption::Adoption;
 use crate::deletion::JobFence;
 use crate::group::NewGroup;
 use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId};
@@ -118,6 +119,8 @@ pub enum Command {
     Resign(Fence),
     /// Reports a best. One that is no cheaper than the last changes nothing.
     Improve(Fence, Best),
+    /// Says that every copy of this best is lost, so that what is left can be reported.
+    Retract(Fence, Best),
     /// Ends a circuit, for good.
     Finish(Fence, Ending),
 
@@ -146,9 +149,29 @@ pub enum Command {
     /// Brings a hidden job back. It is then kept until it is deleted again, whatever its `keep_ms` was.
     Undelete(JobFence),
 
-    /// Records that a bare group has saved its input, and a selection of this cost. Its
+    /// Records that a bare group or a region has saved its input, and a selection of this cost. Its
     /// [mark](crate::Job::attested) only falls.
     Attest(GroupId, Option<Cost>),
+
+    /// Takes in what only nodes have of a job that is not running, so that it is repaired. It is listed, unless it
+    /// is hidden. [`Adoption::commands`] makes these.
+    Adopt {
+        /// Some of its groups and circuits.
+        part: Box<Adoption>,
+        /// The place of the first of those circuits.
+        first: u32,
+        /// How many the job has. Each is [forgotten](Ending::Forgotten) until a part brings it.
+        count: u32,
+    },
+    /// Hides a purged job with this ID again, for a node that holds it and was away from its deletion to its purge.
+    /// Unlike [`Command::SetAside`], it takes the deletion for a user's.
+    Retain(JobFence, String),
+    /// Tells of an earlier release's folders.
+    Earlier(crate::Earlier),
+
+    /// Gives back the memory of a bare group whose input is [overdue](crate::Job::awaits_input). It keeps its logs,
+    /// and has its memory again if that input is attested after all.
+    Lapse(GroupId),
 }
 
 /// What a command that is accepted returns.

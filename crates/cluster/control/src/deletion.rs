@@ -72,7 +72,7 @@ pub struct EarlyPurge {
 pub enum Fate {
     /// Control lists it.
     Listed(JobFence),
-    /// It is not deleted, but only nodes have it, since a restore or a recovery has made control forget it.
+    /// It is not deleted, but only nodes have it, until they have had control [adopt](crate::Command::Adopt) it.
     Forgotten(JobFence),
     /// It is deleted, and can be had back.
     Hidden(JobFence),
@@ -88,14 +88,21 @@ pub struct JobRegister {
     submitted: BTreeMap<ClusterEpoch, u64>,
     kept: BTreeSet<JobKey>,
     hidden: BTreeMap<JobKey, Deletion>,
-    /// The exception: jobs that were purged after control had forgotten them.
-    purged: BTreeSet<JobKey>,
+    /// The exception: jobs that control has heard of from their holders.
+    found: BTreeMap<JobKey, u32>,
 }
 
 impl JobRegister {
     /// The deleted jobs that can be had back.
     pub fn hidden(&self) -> &BTreeMap<JobKey, Deletion> {
         &self.hidden
+    }
+
+    /// For a command about a `job` that is hidden or purged.
+    pub fn fence(&self, job: JobKey) -> JobFence {
+        let count = self.hidden.get(&job).map(|it| &it.undeletions);
+        let undeletions = count.or(self.found.get(&job)).copied().unwrap_or(0);
+        JobFence { job, undeletions }
     }
 
     /// Whether control has ever had `job`.
@@ -111,7 +118,7 @@ impl JobRegister {
     /// Whether this history had the job, and has purged it. Nothing else allows a node to drop its data:
     /// a job that a restore or a recovery has made control forget is not purged.
     pub fn is_purged(&self, job: JobKey) -> bool {
-        let was_known = self.purged.contains(&job) || was_submitted(&self.submitted, job);
+        let was_known = self.found.contains_key(&job) || was_submitted(&self.submitted, job);
         was_known && !self.kept.contains(&job) && !self.hidden.contains_key(&job)
     }
 }
@@ -133,15 +140,21 @@ impl State {
             submitted: self.tables.submitted.clone(),
             kept: (self.jobs().keys().chain(back.map(|it| it.0)).copied()).collect(),
             hidden: self.hidden().map(|(job, it)| (job, it.deletion)).collect(),
-            purged: self.tables.purged.clone(),
+            found: self.tables.found.clone(),
         }
     }
 
     /// For a command about `job` that is decided now.
     pub fn job_fence(&self, job: JobKey) -> JobFence {
-        let deleted = self.tables.deleted.get(&job);
-        let undeletions = deleted.map_or(0, |it| it.deletion.undeletions);
+        let count = (self.tables.deleted.get(&job)).map(|it| &it.deletion.undeletions);
+        let undeletions = count.or(self.tables.found.get(&job)).copied().unwrap_or(0);
         JobFence { job, undeletions }
+    }
+
+    /// How long the listed `job` is kept once it has finished. One that was had back would expire again at once.
+    pub(crate) fn keep_ms(&self, job: JobKey) -> Option<u64> {
+        let keep_ms = self.jobs()[&job].submission.keep_ms;
+        keep_ms.filter(|_| !self.tables.deleted.contains_key(&job))
     }
 
     /// What has become of the job that its client calls `id`.
@@ -165,6 +178,11 @@ impl State {
         hidden.map(|(&job, it)| (job, it))
     }
 
+    /// Whether control has its record of `job` from the holders.
+    pub(crate) fn is_adopted(&self, job: JobKey) -> bool {
+        self.tables.found.contains_key(&job)
+    }
+
     pub(crate) fn is_hidden(&self, job: JobKey) -> bool {
         self.tables.deleted.get(&job).is_some_and(|it| it.is_hidden)
     }
@@ -172,7 +190,7 @@ impl State {
     /// As [`JobRegister::is_purged`].
     pub(crate) fn is_purged(&self, job: JobKey) -> bool {
         let tables = &self.tables;
-        (tables.purged.contains(&job) || was_submitted(&tables.submitted, job))
+        (tables.found.contains_key(&job) || was_submitted(&tables.submitted, job))
             && !tables.jobs.contains_key(&job)
             && !tables.deleted.contains_key(&job)
     }

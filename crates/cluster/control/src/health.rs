@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use regraft_store::{MAX_REPLICAS, quorum};
+use regraft_store::{GroupId, MAX_REPLICAS, quorum};
 use serde::{Deserialize, Serialize};
 
-use crate::deletion::EarlyPurge;
+use crate::deletion::{EarlyPurge, Fate};
 use crate::group::Group;
 use crate::node::Node;
 use crate::state::State;
@@ -29,6 +29,8 @@ pub struct Health {
     pub set_aside: Vec<String>,
     /// The latest jobs that could still be had back, but for a full disk.
     pub early_purges: Vec<EarlyPurge>,
+    /// The imported groups that have a spare, each with that.
+    pub spares: Vec<(GroupId, GroupId)>,
 }
 
 impl State {
@@ -49,12 +51,18 @@ impl State {
                 .take(MOST_NAMED)
                 .collect(),
             early_purges: (self.tables.early_purges.iter())
-                .filter(|it| self.now_ms() < it.due_ms)
+                .filter(|it| {
+                    self.now_ms() < it.due_ms && matches!(self.fate(&it.id), Fate::Purged(_))
+                })
                 .cloned()
                 .collect(),
+            spares: self.spares().collect(),
             ..Health::default()
         };
-        for group in self.groups().values().filter(|it| it.is_kept_whole()) {
+        for (&id, group) in self.groups() {
+            if !group.is_kept_whole() || self.is_left_to_spare(id) {
+                continue;
+            }
             let (serving, up) = (
                 self.serving(group),
                 self.nodes_of(group).filter(|it| it.is_up()),

@@ -41,8 +41,8 @@ pub struct Job {
     pub skipped_ms: u64,
     /// In the order in which the client listed them, and then the pieces of those that are [split](Split).
     pub circuits: Vec<Circuit>,
-    /// Each [bare](crate::Kind::Bare) group whose input was confirmed, with the least cost that a fresh read has
-    /// shown, if any had a selection. A group that has less has gone back.
+    /// Each [bare](crate::Kind::Bare) group whose input was confirmed, and each region that was read by its own ID,
+    /// with the least cost that a fresh read has shown, if any had a selection. A group that has less has gone back.
     pub attested: BTreeMap<GroupId, Option<Cost>>,
 }
 
@@ -50,6 +50,11 @@ impl Job {
     /// The circuits that its client listed.
     pub fn listed(&self) -> &[Circuit] {
         &self.circuits[..self.circuits.partition_point(|it| it.parent.is_none())]
+    }
+
+    /// Whether it has a time in which to send the input of a bare group, and none has been attested.
+    pub fn awaits_input(&self) -> bool {
+        self.circuits.is_empty() && self.submission.time_ms > 0 && self.attested.is_empty()
     }
 
     /// What clients see of it.
@@ -142,6 +147,9 @@ pub struct Timing {
 /// The first round has no old region, and its new ones are the lowered input.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Round {
+    /// The number of the round whose regions it ends, unless that is the one before it. The input has 0.
+    /// The rounds between the two then lead nowhere.
+    pub parent: Option<u32>,
     /// The regions that end.
     pub old: Vec<(GroupId, Pick)>,
     /// Those that were cut from them.
@@ -150,6 +158,32 @@ pub struct Round {
     pub terms: Terms,
     /// For the owner's successor. Control does not read it.
     pub note: Vec<u8>,
+}
+
+impl Round {
+    /// The numbers of those `rounds` that lead to the last, from 1 and in order.
+    pub fn way_through(rounds: &[Self]) -> Vec<u32> {
+        let (mut way, mut number) = (Vec::new(), rounds.len() as u32);
+        while let Some(before) = number.checked_sub(1) {
+            way.push(number);
+            number = (rounds[before as usize].parent).map_or(before, |it| it.min(before));
+        }
+        way.reverse();
+        way
+    }
+
+    /// The regions that there are after `rounds`, in order.
+    pub fn regions_after(rounds: &[Self]) -> Vec<&Region> {
+        let mut regions = Vec::<&Region>::new();
+        for number in Self::way_through(rounds) {
+            let Self { old, new, .. } = &rounds[number as usize - 1];
+            let is_old = |it: &&Region| old.iter().any(|old| old.0 == it.group);
+            let start = regions.iter().position(is_old).unwrap_or(0);
+            regions.retain(|it| !is_old(it));
+            regions.splice(start..start, new);
+        }
+        regions
+    }
 }
 
 /// A checked result that can be written.
@@ -203,9 +237,12 @@ pub enum Ending {
     Failed(String),
     /// Before there was control. The bytes say how its job's groups lead to a result, which may be stale.
     Imported(Vec<u8>),
+    /// Control had lost its job, and no holder knew how it ended. What its groups still have is stale.
+    Forgotten,
 }
 
-/// A circuit. Its `best` only falls and its `rounds` only grow, and nothing changes once it has an `ending`.
+/// A circuit. What it has [promised](Circuit::promised) only falls and its `rounds` only grow, and nothing changes
+/// once it has an `ending`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Circuit {
     /// The file name of its result.
@@ -222,6 +259,8 @@ pub struct Circuit {
     pub regions: Vec<GroupId>,
     /// What has been reported.
     pub best: Option<Best>,
+    /// The least cost that was reported and then [retracted](crate::Command::Retract).
+    pub lost: Option<Cost>,
     /// `None` while it runs.
     pub ending: Option<Ending>,
     /// Its own deadline, if it has been given one.
@@ -242,6 +281,11 @@ impl Circuit {
         self.split.as_ref().map_or(&[], |it| &it.places)
     }
 
+    /// The least cost that has ever been reported. No final result is worse.
+    pub fn promised(&self) -> Option<Cost> {
+        self.best.iter().map(|it| it.cost).chain(self.lost).min()
+    }
+
     /// The cost of its lowered input, once it has a round or is split.
     pub fn first_cost(&self) -> Option<Cost> {
         if let Some(split) = &self.split {
@@ -260,7 +304,7 @@ impl Circuit {
     pub fn cost(&self) -> Option<Cost> {
         match &self.ending {
             Some(Ending::Final(cost, _) | Ending::Stale(cost, _)) => Some(*cost),
-            Some(Ending::Failed(_) | Ending::Imported(_)) => None,
+            Some(Ending::Failed(_) | Ending::Imported(_) | Ending::Forgotten) => None,
             None => self.best.as_ref().map(|it| it.cost).or(self.first_cost()),
         }
     }

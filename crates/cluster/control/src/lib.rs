@@ -13,11 +13,13 @@
 //! [`State::apply`] only checks and records. Every choice, such as a group's nodes, is made on the
 //! leader and spelt out in its command, so a later release may choose otherwise and still replay the log.
 
+mod adoption;
 mod apply;
 mod assignment;
 mod board;
 mod command;
 mod deletion;
+mod earlier;
 mod group;
 mod health;
 mod ids;
@@ -31,10 +33,12 @@ mod state;
 mod tables;
 mod views;
 
+pub use adoption::{Adoption, FoundGroup};
 pub use assignment::{Assignment, Duty, Holding, Ownership};
 pub use board::{Board, Opening, Posting, Postings, WARDENS};
 pub use command::{Applied, Command, Fence, Outcome, Proposal, Refusal};
 pub use deletion::{Deletion, EarlyPurge, Fate, JobFence, JobRegister, RETENTION_MS};
+pub use earlier::{CatalogueSeat, Earlier};
 pub use group::{Group, Holder, Kind, NewGroup, Purpose, Stage};
 pub use health::Health;
 pub use ids::{CircuitId, ClusterEpoch, FolderId, JobKey, NodeId, Version};

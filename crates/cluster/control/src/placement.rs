@@ -14,7 +14,7 @@ use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 
 use crate::command::{Command, Refusal};
 use crate::group::{Group, NewGroup, Purpose};
-use crate::ids::NodeId;
+use crate::ids::{CircuitId, NodeId};
 use crate::state::State;
 
 /// A zone with no more of a group's seats can be lost.
@@ -95,6 +95,8 @@ pub struct Placer {
     shares_machines: bool,
     /// How many seats a group can have now.
     pub(crate) group_size: usize,
+    /// Those of the running circuits.
+    owners: BTreeMap<CircuitId, NodeId>,
     /// The names of a few nodes that would take seats but for their disks.
     full: Vec<String>,
 }
@@ -151,7 +153,9 @@ impl Placer {
             .map(|it| it.0.profile.name.clone())
             .take(MAX_REPLICAS)
             .collect();
+        let owned = |&node| (state.index.load(node).circuits.iter()).map(move |&it| (it, node));
         let mut placer = Self {
+            owners: state.nodes().keys().flat_map(owned).collect(),
             places: nodes.iter().map(|it| it.id).zip(0..).collect(),
             nodes,
             zones,
@@ -211,8 +215,15 @@ impl Placer {
             .unwrap_or_else(|| self.add_copyset(fresh, 0));
         let copyset = &mut self.copysets[copyset];
         let mut seats = Vec::from_iter(copyset.nodes.iter().map(|&it| self.nodes[it].id));
-        // The first seat extracts, so the nodes take turns at it.
-        seats.rotate_left(copyset.groups as usize % self.group_size);
+        // The first seat extracts, so the nodes take turns at it. The owner's comes last in line: it takes longer
+        // to replace than a steward, and readers wait for both.
+        let owner = match group.purpose {
+            Purpose::Region(fence) => self.owners.get(&fence.circuit),
+            Purpose::Files | Purpose::Bare => None,
+        };
+        seats.sort_by_key(|it| Some(it) == owner);
+        let others = seats.iter().filter(|&it| Some(it) != owner).count().max(1);
+        seats[..others].rotate_left(copyset.groups as usize % others);
         copyset.groups += 1;
         seats.iter().for_each(|&node| self.charge(node, need));
         Ok(Command::Place(group, seats))

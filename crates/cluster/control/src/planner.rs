@@ -136,13 +136,16 @@ impl Planner {
             commands.extend(repair::plan(state, self.placer(state), now_ms, is_dead));
             commands.extend(self.forgotten_nodes(state, now_ms).map(Command::Remove));
         }
-        let expired = state.jobs().iter().filter(|(_, job)| {
-            let times = job.finished_ms.zip(job.submission.keep_ms);
+        let expired = state.jobs().iter().filter(|&(&key, job)| {
+            let times = job.finished_ms.zip(state.keep_ms(key));
             times.is_some_and(|(finished_ms, keep_ms)| {
                 now_ms.saturating_sub(finished_ms) >= keep_ms.saturating_add(job.skipped_ms)
             })
         });
         commands.extend(expired.map(|(&job, _)| Command::Delete(state.job_fence(job))));
+        let overdue =
+            (state.jobs().iter()).flat_map(|(&key, job)| state.overdue_groups(key, job, now_ms));
+        commands.extend(overdue.map(Command::Lapse));
         let due = state.hidden().filter(|it| it.1.deletion.purge_ms <= now_ms);
         commands.extend(due.map(|(job, _)| Command::Purge(state.job_fence(job), None)));
         commands

@@ -62,13 +62,14 @@ impl State {
             submitted: BTreeMap::from([(epoch, 0)]),
             nodes: BTreeMap::new(),
             departed: Vec::new(),
-            purged: Default::default(),
+            found: BTreeMap::new(),
             purged_ids: Vec::new(),
             early_purges: Vec::new(),
             deleted: BTreeMap::new(),
             hidden_jobs: BTreeMap::new(),
             groups: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            earlier: Default::default(),
         })
     }
 
@@ -168,6 +169,7 @@ impl State {
     /// The groups whose logs `node` must not leave with. A hidden job holds it up only if that can be helped.
     pub(crate) fn groups_to_hand_over(&self, node: NodeId) -> impl Iterator<Item = &Group> {
         let groups = self.index.load(node).groups.iter();
+        let groups = groups.filter(|&&it| !self.is_left_to_spare(it));
         groups.map(|it| &self.groups()[it]).filter(move |group| {
             !self.is_hidden(group.job)
                 || self.serving(group) >= group.peers_needed()

@@ -39,8 +39,9 @@ pub(crate) struct Tables {
     pub nodes: BTreeMap<NodeId, Node>,
     /// The names of the latest nodes that were removed, and have not joined since, with their counts of starts.
     pub departed: Vec<(String, u64)>,
-    /// The jobs that were deleted after a restore or a recovery had undone their submission.
-    pub purged: BTreeSet<JobKey>,
+    /// The jobs that control has heard of from their holders, each with the count for its
+    /// [fence](crate::JobFence) after its last purge.
+    pub found: BTreeMap<JobKey, u32>,
     /// A hash of the ID of each of the latest jobs that were purged.
     pub purged_ids: Vec<[u8; 16]>,
     pub early_purges: Vec<EarlyPurge>,
@@ -49,6 +50,7 @@ pub(crate) struct Tables {
     pub hidden_jobs: BTreeMap<JobKey, Job>,
     pub groups: BTreeMap<GroupId, Group>,
     pub jobs: BTreeMap<JobKey, Job>,
+    pub earlier: crate::earlier::Remains,
 }
 
 impl Tables {

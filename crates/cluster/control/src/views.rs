@@ -69,7 +69,7 @@ pub struct Brief {
 pub struct JobSummary {
     /// The job.
     pub key: JobKey,
-    /// What was asked for.
+    /// What was asked for, but with no `keep_ms` once the job has been had back.
     pub submission: Submission,
     /// As in [`Job`](crate::Job).
     pub submitted_ms: u64,
@@ -91,6 +91,8 @@ pub struct JobSummary {
     pub failed: u32,
     /// How many of those are [imported](Ending::Imported).
     pub imported: u32,
+    /// Whether it was [adopted](crate::Command::Adopt), so that only the costs of its results are known.
+    pub is_adopted: bool,
     /// The two-qubit gates that the circuits with a [cost](Circuit::cost) began with.
     pub two_qubit_before: i64,
     /// Those that they have now.
@@ -189,7 +191,10 @@ impl State {
         });
         Ok(JobSummary {
             key,
-            submission: job.submission.clone(),
+            submission: Submission {
+                keep_ms: self.keep_ms(key),
+                ..job.submission.clone()
+            },
             submitted_ms: job.submitted_ms,
             stopped_ms: job.stopped_ms,
             finished_ms: job.finished_ms,
@@ -197,9 +202,10 @@ impl State {
             circuits: job.listed().len() as u32,
             uploaded: count(|it| it.input.is_some()),
             finished: count(|it| it.ending.is_some()),
-            stale: count(|it| matches!(it.ending, Some(Ending::Stale(..)))),
+            stale: count(|it| matches!(it.ending, Some(Ending::Stale(..) | Ending::Forgotten))),
             failed: count(|it| matches!(it.ending, Some(Ending::Failed(_)))),
             imported: count(|it| matches!(it.ending, Some(Ending::Imported(_)))),
+            is_adopted: self.is_adopted(key),
             two_qubit_before,
             two_qubit,
             threads,

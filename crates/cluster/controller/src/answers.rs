@@ -1,6 +1,7 @@
 //! What the leader answers.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use regraft_control::{Fate, JobFence, JobKey, NodeId, Refusal, State, Version};
 use tokio::sync::oneshot;
@@ -12,6 +13,9 @@ use crate::machine::split_contact;
 use crate::message::{Answer, Beat, Error, Orders, Overview, Position, Recency, Request};
 use crate::promises::{await_disks, is_promise};
 use crate::term::Term;
+
+/// How often a new leader looks whether it can place a group.
+const HOLDERS_GAP: Duration = Duration::from_millis(10);
 
 /// A leader at work.
 pub(crate) struct Leader<'a> {
@@ -33,6 +37,11 @@ impl Leader<'_> {
             }
             Request::Propose(commands) => self.enqueue(Work::Propose(commands), bytes).await?,
             Request::Place(groups) => {
+                while log.consensus().is_some()
+                    && log.glance(|it, _| self.term.awaits_holders(it))?
+                {
+                    sleep(HOLDERS_GAP).await;
+                }
                 let time_ms = log.glance(|state, _| {
                     self.term.test_links(state, self.address);
                     let jobs = groups.iter().filter_map(|it| state.jobs().get(&it.job));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use regraft_control::{Board, ClusterEpoch, JobKey, NodeId, Planner, State, Version};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
+use regraft_store::SAVED_COPIES;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::clock::Clock;
@@ -22,6 +23,7 @@ const ACTIVITY_GRACE: Duration = Duration::from_secs(2);
 /// One node's time as the leader.
 pub(crate) struct Term {
     pub epoch: ClusterEpoch,
+    began: Instant,
     pub clock: Mutex<Clock>,
     pub planner: Mutex<Planner>,
     pub board: Mutex<Board>,
@@ -45,6 +47,7 @@ impl Term {
     ) -> Self {
         Self {
             epoch,
+            began: Instant::now(),
             clock: Mutex::new(clock),
             planner: Mutex::new(Planner::new(clock.now_ms())),
             board: Mutex::default(),
@@ -78,6 +81,16 @@ impl Term {
         activity
             .get(&node)
             .is_none_or(|(late_from, _)| *late_from < Instant::now())
+    }
+
+    /// Whether it is new, and has yet to hear enough storing nodes for a save. One that finds a group in the
+    /// first orders of its start cannot know that it never held that before, so the group would read stale.
+    pub fn awaits_holders(&self, state: &State) -> bool {
+        let nodes = state.nodes().iter();
+        let holders = nodes.filter(|it| it.1.takes_seats()).map(|it| *it.0);
+        let heard = holders.clone().filter(|&it| !self.doubts(it));
+        self.began.elapsed() < self.pace().doubt_after()
+            && heard.take(SAVED_COPIES).count() < holders.take(SAVED_COPIES).count()
     }
 
     /// Does `work` for `node`, which has hung up if that is dropped midway.

@@ -28,7 +28,7 @@ pub use cluster::{
 pub use futures_util::future::BoxFuture;
 #[doc(hidden)]
 pub use host::check_seats_file;
-pub use host::membership::{Import, Startup};
+pub use host::membership::{Import, JobIds, Startup};
 #[doc(hidden)]
 pub use host::membership::{check_member_file, sample_member_files};
 pub use host::room::{plain_replica_bytes, replica_bytes};

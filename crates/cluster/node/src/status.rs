@@ -37,8 +37,6 @@ pub struct NodeStatus {
     pub has_strays: bool,
     /// A group of its own whose reads are stale, since a former holder may have more of it.
     pub doubtful: Option<GroupId>,
-    /// The IDs of the jobs that an earlier release has stored in its folder, and that the import has not seen.
-    pub unimported_jobs: Vec<String>,
     /// Its replicas that have stopped, and why. They are not among `groups`.
     pub stopped: BTreeMap<GroupId, String>,
     /// Why its disk can take nothing more, if it is to store anything.

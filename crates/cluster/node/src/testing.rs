@@ -11,7 +11,7 @@ use socket2::{Domain, Socket, Type};
 pub use self::bare_controller::BareController;
 use crate::client::Connections;
 use crate::cluster::Role;
-pub use crate::host::sample_seats_files;
+pub use crate::host::{is_at_rest, sample_seats_files};
 use crate::network::Network;
 use crate::{Client, GroupSpec};
 
@@ -36,6 +36,13 @@ pub fn hold_port(port: u16) -> std::io::Result<std::net::TcpListener> {
 pub fn write_quick_keys(dir: &std::path::Path) -> Result<(), crate::ClusterError> {
     let new_key = || rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519);
     crate::cluster::keys::generate_with(&dir.join("keys"), new_key)
+}
+
+/// Makes this machine forget what it knows of a `node` that is down, as it would by a restart of its own.
+pub fn reboot(cluster: &crate::Cluster, node: &crate::NodeName) {
+    if let Some(mark) = crate::host::membership::voter::mark_of(cluster, node) {
+        let _or_it_has_never_voted = std::fs::remove_file(mark);
+    }
 }
 
 /// Founds the group `id` in the job named `job`, which no worker searches.

@@ -5,11 +5,14 @@
 
 use std::fs::{self, DirEntry, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use crate::simulator;
+
+/// The [`memory_folder`] loses its older half once it has more entries.
+const MAX_IN_MEMORY: usize = 1 << 14;
 
 /// [`File::sync_data`].
 pub fn sync_data(file: &File) -> io::Result<()> {
@@ -40,4 +43,43 @@ pub fn identity(path: &Path) -> io::Result<u128> {
     let changed_ns = (found.ctime().wrapping_mul(1_000_000_000)).wrapping_add(found.ctime_nsec());
     let real = u128::from(found.ino()) << 64 | u128::from(changed_ns as u64);
     Ok(simulator::current().map_or(real, |_| 0))
+}
+
+/// A folder of this user's alone that is in the machine's memory, if there can be one. It outlasts the
+/// process, but no restart of the machine, and no snapshot of a disk has it. Its entries may go at any time.
+pub fn memory_folder() -> Option<PathBuf> {
+    if let Some(simulator) = simulator::current() {
+        return simulator.memory_folder();
+    }
+    let user = rustix::process::geteuid().as_raw();
+    let folder = PathBuf::from(format!("/dev/shm/regraft-{user}"));
+    let _or_it_is_there = fs::DirBuilder::new().mode(0o700).create(&folder);
+    let found = fs::symlink_metadata(&folder).ok()?;
+    let is_private = found.is_dir() && found.uid() == user && found.mode() & 0o077 == 0;
+    (is_private && is_in_memory(&folder)).then(|| {
+        let _or_next_time = keep_newest(&folder, MAX_IN_MEMORY);
+        folder
+    })
+}
+
+#[cfg(target_os = "linux")]
+fn is_in_memory(folder: &Path) -> bool {
+    use nix::sys::statfs::{TMPFS_MAGIC, statfs};
+    statfs(folder).is_ok_and(|it| it.filesystem_type() == TMPFS_MAGIC)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_in_memory(_: &Path) -> bool {
+    false
+}
+
+fn keep_newest(folder: &Path, most: usize) -> io::Result<()> {
+    let mut entries = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+    if entries.len() > most {
+        entries.sort_by_cached_key(|it| it.metadata().and_then(|it| it.modified()).ok());
+        for old in &entries[..entries.len() - most / 2] {
+            let _or_another_has = fs::remove_file(old.path());
+        }
+    }
+    Ok(())
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::{Pin, pin};
 use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll};
@@ -73,6 +73,8 @@ pub trait Simulator: Sync {
     fn sync(&self, file: &File) -> io::Result<()>;
     /// When a file was last written.
     fn modified(&self, path: &Path) -> io::Result<SystemTime>;
+    /// A folder that outlasts the process, but not a loss of power.
+    fn memory_folder(&self) -> Option<PathBuf>;
 }
 
 thread_local! {

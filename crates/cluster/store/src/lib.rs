@@ -43,10 +43,7 @@ pub use halt::Halt;
 pub use history::Origin;
 pub use ids::{BlobId, ClusterTag, GroupId, MAX_REPLICAS, Seat, StartId, quorum};
 pub use libraries::Libraries;
-pub use log::{
-    Adoption, CatalogueLog, FormerLog, adopt_catalogue, catalogue_owner, first_seat,
-    is_unmarked_catalogue,
-};
+pub use log::{Adoption, CatalogueLog, FormerLog, catalogue_owner, first_seat};
 pub use machines::{Machines, Neighbours, SAVED_COPIES};
 pub use memory::{Allowance, Memory, NoMemory, Reservation};
 pub use message::Message;

@@ -1,7 +1,7 @@
 //! What clients ask of a replica, and what they get back.
 
 use regraft_circuit::Cost;
-use regraft_diff::{DiffId, GateId, Rank, SelectionId};
+use regraft_diff::{DiffId, GateId, Rank, RewriteId, SelectionId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -46,6 +46,8 @@ pub enum Request {
     SavedNotes(Option<Cursor>),
     /// Answered by [`Response::Adopted`] at once. See [`FormerLog`](crate::FormerLog).
     Adopt(Adoption),
+    /// Answered by [`Response::Rewrite`].
+    Rewrite(RewriteId),
 }
 
 impl Request {
@@ -97,6 +99,8 @@ pub enum Response {
         /// The generations of those holders.
         generations: Generations,
     },
+    /// A saved rewrite, as the only record.
+    Rewrite(Batch),
 }
 
 /// Why a request was not carried out. Some records of a refused batch may be saved all the same.

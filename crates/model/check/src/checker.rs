@@ -182,6 +182,11 @@ impl Checker {
     /// A checker of proofs by the listed rules of `library`, and by its lemmas up to the first whose
     /// steps do not hold.
     pub fn new(library: Arc<Library>) -> Self {
+        Self::within(library, u64::MAX)
+    }
+
+    /// The same, up to the first lemma whose steps would bring their [work](Angle::work) above `most_work`.
+    pub fn within(library: Arc<Library>, mut most_work: u64) -> Self {
         let placed = library.listed_rules().len().max(library.unproved());
         let mut checker = Self {
             matchers: (0..placed).map(|_| OnceLock::new()).collect(),
@@ -191,7 +196,7 @@ impl Checker {
         let symbols = symbols();
         while let Some(lemma) = library.lemma(RuleIx(checker.matchers.len() as u32)) {
             let sides = library.rules()[checker.matchers.len()].instance(&symbols);
-            checker.refusal = checker.check_lemma(lemma, &sides).err();
+            checker.refusal = checker.check_lemma(lemma, &sides, &mut most_work).err();
             if checker.refusal.is_some() {
                 break;
             }
@@ -221,13 +226,22 @@ impl Checker {
     }
 
     /// Steps that hold for independent symbols hold for all angles.
-    fn check_lemma(&self, lemma: &Lemma, [left, right]: &[Circuit; 2]) -> Result<(), Invalid> {
+    fn check_lemma(
+        &self,
+        lemma: &Lemma,
+        [left, right]: &[Circuit; 2],
+        work_left: &mut u64,
+    ) -> Result<(), Invalid> {
         if lemma.is_definition {
             return Ok(());
         }
-        let end = self.run(right, &lemma.steps[1], |_| Ok(()))?.circuit();
+        let mut pay = |step: Matched| {
+            *work_left = work_left.checked_sub(step.work()).ok_or(TooMuchWork)?;
+            Ok(())
+        };
+        let end = self.run(right, &lemma.steps[1], &mut pay)?.circuit();
         let end = end.ok_or(Invalid::Result(Difference::Cycle))?;
-        (self.run(left, &lemma.steps[0], |_| Ok(()))?.compare(&end)).map_err(Invalid::Result)
+        (self.run(left, &lemma.steps[0], pay)?.compare(&end)).map_err(Invalid::Result)
     }
 
     /// The first of the library's lemmas that does not follow from earlier rules, and why.

@@ -321,26 +321,52 @@ pub struct AngleSum {
     fractions: Vec<(usize, Real)>,
 }
 
+fn free(_: u64) -> Result<(), std::convert::Infallible> {
+    Ok(())
+}
+
 impl AngleSum {
     /// Adds `angle` to the sum.
     pub fn add(&mut self, angle: &Angle) {
+        let Ok(()) = self.add_paying(angle, free);
+    }
+
+    /// The same, if it can `pay` for the [work](Angle::work) on each partial sum.
+    pub fn add_paying<E>(
+        &mut self,
+        angle: &Angle,
+        pay: impl FnMut(u64) -> Result<(), E>,
+    ) -> Result<(), E> {
         self.turns = self.turns.wrapping_add(angle.turns);
-        if let Some(rest) = &angle.rest {
-            self.add_real(&rest.radians);
-        }
+        (angle.rest.as_ref()).map_or(Ok(()), |rest| self.add_real_paying(&rest.radians, pay))
     }
 
     /// Adds so many `radians`.
     pub fn add_real(&mut self, radians: &Real) {
+        let Ok(()) = self.add_real_paying(radians, free);
+    }
+
+    fn add_real_paying<E>(
+        &mut self,
+        radians: &Real,
+        mut pay: impl FnMut(u64) -> Result<(), E>,
+    ) -> Result<(), E> {
         if !radians.has_long_number() {
             self.radians.add(radians);
-            return;
+            return Ok(());
         }
         let (mut count, mut sum) = (1, radians.clone());
         while let Some((_, other)) = self.fractions.pop_if(|last| last.0 == count) {
+            pay(sum.work() + other.work())?;
             (count, sum) = (2 * count, &sum + &other);
         }
         self.fractions.push((count, sum));
+        Ok(())
+    }
+
+    /// The [work](Angle::work) that [`Self::total`] has with long fractions.
+    pub fn work(&self) -> u64 {
+        self.fractions.iter().map(|it| it.1.work()).sum()
     }
 
     /// The sum of all that was added.

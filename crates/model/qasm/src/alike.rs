@@ -1,6 +1,6 @@
 //! Compares the declarations of two files, whose gates may be defined in different orders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::keywords::TYPES;
 use crate::lexer::{Cursor, Token};
@@ -44,18 +44,44 @@ pub(crate) fn declared_bits(text: &str) -> Option<&str> {
     Some(cursor.text())
 }
 
-/// The names in `text` that stand where a gate is called: first in a statement, or after a modifier.
-/// Any other is a value or a qubit, whatever gates there are.
-fn called_names(text: &str) -> impl Iterator<Item = &str> {
-    let (mut cursor, mut before) = (after_annotations(text), Token::Semicolon);
+/// The name of the constant that `text` declares, if it is of a constant.
+pub(crate) fn declared_constant(text: &str) -> Option<&str> {
+    let mut cursor = text
+        .starts_with(['c', '@'])
+        .then(|| after_annotations(text))?;
+    cursor.accept_word("const").then_some(())?;
+    let mut name = None;
+    while !matches!(cursor.peek(), Token::Assign | Token::End) {
+        name = Some(cursor.take());
+    }
+    name
+}
+
+/// One use of a name.
+pub(crate) struct Name<'a> {
+    pub text: &'a str,
+    /// Whether it stands where a gate is called: first in a statement, or after a modifier. Any other is a value
+    /// or a qubit, whatever gates there are.
+    pub is_called: bool,
+}
+
+/// The names in a `declaration`, but for those of a gate's own parameters and qubits.
+pub(crate) fn outer_names(declaration: &str) -> impl Iterator<Item = Name<'_>> {
+    let (mut cursor, mut before) = (after_annotations(declaration), Token::Semicolon);
+    let mut own = BTreeSet::new();
+    if defined_gate(declaration).is_some() {
+        let _keyword_and_name = [cursor.take(), cursor.take()];
+        while !matches!(cursor.peek(), Token::OpenCurly | Token::End) {
+            own.insert(cursor.take());
+        }
+    }
     std::iter::from_fn(move || {
         while cursor.peek() != Token::End {
             let token = cursor.peek();
-            let (word, before) = (cursor.take(), std::mem::replace(&mut before, token));
-            if token == Token::Name
-                && matches!(before, Token::OpenCurly | Token::Semicolon | Token::At)
-            {
-                return Some(word);
+            let (text, before) = (cursor.take(), std::mem::replace(&mut before, token));
+            let is_called = matches!(before, Token::OpenCurly | Token::Semicolon | Token::At);
+            if token == Token::Name && (is_called || !own.contains(text)) {
+                return Some(Name { text, is_called });
             }
         }
         None
@@ -66,7 +92,10 @@ fn called_names(text: &str) -> impl Iterator<Item = &str> {
 fn unordered(declarations: &[String]) -> Option<(BTreeMap<&str, Placed<'_>>, Vec<Placed<'_>>)> {
     let (mut gates, mut others) = (BTreeMap::new(), Vec::new());
     for text in declarations {
-        let earlier = called_names(text).filter(|name| gates.contains_key(name));
+        let called = outer_names(text)
+            .filter(|it| it.is_called)
+            .map(|it| it.text);
+        let earlier = called.filter(|name| gates.contains_key(name));
         let placed = (text.as_str(), earlier.collect());
         match defined_gate(text) {
             Some(name) if gates.contains_key(name) => return None,

@@ -122,6 +122,14 @@ static BRAKET: LazyLock<Scope<'static>> = LazyLock::new(|| {
     scope
 });
 
+static QIBO: LazyLock<Scope<'static>> = LazyLock::new(|| {
+    let mut scope = maker_gates(include_str!("qibo.inc"));
+    for name in ["gpi", "gpi2", "ms", "prx"] {
+        scope.share(name, BRAKET.get(name).expect("Braket has it"));
+    }
+    scope
+});
+
 static HINT_NAMES: LazyLock<Vec<(String, usize)>> = LazyLock::new(|| {
     let sized = |kind| (2..=MAX_HINT_QUBITS).map(move |size| (format!("{kind}{size}"), size));
     sized("order").chain(sized("group")).collect()
@@ -184,7 +192,8 @@ impl Dialect {
     /// The gates that a file may use without defining them.
     pub fn gates(self) -> &'static Scope<'static> {
         match self {
-            Dialect::Standard | Dialect::Qibo => &STANDARD,
+            Dialect::Standard => &STANDARD,
+            Dialect::Qibo => &QIBO,
             Dialect::Braket => &BRAKET,
             Dialect::Quantinuum | Dialect::QuantinuumDev => &QUANTINUUM,
         }

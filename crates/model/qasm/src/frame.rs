@@ -103,7 +103,29 @@ pub(crate) struct Manner {
     /// The names of annotated registers, each with the lines to write before it.
     pub annotations: Vec<(String, String)>,
     pub split: Split,
+    pub own_names: OwnNames,
 }
+
+/// A file's own gate that has made way for the included gate of its name.
+#[derive(Debug, Clone)]
+pub(crate) struct OwnName {
+    pub name: String,
+    /// If it lowers to one fence of `U` on all its qubits, the text of that before those.
+    pub head: Option<String>,
+    pub qubits: u32,
+}
+
+/// Those of a file with no include. They are not stored, and a frame equals what it is stored as.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct OwnNames(pub Vec<OwnName>);
+
+impl PartialEq for OwnNames {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for OwnNames {}
 
 impl Frame {
     /// The frame of an OpenQASM 2 file with one register, `q`, and no fences. Only suits a gate set

@@ -34,6 +34,7 @@ pub(crate) enum Suspects {
 
 /// One of a file's own gates.
 struct Gate<'a> {
+    /// The variables of its loops follow.
     parameters: Positions<'a>,
     body: Cursor<'a>,
     is_copied: bool,
@@ -74,8 +75,13 @@ impl<'a> OwnGates<'a> {
         while !matches!(cursor.peek(), Token::OpenCurly | Token::End) {
             cursor.take();
         }
+        let (mut names, mut ahead) = (names.unwrap_or_default(), cursor.clone());
+        while ahead.peek() != Token::End {
+            let name = ahead.take();
+            names.extend((ahead.text() == "in" && !names.contains(&name)).then_some(name));
+        }
         let gate = Gate {
-            parameters: names.into_iter().flatten().zip(0..).collect(),
+            parameters: names.into_iter().zip(0..).collect(),
             body: cursor,
             is_copied,
         };
@@ -115,7 +121,6 @@ impl<'a> OwnGates<'a> {
             let (token, name) = (cursor.peek(), cursor.take());
             match token {
                 Token::End => return findings,
-                Token::CloseCurly if inside.is_some() => return findings,
                 Token::Semicolon => statement += 1,
                 _ => {}
             }
@@ -154,7 +159,9 @@ impl<'a> OwnGates<'a> {
         }
         self.calls_left -= 1;
         let is_rewritten = !gate.is_copied || suspects == Suspects::All;
-        let typing = Typing::new(types).given(&gate.parameters, &key.1);
+        let mut given = key.1.clone();
+        given.resize(gate.parameters.len().max(given.len()), Type::integer(None));
+        let typing = Typing::new(types).given(&gate.parameters, &given);
         let place = (Some((position, &*gate)), is_rewritten);
         let findings = self.walk(gate.body.clone(), place, typing, suspects);
         if findings.iter().any(|(_, it)| *it == Finding::Unknown) {

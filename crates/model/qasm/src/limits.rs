@@ -12,6 +12,9 @@ pub const MAX_CALLS_IN_SLICED_FILE: u64 = 1_000_000_000;
 /// The most kept statements on no wire, such as `pow(0.5) @ gphase(1)`.
 pub const MAX_PHASES: usize = 1_000_000;
 
+/// The most text that the loops in the gates of a file come to, when they are written out.
+pub const MAX_LOOPED_BYTES: usize = 4 << 20;
+
 /// The deepest nesting of brackets, of `if` blocks, and of definitions that call definitions.
 pub const MAX_NESTING: u32 = 100;
 

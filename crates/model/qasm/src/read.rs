@@ -3,13 +3,13 @@
 pub(crate) mod slices;
 
 use regraft_circuit::limits::MAX_GATES;
-use regraft_circuit::{Angle, Extent};
+use regraft_circuit::{Angle, Extent, SlicedCircuit};
 
 use crate::basis::Basis;
 use crate::era::Era;
 use crate::error::Result;
 use crate::frame::Program;
-use crate::reader::attempts::{lacks_room, read};
+use crate::reader::attempts::{lacks_room, read, read_packing};
 use crate::reader::reading::Purpose;
 use crate::vocabulary::Vocabulary;
 
@@ -68,5 +68,6 @@ pub fn read_as_written(source: &[u8], gate_set: &Basis) -> Result<Program> {
 
 /// The extent of a file in its own gates: each call is one, whatever it lowers to in `gate_set`.
 pub fn written_extent(source: &[u8], gate_set: &Basis) -> Result<Extent> {
-    Ok(read(source, gate_set, Purpose::Extent, MAX_GATES)?.extent)
+    let most_listed = Some(SlicedCircuit::MAX_LISTED_GATES);
+    Ok(read_packing(source, gate_set, Purpose::Extent, (usize::MAX, most_listed))?.extent)
 }

@@ -1,19 +1,22 @@
 //! Which gate each name stands for, and the reading of definitions.
 
+mod body;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 
-use regraft_circuit::real::{Atom, Real};
+use regraft_circuit::real::Real;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::body::BodyReader;
 use crate::definition::{Body, Call, Definition, Modifier, Origin, Wording};
 use crate::error::Result;
 use crate::expression::{Meaning, Names, arguments};
 use crate::keywords::is_built_in;
 use crate::lexer::{Cursor, Token};
 use crate::limits::MAX_NESTING;
-use crate::spelling::{Positions, Spelling};
+use crate::spelling::Positions;
 use crate::version::Version;
 use crate::words::is_among;
 
@@ -26,6 +29,8 @@ pub(crate) struct Scope<'a> {
     uses: AtomicU8,
     /// The standard gates among those, as bits at their positions.
     undefined: [AtomicU64; 2],
+    /// The text of the loops in its gates, once for each turn.
+    looped_bytes: AtomicUsize,
 }
 
 /// What a call of a gate that a file does not define says about the file's readers.
@@ -282,48 +287,20 @@ impl<'a> Scope<'a> {
 
     fn body(
         &self,
-        cursor: &mut Cursor,
-        parameters: &Positions,
-        qubits: &Positions,
+        cursor: &mut Cursor<'a>,
+        parameters: &Positions<'a>,
+        qubits: &Positions<'a>,
         constants: Names,
     ) -> Result<Vec<Call>> {
-        let parameter = |name: &str| match parameters.get(name) {
-            Some(&position) => Meaning::Number(Atom::Parameter(position).into()),
-            None => constants(name),
+        let mut reader = BodyReader {
+            scope: self,
+            parameters,
+            qubits,
+            constants,
+            turns: Vec::new(),
+            calls: Vec::new(),
         };
-        let qubit = |cursor: &mut Cursor| {
-            let name = cursor.expect(Token::Name, "a qubit name")?;
-            let unknown = || cursor.error(format!("`{name}` is not a qubit of this definition"));
-            qubits.get(name).copied().ok_or_else(unknown)
-        };
-        cursor.expect(Token::OpenCurly, "`{`")?;
-        let mut calls = Vec::new();
-        while !cursor.accept(Token::CloseCurly) {
-            let start = cursor.start();
-            let (target, arguments) = self.head(cursor, &parameter)?;
-            let spelling = match cursor.version {
-                Version::Two => Spelling::default(),
-                Version::Three => Spelling::of_call(cursor.taken_since(start), parameters),
-            };
-            let mut qubits = match cursor.peek() {
-                Token::Semicolon if !matches!(target.body, Body::Barrier) => Vec::new(),
-                _ => cursor.list(qubit)?,
-            };
-            if matches!(target.body, Body::GlobalPhase) {
-                qubits.clear();
-            }
-            if !matches!(target.body, Body::Barrier) {
-                check_qubits(cursor, &target, &qubits)?;
-            }
-            cursor.end_statement()?;
-            calls.push(Call {
-                target,
-                arguments,
-                spelling,
-                qubits,
-            });
-        }
-        Ok(calls)
+        reader.block(cursor).map(|()| reader.calls)
     }
 
     /// Copies a definition from its parameters on, if it has only calls of gates, with arguments made

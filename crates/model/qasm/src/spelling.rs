@@ -9,6 +9,9 @@ use crate::version::Version;
 /// The position of each parameter, or of each qubit, of a definition.
 pub(crate) type Positions<'a> = FxHashMap<&'a str, u32>;
 
+/// The value that a name has, if it is the variable of a loop.
+type Turn<'t> = &'t dyn Fn(&str) -> Option<i64>;
+
 #[derive(Debug, Clone)]
 enum Word {
     Parameter(u32),
@@ -21,17 +24,18 @@ pub(crate) struct Spelling(Vec<Word>);
 
 impl Spelling {
     /// All from `cursor` on.
-    fn of(mut cursor: Cursor, parameters: &Positions) -> Self {
-        let word = |text: &str| match parameters.get(text) {
-            Some(&position) => Word::Parameter(position),
-            None => Word::Other(text.into()),
+    fn of(mut cursor: Cursor, parameters: &Positions, turn: Turn) -> Self {
+        let word = |text: &str| match (turn(text), parameters.get(text)) {
+            (Some(value), _) => Word::Other(format!("({value})").into()),
+            (None, Some(&position)) => Word::Parameter(position),
+            (None, None) => Word::Other(text.into()),
         };
         let texts = std::iter::from_fn(|| (cursor.peek() != Token::End).then(|| cursor.take()));
         Self(texts.map(word).collect())
     }
 
     /// The arguments in the `head` of a call, with their brackets.
-    pub fn of_call(head: &str, parameters: &Positions) -> Self {
+    pub fn of_call(head: &str, parameters: &Positions, turn: Turn) -> Self {
         let mut cursor = Cursor::new(head);
         let mut at_name = cursor.clone();
         while cursor.peek() != Token::End {
@@ -40,7 +44,7 @@ impl Spelling {
             }
         }
         at_name.take();
-        Self::of(at_name, parameters)
+        Self::of(at_name, parameters, turn)
     }
 
     pub fn has_parameter(&self) -> bool {

@@ -8,17 +8,16 @@
 
 mod calls;
 mod lookahead;
-mod loops;
+pub(crate) mod loops;
 mod names;
 mod parameters;
 mod placing;
 mod tokens;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use self::lookahead::has_operands;
-use self::loops::Loops;
+use self::loops::{Loops, range_of_type};
 use self::parameters::Parameters;
 use crate::error::Result;
 use crate::keywords::{VERBS, begins_a_declaration};
@@ -217,7 +216,7 @@ impl<'r, 'a> Copier<'r, 'a> {
 
     fn for_loop(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         self.take(cursor)?;
-        let range = self.range_of_type(cursor.clone());
+        let range = range_of_type(cursor.clone());
         let variable = self.typed_name(cursor)?;
         if cursor.text() != "in" {
             return Err(cursor.unexpected("`in`"));
@@ -236,22 +235,6 @@ impl<'r, 'a> Copier<'r, 'a> {
         self.statement(cursor)?;
         self.loops.0.truncate(outer);
         Ok(())
-    }
-
-    /// Whole numbers that the type at `cursor` holds without rounding or wrapping.
-    fn range_of_type(&self, mut cursor: Cursor<'a>) -> Option<Range<i64>> {
-        let kind = cursor.take();
-        let bits = match cursor.peek() {
-            Token::OpenSquare => cursor.plain_index()?.clamp(1, 32),
-            _ => 32,
-        };
-        match kind {
-            "int" => Some(-(1 << (bits - 1))..1 << (bits - 1)),
-            "uint" => Some(0..1 << bits),
-            // A variable with no type is an `int`.
-            _ if cursor.text() == "in" => Some(i32::MIN.into()..i32::MAX.into()),
-            _ => None,
-        }
     }
 
     fn subroutine(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {

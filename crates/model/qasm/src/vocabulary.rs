@@ -73,6 +73,21 @@ impl Vocabulary {
         self.standard & set_of(FIXED_GATES) == 0
     }
 
+    /// As [`Self::device_gates`], among the devices that have neither `rzz` nor `rxx`.
+    pub fn plain_device_gates(&self) -> Option<&'static str> {
+        let has = |names| self.standard & set_of(names) != 0;
+        let rest = self.standard & !set_of(NO_GATES) & !set_of(DEVICE_ROTATIONS);
+        let has_only = |names| rest & !set_of(names) == 0;
+        if has_only("cz rzz") && has("cz sx") {
+            let lacks_sx = has("rx") && !has("sx sxdg");
+            Some(if lacks_sx { "rz-rx-cz" } else { "rz-sx-x-cz" })
+        } else if has_only("cx") && has("sx") {
+            Some("rz-sx-x-cx")
+        } else {
+            (has_only("ecr") && has("ecr")).then_some("rz-sx-x-ecr")
+        }
+    }
+
     /// If the file is in a device's gates, their names with `-` between them.
     ///
     /// One that has `sx` and no other two-qubit gate than `rzz` is taken for a `cz` device's. Algorithms
@@ -85,22 +100,18 @@ impl Vocabulary {
         let entangles_by = |names| rest & !set_of(FIXED_GATES) & !set_of(names) == 0;
         // Its `ZZ` opens to `s` and `cz`, and its `U1q` to `r`.
         let is_quantinuums = has_only("rzz s cz") && has("s") && has("r");
-        if has_only("cz rzz") && has("cz sx") {
-            Some(match (has("rzz"), has("rx")) {
-                (true, true) if !has("sx sxdg") => "rz-rx-rzz",
+        if has_only("cz rzz") && has("cz sx") && has("rzz") {
+            Some(match (has("rx"), has("sx sxdg")) {
+                (true, false) => "rz-rx-rzz",
                 (true, true) => "rz-sx-x-rx-cz-rzz",
-                (true, false) => "rz-sx-x-cz-rzz",
-                (false, true) if !has("sx sxdg") => "rz-rx-cz",
-                (false, _) => "rz-sx-x-cz",
+                (false, _) => "rz-sx-x-cz-rzz",
             })
         } else if has("rzz") && (entangles_by("rzz rxx ryy") || is_quantinuums) {
             Some("rz-rx-rzz")
         } else if has("rxx") && entangles_by("rxx ryy") {
             Some("rz-rx-rxx")
-        } else if has_only("cx") && has("sx") {
-            Some("rz-sx-x-cx")
         } else {
-            (has_only("ecr") && has("ecr")).then_some("rz-sx-x-ecr")
+            self.plain_device_gates()
         }
     }
 }

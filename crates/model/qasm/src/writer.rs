@@ -1,6 +1,8 @@
 //! Writes a circuit inside the frame of the file that it came from.
 
+mod declarations;
 mod idle;
+mod own_names;
 mod preamble;
 mod rejoin;
 mod wholes;
@@ -13,7 +15,9 @@ use regraft_circuit::fence::statement_number;
 use regraft_circuit::{Angle, DenseWires, Gate, Gates, Kind};
 use rustc_hash::FxHashMap;
 
+use self::declarations::Declarations;
 use self::idle::IdleCalls;
+use self::own_names::with_own_names;
 use self::preamble::{needs_own_name, preamble, spelling};
 use self::rejoin::Body;
 use crate::basis::Basis;
@@ -37,7 +41,9 @@ pub fn write_qasm(
     gate_set: &Basis,
     out: &mut impl Write,
 ) -> io::Result<()> {
+    let frame = &*with_own_names(frame, circuit, gate_set);
     let body = Body::new(frame, circuit);
+    let declarations = Declarations::new(frame, circuit);
     let qubits = QubitNames::new(frame, circuit);
     let spellings = Vec::from_iter(
         gate_set
@@ -46,6 +52,7 @@ pub fn write_qasm(
     );
     let writer = || Writer {
         body: &body,
+        declarations: &declarations,
         spellings: &spellings,
         frame,
         gate_set,
@@ -136,6 +143,7 @@ struct Writer<'a> {
     /// By kind.
     spellings: &'a [String],
     body: &'a Body<'a>,
+    declarations: &'a Declarations,
     frame: &'a Frame,
     gate_set: &'a Basis,
     qubits: &'a QubitNames<'a>,
@@ -165,13 +173,7 @@ impl Writer<'_> {
             "{first}{}{}",
             idle.definitions, self.body.definitions
         )?;
-        let declarations = &self.frame.texts.declarations;
-        for (text, position) in declarations.iter().zip(0..) {
-            if !manner.unwritten.contains(&position) {
-                writeln!(self.text, "{}", laid_out(text))?;
-            }
-        }
-        write!(self.text, "{last}")?;
+        write!(self.text, "{}{last}", self.declarations.at_the_top)?;
         for register in &self.frame.registers {
             if register.form != Form::Hardware && !self.body.declared.contains(&*register.name) {
                 writeln!(self.text, "{};", self.body.declaration(register))?;
@@ -198,9 +200,13 @@ impl Writer<'_> {
             Kind::PLACEHOLDER => {}
             Kind::FENCE if gate.op.angle.is_zero() => {}
             Kind::FENCE => {
-                let statement = self.body.statements.get(statement_number(&gate.op)?)?;
+                let number = statement_number(&gate.op)?;
+                let statement = self.body.statements.get(number)?;
                 self.text.extend_from_slice(laid_out(statement).as_bytes());
                 self.text.push(b'\n');
+                if let Some(lines) = self.declarations.later.get(&number) {
+                    self.text.extend_from_slice(lines.as_bytes());
+                }
             }
             _ if !self.gate_set.admits(gate) => return None,
             kind => {

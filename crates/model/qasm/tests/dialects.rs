@@ -411,11 +411,14 @@ fn openqasm_2_in_brakets_gates_gets_no_include() {
 
 /// PennyLane has no `U`. It reads the input only because it prefers its own `cx` to the file's.
 #[test]
-#[should_panic(expected = "PennyLane has no U")]
-fn known_issue_pennylane_cannot_read_the_result_of_a_cx_that_is_defined_from_u() {
-    let source = "OPENQASM 3.0; gate cx a,b { ctrl @ U(pi,0,pi) a,b; } qubit[2] q; cx q[0],q[1];";
-    let text = result(source, &Basis::nam());
-    assert!(text.ends_with("cx q[0],q[1];"), "PennyLane has no U");
+fn a_cx_that_is_defined_from_u_keeps_its_name() {
+    let head = "OPENQASM 3.0; gate cx a,b { ctrl @ U(pi,0,pi) a,b; } qubit[2] q; bit c;";
+    for body in ["cx q[0],q[1];", "cx q[1],q[0]; if (c) cx q[0],q[1];"] {
+        let text = result_with_no_include(&format!("{head} {body}"));
+        assert!(text.ends_with(body), "{text}");
+    }
+    let with_the_librarys = format!("{head} ctrl(2) @ gphase(1) q[0],q[1]; cx q[0],q[1];");
+    assert!(result_with_no_include(&with_the_librarys).ends_with("@ U(pi,0.0,pi) q[0],q[1];"));
 }
 
 #[test]

@@ -318,3 +318,36 @@ fn a_packed_circuit_is_joined_as_a_list_is() {
     write_qasm(&program.frame, &packed, &Basis::nam(), &mut text).unwrap();
     assert!(text == expected.as_bytes());
 }
+
+#[test]
+fn qibos_own_gates_are_known_in_its_files() {
+    for (own, standard) in [
+        ("gpi(0.2) q[0];", "rz(-0.2) q[0]; x q[0]; rz(0.2) q[0];"),
+        ("gpi2(0.2) q[0];", "r(pi/2,0.2) q[0];"),
+        ("prx(0.1,0.2) q[0];", "r(0.1,0.2) q[0];"),
+        ("ms(0.0,0.0,0.5) q[0],q[1];", "rxx(0.5) q[0],q[1];"),
+        ("fswap q[0],q[1];", "swap q[0],q[1]; cz q[0],q[1];"),
+        ("csxdg q[0],q[1];", "csx q[0],q[1]; cx q[0],q[1];"),
+    ] {
+        let [source, other] = [own, standard].map(|it| format!("{QIBO} {it}"));
+        common::assert_same_matrix(&source, &other, &Basis::nam());
+        assert!(read(&source.replace("QIBO", "another")).is_err());
+        for rest in ["", "cu3(0.7,1.4,1.6) q[0],q[1];"] {
+            let name = own.split(['(', ' ']).next().unwrap();
+            let kept = result(&format!("{QIBO} creg c[1]; if(c==1) {own} {rest}"));
+            assert!(kept.contains(&format!("gate {name}")), "{kept}");
+        }
+    }
+}
+
+/// tequila takes a number or a multiple of π for an angle, and nothing shows that a file is its own.
+#[test]
+#[should_panic(expected = "tequila takes no sum")]
+fn known_issue_tequila_cannot_read_an_angle_that_is_a_sum() {
+    let source = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[1]; rz(0.4) q[0]; rz(pi/2) q[0];";
+    let mut program = read(source).unwrap();
+    let second = program.circuit.gates.pop().unwrap();
+    let first = &mut program.circuit.gates[0].op.angle;
+    *first = &*first + &second.op.angle;
+    assert!(!text_of(&program).contains('+'), "tequila takes no sum");
+}

@@ -296,3 +296,10 @@ fn a_routed_code_is_held_whole() {
     let once = "cx d[0],a; swap a,d[2]; cx d[1],d[2]; swap d[2],f; M f;";
     assert_eq!(held(once).len(), 8);
 }
+
+#[test]
+fn a_swap_spreads_nothing_where_no_qubit_checks_a_parity() {
+    let layers = "ry(0.1) d[0]; cx d[0],d[1]; rz(0.3) d[1]; cx d[1],a; ry(0.2) a; cx a,d[0];";
+    let body = format!("cx d[0],a; swap d[0],d[1]; M a; {}", layers.repeat(4));
+    assert_eq!(held(&body).len(), 1);
+}

@@ -32,6 +32,8 @@ fn any_three_values_keep_their_order() {
         "int # = 2; rx(#) q[1];",
         "const int # = 1; bit b#; if (b# == #) rx(#) q[1]; h q[#]; delay[# * 1ns] q;",
         "const float[32] # = 0.1; rz(#) q[0];",
+        "const float[32] # = 0.1; gate g# a { rx(#) a; } h q[1]; g# q[1];",
+        "int # = int(measure q[0]);",
     ];
     let (count, gates) = (declarations.len(), Basis::nam());
     for (head, choice) in HEADS
@@ -91,7 +93,7 @@ fn result(body: &str) -> String {
 }
 
 #[test]
-fn a_constant_that_a_kept_gate_needs_takes_the_earlier_values_with_it() {
+fn a_constant_that_a_kept_gate_needs_stays_among_the_values() {
     let text = result(&format!(
         "bit v0; int v1 = 1; v1 += 1; {NEEDED_BY_A_GATE} bit v3; int v4 = v1; bit v5;"
     ));
@@ -103,12 +105,25 @@ fn a_constant_that_a_kept_gate_needs_takes_the_earlier_values_with_it() {
     assert!(text.find("const") < text.find("gate g") && text.find("+=") < text.find("v4"));
 }
 
-/// Gates are defined at the top of a result, and so is each constant that they need.
 #[test]
-#[should_panic(expected = "the constant has moved")]
-fn known_issue_a_constant_that_a_kept_gate_needs_moves_above_a_computed_variable() {
+fn a_constant_that_a_kept_gate_needs_stays_below_a_computed_variable() {
     let text = result(&format!(
         "bit v0 = measure q[0]; bool v1 = v0; {NEEDED_BY_A_GATE}"
     ));
     assert_eq!(values(&text), ["v0", "v1", "v2"], "the constant has moved");
+}
+
+#[test]
+fn each_definition_follows_the_constants_and_the_gates_that_it_needs() {
+    let text = result(
+        "const float[32] v0 = 0.3; gate first(v4) a { rx(v4 * v0) a; t a; } first(1) q[1];
+         bool w; bit v1 = measure q[0]; const float[32] v2 = 0.1; gate g a { rx(v2) a; } g q[1];
+         bool v3 = v1; const float[32] v4 = 0.2; const int t = 2; input int[t] n; input float u;
+         gate f a { rx(v4) a; g a; } gate e a { f a; } qubit r; if (v3) e r; rz(u) q[1];",
+    );
+    let lines = "gate first|first(1|v1 =|v2 =|gate g|g q[1]|bool v3|v4 =|gate f |gate e|if (v3)";
+    for order in [lines, "int t|input int|input float|rz(u)"] {
+        let places = Vec::from_iter(order.split('|').map(|it| text.find(it).expect(it)));
+        assert!(places.is_sorted(), "{text}");
+    }
 }

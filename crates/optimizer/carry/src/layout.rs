@@ -18,16 +18,33 @@ use regraft_circuit::{Circuit, Gate, Held};
 use regraft_qasm::Program;
 
 use crate::labels::NONE;
-use crate::{Input, align, place_proof};
+use crate::{Carried, CarryError, Input, align, place_proof};
 
 /// A block of layout that places `input` as `proof` has placed its own, for as long as that `is_wanted`.
 /// `None` if the proof has no layout or is damaged, or if the two differ in more than their angles, the
-/// numbers of their qubits and the order of independent gates. The block has not been checked.
+/// numbers of their qubits and the order of independent gates. The block has not been checked. It fails only
+/// with [`CarryError::NoMemory`].
 pub fn carry_layout(
     proof: &[u8],
     checker: &Arc<Checker>,
     input: &Program,
     is_wanted: impl Fn() -> bool,
+) -> Result<Option<Vec<u8>>, CarryError> {
+    let mut lacks_memory = false;
+    let block = carried_block(proof, checker, input, |proof, input| {
+        let carried = place_proof(proof, input, is_wanted);
+        lacks_memory = matches!(carried, Err(CarryError::NoMemory));
+        carried.ok()
+    });
+    (!lacks_memory).then_some(block).ok_or(CarryError::NoMemory)
+}
+
+/// The same, where `place` places a proof's diffs.
+fn carried_block(
+    proof: &[u8],
+    checker: &Arc<Checker>,
+    input: &Program,
+    place: impl FnOnce(&[u8], Input) -> Option<Carried>,
 ) -> Option<Vec<u8>> {
     let ([first, second], routing) = layout_stages(proof).ok()??;
     let earlier = given_input_of(proof).ok()??;
@@ -37,7 +54,7 @@ pub fn carry_layout(
     let wires = Renumbering::between(&earlier, &input.circuit)?;
     let made = match first.proof.is_empty() {
         true => unproved(input.circuit.clone()),
-        false => proved_again(&first.proof, checker, &input.circuit, is_wanted)?,
+        false => proved_again(&first.proof, checker, &input.circuit, place)?,
     };
     let program = Program {
         circuit: in_order_of(&wires.of_circuit(first.circuit)?, &made.circuit)?,
@@ -81,7 +98,7 @@ fn proved_again(
     proof: &[u8],
     checker: &Arc<Checker>,
     circuit: &Circuit,
-    is_wanted: impl Fn() -> bool,
+    place: impl FnOnce(&[u8], Input) -> Option<Carried>,
 ) -> Option<Proved> {
     let input = Input {
         depth: None,
@@ -90,7 +107,7 @@ fn proved_again(
         held: &Held::default(),
         coupling: None,
     };
-    let carried = place_proof(proof, input, is_wanted).ok()?;
+    let carried = place(proof, input)?;
     let root = Arc::new(circuit.clone());
     let mut ledger = Ledger::new(checker.clone(), root, None, MemoryShelf::default());
     let mut chosen = Chosen::new(&ledger);

@@ -57,9 +57,11 @@ pub fn list(args: ListArgs) -> anyhow::Result<ExitCode> {
 }
 
 pub fn wait(args: JobArgs) -> anyhow::Result<ExitCode> {
-    let job = args
-        .target
-        .run(async |client| follow(&client, &args.job).await)?;
+    let job = args.target.run(async |client| {
+        let mut job = follow(&client, &args.job).await?;
+        remote::add_faults(&client, &mut job).await;
+        Ok(job)
+    })?;
     sum_up(&job, args.json)?;
     Ok(match job.circuits.failed + job.circuits.stale {
         0 => ExitCode::SUCCESS,
@@ -95,15 +97,23 @@ async fn follow(client: &Client, id: &str) -> anyhow::Result<JobStatus> {
 
 fn sum_up(job: &JobStatus, json: bool) -> anyhow::Result<()> {
     for CircuitStatus {
-        name, state, error, ..
+        name,
+        state,
+        error,
+        fault,
+        ..
     } in job.details.iter().flatten()
     {
         if let Some(error) = error {
             note(format_args!("error: {error}"));
         } else if *state == CircuitState::Stale {
-            note(format_args!(
-                "error: {name} is stale: every copy of a better result was lost"
-            ));
+            let cause = match job.adopted {
+                true => "control had lost its job; `fetch` gets what its replicas have",
+                false => "every copy of a better result was lost",
+            };
+            note(format_args!("error: {name} is stale: {cause}"));
+        } else if let Some(fault) = fault {
+            note(format_args!("warning: {name}: {}", plain(fault)));
         }
     }
     let (id, all, count) = (&job.id, job.circuits.all, count(Some(job.two_qubit)));
@@ -114,12 +124,18 @@ fn sum_up(job: &JobStatus, json: bool) -> anyhow::Result<()> {
             Stdout,
             "job {id} is an earlier release's: `fetch` makes its results"
         )?,
+        false if !is_counted(job) => writeln!(Stdout, "job {id} has ended")?,
         false => writeln!(
             Stdout,
             "job {id} has finished: {results} of {all} inputs have a result, with {count} two-qubit gates"
         )?,
     }
     Ok(())
+}
+
+/// Whether control knows the gates of all of its results.
+fn is_counted(job: &JobStatus) -> bool {
+    !(job.imported || job.adopted && job.circuits.stale > 0)
 }
 
 fn count(gates: Option<i64>) -> String {
@@ -168,8 +184,8 @@ fn job_cells(job: &JobStatus) -> Vec<String> {
             circuits.all,
             String::from_iter(flaws)
         ),
-        count((!job.imported).then_some(job.two_qubit_before)),
-        count((!job.imported).then_some(job.two_qubit)),
+        count((!job.imported && !job.adopted).then_some(job.two_qubit_before)),
+        count(is_counted(job).then_some(job.two_qubit)),
         format!("{} ({:.0}%)", job.threads, 100.0 * job.share),
     ]
 }

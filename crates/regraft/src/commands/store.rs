@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use anyhow::{Context, bail, ensure};
 use regraft_client::remote::Named;
 use regraft_diff::root_id;
-use regraft_node::{Client, Error, GroupSpec, NodeName, Purpose, replica_bytes};
+use regraft_node::{Client, Error, GroupSpec, NodeName, replica_bytes};
 use regraft_qasm::{Program, read_input};
 use regraft_rules::Library;
 use regraft_store::{GroupId, Input};
@@ -230,9 +230,7 @@ fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()>
             path.file_stem().unwrap_or_default().to_string_lossy(),
             replica_bytes(&circuit),
         );
-        let spec = client
-            .found_unowned((&job, &name), id, Purpose::Bare, bytes)
-            .await?;
+        let spec = client.found_bare((&job, &name), id, bytes).await?;
         client.save_input(&spec, batches).await?;
         client.attest(id, None).await?;
         Ok(spec)

@@ -2,10 +2,11 @@
 //! subfolders, regions and an earlier job.
 
 use std::fs;
+use std::process::{Command, Output};
 
 use regraft_rules::Library;
 
-use crate::harness::{Cluster, regraft, succeed};
+use crate::harness::{AMPLE_TIME, Cluster, regraft, succeed};
 use crate::jobs::submitted::json;
 
 const MANIFEST: &str = "input = [
@@ -39,14 +40,9 @@ fn each_circuit_keeps_its_own_terms_through_regions_a_fetch_and_the_next_job() {
     ] {
         fs::write(inputs.join(name), text).unwrap();
     }
-    let counts = |arguments: &[&str]| {
-        let out = cluster.path(arguments[0]);
-        let report = json(&succeed(
-            cluster
-                .command(arguments)
-                .args(["--json", "--out"])
-                .arg(&out),
-        ));
+    let counts = |arguments: &[&str], run: &dyn Fn(&mut Command) -> Output| {
+        let (out, mut command) = (cluster.path(arguments[0]), cluster.command(arguments));
+        let report = json(&run(command.args(["--json", "--out"]).arg(&out)));
         succeed(regraft().arg("verify").args([&inputs, &out]));
         let [device, own] = [0, 1].map(|at| &report["circuits"][at]);
         assert!(device["name"] == "device/a.qasm" && own["name"] == "own/a.qasm");
@@ -58,11 +54,14 @@ fn each_circuit_keeps_its_own_terms_through_regions_a_fetch_and_the_next_job() {
             it["after"]["two_qubit"].as_u64().unwrap()
         })
     };
-    let batch = [inputs.to_str().unwrap(), "--time=10s", "--regions=3"];
-    succeed(&mut cluster.command(&[&["submit", "--id=first"], &batch[..]].concat()));
-    succeed(&mut cluster.command(&["wait", "first"]));
-    let first = counts(&["fetch", "first"]);
-    let next = counts(&[&["optimize", "--from=first"], &batch[..]].concat());
+    let batch = [inputs.to_str().unwrap(), "--regions=3"];
+    succeed(&mut cluster.command(&[&["submit", "--id=first", AMPLE_TIME], &batch[..]].concat()));
+    cluster.finish_when("first", |it| it.regions.len() == 3 && it.best.is_some());
+    let first = counts(&["fetch", "first"], &succeed);
+    let next = counts(
+        &[&["optimize", "--from=first"], &batch[..]].concat(),
+        &|it| cluster.optimize_until(it, |it| it.regions.len() == 3),
+    );
     assert!(
         next[0] <= first[0] && next[1] <= first[1],
         "{first:?} {next:?}"

@@ -2,12 +2,10 @@
 
 use std::fs;
 
+use regraft_control::Condition;
 use serde_json::json;
 
-use crate::harness::{Cluster, Group, eventually};
-
-/// Ample time for a node to notice a change and tell control, and for that to tell the others.
-const NEWS: std::time::Duration = std::time::Duration::from_secs(4);
+use crate::harness::{Cluster, Group, Probe, eventually};
 
 /// Has the cluster file say that `node` is on `machine`.
 fn place(cluster: &Cluster, node: &str, machine: &str) {
@@ -45,7 +43,12 @@ fn running_nodes_count_machines_as_the_cluster_file_has_them() {
     ["node3", "node4"]
         .iter()
         .for_each(|node| place(&cluster, node, "shared"));
-    std::thread::sleep(NEWS);
+    for node in ["node0", "node3", "node4"] {
+        eventually("the replica has heard of both moves", || {
+            let seats = fs::read(group.folder(node).join("seats")).unwrap_or_default();
+            String::from_utf8_lossy(&seats).matches("shared").count() == 2
+        });
+    }
     fail_to_save(&group, 1, "3s");
     place(&cluster, "node4", "apart");
     saved.extend(group.save(&group.cancellations(1..2)));
@@ -109,7 +112,10 @@ fn a_node_that_cannot_store_a_circuit_is_given_none() {
     eventually("it has noticed", || {
         cluster.status()["nodes"][7]["state"] == "full"
     });
-    std::thread::sleep(NEWS);
+    let probe = Probe::new(&cluster);
+    eventually("control knows", || {
+        probe.condition("node7") == Some(Condition::Full)
+    });
     for pairs in 1..12 {
         let group = cluster.create_pairs(pairs);
         assert!(!group.replicas().contains(&"node7"));

@@ -3,7 +3,6 @@
 mod partition;
 
 use std::process::Command;
-use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use regraft_node::Host;
@@ -47,7 +46,7 @@ fn a_better_rival_of_a_chosen_diff_wins_after_a_restart() {
 }
 
 #[test]
-fn the_first_read_of_a_group_that_began_asleep_has_its_last_diffs() {
+fn the_first_read_of_an_old_group_after_a_start_has_its_last_diffs() {
     let cluster = Cluster::new(1);
     cluster.kill("node0");
     // A node with no extractor stands for one that stops between a save and its selection.
@@ -58,8 +57,6 @@ fn the_first_read_of_a_group_that_began_asleep_has_its_last_diffs() {
     let group = cluster.create_pairs(1);
     let mut save = group.store("save", &[], &group.cancellations(0..1));
     assert_eq!(save.remove(0)["status"], "saved");
-    // A node starts with its 16 newest groups awake.
-    std::thread::sleep(Duration::from_millis(1_100));
     (0..17).for_each(|_| _ = cluster.create_pairs(1));
     host.shut_down();
     drop((runtime, host));

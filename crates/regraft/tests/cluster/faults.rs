@@ -164,7 +164,9 @@ fn four_go_on_after_a_power_cut_that_the_fifth_does_not_survive() {
     let group = cluster.create_pairs(20);
     let mut saved = group.save(&group.cancellations(0..10));
     assert!(cluster.down().status.success());
-    let _nodes = ["node0", "node1", "node2", "node3"].map(|node| cluster.run(node));
+    let four = ["node0", "node1", "node2", "node3"];
+    cluster.cut_power(four);
+    let _nodes = four.map(|node| cluster.run(node));
     eventually("the four go on", || {
         let status = cluster.command(&["status", "--json"]).output().unwrap();
         let status = String::from_utf8(status.stdout).unwrap();

@@ -1,6 +1,7 @@
 //! A cluster of real processes, driven only through the command line.
 
 mod placement;
+mod probe;
 
 use std::collections::BTreeMap;
 use std::io::{Read, Seek, Write};
@@ -13,6 +14,8 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
+
+pub use self::probe::{AMPLE_TIME, Probe, is_down_to};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -183,6 +186,10 @@ impl Cluster {
         self.ports.lock().unwrap().extend(held);
     }
 
+    pub fn file(&self) -> regraft_node::Cluster {
+        regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap()
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }
@@ -217,6 +224,14 @@ impl Cluster {
         nodes().for_each(|node| self.await_exit(node));
     }
 
+    /// Has the machines of these nodes, which are down, lose power. Their disks then cannot be told from old ones.
+    pub fn cut_power(&self, nodes: impl IntoIterator<Item = impl AsRef<str>>) {
+        let file = regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap();
+        for node in nodes {
+            regraft_node::testing::reboot(&file, &node.as_ref().parse().unwrap());
+        }
+    }
+
     pub fn await_exit(&self, node: &str) {
         let pid = std::fs::File::open(self.path(node).join("pid"));
         pid.unwrap().lock().unwrap();
@@ -239,7 +254,7 @@ impl Cluster {
 
     /// Has the deleted `job` purged, as a full disk would.
     pub fn purge(&self, job: &str) {
-        let file = regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap();
+        let file = self.file();
         let purge = async {
             regraft_node::testing::purge_job(&regraft_node::Client::connect(&file).unwrap(), job)
                 .await

@@ -2,12 +2,14 @@
 
 #[cfg(target_os = "linux")]
 mod memory;
+mod sending;
 pub mod shortage;
 pub mod submitted;
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use nix::sys::signal::Signal::{self, SIGINT, SIGSTOP};
 use nix::sys::signal::kill;
@@ -50,9 +52,15 @@ impl<'a> Job<'a> {
 
     /// A job on two gates that cancel, its circuit's status once that is sent, and the diff that removes them.
     pub fn on_one_pair(cluster: &'a Cluster) -> (Self, Value, Value) {
-        let text =
+        Self::on_a_pair_before(cluster, "")
+    }
+
+    /// The same, with the `rest` of a circuit after those two.
+    pub fn on_a_pair_before(cluster: &'a Cluster, rest: &str) -> (Self, Value, Value) {
+        let pair =
             "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[2];\ncx q[0],q[1];\ncx q[0],q[1];\n";
-        std::fs::write(cluster.path("a.qasm"), text).unwrap();
+        let text = pair.to_owned() + rest;
+        std::fs::write(cluster.path("a.qasm"), &text).unwrap();
         let library = Library::builtin().listed().with_lemmas();
         let input = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
         let root = root_id(&input.circuit, library.id());
@@ -201,16 +209,19 @@ fn a_fetch_that_races_a_deletion_never_spoils_a_result() {
     job.interrupt();
     let id = id.as_str().unwrap();
     let left = job.verified()["after"]["two_qubit"].as_i64();
+    let fetches = AtomicUsize::new(0);
     let fetch = || {
         let mut command = cluster.command(&["fetch", id, "--timeout", "1s", "--out"]);
-        command.arg(cluster.path("out")).output().unwrap().status
+        let output = command.arg(cluster.path("out")).output().unwrap();
+        fetches.fetch_add(1, Relaxed);
+        output.status
     };
     std::thread::scope(|scope| {
         // Several at once, which must not mix their pairs either.
         for _ in 0..3 {
             scope.spawn(|| eventually("fetch fails", || !fetch().success()));
         }
-        std::thread::sleep(std::time::Duration::from_millis(300));
+        eventually("the race is on", || fetches.load(Relaxed) >= 3);
         succeed(&mut cluster.command(&["cluster", "delete", id]));
     });
     let files = ["a.qasm", "out/a.qasm", "out/a.proof"].map(|name| cluster.path(name));

@@ -72,8 +72,8 @@ fn fetch_holds_placed_and_unchanged_circuits_to_their_files() {
     fs::write(path("map"), "0 1\n1 2\n2 3\n").unwrap();
     fs::write(path("crossed"), "0 2\n0 3\n1 3\n").unwrap();
     let mut job = cluster.command(&["optimize", &path("given"), "--out", &path("out")]);
-    job.args("--json --time 10s --layout free --syndromes free --coupling".split(' '));
-    let report: Value = serde_json::from_slice(&succeed(job.arg(path("map"))).stdout).unwrap();
+    job.args("--json --layout free --syndromes free --coupling".split(' '));
+    let report = json(&cluster.optimize_until(job.arg(path("map")), |_| true));
     let fetch = |inputs: &str, map: &str| {
         let out = cluster.path(&format!("{inputs}-on-{map}"));
         let mut fetch = cluster.command(&["fetch", report["job"].as_str().unwrap()]);
@@ -107,8 +107,8 @@ fn fetch_takes_a_placed_file_with_no_version_and_refuses_another_frame() {
     };
     write("a.qasm", text);
     write("map", "0 1\n1 0\n1 2\n2 1\n");
-    let job = "optimize a.qasm --out out --json --time 10s --layout free --coupling map";
-    let report: Value = serde_json::from_slice(&succeed(&mut command(job)).stdout).unwrap();
+    let job = "optimize a.qasm --out out --json --layout free --coupling map";
+    let report = json(&cluster.optimize_until(&mut command(job), |_| true));
     let job = report["job"].as_str().unwrap();
     let fetch = |out: &str| command(&format!("fetch {job} --out {out} --inputs a.qasm"));
 
@@ -153,8 +153,8 @@ fn fetch_warns_of_lost_syndrome_extraction_by_the_input() {
     fs::write(&map, String::from_iter(line)).unwrap();
     let mut job = cluster.command(&["optimize", input.to_str().unwrap()]);
     job.arg("--out").arg(cluster.path("out"));
-    job.args("--json --time 10s --layout free --syndromes free --coupling".split(' '));
-    let report: Value = serde_json::from_slice(&succeed(job.arg(map)).stdout).unwrap();
+    job.args("--json --layout free --syndromes free --coupling".split(' '));
+    let report = json(&cluster.optimize_until(job.arg(map), |_| true));
 
     let mut fetch = cluster.command(&["fetch", report["job"].as_str().unwrap()]);
     fetch.arg("--out").arg(cluster.path("fetched"));

@@ -49,6 +49,9 @@ fn a_purged_job_leaves_every_node_even_one_that_was_down() {
     succeed(&mut cluster.command(&["cluster", "delete", doomed.field("job")]));
     cluster.purge(doomed.field("job"));
     cluster.up(5);
+    // That node has never seen the deletion, so the job has another week.
+    assert!(doomed.folder("node4").exists());
+    cluster.purge(doomed.field("job"));
     for node in doomed.replicas() {
         eventually("the folder is removed", || !doomed.folder(node).exists());
     }

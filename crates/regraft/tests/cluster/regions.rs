@@ -95,6 +95,7 @@ fn so_it_does_after_a_restart_that_one_voter_misses() {
         strings(&cluster.status()["control"]["voters"]).len() == 9
     });
     assert!(cluster.down().status.success());
+    cluster.cut_power((0..9).map(|number| format!("node{number}")));
     let start = |number| {
         let (name, threads) = (format!("node{number}"), u8::from(number < 4).to_string());
         let mut command = cluster.command(&["node", "--threads", &threads, "--name", &name]);

@@ -1,8 +1,7 @@
 //! What the report of a fetched job says.
 
-use serde_json::Value;
-
-use crate::harness::{Cluster, regraft, succeed};
+use crate::harness::{Cluster, is_down_to, regraft, succeed};
+use crate::jobs::submitted::json;
 
 #[test]
 fn fetch_reports_what_was_carried() {
@@ -13,32 +12,28 @@ fn fetch_reports_what_was_carried() {
             .args(["generate", "--gates=300", "--out"])
             .arg(&input),
     );
-    succeed(
+    let earlier = json(&succeed(
         regraft()
-            .args(["optimize", "--tries=20k", "--out"])
+            .args(["optimize", "--tries=20k", "--json", "--out"])
             .args([&old, &input]),
-    );
-    let report = |command: &mut std::process::Command, out: &str| {
-        let run = succeed(command.args(["--json", "--out"]).arg(cluster.path(out)));
-        serde_json::from_slice::<Value>(&run.stdout).unwrap()
+    ));
+    let count = earlier["totals"]["two_qubit_after"].as_i64().unwrap();
+    let command = |arguments: &[&str]| {
+        let mut command = cluster.command(arguments);
+        command
+            .args(["--json", "--out"])
+            .arg(cluster.path(arguments[0]));
+        command
     };
-    // A cluster's job is limited by time, so a slow machine gets more.
-    let mut jobs = ["--time=3s", "--time=12s", "--time=48s"]
-        .into_iter()
-        .map(|time| {
-            report(
-                cluster
-                    .command(&["optimize", time])
-                    .arg("--from")
-                    .args([&old, &input]),
-                time,
-            )
-        });
-    let job = jobs.find(|it| it["totals"]["carried"] != 0).unwrap();
-    let fetched = report(
-        &mut cluster.command(&["fetch", job["job"].as_str().unwrap()]),
-        "fetched",
-    );
+    let job = json(&cluster.optimize_until(
+        command(&["optimize"]).arg("--from").args([&old, &input]),
+        |it| is_down_to(it, count),
+    ));
+    assert_ne!(job["totals"]["carried"], 0);
+    let fetched = json(&succeed(&mut command(&[
+        "fetch",
+        job["job"].as_str().unwrap(),
+    ])));
     assert_eq!(
         fetched["totals"]["carried"], job["totals"]["carried"],
         "fetch does not say what was carried"

@@ -107,11 +107,9 @@ fn a_worker_that_is_cut_off_with_an_exhausted_tile_searches_another_circuit() {
 }
 
 #[test]
-fn a_read_of_the_best_gets_a_steward_for_a_group_that_began_asleep() {
+fn a_read_of_the_best_gets_a_steward_for_an_old_group_after_a_start() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(1);
-    // A node starts with its 16 newest groups awake.
-    std::thread::sleep(std::time::Duration::from_millis(1_100));
     (0..17).for_each(|more| _ = cluster.create_pairs(2 + more));
     let (replicas, saved) = (group.replicas(), group.save(&group.cancellations(0..1)));
     eventually("the diff is chosen", || {
@@ -130,9 +128,12 @@ fn a_read_of_the_best_gets_a_steward_for_a_group_that_began_asleep() {
 }
 
 /// All of so many `nodes` are killed, and the last does not come back. Then the `operator` has a turn.
-fn rounds_go_on_after_a_restart(nodes: usize, operator: impl FnOnce(&Cluster)) {
+fn rounds_go_on_after_a_restart(nodes: usize, is_blackout: bool, operator: impl FnOnce(&Cluster)) {
     let cluster = Cluster::searching(nodes);
     (0..nodes).for_each(|node| cluster.kill(&format!("node{node}")));
+    if is_blackout {
+        cluster.cut_power((0..nodes).map(|node| format!("node{node}")));
+    }
     let start = |node| {
         let name = format!("node{node}");
         let mut command = cluster.command(&["node", "--threads=1", "--name", &name]);
@@ -153,20 +154,25 @@ fn rounds_go_on_after_a_restart(nodes: usize, operator: impl FnOnce(&Cluster)) {
 }
 
 #[test]
-fn rounds_go_on_after_a_restart_that_one_of_six_nodes_misses() {
-    rounds_go_on_after_a_restart(6, |_| ());
+fn rounds_go_on_after_a_restart_that_one_of_five_nodes_misses() {
+    rounds_go_on_after_a_restart(5, false, |_| ());
+}
+
+#[test]
+fn rounds_go_on_after_a_blackout_that_one_of_six_nodes_misses() {
+    rounds_go_on_after_a_restart(6, true, |_| ());
 }
 
 #[test]
 #[should_panic(expected = "never happened: the second round")]
-fn known_issue_rounds_wait_after_a_restart_that_one_of_five_nodes_misses() {
-    rounds_go_on_after_a_restart(5, |_| ());
+fn known_issue_rounds_wait_after_a_blackout_that_one_of_five_nodes_misses() {
+    rounds_go_on_after_a_restart(5, true, |_| ());
 }
 
 /// Two of the four disks may be old, so four of five voters cannot show that they have every decision.
 #[test]
-fn rounds_go_on_after_a_restart_that_one_of_five_nodes_misses_once_control_is_recovered() {
-    rounds_go_on_after_a_restart(5, |cluster| {
+fn rounds_go_on_after_a_blackout_that_one_of_five_nodes_misses_once_control_is_recovered() {
+    rounds_go_on_after_a_restart(5, true, |cluster| {
         eventually("status says what control waits for", || {
             let status = cluster.status();
             assert!(status["control"]["leader"].is_null());

@@ -9,11 +9,12 @@ use std::net::TcpListener;
 use std::process::{Command, Output, Stdio};
 use std::sync::Arc;
 
+use regraft_control::Condition;
 use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service, Startup};
 use regraft_store::GroupId;
 use serde_json::Value;
 
-use crate::harness::{Cluster, Node, eventually, regraft, succeed};
+use crate::harness::{Cluster, Node, Probe, eventually, regraft, succeed};
 use crate::jobs::Job;
 use crate::jobs::shortage::claim_all_but;
 
@@ -317,15 +318,39 @@ fn a_circuit_that_waits_for_memory_does_not_blame_busy_nodes() {
 }
 
 #[test]
+fn a_circuit_that_had_waited_for_memory_does_not_blame_busy_nodes() {
+    let cluster = Cluster::new(1);
+    let said = with_starved_node(&cluster, |_| {
+        std::thread::scope(|scope| scope.spawn(|| claim_all_but(&cluster, 0)).join().unwrap());
+        let mut command = optimize(&cluster, "12s");
+        let text = format!("OPENQASM 2.0; qreg q[1000]; {}", "h q;".repeat(5));
+        std::fs::write(cluster.path("a.qasm"), text).unwrap();
+        let client = command.spawn().unwrap();
+        eventually("the circuit is sent", || {
+            let jobs = cluster.command(&["jobs", "--json"]).output().unwrap();
+            String::from_utf8_lossy(&jobs.stdout).contains(r#""uploaded": 1"#)
+        });
+        // The length of the shortage.
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        crate::harness::succeed(&mut cluster.command(&["cluster", "delete", "rest"]));
+        String::from_utf8(client.wait_with_output().unwrap().stderr).unwrap()
+    });
+    let error = said.lines().find(|it| it.starts_with("error: "));
+    assert!(
+        error.is_some_and(|it| it.contains("lacks the memory")),
+        "{said}"
+    );
+}
+
+#[test]
 fn one_dead_machine_of_three_is_named() {
     let cluster = Cluster::new(3);
     with_starved_node(&cluster, |file| {
         let client = optimize(&cluster, "20s").spawn().unwrap();
         eventually("the circuit is saved", || {
-            cluster.status()["circuits"][0]["input_cost"].is_object()
+            let circuit = &cluster.status()["circuits"][0];
+            circuit["input_cost"].is_object() && circuit["ready_replicas"] == 3
         });
-        // Its announcement follows.
-        std::thread::sleep(std::time::Duration::from_secs(2));
         let dead = file.members()[0].name.as_str();
         cluster.kill(dead);
         expect_fault(&client.wait_with_output().unwrap(), dead);
@@ -355,7 +380,11 @@ fn a_new_group_is_not_placed_on_nodes_that_answer_and_cannot_call() {
     let (_nodes, cluster) = partable(8, "0");
     let mute = ["node0", "node3", "node6"];
     let _silent = mute.map(|node| write_island(&cluster, node));
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    let probe = Probe::new(&cluster);
+    eventually("control misses them", || {
+        let is_missed = |node| matches!(probe.condition(node), Some(Condition::Down { .. }));
+        mute.into_iter().all(is_missed)
+    });
     let group = cluster.create_pairs(1);
     let replicas = group.replicas();
     assert!(!replicas.iter().any(|it| mute.contains(it)), "{replicas:?}");

@@ -1,5 +1,6 @@
 //! Whole clusters that earlier releases wrote, started on this one. `upgrade/make-fixture` says what is in them.
 
+mod emptied;
 mod kinds;
 mod set_aside;
 mod undone;
@@ -200,6 +201,11 @@ impl Old {
     /// The results of `job` must verify against its inputs, be no worse than in the release's `record`, and be
     /// stale just if they were then.
     fn check(&self, job: &str, record: &str) {
+        self.check_with(job, record, "");
+    }
+
+    /// The same, with more `options` for `fetch`.
+    fn check_with(&self, job: &str, record: &str, options: &str) {
         let (id, before) = (
             &self.jobs[job],
             self.json(&format!("fetched/{record}.json")),
@@ -218,7 +224,9 @@ impl Old {
         let terms =
             fs::read_to_string(self.cluster.path(&format!("terms/{job}"))).unwrap_or_default();
         let output = self
-            .command(&format!("fetch {id} --out out --force --json {files}"))
+            .command(&format!(
+                "fetch {id} --out out --force --json {files} {options}"
+            ))
             .output()
             .unwrap();
         let failed = strings(&before["failures"]);
@@ -248,7 +256,7 @@ impl Old {
             assert_eq!(new["stale"], is_stale, "{job}: {output:?}");
             // The records of the later releases say more. A job that was cut short may be weighed further,
             // and a test saves more in the created one.
-            if old["after"].is_object() && !["killed", "rivals", "created"].contains(&job) {
+            if old["after"].is_object() && !["killed", "created"].contains(&job) {
                 for field in ["/after/two_qubit", "/after/gates", "/carried"] {
                     assert_eq!(
                         new.pointer(field),
@@ -385,7 +393,7 @@ fn two_machines_miss_the_upgrade_and_come_back_after_the_repair() {
     });
     // Nothing shows it that the deletion was this history's, so it has its week.
     old.expect_deleted("deleted");
-    assert_eq!(old.holders("deleted"), 1);
+    eventually("it is repaired", || old.holders("deleted") == 5);
     assert!(
         old.status()["advice"]
             .to_string()

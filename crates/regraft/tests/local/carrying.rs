@@ -551,3 +551,52 @@ fn a_later_short_run_does_not_hide_a_better_proof() {
     desk.succeed("optimize b.qasm --out next --from out --tries 1");
     assert_eq!(desk.report("next")["circuits"][0]["carried"], best);
 }
+
+/// 0.3.0 made the proofs in `released/rzz` from the inputs beside them. It had no library with `rzz` or `rxx`.
+const RZZ_NIGHT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/local/released/rzz");
+
+#[test]
+fn a_night_of_0_3_0_in_rzz_or_rxx_is_carried_in_its_own_library() {
+    for (name, library, gain) in [
+        ("rzz", "h-x-rz-cx", 26),
+        ("rxx", "h-x-rz-cx", 26),
+        ("cz-rzz", "rz-sx-x-cz", 33),
+        ("rx-cz-rzz", "rz-rx-cz", 31),
+    ] {
+        let desk = Desk::new();
+        std::os::unix::fs::symlink(RZZ_NIGHT, desk.path("old")).unwrap();
+        let text = desk.read(&format!("old/{name}.qasm"));
+        let nights = [
+            ("old", "new", text.clone()),
+            ("new", "next", text.replace("0.11", "0.12")),
+        ];
+        for (from, out, text) in nights {
+            desk.write("renamed.qasm", &text);
+            let (report, said) = night(&desk, "renamed", out, &format!("--from {from} --tries 1"));
+            assert!(!said.contains("nothing is carried"), "{name}: {said}");
+            assert_eq!(
+                (&report["library"], &report["carried"]),
+                (&json!(library), &json!(gain))
+            );
+        }
+    }
+}
+
+#[test]
+fn a_circuit_in_rzz_gets_its_usual_library_unless_its_gain_is_in_the_other() {
+    let desk = Desk::new();
+    std::os::unix::fs::symlink(RZZ_NIGHT, desk.path("old")).unwrap();
+    let library = |name, out, options: &str| {
+        night(&desk, name, out, &format!("--tries 20k {options}")).0["library"].take()
+    };
+    let layer = "rzz(0.1) q[0],q[1]; ry(0.2) q[1]; rzz(0.3) q[1],q[0]; ry(0.9) q[0];";
+    desk.write("unlike.qasm", &format!("{HEADER}{}", layer.repeat(20)));
+    assert_eq!(library("unlike", "a", "--from old"), "rz-rx-rzz");
+    desk.write("rzz.qasm", &desk.read("old/rzz.qasm"));
+    assert_eq!(
+        library("rzz", "b", "--from old --rules rz-rx-rzz"),
+        "rz-rx-rzz"
+    );
+    fs::copy(desk.path("old/rzz.proof"), desk.path("b/earlier.proof")).unwrap();
+    assert_eq!(library("rzz", "c", "--from b"), "rz-rx-rzz");
+}

@@ -61,6 +61,9 @@ pub enum Ask {
     Weighing,
     /// Answered like a [`Call::Probe`] for the diffs of these saved entries.
     Probe(Vector),
+    /// Answered by [`Answer::Done`], by any replica. The search is over and its steward is silent, so this one is
+    /// to weigh the saved diffs as well, with no term of its own.
+    Weigh,
 }
 
 /// How far extraction has come with a group's diffs, as one replica knows it.

@@ -30,7 +30,6 @@ use regraft_report::{Counts, Unchanged};
 
 pub(crate) use self::staging::{refuse_direction, stage_baseline, stage_copy};
 use crate::device::Form;
-use crate::huge::MAX_WHOLE_GATES;
 use crate::original::Original;
 
 /// Packs OpenQASM about fivefold, faster than it is read.
@@ -273,15 +272,12 @@ impl Original {
             return Ok(lowered);
         }
         let cost = written.cost(lowered.cost(), self.surplus() as u64);
-        let [depth, two_qubit_depth] = match self.size > MAX_WHOLE_GATES {
-            true => [lowered.depth, lowered.two_qubit_depth],
-            false => self.extent().map(|it| [it.depth, it.multi_qubit_depth])?,
-        };
+        let extent = self.extent()?;
         Ok(Counts {
             two_qubit: cost.two_qubit,
             gates: cost.gates,
-            depth,
-            two_qubit_depth,
+            depth: extent.depth,
+            two_qubit_depth: extent.multi_qubit_depth,
             ..lowered
         })
     }
@@ -328,10 +324,6 @@ impl Original {
         let (baseline, library) = (&self.baseline, self.checker.library());
         cached(&baseline.extent, || {
             Ok(match &baseline.source {
-                // That reading is not done in slices, so only fewer two-qubit or T gates beat it.
-                Some(source) if source.is_as_written && self.size > MAX_WHOLE_GATES => {
-                    Extent::default()
-                }
                 Some(source) if source.is_as_written => {
                     written_extent(&source.text()?, library.result_gates())?
                 }

@@ -141,6 +141,14 @@ impl CheckedCircuit {
         lines.followed = line;
     }
 
+    /// Makes an ended `line` the best, if it has become cheaper than any other.
+    pub(crate) fn offer(&self, line: &Arc<Line>) {
+        let mut lines = self.lines.lock();
+        if line.cost() < lines.best().cost() {
+            lines.cheaper = Some(line.clone());
+        }
+    }
+
     /// The cost of the best checked graph. It never rises.
     pub fn cost(&self) -> Cost {
         self.lines.lock().best().cost()

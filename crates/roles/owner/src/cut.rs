@@ -20,8 +20,6 @@ pub(crate) struct Cut<'a> {
     /// That of the round, from 1.
     pub number: u32,
     pub seed: u64,
-    /// Those of the regions that go on as they are.
-    pub other_gates: usize,
 }
 
 impl Cut<'_> {
@@ -47,11 +45,8 @@ impl Cut<'_> {
             wires: span.wires,
             gates: span.gates[..gates.min(SAMPLE_GATES)].to_vec(),
         };
-        let (is_first, all_gates) = (self.number == 1, gates + self.other_gates);
-        let all_regions = self
-            .plan
-            .regions(all_gates, is_first, is_first && repeats(&sample()));
-        let count = (all_regions * gates).div_ceil(all_gates.max(1));
+        let is_first = self.number == 1;
+        let count = (self.plan).regions(gates, is_first, is_first && repeats(&sample()));
         if count > 1 {
             let labels = partition(
                 &span,

@@ -18,7 +18,7 @@ use crate::carrying::{Claim, OUT_OF_TIME};
 use crate::original::Original;
 
 /// An input that shares less with each earlier one is new.
-const LEAST_LIKENESS: f64 = 0.3;
+pub(crate) const LEAST_LIKENESS: f64 = 0.3;
 /// So many proofs of equally like inputs are tried for an input with a new name.
 const MOST_EQUALS: usize = 4;
 
@@ -41,6 +41,8 @@ pub trait Candidate {
     fn role(&self) -> Role;
     /// Its library and its input, unless it is no proof.
     fn ids(&self) -> Option<(LibraryId, DiffId)>;
+    /// The ID of that library's listed rules, which no lemma changes.
+    fn listed(&self) -> Option<LibraryId>;
     /// Its length.
     fn bytes(&self) -> u64;
     /// Whether any search has gained on it.
@@ -48,6 +50,11 @@ pub trait Candidate {
     /// The sketch of its input before any layout, if it holds that. One with more than `most_gates` is not wanted.
     /// It fails for lack of memory.
     fn sketch(&self, most_gates: u64) -> anyhow::Result<Option<&Sketch>>;
+}
+
+/// A larger input could be like `original` only if nearly all of it were fences.
+pub(crate) fn most_gates_like(original: &Original) -> u64 {
+    (original.size as f64 / LEAST_LIKENESS.powi(3)) as u64
 }
 
 /// For each of some `roles`, where `None` is any, those of `proofs` whose input is most like `original`. Only carrying
@@ -64,8 +71,7 @@ fn likest<'a, T: Candidate, const N: usize>(
         original
     };
     let sketch = LazyCell::new(|| Sketch::of(&given.circuit()));
-    // A far larger one could be alike only if nearly all of it were fences.
-    let most_gates = (original.size as f64 / LEAST_LIKENESS.powi(3)) as u64;
+    let most_gates = most_gates_like(original);
     // Most jobs have one library, so the input is hashed once.
     let (mut hashes, mut lists) = (BTreeMap::new(), roles.map(|_| Vec::new()));
     for (role, equals) in roles.into_iter().zip(&mut lists) {
@@ -180,6 +186,7 @@ impl Wire for Gain {}
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
     library: [u8; 16],
+    listed: Option<[u8; 16]>,
     input: [u8; 16],
     sketch: Option<Sketch>,
 }
@@ -224,6 +231,7 @@ impl Fingerprint {
     pub fn of(original: &Original) -> Self {
         Self {
             library: original.checker.library().id().0,
+            listed: Some(original.checker.library().listed_id().0),
             input: original.root_id().0,
             sketch: (!original.is_huge() && !original.is_piece)
                 .then(|| Sketch::of(&original.given().circuit())),
@@ -233,10 +241,12 @@ impl Fingerprint {
     /// That of a proof with these IDs, whose input has this `sketch`.
     pub fn new(
         (LibraryId(library), DiffId(input)): (LibraryId, DiffId),
+        listed: Option<LibraryId>,
         sketch: Option<Sketch>,
     ) -> Self {
         Self {
             library,
+            listed: listed.map(|it| it.0),
             input,
             sketch,
         }
@@ -293,6 +303,10 @@ impl Candidate for EarlierProof {
             LibraryId(self.fingerprint.library),
             DiffId(self.fingerprint.input),
         ))
+    }
+
+    fn listed(&self) -> Option<LibraryId> {
+        self.fingerprint.listed.map(LibraryId)
     }
 
     fn sketch(&self, _: u64) -> anyhow::Result<Option<&Sketch>> {

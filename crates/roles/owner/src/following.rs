@@ -17,12 +17,12 @@ use regraft_control::{Best, Pick, Round};
 use regraft_job::CheckedPage;
 use regraft_job::learned::Earnings;
 use regraft_job::protocol::Tally;
-use regraft_node::{Client, GroupSpec, GroupStatus};
+use regraft_node::{Client, Error, GroupSpec, GroupStatus};
 use regraft_report::{CircuitReport, WorkerReport};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
 use regraft_runtime::thread::Pool;
-use regraft_store::{Follow, GroupId, Root, better, quorum};
+use regraft_store::{Follow, GroupId, Refusal, Request, Root, better, quorum};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -250,7 +250,11 @@ impl Following {
                 self.reach(region, best.rank).await?;
                 Err(Lost(region.spec().id).into())
             }
-            _ => self.reach(region, pick).await,
+            _ => tokio::select! {
+                biased;
+                reached = self.reach(region, pick) => reached,
+                () = self.loss_of(region.spec(), pick) => Err(Lost(region.spec().id).into()),
+            },
         }
     }
 
@@ -307,9 +311,45 @@ impl Following {
     /// Checks the way through `rounds`, by way of the `best` that was reported, so that no result can be
     /// worse than that. After an error, another call goes on from where this one has come to.
     pub async fn replay(&self, rounds: &[Round], best: Option<&Best>) -> anyhow::Result<()> {
+        self.resume(rounds, best).await.map(drop)
+    }
+
+    /// The same. It returns the line that the last round has ended, if it has come through that.
+    pub(crate) async fn resume(
+        &self,
+        rounds: &[Round],
+        best: Option<&Best>,
+    ) -> anyhow::Result<Option<Arc<Line>>> {
+        let is_aside = |it: &&Best| {
+            !Round::way_through(rounds).contains(&it.rounds) && !self.checked.has_passed(it)
+        };
+        if let Some(aside) = (best.filter(is_aside)).and_then(|it| rounds.get(..it.rounds as usize))
+        {
+            match self.follow_way(aside, best).await {
+                Err(cause) if !cause.is::<Lost>() => return Err(cause),
+                _ => {}
+            }
+        }
+        self.follow_way(rounds, best).await
+    }
+
+    /// Checks the way to the last of `rounds`, and to `best` if that is on it.
+    async fn follow_way(
+        &self,
+        rounds: &[Round],
+        best: Option<&Best>,
+    ) -> anyhow::Result<Option<Arc<Line>>> {
+        let (checked, way) = (&self.checked, Round::way_through(rounds));
+        let at = checked.line().rounds;
+        if at > 0 && !way.contains(&at) {
+            let whole = || Line::whole(None, checked.original(), &checked.buffers);
+            self.adopt(work_on(checked.size(), whole));
+        }
+        let mut ended = None;
         loop {
             let line = self.checked.line();
-            let round = rounds.get(line.rounds as usize);
+            let number = way.iter().copied().find(|&it| it > line.rounds);
+            let round = number.map(|it| &rounds[it as usize - 1]);
             let (span, picks) = round.map_or(Ok((0..0, Vec::new())), |it| line.span_of(it))?;
             if let Some(best) = best.filter(|it| it.rounds == line.rounds) {
                 // A follower goes only to better selections, and a region may have gained after its cut.
@@ -335,8 +375,12 @@ impl Following {
                     Err(cause) => return Err(cause),
                 }
             }
-            let Some(round) = round else { return Ok(()) };
-            self.adopt(self.step(&line, (span, &picks), round).await?);
+            let Some((number, round)) = number.zip(round) else {
+                return Ok(ended);
+            };
+            let next = self.step(&line, (span, &picks), round).await?;
+            self.adopt(next.of_round(number));
+            ended = (way.last() == Some(&number)).then_some(line);
         }
     }
 
@@ -381,25 +425,36 @@ impl Following {
         let root = tokio::select! {
             biased;
             root = client.root(&spec) => root?,
-            () = self.loss_of_root(&spec) => return Err(Lost(group).into()),
+            () = self.loss_of(&spec, None) => return Err(Lost(group).into()),
         };
         let bytes = client.blobs(&spec, &root.circuit).await?;
         let root = work_on(bytes.len(), || Root::decode_circuit(&bytes))?;
         Ok((spec, root.into()))
     }
 
-    /// Returns once a majority of `group` has caught up, and has no root.
-    async fn loss_of_root(&self, group: &GroupSpec) {
+    /// Returns once a majority of `group` has caught up, and lacks its root or else the saved `pick`.
+    async fn loss_of(&self, group: &GroupSpec, pick: Pick) {
         let client = self.client_with(BEST_PATIENCE);
-        let lacks = |it: &GroupStatus| {
-            it.is_caught_up() && it.stats.unsaved_bytes == 0 && it.input_cost.is_none()
+        let is_settled = |it: &GroupStatus| it.is_caught_up() && it.stats.unsaved_bytes == 0;
+        let client = &client;
+        let lacks = |node: regraft_node::NodeName| async move {
+            let node = &node;
+            let status = client.group_status(node, group.id).await;
+            if status.ok().filter(is_settled)?.input_cost.is_none() {
+                return Some(());
+            }
+            let to = pick?.id;
+            let (from, skip) = (Some(to), 0);
+            // One that is not open says "unknown" to anything.
+            client.ask(node, group.id, Request::Root).await.ok()?;
+            let page = client.ask(node, group.id, Request::Follow(Follow { from, to, skip }));
+            matches!(page.await, Err(Error::Refused(Refusal::Unknown))).then_some(())
         };
         loop {
             tokio::time::sleep(BEST_PATIENCE).await;
             let nodes = client.current(group).replicas;
-            let statuses =
-                join_all(nodes.iter().map(|node| client.group_status(node, group.id))).await;
-            if statuses.into_iter().flatten().filter(lacks).count() >= quorum(nodes.len()) {
+            let lacking = join_all(nodes.iter().map(|node| lacks(node.clone()))).await;
+            if lacking.into_iter().flatten().count() >= quorum(nodes.len()) {
                 return;
             }
         }

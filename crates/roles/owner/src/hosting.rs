@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use self::intake::JobCache;
-pub use self::intake::stored_layout;
+pub use self::intake::{stored_layout, stored_library};
 use self::tenure::Tenure;
 use crate::capacity::Capacity;
 use crate::line::Buffers;
@@ -216,7 +216,9 @@ impl Owners {
         }
         if let Some(AcceptedRequest(circuit)) = AcceptedRequest::in_call(call) {
             let work = owner(circuit).and_then(|it| it.work());
-            return Some(AcceptedRequest::reply(work.and_then(|it| it.accepted())));
+            return Some(AcceptedRequest::reply(
+                work.and_then(|it| Some((it.accepted()?, it.rounds().0))),
+            ));
         }
         let ResultRequest(circuit) = ResultRequest::in_call(call)?;
         Some(ResultRequest::reply(match owner(circuit) {

@@ -8,10 +8,11 @@
 //! [             result            ]
 //! ```
 //!
-//! Nothing here knows where pieces are searched. See `journal/pieces.md`.
+//! Only [`Salvage`] knows where pieces are searched. See `journal/pieces.md`.
 
 mod piece;
 mod row;
+mod salvage;
 mod sums;
 mod writing;
 
@@ -25,6 +26,8 @@ use regraft_qasm::{Basis, Program, Vocabulary, read_sliced_input};
 pub use self::piece::Piece;
 pub(crate) use self::piece::lower_piece;
 pub use self::row::Row;
+pub(crate) use self::salvage::read_outcome;
+pub use self::salvage::{Outcome, Salvage};
 pub use self::writing::Written;
 use crate::pace::writing_s;
 use crate::placing::Unplaced;

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use anyhow::Context;
 use rayon::prelude::*;
-use regraft_check::{Ledger, MemoryShelf, Numbered, Spill, Spliced};
+use regraft_check::{DiffIx, Ledger, MemoryShelf, Numbered, Spill, Spliced};
 use regraft_circuit::{Circuit, Cost};
 use regraft_control::{Pick, Round};
 use regraft_diff::{DepthBound, Rank};
@@ -119,12 +119,16 @@ impl Region {
     }
 }
 
+/// The diffs of a region's pick, in order, each with the proof's number for the first gate that it makes.
+pub(crate) type PickedDiffs = Arc<[(DiffIx, u32)]>;
+
 /// Appends the diffs of each region's pick to `spliced`, and returns the graphs that they lead to.
 fn retire(
     regions: &[Arc<Region>],
     picks: &[Option<Rank>],
     (proof_writer, spliced): (&ProofWriter, &mut Spliced),
-) -> anyhow::Result<Vec<Numbered>> {
+) -> anyhow::Result<(Vec<Numbered>, Vec<PickedDiffs>)> {
+    let mut diffs = vec![PickedDiffs::default(); regions.len()];
     let mut results: Vec<_> = regions.iter().map(|region| region.root.clone()).collect();
     let changed = Vec::from_iter((0..regions.len()).filter(|&place| picks[place].is_some()));
     // A few at a time, since the graph of a pick may be a copy.
@@ -134,6 +138,7 @@ fn retire(
         for (&place, follower) in places.iter().zip(&guards) {
             let (ledger, chosen) = (follower.ledger(), follower.chosen_at(picks[place])?);
             let numbering = proof_writer.place((&regions[place].root, ledger, &chosen), spliced)?;
+            diffs[place] = (chosen.diffs().map(|it| (it, numbering.first_of(it)))).collect();
             placed.push((numbering, ledger, chosen));
         }
         let graphs = (placed.into_par_iter())
@@ -142,17 +147,19 @@ fn retire(
             results[place] = graph;
         }
     }
-    Ok(results)
+    Ok((results, diffs))
 }
 
 /// Regions that, one after another, equal the input.
 pub struct Line {
-    /// How many rounds lead to them. Before the first, the input is the only region.
+    /// The number of the round that has made them. Before the first, the input is the only region.
     pub rounds: u32,
     /// The diffs that lead from the input to their roots, if there has been a round.
     spliced: Option<Spliced>,
     /// The groups that those diffs are from, each with its two-qubit gain.
     picked: Vec<(Option<GroupId>, i64)>,
+    /// What that round has picked of each region that it has ended.
+    pub(crate) picked_diffs: Vec<PickedDiffs>,
     /// In their order.
     pub regions: Vec<Arc<Region>>,
 }
@@ -165,6 +172,7 @@ impl Line {
             rounds: 0,
             spliced: None,
             picked: Vec::new(),
+            picked_diffs: Vec::new(),
             regions: vec![Region::new(spec, root, original, buffers)],
         }
     }
@@ -175,8 +183,15 @@ impl Line {
             rounds: 1,
             spliced: None,
             picked: Vec::new(),
+            picked_diffs: Vec::new(),
             regions: self.regions.clone(),
         }
+    }
+
+    /// The same as the line of the round with this `number`, which need not follow its parent at once.
+    pub(crate) fn of_round(mut self, number: u32) -> Self {
+        self.rounds = number;
+        self
     }
 
     /// Whether its only region is the input.
@@ -260,7 +275,7 @@ impl Line {
                 .map(|(it, &pick)| (it.group(), it.gain_at(pick))),
         );
         checked.proof_writer.expect_cuts();
-        let results = retire(old, picks, (&checked.proof_writer, &mut spliced))?;
+        let (results, picked_diffs) = retire(old, picks, (&checked.proof_writer, &mut spliced))?;
         let roots = cut(&Vec::from_iter(results.iter().map(Numbered::circuit)));
         let roots = Numbered::recut(&results, roots)
             .context("a round's regions are not what its picks lead to")?;
@@ -276,6 +291,7 @@ impl Line {
             rounds: self.rounds + 1,
             spliced: Some(spliced),
             picked,
+            picked_diffs,
             regions,
         })
     }

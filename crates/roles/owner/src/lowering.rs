@@ -15,8 +15,10 @@ use regraft_runtime::time::Instant;
 
 use crate::baseline::Baseline;
 use crate::depth::MaxDepth;
+use crate::earlier::Candidate;
 use crate::libraries::{JobLibraries, JobLibrary};
 use crate::original::Original;
+use crate::precedent::{Precedent, SAME};
 use crate::recipe::{CouplingChoice, LayoutChoice, Recipe, Syndromes};
 
 /// So much of a long file is read to guess its library, with room for so many gates.
@@ -59,18 +61,56 @@ pub fn lower<G: Into<SlicedCircuit>>(
     libraries: &JobLibraries,
     read: impl Fn(&[u8], &Basis) -> anyhow::Result<(Program<G>, Vocabulary)>,
 ) -> anyhow::Result<Lowered> {
+    lower_after(&Precedent::NONE, text, (recipe, libraries), read)
+}
+
+/// The same, for a circuit whose library may follow a `precedent`.
+pub fn lower_after<G: Into<SlicedCircuit>>(
+    precedent: &Precedent<impl Candidate>,
+    text: impl Deref<Target = [u8]>,
+    (recipe, libraries): (&Recipe, &JobLibraries),
+    read: impl Fn(&[u8], &Basis) -> anyhow::Result<(Program<G>, Vocabulary)>,
+) -> anyhow::Result<Lowered> {
     if recipe.is_piece {
         return crate::huge::lower_piece(&text, recipe, libraries);
     }
-    let (program, vocabulary, shared, began) =
-        lower_into_its_library(&text, &recipe.rules, libraries, read)?;
-    let (mut input, is_routed) = with_its_terms(program.into_sliced(), &text, recipe, &shared)?;
+    let reading = lower_into_its_library(&text, &recipe.rules, libraries, &read)?;
+    let devices = [reading.1.device_gates(), reading.1.plain_device_gates()];
+    let usual = settle(reading, &text, recipe, devices[0].is_some())?;
+    let name = devices[1].unwrap_or_else(|| Library::builtin_names().next().expect("the default"));
+    if !matches!(recipe.rules, RulesChoice::Auto)
+        || devices[0] == devices[1]
+        || usual.input.is_huge()
+        || !precedent.may_favour(name, usual.input.checker.library())
+    {
+        return Ok(usual);
+    }
+    let likeness = precedent.likeness(&usual.input, |_| true);
+    let plain = || {
+        let rules = RulesChoice::builtin_with_lemmas(name.as_ref()).filter(|_| likeness < SAME)?;
+        let reading = lower_into_its_library(&text, &rules, libraries, &read).ok()?;
+        settle(reading, &text, recipe, devices[1].is_some()).ok()
+    };
+    let is_likelier = |it: &Lowered| {
+        !it.input.is_huge() && precedent.likeness(&it.input, |it| it.has_diffs()) > likeness
+    };
+    Ok(plain().filter(is_likelier).unwrap_or(usual))
+}
+
+/// Gives what was read from `text` its terms, its baseline and its bound on depth.
+fn settle<G: Into<SlicedCircuit>>(
+    (program, vocabulary, shared, began): (Program<G>, Vocabulary, Arc<JobLibrary>, Instant),
+    text: &[u8],
+    recipe: &Recipe,
+    is_in_a_devices_gates: bool,
+) -> anyhow::Result<Lowered> {
+    let (mut input, is_routed) = with_its_terms(program.into_sliced(), text, recipe, &shared)?;
     let is_named = matches!(recipe.rules, RulesChoice::Named(_));
-    input.baseline = Baseline::new(&input, (&text, &vocabulary), is_named)?;
+    input.baseline = Baseline::new(&input, (text, &vocabulary), is_named)?;
     let took = began.elapsed();
     let is_for_a_device = !matches!(recipe.coupling, CouplingChoice::Auto)
         || input.frame.has_hardware_qubits()
-        || vocabulary.device_gates().is_some();
+        || is_in_a_devices_gates;
     let max_depth = (recipe.max_depth).settled(input.coupling.is_some() && is_for_a_device);
     input.depth = max_depth.limit(&input)?;
     let may_be_read_again = recipe.layout == LayoutChoice::Free
@@ -219,6 +259,22 @@ mod tests {
     use regraft_qasm::read_input;
 
     use super::*;
+
+    #[test]
+    fn a_huge_input_that_is_unchanged_has_the_depths_of_its_own_gates() {
+        let text = format!(
+            "OPENQASM 2.0; include \"qelib1.inc\"; qreg a[1000]; qreg b[1000]; qreg c[1000]; {}",
+            "ccx a,b,c; barrier a,b; h b;".repeat(300)
+        );
+        let recipe = Recipe::default();
+        let read = |text: &[u8], gates: &Basis| recipe.read(text, gates);
+        let lowered = lower(text.as_bytes(), &recipe, &Default::default(), read);
+        let input = lowered.unwrap().input;
+        assert!(input.size > crate::huge::MAX_WHOLE_GATES);
+        let counts = input.baseline_counts(input.counts().unwrap(), input.frame.written());
+        let depths = counts.map(|it| [it.depth, it.two_qubit_depth]);
+        assert_eq!(depths.unwrap(), [600, 300]);
+    }
 
     #[test]
     fn the_limit_on_gates_applies_to_the_circuit_as_it_is_spelt() {

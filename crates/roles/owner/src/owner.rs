@@ -11,10 +11,11 @@
 //! local run.
 
 mod founding;
+mod late;
 mod rounds;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use regraft_carry::Carried;
@@ -32,6 +33,7 @@ use regraft_store::{Halt, Libraries, Record};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
+use self::late::LateGain;
 use crate::blocking::{in_background, side_by_side};
 use crate::following::Following;
 use crate::line::{Line, Region};
@@ -51,6 +53,8 @@ const NOTICE: (Duration, u32) = (Duration::from_millis(20), 10);
 const POSTPONING: Duration = Duration::from_secs(3);
 /// After a cut has failed, the next is tried so many pauses later.
 const PAUSES_AFTER_FAILURE: u64 = 10;
+/// A round gives way to an ended one that has been the cheaper for so many pauses.
+const PAUSES_BEHIND: u32 = 3;
 /// A cluster that is not overloaded searches every circuit of a job that has so long: at least, and
 /// for its start besides the first turns.
 const AMPLE_TIME: Duration = Duration::from_secs(2);
@@ -96,8 +100,15 @@ pub enum Start {
         /// For a successor, in the first round.
         note: Vec<u8>,
     },
-    /// Its rounds have been [replayed](Following::replay), and the last has these terms.
-    Resumed(Terms),
+    /// Its rounds have been [replayed](Following::replay), as far as the way through them is not lost.
+    Resumed {
+        /// How many it has had.
+        rounds: u32,
+        /// Those of the last.
+        terms: Terms,
+        /// The line that the last has ended.
+        ended: Option<Arc<Line>>,
+    },
 }
 
 /// How a search has gone.
@@ -125,6 +136,11 @@ pub fn is_ample(time: Duration, circuits: usize, gates: u64) -> bool {
 }
 
 impl Searched {
+    /// Whether diffs may be saved whose gain it lacks. An earlier owner may have `had_rounds`.
+    pub fn may_lack_gain(&self, had_rounds: bool) -> bool {
+        !self.is_complete && (self.is_open || had_rounds)
+    }
+
     /// Says in `report` which fault has kept the circuit from being searched, if one has. In a job that
     /// [`had_time`](is_ample), it is a fault even if nothing shows which.
     pub fn explain(&self, report: &mut CircuitReport, had_time: bool) {
@@ -200,6 +216,10 @@ pub struct Owner {
     searched: Arc<Mutex<Searched>>,
     /// How many [`Timing`]s it has sent.
     timings: AtomicU64,
+    /// The rounds that it has committed.
+    pub(crate) committed: Mutex<Vec<regraft_control::Round>>,
+    /// How many rounds control has.
+    rounds: AtomicU32,
 }
 
 impl Owner {
@@ -210,24 +230,28 @@ impl Owner {
             mandate,
             searched: Arc::default(),
             timings: AtomicU64::new(0),
+            committed: Mutex::default(),
+            rounds: AtomicU32::new(0),
         }
     }
 
     /// Has the circuit searched, and returns by the cutoff. It fails if the store refuses the circuit for
     /// good, and with a [`Refusal`] if this is no longer its owner.
     pub async fn search(&self, start: Start) -> anyhow::Result<()> {
-        let mut tracks = None;
+        let (mut tracks, mut late) = (None, LateGain::default());
         let outcome = tokio::select! {
             biased;
             () = wait_for(self.mandate.moments.clone(), |it| it.cutoff) => Ok(()),
-            outcome = self.run(start, &mut tracks) => outcome,
+            outcome = self.run(start, &mut tracks, &mut late) => outcome,
         };
+        late.stop().await;
         self.stop(&mut tracks).await;
         outcome
     }
 
     /// Tries for so much `time` to get every best that a reader may have been shown, unless the search has
     /// ended with those. Tells whether it has them. Readers show nothing new of a group that is halted.
+    /// It then waits briefly for the gain of the last diffs.
     pub async fn complete(&self, time: Duration) -> bool {
         let Searched {
             is_open,
@@ -247,7 +271,16 @@ impl Owner {
             self.following.look_at_all().await
                 && halted.is_ok_and(|all| all.into_iter().all(|it| it))
         };
-        timeout(time, attempt).await.unwrap_or(false)
+        let end = Instant::now() + time;
+        let has_them = timeout_at(end, attempt).await.unwrap_or(false);
+        let weigh = async {
+            self.drain_all(time / 4).await;
+            self.following.look_at_all().await
+        };
+        if has_them && timeout_at(end.min(Instant::now() + time / 4), weigh).await == Ok(true) {
+            self.searched.lock().is_complete = true;
+        }
+        has_them
     }
 
     /// Has the next call of [`Owner::complete`] look again.
@@ -275,10 +308,15 @@ impl Owner {
         }
     }
 
-    async fn run(&self, start: Start, tracks: &mut Option<Tracks>) -> anyhow::Result<()> {
+    async fn run(
+        &self,
+        start: Start,
+        tracks: &mut Option<Tracks>,
+        late: &mut LateGain,
+    ) -> anyhow::Result<()> {
         let began_ms = match start {
             Start::New { .. } => self.job_ms(Instant::now()),
-            Start::Resumed(_) => 0,
+            Start::Resumed { .. } => 0,
         };
         let plan = Plan::new(
             self.mandate.demand,
@@ -291,7 +329,19 @@ impl Owner {
                 rewrites,
                 note,
             } => Box::pin(self.begin(plan.as_ref(), carried, &rewrites, note)).await?,
-            Start::Resumed(terms) => terms,
+            Start::Resumed {
+                rounds,
+                terms,
+                ended,
+            } => {
+                self.rounds.store(rounds, Relaxed);
+                let picked = &self.following.checked.line().picked_diffs;
+                ended.inspect(|it| late.collect(&self.following, it.clone(), picked));
+                match Box::pin(self.leave_lost_rounds(plan.as_ref(), terms, late)).await? {
+                    Some(terms) => terms,
+                    None => return Ok(()),
+                }
+            }
         };
         *self.searched.lock() = Searched {
             is_open: true,
@@ -299,25 +349,85 @@ impl Owner {
         };
         let checked = self.following.checked.clone();
         in_background(checked.size(), move || checked.prepare());
-        self.follow(plan.as_ref(), terms, tracks).await?;
+        self.follow(plan.as_ref(), terms, tracks, late).await?;
+        late.settle().await;
         if self.following.client.has_cluster() {
             Box::pin(self.conclude(tracks)).await;
         }
         Ok(())
     }
 
-    /// Follows round after round from one with these `terms`, until the last has settled. The loss of a whole
-    /// group ends a round early, even that of a circuit which is not cut.
+    fn has_time_for_a_round(&self, plan: &Plan) -> bool {
+        Instant::now() + Duration::from_millis(2 * plan.pause_ms) < self.search_end()
+    }
+
+    /// Cuts a round from what is left, if the way to the last one is lost. Returns the terms of the round to follow,
+    /// unless there has been no time for one.
+    async fn leave_lost_rounds(
+        &self,
+        plan: Option<&Plan>,
+        mut terms: Terms,
+        late: &mut LateGain,
+    ) -> anyhow::Result<Option<Terms>> {
+        let uncut = Plan::uncut(self.mandate.demand);
+        let plan = plan.unwrap_or(&uncut);
+        while self.following.checked.line().rounds < self.rounds.load(Relaxed) {
+            if !self.has_time_for_a_round(plan) {
+                return Ok(None);
+            }
+            match self.try_to_replace(plan, &terms, late).await? {
+                Some(next) => terms = next,
+                None => sleep(Duration::from_millis(plan.pause_ms)).await,
+            }
+        }
+        Ok(Some(terms))
+    }
+
+    /// Makes a round and returns its terms, unless that fails in a way that may pass.
+    async fn try_to_replace(
+        &self,
+        plan: &Plan,
+        last: &Terms,
+        late: &mut LateGain,
+    ) -> anyhow::Result<Option<Terms>> {
+        match Box::pin(self.replace(plan, last, late)).await {
+            Err(cause) if !cause.is::<Refusal>() => {
+                let name = &self.following.checked.name;
+                tracing::warn!("{name} goes on in the regions that it has: {cause:#}");
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Returns once the round of `line` has had its time to make up for the late gain of an ended one, and has not.
+    async fn await_defeat(&self, line: &Line, plan: &Plan) {
+        if line.rounds <= 1 {
+            return std::future::pending().await;
+        }
+        let mut pauses = 0;
+        loop {
+            sleep(Duration::from_millis(plan.pause_ms)).await;
+            pauses = self.cheaper_line().map_or(0, |_| pauses + 1);
+            if pauses > PAUSES_BEHIND {
+                return;
+            } else if pauses > 0 {
+                self.following.wanted.notify_waiters();
+            }
+        }
+    }
+
+    /// Follows round after round from one with these `terms`, until the last has settled. A round ends early if it
+    /// stays dearer than an ended one, or loses a whole group, even that of a circuit which is not cut.
     async fn follow(
         &self,
         plan: Option<&Plan>,
         mut terms: Terms,
         tracks: &mut Option<Tracks>,
+        late: &mut LateGain,
     ) -> anyhow::Result<()> {
         let (checked, control) = (&self.following.checked, self.following.client.control());
-        let has_time = |plan: &&Plan| {
-            Instant::now() + Duration::from_millis(2 * plan.pause_ms) < self.search_end()
-        };
+        let has_time = |plan: &&Plan| self.has_time_for_a_round(plan);
         let (mut told, mut retry, uncut) = (None, None, Plan::uncut(self.mandate.demand));
         loop {
             let line = checked.line();
@@ -331,16 +441,21 @@ impl Owner {
                 self.period(pause, line.largest_root()),
                 self.mandate.time,
             ));
-            let loss = running.loss();
+            let (loss, any_plan) = (running.loss(), plan.unwrap_or(&uncut));
+            let is_cut_short = async {
+                tokio::select! {
+                    biased;
+                    () = loss => {}
+                    () = self.await_defeat(&line, any_plan) => {}
+                }
+                has_time(&any_plan)
+            };
             let (is_exhausted, period) = tokio::select! {
                 biased;
                 settled = self.await_settling(&line, running, pause, told_now) => settled,
-                true = async { (loss.await, has_time(&plan.unwrap_or(&uncut))).1 } => {
-                    let all = (&*line, 0..line.regions.len());
-                    match Box::pin(self.replace(plan.unwrap_or(&uncut), all, &terms)).await {
-                        Ok(next) => (terms, told, retry) = (next, None, None),
-                        Err(cause) if cause.is::<Refusal>() => return Err(cause),
-                        Err(cause) => tracing::warn!("{} has lost a group, and has no new one yet: {cause:#}", checked.name),
+                true = is_cut_short => {
+                    if let Some(next) = self.try_to_replace(any_plan, &terms, late).await? {
+                        (terms, told, retry) = (next, None, None);
                     }
                     self.stop(tracks).await;
                     continue;
@@ -356,18 +471,11 @@ impl Owner {
                 self.searched.lock().is_exhausted = is_exhausted;
                 return Ok(());
             };
-            match Box::pin(self.replace(plan, (&line, 0..line.regions.len()), &terms)).await {
-                Ok(next) => (terms, told, retry) = (next, None, None),
-                Err(cause) if cause.is::<Refusal>() => return Err(cause),
-                Err(cause) => {
-                    tracing::warn!(
-                        "{} goes on in the regions that it has: {cause:#}",
-                        checked.name
-                    );
-                    retry = Some(
-                        Instant::now()
-                            + Duration::from_millis(PAUSES_AFTER_FAILURE * plan.pause_ms),
-                    );
+            match self.try_to_replace(plan, &terms, late).await? {
+                Some(next) => (terms, told, retry) = (next, None, None),
+                None => {
+                    let pauses = Duration::from_millis(PAUSES_AFTER_FAILURE * plan.pause_ms);
+                    retry = Some(Instant::now() + pauses);
                 }
             }
             self.stop(tracks).await;
@@ -433,19 +541,27 @@ impl Owner {
 
     /// Halts the regions, so that a steward can review all their diffs, and checks what comes of that.
     async fn conclude(&self, tracks: &mut Option<Tracks>) {
-        let line = self.following.checked.line();
-        let each = || {
-            line.regions
-                .iter()
-                .map(|it| (self.following.clone(), it.clone()))
-        };
-        let drains = each().map(|(it, region)| async move {
-            it.capacity.ask(drain(&it.client, region.spec())).await
-        });
-        let drained = timeout(WEIGHING, side_by_side(Vec::from_iter(drains))).await;
+        let left = self.mandate.moments.borrow().cutoff - Instant::now();
+        let drained = timeout(WEIGHING, self.drain_all(left.min(WEIGHING))).await;
         self.stop(tracks).await;
         let is_vouched = self.following.look_at_all().await;
         self.searched.lock().is_complete = drained.is_ok() && is_vouched;
+    }
+
+    /// [Drains](drain) the regions, for which there is so much `time`.
+    async fn drain_all(&self, time: Duration) {
+        let drain = |region: &Arc<Region>| {
+            let (it, region) = (self.following.clone(), region.clone());
+            async move {
+                it.capacity
+                    .ask(drain(&it.client, region.spec(), time / 4))
+                    .await
+            }
+        };
+        side_by_side(Vec::from_iter(
+            self.following.checked.line().regions.iter().map(drain),
+        ))
+        .await;
     }
 
     async fn stop(&self, tracks: &mut Option<Tracks>) {

@@ -1,6 +1,6 @@
 //! Names one graph of a circuit by the selections of its regions.
 
-use regraft_control::{Best, Pick};
+use regraft_control::{Best, Pick, Round};
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
 
@@ -32,5 +32,25 @@ impl Picks {
 impl From<Best> for Picks {
     fn from(Best { rounds, picks, .. }: Best) -> Self {
         Self { rounds, picks }
+    }
+}
+
+/// The rounds of a circuit, without their terms and notes. A reader needs them for [`Picks`] while control is away.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Rounds(pub Vec<Round>);
+
+impl Wire for Rounds {}
+
+impl Rounds {
+    /// Their name among the attachments of a result that has picks.
+    pub const ATTACHMENT: &str = "rounds";
+
+    pub(crate) fn of<'a>(rounds: impl Iterator<Item = &'a Round>) -> Self {
+        let bare = |round: &Round| Round {
+            terms: Default::default(),
+            note: Vec::new(),
+            ..round.clone()
+        };
+        Self(rounds.map(bare).collect())
     }
 }

@@ -2,6 +2,8 @@
 
 mod room;
 mod search;
+#[cfg(test)]
+mod tests;
 mod unplaced;
 
 use std::sync::atomic::AtomicBool;
@@ -11,7 +13,7 @@ use std::time::Duration;
 use regraft_carry::carry_layout;
 use regraft_check::layout_stages;
 use regraft_circuit::Coupling;
-use regraft_layout::width_on;
+use regraft_layout::{Overgrown, width_on};
 use regraft_runtime::time::Instant;
 
 pub use self::room::Room;
@@ -170,9 +172,20 @@ impl Placing<'_> {
         let (input, is_on_a_map) = (&unplaced.input, unplaced.map.is_some());
         let ([_, unrouted], routing) = layout_stages(proof).ok()??;
         let gates = unrouted.circuit.gates.len().max(input.size) + 3 * routing.moves.len();
-        let block = carry_layout(proof, &input.checker, &input.program(), self.patience())?;
+        let lacks_memory = || {
+            (self.warn)(format!(
+                "the earlier layout of {} is not carried, for lack of memory",
+                self.name
+            ))
+        };
+        let block = carry_layout(proof, &input.checker, &input.program(), self.patience());
+        let block = block.inspect_err(|_| lacks_memory()).ok()??;
         let place = || unplaced.placed(block, unplaced.may_release_held_gates());
-        let mut placed = self.room.make(gates, place).ok()?;
+        let placed = self.room.make(gates, place);
+        if placed.as_ref().is_err_and(|it| it.is::<Overgrown>()) {
+            lacks_memory();
+        }
+        let mut placed = placed.ok()?;
         placed.placement.as_mut()?.is_carried = true;
         let fits = match &placed.coupling {
             None => routing.moves.is_empty(),

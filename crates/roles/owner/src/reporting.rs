@@ -36,6 +36,7 @@ impl Original {
             regions: 1,
             stopped: StopReason::Deadline,
             stale: false,
+            incomplete: false,
             kept: false,
             fault: None,
         };

@@ -1,6 +1,6 @@
 //! Where a circuit's result is staged.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use regraft_files::Staged;
 
@@ -22,4 +22,23 @@ pub trait Target: Send + Sync {
 
     /// Hears that the staged proof could not be written, and is lost.
     fn spoil(&self) {}
+}
+
+/// An input whose result is staged for these paths, of the circuit and of the proof.
+pub struct Scratch(pub Original, pub [PathBuf; 2]);
+
+impl Target for Scratch {
+    fn original(&self) -> &Original {
+        &self.0
+    }
+
+    fn circuit_path(&self) -> &Path {
+        &self.1[0]
+    }
+
+    fn proof_path(&self) -> &Path {
+        &self.1[1]
+    }
+
+    fn keep_up(&self, _: &Staged) {}
 }

@@ -17,6 +17,7 @@ use self::grace_period::GracePeriod;
 use crate::blocking::work_on;
 use crate::following::Following;
 use crate::line::Region;
+use crate::weighing::appoint_deputy;
 
 /// The first pause between looks, and the least once search has ended.
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
@@ -192,7 +193,7 @@ impl Track {
             (shortest_poll, QUOTE_PATIENCE.0, Finding::default());
         // In a large batch, others are still being saved, and this one has had no search yet.
         sleep_within(&mut periods, Instant::now() + capacity.least_pause()).await;
-        let (mut sound_at, mut is_wanted) = (Instant::now(), false);
+        let (mut sound_at, mut is_wanted, mut has_deputy) = (Instant::now(), false, false);
         loop {
             let asked = Instant::now();
             let quote = self.quote(&mut periods, patience, grace_period.is_stalled(asked));
@@ -200,6 +201,10 @@ impl Track {
             patience = QUOTE_PATIENCE.0 + QUOTE_PATIENCE.1.min(2 * took);
             let (quote, began, period) = (answer.flatten(), Instant::now(), *periods.borrow());
             grace_period.hear(answer, period, began);
+            if !has_deputy && grace_period.needs_deputy(period, began) {
+                appoint_deputy(&self.following.client, region.spec());
+                has_deputy = true;
+            }
             if !finding.is_searched && quote.is_some_and(|it| it.is_searched) {
                 finding.is_searched = true;
                 self.following.observer.searched();

@@ -14,6 +14,8 @@ use regraft_diff::Rank;
 use regraft_job::link::ask_node;
 use regraft_job::protocol::{Answer, Ask, Weighing};
 use regraft_node::{Client, Error, GroupSpec};
+use regraft_runtime::task::spawn;
+use regraft_runtime::time::Instant;
 use regraft_store::{Best, Generations, Halt, Record, Seat};
 use tokio::time::{sleep, timeout};
 
@@ -44,6 +46,8 @@ struct Poll {
     generations: Generations,
     /// Whether it is for a circuit's end. Otherwise a review is not waited for while the search goes on.
     is_final: bool,
+    /// Whether a steward has answered in the last round.
+    hears_steward: bool,
 }
 
 impl Poll {
@@ -53,6 +57,7 @@ impl Poll {
             seats,
             generations: Generations::default(),
             is_final,
+            hears_steward: false,
         }
     }
 
@@ -119,16 +124,26 @@ impl Poll {
                     heard += 1;
                 }
                 Some(_) => {}
-                None => return false,
+                None => {
+                    self.hears_steward = steward.is_some();
+                    return false;
+                }
             }
         }
         true
     }
 
-    async fn run(client: &Client, group: &GroupSpec, is_final: bool) {
+    /// At a circuit's end, a steward that is silent for so much `patience` gets a [deputy](appoint_deputy).
+    async fn run(client: &Client, group: &GroupSpec, mut patience: Option<Duration>) {
+        let (is_final, mut heard_at) = (patience.is_some(), Instant::now());
         let (mut group, mut pause) = (client.current(group), PAUSES.0);
         let mut poll = Self::new(group.replicas.len(), is_final);
         while !poll.round(client, &group).await {
+            if poll.hears_steward {
+                heard_at = Instant::now();
+            } else if patience.take_if(|it| heard_at.elapsed() >= *it).is_some() {
+                appoint_deputy(client, &group);
+            }
             let has_moved = !client.knows_seats(group.id, &poll.generations);
             if has_moved || pause == PAUSES.1 {
                 let _a_deletion_ends_the_caller = client.refresh(&group).await;
@@ -143,18 +158,37 @@ impl Poll {
     }
 }
 
-/// Halts `group`, and returns once extraction has done all that it can with its diffs.
-pub async fn drain(client: &Client, group: &GroupSpec) {
+/// Has the quickest replica of `group` weigh its saved diffs, beside a steward that is silent at the end of the search.
+/// A takeover would take seconds, and would end the work of a steward that is only slow.
+pub(crate) fn appoint_deputy(client: &Client, group: &GroupSpec) {
+    let (client, group) = (client.clone(), client.current(group));
+    spawn(async move {
+        let ask = async |node, ask| (node, ask_node(&client, node, group.id, &ask).await);
+        let mut answers: FuturesUnordered<_> =
+            (group.replicas.iter().map(|node| ask(node, Ask::Weighing))).collect();
+        while let Some((node, answer)) = answers.next().await {
+            if matches!(answer, Ok(Answer::Weighing(it)) if !it.leads)
+                && ask(node, Ask::Weigh).await.1.is_ok()
+            {
+                return;
+            }
+        }
+    });
+}
+
+/// Halts `group`, and returns once extraction has done all that it can with its diffs. A steward that is silent
+/// for so much `patience` gets a deputy.
+pub async fn drain(client: &Client, group: &GroupSpec, patience: Duration) {
     while client.save(group, Record::from(Halt).into()).await.is_err() {
         sleep(PAUSES.1).await;
     }
-    Poll::run(client, group, true).await;
+    Poll::run(client, group, Some(patience)).await;
 }
 
 /// Returns once extraction has weighed the diffs that `group` has saved so far. While it is searched, a
 /// review is not waited for.
 pub async fn weighed(client: &Client, group: &GroupSpec) {
-    Poll::run(client, group, false).await;
+    Poll::run(client, group, None).await;
 }
 
 /// The best of `group`, which is never worse than `seen`. It is fresh only if it has the gain of every diff

@@ -216,6 +216,10 @@ pub struct CircuitReport {
     /// The result is right, but a better one may be saved: too few replicas answered at the end, or
     /// there was no time to check it.
     pub stale: bool,
+    /// The result is final, but may lack the gain of diffs that were saved: by its deadline they could not all be
+    /// weighed, reviewed and checked, or too few replicas answered to tell.
+    #[serde(default)]
+    pub incomplete: bool,
     /// An earlier result in the folder was cheaper and verified, so it stayed. `after`,
     /// `new_qubit_pairs` and `proof` are of that one.
     pub kept: bool,

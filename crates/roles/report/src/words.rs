@@ -90,6 +90,10 @@ impl Report {
     pub fn remarks(&self) -> Vec<String> {
         let is_batch = self.circuits.len() > 1;
         let remarks = [
+            self.naming(
+                "final, but may lack saved gain that could not be weighed and checked by the deadline",
+                |circuit| circuit.incomplete && !circuit.stale,
+            ),
             self.carried(),
             self.naming("more two-qubit gates than were written", |circuit| {
                 is_batch && !self.is_weighted && circuit.rose()

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use regraft_control::Circuit;
 use regraft_controller::{Activity, Orders};
+use regraft_job::stored::{Note, Notes};
 use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service};
 use regraft_owner::Owners;
 use regraft_steward::Stewards;
-use regraft_store::GroupId;
+use regraft_store::{GroupId, Wire};
 use regraft_worker::{self as worker, WorkerPool};
 
 /// Starts a steward for each of the host's replicas, an owner for each of its circuits, and `threads`
@@ -62,6 +64,10 @@ impl Service for JobService {
     fn orders(&self, orders: &Orders) {
         self.workers.hear(orders);
         self.owners.iter().for_each(|it| it.follow_orders(orders));
+    }
+
+    fn circuits_in(&self, notes: &[Vec<u8>]) -> Vec<Circuit> {
+        Notes::from_iter(notes.iter().flat_map(|it| Note::from_bytes(it))).into_circuits()
     }
 
     fn activity(&self) -> Activity {

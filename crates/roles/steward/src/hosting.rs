@@ -202,6 +202,10 @@ impl Mailbox {
                 }
                 elsewhere()
             }
+            Ask::Weigh => {
+                let _closed = self.inputs.send(Input::Weigh).await;
+                Answer::Done
+            }
             Ask::Weighing => self.weighing().map_or_else(elsewhere, Answer::Weighing),
             Ask::Echo | Ask::Vitals | Ask::Unreached => elsewhere(),
         };

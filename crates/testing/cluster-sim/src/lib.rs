@@ -37,3 +37,4 @@ pub use faults::Fault;
 pub use run::{Outcome, simulate, simulate_many};
 pub use scenario::Scenario;
 pub use shared::Tally;
+pub use workload::diffs_for;

@@ -241,6 +241,12 @@ impl User {
             force: false,
         };
         self.shared.wait(job, "optimize");
+        // A time too short to wait for the cluster's founding is blamed itself.
+        let is_early = self.shared.control(|_| ()).is_none();
+        let has_not_begun = |error: String| {
+            error.contains("cannot reach the cluster")
+                || is_early && error.contains("--time ran out as the job began")
+        };
         let report = remote::optimize(&self.client, (options, batch.terms), standing()).await;
         self.shared.history.borrow_mut().job(job).stopping = Some(elapsed());
         ensure!(
@@ -248,7 +254,7 @@ impl User {
             "optimize of {job} is late"
         );
         let report = match report {
-            Err(error) if format!("{error:#}").contains("cannot reach the cluster") => {
+            Err(error) if has_not_begun(format!("{error:#}")) => {
                 self.shared.count("runs of optimize that did not begin", 1);
                 return Ok(false);
             }

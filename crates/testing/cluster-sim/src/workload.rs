@@ -36,6 +36,11 @@ fn random_circuit() -> Result<Circuit> {
     Ok(recipe.build()?)
 }
 
+/// Diffs that a client could save in a group of `circuit`, parents first.
+pub fn diffs_for(circuit: Circuit) -> Vec<Placed> {
+    Subject::new(circuit).search()
+}
+
 /// One input, and the best that has been checked of it.
 pub(crate) struct Subject {
     pub circuit: Arc<Circuit>,

@@ -20,12 +20,9 @@ fn lead(mut state: State) {
     for _ in 0..6 {
         assert_eq!(State::from_bytes(&state.to_bytes()).as_ref(), Ok(&state));
         assert!(state.health().short_groups <= state.groups().len());
-        assert!(
-            state
-                .nodes()
-                .keys()
-                .all(|&it| state.assignment(it, None).is_ok())
-        );
+        for (&id, node) in state.nodes() {
+            assert_eq!(state.assignment(id, None).is_err(), node.is_removed);
+        }
         let now_ms = state.now_ms().saturating_add(1_000);
         let commands = planner.plan(&state, now_ms);
         state.apply(Proposal::V1 { now_ms, commands });

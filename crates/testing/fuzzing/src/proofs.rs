@@ -196,7 +196,7 @@ pub fn carry(bytes: &[u8]) -> bool {
             coupling: None,
         };
         let program = in_a_file(circuit.clone());
-        if let Some(block) = regraft_carry::carry_layout(proof, checker, &program, || true) {
+        if let Ok(Some(block)) = regraft_carry::carry_layout(proof, checker, &program, || true) {
             let _may_be_false = regraft_check::place(checker, &program, &block);
         }
         let Ok(Some(carried)) = regraft_carry::carry(proof, input, || true) else {

@@ -17,7 +17,7 @@ pub fn stored_seeds() -> Vec<Vec<u8>> {
         role: regraft_owner::earlier::Role::Current,
         has_diffs: true,
         stem: "a.qasm".into(),
-        fingerprint: Fingerprint::decode(&[&[0; 33][..], &[1, 1, 7, 7]].concat())
+        fingerprint: Fingerprint::decode(&[&[0; 34][..], &[1, 1, 7, 7]].concat())
             .expect("a valid seed"),
         proof: ResultManifest::decode(&blobs[2])
             .expect("a valid seed")

@@ -53,6 +53,8 @@ pub(crate) struct Machine {
     pub name: String,
     pub hardware: Cell<Hardware>,
     pub disk: RefCell<Disk>,
+    /// The folder that stands for its memory.
+    pub memory: PathBuf,
     pub program: Box<dyn Fn(PathBuf) -> LocalBoxFuture<'static, anyhow::Result<()>>>,
     pub is_paused: Cell<bool>,
     /// Without it, nothing answers the packets that are sent to it.

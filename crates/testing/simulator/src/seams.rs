@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
@@ -140,5 +140,10 @@ impl Simulator for Seams {
     /// Real times would differ from run to run, so all files are equally old.
     fn modified(&self, path: &Path) -> io::Result<SystemTime> {
         path.metadata().map(|_| SystemTime::UNIX_EPOCH + BEGINNING)
+    }
+
+    fn memory_folder(&self) -> Option<PathBuf> {
+        let folder = Process::try_current()?.machine.memory.clone();
+        std::fs::create_dir_all(&folder).ok().map(|()| folder)
     }
 }

@@ -95,6 +95,7 @@ impl World {
             name: name.into(),
             hardware: Cell::new(hardware),
             disk: RefCell::new(Disk::new(self.folder.path().join("disks").join(name))?),
+            memory: self.folder.path().join("memories").join(name),
             program: Box::new(move |folder| program(folder).boxed_local()),
             is_paused: Cell::new(false),
             has_power: Cell::new(true),
@@ -205,7 +206,12 @@ impl World {
             .remains(Some(random()))?;
         self.machines[id.0].has_power.set(false);
         self.wire_all(id);
-        self.roll_back_disk(id, &remains)
+        self.roll_back_disk(id, &remains)?;
+        let memory = &self.machines[id.0].memory;
+        if memory.exists() {
+            std::fs::remove_dir_all(memory)?;
+        }
+        Ok(())
     }
 
     /// Kills the process, and makes `image` all that the disk holds, in new files, as a restore from copies does.

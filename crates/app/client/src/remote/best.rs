@@ -3,7 +3,7 @@
 //! A circuit's regions may save gain that its owner never gets: it comes after a cut or after the last look, its
 //! replicas fall silent, or there is no time to check it. So what the replicas hold only decides whether a read is fresh.
 //! What is shown is what the owner has reported to control, which never gets worse and binds the final result.
-//! Without control that is taken [from its copies](notes). A bare group has no owner, and is held to [a mark](marks).
+//! Without control that is taken [from its copies](notes). A bare group, or a region by its own ID, is held to [marks].
 //!
 //! ```text
 //! replicas ── have saved a cost ──▶ reader ── asks for it ──▶ owner ── checks, reports ──▶ control ──▶ reader
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use regraft_circuit::Cost;
-use regraft_control::{Circuit, CircuitId, Ending, JobKey, Kind, Region, Seating, Stored};
+use regraft_control::{Circuit, CircuitId, Ending, JobKey, Kind, Region, Round, Seating, Stored};
 use regraft_controller::Recency;
 use regraft_diff::Rank;
 use regraft_job::stored::{FileGroup, OwnerAddress, ReportRequest};
@@ -143,13 +143,7 @@ impl Reading {
     /// That of one graph of `circuit`.
     fn of(circuit: &Circuit, Picks { rounds, picks }: Picks) -> Self {
         let rounds = &circuit.rounds[..circuit.rounds.len().min(rounds.max(1) as usize)];
-        let mut regions = Vec::<&Region>::new();
-        for round in rounds {
-            let is_old = |it: &&Region| round.old.iter().any(|old| old.0 == it.group);
-            let start = regions.iter().position(is_old).unwrap_or(0);
-            regions.retain(|it| !is_old(it));
-            regions.splice(start..start, &round.new);
-        }
+        let regions = Round::regions_after(rounds);
         let regions = Vec::from_iter(regions.iter().enumerate().map(|(place, region)| {
             let rank = picks.get(place).copied().flatten();
             (region.group, rank, rank.map_or(region.cost, |it| it.cost))
@@ -229,7 +223,13 @@ impl BestReader {
         if self.add_spares(&mut reading).await.is_some() {
             silence = None;
         }
-        let ending = self.decided.as_ref().map(|it| it.1.ending.clone());
+        // Control has no rounds of a job that it has adopted, so it cannot speak for that one's groups.
+        let is_adopted = |it: &Circuit| {
+            let has_ended = !matches!(it.ending, None | Some(Ending::Imported(_)));
+            has_ended && it.first_cost().is_none() && self.group.is_some()
+        };
+        let decided = self.decided.as_ref().filter(|it| !is_adopted(&it.1));
+        let ending = decided.map(|it| it.1.ending.clone());
         match ending {
             None => reading = self.undecided(reading, silence.is_none()).await,
             Some(Some(Ending::Imported(bytes))) => self.add_imported(&bytes, &mut reading).await,
@@ -260,18 +260,23 @@ impl BestReader {
                 saved.is_stale = saved.is_stale || !marks::uphold(client, seating, &saved).await;
                 return saved;
             }
-            // A region is no result, and an imported circuit has no other record than its groups.
-            (Some(_), Some(None)) => return saved,
+            // An imported circuit has no other record than its groups.
             (Some(seating), _) if seating.job == JobKey::imported(&seating.job_id) => return saved,
-            (Some(_), Some(Some((job, place)))) => {
-                let found = notes::binding_pick(client, job, *place);
+            (Some(seating), Some(None)) => {
+                saved.is_stale = saved.is_stale
+                    || !marks::has_picks(client, seating, &saved).await
+                    || !marks::uphold(client, seating, &saved).await;
+                return saved;
+            }
+            (_, Some(Some((job, place)))) => {
+                let found = notes::binding_best(client, job, *place);
                 timeout(2 * CONTROL_PATIENCE, found).await.ok().flatten()
             }
             _ => None,
         };
         Reading {
             is_stale: true,
-            ..Reading::of_group(binding)
+            ..binding.unwrap_or_default()
         }
     }
 
@@ -318,7 +323,8 @@ impl BestReader {
             Some(Ending::Final(..)) => self.final_picks.is_none(),
             Some(_) => true,
             // Its pieces' replicas have not been asked.
-            None => circuit.split.is_some(),
+            None if circuit.split.is_some() => true,
+            None => circuit.promised() != circuit.best.as_ref().map(|it| it.cost),
         };
         if circuit.split.is_some() {
             reading.cost = circuit.cost();
@@ -390,7 +396,7 @@ impl BestReader {
     /// Finds out what the named group is, unless that is known.
     async fn identify(&mut self, client: &Client) -> Result<(), Error> {
         if let (None, Some(group)) = (&self.circuit, &self.group) {
-            let seating = client.seating(group).await?;
+            let seating = client.seek_seating(group).await?;
             // A list that leaves nodes out would make a majority of the rest.
             self.group = Some(GroupSpec::of(&seating).ok_or_else(Error::wrong_answer)?);
             self.circuit = Some(circuit_of(&seating));

@@ -4,11 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_check::{LayoutTerms, Lowered, ProofError, Verified, judge, layout_block};
+use regraft_check::{LayoutTerms, Lowered, Outline, ProofError, Verified, judge, layout_block};
 use regraft_circuit::{Angle, FileBytes, SlicedCircuit};
+use regraft_owner::earlier::Candidate;
 use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{
-    ChosenLayout, Figures, Form, JobLibraries, LayoutChoice, Original, Recipe, lower,
+    ChosenLayout, Figures, Form, JobLibraries, LayoutChoice, Original, Precedent, Recipe,
+    lower_after,
 };
 use regraft_qasm::{Era, Program, read_sliced_as_in};
 use regraft_report::{CircuitReport, Counts};
@@ -23,8 +25,9 @@ pub(super) fn original(
     (path, text): (&Path, &[u8]),
     (recipe, libraries): (&Recipe, &JobLibraries),
     (proof, chosen): (&Path, Option<ChosenLayout>),
+    precedent: &Precedent<impl Candidate>,
 ) -> anyhow::Result<Original> {
-    let lowered = lower(text, recipe, libraries, |text, gates| {
+    let lowered = lower_after(precedent, text, (recipe, libraries), |text, gates| {
         recipe.read(text, gates)
     });
     let mut lowered = lowered.with_context(|| path.display().to_string())?;
@@ -45,7 +48,9 @@ pub(super) fn check(
     (pair, chosen): ([&Path; 2], Option<ChosenLayout>),
     claimed: &CircuitReport,
 ) -> anyhow::Result<(Original, Figures)> {
-    let original = original((path, &text), terms, (pair[1], chosen))?;
+    let outline = Outline::of(&bytes_of(pair[1])?);
+    let precedent = outline.map_or(Precedent::NONE, |it| Precedent::Library(it.listed));
+    let original = original((path, &text), terms, (pair[1], chosen), &precedent)?;
     let figures = match seal::vouched(&original, pair) {
         Some(figures) => Figures {
             proof: claimed.proof.clone(),

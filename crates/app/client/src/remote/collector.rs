@@ -20,13 +20,13 @@ use regraft_job::learned::Earnings;
 use regraft_job::stored::{File, FileGroup, InputManifest, ResultManifest, attachment};
 use regraft_node::memory_limit::Gauge;
 use regraft_node::{Client, Error};
+use regraft_owner::blocking::work_on;
 use regraft_owner::earlier::Gain;
 use regraft_owner::{ChosenLayout, CouplingChoice, JobLibraries, Pair, Recipe, Target};
 use regraft_report::Part;
 use regraft_rules::Library;
 use regraft_runtime::sync::Mutex;
-use regraft_runtime::task::block_in_place;
-use regraft_runtime::task::spawn_blocking;
+use regraft_runtime::task::{JoinError, spawn_blocking};
 use regraft_store::{BlobId, Libraries, Wire};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::sleep;
@@ -124,6 +124,9 @@ impl Collector {
         let lanes = cores
             .min(regraft_runtime::cpu::cores())
             .min(Self::MOST_LANES);
+        resources
+            .idle_pool
+            .get_or_init(regraft_runtime::thread::Pool::shared);
         Self {
             client: client.clone(),
             resources,
@@ -181,7 +184,8 @@ impl Collector {
         if let Some(attached) = input.attachments.get(attachment::LIBRARY) {
             let load = async {
                 let text = self.step(group.attached(attached)).await?;
-                let checker = spawn_blocking(move || Libraries::default().checker(&text)).await?;
+                let load = move || Libraries::default().checker(&text);
+                let checker = self.aside(load).await?;
                 anyhow::Ok(checker.map_err(anyhow::Error::msg)?.library().clone())
             };
             library = Some(self.attached.get(attached.file.hash, load).await?);
@@ -224,7 +228,7 @@ impl Collector {
                     .append(|out| Ok(out.write_all(&piece)?))
                     .map(|()| staged)
             };
-            staged = spawn_blocking(write).await??;
+            staged = self.aside(write).await??;
         }
         Ok(staged)
     }
@@ -241,7 +245,7 @@ impl Collector {
             paths.clone(),
         );
         let is_there = move || zip(&named, &stored).all(|(path, file)| holds(path, file));
-        if !self.resources.force && spawn_blocking(is_there).await? {
+        if !self.resources.force && self.aside(is_there).await? {
             return Ok(None);
         }
         let circuit = self.download_file(group, &result.circuit, &paths[0]);
@@ -269,20 +273,33 @@ impl Collector {
         }
     }
 
+    /// See [`Headroom::aside`](crate::headroom::Headroom::aside).
+    async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, JoinError> {
+        self.resources.headroom.aside(work).await
+    }
+
     async fn on_a_core<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
         let (core, this) = (self.cores.clone().acquire_owned().await?, self.clone());
-        let outcome = spawn_blocking(move || (work(&this), core).0).await?;
+        let outcome = self.aside(move || (work(&this), core).0).await?;
         self.resources.deadline.note_progress();
         outcome
     }
 
-    /// Waits until there may be another download. There are fewer while memory is short.
-    pub async fn slot(&self) -> SemaphorePermit<'_> {
+    /// How many of the [`UNDER_WAY`] places one result takes. They are more while memory is short.
+    fn places(&self) -> u32 {
         let fitting = (self.gauge.spare_bytes() / BYTES_PER_SLOT).clamp(2, UNDER_WAY as u64);
-        let slots = self.slots.acquire_many((UNDER_WAY as u64 / fitting) as u32);
+        (UNDER_WAY as u64 / fitting) as u32
+    }
+
+    /// Waits until there may be another download.
+    pub async fn slot(&self) -> SemaphorePermit<'_> {
+        let slots = self.slots.acquire_many(self.places());
         slots.await.expect("it is never closed")
     }
 
@@ -366,7 +383,7 @@ impl Collector {
             let text = bytes_of(&sent.filter(|it| it.path.is_file())?.path).ok()?;
             (blake3::hash(&text) == hash).then_some(text)
         };
-        let text = match spawn_blocking(unchanged).await? {
+        let text = match self.aside(unchanged).await? {
             Some(text) => text,
             None => {
                 self.patiently(wanted.group.spool(&input.text, self.resources.out.path()))
@@ -450,7 +467,8 @@ impl Collector {
         }
         (report.name, report.kept) = (wanted.name.clone(), kept.is_some());
         if let Some(kept) = kept {
-            block_in_place(|| destination.original().describe(kept, &mut report))?;
+            let describe = || destination.original().describe(kept, &mut report);
+            work_on(gates as usize, describe)?;
         }
         part.circuit = report;
         Ok(part)

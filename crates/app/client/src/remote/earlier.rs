@@ -334,9 +334,10 @@ impl Offering<'_> {
         let sketch = self
             .with(place, |it| it.sketch(u64::MAX).map(Option::<&_>::cloned))
             .await?;
+        let listed = self.with(place, |it| it.listed()).await?;
         let (is_sketched, fingerprint) = (
             sketch.is_ok(),
-            Fingerprint::new(ids, sketch.unwrap_or(None)),
+            Fingerprint::new(ids, listed, sketch.unwrap_or(None)),
         );
 
         let (Earlier { client, job, .. }, run) = (self.earlier, groups::run_of(&self.runs, place));

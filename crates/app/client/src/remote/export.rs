@@ -10,7 +10,7 @@ use regraft_circuit::codec::Reader;
 use regraft_control::Kind;
 use regraft_files::Staged;
 use regraft_node::{Client, GroupSpec};
-use regraft_owner::{Buffers, Capacity, CheckedCircuit, Following, Original, Target};
+use regraft_owner::{Buffers, Capacity, CheckedCircuit, Following, Original, Scratch};
 use regraft_qasm::Program;
 use regraft_report::Counts;
 use regraft_rules::Library;
@@ -74,25 +74,6 @@ pub async fn export(
 
 fn cost_of(counts: &Counts) -> Cost {
     Cost::new(counts.two_qubit, counts.gates)
-}
-
-/// An input whose result is staged for these paths, of the circuit and of the proof.
-pub(super) struct Scratch(pub Original, pub [PathBuf; 2]);
-
-impl Target for Scratch {
-    fn original(&self) -> &Original {
-        &self.0
-    }
-
-    fn circuit_path(&self) -> &Path {
-        &self.1[0]
-    }
-
-    fn proof_path(&self) -> &Path {
-        &self.1[1]
-    }
-
-    fn keep_up(&self, _: &Staged) {}
 }
 
 async fn export_bare(

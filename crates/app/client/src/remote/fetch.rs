@@ -8,10 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
-use regraft_control::{CircuitId, Ending, Kind, Seating, Stored};
+use regraft_control::{Circuit, CircuitId, Ending, Kind, Seating, Stored};
 use regraft_job::stored::{CircuitNotes, FileGroup, Note, Notes, ResultRequest, SavedResult};
 use regraft_node::Client;
-use regraft_owner::{CouplingChoice, stored_layout};
+use regraft_owner::{CouplingChoice, stored_layout, stored_library};
 use regraft_report::{Failure, Part, Report, StopReason};
 use regraft_runtime::collections::HashMap;
 use regraft_upgrade::{Source, needs_its_files};
@@ -19,6 +19,7 @@ use tokio::sync::OnceCell;
 
 use super::collector::{Collector, Search, Wanted};
 use super::control::{answer, is_gone};
+use super::inquest::Inquest;
 use super::survey::{Entry, Survey};
 use crate::deadline::{Deadline, GRACE, Task};
 use crate::inputs::{self, InputFile};
@@ -74,6 +75,7 @@ pub async fn fetch(
         files,
         survey,
         census: OnceCell::new(),
+        inquest: OnceCell::new(),
     };
     standing.expect(circuits);
     let (deadline, standing) = (&deadline, &standing);
@@ -92,7 +94,9 @@ pub async fn fetch(
     let mut outcomes = Vec::from_iter(outcomes.into_values());
     let is_provisional = |it: &Part| it.circuit.stopped == StopReason::Fetched;
     let is_unfinished = zip(&fetch.survey.entries, &outcomes).any(|(entry, outcome)| {
-        entry.ending().is_none() && outcome.as_ref().map_or(true, is_provisional)
+        !fetch.survey.is_over
+            && entry.ending().is_none()
+            && outcome.as_ref().map_or(true, is_provisional)
     });
     if let missing @ 1.. = fetch.survey.missing {
         let all = circuits + missing;
@@ -149,8 +153,43 @@ pub(super) async fn fetch_one(
         files: &JobFiles::default(),
         survey,
         census: OnceCell::new(),
+        inquest: OnceCell::new(),
     };
     fetch.circuit(&entry).await
+}
+
+/// Like [`fetch`] for one circuit of the job `id`. It has failed for this `cause`, and control has it as `decided`.
+pub(super) async fn fetch_failed(
+    (client, collector): (&Client, &Arc<Collector>),
+    (id, circuit): (&str, CircuitId),
+    (decided, cause): (Circuit, &str),
+) -> anyhow::Result<Part> {
+    let input = decided.input.context(cause.to_owned())?.files;
+    let group = FileGroup::locate(client, input.group).await?;
+    let mut notes = Notes::from_iter(group.notes().await?);
+    let entry = Entry {
+        place: circuit.place,
+        name: decided.name.clone(),
+        notes: notes.circuits.remove(&circuit.place).unwrap_or_default(),
+        decided: Some(decided),
+    };
+    let fetch = Fetch {
+        client,
+        id,
+        collector: collector.clone(),
+        given: HashMap::default(),
+        files: &JobFiles::default(),
+        survey: Survey {
+            is_over: false,
+            key: circuit.job,
+            entries: Vec::new(),
+            missing: 0,
+            groups: [(input.group, Ok(group))].into(),
+        },
+        census: OnceCell::new(),
+        inquest: OnceCell::new(),
+    };
+    fetch.failed(&entry, cause).await
 }
 
 /// What an unfinished `circuit` has so far: what its owner saves when it is asked, or has saved at its
@@ -190,6 +229,8 @@ struct Fetch<'a> {
     given: HashMap<String, InputFile>,
     /// The groups that nodes hold of the job, once that has been asked.
     census: OnceCell<Vec<Seating>>,
+    /// Likewise what is wrong with the nodes.
+    inquest: OnceCell<Inquest>,
 }
 
 impl Fetch<'_> {
@@ -266,6 +307,7 @@ impl Fetch<'_> {
             Ending::Final(_, files) => (*files, false),
             Ending::Stale(_, files) => (*files, true),
             Ending::Failed(cause) => return self.failed(entry, cause).await,
+            Ending::Forgotten => bail!(regraft_node::Error::wrong_answer()),
             Ending::Imported(bytes) => {
                 let source = |it: InputFile| match self.files.inputs.is_empty() {
                     true => Source::on_stored_pairs(it.path),
@@ -287,6 +329,12 @@ impl Fetch<'_> {
         };
         let mut part = tokio::join!(self.collect(entry, files), noting).0?;
         part.circuit.stale |= is_stale;
+        // It may be a copy that was saved before the loss.
+        if is_stale && part.circuit.fault.is_none() {
+            part.circuit.stopped = StopReason::Fault;
+            part.circuit.fault =
+                Some("a part of its search is lost, and this is what survives".into());
+        }
         Ok(part)
     }
 
@@ -358,13 +406,15 @@ impl Fetch<'_> {
             return (self.collector.join_pieces((id, split), &wanted, manifest)).await;
         }
         let recipe = self.collector.recipe(&group, &manifest).await?;
-        let layout = stored_layout(&group, decided.map_or(&[], |it| &it.rounds)).await?;
+        let noted = entry.notes.first_rounds();
+        let rounds = decided.map_or(&noted, |it| &it.rounds);
+        let (library, layout) = (stored_library(rounds), stored_layout(&group, rounds).await?);
         let file = InputFile::new(
             manifest.path.into(),
             entry.name.clone(),
             manifest.text.bytes,
         );
-        let text = async {
+        let text = || async {
             match self.file(entry)? {
                 Some(file) => regraft_runtime::task::spawn_blocking(move || file.text()).await?,
                 None => group.read(&manifest.text).await,
@@ -372,7 +422,7 @@ impl Fetch<'_> {
         };
         let stand_in = self
             .collector
-            .stand_in(file, (recipe, layout), text)
+            .stand_in(file, (recipe, library, layout), text)
             .await?;
         let mut groups = Vec::new();
         if decided.is_none() {
@@ -384,7 +434,7 @@ impl Fetch<'_> {
             );
         }
         let search = Search {
-            rounds: decided.map_or(&[], |it| &it.rounds),
+            rounds,
             best: decided.and_then(|it| it.best.as_ref()),
             groups: &groups,
         };
@@ -392,8 +442,27 @@ impl Fetch<'_> {
         let mut part = (self.collector.write(stand_in, StopReason::Fetched, None)).await?;
         // The bare input must not pass for a best that has gained.
         if part.circuit.proof.diffs == 0 && decided.is_none_or(|it| it.cost() < it.first_cost()) {
-            part.circuit.fault = Some(format!("its best so far is out of reach: {cause:#}"));
+            let loss = self.loss(decided, &groups).await;
+            let cause = loss.unwrap_or_else(|| format!("{cause:#}"));
+            part.circuit.fault = Some(format!("its best so far is out of reach: {cause}"));
         }
         Ok(part)
+    }
+
+    /// What is wrong with the nodes that hold the regions of a circuit, if anything is. Those are the ones that
+    /// control has `decided`, or else the `groups` that nodes have.
+    async fn loss(&self, decided: Option<&Circuit>, groups: &[Seating]) -> Option<String> {
+        let mut groups = groups.to_vec();
+        if let Some(circuit) = decided {
+            let located = answer(self.client, self.client.control().locate(&circuit.regions));
+            groups.extend(located.await.ok()?.into_iter().flatten());
+        }
+        let survey = async || {
+            let inquest = Inquest::default();
+            inquest.survey(self.client).await;
+            inquest
+        };
+        let seats = Vec::from_iter(groups.into_iter().map(|it| it.seats));
+        self.inquest.get_or_init(survey).await.loss(&seats)
     }
 }

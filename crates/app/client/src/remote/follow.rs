@@ -42,7 +42,9 @@ const LEAST_PATIENCE: (Duration, u32) = (Duration::from_millis(120), 2);
 const PAUSE_PER_RESULT: Duration = Duration::from_millis(20);
 /// After an interruption, a circuit is late once none has finished for the first of these, and over after
 /// the second.
-const STOPPING: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(9));
+const STOPPING: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(8));
+/// That is a millisecond more for so many gates of the largest input, which must be written, up to a bound.
+const WRITING: (u64, Duration) = (1_000, Duration::from_secs(1));
 /// Without control, groups may lack their majorities too, and are then slow to follow. So a stand-in begins
 /// this long before its circuit is due, but at most one part in so many of the time.
 const SILENT_LEAD: (Duration, u32) = (Duration::from_secs(6), 3);
@@ -59,6 +61,8 @@ pub(super) struct Progress {
     pub urgency: Urgency,
     /// When control first told of its input.
     pub uploaded_at: Option<Instant>,
+    /// When it first told of an owner.
+    pub owned_at: Option<Instant>,
     /// When it last told of a better best.
     pub gained_at: Option<Instant>,
 }
@@ -118,6 +122,11 @@ pub(super) fn last_check_s(
     let latest_s = time_s - last_s.min(MOST_LAST_SHARE * time_s);
     let slack_s = MOST_SLACK_S.min(SLACK_SHARE * time_s);
     (latest_s - slack_s, latest_s - slack_s / 2.0)
+}
+
+/// How long an interrupted job whose largest input has so many `gates` waits for any circuit to finish.
+fn stopping_time(gates: u64) -> Duration {
+    STOPPING.1 + WRITING.1.min(Duration::from_millis(gates / WRITING.0))
 }
 
 impl<'a> Following<'a> {
@@ -311,6 +320,7 @@ impl<'a> Following<'a> {
             progress.send_if_modified(|it| {
                 let has_ended = it.circuit.ending.is_none() && circuit.ending.is_some();
                 it.uploaded_at = it.uploaded_at.or(circuit.input.map(|_| heard.at));
+                it.owned_at = it.owned_at.or((circuit.epoch > 1).then_some(heard.at));
                 let has_gained = circuit.best != it.circuit.best;
                 it.gained_at = has_gained.then_some(heard.at).or(it.gained_at);
                 let stage = |it: &Circuit| (it.input.is_some(), it.first_cost().is_some());
@@ -356,7 +366,11 @@ impl<'a> Following<'a> {
         let silence = heard.at.elapsed();
         let least = match is_stopping.then(|| heard.finish_at.elapsed()) {
             _ if self.standing.fault.get().is_some() => Urgency::Over,
-            Some(waited) if waited >= STOPPING.1 => Urgency::Over,
+            Some(waited)
+                if waited >= stopping_time(self.upload.inputs.first().map_or(0, |it| it.gates)) =>
+            {
+                Urgency::Over
+            }
             Some(_) if silence >= 2 * SILENCE || silence >= SILENCE && self.lacks_majority() => {
                 Urgency::Overdue
             }
@@ -396,5 +410,18 @@ impl<'a> Following<'a> {
                 now_ms + ((due_s - now_s) * 1e3) as u64,
             )
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ctrl_c_waits_longer_for_a_huge_circuit_but_not_for_ever() {
+        for (gates, limits_s) in [(1_000, 7.0..=8.6), (50_000_000, 9.0..=9.5)] {
+            let waited_s = (stopping_time(gates) + MOST_TICK).as_secs_f64();
+            assert!(limits_s.contains(&waited_s), "{gates} gates: {waited_s} s");
+        }
     }
 }

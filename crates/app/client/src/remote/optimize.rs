@@ -2,7 +2,6 @@
 
 mod arrival;
 mod blame;
-mod inquest;
 mod unfinished;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,9 +21,9 @@ use regraft_runtime::task::{block_in_place, spawn_blocking};
 use regraft_runtime::time::Instant;
 use tokio::time::sleep;
 
-use self::inquest::Inquest;
 use super::collector::Collector;
 use super::follow::{Following, last_check_s};
+use super::inquest::Inquest;
 use super::submit::{Batch, JobTerms, Upload};
 use crate::deadline::{Deadline, Task};
 use crate::destination::Verdict;
@@ -154,6 +153,7 @@ pub async fn optimize(
         standing.record(name, &collector.libraries, entry);
         let mut part = part?;
         run.blame_lasting_fault(place, &mut part);
+        run.blame_late_owner(place, &mut part);
         part.timeline
             .iter_mut()
             .for_each(|it| it.seconds += submitted_s);

@@ -81,6 +81,8 @@ pub struct JobStatus {
     pub circuits: CircuitCounts,
     /// Whether an earlier release ran it. The next two are then 0, and only `fetch` tells its costs.
     pub imported: bool,
+    /// Whether control had lost it. Both counts are then those of its final results alone.
+    pub adopted: bool,
     /// The two-qubit gates of those that have been read.
     pub two_qubit_before: i64,
     /// Those of their checked bests.
@@ -111,6 +113,8 @@ pub struct CircuitStatus {
     pub two_qubit: Option<i64>,
     /// Why it has failed.
     pub error: Option<String>,
+    /// What has cut its search short, if that has been [looked up](super::add_faults).
+    pub fault: Option<String>,
 }
 
 impl JobStatus {
@@ -136,6 +140,7 @@ impl JobStatus {
             deadline: deadline.map(|it| humantime::format_rfc3339_seconds(it).to_string()),
             seconds_left: end_ms.saturating_sub(now_ms) as f64 / 1e3,
             imported: job.imported > 0,
+            adopted: job.is_adopted,
             circuits: CircuitCounts {
                 all: job.circuits,
                 uploaded: job.uploaded,
@@ -157,7 +162,7 @@ impl CircuitStatus {
     pub(super) fn of(circuit: &Circuit) -> Self {
         let (state, error) = match &circuit.ending {
             Some(Ending::Final(..)) => (CircuitState::Final, None),
-            Some(Ending::Stale(..)) => (CircuitState::Stale, None),
+            Some(Ending::Stale(..) | Ending::Forgotten) => (CircuitState::Stale, None),
             Some(Ending::Failed(cause)) => (
                 CircuitState::Failed,
                 Some(failure(&circuit.name, &anyhow!(cause.clone())).error),
@@ -175,6 +180,7 @@ impl CircuitStatus {
             two_qubit_before: circuit.first_cost().map(|it| it.two_qubit),
             two_qubit: circuit.cost().map(|it| it.two_qubit),
             error,
+            fault: None,
         }
     }
 }

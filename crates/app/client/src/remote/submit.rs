@@ -2,6 +2,7 @@
 
 mod attempt;
 mod repeated;
+mod stalls;
 
 use std::io::{self, Read};
 use std::ops::Range;
@@ -27,9 +28,10 @@ use regraft_runtime::collections::HashMap;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
 use regraft_store::BlobId;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 use self::attempt::{Attempt, may_be_slowness};
+use self::stalls::{MOST_STALLED, Timed, Waiting};
 use super::control::{answer, explained, find, propose};
 use super::earlier::Earlier;
 use super::gate_count::GateCount;
@@ -99,7 +101,8 @@ pub async fn submit(
     let deadline = Deadline::new(standing.clone(), Some(batch.time));
     let paths = batch.inputs.clone();
     let find = move || inputs::find(&paths, "".as_ref());
-    let inputs = deadline.run(Task::SmallWait, "the job began", find).await?;
+    let mut inputs = deadline.run(Task::SmallWait, "the job began", find).await?;
+    inputs::keep_pipes(&mut inputs, &std::env::temp_dir());
     let upload = Upload::begin(client, batch, inputs, &standing).await?;
     let (upload, deadline) = (&upload, &deadline);
     let deadlines = upload.make_up_for(standing.elapsed());
@@ -187,6 +190,7 @@ pub(super) struct Upload {
     ahead: Transfers,
     transfers: Transfers,
     readers: Semaphore,
+    stalled: Semaphore,
 }
 
 /// A group, the attachments that its inputs share, and the libraries that some of them have.
@@ -252,6 +256,7 @@ impl Upload {
             ahead: Transfers::times(AHEAD.1.min(2 + client.cluster_size() / AHEAD.0)),
             transfers: Transfers::times(WIDTH.1.min(1 + client.cluster_size() / WIDTH.0)),
             readers: Semaphore::new(READERS),
+            stalled: Semaphore::new(MOST_STALLED),
             batch,
             inputs,
         })
@@ -287,15 +292,15 @@ impl Upload {
 
     /// Saves one input and hands it to control, unless that has it already.
     pub async fn send(&self, place: usize, attempt: &mut Attempt) -> anyhow::Result<()> {
-        let _turn = self.ahead.turn(self.inputs[place].bytes()).await;
+        let turn = self.ahead.turn(self.inputs[place].bytes()).await;
         attempt.begin(&self.client);
         if let Some(&Some(first)) = self.sent_before.get(place) {
-            return Box::pin(self.compare_file(place, first)).await;
+            return Box::pin(self.compare_file(place, first, turn)).await;
         }
         let (group, input) = match self.saved[place].get() {
             Some(saved) => saved,
             None => {
-                let saved = Box::pin(self.save(place, attempt)).await?;
+                let saved = Box::pin(self.save(place, attempt, turn)).await?;
                 self.saved[place].get_or_init(|| saved)
             }
         };
@@ -342,6 +347,7 @@ impl Upload {
         &self,
         place: usize,
         attempt: &mut Attempt,
+        ahead: SemaphorePermit<'_>,
     ) -> anyhow::Result<(FileGroup, Input)> {
         let (input, run) = (&self.inputs[place], groups::run_of(&self.runs, place));
         let path = input.path.display().to_string();
@@ -372,22 +378,22 @@ impl Upload {
             attachments.insert(attachment::LIBRARY.into(), libraries[&library.id()].clone());
         }
 
-        let _turn = self.transfers.turn(input.bytes()).await;
+        let transfer = self.transfers.turn(input.bytes()).await;
         attempt.begin(&client);
         let mut writer = group.with_patience(client.patience()).writer();
         let count = Arc::<Mutex<GateCount>>::default();
         // A pipe may wait for its writer, and so takes no turn.
         let reader = self.readers.acquire_many((input.gates > 0).into()).await?;
-        let source = input.clone();
-        let file = spawn_blocking(move || source.open()).await?;
-        let file = file
-            .map_err(|it| explain(it.into()))?
-            .take(MAX_TEXT_BYTES + 1);
-        let text = writer
-            .add_from(Counting(file, count.clone()))
-            .await
-            .map_err(explain)?;
-        drop(reader);
+        let (mut turns, waiting) = (Some((ahead, transfer, reader)), Waiting::default());
+        let reading = async {
+            let (source, timer) = (input.clone(), waiting.clone());
+            let file = spawn_blocking(move || timer.during(|| source.open())).await??;
+            let file = Timed(file.take(MAX_TEXT_BYTES + 1), waiting.clone());
+            writer.add_from(Counting(file, count.clone())).await
+        };
+        let text = waiting.with_turns(&mut turns, &self.stalled, reading).await;
+        let text = text.map_err(explain)?;
+        let _turns = turns.map(|(ahead, transfer, _)| (ahead, transfer));
         ensure!(text.bytes <= MAX_TEXT_BYTES, too_long());
         let owner_bytes = owner_bytes(text.bytes, count.lock().gates(), &self.batch.recipe);
 
@@ -418,7 +424,7 @@ impl Upload {
         client: &Client,
         (run, attempt): (usize, u32),
     ) -> anyhow::Result<Founded> {
-        let attachments = self
+        let mut attachments = self
             .common
             .get_or_try_init(|| self.save_common(client))
             .await?
@@ -433,6 +439,9 @@ impl Upload {
         {
             let file = writer.add(library.compressed_text()).await?;
             libraries.insert(library.id(), file.into());
+        }
+        if let Some(from) = self.origin() {
+            attachments.insert(attachment::FROM.into(), writer.add(&from).await?.into());
         }
         writer.note(Note::Serves(Serves {
             job: self.id.clone(),

@@ -22,7 +22,7 @@ const GROUPS_AT_ONCE: usize = 128;
 pub(super) fn files_of(ending: &Ending) -> Option<Stored> {
     match ending {
         Ending::Final(_, files) | Ending::Stale(_, files) => Some(*files),
-        Ending::Failed(_) | Ending::Imported(_) => None,
+        Ending::Failed(_) | Ending::Imported(_) | Ending::Forgotten => None,
     }
 }
 
@@ -32,7 +32,7 @@ pub(super) struct Entry {
     pub place: u32,
     pub name: String,
     pub notes: CircuitNotes,
-    /// What control has, if it has answered.
+    /// What control has, if it has answered and has not forgotten the circuit.
     pub decided: Option<Circuit>,
 }
 
@@ -50,6 +50,8 @@ pub(super) struct Survey {
     pub entries: Vec<Entry>,
     /// How many further circuits the job has, of which nothing is in reach.
     pub missing: usize,
+    /// Whether control says that the job has finished, though it may have forgotten how.
+    pub is_over: bool,
     /// Each group of files, or why its notes could not be read.
     pub groups: BTreeMap<GroupId, Result<FileGroup, regraft_node::Error>>,
 }
@@ -115,36 +117,35 @@ impl Survey {
         while let Some((read, group)) = reads.next().await {
             groups.insert(group.id(), read.map(|it| notes.extend(it)).map(|()| group));
         }
-        let (key, count, entries) = match job {
-            Some((key, job)) => {
-                let count = job.circuits.len();
-                let entries = (0..).zip(job.circuits).map(|(place, circuit)| Entry {
-                    place,
-                    name: circuit.name.clone(),
-                    notes: notes.circuits.remove(&place).unwrap_or_default(),
-                    decided: Some(circuit),
-                });
-                (key, count, Vec::from_iter(entries))
-            }
-            None => {
-                let (key, count) = notes.job?;
-                let entries = notes.circuits.into_iter().filter_map(|(place, notes)| {
-                    let (name, decided) = (notes.name.clone()?, None);
-                    Some(Entry {
-                        place,
-                        name,
-                        notes,
-                        decided,
-                    })
-                });
-                (key, count as usize, entries.collect())
-            }
+        let is_over = job.as_ref().is_some_and(|it| it.1.finished_ms.is_some());
+        let (key, mut circuits) = match job {
+            Some((key, job)) => (key, Vec::from_iter(job.circuits.into_iter().map(Some))),
+            None => (notes.job?.0, Vec::new()),
         };
+        // Of a job that it has adopted, control may know less than the notes.
+        let noted = notes.job.map_or(0, |it| it.1 as usize);
+        circuits.resize(noted.max(circuits.len()), None);
+        let count = circuits.len();
+        let entries = Vec::from_iter((0..).zip(circuits).filter_map(|(place, decided)| {
+            let decided = decided.filter(|it| it.ending != Some(Ending::Forgotten));
+            let notes = notes.circuits.remove(&place).unwrap_or_default();
+            let name = decided
+                .as_ref()
+                .map(|it| &it.name)
+                .or(notes.name.as_ref())?;
+            Some(Entry {
+                place,
+                name: name.clone(),
+                notes,
+                decided,
+            })
+        }));
         let missing = count.saturating_sub(entries.len());
         Some(Self {
             key,
             entries,
             missing,
+            is_over,
             groups,
         })
     }

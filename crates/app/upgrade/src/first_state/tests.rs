@@ -123,7 +123,7 @@ fn a_job_in_the_file_undelete_is_back_however_old_its_deletion_is() {
 #[test]
 fn a_group_that_a_deletion_has_kept_behind_may_lack_what_it_saved() {
     let purged = Holdings {
-        marks: [deletion_mark(HOME)].into(),
+        marks: Some([deletion_mark(HOME)].into()),
         ..Holdings::default()
     };
     for (rest, may_lack) in [
@@ -132,6 +132,20 @@ fn a_group_that_a_deletion_has_kept_behind_may_lack_what_it_saved() {
         (purged, true),
     ] {
         let state = state_with(sample_notes(), rest).unwrap();
+        assert_eq!(state.seating(HOME).unwrap().may_lack_saved, may_lack);
+    }
+}
+
+#[test]
+fn lost_marks_do_not_show_that_an_undeleted_job_was_never_purged() {
+    let undeletion = Note::Undeletion(JOB.into(), 1).to_bytes();
+    for (marks, may_lack) in [(Some(BTreeSet::new()), false), (None, true)] {
+        let rest = Holdings {
+            marks,
+            ..Holdings::default()
+        };
+        let notes = [sample_notes(), vec![undeletion.clone()]].concat();
+        let state = state_with(notes, rest).unwrap();
         assert_eq!(state.seating(HOME).unwrap().may_lack_saved, may_lack);
     }
 }

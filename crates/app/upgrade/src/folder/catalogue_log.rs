@@ -16,7 +16,7 @@ use crate::catalogue::Note;
 use crate::testimony::{Provenance, Testimony};
 
 const FOLDER: &str = "groups/00000000000000000000000000000000";
-/// What that is called once control has taken its place. Nothing reads it then.
+/// What that is called once control has taken its place. Only a late import reads it then.
 const IMPORTED_FOLDER: &str = "catalogue.imported";
 /// Follows the log's identity while the node has only gone on stale with that file.
 const STALE_MARK: &[u8] = b"stale\n";
@@ -66,18 +66,29 @@ fn identity_of(log: &Path) -> io::Result<Vec<u8>> {
 
 impl OldFolder {
     pub fn catalogue(&self) -> CatalogueCopy {
-        self.read_catalogue().unwrap_or_else(|cause| {
+        self.catalogue_in(FOLDER)
+    }
+
+    /// The same, even if it has been [retired](Self::retire_catalogue).
+    pub fn last_catalogue(&self) -> CatalogueCopy {
+        match self.path.join(FOLDER).exists() {
+            true => self.catalogue(),
+            false => self.catalogue_in(IMPORTED_FOLDER),
+        }
+    }
+
+    fn catalogue_in(&self, folder: &str) -> CatalogueCopy {
+        self.read_catalogue(&self.path.join(folder)).unwrap_or_else(|cause| {
             tracing::warn!(%cause, "cannot read the catalogue's log, so the import relies on other nodes'");
             CatalogueCopy::default()
         })
     }
 
-    fn read_catalogue(&self) -> io::Result<CatalogueCopy> {
-        let folder = self.path.join(FOLDER);
-        if log_bytes(&folder) == 0 {
+    fn read_catalogue(&self, folder: &Path) -> io::Result<CatalogueCopy> {
+        if log_bytes(folder) == 0 {
             return Ok(CatalogueCopy::default());
         }
-        let log = CatalogueLog::read(&*Folder::open(&folder)?.open(LOG_FILE)?, self.cluster)?;
+        let log = CatalogueLog::read(&*Folder::open(folder)?.open(LOG_FILE)?, self.cluster)?;
         // Every log begins with its own start.
         if log.starts.is_empty() && log.notes.is_empty() {
             return Ok(CatalogueCopy::default());
@@ -86,7 +97,7 @@ impl OldFolder {
         let repaired = fs::read_to_string(folder.join("repaired"));
         let repaired = repaired.map_or(Some(0), |it| it.parse().ok());
         Ok(CatalogueCopy {
-            provenance: self.provenance(&folder)?,
+            provenance: self.provenance(folder)?,
             is_damaged: log.has_bad_end || repaired != Some(log.damaged_bytes),
             starts: log.starts.into_iter().collect(),
             notes: log.notes,

@@ -35,13 +35,10 @@ pub(super) fn log_in(folder: &Path) -> Log {
 
 impl OldFolder {
     /// Those in the file `inputs`, among which are IDs too.
-    pub(super) fn marks(&self) -> BTreeSet<GroupId> {
-        let bytes = fs::read(self.path.join("inputs")).unwrap_or_default();
-        let (ids, _torn) = bytes
-            .strip_prefix(INPUTS_TITLE)
-            .unwrap_or_default()
-            .as_chunks();
-        ids.iter().copied().map(GroupId).collect()
+    pub(super) fn marks(&self) -> Option<BTreeSet<GroupId>> {
+        let bytes = fs::read(self.path.join("inputs")).ok()?;
+        let (ids, _torn) = bytes.strip_prefix(INPUTS_TITLE)?.as_chunks();
+        Some(ids.iter().copied().map(GroupId).collect())
     }
 
     /// Moves all that is set aside back among the groups and libraries, since control now says what is hidden.

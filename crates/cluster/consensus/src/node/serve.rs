@@ -63,7 +63,7 @@ impl Node {
         let mut report = self.storage.read(|log| log.report(self.process));
         report.is_copy = self.config.is_copy && !has_caught_up;
         if has_caught_up {
-            report.standing = Standing::CaughtUp;
+            (report.standing, report.intact_since) = (Standing::CaughtUp, None);
         }
         Ok(report)
     }

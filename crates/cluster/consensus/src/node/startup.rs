@@ -59,7 +59,10 @@ impl Node {
             }
             match &step {
                 Step::Pass(start, pass) if self.catch_up(pass, &contacts).await? => {
-                    self.storage.write([Record::Condition(Condition::Whole)])?;
+                    (self.storage).write([
+                        Record::Condition(Condition::Whole),
+                        Record::Passed(start.origin),
+                    ])?;
                     self.storage.sync().await?;
                     self.state.lock().has_caught_up = true;
                     self.apply_committed().await?;

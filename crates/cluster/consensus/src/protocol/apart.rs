@@ -114,15 +114,7 @@ mod tests {
                 } else {
                     (count, process)
                 };
-                let since = LogId::default();
-                (
-                    of,
-                    Start {
-                        since,
-                        count,
-                        process,
-                    },
-                )
+                (of, Start::new(LogId::default(), count, process))
             };
             Some(Report {
                 process: 9,

@@ -116,12 +116,10 @@ impl Gate {
             .membership()
             .filter(|_| !Bug::OrderStartsByCount.is_planted());
         let since = membership.map_or(known.since, |it| it.since.max(known.since));
-        self.start
-            .take_if(|start| *start < known || start.since < since);
-        *self.start.get_or_insert(Start {
-            since,
-            count: known.count.saturating_add(1),
-            process: survey.own().process,
-        })
+        let is_intact = survey.is_intact(survey.me);
+        (self.start).take_if(|it| *it < known || it.since < since || it.is_resumed() && !is_intact);
+        let new = Start::new(since, known.count.saturating_add(1), survey.own().process);
+        let origin = if is_intact { known.origin } else { new.origin };
+        *self.start.get_or_insert(Start { origin, ..new })
     }
 }

@@ -11,6 +11,9 @@ use super::{LogId, Members, NodeId, Vote};
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Start {
+    /// The latest start, up to this one, whose disk was not known to be [intact](super::Survey::is_intact).
+    /// So no number of restarts on one disk outranks a later start on another.
+    pub origin: Origin,
     /// No earlier than the membership whose voters were told of it. Later voters may never hear of it,
     /// so a count alone could run backwards.
     pub since: LogId,
@@ -18,6 +21,26 @@ pub struct Start {
     pub count: u64,
     /// The [`Report::process`](super::Report::process) that chose it.
     pub process: u64,
+}
+
+/// The other three fields of a [`Start`].
+pub type Origin = (LogId, u64, u64);
+
+impl Start {
+    /// One that is its own origin.
+    pub fn new(since: LogId, count: u64, process: u64) -> Self {
+        Self {
+            origin: (since, count, process),
+            since,
+            count,
+            process,
+        }
+    }
+
+    /// Whether it has taken over an earlier one's origin.
+    pub fn is_resumed(self) -> bool {
+        self != Self::new(self.since, self.count, self.process)
+    }
 }
 
 /// The latest known start of each node.

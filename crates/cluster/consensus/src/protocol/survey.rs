@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Epoch, History, Members, Membership, NodeId, Starts, Vote};
+use super::{Epoch, History, Members, Membership, NodeId, Origin, Starts, Vote};
 use crate::Peer;
 use crate::planted::Bug;
 
@@ -36,6 +36,9 @@ pub struct Report {
     pub standing: Standing,
     /// See [`Config::is_copy`](crate::Config::is_copy). It ends once the node has caught up.
     pub is_copy: bool,
+    /// That of the start under which an earlier process passed the gate, if the machine's memory shows that the disk
+    /// has lost nothing since. It ends once the node has caught up.
+    pub intact_since: Option<Origin>,
     /// The epoch of the entry 0 for which the empty disk was enlisted, and the process that was.
     pub founding: Option<(Epoch, u64)>,
     /// Its vote.
@@ -134,7 +137,11 @@ impl Survey {
         let mut rest = self.without_those_apart().agreeing_with(self.me);
         loop {
             let latest = rest.latest().0;
-            let part = rest.agreeing_with(latest);
+            let mut part = rest.agreeing_with(latest);
+            // Voters that a recovery has given up must not go on beside it.
+            if part.reports.len() < self.reports.len() {
+                (part.reports.values_mut()).for_each(|it| it.intact_since = None);
+            }
             if part.is_enough(|_| true) {
                 return Ok(part);
             } else if part.reports.len() == rest.reports.len() {
@@ -146,7 +153,7 @@ impl Survey {
     }
 
     /// That of `report` in the latest log's cluster. A founder's disk is empty because it has promised nothing.
-    fn standing(&self, report: &Report) -> Standing {
+    pub(super) fn standing(&self, report: &Report) -> Standing {
         let founding = report.founding.filter(|(epoch, _)| {
             report.standing == Standing::Blank
                 && (self.latest().1.history.at(0)).is_some_and(|it| it.epoch == *epoch)
@@ -166,18 +173,28 @@ impl Survey {
     /// Whether every majority of the voters has one that is heard, `counts`, and has a whole disk.
     ///
     /// Seven voters have a majority of four. After a blackout any two disks may be old, so one voter can
-    /// be left out. If one node restarts alone, two can.
+    /// be left out. If one node restarts alone, two can. If the disks are [intact](Self::is_intact), three can.
     pub fn is_enough(&self, counts: impl Fn(NodeId) -> bool) -> bool {
         let is_enough_of = |voters: &BTreeSet<NodeId>| {
-            let heard = voters.iter().filter(|&&id| counts(id));
-            let heard = heard.filter_map(|id| self.reports.get(id));
-            let heard = Vec::from_iter(heard.map(|it| self.standing(it)));
+            let is_heard = |id: &NodeId| counts(*id) && self.reports.contains_key(id);
+            let heard = voters.iter().copied().filter(is_heard);
+            let intact = heard.clone().filter(|&id| self.is_intact(id)).count();
+            let heard = Vec::from_iter(heard.map(|id| self.standing(&self.reports[&id])));
             let (majority, unheard) = (voters.len() / 2 + 1, voters.len() - heard.len());
             let lost = heard.iter().filter(|&&it| it < Standing::Unsure).count();
-            let doubtful = heard.iter().filter(|&&it| it != Standing::CaughtUp);
-            let may_be_lost = doubtful.count().min(LOST_DISKS).min(majority - 1).max(lost);
+            let doubtful = heard.iter().filter(|&&it| it != Standing::CaughtUp).count();
+            let may_be_lost =
+                |doubtful: usize| doubtful.min(LOST_DISKS).min(majority - 1).max(lost);
             let limit = majority + usize::from(Bug::LeaveOutOneMore.is_planted());
-            unheard + may_be_lost < limit && heard.len() >= majority
+            let meets_all = |doubtful| unheard + may_be_lost(doubtful) < limit;
+            // Of an even number, half meet every majority, but need not know that one of them has moved.
+            let are_most_whole = match Bug::TrustHalfIfIntact.is_planted() {
+                true => meets_all(doubtful - intact),
+                false => heard.len() >= majority + may_be_lost(doubtful - intact),
+            };
+            // Two of three that have both moved and come back would vouch for each other.
+            let has_witness = intact < majority || majority > LOST_DISKS;
+            (meets_all(doubtful) || are_most_whole && has_witness) && heard.len() >= majority
         };
         match self.membership().map(|it| &it.members.voters[..]) {
             Some([old, _]) if Bug::HearOldVotersOnly.is_planted() => is_enough_of(old),

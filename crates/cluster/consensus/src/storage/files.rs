@@ -16,6 +16,7 @@ use std::io;
 
 use regraft_store::{Disk, File};
 
+use super::mark::{Digest, Mark};
 use super::{CHUNK_BYTES, Condition, Log, Record, decode, encode, invalid};
 use crate::NodeId;
 
@@ -32,6 +33,9 @@ pub struct Files {
     /// The current one first.
     files: [Box<dyn File>; 2],
     generation: u64,
+    /// Of the current one.
+    digest: Digest,
+    mark: Mark,
     /// Where the scrub goes on in the current one.
     scrubbed: u64,
 }
@@ -53,12 +57,13 @@ pub struct Contents {
     /// `None` unless its base is complete.
     generation: Option<u64>,
     pub log: Log,
+    digest: Digest,
     is_damaged: bool,
 }
 
 impl Files {
     /// Reads what can be read, and writes nothing. The first write must be [`Files::rewrite`].
-    pub fn open(disk: &mut dyn Disk, node: NodeId) -> io::Result<(Self, Log)> {
+    pub fn open(disk: &mut dyn Disk, node: NodeId, mark: Mark) -> io::Result<(Self, Log)> {
         let mut files = [disk.open(NAMES[0])?, disk.open(NAMES[1])?];
         files.iter_mut().try_for_each(|file| file.reload())?;
         let mut found = [read(&*files[0], node)?, read(&*files[1], node)?];
@@ -73,12 +78,17 @@ impl Files {
         } else if current.generation.is_none() {
             current.log = Log::default();
         }
+        if current.log.condition != Condition::Whole || !mark.allows(current.digest) {
+            current.log.intact_since = None;
+        }
         let generation = current.generation.unwrap_or_default();
         Ok((
             Self {
                 node,
                 files,
                 generation,
+                digest: current.digest,
+                mark,
                 scrubbed: 0,
             },
             current.log,
@@ -89,22 +99,37 @@ impl Files {
     pub fn rewrite(&mut self, records: &[Record]) -> io::Result<()> {
         self.files.reverse();
         (self.generation, self.scrubbed) = (self.generation.saturating_add(1), 0);
-        let [new, old] = &mut self.files;
+        let new = &mut self.files[0];
         new.clear()?;
         let _is_gone_now = new.inspect()?;
-        new.append_frame(&header(self.node, self.generation))?;
-        payloads(BASE, records).try_for_each(|payload| new.append_frame(&payload))?;
+        let mut digest = Digest::default();
+        for frame in
+            std::iter::once(header(self.node, self.generation)).chain(payloads(BASE, records))
+        {
+            new.append_frame(&frame)?;
+            digest = digest.and(&frame);
+        }
         new.sync()?;
-        new.append_frame(BATCH)?;
-        new.sync()?;
-        old.clear()
+        self.add_batch(digest, BATCH)?;
+        self.files[1].clear()
     }
 
     /// Adds `records`, and syncs.
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
-        let file = &mut *self.files[0];
-        batches(records)
-            .try_for_each(|payload| file.append_frame(&payload).and_then(|()| file.sync()))
+        batches(records).try_for_each(|frame| self.add_batch(self.digest, &frame))
+    }
+
+    /// Adds `frame` to a file that has this `digest`, and syncs. The mark never allows less than was synced.
+    fn add_batch(&mut self, digest: Digest, frame: &[u8]) -> io::Result<()> {
+        let next = digest.and(frame);
+        match self.mark.allows(self.digest) {
+            true => self.mark.set(&[self.digest, next])?,
+            false => self.mark.set(&[next])?,
+        }
+        self.files[0].append_frame(frame)?;
+        self.files[0].sync()?;
+        self.digest = next;
+        self.mark.set(&[next])
     }
 
     /// Whether something else has written to the current file. It fails if that is gone.
@@ -161,7 +186,9 @@ pub fn read(file: &dyn File, node: NodeId) -> io::Result<Contents> {
     let (mut contents, mut offset) = (Contents::default(), 0);
     if let Some(header) = file.read_frame(&mut offset)? {
         let generation = read_header(&header, node)?;
+        contents.digest = contents.digest.and(&header);
         while let Some(frame) = file.read_frame(&mut offset)? {
+            contents.digest = contents.digest.and(&frame);
             let batch = frame.strip_prefix(BATCH);
             contents.generation = contents.generation.or(batch.map(|_| generation));
             let records = batch.or(frame.strip_prefix(BASE));

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Assembly, CHUNK_BYTES, Chunk, Snapshot, ensure};
 use crate::protocol::{
-    Epoch, History, LogId, Members, Membership, NodeId, Report, Standing, Start, Starts, Vote,
+    Epoch, History, LogId, Members, Membership, NodeId, Origin, Report, Standing, Start, Starts,
+    Vote,
 };
 
 /// One place in the log.
@@ -63,6 +64,8 @@ pub enum Record {
     Snapshot(Chunk),
     /// See [`Report::founding`].
     Founding(Option<(Epoch, u64)>),
+    /// The node has passed the gate on this disk, under a start of this origin.
+    Passed(Origin),
 }
 
 /// A node's vote, log and snapshot.
@@ -73,6 +76,8 @@ pub enum Record {
 pub struct Log {
     pub condition: Condition,
     pub founding: Option<(Epoch, u64)>,
+    /// See [`Report::intact_since`]. A start that finds no mark forgets it.
+    pub intact_since: Option<Origin>,
     pub vote: Vote,
     pub starts: Starts,
     pub history: History,
@@ -91,6 +96,7 @@ impl Log {
         match record {
             Record::Condition(condition) => self.condition = condition,
             Record::Founding(founding) => self.founding = founding,
+            Record::Passed(origin) => self.intact_since = Some(origin),
             Record::Vote(vote) => self.vote = self.vote.max(vote),
             Record::Start(node, start) => self.starts.extend([(node, start)]),
             Record::Entry(entry) => self.push(entry)?,
@@ -169,6 +175,7 @@ impl Log {
         [Record::Condition(self.condition), Record::Vote(self.vote)]
             .into_iter()
             .chain(self.founding.map(|it| Record::Founding(Some(it))))
+            .chain(self.intact_since.map(Record::Passed))
             .chain(
                 self.starts
                     .iter()
@@ -195,6 +202,7 @@ impl Log {
                 Condition::Blank => Standing::Blank,
             },
             is_copy: false,
+            intact_since: self.intact_since,
             founding: self.founding,
             vote: self.vote,
             history: self.history.clone(),

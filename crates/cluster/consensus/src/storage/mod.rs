@@ -2,6 +2,7 @@
 
 pub mod files;
 mod log;
+mod mark;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use tokio::time::{timeout, timeout_at};
 pub use files::Files;
 use files::Finding;
 pub use log::{Condition, Entry, Log, Payload, Record};
+pub use mark::Mark;
 pub use snapshot::{Assembly, CHUNK_BYTES, Chunk, Head, Snapshot};
 
 use crate::protocol::Epoch;

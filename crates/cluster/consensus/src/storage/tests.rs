@@ -112,7 +112,7 @@ impl File for Recorder {
 
 fn open(image: &Image, node: u64) -> io::Result<Log> {
     let mut disk = Recorder::holding(image);
-    let log = Files::open(&mut disk, NodeId(node)).map(|(_, log)| log);
+    let log = Files::open(&mut disk, NodeId(node), Mark::default()).map(|(_, log)| log);
     let written = &disk.state.lock().written;
     assert!(image.iter().all(|(name, bytes)| written[name] == *bytes));
     log
@@ -124,7 +124,7 @@ fn write_samples(
     mut check: impl FnMut(Image, [&[Record]; 2]),
 ) -> (Image, Vec<Record>) {
     let (mut disk, mut before) = (Recorder::default(), Vec::new());
-    let (mut files, mut log) = Files::open(&mut disk, NodeId(1)).unwrap();
+    let (mut files, mut log) = Files::open(&mut disk, NodeId(1), Mark::default()).unwrap();
     for (place, record) in sample_records().into_iter().enumerate() {
         before = log.records();
         log.apply(record.clone()).unwrap();
@@ -135,6 +135,7 @@ fn write_samples(
         let Recorded {
             synced, remains, ..
         } = &mut *disk.state.lock();
+        log.intact_since = None;
         assert_eq!(open(synced, 1).unwrap().records(), log.records());
         remains
             .drain(..)
@@ -166,6 +167,51 @@ fn any_flipped_bit_is_noticed_or_only_undoes_the_last_write() {
 }
 
 #[test]
+fn only_the_log_that_was_last_synced_matches_the_mark() {
+    let memory = tempfile::tempdir().unwrap();
+    let path = memory.path().join("mark");
+    let open =
+        |disk: &mut Recorder| Files::open(disk, NodeId(1), Mark(Some(path.clone()))).unwrap();
+    let is_intact = |image: &Image| open(&mut Recorder::holding(image)).1.intact_since.is_some();
+    let image = |disk: &Recorder| disk.state.lock().synced.clone();
+    let vote = |number| {
+        let mut vote = crate::protocol::Vote::default();
+        vote.epoch.term.number = number;
+        [Record::Vote(vote)]
+    };
+
+    let mut disk = Recorder::default();
+    let (mut files, mut earlier) = (open(&mut disk).0, Vec::new());
+    for number in 0..6 {
+        match number % 3 {
+            0 => files.rewrite(&sample_records()).unwrap(),
+            _ => files.append(&vote(10 + number)).unwrap(),
+        }
+        assert!(is_intact(&image(&disk)) && !earlier.iter().any(is_intact));
+        earlier.push(image(&disk));
+    }
+
+    // An old disk does not become intact by being written to.
+    let mut disk = Recorder::holding(&earlier[1]);
+    let (mut files, log) = open(&mut disk);
+    files.rewrite(&log.records()).unwrap();
+    assert!(!is_intact(&image(&disk)) && !earlier.iter().any(is_intact));
+}
+
+#[test]
+fn a_log_whose_file_is_missing_empty_or_zeroed_is_no_witness() {
+    let (image, _) = write_samples(&[0, 4], |_, _| {});
+    assert_eq!(open(&image, 1).unwrap().condition, Condition::Whole);
+    for bytes in [None, Some(Vec::new()), Some(vec![0; image["log-a"].len()])] {
+        let mut image = image.clone();
+        image.remove("log-a");
+        image.extend(bytes.map(|it| ("log-a".into(), it)));
+        let log = open(&image, 1).unwrap();
+        assert!(log.condition == Condition::Blank && log.snapshot.is_none());
+    }
+}
+
+#[test]
 fn the_log_of_another_node_or_a_later_format_is_refused() {
     let (mut image, _) = write_samples(&[0], |_, _| {});
     assert!(
@@ -186,13 +232,14 @@ fn format_1_stays_as_it_is() {
         b"\xffsync\x01\x02\x07\x01\x01",
         b"\xffsync\x06\t\x01\x01\x07\x01\x00\x01\x01\x07\x01\x00\x01\x07\x01\x00\
           \x01\x01\x01\x01\x01\x01a\x00\x05state\x01",
-        b"\xffsync\x02\x01\x01\x07\x01\x00\x03\x04",
+        b"\xffsync\x02\x01\x01\x07\x01\x00\x03\x04\x01\x07\x01\x00\x05\x04",
         b"\xffsync\x00\x02",
         b"\xffsync\x03\x01\x07\x01\x01\x00",
         b"\xffsync\x04\x01",
         b"\xffsync\x03\x02\x07\x01\x01\x01\x03add",
         b"\xffsync\x03\x02\x07\x01\x02\x02\x01\x01\x01\x01\x01\x01b",
         b"\xffsync\x05\x02\x07\x01\x01",
+        b"\xffsync\x08\x01\x07\x01\x00\x03\x04",
     ];
     assert_eq!(sample_payloads(), payloads);
 }

@@ -126,6 +126,7 @@ pub async fn run(me: usize, folder: PathBuf, board: Rc<RefCell<Board>>) -> Resul
         compact_after_bytes: board.borrow().compact_after_bytes,
         is_copy: board.borrow().copies.contains(&me),
         acquaintances: board.borrow().founders.clone(),
+        mark: regraft_runtime::fs::memory_folder().map(|it| it.join("mark")),
         ..Config::new(peer_at(me, 1))
     };
     let transport = Calls {

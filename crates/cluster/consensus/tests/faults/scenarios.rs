@@ -119,6 +119,58 @@ fn a_blackout_ends_by_itself_though_machines_never_return() {
     }
 }
 
+/// How many voters there are, how many die, and how many of the others then restart.
+const BARE_MAJORITIES: [(usize, usize, usize); 7] = [
+    (3, 1, 1),
+    (5, 2, 1),
+    (5, 1, 4),
+    (6, 2, 4),
+    (7, 3, 1),
+    (7, 3, 2),
+    (9, 3, 2),
+];
+
+#[test]
+fn a_bare_majority_goes_on_through_restarts_of_its_processes() {
+    for (voters, dead, restarted) in BARE_MAJORITIES {
+        for_seeds(2, |seed| {
+            let mut cluster = Cluster::running(seed, voters, voters)?;
+            cluster.cut_power(voters - dead..voters)?;
+            // The later ones are killed at the gate.
+            for time in [0, 5, 10, 20, 40, 1100] {
+                cluster.world.run_for(ms(time))?;
+                (0..restarted).for_each(|it| cluster.world.kill(cluster.machines[it]));
+                cluster.start(0..restarted);
+            }
+            cluster.progress()
+        });
+    }
+}
+
+#[test]
+fn a_bare_majority_waits_if_its_disks_may_be_old() {
+    for (voters, dead, restarted) in BARE_MAJORITIES {
+        for_seeds(2, |seed| {
+            let mut cluster = Cluster::running(seed, voters, voters)?;
+            let backups = Vec::from_iter((0..restarted.min(2)).map(|it| cluster.image(it)));
+            cluster.settle()?;
+            cluster.cut_power(voters - dead..voters)?;
+            for (machine, backup) in backups.iter().enumerate() {
+                let id = cluster.machines[machine];
+                match seed % 2 {
+                    0 => cluster.world.roll_back_disk(id, backup)?,
+                    _ => cluster.world.cut_power(id)?,
+                }
+            }
+            cluster.start(0..restarted);
+            cluster.world.run_for(ms(8000))?;
+            assert_eq!(cluster.status(0).role, Role::Waiting);
+            cluster.start(0..voters);
+            cluster.settle()
+        });
+    }
+}
+
 #[test]
 fn without_a_majority_the_last_state_is_read_and_recovery_begins_a_new_history() {
     for_seeds(3, |seed| {

@@ -26,8 +26,10 @@ pub enum Grain {
 pub struct Bounds {
     /// The first voters, and those that are wanted after them, in turn.
     pub voters: &'static [&'static [u64]],
-    /// The nodes that restart, in this order, with a disk that is whole, empty, or as it was at first.
+    /// The nodes that restart, in this order.
     pub restarts: &'static [u64],
+    /// What may become of the disk at each. Past the end of this, it is whole, wiped or rolled back.
+    pub fates: &'static [&'static [Fate]],
     /// How many disks may be lost at a time.
     pub lost_disks: usize,
     /// Who may stand for election.
@@ -55,9 +57,18 @@ pub struct State {
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Fate {
+    /// Its machine restarts too, and so has no mark.
     Whole,
     Wiped,
+    /// To what it was at first.
     RolledBack,
+    /// Only the process restarts.
+    Marked,
+    /// The node starts on another machine, with a copy of its disk or an empty one.
+    Copied,
+    Replaced,
+    /// It starts on the machine that it had left, where disk and mark still match.
+    Returned,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -169,11 +180,18 @@ impl Bounds {
             Action::Restart(id, fate) => {
                 state.restarts += 1;
                 let node = cluster.node_mut(id);
-                node.restart(match fate {
-                    Fate::Whole => node.disk.clone(),
-                    Fate::Wiped => Disk::default(),
-                    Fate::RolledBack => self.first_disk(),
-                });
+                let marked = (node.disk.clone(), node.intact_since);
+                if matches!(fate, Fate::Copied | Fate::Replaced) {
+                    node.left_behind = Some(marked.clone());
+                }
+                let found = match fate {
+                    Fate::Whole | Fate::Copied => (marked.0, None),
+                    Fate::Wiped | Fate::Replaced => (Disk::default(), None),
+                    Fate::RolledBack => (self.first_disk(), None),
+                    Fate::Marked => marked,
+                    Fate::Returned => node.left_behind.take()?,
+                };
+                node.restart(found);
                 let lost = cluster.nodes.iter().filter(|node| node.is_lost);
                 (lost.count() <= self.lost_disks).then_some(())?;
             }
@@ -213,6 +231,8 @@ impl Model for Bounds {
             phase: Phase::Follower,
             process: 100,
             start: Start::default(),
+            intact_since: Some(Origin::default()),
+            left_behind: None,
             committed: 0,
             is_lost: false,
         });
@@ -259,8 +279,9 @@ impl Model for Bounds {
         }
         actions.extend(state.held.as_ref().map(|_| Action::DeliverHeldAnswer));
         if let Some(&id) = self.restarts.get(state.restarts) {
-            let fates = [Fate::Whole, Fate::Wiped, Fate::RolledBack];
-            actions.extend(fates.map(|fate| Action::Restart(NodeId(id), fate)));
+            let usual = [Fate::Whole, Fate::Wiped, Fate::RolledBack];
+            let fates = self.fates.get(state.restarts).copied().unwrap_or(&usual);
+            actions.extend(fates.iter().map(|&it| Action::Restart(NodeId(id), it)));
         }
     }
 

@@ -16,6 +16,9 @@ pub struct Disk {
     pub starts: Starts,
 }
 
+/// A disk that matches the mark in its machine's memory, and the origin under which it has passed the gate.
+pub type Marked = (Disk, Option<Origin>);
+
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Phase {
     /// With the reports of the survey that is under way.
@@ -31,6 +34,9 @@ pub struct Node {
     pub phase: Phase,
     pub process: u64,
     pub start: Start,
+    pub intact_since: Option<Origin>,
+    /// What is on the machine that it has last moved away from.
+    pub left_behind: Option<Marked>,
     /// How many entries it has committed as leader.
     pub committed: u64,
     /// Whether its disk has been wiped or rolled back since it last passed the gate. It cannot know.
@@ -93,6 +99,7 @@ impl Node {
                 true => Standing::Unsure,
                 false => Standing::CaughtUp,
             },
+            intact_since: self.intact_since.filter(|_| self.is_at_gate()),
             vote: self.disk.vote,
             history: self.disk.history.clone(),
             membership: self.disk.membership.clone(),
@@ -102,7 +109,8 @@ impl Node {
     }
 
     /// Its new process has the worst luck in the draw of its number.
-    pub fn restart(&mut self, disk: Disk) {
+    pub fn restart(&mut self, (disk, intact_since): Marked) {
+        self.intact_since = intact_since;
         self.is_lost |= disk != self.disk;
         (self.disk, self.start, self.committed) = (disk, Start::default(), 0);
         self.process -= 1;
@@ -270,7 +278,7 @@ impl Cluster {
                     membership,
                     starts,
                 };
-                (node.start, node.is_lost) = (start, false);
+                (node.start, node.intact_since, node.is_lost) = (start, Some(start.origin), false);
                 node.follow();
             }
         }

@@ -21,6 +21,7 @@ use bounds::{Bounds, Fate, Grain, SAFETY};
 const ONE_OF_FIVE: Bounds = Bounds {
     voters: &[&[0, 1, 2, 3, 4]],
     restarts: &[1],
+    fates: &[],
     lost_disks: 2,
     candidates: &[2],
     elections: 1,
@@ -131,6 +132,45 @@ const GROWN: Bounds = Bounds {
     ..GROWTH
 };
 
+const MOVED: &[Fate] = &[Fate::Copied, Fate::Replaced];
+const BACK: &[Fate] = &[Fate::Returned];
+const KILLED: &[Fate] = &[Fate::Marked];
+const LOST: &[Fate] = &[Fate::Wiped, Fate::RolledBack];
+
+/// One process restarts, and another voter loses its disk.
+const MARKED: Bounds = Bounds {
+    fates: &[KILLED, LOST],
+    ..TWO_OF_FIVE
+};
+/// Node 1 runs on another machine, and comes back to a disk that still matches its mark.
+const THERE_AND_BACK: Bounds = Bounds {
+    restarts: &[1, 1],
+    fates: &[&[Fate::Copied], BACK],
+    candidates: &[1],
+    ..ONE_OF_FIVE
+};
+/// The same among four, where the only voter that it hears of those that knew has lost its disk.
+const BACK_AMONG_FOUR: Bounds = Bounds {
+    voters: &[&[0, 1, 2, 3]],
+    restarts: &[1, 1, 2],
+    fates: &[&[Fate::Copied], BACK, LOST],
+    ..THERE_AND_BACK
+};
+/// It comes back to voters that were not told that it had gone.
+const BACK_TO_NEW_VOTERS: Bounds = Bounds {
+    fates: &[&[], BACK],
+    opening: &[
+        Restart(NodeId(1), Fate::Copied),
+        Survey(NodeId(1), 0b1),
+        ChangeMembers(NodeId(0)),
+        ChangeMembers(NodeId(0)),
+        Call(NodeId(0), NodeId(1)),
+        Call(NodeId(0), NodeId(2)),
+        ChangeMembers(NodeId(0)),
+    ],
+    ..GROWTH
+};
+
 macro_rules! holds {
     ($($(#[$attribute:meta])* $name:ident: $bounds:expr;)*) => {$(
         #[test]
@@ -150,6 +190,8 @@ holds! {
     a_witness_of_a_start_is_wiped: WITNESS_WIPED;
     a_newcomer_ends_the_change: NEWCOMER_LEADS;
     new_voters_do_not_know_an_old_start: GROWN;
+    a_voter_moves_and_comes_back: THERE_AND_BACK;
+    a_voter_comes_back_to_new_voters: BACK_TO_NEW_VOTERS;
 
     #[ignore = "wide"] one_of_five_probe_by_probe: Bounds { grain: Grain::Probe, ..ONE_OF_FIVE };
     #[ignore = "wide"] one_of_five_twice_with_a_late_answer: Bounds { restarts: &[1, 1], late_answers: 1, ..ONE_OF_FIVE };
@@ -158,6 +200,14 @@ holds! {
     two_of_seven: TWO_OF_SEVEN;
     #[ignore = "wide"] three_in_turn: THREE_IN_TURN;
     #[ignore = "wide"] growth: GROWTH;
+    #[ignore = "wide"] a_process_restarts_and_a_disk_is_lost: MARKED;
+    #[ignore = "wide"] a_voter_of_four_moves_and_comes_back: BACK_AMONG_FOUR;
+    #[ignore = "wide"] a_disk_is_lost_and_a_process_restarts: Bounds { fates: &[LOST, KILLED], ..MARKED };
+    #[ignore = "wide"] a_resumed_start_loses_its_disk: Bounds { restarts: &[1, 1], late_answers: 1, ..MARKED };
+    #[ignore = "wide"] a_voter_moves_and_comes_back_survey_by_survey: Bounds { grain: Grain::Survey, fates: &[MOVED, BACK], ..THERE_AND_BACK };
+    #[ignore = "wide"] two_of_four_move_and_come_back: Bounds { restarts: &[1, 2, 1, 2], fates: &[MOVED, MOVED, BACK, BACK], ..BACK_AMONG_FOUR };
+    #[ignore = "wide"] two_of_five_move_and_come_back: Bounds { restarts: &[1, 2, 1, 2], fates: &[&[Fate::Copied], &[Fate::Copied], BACK, BACK], ..THERE_AND_BACK };
+    #[ignore = "wide"] a_voter_comes_back_during_a_change: Bounds { restarts: &[1, 1], fates: &[MOVED, BACK], ..CHANGE };
     #[ignore = "wide"] a_change_with_rival_candidates: Bounds { candidates: &[2, 3], elections: 2, ..CHANGE };
     #[ignore = "wide"] one_of_five_while_another_is_replaced: Bounds { voters: &[&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 5]], writes: 0, ..ONE_OF_FIVE };
 }
@@ -223,6 +273,9 @@ fn each_rule_is_needed() {
         (Bug::HearOldVotersOnly, NEWCOMER_LEADS),
         (Bug::HearNewVotersOnly, CHANGE),
         (Bug::OrderStartsByCount, GROWN),
+        (Bug::TrustMarkAfterMove, THERE_AND_BACK),
+        (Bug::TrustHalfIfIntact, BACK_AMONG_FOUR),
+        (Bug::TrustMarkUnderNewVoters, BACK_TO_NEW_VOTERS),
     ] {
         let checker = Bounds {
             bug: Some(bug),

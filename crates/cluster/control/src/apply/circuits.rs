@@ -17,8 +17,14 @@ use crate::tables::MAX_BYTES;
 /// The most that a round may hold for others to read.
 const MAX_NOTE_BYTES: usize = 64 << 10;
 
-/// Where the old regions of `round` stand among the current `regions`.
-fn span(round: &Round, regions: &[GroupId]) -> Option<Range<usize>> {
+/// The current regions of `circuit` that `round` takes the place of.
+fn span(round: &Round, circuit: &Circuit) -> Option<Range<usize>> {
+    let regions = &circuit.regions;
+    if let Some(parent) = round.parent {
+        let ended = Round::regions_after(circuit.rounds.get(..parent as usize)?);
+        let old = round.old.iter().map(|it| it.0);
+        return (old.eq(ended.iter().map(|it| it.group))).then_some(0..regions.len());
+    }
     let Some((first, _)) = round.old.first() else {
         return regions.is_empty().then_some(0..0);
     };
@@ -167,7 +173,8 @@ impl State {
         if circuit.rounds.contains(&round) {
             return Ok(());
         }
-        let span = span(&round, &circuit.regions).ok_or(Refusal::Superseded)?;
+        let span = span(&round, circuit).ok_or(Refusal::Superseded)?;
+        let ended = circuit.regions[span.clone()].to_vec();
         let note_bytes = round.note.len() + round.terms.experience.len();
         require_at_most(note_bytes, MAX_NOTE_BYTES, "bytes of notes")?;
         let new = Vec::from_iter(round.new.iter().map(|it| it.group));
@@ -183,10 +190,7 @@ impl State {
             require(group.stage == Stage::Placed, Refusal::Superseded)?;
         }
 
-        round
-            .old
-            .iter()
-            .for_each(|&(it, _)| self.set_stage(it, Stage::Retired));
+        (ended.into_iter()).for_each(|it| self.set_stage(it, Stage::Retired));
         new.iter().for_each(|&it| self.set_stage(it, Stage::InUse));
         self.edit_circuit(fence.circuit, |circuit| {
             circuit.regions.splice(span, new);
@@ -201,16 +205,22 @@ impl State {
         let fits = circuit
             .rounds
             .get(..best.rounds as usize)
-            .is_some_and(|rounds| {
-                let ended: usize = rounds.iter().map(|it| it.old.len()).sum();
-                ended + best.picks.len() == rounds.iter().map(|it| it.new.len()).sum::<usize>()
-            });
+            .is_some_and(|rounds| best.picks.len() == Round::regions_after(rounds).len());
         require_valid(
             fits,
             "a best has one pick for each region of a committed round",
         )?;
         if circuit.best.as_ref().is_none_or(|it| best.cost < it.cost) {
             self.edit_circuit(fence.circuit, |circuit| circuit.best = Some(best));
+        }
+        Ok(())
+    }
+
+    pub(super) fn retract(&mut self, fence: Fence, best: &Best) -> Checked {
+        if self.fenced(fence)?.best.as_ref() == Some(best) {
+            self.edit_circuit(fence.circuit, |circuit| {
+                (circuit.lost, circuit.best) = (circuit.promised(), None);
+            });
         }
         Ok(())
     }
@@ -224,17 +234,15 @@ impl State {
             self.edit_circuit(id, |circuit| circuit.ending = Some(ending));
             return Ok(());
         }
-        let reported = self.fenced(fence)?.best.as_ref().map(|it| it.cost);
+        let reported = self.fenced(fence)?.promised();
         match &ending {
             Ending::Final(cost, _) if reported.is_some_and(|it| it < *cost) => {
                 return Err(Refusal::WorseThanBest);
             }
             Ending::Final(_, files) | Ending::Stale(_, files) => self.use_files(id, *files)?,
             Ending::Failed(reason) => require_short([reason])?,
-            Ending::Imported(_) => {
-                return Err(Refusal::Invalid(
-                    "only a first state has imported circuits".into(),
-                ));
+            Ending::Imported(_) | Ending::Forgotten => {
+                return Err(Refusal::Invalid("no owner ends a circuit so".into()));
             }
         }
 

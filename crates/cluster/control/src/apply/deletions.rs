@@ -11,7 +11,7 @@ use crate::index::Change;
 use crate::state::State;
 
 /// Every node is sent them all.
-const MAX_FORGOTTEN: usize = 10_000;
+const MAX_FOUND: usize = 10_000;
 /// No command is so late that so many jobs are purged meanwhile.
 const MAX_PURGED_IDS: usize = 20_000;
 const MAX_EARLY_PURGES: usize = 100;
@@ -82,29 +82,44 @@ impl State {
         Ok(())
     }
 
+    /// Notes a `job` that control has heard of from its holders, so that it can tell when that is purged.
+    pub(super) fn make_known(&mut self, job: JobKey) -> Checked {
+        let count = self.tables.found.len() + 1;
+        if !self.is_purged(job) && !self.tables.deleted.contains_key(&job) {
+            require(job.epoch != self.version().epoch, Refusal::NoSuchJob)?;
+            require_at_most(count, MAX_FOUND, "jobs that control has forgotten")?;
+        }
+        if count <= MAX_FOUND {
+            self.tables.found.entry(job).or_default();
+        }
+        Ok(())
+    }
+
     pub(super) fn set_aside(&mut self, fence: JobFence, id: String) -> Checked {
         let job = fence.job;
         self.require_current(fence)?;
         if self.is_hidden(job) {
             return Ok(());
         }
-        require(!self.jobs().contains_key(&job), Refusal::Superseded)?;
-        require_short([&id])?;
-        let is_purged = self.is_purged(job);
-        if !is_purged && !self.tables.deleted.contains_key(&job) {
-            require(job.epoch != self.version().epoch, Refusal::NoSuchJob)?;
-            require_at_most(
-                self.tables.purged.len() + 1,
-                MAX_FORGOTTEN,
-                "forgotten jobs",
-            )?;
-            self.tables.purged.insert(job);
+        if self.jobs().contains_key(&job) {
+            // It may have been adopted since its user asked.
+            return require(self.is_adopted(job), Refusal::Superseded)
+                .and_then(|()| self.delete(fence));
         }
+        require_short([&id])?;
+        let (is_purged, id) = (self.is_purged(job), self.free_id(job, id));
+        self.make_known(job)?;
         match is_purged {
             true => self.note_doubt(job, id),
             false => self.note_deletion(job, id, true),
         }
         Ok(())
+    }
+
+    pub(super) fn retain(&mut self, fence: JobFence, id: String) -> Checked {
+        require(self.is_purged(fence.job), Refusal::Superseded)?;
+        self.set_aside(fence, id)?;
+        self.delete(self.job_fence(fence.job))
     }
 
     /// Begins the week of a job that no user is known to have deleted. Only a newer command can say that one has.
@@ -114,14 +129,14 @@ impl State {
         entry.and_modify(|it| it.deletion.undeletions = it.deletion.undeletions.saturating_add(1));
     }
 
-    pub(super) fn doubt(&mut self, fence: JobFence) -> Checked {
+    pub(crate) fn doubt(&mut self, fence: JobFence) -> Checked {
         self.require_current(fence)?;
         require(self.is_hidden(fence.job), Refusal::Superseded)?;
         self.note_doubt(fence.job, self.id_of(fence.job).clone());
         Ok(())
     }
 
-    pub(super) fn undelete(&mut self, fence: JobFence) -> Checked {
+    pub(crate) fn undelete(&mut self, fence: JobFence) -> Checked {
         let key = fence.job;
         require(!self.is_purged(key), Refusal::Deleted)?;
         let deleted = self.tables.deleted.get_mut(&key);
@@ -133,9 +148,7 @@ impl State {
         require(count == fence.undeletions, Refusal::Superseded)?;
         (deleted.is_hidden, deleted.deletion.undeletions) = (false, count.saturating_add(1));
         self.tables.jobs_changed = self.version().proposals;
-        if let Some(mut job) = self.tables.hidden_jobs.remove(&key) {
-            // It would expire again at once.
-            job.submission.keep_ms = None;
+        if let Some(job) = self.tables.hidden_jobs.remove(&key) {
             self.count_job(Change::Add, key, &job.circuits);
             self.tables.jobs.insert(key, job);
             self.stage_bare_groups(key, Stage::Placed);
@@ -159,12 +172,19 @@ impl State {
                 node: self.node(full)?.profile.name.clone(),
                 due_ms: deletion.purge_ms,
             };
+            self.tables.early_purges.retain(|it| it.id != id);
             self.tables.early_purges.push(early);
             keep_latest(&mut self.tables.early_purges, MAX_EARLY_PURGES);
         }
         for group in self.index.groups_of_job(key) {
             self.remove_group(group);
         }
+        // So no late command of this week meets the next, should a holder have the job hidden again.
+        let next = deletion.undeletions.saturating_add(1);
+        if deletion.undeletions > 0 && self.tables.found.len() < MAX_FOUND {
+            self.tables.found.insert(key, next);
+        }
+        self.tables.found.entry(key).and_modify(|it| *it = next);
         self.tables.deleted.remove(&key);
         self.tables.hidden_jobs.remove(&key);
         self.note_purge(&id);

@@ -9,7 +9,8 @@ use regraft_store::{GroupId, MAX_REPLICAS, Seat};
 use super::{Checked, require, require_short, require_valid};
 use crate::command::Refusal;
 use crate::group::{Group, Holder, Kind, NewGroup, Purpose, Stage};
-use crate::ids::NodeId;
+use crate::ids::{JobKey, NodeId};
+use crate::job::Job;
 use crate::state::State;
 use crate::tables::MAX_BYTES;
 
@@ -42,10 +43,33 @@ impl State {
 
     pub(super) fn attest(&mut self, id: GroupId, cost: Option<Cost>) -> Checked {
         let &Group { job, kind, .. } = self.group(id)?;
-        require_valid(kind == Kind::Bare, "only a bare group has a mark")?;
+        require_valid(kind != Kind::Files, "a group of files has no mark")?;
         let job = self.tables.jobs.get_mut(&job).ok_or(Refusal::NoSuchJob)?;
+        let may_have_lapsed = job.awaits_input();
         let mark = job.attested.entry(id).or_default();
         *mark = mark.iter().chain(&cost).min().copied();
+        if may_have_lapsed {
+            self.set_stage(id, Stage::Placed);
+        }
+        Ok(())
+    }
+
+    /// The groups of `job` that keep room for an input which is overdue.
+    pub(crate) fn overdue_groups(&self, key: JobKey, job: &Job, now_ms: u64) -> Vec<GroupId> {
+        if !job.awaits_input() || now_ms < job.deadline_ms() {
+            return Vec::new();
+        }
+        let mut groups = self.index.groups_of_job(key);
+        groups.retain(|it| self.groups()[it].kind == Kind::Bare && self.groups()[it].is_searched());
+        groups
+    }
+
+    pub(super) fn lapse(&mut self, id: GroupId) -> Checked {
+        let key = self.group(id)?.job;
+        let job = self.jobs().get(&key).ok_or(Refusal::NoSuchJob)?;
+        let overdue = self.overdue_groups(key, job, self.now_ms());
+        require(overdue.contains(&id), Refusal::Superseded)?;
+        self.set_stage(id, Stage::Retired);
         Ok(())
     }
 
@@ -74,6 +98,11 @@ impl State {
                 Refusal::Superseded,
             );
         }
+        // An empty group would take the place of one that its holders have yet to bring.
+        require(
+            !self.is_adopted(job) || kind == Kind::Bare,
+            Refusal::Finished,
+        )?;
         let distinct = BTreeSet::from_iter(nodes).len();
         let is_valid = distinct == nodes.len() && (1..=MAX_REPLICAS).contains(&distinct);
         require_valid(is_valid, "a group has one to five nodes, each once")?;

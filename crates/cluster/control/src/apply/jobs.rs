@@ -9,7 +9,7 @@ use crate::job::{Circuit, Job, Submission};
 use crate::state::State;
 
 const MAX_JOBS: usize = 100_000;
-const MAX_CIRCUITS: usize = 100_000;
+pub(super) const MAX_CIRCUITS: usize = 100_000;
 
 impl State {
     pub(super) fn begin_epoch(&mut self, epoch: ClusterEpoch) -> Checked {
@@ -30,23 +30,25 @@ impl State {
         }
     }
 
+    pub(super) fn require_room_for_job(&self) -> Checked {
+        let count = self.jobs().len() + self.tables.hidden_jobs.len();
+        let what = "jobs, with those deleted in the last week,";
+        require_at_most(count + 1, MAX_JOBS, what)
+    }
+
     pub(super) fn submit(&mut self, submission: Submission, names: Vec<String>) -> Checked<JobKey> {
         if let Some(key) = self.job_with_id(&submission.id) {
             let job = &self.jobs()[&key];
-            let is_retry =
-                job.submission == submission && job.listed().iter().map(|it| &it.name).eq(&names);
+            // An adopted job's terms are lost. Its client compares the inputs.
+            let is_retry = (job.submission == submission || self.is_adopted(key))
+                && job.listed().iter().map(|it| &it.name).eq(&names);
             return require_valid(is_retry, "another job has that ID").map(|()| key);
         }
         match self.fate(&submission.id) {
             Fate::Hidden(_) | Fate::Purged(_) => return Err(Refusal::Deleted),
             fate => require_valid(fate == Fate::Unknown, "another job has that ID")?,
         }
-        let count = self.jobs().len() + self.tables.hidden_jobs.len();
-        require_at_most(
-            count + 1,
-            MAX_JOBS,
-            "jobs, with those deleted in the last week,",
-        )?;
+        self.require_room_for_job()?;
         require_at_most(names.len(), MAX_CIRCUITS, "circuits")?;
         require_short(names.iter().chain([&submission.id]).chain(&submission.name))?;
 

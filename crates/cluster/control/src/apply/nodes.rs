@@ -2,9 +2,10 @@
 
 use super::{Checked, require, require_at_most, require_short};
 use crate::command::{Applied, Refusal};
-use crate::ids::NodeId;
+use crate::ids::{FolderId, NodeId};
 use crate::node::{Condition, Node, Profile};
 use crate::state::State;
+use crate::views::Seated;
 
 /// Twice the largest cluster, since dead nodes stay members for a while.
 const MAX_MEMBERS: usize = 20_000;
@@ -65,19 +66,49 @@ impl State {
             require(had == starts, Refusal::Restarted(had))?;
         }
         self.tables.departed.retain(|it| it.0 != profile.name);
+        let id = self.add_node(profile, Condition::Up, next);
+        Ok(Applied::Node(id, next))
+    }
+
+    fn add_node(&mut self, profile: Profile, condition: Condition, starts: u64) -> NodeId {
         let id = NodeId(self.tables.joined);
         self.tables.joined = id.0.saturating_add(1);
         let node = Node {
             profile,
-            condition: Condition::Up,
+            condition,
             is_draining: false,
             is_removed: false,
-            starts: next,
+            starts,
             changed: 0,
         };
         self.tables.nodes.insert(id, node);
         self.touch_search();
-        Ok(Applied::Node(id, next))
+        id
+    }
+
+    /// The member in a `seat` that was found. If there is none it is added, as down, and says the rest if it joins.
+    pub(super) fn member_for(&mut self, seat: &Seated) -> NodeId {
+        if let Some(id) = self.node_named(&seat.name) {
+            return id;
+        }
+        let profile = Profile {
+            name: seat.name.clone(),
+            address: seat.address.clone(),
+            machine: seat.machine.clone(),
+            zone: None,
+            folder: FolderId(0),
+            memory_bytes: 0,
+            stores: true,
+            threads: 0,
+        };
+        let departure = self.tables.departed.iter().find(|it| it.0 == seat.name);
+        let (starts, since_ms) = (departure.map(|it| it.1), self.now_ms());
+        let id = self.add_node(profile, Condition::Down { since_ms }, starts.unwrap_or(0));
+        let entry = self.tables.nodes.entry(id);
+        entry.and_modify(|it| {
+            (it.is_removed, it.is_draining) = (starts.is_some(), starts.is_some())
+        });
+        id
     }
 
     fn rejoin(&mut self, id: NodeId, profile: Profile, starts: u64) -> Checked {

@@ -113,6 +113,16 @@ pub(super) fn plan(
         if roomy.iter().any(|it| !slow.contains(&it.id)) {
             roomy.retain(|it| !slow.contains(&it.id));
         }
+        // One death should not take both an owner and a steward.
+        let regions =
+            &state.jobs()[&fence.circuit.job].circuits[fence.circuit.place as usize].regions;
+        let first_seats = regions
+            .iter()
+            .filter_map(|it| state.groups().get(it)?.seats.first());
+        let stewards = BTreeSet::from_iter(first_seats.map(|it| it.node));
+        if roomy.iter().filter(|it| !stewards.contains(&it.id)).count() > 1 {
+            roomy.retain(|it| !stewards.contains(&it.id));
+        }
         // The idlest may be the one that has just resigned, so successive owners take turns among a few.
         if let Some(turn) = (fence.epoch as usize / 2).checked_rem(roomy.len().min(ALTERNATES)) {
             let (_, node, _) = roomy.select_nth_unstable_by_key(turn, |it| {

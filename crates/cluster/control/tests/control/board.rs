@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_control::*;
 
@@ -6,7 +6,10 @@ use crate::fleet::*;
 
 /// A job whose circuits each have one open region.
 fn searching(nodes: u64, circuits: u32) -> (Fleet, Vec<Fence>) {
-    let mut fleet = Fleet::new(nodes, 3);
+    searching_on(Fleet::new(nodes, 3), circuits)
+}
+
+fn searching_on(mut fleet: Fleet, circuits: u32) -> (Fleet, Vec<Fence>) {
     let job = fleet.submit(circuits);
     let input = Input {
         files: fleet.files(job),
@@ -44,6 +47,37 @@ fn a_node_hears_of_few_regions_and_each_has_one_warden_of_each_rank() {
             assert!(ranks.into_iter().eq(0..12));
         }
     }
+}
+
+#[test]
+fn every_region_has_one_warden_of_each_rank_and_a_steward_that_searches_is_the_first() {
+    // Whether a region's steward searches, for each kind that has come up.
+    let mut kinds = BTreeSet::new();
+    for searchers in [0, 1, 2, 5, 6] {
+        let node = |it| Profile {
+            threads: u32::from(it < searchers),
+            ..profile(it, 3)
+        };
+        let (fleet, _) = searching_on(Fleet::of((0..6).map(node), false), 12);
+        let (mut board, mut wardens) = (Board::default(), BTreeMap::<_, Vec<_>>::new());
+        for node in fleet.live() {
+            for it in board.postings(&fleet.state, node, None).unwrap().regions {
+                let ranks = wardens.entry(it.region).or_default();
+                ranks.extend(it.warden.map(|rank| (u64::from(rank), node)));
+            }
+        }
+        assert_eq!(wardens.len(), if searchers == 0 { 0 } else { 12 });
+        let searches = |node: &NodeId| fleet.state.nodes()[node].profile.threads > 0;
+        for (region, mut wardens) in wardens {
+            wardens.sort_unstable();
+            let steward = fleet.nodes_of(region)[0];
+            assert!(wardens.iter().map(|it| it.0).eq(0..searchers));
+            assert!(wardens.iter().all(|it| searches(&it.1)));
+            assert_eq!(wardens[0].1 == steward, searches(&steward));
+            kinds.insert(searches(&steward));
+        }
+    }
+    assert_eq!(kinds.len(), 2);
 }
 
 #[test]

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use regraft_circuit::Cost;
 use regraft_control::*;
 
@@ -117,6 +119,64 @@ fn a_round_replaces_just_the_consecutive_regions_that_it_names() {
         [a, b, f].map(|it| fleet.state.groups()[&it].stage),
         [Stage::InUse, Stage::Retired, Stage::Placed]
     );
+}
+
+#[test]
+fn a_round_may_be_cut_from_all_the_regions_of_an_earlier_one() {
+    let (mut fleet, fence) = running();
+    let [a, b, c, d, e] = [0; 5].map(|_| fleet.place(fence.circuit.job, Some(0), MIB).unwrap());
+    let mut commit = |parent, old: &[_], new: &[_]| {
+        let round = Round {
+            parent,
+            ..round(old, new)
+        };
+        fleet.run(Command::CommitRound(fence, round)).is_ok()
+    };
+    assert!(commit(None, &[], &[a, b]) && commit(None, &[a, b], &[c]));
+    assert!(!commit(None, &[a, b], &[d]) && !commit(Some(1), &[a], &[d]));
+    assert!(!commit(Some(1), &[c], &[d]) && !commit(Some(3), &[c], &[d]));
+    assert!(commit(Some(1), &[a, b], &[d]) && commit(Some(0), &[], &[e]));
+    let Circuit {
+        rounds, regions, ..
+    } = fleet.state.circuit(fence.circuit).unwrap();
+    assert_eq!(regions, &[e]);
+    assert_eq!(
+        [3, 4].map(|it| Round::way_through(&rounds[..it])),
+        [vec![1, 3], vec![4]]
+    );
+    assert_eq!(
+        [c, d].map(|it| fleet.state.groups()[&it].stage),
+        [Stage::Retired; 2]
+    );
+}
+
+#[test]
+fn a_retracted_best_gives_way_to_a_dearer_one_and_still_binds_a_final_result() {
+    let (mut fleet, fence) = running();
+    let files = fleet.files(fence.circuit.job);
+    let retract = Command::Retract(fence, best(5));
+    let improve = |cost| Command::Improve(fence, best(cost));
+    // The second is a late copy of the first.
+    fleet.propose(vec![improve(5), retract.clone(), improve(8), retract]);
+    assert_eq!(
+        fleet.state.circuit(fence.circuit).unwrap().best,
+        Some(best(8))
+    );
+    let finish = Command::Finish(fence, Ending::Final(Cost::new(6, 0), files));
+    assert_eq!(fleet.run(finish), Err(Refusal::WorseThanBest));
+}
+
+#[test]
+fn a_circuits_owner_is_the_last_in_line_to_extract_its_regions() {
+    let mut fleet = Fleet::new(5, 0);
+    let job = fleet.submit(1);
+    let circuit = fleet.upload(job, 0, MIB);
+    fleet.step();
+    let owner = fleet.state.circuit(circuit).unwrap().owner.unwrap();
+    let groups = [0; 4].map(|_| fleet.place(job, Some(0), MIB).unwrap());
+    let seats =
+        |seat: usize| BTreeSet::from(groups.map(|it| fleet.state.groups()[&it].seats[seat].node));
+    assert_eq!((seats(0).len(), seats(4)), (4, BTreeSet::from([owner])));
 }
 
 #[test]

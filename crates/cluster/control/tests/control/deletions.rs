@@ -7,7 +7,7 @@ use regraft_store::{GroupId, Wire};
 use crate::fleet::*;
 
 /// A fleet with the job `night`, which has finished, and its group.
-fn finished(nodes: u64, keep_ms: Option<u64>) -> (Fleet, JobKey, GroupId) {
+pub fn finished(nodes: u64, keep_ms: Option<u64>) -> (Fleet, JobKey, GroupId) {
     let mut fleet = Fleet::new(nodes, 0);
     let night = Submission {
         keep_ms,
@@ -34,7 +34,7 @@ fn undelete(fleet: &mut Fleet, job: JobKey) -> Command {
 }
 
 /// Lets `span_ms` pass, of which the last seconds are planned.
-fn pass(fleet: &mut Fleet, span_ms: u64) {
+pub fn pass(fleet: &mut Fleet, span_ms: u64) {
     fleet.now_ms += span_ms - 5_000;
     fleet.wait(5_000);
     let stored = State::from_bytes(&fleet.state.to_bytes());
@@ -96,6 +96,13 @@ fn a_job_that_has_expired_can_be_had_back_and_does_not_expire_again() {
     undelete(&mut fleet, job);
     pass(&mut fleet, 2 * RETENTION_MS);
     assert_eq!(fleet.state.job_with_id("night"), Some(job));
+    let mut night = fleet.state.summary(job, 0).unwrap().submission;
+    assert_eq!(night.keep_ms.replace(10_000), None);
+    assert_eq!(
+        fleet.submit_as(night, 1),
+        job,
+        "its command can be repeated"
+    );
 }
 
 #[test]

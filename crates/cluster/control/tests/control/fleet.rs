@@ -71,6 +71,7 @@ pub fn round(old: &[GroupId], new: &[GroupId]) -> Round {
         has_rewrites: false,
     };
     Round {
+        parent: None,
         old: old.iter().map(|&it| (it, None)).collect(),
         new: new.iter().map(region).collect(),
         terms: Terms {

@@ -1,8 +1,10 @@
 //! Control, with stand-ins for the nodes that it directs.
 
+mod adoptions;
 mod board;
 mod circuits;
 mod deletions;
+mod earlier;
 mod fleet;
 mod format;
 mod members;

@@ -290,6 +290,110 @@ fn no_late_command_changes_which_jobs_are_listed_hidden_or_purged() {
     }
 }
 
+/// One of the commands that [`any_command`] never makes.
+fn rare_command(fleet: &Fleet, rng: &mut Rng, found: &mut Vec<Adoption>) -> Option<Command> {
+    let state = &fleet.state;
+    let register = state.job_register();
+    let jobs = state.jobs().keys().chain(register.hidden().keys());
+    let key = one_of(rng, jobs.copied().chain(found.iter().map(|it| it.job)))?;
+    let (job, id) = (state.job_fence(key), format!("{key:?}"));
+    let owner = |circuit| state.circuit(circuit).ok().zip(Some(circuit));
+    let owner = owner(CircuitId { job: key, place: 0 }).map(|it| (it.0, fleet.fence(it.1)));
+    let is_finished = |it: &Adoption| it.circuits.iter().all(|it| it.ending.is_some());
+    found.extend(state.adoption(key).filter(is_finished));
+    Some(match rng.u32(..14) {
+        0 | 1 => Command::Delete(job),
+        2 => Command::Undelete(job),
+        3 | 4 => Command::Purge(job, one_of(rng, fleet.live().into_iter())),
+        5 => Command::Doubt(job),
+        6 => Command::SetAside(job, id),
+        7 => Command::Retain(job, id),
+        8 => {
+            let mut last = found.iter().rfind(|it| it.job == key)?.clone();
+            // As holders do.
+            let seats = last.groups.iter_mut().flat_map(|it| &mut it.seats);
+            seats.for_each(|it| it.generation += 256);
+            last.commands().pop()?
+        }
+        9 => Command::Recover(state.version().recoveries + 1),
+        10 => Command::Split(owner?.1, Cost::new(9, 9), 3),
+        11 => {
+            let (circuit, fence) = owner?;
+            let piece = NewPiece {
+                number: circuit.pieces().len() as u32,
+                input: circuit.input?,
+                due_ms: rng.u64(..),
+            };
+            Command::AddPiece(fence, piece)
+        }
+        12 => Command::Finish(owner?.1, Ending::Failed("no".into())),
+        _ => Command::Finish(
+            fleet.fence(CircuitId {
+                place: 1,
+                ..owner?.1.circuit
+            }),
+            Ending::Failed("no".into()),
+        ),
+    })
+}
+
+/// A leader's own commands are left out: it never sends one twice, and none outlives its term.
+#[test]
+fn a_command_that_has_had_its_effect_has_none_at_any_later_time() {
+    for seed in 0..20 {
+        let (mut fleet, mut rng) = (suffer(seed, 200), Rng::with_seed(seed));
+        let mut found = Vec::new();
+        for _ in 0..200 {
+            let command = match rng.bool() {
+                true => rare_command(&fleet, &mut rng, &mut found),
+                false => any_command(&mut fleet, &mut rng),
+            };
+            fleet.propose(command.into_iter().collect());
+            fleet.step();
+        }
+        let mut state = State::new(fleet.state.settings(), ClusterEpoch(1));
+        let mut effective = Vec::<Command>::new();
+        for Proposal::V1 { now_ms, commands } in fleet.log {
+            let apply =
+                |state: &mut State, commands| state.apply(Proposal::V1 { now_ms, commands });
+            let before = state.clone();
+            apply(&mut state, commands.clone());
+            if is_same(&before, &state) {
+                continue;
+            }
+            // Which of several commands has had an effect is not known, but for the reports of replicas.
+            let is_report =
+                |it: &Command| matches!(it, Command::Report { .. } | Command::Release(..));
+            let is_leaders =
+                |it: &Command| matches!(it, Command::Mark(..) | Command::BeginEpoch(_));
+            let is_alone = commands.len() == 1;
+            effective.extend(
+                commands
+                    .into_iter()
+                    .filter(|it| is_report(it) || is_alone && !is_leaders(it)),
+            );
+            for late in (0..10).filter_map(|_| rng.choice(&effective)) {
+                let mut after = state.clone();
+                apply(&mut after, vec![late.clone()]);
+                let is_welcome = match late {
+                    // A job that is hidden again takes what any holder has found of it.
+                    Command::Adopt { .. } => true,
+                    // The planner sends it again too, for a removed node that was listed for hidden seats.
+                    Command::Remove(node) => state.node(*node).is_err(),
+                    _ => false,
+                };
+                let fates = |it: &State| it.job_register().hidden().clone();
+                assert_eq!(fates(&after), fates(&state), "seed {seed}: {late:?}");
+                assert!(
+                    is_welcome || is_same(&state, &after),
+                    "seed {seed}: {late:?}"
+                );
+            }
+        }
+        assert_eq!(State::from_bytes(&state.to_bytes()).unwrap(), state);
+    }
+}
+
 /// Only while the format is not released.
 #[test]
 #[ignore = "it writes the files in testdata"]

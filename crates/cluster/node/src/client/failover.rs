@@ -12,6 +12,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use regraft_runtime::random::{random_range, rng};
 use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
 use regraft_store::{Record, Refusal, Request, Response, Wire, quorum};
 use tokio::time::{sleep, timeout};
 
@@ -26,8 +27,20 @@ use crate::{Error, GroupSpec, NodeName};
 const HEDGE_SHARE: u32 = 3;
 /// A request that is small both ways costs little twice, and its node may be waiting for a disk.
 const SMALL_HEDGE: Duration = Duration::from_millis(500);
-const SMALL_NOTE_BYTES: usize = 64 << 10;
+const SMALL_BYTES: usize = 64 << 10;
+/// Any other small save also waits so many times as long as its group's last one took. A replica that
+/// is cut off from its peers stands out by that, and one of an overloaded group does not.
+const HEDGE_FACTOR: u32 = 8;
 const MAX_FAVOURITES: usize = 4096;
+
+/// What a client remembers of a group.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Favourite {
+    /// The seat that answered last.
+    seat: usize,
+    /// How long the last save took there. It at most doubles with each, so one slow save counts for little.
+    save_time: Duration,
+}
 
 /// A request on its way round a group.
 struct Pending {
@@ -36,11 +49,19 @@ struct Pending {
 }
 
 impl Pending {
+    fn encoded(&self) -> &Bytes {
+        self.encoded.get_or_init(|| self.call.to_bytes().into())
+    }
+
+    fn is_save(&self) -> bool {
+        matches!(self.call, Call::Store(_, Request::Save(_)))
+    }
+
     fn is_small(&self) -> bool {
         match &self.call {
             Call::Store(_, Request::Root) => true,
             Call::Store(_, Request::Save(batch)) => {
-                matches!(&batch.records[..], [Record::Note(note)] if note.len() <= SMALL_NOTE_BYTES)
+                matches!(&batch.records[..], [Record::Note(note)] if note.len() <= SMALL_BYTES)
             }
             _ => false,
         }
@@ -106,22 +127,30 @@ impl Client {
         loop {
             let next = seats.next();
             attempts.extend(next.map(|seat| async move {
-                (seat, self.attempt(pending, &group.replicas[seat]).await)
+                let began = Instant::now();
+                let outcome = self.attempt(pending, &group.replicas[seat]).await;
+                (seat, outcome, began.elapsed())
             }));
             let stalled = async {
                 match next {
-                    Some(seat) => self.stalls(&group.replicas[seat], pending).await,
+                    Some(seat) => self.stalls(group, seat, pending).await,
                     None => std::future::pending().await,
                 }
             };
-            let (seat, outcome) = tokio::select! {
+            let (seat, outcome, time) = tokio::select! {
                 biased;
                 finished = attempts.next() => finished?,
                 () = stalled => continue,
             };
             match outcome {
                 Ok(response) => {
-                    self.set_favourite(group, seat);
+                    self.change_favourite(group, |it| {
+                        it.seat = seat;
+                        if pending.is_save() {
+                            let most = (2 * it.save_time).max(SMALL_HEDGE / HEDGE_FACTOR);
+                            it.save_time = time.min(most);
+                        }
+                    });
                     return Some(Ok(response));
                 }
                 Err(error) if error.is_permanent() => return Some(Err(error)),
@@ -147,32 +176,35 @@ impl Client {
     async fn attempt(&self, pending: &Pending, node: &NodeName) -> Result<Response, Error> {
         let answer = match self.local(node) {
             Some(host) => host.carry_out(pending.call.clone()).await,
-            None => {
-                let body = pending
-                    .encoded
-                    .get_or_init(|| pending.call.to_bytes().into());
-                self.call_remote(node, body.clone()).await
-            }
+            None => self.call_remote(node, pending.encoded().clone()).await,
         };
         store_response(answer?)
     }
 
-    /// Waits until it is worth asking another node than `node`.
-    async fn stalls(&self, node: &NodeName, pending: &Pending) {
-        let longest = if pending.is_small() {
-            SMALL_HEDGE
-        } else {
-            Duration::MAX
+    /// Waits until it is worth asking another seat of `group` than `seat`.
+    async fn stalls(&self, group: &GroupSpec, seat: usize, pending: &Pending) {
+        let node = &group.replicas[seat];
+        let is_late = async {
+            if pending.is_small() {
+                return sleep(SMALL_HEDGE).await;
+            }
+            let usual = self.favourite(group).unwrap_or_default().save_time;
+            sleep(SMALL_HEDGE.max(usual * HEDGE_FACTOR)).await;
+            let has_rivals = group.replicas.len() > 1;
+            if !(has_rivals && pending.is_save() && pending.encoded().len() <= SMALL_BYTES) {
+                std::future::pending().await
+            }
         };
-        let hedge = longest.min(self.patience / HEDGE_SHARE);
-        match self
-            .shared
-            .network
-            .as_ref()
-            .filter(|_| self.local(node).is_none())
-        {
-            Some(network) => _ = timeout(hedge, network.link(node).reaches(Health::Quiet)).await,
-            None => sleep(hedge).await,
+        let falls_quiet = async {
+            match (self.shared.network.as_ref()).filter(|_| self.local(node).is_none()) {
+                Some(network) => network.link(node).reaches(Health::Quiet).await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            () = falls_quiet => {}
+            _ = timeout(self.patience / HEDGE_SHARE, is_late) => {}
         }
     }
 
@@ -186,7 +218,7 @@ impl Client {
                 .iter()
                 .position(|node| self.local(node).is_some())
         };
-        let favourite = self.shared.favourites.lock().get(&group.id).copied();
+        let favourite = self.favourite(group).map(|it| it.seat);
         // The first seat also extracts, so it has the least time to spare.
         let first = favourite
             .or_else(own)
@@ -203,7 +235,7 @@ impl Client {
 
     /// Turns to one of `seats`, unless the favourite is among them.
     pub fn favour_one_of(&self, group: &GroupSpec, seats: &[usize]) {
-        let favourite = self.shared.favourites.lock().get(&group.id).copied();
+        let favourite = self.favourite(group).map(|it| it.seat);
         // The first seat also extracts, so it has the least time to spare.
         if let Some(&seat) = seats.iter().find(|&&seat| seat > 0).or(seats.first())
             && favourite.is_none_or(|favourite| !seats.contains(&favourite))
@@ -212,11 +244,19 @@ impl Client {
         }
     }
 
-    pub(super) fn set_favourite(&self, group: &GroupSpec, seat: usize) {
+    fn favourite(&self, group: &GroupSpec) -> Option<Favourite> {
+        self.shared.favourites.lock().get(&group.id).copied()
+    }
+
+    fn set_favourite(&self, group: &GroupSpec, seat: usize) {
+        self.change_favourite(group, |it| it.seat = seat);
+    }
+
+    fn change_favourite(&self, group: &GroupSpec, change: impl FnOnce(&mut Favourite)) {
         let mut favourites = self.shared.favourites.lock();
         if favourites.len() >= MAX_FAVOURITES {
             favourites.clear();
         }
-        favourites.insert(group.id, seat);
+        change(favourites.entry(group.id).or_default());
     }
 }

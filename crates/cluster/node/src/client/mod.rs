@@ -17,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::stream;
 use futures_util::{StreamExt, TryStreamExt};
+use regraft_diff::{Rewrite, RewriteId};
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::sync::Mutex;
 use regraft_store::{
@@ -42,8 +43,8 @@ pub(crate) struct Connections {
     pub network: Option<Arc<Network>>,
     control: Arc<regraft_controller::Link>,
     pub seats: KnownSeats,
-    /// For each group lately used, the seat that answered last.
-    favourites: Mutex<HashMap<GroupId, usize>>,
+    /// For each group lately used.
+    favourites: Mutex<HashMap<GroupId, failover::Favourite>>,
     library_holders: Mutex<input::LibraryHolders>,
     /// The bytes of all that is [`Borrowed`].
     borrowed: AtomicU64,
@@ -177,6 +178,17 @@ impl Client {
             Response::Followed(page) => Ok(page),
             _ => Err(Error::wrong_answer()),
         }
+    }
+
+    /// A saved rewrite, checked against its ID.
+    pub async fn rewrite(&self, group: &GroupSpec, id: RewriteId) -> Result<Arc<Rewrite>, Error> {
+        if let Response::Rewrite(batch) = self.ask_any(group, Request::Rewrite(id)).await?
+            && let [Record::Rewrite(rewrite)] = &batch.records[..]
+            && rewrite.id() == id
+        {
+            return Ok(rewrite.clone());
+        }
+        Err(Error::wrong_answer())
     }
 
     /// The group's root, checked against the group's ID.

@@ -138,7 +138,7 @@ impl Client {
         self.ask_member(node, Ask::Recover).await.map(drop)
     }
 
-    async fn ask_member(&self, node: &NodeName, ask: Ask) -> Result<Told, Error> {
+    pub(crate) async fn ask_member(&self, node: &NodeName, ask: Ask) -> Result<Told, Error> {
         match self.call(node, Call::Membership(ask)).await? {
             Answer::Membership(told) => Ok(told),
             _ => Err(Error::wrong_answer()),

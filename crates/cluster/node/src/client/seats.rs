@@ -108,16 +108,36 @@ impl Client {
     /// Founds the group `id`, of so many `bytes`, in a `job` that has no circuits and is submitted if it is new.
     pub async fn found_unowned(
         &self,
-        (job, name): (&str, &str),
+        names: (&str, &str),
         id: GroupId,
         purpose: Purpose,
         bytes: u64,
+    ) -> Result<GroupSpec, Error> {
+        self.found_in_own_job(names, (id, purpose, bytes), 0).await
+    }
+
+    /// The same for a bare group, whose memory is given back unless it is [attested](Client::attest) within a minute.
+    pub async fn found_bare(
+        &self,
+        names: (&str, &str),
+        id: GroupId,
+        bytes: u64,
+    ) -> Result<GroupSpec, Error> {
+        const SENDING_MS: u64 = 60_000;
+        (self.found_in_own_job(names, (id, Purpose::Bare, bytes), SENDING_MS)).await
+    }
+
+    async fn found_in_own_job(
+        &self,
+        (job, name): (&str, &str),
+        (id, purpose, bytes): (GroupId, Purpose, u64),
+        time_ms: u64,
     ) -> Result<GroupSpec, Error> {
         let submission = Submission {
             id: job.into(),
             name: None,
             priority: 0,
-            time_ms: 0,
+            time_ms,
             keep_ms: None,
             gates: 0,
         };
@@ -141,7 +161,7 @@ impl Client {
         .await
     }
 
-    /// Has control [record](Command::Attest) that the bare `group` has its input, and a selection of this `cost`.
+    /// Has control [record](Command::Attest) that `group` has its input, and a selection of this `cost`.
     pub async fn attest(&self, group: GroupId, cost: Option<Cost>) -> Result<(), Error> {
         let proposed = self.control().propose(vec![Command::Attest(group, cost)]);
         let outcomes = timeout(self.patience, proposed).await;
@@ -249,7 +269,20 @@ impl Client {
     /// The seats of a group that a user has `named`. A list in another order would misname the holders of a
     /// record, and a shorter one would take a minority for a majority.
     pub async fn true_seats(&self, named: &GroupSpec) -> Result<GroupSpec, Error> {
-        Ok(self.learn_seats(&self.persist(|| self.seating(named)).await?))
+        Ok(self.learn_seats(&self.persist(|| self.seek_seating(named)).await?))
+    }
+
+    /// [`Client::seating`] for a group that a user has `named`. If its nodes and control are all silent, every
+    /// node is asked: its seats may have moved.
+    pub async fn seek_seating(&self, named: &GroupSpec) -> Result<Seating, Error> {
+        match self.seating(named).await {
+            Err(error) if !error.is_permanent() && error != Error::Hidden => {
+                let all = timeout(self.patience, self.census(None)).await;
+                let found = all.into_iter().flatten().find(|it| it.group == named.id);
+                found.ok_or(error)
+            }
+            told => told,
+        }
     }
 
     /// The nodes that a `receipt` of `group` speaks of. One whose seat has moved since is left out.

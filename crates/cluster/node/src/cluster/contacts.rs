@@ -17,18 +17,13 @@ impl Cluster {
         self.path.with_file_name(FILE_NAME)
     }
 
-    fn hints(&self) -> String {
+    pub(super) fn hints(&self) -> String {
         std::fs::read_to_string(self.hints_path()).unwrap_or_default()
     }
 
     pub(crate) fn contacts(&self) -> Vec<String> {
         let listed = self.members().iter().map(Member::contact);
         listed.chain(self.hints().lines().map(Into::into)).collect()
-    }
-
-    /// Whether the cluster was last seen with voters that the file does not list.
-    pub(crate) fn has_unlisted_voters(&self) -> bool {
-        !self.hints().is_empty()
     }
 
     /// Notes for later processes that the cluster exists, and the voters of `overview`.

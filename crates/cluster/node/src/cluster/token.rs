@@ -4,13 +4,16 @@
 //! listed ones only if each has the token. It is made with the keys, and whoever sees the cluster removes it.
 //!
 //! A copy of the keys that was put away earlier still has it, so it also expires. And a node that sees
-//! the cluster leaves a mark beside its keys, which no other copy's token overrules.
+//! the cluster leaves a mark beside its keys, which no other copy's token overrules. It names the voters, so that
+//! wiped nodes know if the cluster may live on outside the cluster file.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use nix::unistd::{AccessFlags, access};
+use regraft_controller::split_contact;
 use regraft_runtime::fs::sync_all;
 use regraft_runtime::time::wall_clock;
 
@@ -18,7 +21,7 @@ use super::{Cluster, write_private};
 
 /// It holds the time at which it expires, in seconds since 1970.
 const FILE_NAME: &str = "founding-token";
-/// It holds the ID of the cluster, since new keys may be copied into an old folder.
+/// Its first line is the ID of the cluster, since new keys may be copied into an old folder. Each other names a voter.
 const MARK_NAME: &str = "founded";
 const LIFE: Duration = Duration::from_secs(24 * 3600);
 
@@ -45,18 +48,39 @@ impl Cluster {
             && access(&self.keys_dir(), AccessFlags::W_OK).is_ok()
     }
 
-    /// Whether a node has seen this cluster with this copy of the keys.
-    pub(crate) fn is_marked_as_founded(&self) -> bool {
-        std::fs::read_to_string(self.keys_dir().join(MARK_NAME)).is_ok_and(|it| it == self.id())
+    /// The voters in the mark, if a node has seen this cluster with this copy of the keys.
+    fn marked_voters(&self) -> Option<BTreeSet<String>> {
+        let text = std::fs::read_to_string(self.keys_dir().join(MARK_NAME)).ok()?;
+        let mut words = text.split_whitespace();
+        (words.next() == Some(self.id())).then(|| words.map(Into::into).collect())
     }
 
-    /// For a node that has learnt that the cluster exists.
-    pub(crate) fn mark_as_founded(&self) {
+    pub(crate) fn is_marked_as_founded(&self) -> bool {
+        self.marked_voters().is_some()
+    }
+
+    /// The voters that the cluster has been seen with from this machine, and that the file does not list.
+    pub(crate) fn unlisted_voters(&self) -> BTreeSet<String> {
+        let mut voters = self.marked_voters().unwrap_or_default();
+        voters.retain(|voter| self.members().iter().all(|it| it.name.as_str() != voter));
+        voters.extend(self.hints().lines().map(|it| split_contact(it).0.into()));
+        voters
+    }
+
+    /// For a node that has learnt that the cluster exists, with these `voters`. It fails if the keys are read-only.
+    pub(crate) fn mark_as_founded(&self, voters: &BTreeSet<String>) -> io::Result<()> {
         self.spend_founding_token();
-        if !self.is_marked_as_founded() {
-            let _may_be_read_only =
-                write_private(&self.keys_dir().join(MARK_NAME), self.id().as_bytes());
+        if self
+            .marked_voters()
+            .is_some_and(|it| it.is_superset(voters))
+        {
+            return Ok(());
         }
+        let lines = [self.id()]
+            .into_iter()
+            .chain(voters.iter().map(String::as_str));
+        let text = String::from_iter(lines.map(|it| format!("{it}\n")));
+        write_private(&self.keys_dir().join(MARK_NAME), text.as_bytes())
     }
 
     /// For whoever has learnt that the cluster exists.

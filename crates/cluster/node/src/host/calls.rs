@@ -96,7 +96,7 @@ impl Host {
         })
     }
 
-    fn group_status(&self, id: GroupId) -> Result<GroupStatus, Error> {
+    pub(super) fn group_status(&self, id: GroupId) -> Result<GroupStatus, Error> {
         match self.look_at(id, |slot| {
             Ok(slot.summary.as_ref().map(|it| it.status(&slot.tenure)))
         })? {
@@ -131,7 +131,7 @@ impl Host {
         self.group(id)
     }
 
-    async fn request(&self, id: GroupId, request: Request) -> Result<Response, Error> {
+    pub(super) async fn request(&self, id: GroupId, request: Request) -> Result<Response, Error> {
         if let Some(answer) = self.read_sealed(id, &request).await {
             return answer;
         }

@@ -16,12 +16,12 @@ use regraft_runtime::fs::{modified, read_dir, sync_all};
 use regraft_runtime::sync::Mutex;
 use regraft_store::{
     BlobId, ClusterTag, Disk, Folder, FormerLog, Generations, GroupId, Libraries, Wire,
-    adopt_catalogue, catalogue_owner, first_seat, is_unmarked_catalogue,
+    catalogue_owner, first_seat,
 };
 
 pub(super) use self::reserve::no_room;
 pub(super) use self::seats::SeatsFile;
-pub use self::seats::{check_seats_file, sample_seats_files};
+pub use self::seats::{check_seats_file, is_at_rest, sample_seats_files};
 use super::owner;
 use super::stall::{self, Stopwatch};
 use super::tenure::Tenure;
@@ -46,6 +46,8 @@ pub(super) struct DataFolder {
     groups: PathBuf,
     /// The contents of its `owner` file.
     owner: String,
+    /// Whether that file has yet to be given them.
+    is_earlier: Mutex<bool>,
     pub cluster: ClusterTag,
     pub libraries: Arc<Libraries>,
     /// It times the calls that all replicas depend on.
@@ -64,6 +66,7 @@ impl DataFolder {
             path: path.to_owned(),
             groups: path.join(GROUPS_FOLDER),
             owner: owner::contents(name, cluster),
+            is_earlier: Mutex::new(false),
             cluster: ClusterTag::of(cluster.id()),
             libraries: Arc::default(),
             stopwatch: Stopwatch::default(),
@@ -82,8 +85,8 @@ impl DataFolder {
         Ok(data)
     }
 
-    /// Makes the folder and its catalogue's log say that they are this node's, unless they may be
-    /// another's.
+    /// Makes the folder say that it is this node's, unless it may be another's. An earlier release's stays
+    /// as it is until [`Self::raise_format`], since the import may yet be given up.
     fn claim(&self, cluster: &Cluster, name: &NodeName) -> io::Result<()> {
         let path = self.path.join(OWNER_FILE);
         let found = match fs::read(&path) {
@@ -118,22 +121,32 @@ impl DataFolder {
                  empty file `{OWNER_FILE}` will do"
             )));
         }
-        if let Some(mut log) = self.log(GroupId::CATALOGUE)? {
-            log.reload()?;
-            if is_unmarked_catalogue(&*log)? {
-                adopt_catalogue(&mut *log, self.cluster)?;
-            }
+        let Some(found) = found else {
+            return write_private(&path, self.owner.as_bytes());
+        };
+        *self.is_earlier.lock() = true;
+        if member.is_some() || !owner::is_earlier(&found, name, cluster) {
+            self.raise_format()?;
         }
-        match write_private(&path, self.owner.as_bytes()) {
-            // An earlier release kept no room back, but its file has a block to spare.
-            Err(cause) if cause.kind() == io::ErrorKind::StorageFull && found.is_some() => {
-                let mut file = File::options().write(true).open(&path)?;
-                file.write_all(self.owner.as_bytes())?;
-                file.set_len(self.owner.len() as u64)?;
-                sync_all(&file)
-            }
-            outcome => outcome,
+        Ok(())
+    }
+
+    /// Whether an earlier release can still run on it. This one has then changed none of that release's files.
+    pub fn is_earlier(&self) -> bool {
+        *self.is_earlier.lock()
+    }
+
+    /// Makes earlier releases refuse the folder, and tells whether they did not.
+    pub fn raise_format(&self) -> io::Result<bool> {
+        let mut is_earlier = self.is_earlier.lock();
+        if *is_earlier {
+            // In place, since its disk may be full. A file that is torn counts as damaged.
+            let mut file = (File::options().write(true)).open(self.path.join(OWNER_FILE))?;
+            file.write_all(self.owner.as_bytes())?;
+            file.set_len(self.owner.len() as u64)?;
+            sync_all(&file)?;
         }
+        Ok(std::mem::take(&mut is_earlier))
     }
 
     /// Whether it has a log whose folder does not show that it is this cluster's.

@@ -103,26 +103,47 @@ impl Host {
         jobs: &JobRegister,
         earlier: Vec<String>,
     ) -> Result<bool, ControlError> {
-        let commands = {
-            let slots = self.0.slots.lock();
-            let held = (slots.groups.values()).map(|it| (it.tenure.job, it.tenure.job_id.clone()));
-            let mut held = BTreeMap::from_iter(held);
-            // The import has judged the deletions of the others.
-            let earlier = earlier.into_iter().map(|id| (JobKey::imported(&id), id));
-            held.extend(earlier.filter(|it| jobs.is_purged(it.0)));
-            held.retain(|job, _| !slots.hidden.contains_key(job));
-            let command = |(job, id): (JobKey, String)| match jobs.hidden().get(&job) {
-                Some(&Deletion {
-                    undeletions,
-                    is_requested,
-                    ..
-                }) => is_requested.then_some(Command::Doubt(JobFence { job, undeletions })),
-                None => jobs
-                    .is_purged(job)
-                    .then(|| Command::SetAside(job.into(), id)),
-            };
-            Vec::from_iter(held.into_iter().filter_map(command))
+        let mut unseen = self.unseen_deletions(jobs);
+        // The import has judged the deletions of the others.
+        let earlier = earlier.into_iter().map(|id| (JobKey::imported(&id), id));
+        unseen.extend(earlier.filter(|it| jobs.is_purged(it.0) && !self.has_seen_hidden(it.0)));
+        let command = |(job, id): (JobKey, String)| match jobs.hidden().get(&job) {
+            Some(deletion) => (deletion.is_requested).then(|| Command::Doubt(jobs.fence(job))),
+            None => Some(Command::SetAside(jobs.fence(job), id)),
         };
+        self.object(unseen.into_iter().filter_map(command).collect())
+            .await
+    }
+
+    /// Has control hide the jobs of this folder again that were deleted and purged while the node was away, and tells
+    /// whether there were any. Nothing shows such a node that the purge is not that of a copy with the cluster's keys.
+    pub(super) async fn retain_unseen_purges(
+        &self,
+        jobs: &JobRegister,
+    ) -> Result<bool, ControlError> {
+        let purged = (self.unseen_deletions(jobs).into_iter()).filter(|it| jobs.is_purged(it.0));
+        let commands = purged.map(|(job, id)| Command::Retain(jobs.fence(job), id));
+        self.object(commands.collect()).await
+    }
+
+    fn has_seen_hidden(&self, job: JobKey) -> bool {
+        self.0.slots.lock().hidden.contains_key(&job)
+    }
+
+    /// The jobs of this folder that control calls deleted, and that the node has not seen hidden, with their IDs.
+    pub(super) fn unseen_deletions(&self, jobs: &JobRegister) -> BTreeMap<JobKey, String> {
+        let slots = self.0.slots.lock();
+        let shown = (slots.groups.values()).filter(|it| !it.is_purged && !slots.is_hidden(it));
+        // A seat that was taken on a peer's word may be of a job that this node had purged long before.
+        let is_hearsay = |it: &Slot| {
+            it.tenure.is_behind && (it.tenure.post_of(self.name())).is_some_and(|it| it.1 == 0)
+        };
+        let deleted = shown.filter(|it| jobs.is_deleted(it.tenure.job) && !is_hearsay(it));
+        (deleted.map(|it| (it.tenure.job, it.tenure.job_id.clone()))).collect()
+    }
+
+    /// Proposes `commands`, and tells whether there were any.
+    pub(super) async fn object(&self, commands: Vec<Command>) -> Result<bool, ControlError> {
         for commands in commands.chunks(100) {
             self.client().control().propose(commands.into()).await?;
         }

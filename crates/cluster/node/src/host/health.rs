@@ -21,7 +21,6 @@ impl Host {
         status.uptime_seconds = self.0.started.elapsed().as_secs_f64();
         status.joined = self.has_joined();
         status.control = self.control_status();
-        status.unimported_jobs = self.unimported_jobs();
         let slots = self.0.slots.lock();
         let shown = || slots.groups.values().filter(|it| !slots.is_hidden(it));
         status.has_strays = shown().any(Slot::is_stray);

@@ -76,7 +76,11 @@ impl Input {
                 Self::Request(Request::Save(batch), _) => batch.weight(),
                 Self::Request(Request::Adopt(adoption), _) => adoption.weight(),
                 Self::Request(
-                    Request::Blob(_) | Request::Follow(_) | Request::Contents(_) | Request::Merges,
+                    Request::Blob(_)
+                    | Request::Follow(_)
+                    | Request::Rewrite(_)
+                    | Request::Contents(_)
+                    | Request::Merges,
                     _,
                 ) => PAGE_WEIGHT,
                 Self::Message(message) => message.weight(),

@@ -12,9 +12,10 @@
 mod calls;
 mod founding;
 mod heartbeats;
+mod import;
 mod recognition;
 mod record;
-mod voter;
+pub(crate) mod voter;
 
 use std::io;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use tokio::sync::{Notify, watch};
 
 pub(crate) use self::calls::{Ask, Told};
 pub(crate) use self::founding::Consent;
-pub use self::founding::Import;
+pub use self::import::{Import, JobIds};
 use self::record::Keeper;
 pub(super) use self::record::cluster_of;
 pub use self::record::{check_member_file, sample_member_files};
@@ -41,7 +42,7 @@ pub struct Startup {
     pub member: Member,
     /// Its search threads.
     pub threads: usize,
-    /// How an earlier release's jobs enter a cluster that is being founded.
+    /// How an earlier release's jobs enter the cluster.
     pub import: Option<Arc<dyn Import>>,
 }
 
@@ -53,6 +54,7 @@ pub(super) struct Membership {
     /// `None` in a run with no cluster.
     keeper: Option<Keeper>,
     founding: founding::Founding,
+    importing: import::Importing,
     /// `None` until it has joined.
     reporter: Mutex<Option<Reporter>>,
     /// Why it has had no orders since it started, unless it has.
@@ -70,6 +72,7 @@ impl Membership {
             controller: watch::Sender::new(controller),
             keeper: None,
             founding: founding::Founding::default(),
+            importing: import::Importing::default(),
             reporter: Mutex::default(),
             obstacle: Mutex::new(Some(heartbeats::NO_LEADER.into())),
             may_take_log: AtomicBool::new(false),
@@ -112,7 +115,8 @@ impl Membership {
             threads: startup.threads as u32,
         };
         let mut membership = Self::new(profile, None);
-        (membership.keeper, membership.founding.import) = (Some(keeper), startup.import);
+        membership.keeper = Some(keeper);
+        membership.importing = import::Importing::new(startup.import);
         Ok(membership)
     }
 
@@ -132,6 +136,7 @@ impl Host {
             self.spawn(self.clone().vote(network.clone()));
             self.spawn(self.clone().stand_for_founder(network.clone()));
             self.spawn(self.clone().spend_token(network.clone()));
+            self.spawn(self.clone().import_late());
             self.spawn(self.clone().outlive_two_of_three());
             self.spawn(self.clone().knock(network.clone()));
             self.spawn(self.clone().follow_own_entry(network.clone()));
@@ -155,12 +160,6 @@ impl Host {
         look: impl FnOnce(&regraft_control::State) -> T,
     ) -> Option<T> {
         self.controller()?.glance(look)
-    }
-
-    /// See [`Import::unknown_jobs`].
-    pub(super) fn unimported_jobs(&self) -> Vec<String> {
-        let import = self.0.membership.founding.import.as_ref();
-        import.map_or_else(Vec::new, |it| it.unknown_jobs())
     }
 
     fn controller(&self) -> Option<Arc<Controller>> {

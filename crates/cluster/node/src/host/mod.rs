@@ -6,6 +6,7 @@
 //!              └── reporting ◀───────────────────────────────────────┘
 //! ```
 
+pub(crate) mod adoption;
 mod assistants;
 mod calls;
 mod copying;
@@ -48,7 +49,9 @@ use regraft_runtime::time::Instant;
 use regraft_store::{Libraries, StartId};
 use tokio::sync::{Notify, Semaphore, watch};
 
-pub use data::{check_seats_file, jobs_to_undelete, remove_group_folder, sample_seats_files};
+pub use data::{
+    check_seats_file, is_at_rest, jobs_to_undelete, remove_group_folder, sample_seats_files,
+};
 pub use group::GroupHandle;
 pub use plug::Service;
 pub use serve::StartError;
@@ -84,6 +87,7 @@ struct Shared {
     slots: Mutex<Slots>,
     has_reports: Notify,
     has_inquiries: Notify,
+    has_unmentioned: Notify,
     plug: Mutex<Plug>,
     pool: Pool,
     assistants: Assistants,
@@ -140,6 +144,7 @@ impl Host {
             slots: Mutex::default(),
             has_reports: Notify::new(),
             has_inquiries: Notify::new(),
+            has_unmentioned: Notify::new(),
             plug: Mutex::default(),
             pool: Pool::new(),
             assistants: Assistants::new(),

@@ -36,6 +36,7 @@ impl Host {
         slots.is_sealed = false;
         ids.iter().for_each(|&id| self.reconcile(slots, id));
         self.spawn(self.clone().inquire());
+        self.spawn(self.clone().offer_unmentioned());
         self.spawn(self.clone().scrub());
         self.spawn(self.clone().purge_for_room());
         self.spawn(self.clone().read_resting(ids));
@@ -76,7 +77,21 @@ impl Host {
             };
             let head_start = head_start(holding).filter(|_| is_older);
             let source = Source::Orders(holding.left);
-            self.take_tenure(&mut self.0.slots.lock(), tenure, source, head_start);
+            let slots = &mut *self.0.slots.lock();
+            slots.unmentioned.remove(&id);
+            // Another holder has had a purged job hidden again.
+            if holding.duty != Duty::Discard && slots.deleted.remove(&id) {
+                slots.groups.entry(id).and_modify(|it| it.is_purged = false);
+            }
+            self.take_tenure(slots, tenure, source, head_start);
+        }
+        if orders.is_whole {
+            let slots = &mut *self.0.slots.lock();
+            let held = slots.groups.keys().copied();
+            slots.unmentioned = held
+                .filter(|it| !assignment.groups.contains_key(it))
+                .collect();
+            self.0.has_unmentioned.notify_one();
         }
         if let Some(jobs) = &assignment.jobs
             && !Bug::KeepDeletedGroups.is_planted()

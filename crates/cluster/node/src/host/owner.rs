@@ -16,6 +16,12 @@ pub(super) fn contents(name: &NodeName, cluster: &Cluster) -> String {
     line(name, cluster, FORMAT).repeat(2)
 }
 
+/// Whether `file` is what an earlier release has written for the node `name`.
+pub(super) fn is_earlier(file: &[u8], name: &NodeName, cluster: &Cluster) -> bool {
+    let written = |format| line(name, cluster, format).repeat(if format == 1 { 1 } else { 2 });
+    (1..FORMAT).any(|format| file == written(format).as_bytes())
+}
+
 /// Fails if `file` says that its folder is another node's, or a later release's. `author` gives the
 /// node that began the folder's logs, if they tell.
 pub(super) fn check(

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use regraft_control::Circuit;
 use regraft_controller::{Activity, Orders};
 use regraft_runtime::collections::HashMap;
 use regraft_store::GroupId;
@@ -31,6 +32,11 @@ pub trait Service: Send + Sync + 'static {
     /// Gives the answer to each heartbeat, after the replicas have had it. Once the service is plugged
     /// in, [whole](Orders::is_whole) orders are the first to come.
     fn orders(&self, _orders: &Orders) {}
+
+    /// The circuits that these notes of a job's files tell of, for a control that has lost the job. All have ended.
+    fn circuits_in(&self, _notes: &[Vec<u8>]) -> Vec<Circuit> {
+        Vec::new()
+    }
 
     /// What the next heartbeat says of the workers.
     fn activity(&self) -> Activity {

@@ -155,7 +155,16 @@ impl Host {
         for tenure in census.into_iter().filter_map(|it| Tenure::new(it.job, it)) {
             let is_founder = tenure.post_of(self.name()).is_some_and(|post| post.1 == 0);
             if is_founder && !self.has_joined() && !slots.groups.contains_key(&tenure.spec.id) {
-                self.take_tenure(slots, tenure, Source::Disk, None);
+                let is_behind = true;
+                self.take_tenure(
+                    slots,
+                    Tenure {
+                        is_behind,
+                        ..tenure
+                    },
+                    Source::Disk,
+                    None,
+                );
             }
         }
     }

@@ -20,6 +20,8 @@ pub(super) struct Slots {
     pub hidden: super::deleted::Hidden,
     /// Those that have been purged or discarded since the start.
     pub deleted: HashSet<GroupId>,
+    /// Those that the last whole orders have left out, until control is known to have them.
+    pub unmentioned: std::collections::BTreeSet<GroupId>,
     /// Those whose logs are gone, each with the number for its release, until control has been told.
     pub releases: Vec<(GroupId, u64)>,
     /// The peers whose return is being watched for.
@@ -41,7 +43,7 @@ pub(super) enum Source {
     /// With the number for its release.
     Orders(u64),
     /// The orders do not mention the group, so control was asked. If that knows nothing of it either, as
-    /// after a restore, the replica runs on as the disk has it.
+    /// after a restore, the replica runs on as the disk has it until it is [adopted](super::adoption).
     Inquiry,
 }
 

@@ -24,7 +24,7 @@ pub(super) struct Tenure {
     pub name: String,
     pub kind: Kind,
     pub stage: Stage,
-    /// Whether control takes this node's replica to lack saved records.
+    /// Whether control takes this node's replica to lack saved records, or the seat was taken on a peer's word.
     pub is_behind: bool,
     /// See [`Seating::may_lack_saved`].
     pub may_lack_saved: bool,

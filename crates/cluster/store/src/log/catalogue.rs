@@ -24,6 +24,7 @@ impl CatalogueLog {
     pub fn read(file: &dyn File, cluster: ClusterTag) -> io::Result<Self> {
         let mut copy = vec![0; file.size() as usize];
         file.read(0, &mut copy)?;
+        super::title::mark_catalogue(&mut copy, cluster)?;
         let mut log = Log::open(Box::new(copy), GroupId::CATALOGUE, cluster)?;
         let mut notes = Vec::new();
         let mut take = |entry: &Entry| {

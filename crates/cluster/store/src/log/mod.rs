@@ -30,7 +30,7 @@ use damage::Correction;
 pub use former::{Adoption, FormerLog};
 use stranded::Stranded;
 use title::Titles;
-pub use title::{adopt_catalogue, catalogue_owner, first_seat, is_unmarked_catalogue};
+pub use title::{catalogue_owner, first_seat};
 
 /// The most log that a search for one entry reads in vain.
 const SIGNPOST_GAP_BYTES: u64 = 256 << 10;

@@ -75,16 +75,6 @@ pub(super) fn read(file: &dyn File) -> io::Result<Option<Frame>> {
     }
 }
 
-/// Whether `log` is a catalogue's in format 1 or 2, which does not say of which cluster. No replica
-/// opens it until it is [adopted](adopt_catalogue).
-pub fn is_unmarked_catalogue(log: &dyn File) -> io::Result<bool> {
-    let title = read(log)?;
-    if log.has_lost_sectors() {
-        return Err(io::Error::other("the catalogue's log cannot be read"));
-    }
-    Ok(title.is_some_and(|title| Titles::naming(GroupId::CATALOGUE).include(title.payload())))
-}
-
 /// The cluster that the catalogue's `log` names, if it names one.
 pub fn catalogue_owner(log: &dyn File) -> io::Result<Option<ClusterTag>> {
     let tag = |title: Frame| {
@@ -97,11 +87,12 @@ pub fn catalogue_owner(log: &dyn File) -> io::Result<Option<ClusterTag>> {
     Ok(read(log)?.and_then(tag).map(ClusterTag))
 }
 
-/// Marks an [unmarked](is_unmarked_catalogue) `log` as the catalogue of `cluster`.
-pub fn adopt_catalogue(log: &mut dyn File, cluster: ClusterTag) -> io::Result<()> {
-    Titles::new(GroupId::CATALOGUE, cluster)
-        .rewrite(log)
-        .map(drop)
+/// Has a catalogue's `log` in format 1 or 2, which does not say of which cluster it is, name `cluster`.
+pub(super) fn mark_catalogue(log: &mut dyn File, cluster: ClusterTag) -> io::Result<()> {
+    if read(log)?.is_some_and(|it| Titles::naming(GroupId::CATALOGUE).include(it.payload())) {
+        Titles::new(GroupId::CATALOGUE, cluster).rewrite(log)?;
+    }
+    Ok(())
 }
 
 /// The seat of the replica that began `log`, unless that part is damaged.

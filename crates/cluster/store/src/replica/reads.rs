@@ -2,7 +2,7 @@
 
 use regraft_check::{CheckError, DiffIx, Sketch};
 use regraft_circuit::Cost;
-use regraft_diff::{DiffId, Placed, Rank};
+use regraft_diff::{DiffId, Placed, Rank, RewriteId};
 use serde_bytes::ByteBuf;
 
 use super::saving::Promise;
@@ -116,6 +116,14 @@ impl Replica {
             .filter(|_| self.saved.input_cost.is_some())
     }
 
+    fn rewrite(&self, id: RewriteId) -> Result<Option<Record>, CheckError> {
+        let Some(Rooted { ledger, .. }) = self.rooted() else {
+            return Ok(None);
+        };
+        let saved = (ledger.find_rewrite(id)?).filter(|it| it.0 < self.saved.rewrites);
+        (saved.map(|it| ledger.rewrite(it).map(Record::Rewrite))).transpose()
+    }
+
     fn note(&self, number: u32) -> Result<Vec<u8>, Stop> {
         Ok(self.history.notes.entry(number)?.1.to_vec())
     }
@@ -148,6 +156,7 @@ impl Replica {
                     .map(|at| at.follow(follow, &saved, self.limits.page_bytes));
                 page.transpose()?.flatten().map(Response::Followed)
             }
+            Request::Rewrite(id) => self.rewrite(id)?.map(|it| Response::Rewrite(it.into())),
             Request::Contents(cursor) => Some(Response::Contents(self.contents(cursor)?)),
             Request::Digest => Some(Response::Digest(saved.digest)),
             Request::Found(_) | Request::Save(_) | Request::Adopt(_) => {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use hashbrown::HashSet;
 use regraft_circuit::codec::Reader;
 use regraft_circuit::real::Atom;
-use regraft_circuit::{Circuit, Gates};
+use regraft_circuit::{Angle, AngleSum, Circuit, Gates};
 
 use super::ProofError;
 use super::format::MAX_NUMBERED_GATES;
@@ -23,6 +23,8 @@ const WORK_AN_ITEM: u64 = 1 << 18;
 const SUMS_AN_ITEM: u64 = 16;
 /// The most that those sums add. They would else grow with the square of the input.
 const MAX_SUMS_WORK: u64 = 1 << 36;
+/// The most work on the steps of a proof's lemmas.
+pub(super) const LEMMA_WORK: u64 = 1 << 32;
 /// How much work a thread does before it tells the others.
 const UNSETTLED_WORK: u64 = 1 << 20;
 /// Memory that is paid ahead, so that threads seldom meet.
@@ -116,6 +118,16 @@ impl Allowance {
         take(&self.work, work)
     }
 
+    /// Adds `angle` to `sum`. Fractions that are short by themselves may have a sum of any length.
+    pub fn add(&self, sum: &mut AngleSum, angle: &Angle) -> Result<(), TooMuchWork> {
+        sum.add_paying(angle, |work| self.spend_work(work))
+    }
+
+    /// The total of such a `sum`.
+    pub fn total(&self, sum: &AngleSum) -> Result<Angle, TooMuchWork> {
+        self.spend_work(sum.work()).map(|()| sum.total())
+    }
+
     /// Whether `circuit` has a symbol or a formula that the input lacks. No step makes a new one.
     pub fn is_foreign(&self, circuit: &Circuit) -> bool {
         let mut atoms = circuit.gates.iter().flat_map(|it| it.op.angle.atoms());
@@ -172,6 +184,18 @@ mod tests {
     use regraft_circuit::{Gate, Kind, Op};
 
     use super::*;
+
+    #[test]
+    fn a_sum_of_fractions_is_paid_for_as_it_grows() {
+        let allowance = Allowance::new(0, &Circuit::default());
+        let [mut sum, mut other] = <[AngleSum; 2]>::default();
+        let fraction = |at: u32| regraft_qasm::read_angle(&format!("1/{}", 2 * at + 1001)).unwrap();
+        allowance.spend_work(FREE_WORK - 100_000).unwrap();
+        assert_eq!(allowance.add(&mut sum, &fraction(0)), Ok(()));
+        assert!((1..4000).any(|at| allowance.add(&mut sum, &fraction(at)).is_err()));
+        (0..4000).for_each(|at| other.add(&fraction(at)));
+        assert_eq!(allowance.total(&other), Err(TooMuchWork));
+    }
 
     #[test]
     fn no_angles_of_an_input_add_more_than_their_cap() {

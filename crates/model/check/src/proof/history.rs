@@ -49,6 +49,8 @@ pub fn input_of(proof: &[u8]) -> Result<Option<Circuit>, ProofError> {
 /// What a proof shows without being replayed.
 #[derive(Clone, Copy)]
 pub struct Outline {
+    /// Its library, without lemmas.
+    pub listed: LibraryId,
     /// Whether it changes its input at all.
     pub has_diffs: bool,
     /// Whether it places its input first, so that its input ID is the placed circuit's.
@@ -72,6 +74,7 @@ impl Outline {
             diffs += total(&change.part()?.diffs);
         }
         Ok(Self {
+            listed: file.listed(),
             has_diffs: diffs > 0,
             has_layout: file.layout.is_some(),
             input_gates,

@@ -7,6 +7,7 @@ use regraft_circuit::codec::{DecodeError, Reader, put_varint};
 use regraft_rules::{Library, LibraryId, MAX_RULES, RuleIx};
 
 use super::ProofError;
+use super::allowance::LEMMA_WORK;
 use super::format::{Block, LEMMAS, ProofFile, pack};
 use crate::checker::Checker;
 
@@ -109,7 +110,7 @@ pub(super) fn checker_for(
     let Some(lemmas) = &file.lemmas else {
         return Ok((library.id() != file.library).then(|| Checker::new(library.listed())));
     };
-    let checker = Checker::new(Arc::new(lemmas.append_to(library)?));
+    let checker = Checker::within(Arc::new(lemmas.append_to(library)?), LEMMA_WORK);
     match checker.refused_lemma() {
         None => Ok(Some(checker)),
         Some((number, cause)) => Err(ProofError::Lemma {

@@ -125,7 +125,7 @@ pub(super) fn follow(
         let outcomes = side_by_side(tasks.collect(), |span, task| task.work.run(span, rewrites))?;
         for (task, (made, more)) in level.iter().zip(outcomes) {
             regions.splice(task.makes.clone(), made);
-            tally.add(&more);
+            tally.add(&more, rewrites.allowance)?;
         }
     }
     let row = (schedule.row.iter()).map(|&region| std::mem::take(&mut regions[region]));
@@ -168,7 +168,7 @@ fn run_part(
         blocks => {
             let own = shared.of_part(blocks);
             let (graph, mut tally) = own.prove_during(|| follow_part(part, &region, &own))?;
-            tally.add(&own.tally());
+            tally.add(&own.tally(), own.allowance)?;
             (graph, tally)
         }
     };

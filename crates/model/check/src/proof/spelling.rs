@@ -208,7 +208,7 @@ pub(super) fn replay(
                 .map_err(|_| DecodeError::Invalid("an anchor out of range"))?;
             let applied = checker.step(graph, number, Step { rule, anchor }, &mut |step| {
                 if step.rule.phase != Phase::default() {
-                    phase.add(&step.eval(&step.rule.phase));
+                    allowance.add(&mut phase, &step.eval(&step.rule.phase))?;
                 }
                 meter.spend(step.work())
             });
@@ -218,5 +218,5 @@ pub(super) fn replay(
         rules.finish().and(anchors.finish())?;
     }
     meter.settle()?;
-    Ok(phase.total())
+    Ok(allowance.total(&phase)?)
 }

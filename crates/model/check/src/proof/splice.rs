@@ -176,7 +176,8 @@ impl Numbered {
         &self.circuit
     }
 
-    fn number(&self, position: u32) -> u32 {
+    /// That of the gate at this `position`. It keeps it through every cut.
+    pub fn number(&self, position: u32) -> u32 {
         (self.numbers.as_ref()).map_or(position, |numbers| numbers[position as usize])
     }
 
@@ -250,6 +251,11 @@ impl Numbering<'_> {
             DiffIx::ROOT => self.root.number(index),
             _ => self.firsts[diff.0 as usize] + index,
         }
+    }
+
+    /// That of the first gate which a chosen `diff` makes. The others follow it.
+    pub fn first_of(&self, diff: DiffIx) -> u32 {
+        self.firsts[diff.0 as usize]
     }
 
     /// What the region has become. The arguments must be those that were placed.

@@ -22,7 +22,7 @@ use super::rewrites::Rewrites;
 use super::sites::check_gates;
 use super::{regions, spelling};
 use crate::checker::Checker;
-use crate::error::Mismatch;
+use crate::error::{Mismatch, TooMuchWork};
 use crate::replay::Replay;
 use crate::shape::Shape;
 
@@ -64,11 +64,11 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    pub fn add(&mut self, more: &Self) {
+    pub fn add(&mut self, more: &Self, allowance: &Allowance) -> Result<(), TooMuchWork> {
         self.diffs += more.diffs;
         self.rewrites += more.rewrites;
         self.steps += more.steps;
-        self.phase.add(&more.phase.total());
+        allowance.add(&mut self.phase, &allowance.total(&more.phase)?)
     }
 }
 
@@ -239,7 +239,7 @@ impl<'a> Placer<'a> {
             });
         }
         watch(replay);
-        self.phase.add(phase);
+        self.rewrites.allowance.add(&mut self.phase, phase)?;
         replay.replace(shape, |position, _| after.gates[position].op.clone());
         Ok(())
     }
@@ -271,12 +271,8 @@ pub(super) fn follow_part(
         mut phase,
         ..
     } = placer;
-    phase.add(&spelling::replay(
-        &part.spelling,
-        rewrites,
-        &mut replay,
-        |_| {},
-    )?);
+    let spelt = spelling::replay(&part.spelling, rewrites, &mut replay, |_| {})?;
+    rewrites.allowance.add(&mut phase, &spelt)?;
     let tally = Tally {
         diffs: total(&part.diffs) as u64,
         rewrites: 0,
@@ -389,7 +385,7 @@ pub(super) fn replay(
     let (tally, ((before, old_pairs), (after, pairs))) =
         rayon::join(|| rewrites.prove_during(follow), measure);
     let mut tally = tally?;
-    tally.add(&rewrites.tally());
+    tally.add(&rewrites.tally(), &allowance)?;
     coupling.map_or(Ok(()), |it| check_gates(it, output, gate_set))?;
     let lemmas = (library.listed_rules().len()..library.rules().len()).map(|at| RuleIx(at as u32));
     Ok(Verified {
@@ -399,7 +395,7 @@ pub(super) fn replay(
         rewrites: tally.rewrites,
         steps: tally.steps + steps_of(library, lemmas),
         new_pairs: pairs.pairs_beyond(&old_pairs) as u64,
-        phase: tally.phase.total(),
+        phase: allowance.total(&tally.phase)?,
         reorders_measurements: false,
         layout: None,
     })

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use regraft_check::{Checker, Difference, Invalid};
+use regraft_check::{Checker, Difference, Invalid, TooMuchWork};
 use regraft_rules::{Library, sample};
 
 fn refusal(rules: &str, lemmas: &str) -> Option<(usize, Invalid)> {
@@ -65,4 +65,20 @@ fn the_steps_of_a_lemma_that_repeats_a_definition_must_hold_too() {
         checker.refused_lemma().is_some()
     };
     assert!(!refused("") && refused("999999@77"));
+}
+
+#[test]
+fn the_steps_of_lemmas_are_paid_for_and_all_the_stored_ones_are_far_within_a_proofs_limit() {
+    let library = Library::parse(include_str!("../../../rules/libraries/lemmas.rules")).unwrap();
+    let library = Arc::new(library);
+    let refusal = |work| {
+        Some(
+            Checker::within(library.clone(), work)
+                .refused_lemma()?
+                .1
+                .clone(),
+        )
+    };
+    assert_eq!(refusal(1 << 28), None);
+    assert_eq!(refusal(1 << 16), Some(Invalid::TooMuchWork(TooMuchWork)));
 }

@@ -55,8 +55,8 @@ struct Blocks<'a> {
     positions: Vec<Positions>,
 }
 
-/// The positions of the gates of the ancillas that the blocks of `circuit` show, in no order, and the
-/// wires of each swap if it `follows_swaps`.
+/// The positions of the gates of the ancillas that the blocks of `circuit` show, in no order. Also the
+/// wires of each swap, if it `follows_swaps` and any of those ancillas may check a parity, as a code's do.
 ///
 /// A reset is no sign here: in a routed circuit that resets every qubit first, it would hold many swaps.
 pub(super) fn extraction_by_blocks(
@@ -85,7 +85,11 @@ pub(super) fn extraction_by_blocks(
         Step::Statement(wire, effect) => blocks.undergo(wire, effect),
     });
     (0..circuit.width()).for_each(|wire| blocks.close(wire));
-    let all = blocks.positions.into_iter().zip(ancillas(&blocks.qubits));
+    let are_ancillas = ancillas(&blocks.qubits);
+    if !(blocks.qubits.iter().zip(&are_ancillas)).any(|(it, &is_one)| is_one && it.may_check) {
+        blocks.swaps.clear();
+    }
+    let all = blocks.positions.into_iter().zip(are_ancillas);
     let found = all.filter(|it| it.1).flat_map(|it| it.0.measured);
     (found.collect(), blocks.swaps)
 }

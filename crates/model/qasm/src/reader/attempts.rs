@@ -2,10 +2,11 @@
 
 use regraft_circuit::limits::MAX_GATES;
 use regraft_circuit::{FileBytes, Releaser};
+use rustc_hash::FxHashSet;
 
 use super::meter::CallMeter;
 use super::reading::{Purpose, Reading};
-use super::values::is_any_needed_first;
+use super::values::needed_of;
 use super::{Aliasing, Reader};
 use crate::basis::Basis;
 use crate::era::Era;
@@ -51,7 +52,7 @@ pub(crate) fn read_packing(
         let mut registers = Registers::default();
         let mut aliasing = Aliasing::WithRenamed;
         let (mut may_be_brakets, mut nameless) = (true, Vec::new());
-        let mut hoists_constants = false;
+        let mut needed_constants = FxHashSet::default();
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
@@ -60,7 +61,7 @@ pub(crate) fn read_packing(
             (reader.registers, reader.aliasing) = (registers, aliasing);
             reader.integers = Integers::new(may_be_brakets);
             reader.nameless.clone_from(&nameless);
-            reader.values.hoists_constants = hoists_constants;
+            reader.values.needed_constants.clone_from(&needed_constants);
             reader.limit_long_angles(most_long_angle_bytes);
             reader.keeps_calls = purpose == Purpose::AsWritten;
             reader.lowered.meter = (purpose == Purpose::Extent).then(CallMeter::default);
@@ -83,8 +84,12 @@ pub(crate) fn read_packing(
                     (Ok(it), _) if nameless.is_empty() && !it.nameless.is_empty() => {
                         (registers, nameless) = (Registers::default(), it.nameless)
                     }
-                    (Ok(it), _) if is_any_needed_first(&placed, &it.program.frame) => {
-                        (registers, hoists_constants) = (Registers::default(), true)
+                    (Ok(it), _)
+                        if let needed = needed_of(&placed, &it.program.frame)
+                            && !needed.is_subset(&needed_constants) =>
+                    {
+                        registers = Registers::default();
+                        needed_constants.extend(needed);
                     }
                     (reading, _) => return reading,
                 }

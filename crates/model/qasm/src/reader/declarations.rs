@@ -46,15 +46,19 @@ impl<'a> Reader<'a> {
         })?;
         let is_first = !std::mem::replace(&mut self.has_include, true);
         let is_qibos = is_first
-            && (dialect, cursor.version, cursor.era)
-                == (Dialect::Standard, Version::Two, Era::Current)
+            && (dialect, cursor.version) == (Dialect::Standard, Version::Two)
             && (cursor.taken_since(0).lines())
                 .any(|it| it.trim_start().starts_with(QIBO_SIGNATURE));
         if matches!(self.dialect, Dialect::Standard | Dialect::Braket)
             || self.dialect == Dialect::Qibo && dialect.is_quantinuums()
         {
-            self.dialect = if is_qibos { Dialect::Qibo } else { dialect };
-            self.scope.move_inside(dialect.gates());
+            let own = if is_qibos { Dialect::Qibo } else { dialect };
+            self.dialect = if cursor.era == Era::Current {
+                own
+            } else {
+                dialect
+            };
+            self.scope.move_inside(own.gates());
             self.forget_recent_calls();
         }
         cursor.end_statement()
@@ -308,6 +312,10 @@ impl<'a> Reader<'a> {
             self.values
                 .placed_constants
                 .extend(is_placed.then_some(name));
+            if is_placed && self.values.needed_constants.contains(name) {
+                let [qubits, _] = self.registers.everything();
+                copy.statement.operands.push(qubits);
+            }
         }
         copy.statement.prepend(annotations);
         if copy.needs_its_place || is_placed {

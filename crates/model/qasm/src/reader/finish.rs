@@ -127,6 +127,7 @@ impl Reader<'_> {
         };
 
         let nameless = (cursor.era == Era::First).then(|| self.unkept_rivals(&own));
+        let own_names = self.own_names(cursor, preamble);
         let clash = self.first_clash(cursor, (dialect, preamble), &own);
         let [busy, phased] = match (dialect, preamble, self.used.finish()) {
             _ if !self.may_be_for_braket() => Default::default(),
@@ -148,6 +149,7 @@ impl Reader<'_> {
                 phased,
                 annotations: self.annotations,
                 split: split.unwrap_or_default(),
+                own_names,
             },
             findings,
             undefined: Undefined::Known {

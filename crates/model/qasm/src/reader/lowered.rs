@@ -42,6 +42,9 @@ impl Lowered {
     #[inline]
     pub(super) fn make_room(&mut self) {
         if self.most_listed.is_some_and(|most| self.gates.len() > most) {
+            if let Some(meter) = &mut self.meter {
+                meter.leave(&self.gates, &self.fences);
+            }
             self.packed.extend(Slice::pack(&self.gates));
             self.packed_gates += self.gates.len();
             self.gates.clear();

@@ -21,10 +21,15 @@ impl CallMeter {
         self.seen = gates.len();
     }
 
-    /// That of the file, which has made these `gates`.
+    /// Takes the rest of `gates`. Positions then start from 0 again.
+    pub fn leave(&mut self, gates: &[Gate], fences: &Fences) {
+        let rest = &gates[std::mem::take(&mut self.seen)..];
+        self.meter.add_gates(rest, |op| fences.has_barrier_at(op));
+    }
+
+    /// That of the file, whose last listed gates are these `gates`.
     pub fn extent(mut self, gates: &[Gate], fences: &Fences) -> Extent {
-        self.meter
-            .add_gates(&gates[self.seen..], |op| fences.has_barrier_at(op));
+        self.leave(gates, fences);
         self.meter.extent
     }
 }

@@ -115,7 +115,6 @@ impl<'a> Reader<'a> {
             (self.room, None),
         );
         reader.aliasing = self.aliasing;
-        reader.values.hoists_constants = self.values.hoists_constants;
         reader.nameless.clone_from(&self.nameless);
         reader.integers = self.integers.for_another_reading();
         if self.registers.is_complete {

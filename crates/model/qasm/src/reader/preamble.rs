@@ -4,14 +4,21 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 
-use super::Reader;
-use crate::definition::{Body, Definition, Wording};
+use super::{Aliasing, Reader};
+use crate::definition::{Body, Definition, OWN_SUFFIX, Wording};
 use crate::dialect::{Dialect, Preamble};
 use crate::fences::Fences;
+use crate::frame::{OwnName, OwnNames};
+use crate::lexer::Cursor;
 use crate::needed::Needed;
 use crate::registers::{Form, Holds};
 use crate::standard::STANDARD;
+use crate::statement::Statement;
+use crate::template::Template;
 use crate::version::{Version, is_included};
+
+/// A gate with more calls is not lowered to see whether it is one fence.
+const MAX_CALLS_FOR_ONE_FENCE: u64 = 16;
 
 impl Reader<'_> {
     pub(super) fn final_dialect(&self, fences: &Fences) -> Dialect {
@@ -114,6 +121,38 @@ impl Reader<'_> {
         let suits = own().all(needs_no_other)
             && (fences.named.iter().chain(&fences.named_by_phases)).all(is_at_hand);
         suits.then_some(definitions)
+    }
+
+    /// The gates that a result with this `preamble` may call as the file at `cursor` does.
+    pub(super) fn own_names(&self, cursor: &Cursor, preamble: Preamble) -> OwnNames {
+        // Reading the result must rename just these again.
+        let reads_back = preamble == Preamble::BuiltIn
+            && self.aliasing == Aliasing::WithRenamed
+            && !self.own_gates.iter().any(|it| it.1.ends_with(OWN_SUFFIX));
+        let renamed = self.own_gates.iter().filter(|(_, name, gate)| {
+            reads_back && gate.worded(Wording::Own).name.strip_suffix(OWN_SUFFIX) == Some(name)
+        });
+        OwnNames(Vec::from_iter(renamed.map(|(_, name, gate)| OwnName {
+            name: name.to_string(),
+            head: self.only_fence(gate, cursor.version),
+            qubits: gate.qubits as u32,
+        })))
+    }
+
+    /// The [head](OwnName::head) of `gate`.
+    fn only_fence(&self, gate: &Arc<Definition>, version: Version) -> Option<String> {
+        let is_simple = gate.parameters == 0 && !gate.has_gphase;
+        (is_simple && gate.calls <= MAX_CALLS_FOR_ONE_FENCE).then_some(())?;
+        let mut template = Template::new(false);
+        template.fill(self.gate_set, gate, &[]).ok()?;
+        let ([], [(_, call)]) = (&template.gates[..], &template.fences[..]) else {
+            return None;
+        };
+        let (target, arguments) = (&call.target, &call.arguments);
+        let is_in_order = call.qubits.iter().copied().eq(0..gate.qubits as u32);
+        (is_in_order && target.without_modifiers().name == "U").then_some(())?;
+        let call = Statement::call(target, arguments, Vec::new(), &self.registers, version);
+        Some(call.text.replace(';', ""))
     }
 
     /// The preamble of any other result in `dialect`, which needs the `kept` definitions.

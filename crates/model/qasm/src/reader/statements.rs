@@ -130,11 +130,6 @@ impl<'a> Reader<'a> {
     /// Copies a statement, and makes it a fence.
     pub fn keep_verbatim(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         let copy = self.copy(cursor)?;
-        if self.hoists_a_variable(&copy) {
-            self.hoist_bits(cursor);
-            self.declarations.push(copy.statement.text);
-            return Ok(());
-        }
         self.values.note(&copy.statement);
         self.push_fence(cursor, copy.statement)
     }

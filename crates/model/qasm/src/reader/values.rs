@@ -12,29 +12,29 @@
 //! const int n = 2;    a fence, since it follows classical code
 //! bit c;              a fence, since it follows one that declares
 //! ```
+//!
+//! A definition that needs `n` is [written after it](crate::writer). No gate may pass such a constant, so none is
+//! called before it is defined.
 
 use rustc_hash::FxHashSet;
 
 use super::Reader;
-use crate::alike::declares_a_value;
+use crate::alike::{declares_a_value, outer_names};
 use crate::era::Era;
 use crate::error::Result;
 use crate::frame::Frame;
 use crate::lexer::Cursor;
 use crate::registers::{Operand, VARIABLES};
 use crate::statement::Statement;
-use crate::verbatim::Copy;
 use crate::version::Version;
-use crate::words::words;
 
 /// Where the values so far are declared.
 #[derive(Default)]
 pub(super) struct Values<'a> {
-    /// Whether a definition needs a constant that would be a fence. Then all go to the top, and so do the
-    /// variables that can.
-    pub hoists_constants: bool,
-    /// The names of those that are.
+    /// The names of the constants that are fences.
     pub placed_constants: FxHashSet<&'a str>,
+    /// Those of them that a declaration needs, by an earlier reading.
+    pub needed_constants: FxHashSet<&'a str>,
     /// Whether a fence declares a value.
     has_a_fence: bool,
     /// The names and the declarations of the bits that stand with the registers.
@@ -48,10 +48,15 @@ impl Values<'_> {
     }
 }
 
-/// Whether the top of a result in this `frame` has one of these `names`.
-pub(super) fn is_any_needed_first(names: &FxHashSet<&str>, frame: &Frame) -> bool {
-    let mut all = frame.texts.declarations.iter().flat_map(|it| words(it));
-    !names.is_empty() && all.any(|word| names.contains(word))
+/// Those of the constants with these `names` that a declaration of `frame` needs.
+pub(super) fn needed_of<'a>(names: &FxHashSet<&'a str>, frame: &Frame) -> FxHashSet<&'a str> {
+    let texts = (frame.texts.declarations.iter()).filter(|_| !names.is_empty());
+    let values = texts
+        .flat_map(|it| outer_names(it))
+        .filter(|it| !it.is_called);
+    values
+        .filter_map(|it| names.get(it.text).copied())
+        .collect()
 }
 
 impl<'a> Reader<'a> {
@@ -62,9 +67,7 @@ impl<'a> Reader<'a> {
 
     /// The same for a constant.
     pub(super) fn places_a_constant(&self, cursor: &Cursor) -> bool {
-        self.lowered.fences.has_variables
-            && !self.values.hoists_constants
-            && cursor.era == Era::Current
+        self.lowered.fences.has_variables && cursor.era == Era::Current
     }
 
     /// Notes the bits `name`, which have just been declared, and need no fence.
@@ -96,17 +99,6 @@ impl<'a> Reader<'a> {
             .operands
             .extend(bits.into_iter().chain([Operand::Wire(VARIABLES)]));
         self.push_fence(cursor, statement)
-    }
-
-    /// Whether the statement of a `copy` declares a variable that goes to the top with the constants.
-    pub(super) fn hoists_a_variable(&self, copy: &Copy) -> bool {
-        self.values.hoists_constants
-            && !(self.values.has_a_fence || copy.needs_its_place)
-            && declares_a_value(&copy.statement.text)
-            && matches!(copy.statement.operands[..], [Operand::Wire(VARIABLES)])
-            && copy
-                .declared
-                .is_some_and(|it| !self.namespace.has_been_local(it))
     }
 
     /// Declares the bits so far before the value at `cursor`, which goes to the top.

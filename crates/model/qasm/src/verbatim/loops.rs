@@ -10,8 +10,24 @@ use crate::pair_finder::PairFinder;
 /// The most turns of a loop whose values depend on the loops around it, with theirs.
 const MAX_LISTED_TURNS: usize = 1 << 20;
 
+/// Whole numbers that the type at `cursor` holds without rounding or wrapping.
+pub(crate) fn range_of_type(mut cursor: Cursor) -> Option<Range<i64>> {
+    let kind = cursor.take();
+    let bits = match cursor.peek() {
+        Token::OpenSquare => cursor.plain_index()?.clamp(1, 32),
+        _ => 32,
+    };
+    match kind {
+        "int" => Some(-(1 << (bits - 1))..1 << (bits - 1)),
+        "uint" => Some(0..1 << bits),
+        // A variable with no type is an `int`.
+        _ if cursor.text() == "in" => Some(i32::MIN.into()..i32::MAX.into()),
+        _ => None,
+    }
+}
+
 /// The whole numbers that one loop goes through.
-pub(super) enum Values {
+pub(crate) enum Values {
     Set(Vec<i32>),
     Range {
         first: i64,
@@ -24,7 +40,7 @@ pub(super) enum Values {
 
 impl Values {
     /// Reads the range or set at `cursor`, if it has only small constants.
-    fn read(cursor: &mut Cursor, names: Names) -> Option<Values> {
+    pub fn read(cursor: &mut Cursor, names: Names) -> Option<Values> {
         cursor.divides_whole_numbers = true;
         let (is_set, mut parts) = (cursor.accept(Token::OpenCurly), Vec::new());
         let (separator, end) = match is_set {
@@ -49,7 +65,7 @@ impl Values {
     }
 
     /// Whether all are within `range`.
-    fn are_within(&self, range: &Range<i64>) -> bool {
+    pub fn are_within(&self, range: &Range<i64>) -> bool {
         match self {
             Values::Range { turns: 0, .. } => true,
             Values::Range { turns, .. } => [0, turns - 1]
@@ -59,7 +75,7 @@ impl Values {
         }
     }
 
-    fn turns(&self) -> usize {
+    pub fn turns(&self) -> usize {
         match self {
             Values::Set(values) => values.len(),
             Values::Range { turns, .. } => *turns,
@@ -67,7 +83,7 @@ impl Values {
         }
     }
 
-    fn at(&self, turn: usize) -> i64 {
+    pub fn at(&self, turn: usize) -> i64 {
         match self {
             Values::Set(values) => values[turn].into(),
             Values::Range { first, step, .. } => first + step * turn as i64,

@@ -54,26 +54,26 @@ pub(super) fn spelling(frame: &Frame, name: &str) -> String {
     }
 }
 
-fn written_declarations(frame: &Frame) -> impl Iterator<Item = &str> {
+pub(super) fn written_declarations(frame: &Frame) -> impl Iterator<Item = &str> {
     let all = frame.texts.declarations.iter().zip(0..);
     all.filter(|(_, position)| !frame.manner.unwritten.contains(position))
         .map(|(text, _)| &**text)
 }
 
 /// Whether a written declaration defines the gate `name`.
-fn defines(frame: &Frame, name: &str) -> bool {
+pub(super) fn defines(frame: &Frame, name: &str) -> bool {
     written_declarations(frame).any(|it| defined_gate(it) == Some(name))
 }
 
 /// All the text of `frame` that can have a name.
-fn texts(frame: &Frame) -> impl Iterator<Item = &str> {
+pub(super) fn texts(frame: &Frame) -> impl Iterator<Item = &str> {
     let texts = (frame.texts.declarations.iter()).chain(&frame.texts.statements);
     let registers = frame.registers.iter().map(|it| &it.name);
     registers.chain(texts).map(String::as_str)
 }
 
 /// The same without the definitions of gates, which declare no other global name.
-fn global_texts(frame: &Frame) -> impl Iterator<Item = &str> {
+pub(super) fn global_texts(frame: &Frame) -> impl Iterator<Item = &str> {
     texts(frame).filter(|text| defined_gate(text).is_none())
 }
 
@@ -106,7 +106,7 @@ fn operands((angles, qubits): (usize, usize)) -> String {
 }
 
 /// The names of the gates of `circuit` that are wanted.
-fn gate_names<'a>(
+pub(super) fn gate_names<'a>(
     circuit: &impl Gates,
     gate_set: &'a Basis,
     is_wanted: impl Fn(&Gate) -> bool,

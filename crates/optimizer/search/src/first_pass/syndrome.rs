@@ -151,7 +151,7 @@ impl SyndromeDecoding {
         let (tile, cnot) = (&placer.draft.tile, rules.gadgets?.cnot);
         let values = Values::around(rules, cnot, tile, column, &self.settled, &mut self.known)?;
         placer.meter.tries += values.all.len() as u64 / 2;
-        let chosen = decode::shorter_sum(&values, self.width, &mut placer.meter.tries)?;
+        let chosen = decode::shorter_sum(&values, self.width, placer.meter)?;
         let plan = plan::of(tile, column, &values, &chosen);
         placer.place_gains(rules, &plan)
     }
@@ -236,5 +236,58 @@ impl SyndromeDecoding {
                 .max(time(first).saturating_sub(margin))
                 ..=to.min(*gap.end()).min(time(last).saturating_add(margin)),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+
+    use regraft_qasm::read_qasm;
+    use regraft_rules::Library;
+
+    use super::*;
+    use crate::budget::{Budget, Meter};
+    use crate::fixture::Fixture;
+
+    #[test]
+    fn the_search_for_a_shorter_sum_ends_at_a_stop() {
+        let library = Library::builtin();
+        let column = |on| String::from_iter((0..8).map(|it| format!("cx q[{it}],q[{on}];")));
+        let sums = (1..8).map(|it| format!("cx q[{}],q[{it}];", it - 1));
+        let sums = String::from_iter(sums.skip(4));
+        let text = format!("OPENQASM 2.0; qreg q[9]; {} {sums}", column(8));
+        let input = read_qasm(text.as_bytes(), library.gate_set())
+            .unwrap()
+            .circuit;
+        let nodes = Vec::from_iter((0..input.gates.len() as u32).map(Node));
+        let (draft, rules) = (
+            Fixture::new(&input, &nodes, None).draft,
+            PassRules::new(&library),
+        );
+        let (mut stage, tile) = (SyndromeDecoding::new(&draft, None), &draft.tile);
+        let mut column = stage.column(&rules, tile, nodes[0]).unwrap();
+        column.span = 0..=u64::MAX;
+        let cnot = rules.gadgets.unwrap().cnot;
+        let values = Values::around(
+            &rules,
+            cnot,
+            tile,
+            &column,
+            &stage.settled,
+            &mut stage.known,
+        );
+        let values = values.unwrap();
+        let finds_one = |is_stopped| {
+            let stop = &AtomicBool::new(is_stopped);
+            let mut meter = Meter::new(Budget {
+                until: None,
+                tries: None,
+                credits: u32::MAX,
+                stop,
+            });
+            decode::shorter_sum(&values, stage.width, &mut meter).is_some()
+        };
+        assert!(finds_one(false) && !finds_one(true));
     }
 }

@@ -46,9 +46,15 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
     let mut all = Vec::from_iter(on_control(survey, report));
     all.extend(on_unheard(survey));
     all.extend(losses(survey).map(pressing));
+    all.extend(survey.unknown_jobs.iter().map(|job| {
+        pressing(format!(
+            "control has no record of job {} yet: its holders are having it listed again",
+            job.escape_debug()
+        ))
+    }));
     all.extend(steps(survey));
     all.extend(on_shortness(survey, report));
-    all.extend(on_unimported(survey));
+    all.extend(on_spares(survey));
     all.extend(report.lacking_zones.iter().map(|zone| {
         remark(format!(
             "zone {} is lacking: none of its storing nodes is up",
@@ -134,18 +140,14 @@ fn on_unheard(survey: &Survey) -> Option<Advice> {
     })
 }
 
-fn on_unimported(survey: &Survey) -> Option<Advice> {
-    let samples = survey.nodes.iter().flat_map(|it| &it.samples);
-    let ids = BTreeSet::from_iter(
-        samples
-            .flat_map(|it| &it.after.unimported_jobs)
-            .map(String::as_str),
-    );
-    (!ids.is_empty()).then(|| {
+fn on_spares(survey: &Survey) -> Option<Advice> {
+    let jobs = BTreeSet::from_iter(survey.left_to_spares.iter().map(|it| it.job_id.as_str()));
+    (!jobs.is_empty()).then(|| {
         remark(format!(
-            "an earlier release has stored jobs that the import has not seen, so only that release can fetch them, \
-             from copies of the data folders as it left them: {}",
-            Vec::from_iter(ids).join(", ").escape_debug()
+            "only spares are left of {}, so reads of these jobs are stale. The spares are repaired. If the groups' \
+             own nodes still have their data, start them: {}",
+            groups(survey.left_to_spares.len()),
+            Vec::from_iter(jobs).join(", ").escape_debug()
         ))
     })
 }
@@ -214,14 +216,16 @@ fn is_unused(survey: &Survey, group: &regraft_control::Seating) -> bool {
     group.kind == Kind::Files && is_for_inputs && survey.jobs.as_ref().is_some_and(has_none)
 }
 
-/// Whether all replicas of a bare `group` have caught up, and are dearer than its `mark`.
+/// Whether all replicas of `group` have caught up, and are dearer than its `mark`, and those of its spares too.
 fn has_gone_back(survey: &Survey, group: &Seating, mark: Cost) -> bool {
-    let mut replicas = group
-        .seats
-        .iter()
-        .filter_map(|it| survey.serving(group, it));
-    survey.caught_up(group) == group.seats.len()
-        && replicas.all(|it| it.cost().is_some_and(|cost| cost > mark))
+    let is_dearer = |group: &Seating| {
+        let mut replicas = (group.seats.iter()).filter_map(|it| survey.serving(group, it));
+        survey.caught_up(group) == group.seats.len()
+            && replicas.all(|it| it.cost().is_some_and(|cost| cost > mark))
+    };
+    let spares = survey.overview.iter().flat_map(|it| &it.health.spares);
+    let spares = spares.filter(|it| it.0 == group.group);
+    is_dearer(group) && (spares.filter_map(|it| survey.groups.get(&it.1))).all(is_dearer)
 }
 
 /// One line for each job that has lost a part, or may have.
@@ -232,6 +236,18 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
             job,
             format!("no replica has the result of {}", circuit.escape_debug()),
         );
+    }
+    for job in survey.jobs.iter().flatten() {
+        let mut circuits = job.circuits.iter();
+        if let Some(it) =
+            circuits.find(|it| matches!(it.ending, Some(regraft_control::Ending::Stale(..))))
+        {
+            let loss = format!(
+                "the result of {} is only what survives of its search",
+                it.name.escape_debug()
+            );
+            losses.entry(&job.submission.id).or_insert(loss);
+        }
     }
     let marks = survey.jobs.iter().flatten().flat_map(|it| &it.attested);
     let marks = BTreeMap::from_iter(marks.map(|(&group, &cost)| (group, cost)));
@@ -272,12 +288,6 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
             doubts.insert(&group.job_id, group.group);
         }
     }
-    losses.extend(
-        survey
-            .unknown_jobs
-            .iter()
-            .map(|job| (job, "control has no record of it".into())),
-    );
     doubts.retain(|job, _| !losses.contains_key(job));
     let doubts = doubts.into_iter().map(|(job, group)| {
         format!("group {group} of job {} goes on without nodes that may hold more of it: start them, or `cluster remove` those that are gone for good. If none is away, fetch the job and delete it", job.escape_debug())

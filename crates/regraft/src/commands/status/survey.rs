@@ -54,6 +54,8 @@ pub struct Survey {
     pub groups: BTreeMap<GroupId, Seating>,
     /// The jobs of which nodes hold a part, and control knows nothing.
     pub unknown_jobs: BTreeSet<String>,
+    /// The imported groups of which no replica has anything, and a spare has. They are not among `groups`.
+    pub left_to_spares: Vec<Seating>,
     /// See [`lost_results`].
     pub lost_results: BTreeMap<String, String>,
 }
@@ -108,11 +110,32 @@ impl Survey {
             jobs,
             groups: groups.into_iter().map(|it| (it.group, it)).collect(),
             unknown_jobs: BTreeSet::new(),
+            left_to_spares: Vec::new(),
             lost_results: BTreeMap::new(),
         };
         survey.find_unknown_jobs(client).await;
+        survey.leave_to_spares();
         survey.lost_results = lost_results(client, &survey).await;
         Ok(survey)
+    }
+
+    fn leave_to_spares(&mut self) {
+        let has_input = |group: &Seating| {
+            let mut replicas = group.seats.iter().filter_map(|it| self.serving(group, it));
+            replicas.any(|it| it.input_cost.is_some())
+        };
+        let is_gone = |group: &Seating| {
+            let has_told =
+                |it: &Seated| self.samples(&it.name).is_none() || self.serving(group, it).is_some();
+            group.seats.iter().all(has_told) && !has_input(group)
+        };
+        let spares = self.overview.iter().flat_map(|it| &it.health.spares);
+        let left = spares.filter(|(group, spare)| {
+            self.groups.get(group).is_some_and(is_gone)
+                && self.groups.get(spare).is_some_and(has_input)
+        });
+        let left = Vec::from_iter(left.map(|it| it.0));
+        self.left_to_spares = Vec::from_iter(left.iter().filter_map(|it| self.groups.remove(it)));
     }
 
     async fn find_unknown_jobs(&mut self, client: &Client) {

@@ -5,6 +5,8 @@ use std::process::{Command, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use regraft_node::Client;
+use regraft_store::GroupId;
 use serde_json::Value;
 
 use crate::harness::{Cluster, Node, eventually, regraft, strings, succeed};
@@ -141,17 +143,29 @@ fn lose_the_group(blocks: usize, is_due: impl Fn(&Cluster, &str) -> bool) {
     assert_eq!(result(&cluster, "fetched")["after"]["two_qubit"], 0);
 }
 
-/// The nodes that have a group of the whole circuit. Control lists that only once all that is carried is saved.
-fn holders(cluster: &Cluster) -> Vec<String> {
-    let is_whole = |folder: std::fs::DirEntry| {
+/// The group of the whole circuit, if `node` has it. Control lists that only once all that is carried is saved.
+fn whole_on(cluster: &Cluster, node: &str) -> Option<GroupId> {
+    let is_whole = |folder: &std::fs::DirEntry| {
         std::fs::read(folder.path().join("seats"))
             .is_ok_and(|it| String::from_utf8_lossy(&it).contains("a.qasm"))
     };
-    let holds = |node: &String| {
-        let groups = cluster.path(node).join("data/groups").read_dir();
-        groups.into_iter().flatten().flatten().any(is_whole)
-    };
-    (0..8).map(|it| format!("node{it}")).filter(holds).collect()
+    let groups = cluster.path(node).join("data/groups").read_dir();
+    let folder = groups.ok()?.flatten().find(is_whole)?;
+    folder.file_name().to_str()?.parse().ok()
+}
+
+fn holders(cluster: &Cluster) -> Vec<String> {
+    let nodes = (0..8).map(|it| format!("node{it}"));
+    nodes.filter(|it| whole_on(cluster, it).is_some()).collect()
+}
+
+/// How many diffs the replica of the whole circuit on `node` has saved.
+#[tokio::main]
+async fn diffs_saved(cluster: &Cluster, node: &str) -> Option<u64> {
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let (client, group) = (Client::connect(&file).unwrap(), whole_on(cluster, node)?);
+    let status = client.group_status(&node.parse().unwrap(), group).await;
+    Some(status.ok()?.stats.saved)
 }
 
 fn is_fetched(cluster: &Cluster, job: &str) -> bool {
@@ -175,7 +189,10 @@ fn a_carried_circuit_moves_from_a_lost_group() {
 
 #[test]
 fn a_group_that_is_lost_while_carried_diffs_are_saved_is_replaced() {
-    lose_the_group(40_000, |cluster, _| holders(cluster).len() >= 4);
+    lose_the_group(40_000, |cluster, _| {
+        let holders = holders(cluster);
+        holders.len() >= 4 && diffs_saved(cluster, &holders[0]) > Some(0)
+    });
 }
 
 #[test]
@@ -266,4 +283,19 @@ fn a_fetch_that_stands_in_for_a_dead_owner_tells_carried_gain_from_new() {
     cluster.kill(&next_owner(&Submitted::named(&cluster, &job), ""));
     assert!(is_fetched(&cluster, &job));
     assert_eq!(result(&cluster, "fetched")["carried"], 40);
+}
+
+#[test]
+fn a_fetch_after_an_owners_death_keeps_to_the_library_that_was_carried() {
+    let cluster = Cluster::new(5);
+    super::night_in_rzz(&cluster);
+    let (_client, _log, job) = tonight(&cluster, &["--time=10m", "--regions=1"]);
+    eventually("the carried gain is saved", || {
+        cluster.status()["circuits"][0]["best_cost"]["two_qubit"]
+            .as_i64()
+            .is_some_and(|it| it <= 10)
+    });
+    cluster.kill(&next_owner(&Submitted::named(&cluster, &job), ""));
+    assert!(is_fetched(&cluster, &job));
+    assert_eq!(result(&cluster, "fetched")["carried"], 26);
 }

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::process::{Command, Output};
 
 use super::faults::{circuit, last_night, result, tonight};
-use crate::harness::{Cluster, regraft, succeed};
+use crate::harness::{AMPLE_TIME, Cluster, regraft, succeed};
 use crate::jobs::submitted::{Submitted, contents};
 
 const PLAIN: [&str; 4] = ["a.proof", "a.qasm", "report.html", "report.json"];
@@ -28,18 +28,18 @@ fn carried_locally(cluster: &Cluster) -> i64 {
 
 /// Has `a.qasm` finished with these `options`, and fetches it into `out`.
 fn submit_and_fetch(cluster: &Cluster, options: &[&str]) {
-    fetch_after("wait", cluster, options);
+    fetch_after(cluster, options, |job| drop(job.run("wait")));
 }
 
-/// The same for a job that is ended by the command `end`.
-fn fetch_after(end: &str, cluster: &Cluster, options: &[&str]) {
+/// The same for a job that is left to `end`.
+fn fetch_after(cluster: &Cluster, options: &[&str], end: impl FnOnce(&Submitted)) {
     let printed = run(
         cluster,
         cluster.command(&[&["submit", "a.qasm"], options].concat()),
     )
     .stdout;
     let job = Submitted::named(cluster, str::from_utf8(&printed).unwrap().trim_end());
-    job.run(end);
+    end(&job);
     let mut fetch = cluster.command(&["fetch", &job.id, "--out=out"]);
     let fetched = fetch.current_dir(cluster.path("")).output().unwrap();
     assert!(matches!(fetched.status.code(), Some(0 | 1)), "{fetched:?}");
@@ -98,12 +98,15 @@ fn a_fetch_keeps_the_gain_that_its_result_lacks_until_one_has_it() {
     let cluster = Cluster::new(3);
     let edited = last_night(&cluster, 20);
     fs::write(cluster.path("a.qasm"), &edited).unwrap();
-    fetch_after("stop", &cluster, &["--time=10m"]);
+    fetch_after(&cluster, &["--time=10m"], |job| drop(job.run("stop")));
     assert_eq!(result(&cluster, "out")["after"]["two_qubit"], 40);
     assert!(cluster.path("out/a.proof.uncarried-1").exists());
 
     fs::write(cluster.path("a.qasm"), edited + "x q[1];\n").unwrap();
-    submit_and_fetch(&cluster, &["--time=8s", "--from=out"]);
+    fetch_after(&cluster, &[AMPLE_TIME, "--from=out"], |job| {
+        job.improves_on(1);
+        job.run("stop");
+    });
     assert_eq!(result(&cluster, "out")["carried"], 40);
     assert_eq!(names(&cluster), PLAIN);
 }

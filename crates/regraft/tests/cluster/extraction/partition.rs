@@ -165,9 +165,24 @@ fn a_deletion_that_only_one_node_can_pass_on_does_not_stop_that_node() {
         group.field("job"),
     ));
     let _last = run_on_own_file(&cluster, "node4", "0");
-    eventually("the last node has heard of the deletion", || {
-        let hub = wiring.nodes[0].0.try_wait().unwrap();
-        assert_eq!(hub, None, "the hub has stopped");
+    let mut beside_the_hub = |what, condition: &dyn Fn() -> bool| {
+        eventually(what, || {
+            let hub = wiring.nodes[0].0.try_wait().unwrap();
+            assert_eq!(hub, None, "the hub has stopped");
+            condition()
+        })
+    };
+    // That node has never seen the deletion, so the job has another week.
+    beside_the_hub("the last node has heard of the deletion", &|| {
+        let fate = runtime.block_on(client.control().fate(group.field("job")));
+        matches!(fate, Ok(regraft_control::Fate::Hidden(_)))
+    });
+    assert!(group.folder("node4").exists());
+    runtime.block_on(regraft_node::testing::purge_job(
+        &client,
+        group.field("job"),
+    ));
+    beside_the_hub("the last node has heard of the purge", &|| {
         !group.folder("node4").exists()
     });
 }

@@ -182,6 +182,7 @@ fn moved_seats_are_served_after_a_restart_without_control() {
         .filter(|it| it != gone && !seats[2..].contains(it))
         .for_each(|node| cluster.kill(&node));
 
+    cluster.cut_power(&seats[..2]);
     let _running = Vec::from_iter(seats[..2].iter().map(|node| cluster.run(node)));
     expect_on(&group, &seats, &saved);
     saved.extend(group.save(&group.cancellations(5..10)));
@@ -234,13 +235,10 @@ fn a_start_leaves_the_logs_of_a_finished_job_unread_until_they_are_asked_for() {
             .args(["generate", "--gates=2k", "--out"])
             .arg(&input),
     );
-    succeed(
-        cluster
-            .command(&["optimize", "--time=6s"])
-            .arg(input)
-            .arg("--out")
-            .arg(out),
-    );
+    let mut optimize = cluster.command(&["optimize"]);
+    cluster.optimize_until(optimize.arg(input).arg("--out").arg(out), |it| {
+        it.best.is_some()
+    });
     let group = cluster.status()["circuits"][0]["group"].take();
     let group = group.as_str().unwrap();
     let digest = || {
@@ -249,8 +247,17 @@ fn a_start_leaves_the_logs_of_a_finished_job_unread_until_they_are_asked_for() {
             &[],
         )
     };
+    let await_rest = |node: &str| {
+        let (file, folder) = (
+            cluster.file(),
+            cluster.path(node).join("data/groups").join(group),
+        );
+        eventually("the log is at rest", || {
+            regraft_node::testing::is_at_rest(&folder, &file)
+        });
+    };
+    await_rest("node0");
     let before = digest();
-    std::thread::sleep(Duration::from_secs(12));
     cluster.kill("node0");
 
     let log = cluster.path(&format!("node0/data/groups/{group}/log"));
@@ -274,7 +281,7 @@ fn a_start_leaves_the_logs_of_a_finished_job_unread_until_they_are_asked_for() {
     assert!(is_read());
 
     // Without its library, a log does not count unread.
-    std::thread::sleep(Duration::from_secs(8));
+    await_rest("node1");
     cluster.kill("node1");
     let libraries = cluster.path("node1/data/libraries");
     let count = || {

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, regraft, succeed};
+use crate::harness::{Cluster, exchange, regraft, succeed};
+use crate::jobs::Job;
 
 /// Passes each byte on after `delay`.
 fn relay(mut from: TcpStream, mut to: TcpStream, delay: Duration) {
@@ -79,4 +80,41 @@ fn a_short_job_ends_fresh_though_its_client_is_far_away() {
     let report = run("optimize a.qasm --cluster cluster.toml --time 12s --out out --json");
     let circuit = &serde_json::from_slice::<Value>(&report).unwrap()["circuits"][0];
     assert_eq!(circuit["stale"], false, "{circuit}");
+}
+
+#[test]
+fn a_final_result_is_fetched_fresh_over_a_slow_link() {
+    let cluster = Cluster::new(8);
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
+    let mut save = cluster.command(&["store", "save", circuit["group"].as_str().unwrap()]);
+    assert_eq!(exchange(&mut save, &[diff])[0]["status"], "saved");
+    job.interrupt();
+    let (far, mut fetch) = (far_from(&cluster, Duration::from_millis(550)), regraft());
+    fetch.args(["fetch", circuit["job"].as_str().unwrap(), "--json"]);
+    fetch.args(["--cluster=cluster.toml", "--out=out"]);
+    let report: Value = serde_json::from_slice(&succeed(fetch.current_dir(&far)).stdout).unwrap();
+    let result = &report["circuits"][0];
+    assert!(
+        result["after"]["gates"] == 0 && result["stale"] == false,
+        "{result}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a group cannot be exported over a slow link")]
+fn known_issue_a_group_cannot_be_exported_over_a_round_trip_of_over_a_second() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    let (far, mut export) = (far_from(&cluster, Duration::from_millis(550)), regraft());
+    export.args([
+        "store",
+        "export",
+        "--cluster=cluster.toml",
+        group.field("group"),
+    ]);
+    export
+        .args(["a.qasm", "b.qasm", "b.proof"])
+        .current_dir(&far);
+    let is_exported = export.output().unwrap().status.success();
+    assert!(is_exported, "a group cannot be exported over a slow link");
 }

@@ -46,7 +46,7 @@ fn a_job_whose_extractor_is_paused_at_its_end_is_final_all_the_same() {
             && fetched["stale"] == false
             && fetched["after"] == result["after"]
     );
-    // The result may lack the diff's gain, but the store has confirmed the diff.
+    assert_eq!(result["after"]["gates"], 0, "{result}");
     eventually("the node that was paused has the diff", || {
         let mut digest = cluster.command(&["store", "digest", group, "--node", extractor]);
         exchange(&mut digest, &[])[0]["diffs"] == 1

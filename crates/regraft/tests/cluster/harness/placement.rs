@@ -1,11 +1,10 @@
 //! Where a cluster's voters and groups are, and which nodes reach each other.
 
-use regraft_job::link::ask_node;
 use regraft_job::protocol::{Answer, Ask};
 use regraft_store::GroupId;
 use serde_json::Value;
 
-use super::{Cluster, eventually, strings};
+use super::{Cluster, Probe, eventually, strings};
 
 impl Cluster {
     /// The nodes that vote in control, and the others.
@@ -34,16 +33,10 @@ impl Cluster {
 
     /// Waits until `node` has found that it cannot reach any of these `peers`. It tries only those that it needs.
     pub fn await_cut(&self, node: &str, peers: &[&str]) {
-        let file = regraft_node::Cluster::load(&self.path("cluster.toml")).unwrap();
-        let (runtime, name) = (
-            tokio::runtime::Runtime::new().unwrap(),
-            node.parse().unwrap(),
-        );
-        let _within = runtime.enter();
-        let client = regraft_node::Client::connect(&file).unwrap();
+        let probe = Probe::new(self);
         eventually(&format!("{node} misses {peers:?}"), || {
-            let asked = ask_node(&client, &name, GroupId::CATALOGUE, &Ask::Unreached);
-            matches!(runtime.block_on(asked), Ok(Answer::Unreached(nodes))
+            let asked = probe.ask(node, GroupId::CATALOGUE, &Ask::Unreached);
+            matches!(asked, Some(Answer::Unreached(nodes))
                 if peers.iter().all(|peer| nodes.iter().any(|it| it.as_str() == *peer)))
         });
     }

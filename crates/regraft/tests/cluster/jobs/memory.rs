@@ -176,6 +176,27 @@ fn fetch_takes_circuits_in_turns_that_fit_and_fails_only_one_that_cannot() {
     assert!(failures.contains("large.qasm: it would not fit in memory"));
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn a_fetch_that_stands_in_for_owners_goes_by_gates_and_not_by_the_files_size() {
+    let cluster = Cluster::new(1);
+    let (inputs, out) = (cluster.path("in"), cluster.path("out"));
+    std::fs::create_dir(&inputs).unwrap();
+    for number in 0..4 {
+        write_circuit(&inputs.join(format!("{number}.qasm")), 400);
+    }
+    write_circuit(&inputs.join("large.qasm"), 4_000);
+    // So no circuit gets an owner.
+    super::shortage::claim_all_but(&cluster, 0);
+    let job = super::submitted::Submitted::new(&cluster, &["--time=1h"]);
+    let mut fetch = cluster.command(&["fetch", &job.id]);
+    let output = with_data(400, fetch.arg("--out").arg(&out))
+        .output()
+        .unwrap();
+    super::submitted::expect(&output, 1, "large.qasm: it would not fit in memory");
+    assert_eq!(report_in(&out)["circuits"].as_array().unwrap().len(), 4);
+}
+
 /// Starts the nodes of a new cluster, each with so many `threads` and under the `ulimit` options `cap`.
 fn capped(nodes: usize, threads: usize, cap: &str) -> Cluster {
     let (cluster, mut command) = (Cluster::unstarted(), Command::new("sh"));

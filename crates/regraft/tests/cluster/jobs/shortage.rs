@@ -13,6 +13,12 @@ use crate::harness::{Cluster, Node, eventually, regraft, succeed};
 
 /// Has control set aside the nodes' memory, but for so many `spare` bytes. Deleting the job `rest` frees it.
 pub fn claim_all_but(cluster: &Cluster, spare: u64) {
+    claim_all(cluster, spare);
+    succeed(&mut cluster.command(&["cluster", "delete", "spare"]));
+}
+
+/// Has control set aside so many bytes for the job `spare`, and all others for the job `rest`.
+fn claim_all(cluster: &Cluster, spare: u64) {
     let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
     Runtime::new().unwrap().block_on(async {
         let client = Client::connect(&file).unwrap();
@@ -30,7 +36,6 @@ pub fn claim_all_but(cluster: &Cluster, spare: u64) {
                 assert!(cause.lacks_memory(), "{cause}");
             }
         }
-        regraft_node::testing::delete_job(&client, "spare").await;
     });
 }
 
@@ -70,6 +75,30 @@ fn circuits_that_wait_for_claimed_memory_hold_up_none_that_fits() {
     let small = std::fs::read_to_string(out.join("small.qasm")).unwrap();
     assert!(!small.contains("cx"), "{said}");
     assert_eq!(output.status.code(), Some(1), "{said}");
+}
+
+#[test]
+fn a_small_circuit_that_was_refused_does_not_wait_for_large_ones_that_were_too() {
+    let (cluster, large) = (Cluster::searching(1), 200);
+    let inputs = cluster.path("in");
+    std::fs::create_dir(&inputs).unwrap();
+    let text = |gates| "OPENQASM 2.0; qreg q[2];".to_owned() + &"cx q[0],q[1];\n".repeat(gates);
+    for number in 0..large {
+        std::fs::write(inputs.join(format!("{number}.qasm")), text(20_000)).unwrap();
+    }
+    std::fs::write(inputs.join("small.qasm"), text(2)).unwrap();
+    claim_all(&cluster, regraft_node::plain_replica_bytes(5_000));
+    let job = Submitted::new(&cluster, &["--time=1h", "--regions=1"]);
+    assert_eq!(job.status()["details"][large]["state"], "waiting");
+    succeed(&mut cluster.command(&["cluster", "delete", "spare"]));
+    let freed = Instant::now();
+    eventually("the small one gains", || {
+        job.status()["details"][large]["two_qubit"] == 0
+    });
+    assert!(freed.elapsed() < Duration::from_secs(20));
+    let status = job.status();
+    let others = &status["details"].as_array().unwrap()[..large];
+    assert!(others.iter().all(|it| it["state"] == "waiting"), "{status}");
 }
 
 #[test]
@@ -124,14 +153,4 @@ fn many_circuits_that_wait_for_memory_cause_little_traffic() {
         (received().await - before) as f64 / began.elapsed().as_secs_f64()
     });
     assert!(rate < 1e6, "{rate} bytes a second");
-}
-
-#[test]
-#[should_panic(expected = "its room is never given back")]
-fn known_issue_a_create_that_never_ends_keeps_its_room() {
-    let cluster = Cluster::new(1);
-    // As many a `store create` does that is killed before it has sent its input.
-    claim_all_but(&cluster, 0);
-    let created = cluster.create_pairs(1_000).created;
-    assert!(created["group"].is_string(), "its room is never given back");
 }

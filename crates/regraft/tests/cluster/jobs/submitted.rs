@@ -1,6 +1,6 @@
 //! Jobs whose client leaves: `submit`, `jobs`, `wait`, `stop` and `fetch`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -12,7 +12,7 @@ use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use serde_json::Value;
 
-use crate::harness::{Cluster, eventually, regraft, succeed};
+use crate::harness::{Cluster, eventually, is_down_to, regraft, succeed};
 
 /// Two gates that cancel.
 const PAIR: &str =
@@ -389,8 +389,8 @@ fn a_client_that_is_cut_off_says_so_in_time_and_can_fetch_later() {
     assert!(circuit["after"]["two_qubit"].as_i64() <= Some(reported) && circuit["stale"] == false);
 }
 
-#[test]
-fn optimize_writes_the_reported_best_in_time_though_most_nodes_have_died() {
+/// Kills three of five nodes once a job of 20 s has reported twice, and has run for `least_s`.
+fn lose_most_nodes(least_s: u64) {
     let cluster = Cluster::searching(5);
     generate(&cluster, "a.qasm", "20k");
     let (began, mut command) = (
@@ -415,6 +415,7 @@ fn optimize_writes_the_reported_best_in_time_though_most_nodes_have_died() {
     // By the second report, every replica has long had the first.
     let reported = job.improves_on(i64::MAX);
     job.improves_on(reported);
+    std::thread::sleep(Duration::from_secs(least_s).saturating_sub(began.elapsed()));
     let dying_s = began.elapsed().as_secs_f64();
     cluster.kill_all(&["node0", "node1", "node2"]);
     let dead_s = began.elapsed().as_secs_f64();
@@ -429,6 +430,16 @@ fn optimize_writes_the_reported_best_in_time_though_most_nodes_have_died() {
     });
     expect(&output, has_fault.into(), "a.qasm is stale");
     assert!(json(&output)["totals"]["two_qubit_after"].as_i64().unwrap() <= reported);
+}
+
+#[test]
+fn optimize_writes_the_reported_best_in_time_though_most_nodes_have_died() {
+    lose_most_nodes(0);
+}
+
+#[test]
+fn optimize_exits_with_0_and_the_reported_best_if_most_nodes_die_in_its_second_half() {
+    lose_most_nodes(10);
 }
 
 #[test]
@@ -469,8 +480,9 @@ fn optimize_takes_a_library_rewrites_and_its_own_earlier_result_to_the_cluster()
         builtin.text().trim_end().rfind('\n').unwrap(),
     );
     fs::write(&rules, &text[..=last]).unwrap();
-    let night = || {
-        let mut command = cluster.command(&["optimize", "--time=15s", "--json"]);
+    // It ends once it has shown so many `bests`, of which the last has at most `count` two-qubit gates.
+    let night = |bests: usize, count: i64| {
+        let mut command = cluster.command(&["optimize", "--json"]);
         command
             .arg(cluster.path("in"))
             .arg("--out")
@@ -480,14 +492,19 @@ fn optimize_takes_a_library_rewrites_and_its_own_earlier_result_to_the_cluster()
             .arg(&rules)
             .arg("--rewrites")
             .arg(&rewrites);
-        let output = succeed(command.env("REGRAFT_CACHE", cluster.path("cache")));
+        command.env("REGRAFT_CACHE", cluster.path("cache"));
+        let mut shown = BTreeSet::new();
+        let output = cluster.optimize_until(&mut command, |it| {
+            shown.extend(it.best.as_ref().map(|it| it.cost.two_qubit));
+            shown.len() >= bests && is_down_to(it, count)
+        });
         assert!(
             !String::from_utf8_lossy(&output.stderr).contains("WARN"),
             "{output:?}"
         );
         json(&output)
     };
-    let first = night();
+    let first = night(3, i64::MAX);
     assert!(rewrites.metadata().unwrap().len() > 1_000);
     let counts = first["timeline"]
         .as_array()
@@ -503,7 +520,7 @@ fn optimize_takes_a_library_rewrites_and_its_own_earlier_result_to_the_cluster()
     );
     assert_eq!((counts[0], counts[counts.len() - 1]), (before, after));
 
-    let second = night();
+    let second = night(0, after);
     assert_eq!(second["totals"]["carried"], before - after);
     let mut fetch = cluster.command(&["fetch", second["job"].as_str().unwrap(), "--json"]);
     let fetched = json(&succeed(fetch.arg("--out").arg(cluster.path("fetched"))));
@@ -543,6 +560,16 @@ fn a_repeated_submission_is_the_same_by_its_texts_and_options_alone() {
     succeed(again.args(options).current_dir(cluster.path("")));
     let refused = "has another input of that name, or other options";
     expect(&again.arg("--seed=1").output().unwrap(), 1, refused);
+    let from = |id, from| {
+        submit(&cluster, &["--time=10m", id, from])
+            .output()
+            .unwrap()
+    };
+    expect(&from("--id=monday", "--from=latest"), 1, refused);
+    for _ in 0..2 {
+        expect(&from("--id=tuesday", "--from=latest"), 0, "");
+    }
+    expect(&from("--id=tuesday", "--from=monday"), 1, refused);
     write(&cluster, "a.qasm", &PAIR.replace("cx", "cz"));
     expect(&submit(&cluster, &options).output().unwrap(), 1, refused);
     assert_eq!(job.status()["circuits"]["failed"], 0);

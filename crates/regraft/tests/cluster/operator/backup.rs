@@ -82,7 +82,7 @@ fn new_keys_keep_every_job_and_shut_out_the_old_ones() {
 
 /// The only log of control that is left is older than the job.
 #[test]
-fn a_job_that_control_has_lost_is_named_and_can_be_read_and_deleted() {
+fn a_job_that_control_has_lost_is_listed_again_and_can_be_deleted_and_had_back() {
     let cluster = Cluster::new(5);
     expect_success(cluster.down());
     NODES.iter().for_each(|node| back_up(&cluster, node));
@@ -98,17 +98,17 @@ fn a_job_that_control_has_lost_is_named_and_can_be_read_and_deleted() {
     }
     let _nodes = NODES.map(|node| cluster.run(node));
     succeed(&mut cluster.command(&["cluster", "recover"]));
-    let lost = format!(
-        "lost part of job {}: control has no record",
-        group.field("job")
-    );
-    expect_failure(wait(&cluster, "5s"), 1, &lost);
-    group.expect_contents(&NODES[1..], &saved);
+    let expect_whole = || {
+        expect_success(wait(&cluster, "1m"));
+        assert_eq!(super::jobs(&cluster), [group.field("job")]);
+        group.expect_contents(&NODES, &saved);
+        assert_eq!(group.best()["stale"], false);
+    };
+    expect_whole();
     succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
     expect_success(wait(&cluster, "1m"));
     succeed(&mut cluster.command(&["cluster", "undelete", group.field("job")]));
-    expect_failure(wait(&cluster, "5s"), 1, &lost);
-    group.expect_contents(&NODES[1..], &saved);
+    expect_whole();
     succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
     cluster.purge(group.field("job"));
     crate::harness::eventually("its folders are gone", || {

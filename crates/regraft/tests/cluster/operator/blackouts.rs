@@ -24,6 +24,7 @@ fn start_survivors(cluster: &Cluster, lost: &str) -> BTreeMap<String, Node> {
     let file = file_of(cluster);
     let names = file.members().iter().map(|it| it.name.as_str());
     let survivors = names.filter(|it| *it != lost);
+    cluster.cut_power(survivors.clone());
     let nodes = BTreeMap::from_iter(survivors.map(|it| (it.into(), cluster.run(it))));
     expect_to_serve(cluster, nodes.len());
     nodes

@@ -7,52 +7,9 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::{SIGCONT, SIGSTOP};
 use regraft_control::{Command, NodeId};
-use regraft_controller::split_contact;
-use regraft_node::{Client, NodeStatus};
-use tokio::runtime::Runtime;
 
 use super::{expect_failure, expect_success, file_of, jobs, join, wait};
-use crate::harness::{Cluster, Group, Node, eventually, regraft, strings, succeed};
-
-/// Sees more quickly than `status` does.
-struct Probe(Client, Runtime);
-
-impl Probe {
-    fn new(cluster: &Cluster) -> Self {
-        let runtime = Runtime::new().unwrap();
-        Self(
-            runtime.block_on(async { Client::connect(&file_of(cluster)).unwrap() }),
-            runtime,
-        )
-    }
-
-    fn within<T>(&self, seconds: u64, work: impl Future<Output = T>) -> Option<T> {
-        self.1.block_on(async {
-            tokio::time::timeout(Duration::from_secs(seconds), work)
-                .await
-                .ok()
-        })
-    }
-
-    /// One that a majority has just confirmed.
-    fn leader(&self) -> String {
-        split_contact(&self.within(60, self.0.overview()).unwrap().unwrap().leader)
-            .0
-            .into()
-    }
-
-    fn status(&self, node: &str) -> Option<NodeStatus> {
-        self.1.block_on(self.0.status(&node.parse().unwrap())).ok()
-    }
-
-    fn reading(&self, node: &str, name: &str) -> f64 {
-        let readings = self.status(node).into_iter().flat_map(|it| it.readings);
-        readings
-            .filter(|it| it.name == name)
-            .map(|it| it.value)
-            .sum()
-    }
-}
+use crate::harness::{Cluster, Group, Node, Probe, eventually, regraft, strings, succeed};
 
 /// A job of one circuit that keeps all nodes busy, and its ID.
 fn submit(cluster: &Cluster, time: &str) -> String {
@@ -332,6 +289,7 @@ fn after_a_blackout_that_the_leader_does_not_survive_jobs_are_fetched_and_submit
     let names = (0..8)
         .map(|it| format!("node{it}"))
         .filter(|it| *it != leader);
+    cluster.cut_power(names.clone());
     let _nodes = Vec::from_iter(names.map(|name| {
         Node::spawn(
             cluster
@@ -346,12 +304,22 @@ fn after_a_blackout_that_the_leader_does_not_survive_jobs_are_fetched_and_submit
 }
 
 #[test]
+#[should_panic(expected = "control has stopped")]
+fn known_issue_three_deaths_stop_control_on_six_machines() {
+    let cluster = Cluster::new(6);
+    eventually("all vote", || cluster.voters_and_others().0.len() == 6);
+    cluster.kill_all(&["node3", "node4", "node5"]);
+    let listed = cluster.command(&["jobs", "--timeout=15s"]).output();
+    assert!(listed.unwrap().status.success(), "control has stopped");
+}
+
+#[test]
 fn a_new_worker_searches_within_2_s() {
     let cluster = Cluster::searching(5);
     let probe = Probe::new(&cluster);
-    submit(&cluster, "10m");
+    let job = submit(&cluster, "10m");
     eventually("the first pass is over", || {
-        probe.reading("node0", "tries") > 0.0
+        probe.is_searched(&probe.circuits(&job)[0])
     });
     let address = regraft_node::testing::reserved_address().to_string();
     probe.0.learn_address("new", &address);

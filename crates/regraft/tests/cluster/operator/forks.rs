@@ -10,8 +10,11 @@ use std::time::Duration;
 use serde_json::Value;
 
 use super::{copy, expect_failure, expect_success, file_of, jobs, wait};
-use crate::harness::{Cluster, Group, Node, eventually, strings, succeed};
+use crate::harness::{Cluster, Group, Node, Probe, eventually, strings, succeed};
 use crate::jobs::submitted::{self, Submitted, generate};
+
+/// By then a node has given up waiting for control, or has found a leader.
+const GIVING_UP: Duration = Duration::from_secs(7);
 
 /// How the restored nodes meet the others.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,12 +28,20 @@ enum Start {
 }
 
 impl Start {
-    fn wait(self) {
-        sleep(Duration::from_secs(match self {
-            Self::First => 2,
-            Self::LongBefore => 7,
-            _ => 0,
-        }));
+    /// Waits until each of the `early` nodes has run alone for long enough, or has stopped.
+    fn wait(self, cluster: &Cluster, names: &[String], early: &mut [Node]) {
+        let alone_s = match self {
+            Self::First => 2.0,
+            Self::LongBefore => GIVING_UP.as_secs_f64(),
+            _ => return,
+        };
+        let probe = Probe::new(cluster);
+        for (name, Node(process)) in names.iter().zip(early) {
+            eventually("it has run alone", || {
+                process.try_wait().unwrap().is_some()
+                    || (probe.status(name)).is_some_and(|it| it.uptime_seconds >= alone_s)
+            });
+        }
     }
 }
 
@@ -110,6 +121,12 @@ fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     }
 }
 
+/// It reads no file, since the node may be removing those.
+fn has_no_group(cluster: &Cluster, node: &str) -> bool {
+    let groups = folder(cluster, node, "data/groups").read_dir();
+    groups.unwrap().next().is_none()
+}
+
 /// Starts the `restored` nodes on the folders of `source`. Each must stop by itself, and leave its folder as it was.
 fn expect_refusal(cluster: &Cluster, restored: &[String], start: Start, source: (&Cluster, &str)) {
     match start {
@@ -133,7 +150,7 @@ fn expect_refusal(cluster: &Cluster, restored: &[String], start: Start, source: 
     let before = files();
     let spawn = |node: &String| Node::spawn(cluster.node_command(node).stderr(Stdio::piped()));
     let mut refused = Vec::from_iter(restored.iter().map(spawn));
-    start.wait();
+    start.wait(cluster, restored, &mut refused);
     let others = nodes(cluster)
         .into_iter()
         .filter(|it| start != Start::Last && !restored.contains(it));
@@ -329,13 +346,13 @@ fn nor_do_they_if_they_start_before_the_others_or_beside_them() {
                 .iter()
                 .for_each(|node| restore(cluster, node, (cluster, "tuesday")));
             let mut running = Vec::from_iter(foreign.iter().map(|node| cluster.run(node)));
-            start.wait();
+            start.wait(cluster, foreign, &mut running);
             running.extend(
                 own.iter()
                     .filter(|_| start != Start::Last)
                     .map(|node| cluster.run(node)),
             );
-            Start::LongBefore.wait();
+            sleep(GIVING_UP);
             assert!(cluster.status()["control"]["leader"].is_null());
             drop(running);
             foreign
@@ -499,6 +516,8 @@ fn a_deletion_outlives_the_move_of_its_holders_folders() {
     });
     running.extend(nodes[1..].iter().map(|node| cluster.run(node)));
     expect_success(wait(&cluster, "1m"));
+    // The node that was down has had it hidden again.
+    cluster.purge(deleted.field("job"));
     expect_only(&cluster, &kept, &saved, &deleted);
 }
 
@@ -568,13 +587,12 @@ fn expect_job_to_be_set_aside(size: usize, pass_for_it: impl Fn(&Cluster, &str, 
         eventually("the job is fetched", || job.fetch("after").status.success());
         let [before, after] = ["before", "after"].map(|it| submitted::contents(&cluster.path(it)));
         assert!(before == after);
-        if purges {
-            expect_failure(wait(&cluster, "0s"), 1, "control has no record");
-        }
+        expect_success(wait(&cluster, "1m"));
+        assert_eq!(jobs(&cluster), [job.id.as_str()]);
         delete_in(&cluster, &job.id, true);
         expect_success(wait(&cluster, "1m"));
         expect_no_job();
-        let is_empty = |it: &String| contents(&folder(&cluster, it, "data/groups")).is_empty();
+        let is_empty = |it: &String| has_no_group(&cluster, it);
         eventually("the job's folders are gone", || {
             nodes(&cluster).iter().all(is_empty)
         });
@@ -619,8 +637,9 @@ fn a_node_sets_jobs_aside_if_it_has_run_on_another_folder_and_not_if_it_was_only
     cluster.kill("node3");
     delete_in(&cluster, missed.field("job"), true);
     up(&cluster);
-    eventually("it is removed", || !missed.folder("node3").exists());
     assert!(!is_set_aside(&cluster, missed.field("job")));
+    cluster.purge(missed.field("job"));
+    eventually("it is removed", || !missed.folder("node3").exists());
 
     back_up(&cluster, "apart");
     swap(&cluster, &nodes);
@@ -631,4 +650,29 @@ fn a_node_sets_jobs_aside_if_it_has_run_on_another_folder_and_not_if_it_was_only
     up(&cluster);
     assert!(is_set_aside(&cluster, doubtful.field("job")));
     assert!(doubtful.folder("node3").join("log").exists());
+}
+
+/// Nothing tells it whether the others are the cluster, or a copy with its keys. It has all that is left of the job.
+#[test]
+fn a_node_that_was_only_down_keeps_a_job_that_was_purged_meanwhile() {
+    let cluster = Cluster::searching(5);
+    generate(&cluster, "a.qasm", "1k");
+    let job = Submitted::new(&cluster, &["--time=10m"]);
+    expect_success(job.run("stop"));
+    expect_success(job.fetch("before"));
+    expect_success(wait(&cluster, "1m"));
+    cluster.kill("node4");
+    delete_in(&cluster, &job.id, true);
+    let is_empty = |it: &String| has_no_group(&cluster, it);
+    eventually("the others have removed it", || {
+        nodes(&cluster)[..4].iter().all(is_empty)
+    });
+
+    up(&cluster);
+    assert_eq!(jobs(&cluster), [""; 0]);
+    eventually("it is repaired", || !nodes(&cluster).iter().any(is_empty));
+    succeed(&mut cluster.command(&["cluster", "undelete", &job.id]));
+    expect_success(job.fetch("after"));
+    let [before, after] = ["before", "after"].map(|it| submitted::contents(&cluster.path(it)));
+    assert!(before == after);
 }

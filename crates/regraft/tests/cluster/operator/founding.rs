@@ -223,12 +223,20 @@ fn wiped_nodes_found_nothing_while_the_unlisted_voters_are_silent() {
     eventually("all vote", || {
         items(&cluster.status()["control"]["voters"]).len() == 5
     });
+    // Only a client writes that file, so a node's machine may well lack it.
+    let hints = std::fs::read(cluster.path("last-voters")).unwrap();
+    eventually("the nodes have noted the voters", || {
+        let mark = std::fs::read_to_string(cluster.path("keys/founded")).unwrap();
+        heirs.iter().all(|heir| mark.lines().any(|it| it == heir.0))
+    });
     drop(running);
     (0..3).for_each(|it| cluster.destroy(&format!("node{it}")));
+    std::fs::remove_file(cluster.path("last-voters")).unwrap();
     let _wiped = run(&cluster, 0..3);
     sleep(FOUNDING_TIME);
     assert!(cluster.status()["control"]["leader"].is_null());
 
+    std::fs::write(cluster.path("last-voters"), hints).unwrap();
     let _heirs = heirs.each_ref().map(start);
     eventually("a recovery would go on from their log", || {
         let mut dry = cluster.command(&["cluster", "recover", "--dry-run"]);

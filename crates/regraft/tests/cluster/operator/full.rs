@@ -29,6 +29,16 @@ const STEPS: &str = r#"
         done
         false
     }
+    # Each circuit of the job $1 has gained.
+    await_gain() {
+        gained='/"two_qubit_before"/ { before = $2 + 0 } /"two_qubit":/ && $2 + 0 >= before { exit 1 }'
+        for attempt in $(seq 600); do
+            ask jobs "$1" --json > shown
+            if awk "$gained" shown; then return; fi
+            sleep 0.1
+        done
+        false
+    }
     await_no_space() { until ask status --json | grep -q 'no space'; do kill -0 $alone; done; }
 "#;
 
@@ -142,7 +152,6 @@ fn a_wait_fails_while_a_disk_is_full_though_no_replica_has_stopped() {
             ask status --wait 2s 2> said || code=$?
             test $code -eq 1
             grep 'node0 is full.*no space' said
-            sleep 4
             ask store create in.qasm
             crash node0
             up 5 || true
@@ -158,7 +167,7 @@ fn a_full_disk_of_an_earlier_release_is_upgraded() {
         place node0 small
         up 5
         crash node0
-        sed -i 's/format 5/format 4/' small/owner
+        sed -i 's/format 5/format 2/' small/owner
         rm -f small/reserve
         fill small/filler
 
@@ -217,6 +226,7 @@ fn jobs_begin_on_added_machines_and_are_deleted_though_all_voters_are_nearly_ful
         for more in $(seq 50); do
             if ask store create in.qasm --timeout 1m | grep 'node[0-4]'; then exit 1; fi
         done
+        fill small/rest
         ask cluster delete "$job" --timeout 1m
     "#);
 }
@@ -236,6 +246,7 @@ fn jobs_begin_and_are_deleted_though_most_voters_are_nearly_full() {
         for more in $(seq 50); do
             ask store create in.qasm --timeout 1m
         done
+        fill small/rest
         ask cluster delete "$job" --timeout 1m
 
         rm small/filler
@@ -294,7 +305,9 @@ fn expect_result_after(spoil: &str, nodes: usize) {
         done
         "$0" cluster up --nodes 5 --threads 1 --repair-after 1s --dir D
         "$0" generate --gates 2000 --circuits 2 --out batch
-        job=$(ask submit batch --time 5s)
+        job=$(ask submit batch --time 2m)
+        await_gain "$job"
+        ask stop "$job"
         ask wait "$job"
         ask fetch "$job" --out first
         ask status --wait 1m
@@ -333,6 +346,52 @@ fn a_result_is_fetched_from_nodes_that_start_with_no_inode_left() {
 #[test]
 fn a_result_is_fetched_from_full_disks_while_added_machines_take_their_seats() {
     expect_result_after("fill $disk/filler", 10);
+}
+
+/// Five nodes that have gained on a running job, and have started again on full disks.
+const FULL_IN_A_JOB: &str = r#"
+    for node in 0 1 2 3 4; do
+        mount_small small$node
+        place node$node small$node/data
+    done
+    "$0" cluster up --nodes 5 --threads 0 --dir D
+    "$0" cluster up --nodes 6 --threads 1 --dir D
+    "$0" generate --gates 20000 --shape non-repeating --out a.qasm
+    job=$(ask submit a.qasm --time 1h --regions 1)
+    counts() { ask jobs "$job" --json | grep -m 2 -E '"two_qubit(_before)?"' | grep -oE '[0-9]+' | uniq | wc -l; }
+    until test "$(counts)" -eq 2; do sleep 0.1; done
+    "$0" cluster down --dir D
+    for disk in small?; do
+        rm $disk/data/reserve
+        fill $disk/filler
+    done
+    for node in 0 1 2 3 4; do
+        "$0" node --name node$node --threads 0 --cluster D/cluster.toml --data small$node/data &
+        alone="$alone $!"
+    done
+    until test "$(ask status --json | grep -c '"error": ".*no space')" -ge 5; do sleep 0.1; done
+    code=0
+    ask fetch "$job" --out out --timeout 3s || code=$?
+"#;
+
+#[test]
+fn a_fetch_of_a_running_job_names_the_full_disks_that_keep_its_best() {
+    run(&format!(
+        r#"{FULL_IN_A_JOB}
+        test $code -eq 1
+        grep '"fault": ".*no space' out/report.json
+    "#
+    ));
+}
+
+#[test]
+#[should_panic(expected = "its gain waits for room")]
+fn known_issue_a_running_jobs_best_cannot_be_read_from_full_disks() {
+    run(&format!(
+        r#"{FULL_IN_A_JOB}
+        test $code -eq 0 || {{ echo its gain waits for room >&2; false; }}
+    "#
+    ));
 }
 
 /// The node has room to open its replica, and then copies more than fits.

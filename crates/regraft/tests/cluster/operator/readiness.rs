@@ -59,8 +59,18 @@ fn status_names_the_machines_to_start_when_the_ready_replicas_share_one() {
 
 #[test]
 fn a_wait_names_a_node_that_is_cut_off_though_the_others_can_save() {
+    expect_cut_off_node_named(&Cluster::new(5), "between control and node0");
+}
+
+#[test]
+fn a_wait_names_a_replica_that_is_cut_off_though_the_others_can_save() {
     let cluster = Cluster::new(5);
     cluster.create_pairs(1);
+    expect_cut_off_node_named(&cluster, "between node0 and its peers");
+}
+
+/// Leaves `node0` able to call no other node. A wait must then fail, and ask for these `links`.
+fn expect_cut_off_node_named(cluster: &Cluster, links: &str) {
     let own = cluster.path("own.toml");
     let mut text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
     std::fs::write(&own, &text).unwrap();
@@ -68,15 +78,15 @@ fn a_wait_names_a_node_that_is_cut_off_though_the_others_can_save() {
     let mut node = regraft();
     node.args(["node", "--threads=0", "--name=node0", "--cluster"]);
     let _node = Node::spawn(node.arg(&own).arg("--data").arg(cluster.path("node0/data")));
-    expect_success(wait(&cluster, "1m"));
-    for peer in &file_of(&cluster).members()[1..] {
+    expect_success(wait(cluster, "1m"));
+    for peer in &file_of(cluster).members()[1..] {
         let [old, new] = [peer.port, reserved_address().port()].map(|it| format!("port = {it}\n"));
         text = text.replace(&old, &new);
     }
     std::fs::write(&own, text).unwrap();
     eventually("the wait fails for its links", || {
-        let said = String::from_utf8(wait(&cluster, "0s").stderr).unwrap();
-        said.contains("error: mend the links between node0 and its peers")
+        let said = String::from_utf8(wait(cluster, "0s").stderr).unwrap();
+        said.contains(&format!("error: mend the links {links}"))
     });
 }
 

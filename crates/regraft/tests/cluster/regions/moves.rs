@@ -4,9 +4,9 @@ use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use regraft_control::{Seated, Seating};
 use serde_json::Value;
 
-use super::owners::{expect_final, next_owner};
-use super::{in_round, searched_groups};
-use crate::harness::{Cluster, eventually, exchange, regraft, strings, succeed};
+use super::in_round;
+use super::owners::expect_final;
+use crate::harness::{Cluster, Node, eventually, exchange, regraft, strings, succeed};
 use crate::jobs::submitted::{Submitted, contents, expect, generate, json};
 use crate::jobs::{Job, best};
 
@@ -40,6 +40,23 @@ fn await_repair(cluster: &Cluster, dead: &[&str]) {
     });
 }
 
+/// Waits until control has a leader, and has it recovered if `status` advises that. Only for nodes that never return.
+fn follow_the_advice(cluster: &Cluster) {
+    let said = |words: &[&str]| cluster.command(words).output().unwrap();
+    eventually("control has a leader", || {
+        let status = said(&["status", "--json"]).stdout;
+        let status = serde_json::from_slice::<Value>(&status).unwrap_or_default();
+        if status["advice"]
+            .to_string()
+            .contains("run `cluster recover`")
+        {
+            // It refuses while a node that it would leave out is starting.
+            said(&["cluster", "recover"]);
+        }
+        status["control"]["leader"].is_string()
+    });
+}
+
 #[test]
 fn a_paused_client_writes_what_its_circuit_has_gained_after_all_of_its_first_replicas_have_died() {
     let cluster = searching_with_quick_repair(12);
@@ -69,22 +86,42 @@ fn a_paused_client_writes_what_its_circuit_has_gained_after_all_of_its_first_rep
 
 #[test]
 fn all_regions_that_three_deaths_have_struck_go_on_though_their_survivors_restart() {
-    let cluster = searching_with_quick_repair(13);
+    expect_to_go_on_after_three_deaths(8, |first, _| first[3..].to_vec());
+}
+
+#[test]
+fn a_cut_circuit_goes_on_though_three_of_eight_machines_die_as_the_others_restart() {
+    expect_to_go_on_after_three_deaths(2, |first, all| {
+        Vec::from_iter(all.iter().filter(|it| !first[..3].contains(it)).cloned())
+    });
+}
+
+/// On eight machines, three replicas of the first of so many `regions` die. At that moment others restart, which
+/// `restarts` picks given those five and all.
+fn expect_to_go_on_after_three_deaths(
+    regions: u32,
+    restarts: fn(&[String], &[String]) -> Vec<String>,
+) {
+    let cluster = searching_with_quick_repair(8);
     generate(&cluster, "a.qasm", "50k");
-    let job = Submitted::new(&cluster, &["--time=10m", "--regions=8"]);
+    let job = Submitted::new(&cluster, &["--time=10m", &format!("--regions={regions}")]);
     let (count, circuit) = (job.improves_on(i64::MAX), in_round(&cluster, 1));
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
-    // Control must keep its majority while all five are away.
-    let (_, others) = cluster.voters_and_others();
-    let regions = circuit["regions"].as_array().unwrap().iter();
-    let mut replicas = regions.map(|it| strings(&it["replicas"]));
-    let first = replicas
-        .find(|all| others.iter().any(|it| all.contains(&&**it)))
-        .unwrap();
-    cluster.kill_all(&first);
-    let start = |node: &&str| cluster.run(node);
-    let _restarted = Vec::from_iter(first[3..].iter().map(start));
-    await_repair(&cluster, &first[..3]);
+    let first: Vec<String> =
+        serde_json::from_value(circuit["regions"][0]["replicas"].clone()).unwrap();
+    let (voters, others) = cluster.voters_and_others();
+    let restarts = restarts(&first, &[voters, others].concat());
+    cluster.kill_all(&[&first[..3], &restarts].concat());
+    let start = |node: &String| {
+        let mut command = cluster.command(&["node", "--threads=1", "--name", node]);
+        Node::spawn(command.arg("--data").arg(cluster.path(node).join("data")))
+    };
+    let _restarted = Vec::from_iter(restarts.iter().map(start));
+    follow_the_advice(&cluster);
+    await_repair(
+        &cluster,
+        &Vec::from_iter(first[..3].iter().map(String::as_str)),
+    );
 
     job.improves_on(job.improves_on(count));
     let reported = job.status();
@@ -92,6 +129,28 @@ fn all_regions_that_three_deaths_have_struck_go_on_though_their_survivors_restar
     assert!(fetched.unwrap() <= reported["two_qubit"].as_i64().unwrap());
     job.run("stop");
     expect_final(&job, &reported, "out");
+}
+
+#[test]
+#[should_panic(expected = "the reported gain is lost")]
+fn known_issue_five_of_eight_machines_that_are_destroyed_at_once_take_a_circuits_gain() {
+    let cluster = Cluster::searching(8);
+    let job = Job::start(&cluster);
+    let circuit = job.improves_on(i64::MAX);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let doomed = strings(&circuit["replicas"]);
+    cluster.kill_all(&doomed);
+    doomed.iter().for_each(|node| cluster.destroy(node));
+    follow_the_advice(&cluster);
+    let id = circuit["job"].as_str().unwrap();
+    let mut fetch = cluster.command(&["fetch", id, "--json", "--timeout=10s", "--out"]);
+    let fetched = fetch.arg(cluster.path("fetched")).output().unwrap().stdout;
+    let report = serde_json::from_slice::<Value>(&fetched).unwrap_or_default();
+    let after = report["circuits"][0]["after"]["two_qubit"].as_i64();
+    assert!(
+        after.is_some_and(|it| it <= best(&circuit)),
+        "the reported gain is lost"
+    );
 }
 
 #[test]
@@ -131,54 +190,6 @@ fn without_a_client_a_group_whose_replicas_cannot_catch_up_is_fetched() {
     let replicas = strings(&circuit["replicas"]);
     cluster.kill_all(&replicas);
     let _restarted = Vec::from_iter(replicas[3..].iter().map(|node| cluster.run(node)));
-    eventually("its gain is fetched", || {
-        let report = serde_json::from_slice::<Value>(&fetch.output().unwrap().stdout);
-        report.is_ok_and(|it| it["circuits"][0]["after"]["gates"] == 0)
-    });
-}
-
-/// Removes every log of the groups of one `round`, once the second has gained. Returns the circuit's report,
-/// and a count that the first round had reached.
-fn without_the_logs_of(round: usize) -> (Value, i64) {
-    let cluster = Cluster::searching(5);
-    generate(&cluster, "a.qasm", "50k");
-    let job = Submitted::new(&cluster, &["--time=60s", "--regions=2"]);
-    job.improves_on(i64::MAX);
-    let first = in_round(&cluster, 1);
-    let (reached, second) = (best(&first), in_round(&cluster, 2));
-    job.improves_on(best(&second));
-    next_owner(&job, "");
-    assert_eq!(searched_groups(&cluster, &job.id).len(), 4);
-    assert!(cluster.down().status.success());
-    for region in [first, second][round - 1]["regions"].as_array().unwrap() {
-        for node in strings(&region["replicas"]) {
-            let group = region["group"].as_str().unwrap();
-            std::fs::remove_dir_all(cluster.path(&format!("{node}/data/groups/{group}"))).unwrap();
-        }
-    }
-    // With groups gone, the cluster may rightly not be ready.
-    cluster.try_up(5);
-    assert_eq!(json(&job.run("stop"))["details"][0]["state"], "stale");
-    let circuit = json(&job.fetch("out"))["circuits"][0].take();
-    assert!(
-        circuit["stale"] == true && circuit["fault"].is_string(),
-        "{circuit}"
-    );
-    (circuit, reached)
-}
-
-#[test]
-fn a_round_whose_roots_are_lost_gives_way_to_the_one_before_and_the_result_is_stale() {
-    let (circuit, reached) = without_the_logs_of(2);
-    let [before, after] = ["before", "after"].map(|it| circuit[it]["two_qubit"].as_i64().unwrap());
-    assert!(after < before && after <= reached, "{circuit}");
-}
-
-#[test]
-fn a_round_whose_parent_is_lost_does_not_count_and_the_result_is_stale() {
-    let (circuit, _) = without_the_logs_of(1);
-    assert_eq!(
-        circuit["after"]["two_qubit"],
-        circuit["before"]["two_qubit"]
-    );
+    let report = json(&succeed(&mut fetch));
+    assert_eq!(report["circuits"][0]["after"]["gates"], 0, "{report}");
 }

@@ -138,6 +138,9 @@ fn a_stored_group_is_read_from_its_spare_if_that_is_ahead_or_is_all_that_is_left
                 "{best}"
             );
         }
+        old.start();
+        let advice = old.status()["advice"].to_string();
+        assert_eq!(advice.contains("only spares are left"), is_wiped);
         if !is_wiped {
             old.check_all();
         }
@@ -145,8 +148,25 @@ fn a_stored_group_is_read_from_its_spare_if_that_is_ahead_or_is_all_that_is_left
 }
 
 #[test]
-fn status_names_a_job_that_only_a_folder_has_which_comes_after_the_import() {
-    let mut old = Old::unpack("night-bfebd4b7");
+fn a_result_is_no_dearer_than_its_input_and_keeps_to_its_releases_lowering() {
+    let mut old = Old::unpack("lowerings-bfebd4b7");
+    old.start();
+    for files in ["", "--inputs inputs"] {
+        old.jobs
+            .keys()
+            .for_each(|job| old.check_with(job, job, files));
+        let mut fetch = old.command(&format!(
+            "fetch {} --out dearer --force --json {files}",
+            old.jobs["dearer"]
+        ));
+        let report: Value = serde_json::from_slice(&succeed(&mut fetch).stdout).unwrap();
+        assert_eq!(report["circuits"][0]["after"]["two_qubit"], 10);
+    }
+}
+
+#[test]
+fn a_job_that_only_a_folder_has_which_comes_after_the_import_is_listed_and_repaired() {
+    let mut old = Old::unpack("night-bfebd4b7").repairing_soon();
     let group = old.read("killed.group");
     let has_group = |node: &String| {
         old.cluster
@@ -162,11 +182,22 @@ fn status_names_a_job_that_only_a_folder_has_which_comes_after_the_import() {
     old.start_without(std::slice::from_ref(&late));
     succeed(&mut old.command("cluster recover --timeout 1m"));
     old.start_without(&[]);
-    eventually("it is named", || {
-        let advice = old.status()["advice"].to_string();
-        advice.contains("the import has not seen") && advice.contains(&old.jobs["killed"])
+    eventually("its node has brought all that it has", || {
+        let status = old.status();
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        nodes.any(|it| it["name"] == *late && it["state"] == "ready")
     });
-    assert_eq!(old.holders("killed"), 1);
+    eventually("it is on five nodes", || old.holders("killed") == 5);
+    // One disk of seven lacks groups of the others.
+    for id in old
+        .listed_jobs()
+        .iter()
+        .filter(|it| **it != old.jobs["killed"])
+    {
+        succeed(&mut old.command(&format!("cluster delete {id}")));
+    }
+    old.start();
+    old.check("killed", "killed");
 }
 
 /// Gives the first announcement of `job` in the catalogue's `log` a kind of note that no release has.
@@ -211,5 +242,35 @@ fn an_entry_that_the_import_does_not_know_stops_it_with_nothing_changed() {
         let output = old.cluster.node_command(&node).output().unwrap();
         expect(&output, 2, "an entry that this release does not know");
         assert!(list() == before);
+    }
+}
+
+#[test]
+fn a_node_that_lacks_the_unknown_entry_keeps_the_earlier_releases_files_as_they_are() {
+    for (fixture, job) in [
+        ("night-bfebd4b7", "finished"),
+        ("night-e74ece1", "finished"),
+    ] {
+        let mut old = Old::unpack(fixture);
+        let stopped = &old.catalogue()[..3];
+        for node in stopped {
+            let log = old.cluster.path(node).join(CATALOGUE).join("log");
+            make_an_entry_unknown(&log, &old.jobs[job]);
+        }
+        let data = |node: &String| old.cluster.path(node).join("data");
+        let folders = Vec::from_iter(old.names().iter().map(data));
+        let list = || {
+            let mut find = Command::new("find");
+            find.args(&folders)
+                .args(["-type", "f", "-size", "+0", "!", "-name", "reserve"]);
+            succeed(find.args(["-printf", "%p %s %T@\n"])).stdout
+        };
+        let before = list();
+        old.start_without(stopped);
+        eventually("the import waits", || {
+            old.status().to_string().contains("is not founded yet")
+        });
+        old.nodes.clear();
+        assert_eq!(String::from_utf8(list()), String::from_utf8(before));
     }
 }

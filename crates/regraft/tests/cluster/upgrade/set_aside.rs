@@ -7,7 +7,7 @@ use super::*;
 const FIXTURE: &str = "deletions-bfebd4b7";
 
 impl Old {
-    fn undelete(&mut self, job: &str) -> Output {
+    pub(super) fn undelete(&mut self, job: &str) -> Output {
         let id = self.read(&format!("jobs/{job}"));
         let output = self
             .command(&format!("cluster undelete {id}"))
@@ -19,7 +19,7 @@ impl Old {
     }
 
     /// The cluster of [`FIXTURE`], which must have only the jobs that were had back.
-    fn with_deletions(option: &str) -> Self {
+    pub(super) fn with_deletions(option: &str) -> Self {
         let mut old = Self::unpack_with(FIXTURE, option);
         old.jobs.retain(|job, _| job == "back" || job == "waiting");
         old

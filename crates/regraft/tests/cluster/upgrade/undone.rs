@@ -1,4 +1,4 @@
-//! An upgrade that was undone on all machines but one, and is then made again.
+//! An upgrade that was undone on some machines, and is then made again.
 
 use std::fs;
 use std::process::Command;
@@ -41,6 +41,66 @@ fn one_folder_that_kept_the_upgrade_does_not_bring_its_deletion_to_the_others() 
     succeed(&mut old.command("cluster recover"));
     let folder = |name| old.cluster.path(&upgraded).join(name);
     fs::rename(folder("data"), folder("given-up")).unwrap();
+    old.start();
+    old.check_all();
+}
+
+/// The cluster of the fixture, upgraded, in which `first` is then deleted. Its jobs are those of the other history.
+fn upgraded_once() -> Old {
+    let mut old = Old::unpack("back-bfebd4b7");
+    old.start();
+    succeed(&mut old.command(&format!("cluster delete {}", old.jobs["first"])));
+    assert!(old.listed_jobs().is_empty());
+    old.jobs
+        .retain(|job, _| job != "dropped" && job != "regretted");
+    old
+}
+
+#[test]
+fn a_minority_that_has_gone_back_brings_its_new_jobs_and_those_that_it_went_back_for() {
+    let mut old = upgraded_once();
+    old.nodes.clear();
+    old.restore("back");
+    old.start();
+    old.check_all();
+    old.expect_deleted("dropped");
+    old.expect_deleted("regretted");
+    assert_eq!(old.holders("created"), 5);
+    assert!(old.undelete("regretted").status.success());
+    old.start();
+    old.check_all();
+
+    let id = old.jobs.remove("second").unwrap();
+    succeed(&mut old.command(&format!("cluster delete {id}")));
+    old.nodes.clear();
+    old.start();
+    old.check_all();
+}
+
+#[test]
+fn folders_that_have_gone_back_may_come_in_turn_and_the_first_says_whom_it_waits_for() {
+    let mut old = upgraded_once();
+    let late = super::names_in(&old.cluster.path("back"));
+    old.nodes.retain(|name, _| !late.contains(name));
+    old.restore("back");
+    old.start_without(&late[1..]);
+    eventually("it waits", || {
+        old.status()
+            .to_string()
+            .contains("may have the last entries")
+    });
+    assert!(old.listed_jobs().is_empty());
+    assert!(
+        old.status()["advice"]
+            .to_string()
+            .contains(&old.jobs["first"])
+    );
+
+    old.start_without(&late[2..]);
+    eventually("the new job is listed", || {
+        old.listed_jobs().contains(&old.jobs["second"])
+    });
+    old.expect_deleted("first");
     old.start();
     old.check_all();
 }

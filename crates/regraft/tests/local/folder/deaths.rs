@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use super::desk;
@@ -62,24 +62,30 @@ fn a_client_does_not_wait_for_memory_long_after_its_time() {
     });
 }
 
-/// Kills a run with this `limit` once one input has finished and the other stalls. A file stands for the
-/// kernel's count of `kills_for_memory`.
-fn killed_run(desk: Desk, limit: &str, kills_for_memory: u32) -> Desk {
-    stall(&desk, "in/b.qasm");
+/// Kills a run of these `arguments` once it `is_due`. A file stands for the kernel's count of `kills_for_memory`.
+fn kill_run(desk: &Desk, arguments: &str, kills_for_memory: u32, is_due: impl FnOnce(&mut Child)) {
     desk.write("vmstat", "oom_kill 0\n");
     let script = format!(
-        "mount --bind vmstat /proc/vmstat; exec \"$0\" optimize in --out out --threads 2 {limit}"
+        "mount --bind vmstat /proc/vmstat; exec \"$0\" optimize --out out --threads 2 {arguments}"
     );
     let mut command = Command::new("unshare");
     command.args(["-Urm", "sh", "-ec", &script, env!("CARGO_BIN_EXE_regraft")]);
     command.env("REGRAFT_LOG", "regraft_client::journal=debug");
     command.stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut run = command.current_dir(desk.path("")).spawn().unwrap();
-    let mut log = BufReader::new(run.stderr.as_mut().unwrap()).lines();
-    assert!(log.any(|line| line.unwrap().contains("it has finished")));
+    is_due(&mut run);
     desk.write("vmstat", &format!("oom_kill {kills_for_memory}\n"));
     run.kill().unwrap();
     run.wait_with_output().unwrap();
+}
+
+/// Kills a run with this `limit` once one input has finished and the other stalls.
+fn killed_run(desk: Desk, limit: &str, kills_for_memory: u32) -> Desk {
+    stall(&desk, "in/b.qasm");
+    kill_run(&desk, &format!("in {limit}"), kills_for_memory, |run| {
+        let mut log = BufReader::new(run.stderr.as_mut().unwrap()).lines();
+        assert!(log.any(|line| line.unwrap().contains("it has finished")));
+    });
     desk
 }
 
@@ -93,6 +99,15 @@ fn a_run_that_is_killed_for_memory_reports_what_it_has_finished() {
         let failure = &report["failures"][0];
         assert!(failure["name"] == "b.qasm" && failure["error"].to_string().contains("killed"));
         desk.succeed("verify in/a.qasm out/a.qasm out/a.proof");
+        assert!(!has_parts(&desk));
+
+        // One that has finished nothing leaves the earlier report.
+        let mut silent = None;
+        kill_run(&desk, &format!("in/b.qasm {limit}"), 1, |_| {
+            silent = Some(fs::File::options().write(true).open(desk.path("in/b.qasm")));
+        });
+        assert!(silent.unwrap().is_ok());
+        assert_eq!(desk.report("out"), report);
         assert!(!has_parts(&desk));
     }
 }

@@ -22,6 +22,8 @@ pub mod attachment {
     pub const RESUME: &str = "resume";
     /// Of an input: a list of earlier proofs, to go on from the one that has most for it.
     pub const EARLIER: &str = "earlier";
+    /// Of an input: what `--from` named, so that a repeated submission can be compared.
+    pub const FROM: &str = "from";
     /// Of a result: what its rewrites have [earned](crate::learned::Earnings).
     pub const EARNINGS: &str = "earnings";
     /// Of a result: the layouts that its owner chose, if its proof shows only one of two.

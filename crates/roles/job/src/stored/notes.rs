@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use regraft_circuit::Cost;
-use regraft_control::{Ending, JobKey, Stored};
+use regraft_control::{Circuit, Ending, Input, JobKey, Round, Stored};
 use regraft_node::NodeName;
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub enum Note {
     },
     /// By each of these milliseconds of its job, so many two-qubit gates had gone.
     Gains(u32, Vec<(u64, i64)>),
+    /// Control has accepted this round, which has this number from 1. Its terms are left out.
+    Round(u32, u32, Round),
 }
 
 impl Wire for Note {}
@@ -88,6 +90,17 @@ pub struct CircuitNotes {
     pub best: Option<SavedResult>,
     /// How it has finished.
     pub ending: Option<Ending>,
+    /// Some of its rounds by their numbers, if it is cut.
+    pub rounds: BTreeMap<u32, Round>,
+}
+
+impl CircuitNotes {
+    /// Its rounds, up to the first that has no note.
+    pub fn first_rounds(&self) -> Vec<Round> {
+        (1..)
+            .map_while(|it| self.rounds.get(&it).cloned())
+            .collect()
+    }
 }
 
 /// What the notes of any groups of one job say. It does not depend on their order.
@@ -118,6 +131,15 @@ impl Notes {
                 }
             }
             Note::Working { .. } | Note::Gains(..) => {}
+            // There are two of a number only if control has been restored.
+            Note::Round(place, number, round) => {
+                let rounds = &mut self.at(place).rounds;
+                let mut kept = rounds.remove(&number);
+                keep_least(&mut kept, round, |it| {
+                    Note::Round(place, number, it.clone()).to_bytes()
+                });
+                rounds.extend(kept.map(|it| (number, it)));
+            }
             Note::Input(place, files) => keep_least(&mut self.at(place).input, files, order),
             Note::Owner(place, owner) => keep_least(&mut self.at(place).owner, owner, |it| {
                 (Reverse(it.epoch), it.node.to_string(), it.address.clone())
@@ -130,11 +152,24 @@ impl Notes {
                 let rank = match it {
                     Ending::Final(cost, _) => (0, *cost),
                     Ending::Stale(cost, _) => (1, *cost),
-                    Ending::Failed(_) | Ending::Imported(_) => (2, Cost::ZERO),
+                    Ending::Failed(_) | Ending::Imported(_) | Ending::Forgotten => (2, Cost::ZERO),
                 };
                 (rank, Note::Finish(place, it.clone()).to_bytes())
             }),
         }
+    }
+
+    /// All of the job's circuits, for a control that has lost them.
+    pub fn into_circuits(mut self) -> Vec<Circuit> {
+        let circuit = |place| {
+            let notes = self.circuits.remove(&place).unwrap_or_default();
+            let (mut circuit, owner_bytes) = (Circuit::default(), 0);
+            circuit.name = notes.name.unwrap_or_default();
+            circuit.input = notes.input.map(|files| Input { files, owner_bytes });
+            circuit.ending = Some(notes.ending.unwrap_or(Ending::Forgotten));
+            circuit
+        };
+        (0..self.job.map_or(0, |it| it.1)).map(circuit).collect()
     }
 
     fn at(&mut self, place: u32) -> &mut CircuitNotes {

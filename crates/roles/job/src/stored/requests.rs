@@ -2,7 +2,7 @@
 
 use anyhow::anyhow;
 use regraft_circuit::Cost;
-use regraft_control::{Best, CircuitId};
+use regraft_control::{Best, CircuitId, Round};
 use regraft_node::{Bytes, Client, Error};
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
@@ -73,12 +73,12 @@ impl ReportRequest {
     }
 }
 
-/// Asks the owner of a circuit for the last best that control has accepted.
+/// Asks the owner of a circuit for the last best that control has accepted, and the rounds that lead to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AcceptedRequest(pub CircuitId);
 
 #[derive(Serialize, Deserialize)]
-struct AcceptedReply(Option<Best>);
+struct AcceptedReply(Option<(Best, Vec<Round>)>);
 
 impl Wire for AcceptedRequest {}
 impl Wire for AcceptedReply {}
@@ -93,12 +93,12 @@ impl AcceptedRequest {
     }
 
     /// The answer to that call, which comes at once.
-    pub fn reply(best: Option<Best>) -> Bytes {
+    pub fn reply(best: Option<(Best, Vec<Round>)>) -> Bytes {
         AcceptedReply(best).to_bytes().into()
     }
 
     /// Asks `owner`, once.
-    pub async fn send(self, client: &Client, owner: &OwnerAddress) -> Option<Best> {
+    pub async fn send(self, client: &Client, owner: &OwnerAddress) -> Option<(Best, Vec<Round>)> {
         let reply = call(client, owner, [Self::PREFIX, &self.to_bytes()]).await;
         AcceptedReply::from_bytes(&reply.ok()?).ok()?.0
     }

@@ -114,8 +114,8 @@ impl Marks {
         Some(spawn(async move { drop(files.save_note(&note).await) }))
     }
 
-    /// Does one such `step`. The second note is saved even if this is dropped.
-    pub async fn around<T>(&self, step: impl FnOnce() -> T) -> T {
+    /// Begins one such step. It ends when the value is dropped, or this call is.
+    pub async fn begin(&self) -> impl Drop {
         struct End<'a>(&'a Marks);
 
         impl Drop for End<'_> {
@@ -124,10 +124,16 @@ impl Marks {
             }
         }
 
-        let (begun, _end) = (self.mark(), End(self));
+        let (begun, end) = (self.mark(), End(self));
         if let Some(saving) = begun {
             let _goes_on_anyhow = timeout(NOTE_PATIENCE, saving).await;
         }
+        end
+    }
+
+    /// Does one such `step`.
+    pub async fn around<T>(&self, step: impl FnOnce() -> T) -> T {
+        let _step = self.begin().await;
         step()
     }
 }

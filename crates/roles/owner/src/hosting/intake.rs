@@ -15,7 +15,7 @@ use regraft_job::learned;
 use regraft_job::stored::{File, FileGroup, InputManifest, SavedResult, attachment};
 use regraft_layout::Overgrown;
 use regraft_qasm::{Basis, read_input_within};
-use regraft_rules::Library;
+use regraft_rules::{Library, LibraryId};
 use regraft_runtime::memory::resident_bytes;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::block_in_place;
@@ -31,7 +31,7 @@ use super::tenure::{FIRST_EPOCH, NodeFault, Tenure};
 use crate::earlier::{Claims, EarlierProofs};
 use crate::{
     ChosenLayout, Following, JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe,
-    Room, Start, lower,
+    Room, Start, lower_after,
 };
 
 /// The least that an owner takes for each gate, by the time that it writes.
@@ -45,7 +45,7 @@ const REWRITE_HOLDERS: u32 = 8;
 /// What the circuits of one job share on a node.
 #[derive(Default)]
 pub(super) struct JobCache {
-    libraries: JobLibraries,
+    pub libraries: JobLibraries,
     /// By the hash of their text.
     attached: tokio::sync::Mutex<BTreeMap<[u8; 32], Arc<Library>>>,
     /// What `--from` stands for. It has an entry for each circuit, so each must not read it anew.
@@ -58,6 +58,8 @@ pub(super) struct JobCache {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Handover {
     V1 {
+        /// The ID of its library's listed rules.
+        library: [u8; 16],
         /// Its [`ChosenLayout`], if it has been placed.
         layout: Option<File>,
         /// The two-qubit gain that was carried.
@@ -85,6 +87,12 @@ pub async fn stored_layout(
         return Ok(None);
     };
     Ok(Some(ChosenLayout::from_bytes(&files.read(&file).await?)?))
+}
+
+/// The library, without lemmas, that the owners of a circuit with these `rounds` have given it.
+pub fn stored_library(rounds: &[Round]) -> Option<LibraryId> {
+    let Handover::V1 { library, .. } = Handover::from_bytes(&rounds.first()?.note).ok()?;
+    Some(LibraryId(library))
 }
 
 impl Following {
@@ -184,6 +192,7 @@ impl Tenure {
             })
             .await
             .map_err(blame_disk)?;
+        let precedent = self.precedent(dossier).await;
         let core = Mutex::new(Some(self.node.capacity.core().await));
         let spare_bytes = self.spare_bytes();
         let own_bytes = dossier.brief.circuit.input.map_or(0, |it| it.owner_bytes);
@@ -201,7 +210,7 @@ impl Tenure {
             })
         };
         let lower = || {
-            let lowered = lower(text, recipe, &self.job.libraries, read)?;
+            let lowered = lower_after(&precedent, text, (recipe, &self.job.libraries), read)?;
             let is_first = dossier.brief.circuit.rounds.is_empty();
             let warning = lowered.warning(&dossier.manifest.path, recipe);
             warning
@@ -325,6 +334,7 @@ impl Tenure {
             self.warnings(),
         );
         let note = Handover::V1 {
+            library: original.checker.library().listed_id().0,
             layout,
             carried: gain,
             has_carried_layout: original.has_carried_layout(),

@@ -1,6 +1,8 @@
 //! A lowered circuit on a node: its search, its reports to control, and the saving of its results.
 
+mod desertion;
 mod reporting;
+mod rounds;
 mod saving;
 mod staging;
 mod starting;
@@ -62,6 +64,8 @@ pub(super) struct Work {
     report_wanted: Notify,
     /// Whether a group on the way to its best has no replica left, so that no successor could follow it.
     is_sole_holder: AtomicBool,
+    /// Whether control has heard no search thread ever since the middle of the search.
+    is_deserted: AtomicBool,
     /// The latest result, after the searched cost that it is of. It is held while one is saved.
     saved: tokio::sync::Mutex<Option<(Cost, SavedResult)>>,
 }
@@ -143,6 +147,7 @@ impl Work {
             reported_at: Mutex::default(),
             report_wanted: Notify::new(),
             is_sole_holder: AtomicBool::new(false),
+            is_deserted: AtomicBool::new(false),
             saved: Default::default(),
         })
     }
@@ -153,6 +158,15 @@ impl Work {
         let bytes =
             BYTES_PER_GATE * checked.size() as u64 + BYTES_PER_STEP * checked.proof_writer.steps();
         LEAST_WRITING_MS + self.staging_ms + bytes / SAVED_BYTES_PER_MS
+    }
+
+    /// Those of earlier owners, and its own.
+    pub fn rounds(&self) -> crate::Rounds {
+        let (earlier, own) = (
+            &self.dossier.brief.circuit.rounds,
+            self.owner.committed.lock(),
+        );
+        crate::Rounds::of(earlier.iter().chain(own.iter()))
     }
 
     pub fn region_gates(&self) -> usize {

@@ -107,16 +107,18 @@ mod tests {
 
     #[test]
     fn a_stopped_circuit_has_time_for_the_review_of_a_large_group() {
-        let stopped = Load {
-            due_ms: 60_000,
-            since_ms: 60_000,
-            least_cutoff_ms: 60_000 + super::super::tenure::STOPPING_MS,
-            region_gates: 2_000_000,
-            ..load(400, 1_200_000)
-        };
-        let [search_end_ms, settled_ms, cutoff_ms] = times(&[stopped], 1)[0];
-        assert_eq!(search_end_ms, 60_000);
-        assert!(cutoff_ms - settled_ms >= 5_000 && cutoff_ms <= 69_500);
+        for region_gates in [2_000_000, 50_000_000] {
+            let stopped = Load {
+                due_ms: 60_000,
+                since_ms: 60_000,
+                least_cutoff_ms: 60_000 + super::super::tenure::STOPPING_MS,
+                region_gates,
+                ..load(400, 1_200_000)
+            };
+            let [search_end_ms, settled_ms, cutoff_ms] = times(&[stopped], 1)[0];
+            assert_eq!(search_end_ms, 60_000);
+            assert!(cutoff_ms - settled_ms >= 5_000 && cutoff_ms <= 69_500);
+        }
     }
 
     #[test]

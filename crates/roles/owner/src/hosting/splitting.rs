@@ -24,13 +24,13 @@ use regraft_runtime::task::{JoinSet, block_in_place};
 use regraft_runtime::time::Instant;
 use tokio::sync::mpsc;
 
-use self::pieces::{Pieces, SAVES_AHEAD, UnderWay};
+use self::pieces::{End, Pieces, SAVES_AHEAD, UnderWay};
 use self::timetable::{Needs, Timetable};
 use super::intake::Dossier;
 use super::results::blame_disk;
 use super::tenure::{NodeFault, Tenure};
 use crate::earlier::Fingerprint;
-use crate::huge::{Piece, Row, Written, lacks, owner_bytes};
+use crate::huge::{Outcome, Piece, Row, Written, lacks, owner_bytes};
 use crate::owner::commit;
 use crate::{Lowered, Original, Recipe};
 
@@ -82,8 +82,10 @@ pub(super) struct Splitting {
     proof: ProofSaver,
     /// The least cost that control may have heard of.
     reported: Arc<Mutex<Option<Cost>>>,
-    /// Why a piece has no result, if one has none.
+    /// What to say of a piece that has failed, if one has.
     lack: Option<String>,
+    /// Whether the best of such a piece was out of reach.
+    has_lost_gain: bool,
 }
 
 impl Splitting {
@@ -139,6 +141,7 @@ impl Splitting {
             reported: Arc::new(Mutex::new(brief.circuit.best.as_ref().map(|it| it.cost))),
             made: Vec::new(),
             lack: None,
+            has_lost_gain: false,
             tenure,
             dossier,
             original,
@@ -214,20 +217,19 @@ impl Splitting {
                 self.log("its seams have moved");
             }
             let unread = number + reads.len()..self.made.len().min(number + READS_AHEAD);
-            reads.extend(unread.map(|it| UnderWay::new(self.pieces.clone().outcome(it))));
+            reads.extend(unread.map(|it| UnderWay::new(self.pieces.clone().end(it))));
             self.proof.add(self.row.take_proof()).await;
+            let outcome = match reads.pop_front().expect("it has begun").end().await? {
+                None => None,
+                Some(End::Result(outcome)) => Some(*outcome),
+                Some(End::Failed(place, reason)) => self.salvage(place, &reason).await,
+            };
             let (place, piece) = (self.made[number].0, &self.made[number].1);
-            match reads.pop_front().expect("it has begun").end().await? {
-                None => {}
-                Some(Ok(([result, proof], part))) => {
-                    block_in_place(|| self.row.replace((place, piece), [&result, &proof], part))?
-                }
-                Some(Err(reason)) => {
-                    self.lack = Some(format!("a piece of it has no result: {reason}"))
-                }
+            if let Some(([result, proof], part)) = outcome {
+                block_in_place(|| self.row.replace((place, piece), [&result, &proof], part))?;
             }
             let is_wanted = self.pieces.is_wanted(self.made.len());
-            // A successor might get the result that is lacking, and from it other pieces.
+            // A successor might get another best of a piece that has failed, and from it other pieces.
             moves_seams &= is_wanted && number < count && self.lack.is_none();
             if is_wanted && self.made.len() < count {
                 self.add_piece(self.made.len()).await;
@@ -237,6 +239,24 @@ impl Splitting {
             }
         }
         Ok(())
+    }
+
+    /// What the piece at `place` of the job had gained before it failed for this `reason`.
+    async fn salvage(&mut self, place: u32, reason: &str) -> Option<Outcome> {
+        // What has ended the piece's owners may end this one too.
+        let _step = self.dossier.marks.begin().await;
+        let outcome = self.pieces.clone().salvage(place, self.row.recipe()).await;
+        self.has_lost_gain |= outcome.is_err();
+        self.lack = Some(match &outcome {
+            Ok(Some(_)) => {
+                format!("a piece of it has failed, and has its best until then: {reason}")
+            }
+            Ok(None) => format!("a piece of it has no result: {reason}"),
+            Err(cause) => {
+                format!("a piece of it has no result: {reason}; nor can its best be had: {cause:#}")
+            }
+        });
+        outcome.ok()?
     }
 
     /// Writes the result, and saves it with all that lets it stand alone.
@@ -270,6 +290,7 @@ impl Splitting {
         if tenure.is_interrupted.load(Relaxed) && report.stopped == StopReason::Deadline {
             report.stopped = StopReason::Interrupted;
         }
+        report.incomplete |= self.has_lost_gain;
         if report.stale || is_worse {
             let loss = "a better result that was reported is lost, or cannot be written";
             (report.stale, report.stopped) = (true, StopReason::Fault);

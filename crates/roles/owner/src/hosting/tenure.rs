@@ -286,12 +286,7 @@ impl Tenure {
                 .remove(&circuit.place)
                 .and_then(|it| it.best);
             let will_do = |it: &SavedResult| {
-                it.is_last
-                    && brief
-                        .circuit
-                        .best
-                        .as_ref()
-                        .is_none_or(|best| it.cost <= best.cost)
+                it.is_last && brief.circuit.promised().is_none_or(|cost| it.cost <= cost)
             };
             if let Some(saved) = inherited.filter(will_do) {
                 return Ok(Ending::Final(saved.cost, saved.files));

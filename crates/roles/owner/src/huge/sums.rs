@@ -133,6 +133,7 @@ impl Sums {
                     .unwrap_or(StopReason::Deadline),
             },
             stale: self.reports().any(|it| it.stale),
+            incomplete: self.reports().any(|it| it.incomplete),
             fault,
             ..original.report(name, figures, input_pairs)?
         };

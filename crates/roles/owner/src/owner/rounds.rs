@@ -1,10 +1,10 @@
 //! Makes a circuit's rounds, from what its owner has checked itself.
 //!
 //! The old regions are halted only once the round is committed. So a cut that fails, for lack of memory or
-//! of control, leaves them open, and workers go on in them.
+//! of control, leaves them open, and workers go on in them. What they save meanwhile is [carried on](super::late).
 
-use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -15,12 +15,13 @@ use regraft_job::pace::{TRIES_PER_MS, review_lap};
 use regraft_job::protocol::{Experience, Tally};
 use regraft_job::{Plan, learned};
 use regraft_node::{Error, GroupSpec};
-use regraft_runtime::task::{JoinSet, spawn};
+use regraft_runtime::task::JoinSet;
 use regraft_runtime::time::Instant;
-use regraft_store::{Batch, Halt, Record, Wire};
+use regraft_store::{Batch, Record, Wire};
 use tokio::time::timeout;
 
 use super::founding::{NewRegion, Unlisted};
+use super::late::LateGain;
 use super::{Owner, commit};
 use crate::blocking::{side_by_side, work_on};
 use crate::carrying::{batches_of, experience_after, refused, take_batch};
@@ -97,7 +98,7 @@ impl Owner {
                     }
                     terms.experience = experience.map_or_else(Vec::new, |it| it.to_bytes());
                     return self
-                        .open(whole.uncut(), (0, founded), round(terms), has_rewrites)
+                        .open(whole.uncut(), founded, round(terms), has_rewrites)
                         .await;
                 }
                 // What has been checked of it stays the result, until the search has a cheaper one.
@@ -113,14 +114,14 @@ impl Owner {
             }
         }
         let line = match plan {
-            Some(plan) => self.cut(plan, &whole, (0..1, &[None])).await?,
+            Some(plan) => self.cut(plan, &whole, &[None]).await?,
             None => whole.uncut(),
         };
         let founded = self
-            .found(&line, 0..line.regions.len(), rewrites, Duration::MAX)
+            .found(&line, rewrites, Duration::MAX)
             .await
             .context(REFUSED)?;
-        self.open(line, (0, founded), round(self.terms(plan)), has_rewrites)
+        self.open(line, founded, round(self.terms(plan)), has_rewrites)
             .await
     }
 
@@ -143,7 +144,7 @@ impl Owner {
             true => (left / 3, OPENING),
             false => (Duration::MAX, Duration::MAX),
         };
-        let founding = self.found(&whole.uncut(), 0..1, [&batches, rewrites].concat(), waiting);
+        let founding = self.found(&whole.uncut(), [&batches, rewrites].concat(), waiting);
         saving.spawn(timeout(patience, founding));
         for batch in batches {
             work_on(checked.size(), || {
@@ -160,101 +161,106 @@ impl Owner {
             .unwrap_or(Err(Error::TimedOut)))
     }
 
-    /// Makes a round in which new regions take the place of a `span` of `line`, and returns its terms.
-    pub(super) async fn replace(
-        &self,
-        plan: &Plan,
-        (line, span): (&Line, Range<usize>),
-        last: &Terms,
-    ) -> anyhow::Result<Terms> {
-        let (old, began) = (&line.regions[span.clone()], Instant::now());
-        let groups = || {
-            old.iter()
-                .map(|it| (self.following.client.clone(), it.spec().clone()))
-        };
-        let reviews = groups().map(|(client, spec)| async move { weighed(&client, &spec).await });
-        let _costs_only_gain = timeout(
+    /// Gives the stewards of `line` some time to weigh what their groups have saved.
+    pub(super) async fn await_weighing(&self, line: &Line) {
+        let groups = line.regions.iter().filter_map(|it| it.spec.get().cloned());
+        let reviews = groups.map(|spec| {
+            let client = self.following.client.clone();
+            async move { weighed(&client, &spec).await }
+        });
+        let _the_rest_is_carried_on = timeout(
             REVIEW + 2 * review_lap(line.largest_root()),
             side_by_side(Vec::from_iter(reviews)),
         )
         .await;
+    }
+
+    /// Makes a round from the cheapest line that has been checked, and returns its terms. What the regions that it
+    /// ends gain beyond their picks is left to `late`.
+    pub(super) async fn replace(
+        &self,
+        plan: &Plan,
+        last: &Terms,
+        late: &mut LateGain,
+    ) -> anyhow::Result<Terms> {
+        let (followed, began) = (self.following.checked.line(), Instant::now());
+        self.await_weighing(&followed).await;
+        let line = self.cheaper_line().unwrap_or_else(|| followed.clone());
         let (picks, reviewed) = (
-            Vec::from_iter(old.iter().map(|it| it.best())),
+            Vec::from_iter(line.regions.iter().map(|it| it.best())),
             began.elapsed(),
         );
-        let next = self.cut(plan, line, (span.clone(), &picks)).await?;
-        let (new, cut) = (
-            span.start..span.end + next.regions.len() - line.regions.len(),
-            began.elapsed(),
-        );
+        let (next, cut) = (self.cut(plan, &line, &picks).await?, began.elapsed());
         let patience = SAVING.0 + Duration::from_millis(SAVING.1 * plan.pause_ms);
         let (founded, tallies) = tokio::join!(
-            timeout(patience, self.found(&next, new, Vec::new(), Duration::MAX)),
-            self.following.count(old, COUNTS_PATIENCE)
+            timeout(patience, self.found(&next, Vec::new(), Duration::MAX)),
+            self.following.count(&followed.regions, COUNTS_PATIENCE)
         );
         let founded = founded.context("new ones could not be saved in time")??;
         tracing::debug!(?reviewed, ?cut, saved = ?began.elapsed(), "a round is ready");
-        let experience =
-            experience(tallies).map_or_else(|| last.experience.clone(), |it| it.to_bytes());
+        let experience = match line.rounds {
+            0 => Vec::new(),
+            _ => experience(tallies).map_or_else(|| last.experience.clone(), |it| it.to_bytes()),
+        };
+        let groups = line.regions.iter().filter_map(|it| it.group());
         let round = Round {
-            old: old.iter().map(|it| it.spec().id).zip(picks).collect(),
+            parent: (line.rounds + 1 < next.rounds).then_some(line.rounds),
+            old: groups.zip(picks).collect(),
             terms: Terms {
                 experience,
                 ..self.terms(Some(plan))
             },
             ..Round::default()
         };
-        let terms = self.open(next, (span.start, founded), round, false).await?;
-        for (client, spec) in groups() {
-            spawn(async move { client.save(&spec, Record::from(Halt).into()).await });
+        let picked = next.picked_diffs.clone();
+        let terms = self.open(next, founded, round, false).await?;
+        if followed.rounds != line.rounds {
+            late.collect(&self.following, followed, &[]);
         }
+        late.collect(&self.following, line, &picked);
         Ok(terms)
     }
 
-    /// The line in which a `span` of `line` has ended at `picks`. Its new regions have no groups yet.
-    async fn cut(
-        &self,
-        plan: &Plan,
-        line: &Line,
-        (span, picks): (Range<usize>, &[Pick]),
-    ) -> anyhow::Result<Line> {
+    /// An ended line that is cheaper than the one that is searched.
+    pub(super) fn cheaper_line(&self) -> Option<Arc<Line>> {
+        let checked = &self.following.checked;
+        Some(checked.best_line()).filter(|it| it.rounds > 0 && it.rounds != checked.line().rounds)
+    }
+
+    /// The line of the next round, in which `line` has ended at `picks`. Its regions have no groups yet.
+    async fn cut(&self, plan: &Plan, line: &Line, picks: &[Pick]) -> anyhow::Result<Line> {
         let (checked, capacity) = (&self.following.checked, &self.following.capacity);
-        let others = line.regions[..span.start]
-            .iter()
-            .chain(&line.regions[span.end..]);
         let cut = Cut {
             plan,
             number: line.rounds + 1,
             seed: self.mandate.seed,
-            other_gates: others.map(|it| it.cost().gates as usize).sum(),
         };
         let work = || match (line.rounds == 0).then(|| cut.of(&[line.regions[0].root.circuit()])) {
             Some(roots) if roots.len() == 1 => Ok(line.uncut()),
             roots => line.next(
-                (span, picks),
+                (0..picks.len(), picks),
                 |parts| roots.unwrap_or_else(|| cut.of(parts)),
                 checked,
             ),
         };
-        capacity.compute(checked.size(), work).await
+        let next = capacity.compute(checked.size(), work).await?;
+        Ok(next.of_round(self.rounds.load(Relaxed) + 1))
     }
 
-    /// Saves the regions of `line` at these `places`, the first with `more` after its root. It is so long
+    /// Saves the regions of `line`, the first with `more` after its root. It is so long
     /// `waiting` for room.
     fn found(
         &self,
         line: &Line,
-        places: Range<usize>,
         mut more: Vec<Batch>,
         waiting: Duration,
     ) -> impl Future<Output = Result<Founded, Error>> + use<> {
         let name = &self.following.checked.name;
-        let all = Vec::from_iter(places.map(|place| {
+        let all = Vec::from_iter(line.regions.iter().enumerate().map(|(place, region)| {
             let name = match line.is_uncut() {
                 true => name.clone(),
                 false => format!("{name}/{}.{place}", line.rounds),
             };
-            let region = &line.regions[place];
             NewRegion {
                 name,
                 root: (region.root.circuit().clone(), region.depth.clone()),
@@ -280,12 +286,11 @@ impl Owner {
         }
     }
 
-    /// Commits `round` with the groups that were `founded` for the regions of `line` from `first` on, and
-    /// follows that line.
+    /// Commits `round` with the groups that were `founded` for the regions of `line`, and follows that line.
     async fn open(
         &self,
         line: Line,
-        (first, founded): (usize, Founded),
+        founded: Founded,
         mut round: Round,
         mut has_rewrites: bool,
     ) -> anyhow::Result<Terms> {
@@ -297,15 +302,13 @@ impl Owner {
                 has_rewrites: std::mem::take(&mut has_rewrites),
             }
         };
-        round.new = line.regions[first..]
-            .iter()
-            .zip(founded)
-            .map(list)
-            .collect();
+        round.new = line.regions.iter().zip(founded).map(list).collect();
         let terms = round.terms.clone();
-        self.commit_round(round).await?;
+        self.commit_round(round.clone()).await?;
+        self.committed.lock().push(round);
         let (name, regions) = (&self.following.checked.name, line.regions.len());
         tracing::debug!(name, number = line.rounds, regions, "a round is committed");
+        self.rounds.store(line.rounds, Relaxed);
         self.following.adopt(line);
         Ok(terms)
     }

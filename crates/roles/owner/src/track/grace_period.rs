@@ -41,6 +41,13 @@ impl GracePeriod {
         }
     }
 
+    /// Whether the search is over for good, and its steward has been silent for too much of the time that is left.
+    pub fn needs_deputy(&self, period: Period, now: Instant) -> bool {
+        let patience = (period.settled_by - period.until) / 4;
+        let is_long = |since| now >= since + patience;
+        period.is_last && now >= period.until && self.silent_since.is_some_and(is_long)
+    }
+
     /// Takes the steward's `answer`, or its silence.
     pub fn hear(&mut self, answer: Option<Option<Quote>>, period: Period, now: Instant) {
         let Some(quote) = answer else {

@@ -35,6 +35,7 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         stages: Default::default(),
         stopped: StopReason::Deadline,
         stale: false,
+        incomplete: false,
         kept: false,
         rounds: 0,
         regions: 1,

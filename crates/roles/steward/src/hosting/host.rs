@@ -55,6 +55,8 @@ pub(super) enum Input {
     Call(Call, Caller),
     /// The steward of this term has left a worker waiting.
     Overdue(Term),
+    /// See [`Ask::Weigh`](regraft_job::protocol::Ask::Weigh).
+    Weigh,
 }
 
 /// What can be read without waking a steward, which may be busy.
@@ -130,6 +132,8 @@ pub(super) struct StewardHost {
     proposal: Option<Selection>,
     /// When it next looks for memory, if it has been refused some.
     crowded_until_ms: Option<u64>,
+    /// Whether it weighs diffs even while another is in office. Selections only add, so two may do that at once.
+    is_deputy: bool,
     background: JoinSet<Event>,
 }
 
@@ -163,6 +167,7 @@ impl StewardHost {
             read: None,
             proposal: None,
             crowded_until_ms: None,
+            is_deputy: false,
             background: JoinSet::new(),
         });
         host.notices.lock().leads = host.succession.leads();
@@ -194,7 +199,10 @@ impl StewardHost {
             } else if self.crowded_until_ms.is_some() {
                 self.turn_calls_away();
                 self.crowded_until_ms
-            } else if self.succession.leads() {
+            } else if self.succession.leads() || self.is_deputy {
+                if !self.succession.leads() {
+                    self.calls.clear();
+                }
                 if stats.is_halting {
                     self.steward.halt();
                 }
@@ -226,6 +234,7 @@ impl StewardHost {
                 match input {
                     Input::Call(call, reply) => self.calls.push((call, reply)),
                     Input::Overdue(term) => self.succession.complain(term, self.now_ms()),
+                    Input::Weigh => self.is_deputy = true,
                 }
             }
         }

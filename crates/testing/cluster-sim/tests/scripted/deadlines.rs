@@ -211,3 +211,41 @@ fn a_region_that_cannot_save_from_before_the_middle_is_a_fault_though_its_result
         Ok(())
     });
 }
+
+/// Pauses three of five nodes so many seconds into a job of 20.
+fn lose_most_nodes(at_s: f64, is_fault: bool) {
+    run(1, 5, async move |script| {
+        let began = Instant::now();
+        let strike = async {
+            let reported = script.gained().await.cost().unwrap();
+            assert!(began.elapsed() < seconds(at_s));
+            sleep_until(began + seconds(at_s)).await;
+            script.set_paused(&[0, 1, 2], true);
+            Ok(reported)
+        };
+        let (report, reported) = tokio::try_join!(script.optimize(20.0, 2), strike)?;
+        let written = &report.circuits[0];
+        assert!(began.elapsed() <= seconds(20.0), "{:?}", began.elapsed());
+        assert!(written.stale);
+        assert!(
+            written.after.cost() <= reported,
+            "the reported best is not written"
+        );
+        assert_eq!(written.fault.is_some(), is_fault, "{at_s}: {written:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_loss_of_most_nodes_is_a_fault_only_before_the_middle_and_costs_no_reported_gain() {
+    for (at_s, is_fault) in [(4.0, true), (8.0, true), (9.5, false)] {
+        lose_most_nodes(at_s, is_fault);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the reported best is not written")]
+fn known_issue_a_cut_circuit_is_written_without_gain_if_most_nodes_fall_silent_in_the_last_seconds()
+{
+    lose_most_nodes(15.0, false);
+}

@@ -51,7 +51,12 @@ fn the_steps_after_ctrl_c_share_one_limit() {
     for dead in [1, 2] {
         run(1, 3, async move |script| {
             let (result, took_s) = interrupt(&script, async || Ok(Vec::from_iter(0..dead))).await?;
-            assert!(result.stale && took_s <= 9.5, "{dead}: {took_s} s");
+            // Owners are waited for only while control can hear of their results.
+            let least_s = if dead == 1 { 7.0 } else { 0.0 };
+            assert!(
+                result.stale && (least_s..=8.6).contains(&took_s),
+                "{dead}: {took_s} s"
+            );
             Ok(())
         });
     }

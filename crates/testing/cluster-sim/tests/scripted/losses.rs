@@ -1,15 +1,21 @@
 //! A best that was reported can be fetched, whatever has become of its owner and of the groups on its way.
 
+use std::cell::Cell;
+
 use anyhow::Result;
+use regraft_circuit::Cost;
 use regraft_client::remote;
-use regraft_control::{Circuit, CircuitId, Command, Ending, Fence, Seating};
+use regraft_control::{Circuit, CircuitId, Command, Ending, Fence, Purpose, Seating};
+use regraft_controller::split_contact;
 use regraft_generate::Family;
 use regraft_job::stored::{FileGroup, Notes};
+use regraft_node::Client;
 use regraft_owner::{CouplingChoice, LayoutChoice, Recipe};
+use regraft_runtime::time::Instant;
 use regraft_store::GroupId;
 use tokio::time::sleep;
 
-use crate::script::{JOB, Script, run, seconds};
+use crate::script::{JOB, Script, run, seconds, standing};
 
 fn in_regions(regions: u32) -> Recipe {
     Recipe {
@@ -29,14 +35,44 @@ fn has_gained_in(round: u32) -> impl Fn(&Circuit) -> bool {
     move |it| it.best.as_ref().is_some_and(|it| it.rounds >= round)
 }
 
-/// Ends all five replicas of `group`, before repair can copy it. Its owner and control live on.
-async fn lose(script: &Script, group: GroupId) -> Result<()> {
+/// Says that the loss of a group would take more with it than a script is about.
+const MISPLACED: &str = "the input or control would be lost too";
+
+/// An idle cluster would put a job's input and its first region on the same five voters. So another job takes memory
+/// on those, and more disk on the next five.
+async fn crowd(script: Script) -> Result<Script> {
+    for (id, purpose, bytes) in [(1, Purpose::Bare, 1 << 26), (2, Purpose::Files, 1 << 30)] {
+        let id = GroupId([id; 16]);
+        (script
+            .client
+            .found_unowned(("other", "a"), id, purpose, bytes))
+        .await?;
+    }
+    Ok(script)
+}
+
+/// Runs `script` on so many `nodes`, with the first seed for which it can [`lose`] its group.
+pub fn run_apart(nodes: usize, script: impl AsyncFn(Script) -> Result<()> + Copy + 'static) {
+    thread_local!(static IS_MISPLACED: Cell<bool> = const { Cell::new(false) });
+    let is_apart = |seed| {
+        run(seed, nodes, async move |it| {
+            match script(crowd(it).await?).await {
+                Err(cause) if cause.to_string() == MISPLACED => {
+                    IS_MISPLACED.set(true);
+                    Ok(())
+                }
+                outcome => outcome,
+            }
+        });
+        !IS_MISPLACED.take()
+    };
+    assert!((1..10).any(is_apart), "{MISPLACED}");
+}
+
+/// Ends all five replicas of `group` at once. Its owner and control live on.
+pub async fn lose(script: &Script, group: GroupId) -> Result<()> {
     let files = script.gained().await.input.unwrap().files.group;
     let (dead, files) = (script.replicas(group).await?, script.replicas(files).await?);
-    anyhow::ensure!(
-        files.iter().any(|it| !dead.contains(it)),
-        "its input would be lost too"
-    );
     while let owner = script.owner().await?
         && dead.contains(&owner)
     {
@@ -44,10 +80,15 @@ async fn lose(script: &Script, group: GroupId) -> Result<()> {
         script.set_paused(&[owner], false);
         sleep(seconds(2.0)).await;
     }
-    // Control must replace some as voters first.
-    script.set_paused(&dead[..2], true);
-    sleep(seconds(12.0)).await;
-    assert_eq!(script.replicas(group).await?, dead);
+    let overview = script.client.overview().await?;
+    let voters = (overview.voters.iter()).map(|it| split_contact(&it.address).0);
+    let is_dead = |name: &&str| dead.iter().any(|it| *name == format!("n{it}"));
+    let dead_voters = voters.filter(is_dead).count();
+    let is_input_left = files.iter().any(|it| !dead.contains(it));
+    anyhow::ensure!(
+        is_input_left && 2 * dead_voters < overview.voters.len(),
+        MISPLACED
+    );
     script.set_paused(&dead, true);
     Ok(())
 }
@@ -61,16 +102,6 @@ async fn replace_owner(script: &Script) -> Result<()> {
 
 /// Has the owner replaced, and expects the best that it has reported, at once and at the end.
 async fn expect_it_without_the_owner(script: &Script) -> Result<()> {
-    // The owner may hold the last copy of its files until those are repaired.
-    let files = [script.gained().await.input.unwrap().files.group];
-    let is_whole = |it: &Seating| it.seats.iter().all(|seat| seat.is_serving);
-    let locate = || script.client.control().locate(&files);
-    while !locate()
-        .await
-        .is_ok_and(|it| it.iter().flatten().all(is_whole))
-    {
-        sleep(seconds(0.5)).await;
-    }
     let reported = script.gained().await.cost().unwrap();
     replace_owner(script).await?;
     let early = script.fetch_now("early").await?;
@@ -88,7 +119,7 @@ async fn expect_it_without_the_owner(script: &Script) -> Result<()> {
 
 #[test]
 fn a_job_that_ends_just_after_all_replicas_of_its_group_have_died_has_its_reported_best() {
-    run(3, 16, async |script| {
+    run_apart(12, async |script| {
         script.submit_by(in_regions(1), 36_000.0).await?;
         let circuit = script.gained().await;
         lose(&script, circuit.regions[0]).await?;
@@ -101,7 +132,7 @@ fn a_job_that_ends_just_after_all_replicas_of_its_group_have_died_has_its_report
 
 #[test]
 fn what_a_circuit_gains_after_all_replicas_of_its_group_have_died_outlives_its_owner() {
-    run(3, 16, async |script| {
+    run_apart(12, async |script| {
         script.submit_by(in_regions(1), 36_000.0).await?;
         lose(&script, script.gained().await.regions[0]).await?;
         script.until(has_gained_in(2)).await;
@@ -111,7 +142,7 @@ fn what_a_circuit_gains_after_all_replicas_of_its_group_have_died_outlives_its_o
 
 #[test]
 fn a_cut_circuits_best_outlives_a_group_of_an_earlier_round_and_then_its_owner() {
-    run(3, 16, async |script| {
+    run_apart(18, async |script| {
         script.submit_by(in_regions(2), 200.0).await?;
         let circuit = script.until(has_gained_in(2)).await;
         lose(&script, circuit.rounds[0].new[0].group).await?;
@@ -120,28 +151,50 @@ fn a_cut_circuits_best_outlives_a_group_of_an_earlier_round_and_then_its_owner()
         while !files.notes().await.is_ok_and(has_copy) {
             sleep(seconds(0.5)).await;
         }
+        // The owner may hold the last copy of its files until those are repaired.
+        let files = [circuit.input.unwrap().files.group];
+        let is_whole = |it: &Seating| it.seats.iter().all(|seat| seat.is_serving);
+        let locate = || script.client.control().locate(&files);
+        while !locate()
+            .await
+            .is_ok_and(|it| it.iter().flatten().all(is_whole))
+        {
+            sleep(seconds(0.5)).await;
+        }
         expect_it_without_the_owner(&script).await
     });
 }
 
-/// Fails the circuit once it `is_ready`, as its owner would, and expects its reported best all the same.
+/// Fails a `circuit` as its owner would, by a `client` with a node's key.
+async fn fail(client: &Client, circuit: CircuitId) -> Result<()> {
+    let epoch = client.control().circuit(circuit).await?.circuit.epoch;
+    let fail = Command::Finish(Fence { circuit, epoch }, Ending::Failed("bad luck".into()));
+    client.control().propose(vec![fail]).await?.remove(0)?;
+    Ok(())
+}
+
+/// Fails the circuit once it `is_ready`, and expects its reported best all the same, from `optimize` and `fetch`.
 async fn fail_and_fetch(
     script: Script,
     recipe: Recipe,
     is_ready: fn(&Circuit) -> bool,
 ) -> Result<()> {
-    script.submit_by(recipe, 60.0).await?;
-    let Circuit { epoch, best, .. } = script.until(|it| it.best.is_some() && is_ready(it)).await;
-    let job = script.client.control().job(JOB).await?.0;
-    let circuit = CircuitId { job, place: 0 };
-    let fail = Command::Finish(Fence { circuit, epoch }, Ending::Failed("bad luck".into()));
-    let client = script.nodes_client();
-    client.control().propose(vec![fail]).await?.remove(0)?;
-    let report = script.fetch().await?;
-    assert!(report.failures.is_empty(), "{:?}", report.failures);
-    let result = &report.circuits[0];
-    assert!(result.after.cost() <= best.unwrap().cost, "{result:?}");
-    assert!(result.stale && result.fault.as_deref() == Some("bad luck"));
+    let strike = async {
+        let Circuit { best, .. } = script.until(|it| it.best.is_some() && is_ready(it)).await;
+        let job = script.client.control().job(JOB).await?.0;
+        fail(&script.nodes_client(), CircuitId { job, place: 0 }).await?;
+        Ok(best.unwrap().cost)
+    };
+    let began = Instant::now();
+    let (written, reported) =
+        tokio::try_join!(script.optimize_by(standing(), recipe, 60.0), strike)?;
+    assert!(began.elapsed() < seconds(60.0));
+    for report in [written, script.fetch().await?] {
+        assert!(report.failures.is_empty(), "{:?}", report.failures);
+        let result = &report.circuits[0];
+        assert!(result.after.cost() <= reported, "{result:?}");
+        assert!(result.stale && result.fault.as_deref() == Some("bad luck"));
+    }
     Ok(())
 }
 
@@ -191,6 +244,58 @@ fn a_circuit_in_pieces_has_its_reported_best_to_fetch_before_and_after_its_seams
             assert!(result.stale && result.fault.is_none(), "{result:?}");
             assert!(result.after.cost() <= reported, "{out}: {result:?}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_gain_of_pieces_that_have_failed_is_in_the_final_result() {
+    for (has_later_pieces, loses_owner) in [(false, false), (false, true), (true, false)] {
+        run(1, 5, async move |script| {
+            script.submit_by(in_pieces(), 150.0).await?;
+            let first_count = script.gained().await.split.unwrap().count as usize;
+            let count = first_count + usize::from(has_later_pieces) * (first_count - 1);
+            let whole = script.until(|it| it.pieces().len() == count).await;
+            let (client, job) = (
+                script.nodes_client(),
+                script.client.control().job(JOB).await?.0,
+            );
+            let mut gain = Cost::ZERO;
+            for &place in whole.pieces() {
+                let id = CircuitId { job, place };
+                let piece = async || anyhow::Ok(client.control().circuit(id).await?.circuit);
+                while piece().await?.rounds.is_empty() {
+                    sleep(seconds(0.1)).await;
+                }
+                sleep(seconds(3.0)).await;
+                if piece().await?.ending.is_none() {
+                    fail(&client, id).await?;
+                }
+                let piece = piece().await?;
+                let first = piece.first_cost().unwrap();
+                gain += first - piece.best.map_or(first, |it| it.cost);
+                if loses_owner && place == whole.pieces()[0] {
+                    replace_owner(&script).await?;
+                }
+            }
+            let result = script.fetch().await?.circuits.remove(0);
+            assert!(!result.stale && result.fault.is_none(), "{result:?}");
+            assert!(result.after.cost() <= whole.first_cost().unwrap() - gain);
+            assert!(result.incomplete, "its pieces were not weighed to the end");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_search_is_counted_though_no_replica_answers_at_its_end() {
+    run_apart(12, async |script| {
+        script.submit_by(in_regions(1), 36_000.0).await?;
+        lose(&script, script.gained().await.regions[0]).await?;
+        remote::stop(&script.client, JOB).await?;
+        let result = script.fetch().await?.circuits.remove(0);
+        assert!(result.search_seconds > Some(0.0), "{result:?}");
+        assert!(result.diffs.saved >= result.diffs.chosen.max(1));
         Ok(())
     });
 }

@@ -2,9 +2,15 @@
 
 mod cuts;
 mod deadlines;
+mod deletions;
+mod endings;
 mod interruptions;
+mod late;
 mod losses;
+mod lost_rounds;
 mod owners;
+mod pairs;
 mod reads;
+mod saves;
 mod script;
 mod strays;

@@ -7,40 +7,16 @@ use regraft_owner::{CouplingChoice, LayoutChoice, Recipe};
 use regraft_simulator::elapsed;
 use tokio::time::{sleep, sleep_until};
 
+use crate::losses::{lose, run_apart};
 use crate::script::{JOB, run, seconds};
 
 #[test]
 fn a_circuit_is_searched_on_though_all_five_replicas_of_a_group_die() {
     for regions in [1, 2] {
-        run(3, 16, async move |script| {
+        run_apart(12, async move |script| {
             let strike = async {
                 let circuit = script.gained().await;
-                let files = circuit.input.unwrap().files.group;
-                let (dead, files) = (
-                    script.replicas(circuit.regions[0]).await?,
-                    script.replicas(files).await?,
-                );
-                anyhow::ensure!(
-                    files.iter().any(|it| !dead.contains(it)),
-                    "its input would be lost too"
-                );
-                // Its owner must not be among them.
-                while let owner = script.owner().await?
-                    && dead.contains(&owner)
-                {
-                    let epoch = script.gained().await.epoch;
-                    script.set_paused(&[owner], true);
-                    script
-                        .until(|it| it.epoch > epoch && it.owner.is_some())
-                        .await;
-                    script.set_paused(&[owner], false);
-                    sleep(seconds(2.0)).await;
-                }
-                // Control must replace some as voters first.
-                script.set_paused(&dead[..2], true);
-                sleep(seconds(12.0)).await;
-                assert_eq!(script.replicas(circuit.regions[0]).await?, dead);
-                script.set_paused(&dead, true);
+                lose(&script, circuit.regions[0]).await?;
                 script
                     .until(|it| it.best.as_ref().is_some_and(|it| it.rounds > 1))
                     .await;
@@ -158,14 +134,38 @@ fn an_owners_panic_fails_its_circuit_and_no_node() {
 }
 
 #[test]
-#[should_panic(expected = "nothing tells of the lost workers")]
-fn known_issue_a_submitted_job_whose_workers_die_after_its_first_gain_has_no_fault() {
+fn a_submitted_job_whose_workers_die_after_its_first_gain_has_a_fault() {
     run(1, 5, async |script| {
         script.submit(60.0).await?;
         script.gained().await;
         script.set_paused(&[script.nodes], true);
         let result = script.fetch().await?.circuits.remove(0);
-        assert!(result.fault.is_some(), "nothing tells of the lost workers");
+        let fault = result.fault.expect("nothing tells of the lost workers");
+        assert!(
+            fault.ends_with("has a search thread; control does not hear n5"),
+            "{fault}"
+        );
+        let mut job = regraft_client::remote::job(&script.client, crate::script::JOB).await?;
+        regraft_client::remote::add_faults(&script.client, &mut job).await;
+        assert_eq!(job.details.unwrap()[0].fault, Some(fault));
         Ok(())
     });
+}
+
+#[test]
+fn a_submitted_job_whose_workers_come_back_or_die_late_has_no_fault() {
+    for (from_s, to_s) in [(10.0, 40.0), (40.0, 100.0)] {
+        run(1, 5, async move |script| {
+            script.submit(60.0).await?;
+            let pause = async {
+                sleep(seconds(from_s)).await;
+                script.set_paused(&[script.nodes], true);
+                sleep(seconds(to_s - from_s)).await;
+                script.set_paused(&[script.nodes], false);
+            };
+            let result = tokio::join!(script.fetch(), pause).0?.circuits.remove(0);
+            assert_eq!(result.fault, None);
+            Ok(())
+        });
+    }
 }

@@ -8,6 +8,7 @@ use regraft_owner::Recipe;
 use regraft_store::Input;
 use tokio::time::sleep;
 
+use crate::pairs;
 use crate::script::{JOB, Script, run, seconds};
 
 #[test]
@@ -100,6 +101,30 @@ fn a_final_result_that_lacks_some_saved_gain_has_all_that_was_shown() {
         assert!(!result.stale);
         Ok(())
     });
+}
+
+#[test]
+fn a_new_best_is_read_within_5_s_of_a_stewards_silence() {
+    for seed in 1..=8 {
+        run(seed, 5, async |script| {
+            let (script, first) = pairs::begin(script, 1, 600.0).await?;
+            let (group, replicas) = (
+                script.client.locate(first[0]).await?,
+                script.replicas(first[0]).await?,
+            );
+            let diff = pairs::cancellation(&script, first[0], 0).await?;
+            script.set_paused(&replicas[..1], true);
+            let began = regraft_runtime::time::Instant::now();
+            (script.client.save(
+                &group,
+                regraft_store::Batch::of_diffs([&diff], |_| false).remove(0),
+            ))
+            .await?;
+            while script.best(&group).await?.cost.is_none() {}
+            assert!(began.elapsed() < seconds(5.0), "{:?}", began.elapsed());
+            Ok(())
+        });
+    }
 }
 
 #[test]
@@ -198,4 +223,77 @@ fn a_group_that_no_round_has_opened_is_not_taken_for_its_circuit() {
         assert!(shown.cost.unwrap() <= circuit.cost().unwrap());
         Ok(())
     });
+}
+
+#[test]
+fn a_create_that_never_ends_gives_back_its_room_and_a_slow_one_has_it_again() {
+    run(1, 5, async |script| {
+        let client = &script.client;
+        let input = Input {
+            library: regraft_job::builtin::checker().library(),
+            circuit: &Circuit::new(2),
+            frame: &[],
+            coupling: None,
+        };
+        let nodes = client.overview().await?.nodes;
+        let most = nodes.iter().map(|it| it.1.profile.memory_bytes).max();
+        let bytes = most.unwrap() / 3 * 2;
+        let ((slow, batches), other) = (input.pack([0; 16]), input.pack([1; 16]).0);
+        let group = client.found_bare(("slow", "a"), slow, bytes).await?;
+        let found_other = |job| client.found_bare((job, "a"), other, bytes);
+        assert!(found_other("early").await.unwrap_err().lacks_memory());
+
+        sleep(seconds(65.0)).await;
+        found_other("late").await.expect("there is room again");
+        regraft_client::remote::delete(client, "late").await?;
+
+        client.save_input(&group, batches).await?;
+        client.attest(slow, None).await?;
+        sleep(seconds(65.0)).await;
+        assert!(!script.best(&group).await?.is_stale);
+        let last = client.found_bare(("last", "a"), input.pack([2; 16]).0, bytes);
+        assert!(last.await.unwrap_err().lacks_memory());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_cut_circuit_has_its_best_without_control() {
+    for has_ended in [false, true] {
+        run(1, 9, async move |script| {
+            let recipe = Recipe {
+                regions: Some(2),
+                ..Recipe::default()
+            };
+            script.submit_by(recipe, 120.0).await?;
+            script
+                .until(|it| it.best.as_ref().is_some_and(|it| it.rounds > 1))
+                .await;
+            let mut spared = Vec::new();
+            if has_ended {
+                remote::stop(&script.client, JOB).await?;
+                assert!(!script.fetch().await?.circuits[0].stale);
+            } else {
+                script.set_paused(&[script.nodes], true);
+                sleep(seconds(6.0)).await;
+            }
+            let circuit = script.until(|_| true).await;
+            spared.extend(&script.replicas(circuit.input.unwrap().files.group).await?[..3]);
+            if !has_ended {
+                spared.push(script.owner().await?);
+            }
+            let shown = read(&script).await;
+            script.set_paused(&script.most_voters(&spared), true);
+            sleep(seconds(6.0)).await;
+            let named = Named::Cut(JOB.into(), 0);
+            let (best, _) = (BestReader::new(&script.client, named, seconds(1.0)).read()).await;
+            assert!(
+                best.is_stale && best.cost.is_some(),
+                "it shows no selection"
+            );
+            assert_eq!(best.cost, shown.cost);
+            assert_eq!(best.round.unwrap().regions, shown.round.unwrap().regions);
+            Ok(())
+        });
+    }
 }

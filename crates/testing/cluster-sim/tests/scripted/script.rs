@@ -37,6 +37,8 @@ pub struct Script {
     pub nodes: usize,
     cluster: Cluster,
     family: Family,
+    /// What is submitted in place of one of that family.
+    circuit: Option<regraft_circuit::Circuit>,
     disk: PathBuf,
     orders: Rc<RefCell<Vec<Order>>>,
 }
@@ -134,6 +136,7 @@ pub fn run(seed: u64, nodes: usize, script: impl AsyncFn(Script) -> Result<()> +
                 nodes,
                 cluster,
                 family: Family::Mixed,
+                circuit: None,
                 disk,
                 orders,
             })
@@ -182,6 +185,22 @@ impl Script {
         outcome.await.unwrap()
     }
 
+    /// Does `work` to the machines of all storing nodes between two steps, and starts those that it has ended.
+    pub async fn order_all<T: 'static>(
+        &self,
+        mut work: impl FnMut(&mut World, usize, MachineId) -> T + 'static,
+    ) -> Vec<T> {
+        let ((done, outcome), nodes) = (tokio::sync::oneshot::channel(), self.nodes);
+        let order = move |world: &mut World, all: &[MachineId]| {
+            _ = done.send(Vec::from_iter(
+                (0..nodes).map(|it| work(world, it, all[it])),
+            ));
+            all[..nodes].iter().for_each(|&it| world.start(it));
+        };
+        self.orders.borrow_mut().push(Box::new(order));
+        outcome.await.ok().unwrap()
+    }
+
     pub fn set_paused(&self, nodes: &[usize], is_paused: bool) {
         for &node in nodes {
             (self.orders.borrow_mut()).push(Box::new(move |world, all| {
@@ -197,6 +216,18 @@ impl Script {
             for (a, b) in (0..all.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
                 let cut = (side.contains(&a) != side.contains(&b)).then_some(Cut::Silent);
                 world.set_cut(all[a], all[b], cut);
+            }
+        }));
+    }
+
+    /// Cuts each of `these` off from each of `those`. Other links stay as they are.
+    pub fn cut(&self, these: &[usize], those: &[usize]) {
+        let (these, those) = (these.to_vec(), those.to_vec());
+        self.orders.borrow_mut().push(Box::new(move |world, all| {
+            for (&a, &b) in these.iter().flat_map(|a| those.iter().map(move |b| (a, b))) {
+                if a != b {
+                    world.set_cut(all[a], all[b], Some(Cut::Silent));
+                }
             }
         }));
     }
@@ -223,6 +254,12 @@ impl Script {
         Self { family, ..self }
     }
 
+    /// The same, for jobs of this `circuit`.
+    pub fn with_circuit(self, circuit: regraft_circuit::Circuit) -> Self {
+        let circuit = Some(circuit);
+        Self { circuit, ..self }
+    }
+
     /// Writes the one circuit of the job.
     fn job(&self) -> Result<(PathBuf, JobTerms)> {
         let recipe = regraft_generate::Recipe {
@@ -232,7 +269,8 @@ impl Script {
             qubits: Some(8),
             seed: 1,
         };
-        let (circuit, input, mut text) = (recipe.build()?, self.disk.join("a.qasm"), Vec::new());
+        let circuit = self.circuit.clone().map_or_else(|| recipe.build(), Ok)?;
+        let (input, mut text) = (self.disk.join("a.qasm"), Vec::new());
         let gates = regraft_job::builtin::checker().library().gate_set();
         write_qasm(&Frame::plain(circuit.wires), &circuit, gates, &mut text)?;
         std::fs::write(&input, text)?;
@@ -285,14 +323,24 @@ impl Script {
         time_s: f64,
         regions: u32,
     ) -> Result<Report> {
+        let recipe = Recipe {
+            regions: Some(regions),
+            ..Recipe::default()
+        };
+        self.optimize_by(standing, recipe, time_s).await
+    }
+
+    pub async fn optimize_by(
+        &self,
+        standing: Arc<Standing>,
+        recipe: Recipe,
+        time_s: f64,
+    ) -> Result<Report> {
         let (input, terms) = self.job()?;
         let options = Options {
             inputs: vec![input],
             out: self.disk.join("out"),
-            recipe: Recipe {
-                regions: Some(regions),
-                ..Recipe::default()
-            },
+            recipe,
             limit: Limit::Time(seconds(time_s)),
             threads: 2,
             from: None,

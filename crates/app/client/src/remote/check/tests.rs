@@ -9,7 +9,7 @@ use regraft_circuit::Coupling;
 use regraft_diff::DepthBound;
 use regraft_files::Staged;
 use regraft_owner::{
-    Buffers, CheckedCircuit, CouplingChoice, Limit, Placing, Room, Target, read_whole,
+    Buffers, CheckedCircuit, CouplingChoice, Limit, Placing, Room, Target, lower, read_whole,
 };
 use regraft_report::{StopReason, Unchanged};
 
@@ -86,6 +86,7 @@ fn reports(
         (&input, text.as_bytes()),
         (clients, &libraries),
         (files[1], chosen),
+        &Precedent::NONE,
     );
     let own = original.and_then(|mut original| {
         original.depth = depth.map(DepthBound::new).or(original.depth);

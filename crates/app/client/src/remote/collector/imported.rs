@@ -27,7 +27,8 @@ impl Collector {
             self.client.clone(),
             resources.capacity.clone(),
             checked.clone(),
-        );
+        )
+        .observed_by(resources.headroom.clone());
         way.follow(&following).await?;
         let staged = checked.clone();
         let pair = self.on_a_core(move |_| staged.stage_last()).await?;
@@ -43,7 +44,7 @@ impl Collector {
     ) -> anyhow::Result<Part> {
         self.paths(name)?;
         let (circuit, resources) = (ImportedCircuit::new(&self.client, bytes)?, &self.resources);
-        let _slot = self.slots.acquire().await?;
+        let _slot = self.slot().await;
         let _turn = self.turn(circuit.gates(), 0).await?;
         let way = circuit.best().await?;
         let (has_file, map) = (file.is_some(), file.as_ref().and_then(Source::map));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use regraft_owner::{LayoutChoice, Recipe, lower};
+use regraft_owner::{LayoutChoice, Recipe, lower_after};
 use regraft_runtime::task::spawn_blocking;
 
 use super::Collector;
@@ -41,10 +41,11 @@ impl Collector {
         // Not on one of the cores, for which new results would then wait.
         let look = spawn_blocking(move || {
             let (text, terms) = (bytes_of(&input.path)?, (&recipe, &this.libraries));
+            let precedent = this.precedent(None);
             // The layout of a proof of another input cannot be applied.
-            let original =
-                check::original((&input.path, &text), terms, (&proof, None)).or_else(|_| {
-                    let mut lowered = lower(&*text, &recipe, &this.libraries, |text, gates| {
+            let original = check::original((&input.path, &text), terms, (&proof, None), &precedent)
+                .or_else(|_| {
+                    let mut lowered = lower_after(&precedent, &*text, terms, |text, gates| {
                         recipe.read(text, gates)
                     })?;
                     lowered.input.source = Some(input.path.clone());

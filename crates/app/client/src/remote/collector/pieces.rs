@@ -6,22 +6,16 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Context;
-use regraft_control::{Circuit, CircuitId, Split};
+use regraft_control::{CircuitId, Split};
 use regraft_files::{Staged, create_folder};
-use regraft_job::stored::{FileGroup, InputManifest};
-use regraft_owner::huge::{Piece, Row};
-use regraft_owner::{CheckedCircuit, Following, lower, read_whole};
-use regraft_report::{Part, StopReason};
+use regraft_job::stored::InputManifest;
+use regraft_owner::huge::{Row, Salvage};
+use regraft_owner::lower;
+use regraft_report::Part;
 use regraft_runtime::task::block_in_place;
 
 use super::{Collector, Downloaded, Wanted};
 use crate::remote::control::answer;
-use crate::remote::export::Scratch;
-use crate::remote::survey::files_of;
-
-/// A piece's circuit, its proof and its part of the report.
-type Outcome = ([Vec<u8>; 2], Part);
 
 impl Collector {
     /// Writes what the pieces of the circuit `id` have so far. It is `wanted` for the stored `input`.
@@ -85,15 +79,23 @@ impl Collector {
     ) -> anyhow::Result<Option<anyhow::Error>> {
         let (count, mut lack) = (split.count as usize, None);
         let (firsts, seconds) = split.places.split_at(count.min(split.places.len()));
+        let salvage = Salvage {
+            client: &self.client,
+            capacity: &self.resources.capacity,
+            buffers: &self.resources.buffers,
+            libraries: &self.libraries,
+            recipe: row.recipe(),
+            path: path.into(),
+        };
         let mut take = async |row: &mut Row, place: usize, piece_place: u32| {
             let id = CircuitId {
                 place: piece_place,
                 ..id
             };
-            let (piece, input): (Piece, _) = block_in_place(|| row.piece(place));
+            let (piece, _) = block_in_place(|| row.piece(place));
             let outcome = async {
                 let brief = answer(&self.client, self.client.control().circuit(id)).await?;
-                self.best_of_piece(&brief.circuit, (input, row), path).await
+                salvage.outcome(piece_place, &brief.circuit).await
             };
             match outcome.await {
                 Ok(Some(([result, proof], part))) => {
@@ -117,57 +119,5 @@ impl Collector {
             take(row, place, second).await?;
         }
         Ok(lack)
-    }
-
-    /// The result of a `piece` that has this `input`, or else its checked best. `None` if it was never searched.
-    async fn best_of_piece(
-        &self,
-        piece: &Circuit,
-        (input, row): (Vec<u8>, &Row),
-        path: &Path,
-    ) -> anyhow::Result<Option<Outcome>> {
-        if let Some(files) = piece.ending.as_ref().and_then(files_of) {
-            let group = FileGroup::locate(&self.client, files.group).await?;
-            let result = group.result(files.manifest).await?;
-            let [circuit, proof, report] =
-                [&result.circuit, &result.proof, &result.report].map(|it| group.read(it));
-            let (circuit, proof, report) = tokio::try_join!(circuit, proof, report)?;
-            return Ok(Some(([circuit, proof], Part::from_json(&report)?)));
-        } else if piece.rounds.is_empty() {
-            return Ok(None);
-        }
-        let checked = block_in_place(|| {
-            let recipe = row.recipe();
-            let original = lower(input, &recipe, &self.libraries, read_whole)?;
-            let paths = [path.to_owned(), path.with_extension("proof")];
-            let target = Arc::new(Scratch(original.place_as(&recipe, None)?, paths));
-            let buffers = &self.resources.buffers;
-            anyhow::Ok(Arc::new(CheckedCircuit::new(
-                piece.name.clone(),
-                target,
-                buffers,
-            )))
-        })?;
-        let capacity = self.resources.capacity.clone();
-        let following = Following::new(self.client.clone(), capacity, checked.clone());
-        following.replay(&piece.rounds, piece.best.as_ref()).await?;
-        following.glance_at_all().await;
-        following.end_at(&[]).await?;
-        block_in_place(|| {
-            checked.turn_to_cheapest()?;
-            let pair = checked.stage_last()?;
-            let mut circuit = checked.report(pair.figures, None, StopReason::Fetched, true);
-            let read = |file: &Staged| {
-                std::fs::read(file.part().context("it is not written")?)
-                    .map_err(anyhow::Error::from)
-            };
-            let part = Part {
-                workers: following.settle(&mut circuit),
-                circuit,
-                timeline: Vec::new(),
-                warnings: Vec::new(),
-            };
-            Ok(Some(([read(&pair.circuit)?, read(&pair.proof)?], part)))
-        })
     }
 }

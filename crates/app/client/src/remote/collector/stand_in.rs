@@ -15,9 +15,11 @@ use regraft_node::{Client, GroupSpec};
 use regraft_owner::carrying::{batches_of, take_batch};
 use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{
-    CheckedCircuit, ChosenLayout, Following, Limit, Placing, Recipe, Room, lower, read_whole,
+    CheckedCircuit, ChosenLayout, Following, Limit, Placing, Precedent, Recipe, Room, lower_after,
+    read_whole,
 };
 use regraft_report::{Part, StopReason};
+use regraft_rules::LibraryId;
 use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::thread::Pool;
 use tokio::sync::OwnedSemaphorePermit;
@@ -29,9 +31,12 @@ use crate::inputs::InputFile;
 use crate::memory::Turn;
 use crate::remote::GateCount;
 use crate::remote::best::circuit_of;
+use crate::source::Source;
 
 /// How long the first answer of a group is waited for.
 const GREETING: Duration = Duration::from_millis(300);
+/// A longer text is not held without a turn, but read again.
+const WAITING_TEXT_BYTES: usize = 256 << 10;
 
 /// A circuit in this client's memory, with the best that it has checked.
 pub(in crate::remote) struct StandIn {
@@ -127,33 +132,50 @@ impl StandIn {
 }
 
 impl Collector {
-    /// Lowers the `input` that has this `text`, once there is room for it. It takes its owner's `layout`, if that is known.
-    pub(in crate::remote) async fn stand_in(
+    /// What a circuit's library follows: its owner's, if that is known, or else the proofs of `--from`.
+    pub(super) fn precedent(&self, library: Option<LibraryId>) -> Precedent<'_, Source> {
+        let proofs = self.sources.as_ref().map_or(&[][..], |it| &it.proofs);
+        library.map_or(Precedent::Proofs(proofs), Precedent::Library)
+    }
+
+    /// Lowers the `input` whose text it can `read`, once there is room for it. It takes its owner's `library` and `layout`, if those are known.
+    pub(in crate::remote) async fn stand_in<Text: Future<Output = anyhow::Result<Vec<u8>>>>(
         self: &Arc<Self>,
         input: InputFile,
-        (recipe, layout): (Recipe, Option<ChosenLayout>),
-        text: impl Future<Output = anyhow::Result<Vec<u8>>>,
+        (recipe, library, layout): (Recipe, Option<LibraryId>, Option<ChosenLayout>),
+        read: impl Fn() -> Text,
     ) -> anyhow::Result<StandIn> {
         self.paths(&input.name)?;
         anyhow::ensure!(
             input.gates <= MAX_WHOLE_GATES.max(recipe.max_whole()) as u64,
             "it is searched in pieces, and only control knows of those; fetch it once control answers"
         );
-        let slot = self.stand_ins.clone().acquire_owned().await?;
-        let (mut turn, text) = (self.turn(input.gates, 0).await?, text.await?);
+        let slot = self
+            .stand_ins
+            .clone()
+            .acquire_many_owned(self.places())
+            .await?;
+        let (mut turn, text) = (self.turn(input.gates, 0).await?, read().await?);
         // A short text may stand for many gates.
-        let (gates, text) = spawn_blocking(move || (GateCount::of(&text), text)).await?;
+        let (gates, mut text) = self.aside(move || (GateCount::of(&text), text)).await?;
         if gates > 2 * input.gates {
-            turn = self.turns.correct(Some(turn), gates).await;
+            let kept = Some(text).filter(|it| it.len() <= WAITING_TEXT_BYTES);
+            drop(turn);
+            turn = self.turn(gates, 0).await?;
+            text = match kept {
+                Some(text) => text,
+                None => read().await?,
+            };
         }
         let open = move |this: &Self| {
             let has_layout = layout.is_some();
-            let (checked, destination) = this.read((input, text), &recipe, layout)?;
+            let (checked, destination) = this.read((input, text), &recipe, (library, layout))?;
             let capacity = this.resources.capacity.clone();
             Ok(StandIn {
                 client: this.client.clone(),
                 can_follow: has_layout || checked.original().placement.is_none(),
-                following: Following::new(this.client.clone(), capacity, checked.clone()),
+                following: Following::new(this.client.clone(), capacity, checked.clone())
+                    .observed_by(this.resources.headroom.clone()),
                 checked,
                 destination,
                 carried: OnceLock::new(),
@@ -189,6 +211,7 @@ impl Collector {
             let carried = sources.carry(&destination, is_wanted).ok()??;
             let checked = CheckedCircuit::new(name, destination, &resources.buffers);
             for batch in batches_of(&carried) {
+                resources.headroom.admit_diffs().ok()?;
                 is_wanted()
                     .then(|| take_batch(&checked, &checked.whole(), batch))?
                     .ok()?;
@@ -249,7 +272,7 @@ impl Collector {
         &self,
         (input, text): (InputFile, Vec<u8>),
         recipe: &Recipe,
-        layout: Option<ChosenLayout>,
+        (library, layout): (Option<LibraryId>, Option<ChosenLayout>),
     ) -> anyhow::Result<(Arc<CheckedCircuit>, Arc<Destination>)> {
         let InputFile { path, name, .. } = input;
         let placing = Placing {
@@ -264,7 +287,8 @@ impl Collector {
             stop: &AtomicBool::new(true),
             warn: &|it| tracing::warn!("{it}"),
         };
-        let placed = lower(text, recipe, &self.libraries, read_whole).and_then(|mut it| {
+        let (precedent, terms) = (self.precedent(library), (recipe, &self.libraries));
+        let placed = lower_after(&precedent, text, terms, read_whole).and_then(|mut it| {
             it.input.source = Some(path.clone());
             let warning = it.warning(&path.display().to_string(), recipe);
             warning.into_iter().for_each(placing.warn);

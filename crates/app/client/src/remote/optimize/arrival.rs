@@ -5,6 +5,7 @@
 //! ending      ── control tells of it ─▶ download ─▶ wins at any time
 //! owner                    ask ─▶ download ───┤ wins
 //! stand-in     lower ─▶ follow the groups ────┤ wins if it has gained, ┤ or else here
+//! failure     ── control tells of it ─▶ follow the groups to the reported best ─▶ wins at any time
 //! ```
 //!
 //! So no fault needs to be recognised, and no wait has a timeout of its own.
@@ -22,7 +23,7 @@ use super::unfinished::with_fault;
 use super::{RETRY, Run};
 use crate::deadline::GRACE;
 use crate::remote::collector::{Downloaded, Wanted};
-use crate::remote::fetch::best_so_far;
+use crate::remote::fetch::{best_so_far, fetch_failed};
 use crate::remote::follow::{Progress, Urgency};
 use crate::remote::survey::files_of;
 
@@ -59,11 +60,22 @@ impl Run<'_> {
                 return Err(error);
             }
             Some(arrival) = race.arrival() => Ok(arrival?),
+            part = Box::pin(race.reported_best()) => return part,
             stand_in = race.stand_in() => Err(stand_in.map_err(|it| with_fault(it, self.fault(place).as_deref()))?),
         };
         match winner {
             Ok(arrival) => Box::pin(race.write(arrival)).await,
             Err(stand_in) => Box::pin(race.write_stand_in(stand_in)).await,
+        }
+    }
+}
+
+impl Progress {
+    /// Why the circuit has failed, if it has after a best was reported.
+    pub(super) fn failure_after_gain(&self) -> Option<&str> {
+        match &self.circuit.ending {
+            Some(Ending::Failed(cause)) if self.circuit.best.is_some() => Some(cause),
+            _ => None,
         }
     }
 }
@@ -79,9 +91,12 @@ impl<'a> Race<'a> {
         reached.expect("the sender is at hand").clone()
     }
 
-    /// Waits until the circuit has this `urgency`, or returns its ending.
+    /// Waits until the circuit has this `urgency`, or returns its ending. One that has failed after gain keeps its time.
     async fn ending_before(&self, urgency: Urgency) -> Option<Ending> {
-        let holds = |it: &Progress| it.circuit.ending.is_some() || it.urgency >= urgency;
+        let holds = |it: &Progress| {
+            it.circuit.ending.is_some() && it.failure_after_gain().is_none()
+                || it.urgency >= urgency
+        };
         self.until(holds).await.circuit.ending
     }
 
@@ -94,7 +109,29 @@ impl<'a> Race<'a> {
         }
     }
 
-    /// What the cluster has stored for the circuit, unless that has ended with no input.
+    /// Writes the best that was reported, if the circuit then fails. It tries for as long as the store may yet give that.
+    async fn reported_best(&self) -> anyhow::Result<Part> {
+        let Run {
+            upload, collector, ..
+        } = *self.run;
+        let failed = self.until(|it| it.failure_after_gain().is_some()).await;
+        let cause = failed.failure_after_gain().expect("it was waited for");
+        loop {
+            let circuit = (&*upload.id, upload.circuit(self.place));
+            match fetch_failed(
+                (&upload.client, collector),
+                circuit,
+                (failed.circuit.clone(), cause),
+            )
+            .await
+            {
+                Err(error) if error.is::<regraft_node::Error>() => sleep(RETRY).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// What the cluster has stored for the circuit, unless that has ended with no input, or has failed after gain.
     async fn arrival(&self) -> Option<anyhow::Result<Arrival<'a>>> {
         let offered = async {
             self.until(|it| it.urgency >= Urgency::Late).await;
@@ -114,7 +151,7 @@ impl<'a> Race<'a> {
             Some(arrival) = offered => return Some(Ok(arrival)),
             ended = self.until(|it| it.circuit.ending.is_some()) => ended,
         };
-        ended.is_uploaded().then_some(())?;
+        (ended.is_uploaded() && ended.failure_after_gain().is_none()).then_some(())?;
         Some(Box::pin(self.download(ended.circuit.ending?)).await)
     }
 
@@ -146,11 +183,11 @@ impl<'a> Race<'a> {
     async fn download(&self, ending: Ending) -> anyhow::Result<Arrival<'a>> {
         let stored = match &ending {
             Ending::Final(_, files) | Ending::Stale(_, files) => *files,
-            Ending::Failed(cause) if self.progress().circuit.best.is_some() => {
-                let id = &self.run.upload.id;
-                bail!("{cause}; `regraft fetch {id}` gets the best that was reported")
-            }
             Ending::Failed(cause) => bail!(cause.clone()),
+            Ending::Forgotten => {
+                let id = &self.run.upload.id;
+                bail!("control has lost track of it; `regraft fetch {id}` gets what is left")
+            }
             Ending::Imported(_) => bail!(regraft_node::Error::wrong_answer()),
         };
         let collector = self.run.collector;

@@ -17,6 +17,8 @@ use super::Run;
 const LEAST_GREETING: Duration = Duration::from_secs(1);
 const NO_TIME_TO_BEGIN: &str =
     "--time ran out as the job began; give more, or use a machine that is less busy";
+/// Control gives a circuit an owner sooner, if any node has the room.
+const LEAST_WAIT: Duration = Duration::from_secs(2);
 /// About this share of a job's time has gone in the middle of its search.
 const MIDDLE: f64 = 0.45;
 /// How often a fault is asked after, for as long as it lasts.
@@ -94,6 +96,25 @@ impl Run<'_> {
             && let Some(fault) = self.lasting_fault(place, part.circuit.stale)
         {
             blame(part, fault);
+        }
+    }
+
+    /// Adds to the fault of a circuit with no gain that it has long had no owner. One that came late cannot know that.
+    pub(super) fn blame_late_owner(&self, place: usize, part: &mut Part) {
+        let progress = self.following.circuits[place].borrow();
+        let waited =
+            (progress.owned_at.zip(progress.uploaded_at)).map(|(owned, sent)| owned - sent);
+        if let Some(waited) = waited.filter(|&it| it >= LEAST_WAIT.max(self.following.time / 10))
+            && let Some(fault) = part
+                .circuit
+                .fault
+                .as_mut()
+                .filter(|_| !progress.has_gained())
+        {
+            let waited_s = waited.as_secs();
+            *fault += &format!(
+                "; it had no owner for {waited_s} s, as when the cluster lacks the memory for one"
+            );
         }
     }
 

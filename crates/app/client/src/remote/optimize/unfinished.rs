@@ -141,10 +141,11 @@ impl Race<'_> {
         } = self.run;
         let input = input?;
         let task = Task::writing(input.gates as usize, self.progress().is_open());
+        let library = regraft_owner::stored_library(&self.progress().circuit.rounds);
         let open = collector.stand_in(
             input.clone(),
-            (upload.recipe(self.place), None),
-            self.text(&input),
+            (upload.recipe(self.place), library, None),
+            || self.text(&input),
         );
         match task {
             Some(task) => {
@@ -223,7 +224,8 @@ impl Race<'_> {
         // Nodes that all answer, but not each other, save nothing. An early gain must not hide that.
         let is_parted =
             run.following.is_long_gone() && files.is_some_and(|it| it.absent().is_empty());
-        if fault.is_some() && (!has_found_gain || is_parted) {
+        let has_failed = self.progress().failure_after_gain().is_some();
+        if fault.is_some() && (!has_found_gain || is_parted || has_failed) {
             (part.circuit.fault, part.circuit.stopped) = (fault, StopReason::Fault);
         }
         Ok(part)
@@ -247,6 +249,10 @@ impl Run<'_> {
             (!absent.is_empty()).then(|| format!("cannot reach {}", absent.join(", ")));
         if let Some(fault) = self.standing.fault.get() {
             return Some(fault.clone());
+        } else if let Some(cause) = progress.failure_after_gain() {
+            return Some(format!(
+                "{cause}; `regraft fetch {id}` gets the best that was reported"
+            ));
         } else if self.following.is_silent() {
             let sign = unreachable
                 .as_deref()

@@ -7,24 +7,33 @@ use anyhow::{Context, ensure};
 use regraft_control::Input;
 use regraft_job::stored::{FileGroup, InputManifest, attachment};
 use regraft_runtime::task::spawn_blocking;
+use tokio::sync::SemaphorePermit;
 
+use super::stalls::{Timed, Waiting};
 use super::{MAX_TEXT_BYTES, Upload};
 use crate::remote::control::answer;
 
 impl Upload {
     /// Fails unless the file at `place` is the `first` input there. It saves nothing, since a reader without control
     /// could not tell a second input from the first.
-    pub(super) async fn compare_file(&self, place: usize, first: Input) -> anyhow::Result<()> {
+    pub(super) async fn compare_file(
+        &self,
+        place: usize,
+        first: Input,
+        turn: SemaphorePermit<'_>,
+    ) -> anyhow::Result<()> {
         let (group, manifest) = self.read_manifest(first).await?;
-        let input = self.inputs[place].clone();
+        let (input, waiting) = (self.inputs[place].clone(), Waiting::default());
+        let timer = waiting.clone();
         let hash = move || {
-            let file = input
-                .open()
-                .map(|it| std::io::Read::take(it, MAX_TEXT_BYTES));
+            let file = timer.during(|| input.open());
+            let file = file.map(|it| Timed(std::io::Read::take(it, MAX_TEXT_BYTES), timer));
             let hash = file.and_then(|it| Ok(blake3::Hasher::new().update_reader(it)?.finalize()));
             hash.with_context(|| format!("cannot read {}", input.path.display()))
         };
-        self.compare(place, spawn_blocking(hash).await??.into(), &manifest)?;
+        let mut turn = Some(turn);
+        let hash = waiting.with_turns(&mut turn, &self.stalled, spawn_blocking(hash));
+        self.compare(place, hash.await??.into(), &manifest)?;
         self.saved[place].get_or_init(|| (group, first));
         Ok(())
     }
@@ -52,13 +61,23 @@ impl Upload {
         Ok((group, manifest))
     }
 
+    /// What `--from` names. A folder has one name, however it was spelt.
+    pub(super) fn origin(&self) -> Option<Vec<u8>> {
+        let from = self.batch.from.as_ref()?;
+        let path = from.canonicalize().unwrap_or_else(|_| from.clone());
+        Some(path.into_os_string().into_encoded_bytes())
+    }
+
     fn compare(&self, place: usize, hash: [u8; 32], first: &InputManifest) -> anyhow::Result<()> {
         let recipe = self.recipe(place);
         let library =
             (recipe.attached_library()).map(|it| *blake3::hash(it.compressed_text()).as_bytes());
         let first_library = first.attachments.get(attachment::LIBRARY);
+        let origin = self.origin().map(|it| *blake3::hash(&it).as_bytes());
+        let first_origin = first.attachments.get(attachment::FROM);
         ensure!(
             first.text.hash == hash
+                && first_origin.map(|it| it.file.hash) == origin
                 && first.recipe == recipe.to_bytes()
                 && first_library.map(|it| it.file.hash) == library,
             "job {} has another input of that name, or other options",

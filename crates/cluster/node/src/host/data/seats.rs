@@ -70,6 +70,11 @@ impl SeatsFile {
     }
 }
 
+/// For tests: whether the next start would leave the log in a group's `folder` unread.
+pub fn is_at_rest(folder: &Path, cluster: &crate::Cluster) -> bool {
+    SeatsFile::read(folder, ClusterTag::of(cluster.id())).is_some_and(|it| it.summary.is_some())
+}
+
 /// For fuzzing: uses `contents` as a node would use those of an intact file.
 pub fn check_seats_file(contents: &[u8]) -> bool {
     let Some(SeatsFile { tenure, summary }) = SeatsFile::decode(contents) else {

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use regraft_consensus::Peer;
-use regraft_control::{Command, Fence, Profile, State};
+use regraft_control::{Command, Fence, JobKey, Profile, State};
 use regraft_controller::{Position, Request};
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
 
 use super::founding::{Candidate, Consent, Founders};
+use crate::host::adoption::Find;
 use crate::{Address, Error, Host, NodeName};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,7 +28,7 @@ pub(crate) enum Ask {
     /// Is this position of its history? Answered by [`Told::Holds`].
     Holds(Position),
     /// See [`Import::holdings`](super::Import::holdings). Answered by [`Told::Bytes`].
-    Holdings,
+    Holdings(Option<super::JobIds>),
     /// Has it begin the log with these voters and this state. This and the rest are answered by [`Told::Done`].
     BeginLog(Vec<Peer>, Box<State>),
     /// The cluster exists, and has voters at these contacts.
@@ -36,6 +37,8 @@ pub(crate) enum Ask {
     Found(Consent),
     /// See [`Client::recover_control`](crate::Client::recover_control).
     Recover,
+    /// What does it hold of this job, hidden or not? Answered by [`Told::Found`].
+    Find(JobKey),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +55,8 @@ pub(crate) enum Told {
         has_token: bool,
         /// Whether they have a mark that the cluster was founded.
         has_mark: bool,
+        /// The voters that its machine has seen, and that its cluster file does not list.
+        unlisted: Founders,
         /// The voters of each founding that it has agreed to.
         foundings: Vec<Founders>,
     },
@@ -64,6 +69,7 @@ pub(crate) enum Told {
     /// It knows that the cluster exists, and these contacts for it.
     Founded(Vec<String>),
     Done,
+    Found(Vec<Find>),
 }
 
 impl Ask {
@@ -79,7 +85,8 @@ impl Ask {
             Self::Voter(_)
             | Self::Pledge(..)
             | Self::Holds(_)
-            | Self::Holdings
+            | Self::Find(_)
+            | Self::Holdings(_)
             | Self::BeginLog(..)
             | Self::Knock(_) => false,
         }
@@ -132,7 +139,8 @@ impl Host {
                     &controller,
                     position,
                 ))),
-                Ask::Holdings => self.earlier_holdings().await.map(Told::Bytes),
+                Ask::Find(job) => Ok(Told::Found(self.find(job).await)),
+                Ask::Holdings(late) => self.earlier_holdings(late).await.map(Told::Bytes),
                 Ask::BeginLog(voters, state) => {
                     super::founding::begin_log(&controller, &voters, *state)
                         .await

@@ -21,12 +21,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::future::join_all;
 use regraft_consensus::{Peer, Role, voter_count};
-use regraft_control::{
-    ClusterEpoch, Command, JobRegister, Profile, Proposal, State, wanted_voters,
-};
+use regraft_control::{ClusterEpoch, Command, Profile, Proposal, State, wanted_voters};
 use regraft_controller::{Controller, peer_of, split_contact};
 use regraft_runtime::random::{random, random_range};
 use regraft_runtime::sync::Mutex;
@@ -64,28 +61,6 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 /// The names of the first voters.
 pub(crate) type Founders = BTreeSet<String>;
 
-/// Brings an earlier release's jobs into a cluster that is being founded. Its methods may block.
-pub trait Import: Send + Sync + 'static {
-    /// What the founder must know of this node's data folder.
-    fn holdings(&self) -> io::Result<Vec<u8>>;
-
-    /// Adds to `state`, which the `nodes` have joined, what their holdings say. An error has the founding
-    /// wait, and says what for.
-    fn first_state(&self, state: State, nodes: &[(Profile, Vec<u8>)]) -> Result<State, String>;
-
-    /// The IDs of the jobs that have groups in the data folder which this release has not opened.
-    fn jobs(&self) -> Vec<String>;
-
-    /// Those of them that control had never heard of when it last told of its jobs. It does not block.
-    fn unknown_jobs(&self) -> Vec<String>;
-
-    /// Puts the groups that were set aside where control's orders will look for them.
-    fn bring_back(&self) -> io::Result<()>;
-
-    /// Removes what the data folder no longer needs, now that control has these `jobs`.
-    fn tidy(&self, jobs: &JobRegister);
-}
-
 /// A node that would found the cluster. It has its place in the cluster file, and of two the later
 /// gives way.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -117,7 +92,6 @@ impl Consent {
 
 #[derive(Default)]
 pub(super) struct Founding {
-    pub import: Option<Arc<dyn Import>>,
     pledge: Mutex<Option<(Candidate, Instant)>>,
     /// Held during an attempt.
     turn: tokio::sync::Mutex<()>,
@@ -220,7 +194,7 @@ impl<'a> Assembly<'a> {
         let (mut profiles, mut recoveries, mut silent, mut has_rival) =
             (Vec::new(), 0, Vec::new(), false);
         let (mut earlier, mut has_begun, mut attempts) = (0, false, BTreeSet::new());
-        let (mut have_tokens, mut is_marked) = (true, false);
+        let (mut have_tokens, mut is_marked, mut unlisted) = (true, false, Founders::new());
         for (answer, node) in join_all(calls).await.into_iter().zip(self.lines.keys()) {
             match answer {
                 Ok(Ok(Told::Founded(contacts))) => {
@@ -233,10 +207,12 @@ impl<'a> Assembly<'a> {
                     is_earlier,
                     has_token,
                     has_mark,
+                    unlisted: its_unlisted,
                     foundings,
                 })) => {
                     have_tokens &= has_token;
                     is_marked |= has_mark;
+                    unlisted.extend(its_unlisted);
                     attempts.extend(foundings);
                     earlier += usize::from(is_earlier);
                     profiles.push(profile);
@@ -267,8 +243,9 @@ impl<'a> Assembly<'a> {
             Err(Setback::Silent(false, silent))
         } else if !is_first && !silent.is_empty() {
             Err(Setback::MayExist(self::silent(&silent)))
-        } else if !is_first && self.network.cluster().has_unlisted_voters() {
-            Err(Setback::MayExist("the nodes in `last-voters`".into()))
+        } else if !is_first && !unlisted.is_empty() {
+            let names = Vec::from_iter(unlisted).join(", ");
+            Err(Setback::MayExist(format!("its earlier voters {names}")))
         } else if suffices(consent) {
             Ok((profiles, recoveries))
         } else {
@@ -277,10 +254,14 @@ impl<'a> Assembly<'a> {
     }
 
     async fn import(&self, state: State, profiles: &[Profile]) -> Result<State, Setback> {
-        let Some(import) = self.host.0.membership.founding.import.clone() else {
+        let Some(import) = self.host.0.membership.importing.import.clone() else {
             return Ok(state);
         };
-        let calls = Vec::from_iter(profiles.iter().map(|it| self.ask(&it.name, Ask::Holdings)));
+        let calls = Vec::from_iter(
+            profiles
+                .iter()
+                .map(|it| self.ask(&it.name, Ask::Holdings(None))),
+        );
         let mut nodes = Vec::new();
         for (answer, profile) in join_all(calls).await.into_iter().zip(profiles) {
             match answer.map_err(|cause| other(format!("{}: {cause}", profile.name)))? {
@@ -450,18 +431,10 @@ impl Host {
             is_earlier: self.awaits_import(),
             has_token: (self.network()).is_some_and(|it| it.cluster().has_founding_token()),
             has_mark: (self.network()).is_some_and(|it| it.cluster().is_marked_as_founded()),
+            unlisted: (self.network())
+                .map_or_else(Founders::new, |it| it.cluster().unlisted_voters()),
             foundings: keeper.foundings(),
         })
-    }
-
-    pub(super) async fn earlier_holdings(&self) -> Result<Bytes, Error> {
-        let Some(import) = self.0.membership.founding.import.clone() else {
-            return Ok(Bytes::new());
-        };
-        let holdings = spawn_blocking(move || import.holdings())
-            .await
-            .map_err(failure)?;
-        holdings.map(Into::into).map_err(failure)
     }
 
     pub(super) async fn found_now(&self, consent: Consent) -> Result<(), Error> {
@@ -525,12 +498,22 @@ impl Host {
         None
     }
 
-    /// Removes the founding token once the node knows that the cluster exists.
+    /// Removes the founding token once the node knows that the cluster exists, and keeps the mark up to date.
     pub(super) async fn spend_token(self, network: Arc<Network>) {
         while !self.knows_of_cluster(&*self.started_controller().await) {
             sleep(ASKING_GAP).await;
         }
-        let _stopped = spawn_blocking(move || network.cluster().mark_as_founded()).await;
+        let mut marked = None;
+        loop {
+            let contacts = network.control.learnt();
+            let voters = Founders::from_iter(contacts.iter().map(|it| split_contact(it).0.into()));
+            if marked.as_ref() != Some(&voters) {
+                let cluster = network.cluster();
+                let mark = move || cluster.mark_as_founded(&voters).ok().map(|()| voters);
+                marked = spawn_blocking(mark).await.ok().flatten();
+            }
+            sleep(KNOCK_GAP).await;
+        }
     }
 
     /// While this node votes and the cluster file does not list it, tells some listed nodes of the cluster.

@@ -111,39 +111,25 @@ impl Host {
     /// been told of those.
     async fn has_objected(&self, orders: &Orders, earlier_joins: u64) -> Result<bool, Error> {
         let membership = &self.0.membership;
-        let doubts = membership
+        let Some((keeper, jobs)) = membership
             .keeper
-            .iter()
-            .any(|it| it.doubts(orders, earlier_joins));
-        let Some(jobs) = orders.assignment.jobs.as_ref().filter(|_| doubts) else {
+            .as_ref()
+            .zip(orders.assignment.jobs.as_ref())
+        else {
             return Ok(false);
         };
-        let earlier = match membership.founding.import.clone() {
-            Some(import) => spawn_blocking(move || import.jobs())
-                .await
-                .unwrap_or_default(),
-            None => Vec::new(),
-        };
+        if !keeper.doubts(orders, earlier_joins) {
+            // While one leader lasts, no other history can have come in between.
+            return Ok(orders.is_whole && self.retain_unseen_purges(jobs).await?);
+        }
+        let groups = self.with_import(|it| it.groups()).await.unwrap_or_default();
+        let earlier = groups.into_iter().map(|it| it.1).collect();
         self.doubt_deletions(jobs, earlier).await
     }
 
-    /// Returns only once no group that an earlier release has set aside can be taken for lost.
-    async fn bring_back(&self) {
-        let Some(import) = self.0.membership.founding.import.clone() else {
-            return;
-        };
-        let outcome = spawn_blocking(move || import.bring_back()).await;
-        if let Err(cause) = outcome.unwrap_or_else(|it| Err(it.into())) {
-            self.stop(format!(
-                "cannot move its deleted jobs back from `deleted` in its data folder: {cause}"
-            ));
-            std::future::pending().await
-        }
-    }
-
     async fn take_orders(&self, orders: &Orders, joins: u64) {
-        if self.position().is_none() {
-            self.bring_back().await;
+        if !self.has_joined() && self.may_be_earlier() {
+            self.take_folder_over(orders.assignment.jobs.clone()).await;
         }
         if let (Some(network), Some(keeper)) = (self.network(), &self.0.membership.keeper) {
             network.learn_size(orders.members as usize);
@@ -161,10 +147,8 @@ impl Host {
             }
         }
         self.follow_orders(orders);
-        if let Some((import, jobs)) =
-            (self.0.membership.founding.import.clone()).zip(orders.assignment.jobs.clone())
-        {
-            spawn_blocking(move || import.tidy(&jobs));
+        if let Some(jobs) = &orders.assignment.jobs {
+            self.0.membership.importing.note(jobs);
         }
         *self.0.membership.obstacle.lock() = None;
         let service = {

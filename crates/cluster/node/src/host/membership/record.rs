@@ -165,7 +165,7 @@ impl Decisions {
 /// Keeps the file up to date.
 pub(super) struct Keeper {
     path: PathBuf,
-    home: u128,
+    home: Mutex<u128>,
     current: Mutex<(Record, Decisions)>,
     /// What the file holds. It is locked during a write.
     written: tokio::sync::Mutex<Option<Record>>,
@@ -197,7 +197,7 @@ impl Keeper {
         }
         Ok(Self {
             path,
-            home: identity(&data.join(OWNER_FILE))?,
+            home: Mutex::new(identity(&data.join(OWNER_FILE))?),
             current: Mutex::new((record, Decisions::default())),
             written: found.into(),
             has_news: Notify::new(),
@@ -214,7 +214,8 @@ impl Keeper {
 
     /// See [`regraft_consensus::Config::is_copy`].
     pub fn is_copy(&self) -> bool {
-        self.current.lock().0.home.is_some_and(|it| it != self.home)
+        let home = *self.home.lock();
+        self.current.lock().0.home.is_some_and(|it| it != home)
     }
 
     pub fn foundings(&self) -> Vec<Founders> {
@@ -240,13 +241,21 @@ impl Keeper {
             .for_each(|(node, address)| network.learn(&node, address));
     }
 
-    /// Whether the deletions in `orders` may be another history's: the folder is a copy, it lacks some of its
-    /// node's `earlier_joins`, it has never followed control, or it has yet to follow a recovery.
+    /// Whether the folder is a copy, or lacks some of its node's `earlier_joins`. That ends with its first orders.
+    fn is_restored(&self, earlier_joins: u64) -> bool {
+        self.is_copy() || self.position().is_some() && earlier_joins > self.current.lock().0.joins
+    }
+
+    /// Whether the deletions in `orders` may be another history's: the folder is restored, it has never
+    /// followed control, or it has yet to follow a recovery.
     pub fn doubts(&self, orders: &Orders, earlier_joins: u64) -> bool {
         let (known, now) = (self.position(), orders.assignment.version);
-        self.is_copy()
-            || earlier_joins > self.current.lock().0.joins
-            || known.is_none_or(|it| it.0.recoveries != now.recoveries)
+        self.is_restored(earlier_joins) || known.is_none_or(|it| it.0.recoveries != now.recoveries)
+    }
+
+    /// The jobs that were hidden when the folder last had orders.
+    fn hidden(&self) -> Hidden {
+        self.current.lock().0.hidden.clone()
     }
 
     /// Notes that the folder has had orders after so many `joins`, and tells whether that is news.
@@ -272,7 +281,8 @@ impl Keeper {
             record.followed = Some(((orders.assignment.version, orders.stamp), digest));
             record.foundings.clear();
         }
-        if record.home.replace(self.home) != Some(self.home) || is_news {
+        let home = *self.home.lock();
+        if record.home.replace(home) != Some(home) || is_news {
             self.has_news.notify_one();
         }
         is_news
@@ -283,11 +293,22 @@ impl Host {
     /// The jobs that were hidden when the node last had orders.
     pub(in crate::host) fn hidden_at_start(&self) -> Hidden {
         let keeper = self.0.membership.keeper.as_ref();
-        keeper.map_or_else(Hidden::new, |it| it.current.lock().0.hidden.clone())
+        keeper.map_or_else(Hidden::new, Keeper::hidden)
+    }
+
+    /// Ends the time in which an earlier release can run on the folder. It blocks.
+    pub(super) fn raise_format(&self) -> io::Result<()> {
+        if let (Some(data), Some(keeper)) = (&self.0.data, &self.0.membership.keeper) {
+            let mut home = keeper.home.lock();
+            if data.raise_format()? {
+                *home = identity(&data.path().join(OWNER_FILE))?;
+            }
+        }
+        Ok(())
     }
 
     /// Writes the file, if it has changed, and tells whether it is up to date. A member goes on if it is not, so
-    /// that a full disk can be cleared.
+    /// that a full disk can be cleared. An earlier release's folder gets none before it has agreed to a founding.
     pub(super) async fn store_record(&self) -> bool {
         let (Some(keeper), Some(network)) = (&self.0.membership.keeper, self.network()) else {
             return true;
@@ -297,12 +318,15 @@ impl Host {
         (record.contacts, record.addresses) = (network.control.learnt(), network.learnt());
         record.contacts.sort();
         record.cluster = network.cluster().id().into();
-        if written.as_ref() == Some(&record) {
+        let is_unbound =
+            record.foundings.is_empty() && self.0.data.iter().any(|it| it.is_earlier());
+        if is_unbound || written.as_ref() == Some(&record) {
             return true;
         }
         let (host, path, bytes) = (self.clone(), keeper.path.clone(), record.encode());
         let write = move || {
             host.0.data.iter().try_for_each(|data| data.check())?;
+            host.raise_format()?;
             write_private(&path, &bytes)
         };
         match spawn_blocking(write)

@@ -1,6 +1,7 @@
 //! Runs a node's controller, and shows how that stands.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use regraft_consensus::{Config, Role, Status};
 use regraft_control::{Command, State};
 use regraft_controller::{Controller, peer_of, split_contact};
+use regraft_runtime::fs::memory_folder;
 use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::time::Instant;
 use regraft_store::Folder;
@@ -17,7 +19,7 @@ use super::Ask;
 use super::heartbeats::UPKEEP_GAP;
 use crate::host::data::CONTROL_FOLDER;
 use crate::network::{Channel, Network};
-use crate::{ControlStatus, Host};
+use crate::{Cluster, ControlStatus, Host, NodeName};
 
 /// With no leader to ask, this node may well be the one that is right.
 const OUTNUMBERED: &str = "its data folder is from another history of the cluster than those of most \
@@ -137,6 +139,7 @@ impl Host {
         let config = Config {
             is_copy: (self.0.membership.keeper.as_ref()).is_some_and(|it| it.is_copy()),
             acquaintances: network.control.learnt().iter().map(peer).collect(),
+            mark: mark_of(&network.cluster(), self.name()),
             ..Config::new(me.clone())
         };
         let controller =
@@ -150,8 +153,9 @@ impl Host {
     }
 
     pub(in crate::host) fn control_status(&self) -> ControlStatus {
+        let obstacle = self.0.membership.obstacle.lock().clone();
         let mut status = ControlStatus {
-            obstacle: self.0.membership.obstacle.lock().clone(),
+            obstacle: obstacle.or_else(|| self.0.membership.importing.obstacle()),
             awaits_import: self.awaits_import(),
             ..ControlStatus::default()
         };
@@ -175,6 +179,12 @@ impl Host {
         }
         status
     }
+}
+
+/// See [`Config::mark`]. Every folder that `node` runs on here has the same, so only the last one matches it.
+pub(crate) fn mark_of(cluster: &Cluster, node: &NodeName) -> Option<PathBuf> {
+    let id = String::from_iter(cluster.id().chars().filter(char::is_ascii_alphanumeric));
+    Some(memory_folder()?.join(format!("{id}.{node}.mark")))
 }
 
 async fn failure_of(controller: &Controller) -> String {

@@ -89,7 +89,11 @@ fn each_released_format_of_the_owner_file_opens_and_a_later_one_does_not() {
         );
         let owner = dir.path().join("data/owner");
         fs::write(&owner, line.repeat(2)).unwrap();
-        assert_eq!(open(dir.path(), "node0").is_ok(), opens);
+        let (cluster, name) = (grown(dir.path()), "node0".parse().unwrap());
+        let folder = DataFolder::open(&dir.path().join("data"), &cluster, &name);
+        assert_eq!(folder.is_ok(), opens);
+        assert_eq!(fs::read_to_string(&owner).unwrap(), line.repeat(2));
+        folder.iter().for_each(|it| _ = it.raise_format().unwrap());
         let is_current = fs::read_to_string(&owner).unwrap().ends_with("format 5\n");
         assert_eq!(is_current, opens);
     }

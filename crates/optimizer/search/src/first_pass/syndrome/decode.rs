@@ -12,6 +12,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use super::estimate::{Estimator, Summary};
 use super::sums::{Sums, WINDOW, lead, window};
 use super::values::{ValueIx, Values};
+use crate::budget::Meter;
 
 /// The most values that are tried on one rest.
 const MAX_OPTIONS: usize = 256;
@@ -20,6 +21,8 @@ const MAX_RESTS: usize = 1 << 20;
 /// A value that is tried on a rest takes this part of a try, and one that is kept so many times that.
 const OPTIONS_A_TRY: u64 = 64;
 const OPTIONS_A_REST: u64 = 16;
+/// It looks at the stop signal after so many, which take about a millisecond.
+const OPTIONS_A_LOOK: u64 = 1 << 16;
 
 struct Decoder {
     /// Each value's, and last the column's.
@@ -79,8 +82,13 @@ struct Search<'a> {
     options_tried: u64,
 }
 
-/// Fewer values than the column adds, with the same sum, by a beam of this `width`.
-pub(super) fn shorter_sum(values: &Values, width: usize, tries: &mut u64) -> Option<Vec<ValueIx>> {
+/// Fewer values than the column adds, with the same sum, by a beam of this `width`. `None` also if the search
+/// must stop.
+pub(super) fn shorter_sum(
+    values: &Values,
+    width: usize,
+    meter: &mut Meter,
+) -> Option<Vec<ValueIx>> {
     let decoder = Decoder::new(values);
     let (column, leads) = (values.all.len(), decoder.by_lead.len() + WINDOW + 1);
     let mut sums = decoder.sums.with_room(1);
@@ -100,14 +108,22 @@ pub(super) fn shorter_sum(values: &Values, width: usize, tries: &mut u64) -> Opt
         options_tried: 0,
     };
     search.expand(rest.lead, vec![rest], sums);
+    let mut next_look = 0;
     for lead in rest.lead + 1..leads {
+        if search.options_tried >= next_look {
+            next_look = search.options_tried + OPTIONS_A_LOOK;
+            if meter.is_late_after(search.options_tried / OPTIONS_A_TRY) {
+                search.best = None;
+                break;
+            }
+        }
         if !search.offers[lead].list.is_empty() {
             let (rests, sums) = search.keep(lead);
             search.beams.retain(|_, beam| beam.reach > lead);
             search.expand(lead, rests, sums);
         }
     }
-    *tries += search.options_tried / OPTIONS_A_TRY;
+    meter.tries += search.options_tried / OPTIONS_A_TRY;
     let path = std::iter::successors(Some(search.best?), |&at| search.choices[at as usize].1);
     Some(
         path.map(|at| search.choices[at as usize].0 as usize)

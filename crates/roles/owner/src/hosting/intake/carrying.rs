@@ -11,11 +11,11 @@ use regraft_runtime::task::block_in_place;
 use regraft_runtime::time::Instant;
 use tokio::time::timeout;
 
-use super::Dossier;
-use crate::Original;
+use super::{Dossier, stored_library};
 use crate::carrying::{Claim, OUT_OF_TIME, Weighed, memory_bytes, weigh};
 use crate::earlier::{Claims, EarlierProofs, alike, for_layout, none_is_like, to_try};
 use crate::hosting::tenure::Tenure;
+use crate::{Original, Precedent};
 
 /// Control holds each circuit's claims. With more, its client takes it to have made none.
 const MOST_CLAIMS: usize = 64;
@@ -35,6 +35,17 @@ impl Tenure {
         let read =
             async || anyhow::Ok(EarlierProofs::decode(&dossier.files.attached(list).await?)?);
         self.job.earlier.get_or_try_init(read).await.map(Some)
+    }
+
+    /// What the circuit's library follows: its first owner's choice, or else the proofs that are at hand in time.
+    pub(super) async fn precedent(&self, dossier: &Dossier) -> Precedent<'_> {
+        if let Some(library) = stored_library(&dossier.brief.circuit.rounds) {
+            return Precedent::Library(library);
+        }
+        match timeout(self.time_left() / 4, self.earlier_proofs(dossier)).await {
+            Ok(Ok(Some(list))) => Precedent::Proofs(&list.proofs),
+            _ => Precedent::NONE,
+        }
     }
 
     /// The earlier proof whose layout `input` may take.

@@ -11,12 +11,13 @@ use tokio::time::sleep;
 
 use super::Work;
 use crate::Following;
+use crate::following::COUNTS_PATIENCE;
 use crate::hosting::tenure::Tenure;
 use crate::owner::commit;
 
 /// The least time between two reports of one circuit: this, and more for each of its job's circuits.
 const REPORT_GAP: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(4));
-/// The timeline is saved each time that the job has grown older by one part in so many.
+/// The timeline is saved, and the counts are taken, each time that the job has grown older by one part in so many.
 const TIMELINE_PART: u64 = 3;
 /// Control is asked whether a group is lost once in so many of those.
 const REPORTS_A_ROLL_CALL: u32 = 10;
@@ -32,7 +33,7 @@ impl Work {
         self.dossier.files.save_note(&note).await
     }
 
-    fn report_gap(&self) -> Duration {
+    pub(super) fn report_gap(&self) -> Duration {
         REPORT_GAP.0 + REPORT_GAP.1 * self.dossier.brief.job_circuits
     }
 
@@ -43,6 +44,16 @@ impl Work {
             if self.staging.timeline.lock().has_news() {
                 let _costs_some_samples = self.save_timeline(&tenure).await;
             }
+        }
+    }
+
+    /// Takes the counts for the report now and then, since none may be had at the end.
+    pub(super) async fn keep_counts(self: Arc<Self>) {
+        loop {
+            sleep(self.report_gap() + Duration::from_millis(self.staging.job_ms() / TIMELINE_PART))
+                .await;
+            let line = self.following.checked.line();
+            self.following.count(&line.regions, COUNTS_PATIENCE).await;
         }
     }
 
@@ -89,19 +100,13 @@ impl Work {
 
     /// Tells control of each better cost that can be written, at a bounded rate, until the search ends.
     pub(super) async fn report_gains(self: Arc<Self>, tenure: Arc<Tenure>) -> anyhow::Result<()> {
-        let (
-            Following {
-                client,
-                checked,
-                capacity,
-                ..
-            },
-            brief,
-        ) = (&self.following, &self.dossier.brief);
-        let (mut appraised, mut reported) = (
-            checked.input_cost,
-            brief.circuit.best.as_ref().map(|it| it.cost),
-        );
+        let Following {
+            client,
+            checked,
+            capacity,
+            ..
+        } = &self.following;
+        let (mut appraised, mut reported) = (checked.input_cost, self.accepted().map(|it| it.cost));
         loop {
             self.unless_hastened(sleep(self.report_gap())).await;
             // What is carried is checked before the first round, without which it cannot be reported.

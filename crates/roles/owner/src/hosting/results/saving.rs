@@ -1,6 +1,7 @@
 //! Saves a result, with its part of the report.
 
 use std::fs::File;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -66,15 +67,27 @@ impl Work {
         );
         // A job whose time was gone before it began would have had no search anyway.
         let lacks_workers = brief.threads == 0 && brief.submission.time_ms > 0;
-        self.owner
-            .searched()
-            .explain(&mut circuit, had_time || lacks_workers);
+        let searched = self.owner.searched();
+        searched.explain(&mut circuit, had_time || lacks_workers);
+        circuit.incomplete = searched.may_lack_gain(!brief.circuit.rounds.is_empty());
+        if self.following.has_found_gain() {
+            // Even if no replica has told its counts.
+            let diffs = &mut circuit.diffs;
+            diffs.saved = diffs.saved.max(diffs.chosen);
+            diffs.proposed = diffs.proposed.max(diffs.saved);
+        }
         // A steward takes carried diffs for a sign of search.
         let is_only_carried = circuit.carried > 0
             && circuit.stopped == StopReason::Deadline
             && workers.is_empty()
             && !self.following.has_found_gain();
-        if circuit.fault.is_some() && brief.threads == 0 || is_only_carried && lacks_workers {
+        let has_lost_workers = circuit.stopped == StopReason::Deadline
+            && self.is_deserted.load(Relaxed)
+            && (brief.threads > 0 || !workers.is_empty());
+        if circuit.fault.is_some() && brief.threads == 0
+            || is_only_carried && lacks_workers
+            || has_lost_workers
+        {
             circuit.stopped = StopReason::Fault;
             circuit.fault = Some("no node that answers has a search thread".into());
         }
@@ -154,8 +167,8 @@ impl Work {
             manifest_id,
             ..
         } = &self.dossier;
-        let is_last = stopped != StopReason::Fetched
-            && brief.circuit.best.as_ref().is_none_or(|it| cost <= it.cost);
+        let is_last =
+            stopped != StopReason::Fetched && brief.circuit.promised().is_none_or(|it| cost <= it);
         let (mut part, mut more) = work_on(checked.size(), || {
             let mut more = vec![
                 (
@@ -173,6 +186,7 @@ impl Work {
             if is_last && pair.figures.unchanged.is_none() {
                 let picks = Picks::of(&checked.best_line());
                 more.push((Picks::ATTACHMENT, picks.to_bytes()));
+                more.push((crate::Rounds::ATTACHMENT, self.rounds().to_bytes()));
             }
             if is_last && checked.buffers.keeps_steps {
                 more.push((attachment::EARNINGS, self.following.earnings().encode()));

@@ -12,7 +12,7 @@ use futures_util::{StreamExt, stream};
 use regraft_circuit::Cost;
 use regraft_control::{Best, Circuit, CircuitId, Command, Ending, Fence, Input, NewPiece, Stored};
 use regraft_job::stored::{Attachment, FileGroup, InputManifest, Notes, attachment};
-use regraft_report::Part;
+use regraft_node::Error;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
 use tokio::sync::{mpsc, watch};
@@ -22,7 +22,7 @@ use super::timetable::Timetable;
 use crate::Recipe;
 use crate::hosting::intake::Dossier;
 use crate::hosting::tenure::{FIRST_EPOCH, Tenure};
-use crate::huge::owner_bytes;
+use crate::huge::{Outcome, Salvage, owner_bytes, read_outcome};
 use crate::owner::{RETRY, commit, commit_all};
 
 /// The time between two reports of the whole circuit: this, and more for each piece and each circuit of the job.
@@ -43,8 +43,12 @@ const UNOWNED_MS: u64 = 5_000;
 /// About what a piece's input, result and proof take.
 const STORED_BYTES_PER_GATE: u64 = 30;
 
-/// A piece's result, its proof and its part of the report; or why it has none.
-pub(super) type Outcome = Result<([Vec<u8>; 2], Part), String>;
+/// How a piece has ended.
+pub(super) enum End {
+    Result(Box<Outcome>),
+    /// At this place of the job, for this reason.
+    Failed(u32, String),
+}
 
 /// Work that has begun, and ends if this is dropped.
 pub(super) struct UnderWay<T>(JoinSet<anyhow::Result<T>>);
@@ -243,8 +247,8 @@ impl Pieces {
         Ok(())
     }
 
-    /// Waits for the piece with this `number` to finish, and reads its outcome. It has none if it came too late.
-    pub async fn outcome(self: Arc<Self>, number: usize) -> anyhow::Result<Option<Outcome>> {
+    /// Waits for the piece with this `number` to finish, and reads its result. It has no end if it came too late.
+    pub async fn end(self: Arc<Self>, number: usize) -> anyhow::Result<Option<End>> {
         let is_known = |it: &Added| number < it.places.len() || it.is_closed;
         let place = self
             .added
@@ -261,11 +265,14 @@ impl Pieces {
             ending = self.ending_without_control(number, place) => ending,
         };
         Ok(Some(match ending {
-            Ending::Final(_, files) | Ending::Stale(_, files) => {
-                self.tenure.insist(|| self.read(number, files)).await?
-            }
-            Ending::Failed(reason) => Err(reason),
-            Ending::Imported(_) => unreachable!("control takes no such ending"),
+            Ending::Final(_, files) | Ending::Stale(_, files) => End::Result(
+                self.tenure
+                    .insist(|| self.read(number, files))
+                    .await?
+                    .into(),
+            ),
+            Ending::Failed(reason) => End::Failed(place, reason),
+            Ending::Imported(_) | Ending::Forgotten => unreachable!("control takes no such ending"),
         }))
     }
 
@@ -303,11 +310,40 @@ impl Pieces {
             Some(group) => group,
             None => FileGroup::locate(&self.tenure.node.client, files.group).await?,
         };
-        let result = group.result(files.manifest).await?;
-        let [circuit, proof, report] =
-            [&result.circuit, &result.proof, &result.report].map(|it| group.read(it));
-        let (circuit, proof, report) = tokio::try_join!(biased; circuit, proof, report)?;
-        Ok(Ok(([circuit, proof], Part::from_json(&report)?)))
+        read_outcome(&group, files).await
+    }
+
+    /// The checked best of the piece at `place` of the job, which has failed. It was searched by `recipe`. Replicas
+    /// that are away are waited for until the circuit must be written, and a panic costs only this piece.
+    pub async fn salvage(
+        self: Arc<Self>,
+        place: u32,
+        recipe: Recipe,
+    ) -> anyhow::Result<Option<Outcome>> {
+        let salvage = async move {
+            let (node, piece) = (&self.tenure.node, self.find_in(place, Some).await);
+            let salvage = Salvage {
+                client: &node.client,
+                capacity: &node.capacity,
+                buffers: &node.buffers(false)?,
+                libraries: &self.tenure.job.libraries,
+                recipe,
+                path: node.folder.join("piece.qasm"),
+            };
+            loop {
+                let outcome = salvage.outcome(place, &piece).await;
+                let may_pass = |it: &anyhow::Error| {
+                    it.downcast_ref().is_some_and(|it| !Error::is_permanent(it))
+                };
+                let writing = Duration::from_millis(self.timetable.lock().needs.writing_ms);
+                if !outcome.as_ref().is_err_and(may_pass) || self.tenure.time_left() <= writing {
+                    return outcome;
+                }
+                sleep(RETRY).await;
+            }
+        };
+        let mut task = JoinSet::from_iter([salvage]);
+        task.join_next().await.expect("there is one")?
     }
 
     /// Brings them forward whenever the whole circuit is.
