@@ -732,6 +732,7 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [`status` showed a cut circuit at no gates](status-showed-a-cut-circuit-at-zero.md)
 - [The count of tries stood still while workers searched](tries-stood-still.md)
 - [A circuit that Ctrl-C kept from being sent was called stale](unsent-circuit-was-stale.md)
+- [Carried gain was reported as saved and undone](carried-gain-counted-twice.md)
 
 ### The test was wrong
 

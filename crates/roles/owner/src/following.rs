@@ -476,10 +476,11 @@ impl Following {
                 region,
             ) = (self.clone(), region.clone());
             async move {
-                let counts = match region.spec.get() {
-                    Some(spec) => capacity.ask(counters(&client, spec, until)).await,
-                    None => Default::default(),
+                // What it holds before it is saved will be counted under its group.
+                let Some(spec) = region.spec.get() else {
+                    return Vec::new();
                 };
+                let counts = capacity.ask(counters(&client, spec, until)).await;
                 let tallies = counts.tallies.clone();
                 work_on(checked.size(), || account.lock().add(&region, counts));
                 tallies

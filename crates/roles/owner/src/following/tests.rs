@@ -11,6 +11,7 @@ use regraft_control::Purpose;
 use regraft_diff::{GateId, Placed, Selection, Step, fold_steps, root_id};
 use regraft_files::Staged;
 use regraft_node::Host;
+use regraft_report::StopReason;
 use regraft_rules::{RuleIx, sample};
 use regraft_runtime::time::Instant;
 use regraft_store::{Batch, Input, Record};
@@ -18,6 +19,7 @@ use tokio::task::unconstrained;
 use tokio::time::sleep;
 
 use super::*;
+use crate::carrying::take_batch;
 use crate::track::{Period, Tracks};
 use crate::{Buffers, Original, Target};
 
@@ -49,7 +51,18 @@ async fn following(host: &Host, folder: &Path) -> Following {
 }
 
 /// These `gates` on their own pairs, to whose first the store has applied the first of the `rules`.
-async fn after_one_step((host, folder): (&Host, &Path), rules: &str, gates: &str) -> Following {
+async fn after_one_step(place: (&Host, &Path), rules: &str, gates: &str) -> Following {
+    let (following, group, _) = yet_to_learn_its_group(place, rules, gates).await;
+    following.checked.whole().spec.get_or_init(|| group);
+    following
+}
+
+/// The same, with the group and the records that follow its root.
+async fn yet_to_learn_its_group(
+    (host, folder): (&Host, &Path),
+    rules: &str,
+    gates: &str,
+) -> (Following, GroupSpec, Vec<Batch>) {
     let (client, library) = (host.client(), sample::library(rules));
     let text = format!("OPENQASM 2.0; qreg q[2]; {gates}");
     let program = regraft_qasm::read_qasm(text.as_bytes(), library.gate_set()).unwrap();
@@ -72,8 +85,9 @@ async fn after_one_step((host, folder): (&Host, &Path), rules: &str, gates: &str
     let placed = Placed::new(win.rewrite.into(), consumed.collect(), Vec::new());
     let selection = Selection::adding(None, vec![placed.id], cost);
     let batches = Batch::of_diffs(&[placed], |_| false).into_iter();
-    for batch in batches.chain([Record::from(selection).into()]) {
-        client.save(&group, batch).await.unwrap();
+    let batches = Vec::from_iter(batches.chain([Record::from(selection).into()]));
+    for batch in &batches {
+        client.save(&group, batch.clone()).await.unwrap();
     }
 
     let original = Original::new(
@@ -88,8 +102,8 @@ async fn after_one_step((host, folder): (&Host, &Path), rules: &str, gates: &str
     };
     let target = Arc::new(Scratch(original, folder.join("a")));
     let checked = CheckedCircuit::new("a".into(), target, &buffers);
-    checked.whole().spec.get_or_init(|| group);
-    Following::new(client, Capacity::new(2, 12), checked.into())
+    let following = Following::new(client, Capacity::new(2, 12), checked.into());
+    (following, group, batches)
 }
 
 /// Begins a thousand of these, and leaves them as they are.
@@ -191,4 +205,26 @@ async fn a_saved_best_against_the_inputs_direction_is_turned_by_clifford_gates_o
         let after = checked.stage_last().unwrap().figures.after;
         assert_eq!((after.two_qubit, checked.warning().is_some()), expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn carried_gain_that_is_counted_before_it_is_saved_is_not_reported_as_undone() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (rules, gates) = ("cx 0 1; cx 0 1 -> nothing", "cx q[0],q[1];".repeat(4));
+    let (following, group, batches) =
+        yet_to_learn_its_group((&host, folder.path()), rules, &gates).await;
+    let checked = &following.checked;
+    following.note_carried(2);
+    for batch in batches {
+        take_batch(checked, &checked.whole(), batch).unwrap();
+    }
+    following.count(&[checked.whole()], Duration::ZERO).await;
+    checked.whole().spec.get_or_init(|| group);
+    following.adopt(checked.line().uncut());
+
+    let figures = checked.stage_last().unwrap().figures;
+    let mut report = checked.report(figures, None, StopReason::Deadline, false);
+    following.settle(&mut report);
+    let counts = (report.carried, report.gain.saved, report.gain.undone);
+    assert_eq!(counts, (2, 0, 0));
 }
