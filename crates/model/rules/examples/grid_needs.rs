@@ -3,7 +3,7 @@
 //!     cargo run --release -p regraft-rules --example grid_needs
 //!
 //! Each family gives a left side and the shape of its right side. Of all circuits with that shape, the one
-//! with the same tableau is taken. `search/src/prover/clifford/grid/identities.rs` describes the families.
+//! with the same tableau is taken. `provers/src/clifford/grid/identities.rs` describes the families.
 
 use std::fmt::Write;
 

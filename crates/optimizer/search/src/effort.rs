@@ -11,6 +11,8 @@ mod yields;
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 use regraft_circuit::Cost;
+use regraft_tile::draft::SMALL_TILE_GATES;
+use regraft_tile::window::Outline;
 use serde::{Deserialize, Serialize};
 
 use self::habits::Habits;
@@ -18,7 +20,6 @@ use self::lesson::Lesson;
 pub(crate) use self::yields::Method;
 use self::yields::Yields;
 use crate::routing::Schedule;
-use crate::window::Outline;
 
 /// One setting of a walk. All but the last are base-two logarithms.
 struct Dial {
@@ -63,8 +64,6 @@ const ROOMY_WINDOW: f32 = 8.5;
 const STEPS_A_GAIN: f32 = 150.0;
 /// About the steps that a first pass leaves unused for each gate.
 const USUAL_SPARE_STEPS: f32 = 30.0;
-/// A tile smaller than this cannot make enough diffs or steps to matter.
-pub(crate) const SMALL_TILE_GATES: i64 = 1000;
 /// The steps for each unit of gain at which a win is worth half, while there are steps to spare.
 const DEAR_STEPS: f32 = 4000.0;
 /// No tile is given up sooner than this many tries after its last gain.

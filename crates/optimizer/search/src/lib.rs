@@ -5,38 +5,17 @@
 //! opens a tile as a [`TileSearch`], whose every run returns a [`Harvest`] of diffs. Nothing here
 //! does I/O, and no gate is known by name.
 
-mod backlog;
-mod budget;
-mod derivation;
-mod draft;
 mod effort;
-mod faces;
-mod first_pass;
-#[cfg(test)]
-mod fixture;
-mod fused;
-mod index;
-mod instances;
 mod memory;
-mod order;
 mod periods;
-mod prover;
-mod recorder;
 mod repetition;
-mod reuse;
-mod rotations;
 mod routing;
 mod search;
-mod shape;
-mod sites;
 mod stages;
-mod sums;
-mod unswap;
-mod window;
 
-pub use budget::{Budget, Deadline, room_for_wins};
 pub use effort::Effort;
 pub use memory::Memory;
+pub use regraft_tile::budget::{Budget, Deadline, room_for_wins};
 pub use repetition::repeats;
 pub use search::{Harvest, Searcher, TileSearch};
 pub use stages::{StageWork, Stages};

@@ -8,10 +8,10 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Mutex, RwLock};
 use regraft_anneal::Matcher;
 use regraft_diff::{Fuser, Rewrite, spare};
+use regraft_passes::PassRules;
 use regraft_rules::Library;
+use regraft_tile::index::{Index, Known};
 
-use crate::first_pass::PassRules;
-use crate::index::{Index, Known};
 use crate::routing::RoutingRules;
 
 /// When the known rewrites take more than this, the less useful half is forgotten.

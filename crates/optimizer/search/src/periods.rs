@@ -5,11 +5,10 @@
 //! the circuit, and then every other one makes room for blocks of two periods.
 
 use regraft_diff::graph::{Node, Port};
+use regraft_tile::reuse::Placer;
+use regraft_tile::shape::Tokened;
+use regraft_tile::window::cut_out;
 use rustc_hash::FxHashMap;
-
-use crate::reuse::Placer;
-use crate::shape::Tokened;
-use crate::window::cut_out;
 
 /// The first gates of a region, by which places that look alike are found.
 const PROBE_GATES: usize = 32;
@@ -136,10 +135,10 @@ impl Growth<'_> {
 mod tests {
     use regraft_circuit::{Angle, Circuit, Gate, Op};
     use regraft_rules::Library;
+    use regraft_tile::fixture::Fixture;
     use rustc_hash::FxHashSet;
 
     use super::*;
-    use crate::fixture::Fixture;
 
     #[test]
     fn copies_fill_a_circuit_whatever_its_angles_and_halve_when_they_outgrow_a_period() {

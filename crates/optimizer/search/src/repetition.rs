@@ -3,9 +3,8 @@
 use std::hash::BuildHasher;
 
 use regraft_circuit::{Circuit, DenseWires};
+use regraft_tile::shape::Token;
 use rustc_hash::FxBuildHasher;
-
-use crate::shape::Token;
 
 /// How far back a gate's past reaches, in two-qubit gates. At 8, circuits that only use the same
 /// small blocks everywhere still look alike.

@@ -21,6 +21,8 @@ use std::sync::Arc;
 use rand::RngExt;
 use regraft_diff::USUAL_REWRITE_GATES;
 use regraft_diff::graph::Node;
+use regraft_tile::budget::Meter;
+use regraft_tile::draft::Draft;
 
 use self::attempt::{Attempt, Ending, Terms};
 use self::region::Front;
@@ -29,8 +31,6 @@ pub(crate) use self::schedule::Schedule;
 use self::schedule::Style;
 use self::venture::Venture;
 use crate::Searcher;
-use crate::budget::Meter;
-use crate::draft::Draft;
 
 /// The most qubits and gates in a region. On the way its proof adds up to five gates for each qubit.
 const REGION_QUBITS: usize = 400;
@@ -43,19 +43,6 @@ const LEAST_PACE: f32 = 0.1;
 /// A region takes the best route that it has once the stay has fallen to this part of what it was.
 /// On a slow machine it would otherwise show nothing by the deadline.
 const LATE_PART: u64 = 3;
-
-/// What the first pass must know of routing.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Standing {
-    /// Whether a lap follows once swaps are aligned. Later stages would spoil what it is to uncover.
-    pub awaits_lap: bool,
-    /// Whether they are.
-    pub is_aligned: bool,
-    /// Whether the swaps have just been taken out, and have left their one-qubit gates in heaps.
-    pub is_unrouted: bool,
-    /// Whether they had to be aligned. A compiler has then disguised the other gates too.
-    pub is_compiled: bool,
-}
 
 pub(crate) struct Lap {
     rules: Arc<RoutingRules>,

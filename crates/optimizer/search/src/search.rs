@@ -24,6 +24,12 @@ use regraft_diff::spare::SURE_BYTES;
 use regraft_diff::{Placed, Tile, Timing};
 use regraft_rules::Library;
 use regraft_scout::Scout;
+use regraft_tile::budget::{Budget, Meter};
+use regraft_tile::draft::Draft;
+use regraft_tile::fused::Fused;
+use regraft_tile::instances::Instances;
+use regraft_tile::order::layout;
+use regraft_tile::reuse::Placer;
 use rustc_hash::FxHashSet;
 
 use self::expansion::Expansions;
@@ -33,14 +39,8 @@ use self::race::Race;
 use self::scouting::Scouting;
 use self::tidying::Tidying;
 pub(crate) use self::trial::Trial;
-use crate::budget::{Budget, Meter};
-use crate::draft::Draft;
 use crate::effort::Effort;
-use crate::fused::Fused;
-use crate::instances::Instances;
 use crate::memory::Memory;
-use crate::order::layout;
-use crate::reuse::Placer;
 use crate::stages::{StageWork, Stages};
 
 /// Until each gate has had this many tries, a win that removes no cost is published only with one

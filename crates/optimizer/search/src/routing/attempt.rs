@@ -9,6 +9,11 @@ use regraft_diff::graph::Node;
 use regraft_diff::{MAX_REWRITE_STEPS, Timing, Win};
 use regraft_route::{Device, Unrouted};
 use regraft_rules::Library;
+use regraft_tile::backlog::Trail;
+use regraft_tile::budget::Meter;
+use regraft_tile::draft::allowed_pairs;
+use regraft_tile::shape::Tokened;
+use regraft_tile::window::{Cutting, cut_out};
 
 use super::entry::Routed;
 use super::plans::{Allowance, Plans};
@@ -17,12 +22,7 @@ use super::room::Room;
 use super::schedule::Style;
 use super::{RoutingRules, proof};
 use crate::Searcher;
-use crate::backlog::Trail;
-use crate::budget::Meter;
-use crate::draft::allowed_pairs;
 use crate::search::Trial;
-use crate::shape::Tokened;
-use crate::window::{Cutting, cut_out};
 
 /// A region is left alone unless one part in this many of its CNOTs is there for routing.
 const LEAST_ROUTING_PART: usize = 100;

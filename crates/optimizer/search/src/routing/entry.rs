@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use regraft_circuit::Circuit;
 use regraft_route::{Beam, Device, Route, SWAP_COST, Task, Unrouted};
+use regraft_tile::backlog::Trail;
+use regraft_tile::budget::Meter;
 
 use super::plans::{Allowance, SLICE_WORK, WORK_A_TRY};
 use super::rehearsal::{Rehearsal, cnots_of, routed_parts};
 use super::room::Room;
 use crate::Searcher;
-use crate::backlog::Trail;
-use crate::budget::Meter;
 
 /// An unrouted circuit that is equal to the region's.
 pub(super) struct Plan {

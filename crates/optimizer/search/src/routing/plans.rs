@@ -9,16 +9,16 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use regraft_circuit::{Circuit, Coupling};
+use regraft_provers::STEPS_A_TRY;
 use regraft_route::{Device, Kinds, Refinement, Site, Task, Unrouted};
+use regraft_tile::backlog::Trail;
+use regraft_tile::budget::Meter;
 
 use super::entry::{Entry, Plan, Routed};
 use super::ladders;
 use super::rehearsal::parts_of;
 use super::room::Room;
 use crate::Searcher;
-use crate::backlog::Trail;
-use crate::budget::Meter;
-use crate::prover::STEPS_A_TRY;
 use crate::search::Trial;
 
 /// The swaps that a beam weighs in the time of one try.

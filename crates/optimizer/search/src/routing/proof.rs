@@ -11,6 +11,7 @@ mod wiring;
 
 use regraft_circuit::{Circuit, Gate, Op};
 use regraft_diff::Rewrite;
+use regraft_passes::unswap::{Permutation, Stepper};
 use regraft_route::{Move, Piece, Route, Task, Unrouted};
 use regraft_rules::Library;
 use rustc_hash::FxHashMap;
@@ -18,7 +19,6 @@ use rustc_hash::FxHashMap;
 use self::idle_pair::Paths;
 use self::wiring::{EdgeIx, Port, Slot, Wiring};
 use super::rules::{Face, RoutingRules};
-use crate::unswap::{Permutation, Stepper};
 
 /// A region as idle pairs that keep all its wires connected, an unrouted circuit, and swaps.
 pub(super) struct Opened {

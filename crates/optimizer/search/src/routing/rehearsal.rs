@@ -6,12 +6,11 @@
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use regraft_circuit::Circuit;
+use regraft_provers::clifford::scouted::{TRIES_A_STEP, for_scout};
+use regraft_provers::clifford::{Cast, Outline};
 use regraft_route::{Device, Move, Route, Site, Task};
 use regraft_scout::{Part, Region, Stretch, Sweeps};
-
-use crate::budget::Meter;
-use crate::prover::clifford::scouted::{TRIES_A_STEP, for_scout};
-use crate::prover::clifford::{Cast, Outline};
+use regraft_tile::budget::Meter;
 
 pub(super) struct Rehearsal(Box<Sweeps>);
 

@@ -1,11 +1,10 @@
 //! The rules that prove a routing.
 
 use regraft_circuit::Kind;
+use regraft_passes::rzz::RzzRules;
+use regraft_passes::unswap::SwapRules;
 use regraft_route::Kinds;
 use regraft_rules::{Library, RuleIx};
-
-use crate::first_pass::rzz::RzzRules;
-use crate::unswap::SwapRules;
 
 /// The ports that a wire can meet, as indices into the tables of [`RoutingRules`].
 #[derive(Clone, Copy, PartialEq, Eq)]

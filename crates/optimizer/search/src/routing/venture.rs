@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use regraft_diff::graph::Node;
 use regraft_diff::{Rewrite, Win};
+use regraft_tile::backlog::Finder;
+use regraft_tile::budget::Meter;
+use regraft_tile::draft::Draft;
+use regraft_tile::instances::Instance;
+use regraft_tile::shape::Tokened;
 use rustc_hash::FxHashSet;
 
 use super::region::Front;
-use crate::backlog::Finder;
-use crate::budget::Meter;
-use crate::draft::Draft;
-use crate::instances::Instance;
-use crate::shape::Tokened;
 
 /// The most gates that regions may consume before they pay. An extractor must hold them all until then.
 const MAX_UNPAID_GATES: usize = 100_000;

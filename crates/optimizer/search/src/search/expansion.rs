@@ -9,15 +9,15 @@
 use rand::RngExt;
 use regraft_diff::graph::Node;
 use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS};
+use regraft_passes::rzz;
+use regraft_tile::backlog::{Finder, Trail};
+use regraft_tile::budget::{Budget, Meter};
+use regraft_tile::instances::Instance;
+use regraft_tile::order::last_first;
+use regraft_tile::reuse::Placer;
 
 use super::{Run, Searcher, TileSearch, Trial};
-use crate::backlog::{Finder, Trail};
-use crate::budget::{Budget, Meter};
 use crate::effort::Effort;
-use crate::first_pass::rzz;
-use crate::instances::Instance;
-use crate::order::last_first;
-use crate::reuse::Placer;
 
 /// A tile is expanded if one of so many two-qubit gates is an `rzz`.
 const CNOTS_AN_RZZ: usize = 100;

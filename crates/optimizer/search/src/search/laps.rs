@@ -1,7 +1,8 @@
 //! Starting and ending the laps that route a tile anew.
 
+use regraft_provers::clifford::Cast;
+
 use super::{Run, Searcher, TileSearch};
-use crate::prover::clifford::Cast;
 use crate::routing::Lap;
 
 /// With so many tries for each gate, the first lap comes before most of the first pass.

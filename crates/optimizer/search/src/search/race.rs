@@ -9,15 +9,15 @@ use std::sync::Arc;
 use regraft_circuit::Coupling;
 use regraft_diff::graph::Node;
 use regraft_diff::{DiffId, Rewrite, Snapshot};
+use regraft_tile::draft::Draft;
+use regraft_tile::index::Known;
+use regraft_tile::order::layout;
+use regraft_tile::shape::Tokened;
+use regraft_tile::window::cut_out;
 use rustc_hash::FxHashSet;
 
 use super::{Run, TileSearch};
-use crate::draft::Draft;
-use crate::index::Known;
 use crate::memory::Memory;
-use crate::order::layout;
-use crate::shape::Tokened;
-use crate::window::cut_out;
 
 /// The sizes of race, smallest first. One smaller still does no better than a single opening.
 const FORMATS: [Format; 4] = [
@@ -205,7 +205,7 @@ impl Run<'_, '_> {
                 if let Some(places) = placer.places(rewrite.before()) {
                     made.extend(placer.spread(&known, &places));
                 }
-                placer.settle(memory, &placer.surroundings(made.clone()));
+                placer.settle(&memory.index, &placer.surroundings(made.clone()));
             });
         }
         if !self.meter.is_late() {

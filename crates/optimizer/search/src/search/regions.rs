@@ -6,13 +6,13 @@ use std::ops::Range;
 
 use rand::RngExt;
 use regraft_diff::graph::{Node, Port};
+use regraft_provers::clifford::Cast;
+use regraft_tile::shape::Tokened;
 use rustc_hash::FxHashSet;
 
 use super::Run;
 use crate::effort::Method;
 use crate::periods::Copies;
-use crate::prover::clifford::Cast;
-use crate::shape::Tokened;
 
 /// The least and the most gates in a near region.
 const NEAR_GATES: [f32; 2] = [250.0, 2_000.0];

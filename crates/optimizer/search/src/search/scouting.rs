@@ -6,20 +6,21 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, Port};
+use regraft_provers::Proposal;
+use regraft_provers::Propose;
+use regraft_provers::clifford::scouted::{
+    STEPS_A_GAIN, TRIES_A_STEP, for_prover, for_scout, neighbours, steps_left,
+};
+use regraft_provers::clifford::{Cast, Outline};
 use regraft_scout::{Course, Part, Permuting, Region, Stretch, Sweeps, Trek};
+use regraft_tile::draft::Draft;
+use regraft_tile::instances::Instance;
+use regraft_tile::window::{Cutting, cut_out};
 
 use self::annealing::Annealing;
 use super::Run;
 use super::regions::{LEAST_LENGTH, pooled};
-use crate::draft::Draft;
 use crate::effort::Method;
-use crate::instances::Instance;
-use crate::prover::Proposal;
-use crate::prover::clifford::scouted::{
-    STEPS_A_GAIN, TRIES_A_STEP, for_prover, for_scout, neighbours, steps_left,
-};
-use crate::prover::clifford::{Cast, Outline};
-use crate::window::{Cutting, cut_out};
 
 /// The share of the worker's stay that a trek may plan for.
 const STAY_SHARE: f32 = 0.85;

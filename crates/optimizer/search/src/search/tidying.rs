@@ -4,12 +4,12 @@
 //! fit in thousands of places, and gain several times as fast. See `journal/stage-budgets.md`.
 
 use regraft_diff::graph::Node;
+use regraft_passes::FirstPass;
+use regraft_tile::draft::SMALL_TILE_GATES;
+use regraft_tile::order::last_first;
 
 use super::walk::TIE_BREAK_AGE;
 use super::{IDLE_WINS_AGE, Run, TileSearch};
-use crate::effort::SMALL_TILE_GATES;
-use crate::first_pass::FirstPass;
-use crate::order::last_first;
 
 /// The gates that one sweep looks known rewrites up at before it places any.
 const SWEEP_GATES: usize = 1 << 14;
@@ -147,7 +147,7 @@ impl Run<'_, '_> {
         let (graph, memory) = (&self.tile.draft.tile.graph, self.searcher.memory.clone());
         let unswept = tidying.unswept.get_or_insert_with(|| last_first(graph));
         let gates = unswept.split_off(unswept.len().saturating_sub(SWEEP_GATES));
-        self.reusing(|placer| placer.settle(&memory, &gates));
+        self.reusing(|placer| placer.settle(&memory.index, &gates));
         !gates.is_empty()
     }
 

@@ -6,20 +6,21 @@ use std::sync::Arc;
 use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::graph::Node;
 use regraft_diff::{DiffId, Snapshot};
+use regraft_passes::{PassRules, rzz};
+use regraft_provers::Proposal;
+use regraft_provers::Propose;
+use regraft_provers::clifford::Outline;
+use regraft_provers::clifford::scouted::for_prover;
 use regraft_scout::Part;
+use regraft_tile::backlog::Trail;
+use regraft_tile::budget::Meter;
+use regraft_tile::draft::Draft;
+use regraft_tile::draft::Standing;
+use regraft_tile::reuse::Placer;
+use regraft_tile::window::cut_out;
 
 use super::{Run, Searcher, TileSearch};
-use crate::backlog::Trail;
-use crate::budget::Meter;
-use crate::draft::Draft;
 use crate::effort::Effort;
-use crate::first_pass::{PassRules, rzz};
-use crate::prover::Proposal;
-use crate::prover::clifford::Outline;
-use crate::prover::clifford::scouted::for_prover;
-use crate::reuse::Placer;
-use crate::routing::Standing;
-use crate::window::cut_out;
 
 pub(crate) struct Trial {
     search: TileSearch,

@@ -7,11 +7,11 @@ use rand::seq::IndexedRandom;
 use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::graph::Node;
 use regraft_diff::{Rewrite, Win};
+use regraft_tile::backlog::Finder;
+use regraft_tile::window::Window;
 
 use super::{Run, TileSearch};
-use crate::backlog::Finder;
 use crate::effort::Plan;
-use crate::window::Window;
 
 /// A window goes to the least worn of this many gates.
 const ANCHOR_CHOICES: usize = 4;
@@ -210,7 +210,7 @@ impl Run<'_, '_> {
         if placed > 1 {
             self.tile.tally.reused += u64::from(placed - 1);
             let memory = self.searcher.memory.clone();
-            self.reusing(|placer| placer.settle(&memory, &placer.surroundings(made)));
+            self.reusing(|placer| placer.settle(&memory.index, &placer.surroundings(made)));
         }
         let (effort, steps) = (&mut self.tile.effort, found.rewrite.steps().len());
         effort.account(0, steps, self.tile.draft.cost.gates);

@@ -3,10 +3,11 @@
 //! A rule's left side is connected, so no step can put a gate on two wires that nothing joins. But a
 //! CNOT can spawn an idle pair, and since that does nothing, each of its ends can slide anywhere.
 
+use regraft_passes::unswap::Stepper;
+
 use super::Prover;
 use super::wiring::{EdgeIx, Slot};
 use crate::routing::rules::Face;
-use crate::unswap::Stepper;
 
 /// A move of the pair's control, from one edge to another.
 #[derive(Clone, Copy)]

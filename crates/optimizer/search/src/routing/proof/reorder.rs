@@ -1,9 +1,10 @@
 //! Bringing an interaction to the front of a qubit, past gates that commute with it.
 
+use regraft_passes::unswap::Stepper;
+
 use super::Prover;
 use super::wiring::{Port, Slot};
 use crate::routing::rules::Face;
-use crate::unswap::Stepper;
 
 impl Prover<'_> {
     /// Moves the CNOT or gadget that starts with `first` back along `wire`, until at most an H lies

@@ -3,11 +3,11 @@
 use regraft_circuit::{Circuit, Gate, Op};
 use regraft_route::{Kinds, Task};
 use regraft_rules::Step;
+use regraft_tile::recorder::Recorder;
 
 use super::Prover;
 use super::wiring::Slot;
 use crate::Memory;
-use crate::recorder::Recorder;
 
 impl Memory {
     /// The gates that [`Memory::sorted`] takes, unless the library lacks its rules.

@@ -3,10 +3,9 @@
 use std::ops::Index;
 
 use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
+use regraft_passes::unswap::Stepper;
 use regraft_rules::{Library, MAX_GATES, MAX_WIRES, RuleIx};
-
-use crate::recorder::Recorder;
-use crate::unswap::Stepper;
+use regraft_tile::recorder::Recorder;
 
 /// Where a gate is kept. One that a step only moves stays in its slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
