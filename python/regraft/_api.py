@@ -39,6 +39,8 @@ class JobOptions(TypedDict, total=False):
     from_: StrPath | None
     """The output folder of an earlier job, whose results are the start as far as they hold. On a
     cluster also a job's ID, or `"latest"` for the last finished job of the same `name`."""
+    min_gain: int | None
+    """Ends a circuit's search once a core-hour removes fewer two-qubit gates than this."""
     seed: int | None
     name: str | None
     """What a cluster lists the job as."""

@@ -83,8 +83,11 @@ fn main() -> ExitCode {
     allocator::heed_address_limit();
     images::set_builtin();
     let cli = Cli::parse();
-    let filter = EnvFilter::try_from_env("REGRAFT_LOG")
-        .unwrap_or_else(|_| EnvFilter::new("warn,openraft=off"));
+    let shown = match cli.command {
+        Command::Node(_) => "warn,openraft=off,events=info",
+        _ => "warn,openraft=off",
+    };
+    let filter = EnvFilter::try_from_env("REGRAFT_LOG").unwrap_or_else(|_| EnvFilter::new(shown));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(|| outlet::Log)

@@ -13,6 +13,7 @@ use regraft_files::{self as files, HiddenFolder, Staged};
 use regraft_owner::huge::{MAX_WHOLE_GATES, Piece, Row, lacks};
 use regraft_owner::{Limit, Lowered, Pair, Recipe, Target, lower};
 use regraft_report::{CircuitReport, Part, Report, Sample};
+use regraft_runtime::cpu::process_seconds;
 use regraft_runtime::task::{block_in_place, spawn_blocking};
 use regraft_runtime::time::Instant;
 use tokio::time::timeout;
@@ -115,6 +116,7 @@ pub(crate) async fn run(
                 .for_each(|it| it.two_qubit += before - earlier);
             report.timeline.push(Sample {
                 seconds: *seconds,
+                core_seconds: process_seconds(),
                 two_qubit,
             });
         }

@@ -46,7 +46,7 @@ outlines! {
     Totals {
         two_qubit_written wider_written two_qubit_before two_qubit_after carried mean_cut_percent proof_bytes
     }
-    Sample { seconds two_qubit }
+    Sample { seconds two_qubit core_seconds }
     Circuit {
         name library unchanged coupling new_qubit_pairs syndrome_gates search_seconds rounds regions stopped stale kept
         incomplete carried fault max_two_qubit_depth;

@@ -347,6 +347,7 @@ impl Job {
             demand,
             submitted_ms,
             time: self.time,
+            min_gain: options.recipe.min_gain,
             moments: moments.subscribe(),
             local: Some(self.libraries.clone()),
         };
@@ -362,10 +363,10 @@ impl Job {
         };
         checkpoints.shutdown().await;
         searched?;
-        let stopped = match owner.searched().is_exhausted {
-            true => StopReason::Exhausted,
-            false if standing.interrupted.load(Relaxed) => StopReason::Interrupted,
-            false => StopReason::Deadline,
+        let stopped = match owner.searched().early_end {
+            Some(reason) => reason,
+            None if standing.interrupted.load(Relaxed) => StopReason::Interrupted,
+            None => StopReason::Deadline,
         };
         tracing::debug!(name = subject.name, "its writing begins");
         let writing = async {

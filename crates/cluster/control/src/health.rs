@@ -9,6 +9,7 @@ use crate::deletion::{EarlyPurge, Fate};
 use crate::group::Group;
 use crate::node::Node;
 use crate::state::State;
+use crate::{Circuit, Job};
 
 const MOST_NAMED: usize = 100;
 
@@ -31,6 +32,28 @@ pub struct Health {
     pub early_purges: Vec<EarlyPurge>,
     /// The imported groups that have a spare, each with that.
     pub spares: Vec<(GroupId, GroupId)>,
+    /// How many cores the running jobs can keep busy.
+    pub wanted_cores: u64,
+}
+
+/// With fewer gates than this each, workers' tiles overlap and they redo each other's gain.
+const GATES_A_CORE: u64 = 1_300;
+
+/// The cores that the unfinished circuits of `job` can use. One with no round yet is taken to be of average size.
+fn wanted_cores(job: &Job) -> u64 {
+    if job.finished_ms.is_some() || job.stopped_ms.is_some() {
+        return 0;
+    }
+    let gates = |circuit: &Circuit| {
+        let all = circuit.rounds.iter().flat_map(|it| &it.new);
+        let open = all.filter(|it| circuit.regions.contains(&it.group));
+        match (circuit.rounds.is_empty(), circuit.parent) {
+            (true, None) => job.submission.gates / job.listed().len() as u64,
+            _ => open.map(|it| it.cost.gates as u64).sum(),
+        }
+    };
+    let searched = (job.circuits.iter()).filter(|it| it.ending.is_none() && it.split.is_none());
+    searched.map(|it| (gates(it) / GATES_A_CORE).max(1)).sum()
 }
 
 impl State {
@@ -57,6 +80,7 @@ impl State {
                 .cloned()
                 .collect(),
             spares: self.spares().collect(),
+            wanted_cores: self.jobs().values().map(wanted_cores).sum(),
             ..Health::default()
         };
         for (&id, group) in self.groups() {

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout_at};
 
 use crate::blackout::agreed_ms;
 use crate::clock::Clock;
+use crate::events::Events;
 use crate::link::Link;
 use crate::log::Log;
 use crate::machine::{peer_of, split_contact};
@@ -100,6 +101,7 @@ async fn lead(
     let term = Arc::new(Term::new(epoch, clock, pace, queue));
     current.send_replace(Some(term.clone()));
 
+    let mut events = log.glance(|state, _| Events::after(state)).ok()?;
     let mut wish = (Vec::new(), Instant::now());
     let (mut next_plan, mut urgent) = (Instant::now(), Vec::new());
     loop {
@@ -146,6 +148,7 @@ async fn lead(
                 }
                 log.consensus()?.want_voters(&wanted).ok()?;
             }
+            events.expect(state, &batch.commands);
             let tick_ms = if state.has_running_circuit() {
                 TICK_MS
             } else {
@@ -172,6 +175,9 @@ async fn lead(
         let rest;
         (urgent, rest) = log.glance(follow_up).ok()?;
         urgent.truncate(MAX_PLAN);
+        for line in log.glance(|state, _| events.lines(state, &outcomes)).ok()? {
+            tracing::info!(target: "events", "{line}");
+        }
         let mut outcomes = outcomes.into_iter();
         for (refusals, caller) in batch.callers {
             let own = refusals

@@ -13,6 +13,7 @@ mod answers;
 mod blackout;
 mod clock;
 mod controller;
+mod events;
 mod leader;
 mod link;
 mod link_tests;

@@ -1,4 +1,4 @@
-//! A node's status as Prometheus metrics, over HTTP.
+//! A node's status over HTTP: as Prometheus metrics, and as two probes that reveal nothing else.
 
 use std::collections::BTreeMap;
 use std::{fmt, io};
@@ -17,20 +17,30 @@ use crate::{ControlStatus, GroupStatus, Host, NodeStatus, Reading};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Answers `/metrics` on one connection.
+/// What a caller may see.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Pages {
+    Probes,
+    All,
+}
+
+/// Answers for those `pages` on one connection.
 pub(crate) async fn serve_http(
     host: &Host,
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    pages: Pages,
 ) -> io::Result<()> {
     let respond = hyper::service::service_fn(|request| {
-        std::future::ready(if request.uri().path() == "/metrics" {
-            Response::builder()
+        let plain = |status, words: &str| Response::builder().status(status).body(words.to_owned());
+        std::future::ready(match request.uri().path() {
+            "/healthz" => plain(StatusCode::OK, "ok\n"),
+            "/readyz" if host.status().is_ready() => plain(StatusCode::OK, "ready\n"),
+            "/readyz" => plain(StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+            "/metrics" if pages == Pages::All => Response::builder()
                 .header(CONTENT_TYPE, OPEN_METRICS)
-                .body(render(host.status()))
-        } else {
-            Response::builder()
-                .status(StatusCode::NOT_FOUND)
-                .body("try /metrics\n".to_owned())
+                .body(render(host.status())),
+            _ if pages == Pages::All => plain(StatusCode::NOT_FOUND, "try /metrics\n"),
+            _ => plain(StatusCode::NOT_FOUND, "try /healthz or /readyz\n"),
         })
     });
     hyper::server::conn::http1::Builder::new()
@@ -92,6 +102,7 @@ fn control_readings(ControlStatus { log, health, .. }: &ControlStatus) -> Vec<Re
         Reading::gauge("groups_without_majority", "Groups that cannot save.", health.groups_without_majority as f64),
         Reading::gauge("groups_in_one_zone", "Groups with most replicas in one zone.", health.groups_in_one_zone as f64),
         Reading::gauge("repairs", "Replicas that are being copied.", health.repairs as f64),
+        Reading::gauge("wanted_cores", "Cores that the running jobs can keep busy.", health.wanted_cores as f64),
         Reading::gauge("lacking_zones", "Zones with no storing node up.", health.lacking_zones.len() as f64),
     ]));
     readings

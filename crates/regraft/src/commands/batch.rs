@@ -52,6 +52,10 @@ pub struct RecipeArgs {
     /// do not apply to it [default: 4M; in a local run, as many as fit]
     #[arg(long, value_name = "GATES", value_parser = parse_max_whole)]
     max_whole: Option<u32>,
+    /// End a circuit's search once a core-hour removes fewer than N two-qubit gates from it, and the job when all
+    /// have ended [default: search until --time]
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    min_gain: Option<usize>,
 }
 
 fn parse_max_whole(text: &str) -> Result<u32, String> {
@@ -146,6 +150,7 @@ impl RecipeArgs {
             max_depth: self.max_depth,
             regions: self.regions,
             max_whole: self.max_whole,
+            min_gain: self.min_gain.map(|it| it as u64),
             is_piece: false,
         })
     }

@@ -22,9 +22,19 @@ pub struct Args {
     /// That of the later job
     #[arg(value_name = "NEW_DIR")]
     new: PathBuf,
+    /// Count a circuit as the same unless its two-qubit gates differ by more than this, such as 1%
+    #[arg(long, value_name = "P%", default_value = "0%", value_parser = parse_percent)]
+    tolerance: f64,
     /// Print one JSON object instead of a list
     #[arg(long)]
     json: bool,
+}
+
+/// A bare number is refused: 0.01 might be meant as 1%.
+fn parse_percent(text: &str) -> Result<f64, &'static str> {
+    let number = text.strip_suffix('%').and_then(|it| it.trim().parse().ok());
+    (number.filter(|it| (0.0..=100.0).contains(it)))
+        .ok_or("expected a percentage from 0% to 100%, such as 1% or 0.5%")
 }
 
 /// What is read of `report.json`.
@@ -127,7 +137,9 @@ fn read(folder: &Path) -> anyhow::Result<Inputs> {
 }
 
 impl Comparison {
-    fn of(old: &Inputs, new: &Inputs) -> Self {
+    fn of(old: &Inputs, new: &Inputs, percent: f64) -> Self {
+        let is_near =
+            |old: u64, new: u64| 100.0 * old.abs_diff(new) as f64 <= percent * old as f64 + 1e-6;
         let mut lists = Self::default();
         let had_result = old.keys().filter(|&name| old[name].is_some());
         for name in BTreeSet::from_iter(had_result.chain(new.keys()).cloned()) {
@@ -135,9 +147,9 @@ impl Comparison {
             let list = match (old, new) {
                 (_, None) => &mut lists.missing,
                 (None, _) => &mut lists.new,
+                (Some(old), Some(new)) if is_near(old.after, new.after) => &mut lists.same,
                 (Some(old), Some(new)) if new.after < old.after => &mut lists.better,
-                (Some(old), Some(new)) if new.after > old.after => &mut lists.worse,
-                _ => &mut lists.same,
+                _ => &mut lists.worse,
             };
             list.push(Change { name, old, new });
         }
@@ -188,7 +200,7 @@ impl Comparison {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let comparison = Comparison::of(&read(&args.old)?, &read(&args.new)?);
+    let comparison = Comparison::of(&read(&args.old)?, &read(&args.new)?, args.tolerance);
     match args.json {
         true => writeln!(Stdout, "{}", serde_json::to_string_pretty(&comparison)?)?,
         false => comparison.print()?,

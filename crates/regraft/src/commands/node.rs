@@ -2,6 +2,7 @@
 
 mod idle;
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -44,6 +45,9 @@ pub struct Args {
     /// Also serve /metrics in plain HTTP on this port of 127.0.0.1
     #[arg(long, value_name = "PORT")]
     metrics_port: Option<u16>,
+    /// Serve /healthz and /readyz, and nothing else, in plain HTTP on this port of the node's own interfaces
+    #[arg(long, value_name = "PORT")]
+    health_port: Option<u16>,
     /// Go on after SIGTERM. Give this where a scheduler sends that to the client too, so that the client still gets its results
     // Off, since service managers stop a node with that signal. See journal/bugs/slurm-cancel-lost-the-gain.md.
     #[arg(long)]
@@ -104,6 +108,7 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
     let listed = member.threads.unwrap_or(cores) * usize::from(member.search);
     let threads = args.threads.map_or(listed, usize::from);
     let import = Arc::new(Upgrade::new(cluster, &member.name, &args.data)?);
+    let probes = (args.health_port).map(|it| SocketAddr::new(member.listen_address().ip(), it));
     let host = Host::start_with(
         cluster,
         &args.data,
@@ -116,6 +121,9 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
     follow_spare_memory(&host);
     if let Some(port) = args.metrics_port {
         host.serve_metrics(port)?;
+    }
+    if let Some(address) = probes {
+        host.serve_probes(address)?;
     }
     let serving = regraft_service::serve(&host, threads)?;
     note(format_args!(

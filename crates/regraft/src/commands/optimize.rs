@@ -37,7 +37,7 @@ pub struct Args {
     #[arg(long, default_value = "20m", value_parser = parse_time)]
     time: Duration,
     /// Instead of a time: tries for each circuit, such as 20M, with results that repeat byte for byte
-    #[arg(long, value_name = "N", value_parser = parse_count, conflicts_with_all = ["time", "cluster", "regions"])]
+    #[arg(long, value_name = "N", value_parser = parse_count, conflicts_with_all = ["time", "cluster", "regions", "min_gain"])]
     tries: Option<usize>,
     /// Run on the cluster that this file describes
     #[arg(long, value_name = "FILE")]

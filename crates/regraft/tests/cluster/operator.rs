@@ -10,6 +10,7 @@ mod forks;
 mod founding;
 mod full;
 mod growing;
+mod kubernetes;
 mod local;
 mod logging;
 mod losses;

@@ -1,5 +1,7 @@
 //! What the report of a fetched job says.
 
+use serde_json::Value;
+
 use crate::harness::{Cluster, is_down_to, regraft, succeed};
 use crate::jobs::submitted::json;
 
@@ -38,4 +40,41 @@ fn fetch_reports_what_was_carried() {
         fetched["totals"]["carried"], job["totals"]["carried"],
         "fetch does not say what was carried"
     );
+}
+
+#[test]
+fn a_job_ends_once_each_circuit_gains_too_little_whether_whole_cut_or_in_pieces() {
+    let cluster = Cluster::searching(3);
+    let run = |words: &str| {
+        succeed(
+            cluster
+                .command(&Vec::from_iter(words.split(' ')))
+                .current_dir(cluster.path("")),
+        )
+    };
+    let generate = "generate --gates 5000 --shape non-repeating --out a.qasm".split(' ');
+    succeed(regraft().args(generate).current_dir(cluster.path("")));
+    for (job, option) in [
+        ("whole", "--regions=1"),
+        ("cut", "--regions=2"),
+        ("pieces", "--max-whole=4k"),
+    ] {
+        run(&format!(
+            "submit a.qasm --time=30d --min-gain=1M --id={job} {option}"
+        ));
+        run(&format!("wait {job}"));
+        let report = run(&format!("fetch {job} --out={job} --json")).stdout;
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        let (circuit, timeline) = (
+            &report["circuits"][0],
+            report["timeline"].as_array().unwrap(),
+        );
+        assert!(
+            circuit["stopped"] == "min_gain" && circuit["stale"] == false,
+            "{circuit}"
+        );
+        assert!(circuit["after"]["two_qubit"].as_i64() < circuit["before"]["two_qubit"].as_i64());
+        let spent = timeline.last().unwrap()["core_seconds"].as_f64();
+        assert_eq!(spent, circuit["search_seconds"].as_f64(), "{job}");
+    }
 }

@@ -190,3 +190,50 @@ fn two_qubit_depth_counts_no_other_gate_and_follows_fences() {
     assert_eq!(depths("before"), [Some(6), Some(4)]);
     assert_eq!(depths("after"), [Some(4), Some(2)]);
 }
+
+#[test]
+fn compare_lets_each_circuit_be_worse_by_its_tolerance_and_no_more() {
+    let desk = Desk::new();
+    for (folder, counts) in [
+        ("old", [1_000, 0]),
+        ("near", [1_007, 0]),
+        ("far", [1_008, 0]),
+        ("grown", [900, 1]),
+    ] {
+        let circuit = |(name, count)| json!({"name": name, "before": {"two_qubit": 2_000}, "after": {"two_qubit": count}});
+        let circuits = Vec::from_iter(["a", "b"].into_iter().zip(counts).map(circuit));
+        let report = json!({"version": 1, "circuits": circuits});
+        desk.write(&format!("{folder}/report.json"), &report.to_string());
+    }
+    for (words, code) in [
+        ("near", 1),
+        ("near --tolerance 0.7%", 0),
+        ("far --tolerance 0.7%", 1),
+        ("grown --tolerance 100%", 1),
+        ("near --tolerance 0.01", 2),
+        ("near --tolerance NaN%", 2),
+    ] {
+        let output = desk.run(&format!("compare old {words}"));
+        assert_eq!(output.status.code(), Some(code), "{words}");
+    }
+}
+
+#[test]
+fn a_search_that_gains_too_little_ends_and_its_report_has_the_core_hours() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 5000 --shape non-repeating --out a.qasm");
+    desk.succeed("optimize a.qasm --out out --threads 2 --time 30d --min-gain 1M");
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof");
+    let report = desk.report("out");
+    let (circuit, timeline) = (
+        &report["circuits"][0],
+        report["timeline"].as_array().unwrap(),
+    );
+    assert_eq!(circuit["stopped"], "min_gain");
+    assert!(circuit["after"]["two_qubit"].as_i64() < circuit["before"]["two_qubit"].as_i64());
+    let spent = Vec::from_iter(timeline.iter().map(|it| it["core_seconds"].as_f64()));
+    assert!(spent.is_sorted() && spent[spent.len() - 1] >= circuit["search_seconds"].as_f64());
+    assert!(desk.read("out/report.html").contains("against core-hours"));
+    let with_tries = desk.run("optimize a.qasm --out out --tries 1k --min-gain 1");
+    assert_eq!(with_tries.status.code(), Some(2));
+}

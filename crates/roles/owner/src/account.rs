@@ -103,6 +103,11 @@ impl Account {
         counted.best_gain = counted.best_gain.max(region.gain_at(region.best()));
     }
 
+    /// The processor time that workers have spent in all of its groups.
+    pub(crate) fn search_seconds(&self) -> f64 {
+        (self.groups.values().map(|it| it.effort.search_seconds)).sum()
+    }
+
     /// Takes what the rewrites have earned in some `regions` of `checked`, whose search is over.
     pub(crate) fn earn(&mut self, regions: &[Arc<Region>], checked: &CheckedCircuit) {
         for region in regions

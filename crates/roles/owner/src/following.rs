@@ -489,6 +489,11 @@ impl Following {
         side_by_side(Vec::from_iter(regions.iter().map(count))).await
     }
 
+    /// The processor time of its search, by the last count.
+    pub(crate) fn search_seconds(&self) -> f64 {
+        self.account.lock().search_seconds()
+    }
+
     /// Says that its first group began with so much two-qubit `gain` from an earlier result.
     pub fn note_carried(&self, gain: i64) {
         self.account.lock().carried = gain;

@@ -12,6 +12,7 @@
 
 mod founding;
 mod late;
+mod returns;
 mod rounds;
 
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use self::late::LateGain;
+use self::returns::Returns;
 use crate::blocking::{in_background, side_by_side};
 use crate::following::Following;
 use crate::line::{Line, Region};
@@ -83,6 +85,8 @@ pub struct Mandate {
     pub submitted_ms: u64,
     /// The job's whole time.
     pub time: Duration,
+    /// The [least gain](crate::Recipe::min_gain) that pays for a core-hour.
+    pub min_gain: Option<u64>,
     /// They may move at any time.
     pub moments: watch::Receiver<Moments>,
     /// The cache of the replicas, if they are in this process.
@@ -114,8 +118,8 @@ pub enum Start {
 /// How a search has gone.
 #[derive(Clone, Debug, Default)]
 pub struct Searched {
-    /// Whether nothing is left to try.
-    pub is_exhausted: bool,
+    /// Why it has ended before its time, if of itself.
+    pub early_end: Option<StopReason>,
     is_open: bool,
     /// Whether it has all that its regions had saved when they were halted.
     is_complete: bool,
@@ -429,6 +433,7 @@ impl Owner {
         let (checked, control) = (&self.following.checked, self.following.client.control());
         let has_time = |plan: &&Plan| self.has_time_for_a_round(plan);
         let (mut told, mut retry, uncut) = (None, None, Plan::uncut(self.mandate.demand));
+        let mut returns = Returns::default();
         loop {
             let line = checked.line();
             let told_now = told.get_or_insert_with(|| {
@@ -453,6 +458,11 @@ impl Owner {
             let (is_exhausted, period) = tokio::select! {
                 biased;
                 settled = self.await_settling(&line, running, pause, told_now) => settled,
+                () = self.await_low_gain(&mut returns) => {
+                    self.retime(line.rounds, [Instant::now(); 2]);
+                    self.searched.lock().early_end = Some(StopReason::MinGain);
+                    return Ok(());
+                }
                 true = is_cut_short => {
                     if let Some(next) = self.try_to_replace(any_plan, &terms, late).await? {
                         (terms, told, retry) = (next, None, None);
@@ -468,7 +478,7 @@ impl Owner {
                 .filter(has_time)
                 .filter(|_| may_gain && !period.is_last)
             else {
-                self.searched.lock().is_exhausted = is_exhausted;
+                self.searched.lock().early_end = is_exhausted.then_some(StopReason::Exhausted);
                 return Ok(());
             };
             match self.try_to_replace(plan, &terms, late).await? {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use regraft_circuit::Coupling;
-use regraft_circuit::codec::Reader;
+use regraft_circuit::codec::{Reader, put_varint};
 use regraft_qasm::{Program, QasmError};
 use regraft_rules::{DirectedPairs, Library, RulesChoice};
 use regraft_store::Wire;
@@ -16,6 +16,8 @@ use crate::depth::MaxDepth;
 
 /// The first byte of a stored recipe.
 const FORMAT: u8 = 1;
+/// That of one with a least gain, which comes next. The rest is a stored recipe without it.
+const FORMAT_WITH_MIN_GAIN: u8 = 3;
 
 /// The choices for one circuit. With its text, they are all that an owner needs.
 #[derive(Clone, Default)]
@@ -36,6 +38,9 @@ pub struct Recipe {
     pub seed: u64,
     /// The most gates that it may have and still be held whole, if not the [default](crate::huge::MAX_WHOLE_GATES).
     pub max_whole: Option<u32>,
+    /// Its search ends once a core-hour removes fewer two-qubit gates than this. That saves machine time, but is off
+    /// because only the user knows what a gate is worth. Turn it on with rented machines. See `journal/min-gain.md`.
+    pub min_gain: Option<u64>,
     /// Whether it is a [piece](crate::huge) of a larger one.
     pub is_piece: bool,
 }
@@ -98,6 +103,7 @@ impl Recipe {
             max_depth,
             max_whole,
             is_piece,
+            min_gain,
         } = self.clone();
         let rules = match rules {
             RulesChoice::Auto => StoredRules::Auto,
@@ -125,11 +131,23 @@ impl Recipe {
             max_whole,
             is_piece,
         };
-        [vec![FORMAT], stored.to_bytes()].concat()
+        let mut bytes = Vec::new();
+        if let Some(gain) = min_gain {
+            bytes.push(FORMAT_WITH_MIN_GAIN);
+            put_varint(&mut bytes, gain);
+        }
+        [bytes, vec![FORMAT], stored.to_bytes()].concat()
     }
 
     /// Reads [`Recipe::to_bytes`], given the library that was `attached`.
     pub fn from_bytes(bytes: &[u8], attached: Option<Arc<Library>>) -> anyhow::Result<Self> {
+        let (min_gain, bytes) = match bytes {
+            [FORMAT_WITH_MIN_GAIN, rest @ ..] => {
+                let mut reader = Reader::new(rest);
+                (Some(reader.varint()?), reader.rest())
+            }
+            _ => (None, bytes),
+        };
         let Some((&FORMAT, bytes)) = bytes.split_first() else {
             bail!("its options are stored in a format that this release does not know");
         };
@@ -170,6 +188,7 @@ impl Recipe {
             max_depth,
             max_whole,
             is_piece,
+            min_gain,
         })
     }
 }
@@ -298,12 +317,14 @@ mod tests {
             regions: Some(3),
             seed: 7,
             max_whole: Some(9_000),
+            min_gain: Some(300),
             is_piece: true,
             max_depth: MaxDepth::USUAL,
         };
         let back = Recipe::from_bytes(&recipe.to_bytes(), None).unwrap();
         assert_eq!(back.max_depth, MaxDepth::USUAL);
         assert_eq!((back.max_whole(), back.is_piece), (9_000, true));
+        assert_eq!(back.min_gain, Some(300));
         assert!(matches!(back.rules, RulesChoice::Named(it) if it.name() == "rz-sx-x-cz"));
         assert!(matches!(back.coupling, CouplingChoice::Fixed(it) if *it == map));
         assert_eq!(

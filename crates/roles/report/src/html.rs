@@ -36,8 +36,12 @@ pub fn render_html(report: &Report) -> String {
                 (headline(report))
                 (failures(report))
                 (stages_off(report))
-                @if let Some(chart) = charts::timeline(&report.timeline) {
+                @if let Some(chart) = charts::timeline(&report.timeline, charts::TIME) {
                     h2 { "Two-qubit gates against time" }
+                    (chart)
+                }
+                @if let Some(chart) = charts::timeline(&report.timeline, charts::CORE_HOURS) {
+                    h2 { "Two-qubit gates against core-hours" }
                     (chart)
                 }
                 @if !report.circuits.is_empty() {
@@ -118,6 +122,7 @@ fn stop_reason(reason: StopReason) -> &'static str {
         StopReason::Deadline => "deadline",
         StopReason::Tries => "out of tries",
         StopReason::Exhausted => "nothing left",
+        StopReason::MinGain => "too little gain",
         StopReason::Interrupted => "interrupted",
         StopReason::Fetched => "fetched",
         StopReason::Fault => "fault",

@@ -2,6 +2,7 @@
 
 mod html;
 mod part;
+mod timeline;
 mod words;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ pub use regraft_job::protocol::GainCounts;
 use regraft_qasm::WrittenCounts;
 use regraft_rules::{Library, StageOff};
 use serde::{Deserialize, Serialize};
+pub use timeline::{Sample, interpolate};
 pub use words::grouped;
 
 /// The version of the report's layout.
@@ -78,15 +80,6 @@ pub struct Totals {
     pub mean_cut_percent: f64,
     /// The size of all proofs.
     pub proof_bytes: u64,
-}
-
-/// The checked two-qubit count at one moment.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Sample {
-    /// Time since the command started.
-    pub seconds: f64,
-    /// The count.
-    pub two_qubit: i64,
 }
 
 /// The size of a circuit.
@@ -162,6 +155,9 @@ pub enum StopReason {
     Tries,
     /// Nothing was left to try.
     Exhausted,
+    /// A core-hour removed fewer gates than the user had asked for.
+    #[serde(rename = "min_gain")]
+    MinGain,
     /// The user stopped the job.
     Interrupted,
     /// The result was fetched from a job that may still be running.

@@ -15,7 +15,9 @@ const TIMELINE_SAMPLES: f64 = 400.0;
 const EARLY_GAP: f64 = 0.05;
 
 /// The batch's count over time, until `end_s`. It falls from the inputs' to the results'.
-fn timeline<'a>(parts: impl Iterator<Item = &'a Part>, end_s: f64) -> Vec<Sample> {
+fn timeline<'a>(parts: impl Iterator<Item = &'a Part> + Clone, end_s: f64) -> Vec<Sample> {
+    let timelines = parts.clone().map(|it| &it.timeline[..]);
+    let sample = |seconds, two_qubit| Sample::of_all(seconds, two_qubit, timelines.clone());
     let (mut two_qubit, mut gains) = (0, Vec::new());
     for Part {
         circuit, timeline, ..
@@ -31,10 +33,7 @@ fn timeline<'a>(parts: impl Iterator<Item = &'a Part>, end_s: f64) -> Vec<Sample
         gains.push((end_s, count - after));
     }
     gains.sort_by(|a, b| a.0.total_cmp(&b.0));
-    let mut samples = vec![Sample {
-        seconds: 0.0,
-        two_qubit,
-    }];
+    let mut samples = vec![sample(0.0, two_qubit)];
     for (seconds, gain) in gains {
         two_qubit -= gain;
         let gap_s = (EARLY_GAP * seconds).min(end_s / TIMELINE_SAMPLES);
@@ -44,12 +43,12 @@ fn timeline<'a>(parts: impl Iterator<Item = &'a Part>, end_s: f64) -> Vec<Sample
                 .last()
                 .is_some_and(|it| seconds > it.seconds + gap_s)
         {
-            samples.push(Sample { seconds, two_qubit });
+            samples.push(sample(seconds, two_qubit));
         }
     }
     samples.push(Sample {
         seconds: end_s,
-        two_qubit,
+        ..sample(f64::INFINITY, two_qubit)
     });
     samples
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use regraft_node::Host;
 use regraft_report::{Report, Sample};
+use regraft_runtime::cpu::process_seconds;
 use regraft_runtime::task::spawn;
 use tokio::time::sleep;
 
@@ -25,18 +26,21 @@ pub(crate) async fn run(
     inputs: Vec<InputFile>,
     time: Duration,
 ) -> anyhow::Result<(Report, Vec<Outcome>)> {
-    let (standing, mut timeline) = (&session.standing, vec![(0.0, 0)]);
+    let (standing, mut timeline) = (&session.standing, vec![(0.0, 0, 0.0)]);
     let outcomes = tokio::select! {
         biased;
         outcomes = take_turns(session, inputs, time) => outcomes?,
         () = record(standing, &mut timeline, time / TIMELINE_SAMPLES) => unreachable!("recording goes on for ever"),
     };
     let (seconds, (before, _)) = (standing.elapsed().as_secs_f64(), standing.two_qubit());
-    timeline.push((seconds, standing.removed.load(Relaxed)));
-    let timeline = timeline.into_iter().map(|(seconds, removed)| Sample {
-        seconds,
-        two_qubit: before - removed,
-    });
+    timeline.push((seconds, standing.removed.load(Relaxed), process_seconds()));
+    let timeline = timeline
+        .into_iter()
+        .map(|(seconds, removed, core_seconds)| Sample {
+            core_seconds,
+            seconds,
+            two_qubit: before - removed,
+        });
     Ok((
         Report {
             seconds: Some(seconds),
@@ -102,7 +106,7 @@ fn take_fitting(waiting: &mut Vec<Waiting>, room: u64) -> Vec<Waiting> {
 }
 
 /// Notes the seconds and the two-qubit gates removed, whenever those have changed.
-async fn record(standing: &Standing, timeline: &mut Vec<(f64, i64)>, longest_gap: Duration) {
+async fn record(standing: &Standing, timeline: &mut Vec<(f64, i64, f64)>, longest_gap: Duration) {
     loop {
         sleep(
             (standing.elapsed() / 20)
@@ -111,8 +115,8 @@ async fn record(standing: &Standing, timeline: &mut Vec<(f64, i64)>, longest_gap
         )
         .await;
         let removed = standing.removed.load(Relaxed);
-        if timeline.last().is_some_and(|&(_, last)| last != removed) {
-            timeline.push((standing.elapsed().as_secs_f64(), removed));
+        if timeline.last().is_some_and(|&(_, last, _)| last != removed) {
+            timeline.push((standing.elapsed().as_secs_f64(), removed, process_seconds()));
         }
     }
 }

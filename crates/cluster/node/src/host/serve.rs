@@ -20,6 +20,7 @@ use super::slots::Slots;
 use super::{GroupHandle, Host};
 use crate::client::Connections;
 use crate::cluster::Role;
+use crate::metrics::Pages;
 use crate::network::Network;
 use crate::protocol::{Call, Outcome, PeerMessage};
 use crate::transport::{self, Caller, Handler, Link};
@@ -88,13 +89,21 @@ impl Host {
 
     /// Serves `/metrics` in plain HTTP on a loopback port, besides under TLS on the node's own.
     pub fn serve_metrics(&self, port: u16) -> Result<(), StartError> {
-        let listener = listen((Ipv4Addr::LOCALHOST, port).into())?;
-        let host = self.clone();
+        self.serve_plainly((Ipv4Addr::LOCALHOST, port).into(), Pages::All)
+    }
+
+    /// Serves only `/healthz` and `/readyz` in plain HTTP at `address`.
+    pub fn serve_probes(&self, address: SocketAddr) -> Result<(), StartError> {
+        self.serve_plainly(address, Pages::Probes)
+    }
+
+    fn serve_plainly(&self, address: SocketAddr, pages: Pages) -> Result<(), StartError> {
+        let (listener, host) = (listen(address)?, self.clone());
         self.spawn(transport::accept_all(listener, move |socket, stranger| {
             let host = host.clone();
             async move {
                 let _shows_no_key = stranger;
-                metrics::serve_http(&host, socket).await
+                metrics::serve_http(&host, socket, pages).await
             }
         }));
         Ok(())
@@ -225,6 +234,6 @@ impl Handler for Host {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> io::Result<()> {
-        metrics::serve_http(self, stream).await
+        metrics::serve_http(self, stream, Pages::All).await
     }
 }

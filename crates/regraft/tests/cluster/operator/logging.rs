@@ -1,5 +1,6 @@
-//! A standard error that cannot be written changes nothing else.
+//! What a node logs. A standard error that cannot be written changes nothing else.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::process::Stdio;
 
@@ -7,7 +8,7 @@ use nix::sys::signal::{SIGTERM, kill};
 use nix::unistd::Pid;
 
 use super::{expect_success, wait};
-use crate::harness::{Cluster, Node, eventually, regraft};
+use crate::harness::{Cluster, Node, Probe, eventually, regraft, succeed};
 
 fn closed_pipe() -> Stdio {
     std::io::pipe().unwrap().1.into()
@@ -61,4 +62,39 @@ fn a_node_whose_log_is_not_read_saves_and_heeds_a_signal() {
     kill(Pid::from_raw(node.0.id() as i32), SIGTERM).unwrap();
     eventually("the node ends", || node.0.try_wait().unwrap().is_some());
     assert!(node.0.wait().unwrap().success());
+}
+
+#[test]
+fn by_default_the_log_names_a_jobs_start_takeover_repair_and_end() {
+    let cluster = Cluster::searching_with(7, &["--repair-after=1s"]);
+    let input = cluster.path("a.qasm");
+    let generate = "generate --gates 20000 --shape non-repeating --out".split(' ');
+    succeed(regraft().args(generate).arg(&input));
+    let mut submit = cluster.command(&["submit", "--time=1h", "--id=j1", "--name=two\nlines"]);
+    succeed(submit.arg(&input));
+    let await_line = |words: &str| {
+        let log = |it| std::fs::read_to_string(cluster.path(&format!("node{it}/log"))).unwrap();
+        let line = format!("job j1 \"two\\nlines\"{words}");
+        eventually(&line, || (0..7).any(|it| log(it).contains(&line)));
+    };
+    await_line(" has started");
+    let probe = Probe::new(&cluster);
+    eventually("it is searched", || {
+        probe.circuits("j1").iter().any(|it| probe.is_searched(it))
+    });
+    let (job, status) = (
+        succeed(&mut cluster.command(&["jobs", "j1", "--json"])),
+        cluster.status(),
+    );
+    let job: serde_json::Value = serde_json::from_slice(&job.stdout).unwrap();
+    let victims = [
+        &job["details"][0]["owner"],
+        &status["circuits"][0]["replicas"][0],
+    ];
+    let victims = BTreeSet::from(victims.map(|it| it.as_str().unwrap()));
+    cluster.kill_all(&Vec::from_iter(victims));
+    await_line(": takeover of \"a.qasm\" by node");
+    await_line(": repair of \"a.qasm");
+    succeed(&mut cluster.command(&["stop", "j1"]));
+    await_line(" has ended");
 }

@@ -130,6 +130,7 @@ impl Work {
             ),
             submitted_ms: brief.submitted_ms,
             time: dossier.time(),
+            min_gain: recipe.min_gain,
             moments: tenure.moments.subscribe(),
             local: None,
         };
@@ -205,10 +206,10 @@ impl Work {
         let patience = (tenure.time_left() / 3).clamp(RETRY, COUNTS_PATIENCE);
         let ((), (mut saved, pair)) = tokio::join!(biased; self.owner.count(patience), stage);
         let pair = pair.map_err(blame_disk)?;
-        let stopped = match self.owner.searched().is_exhausted {
-            true => StopReason::Exhausted,
-            false if tenure.is_interrupted.load(Relaxed) => StopReason::Interrupted,
-            false => StopReason::Deadline,
+        let stopped = match self.owner.searched().early_end {
+            Some(reason) => reason,
+            None if tenure.is_interrupted.load(Relaxed) => StopReason::Interrupted,
+            None => StopReason::Deadline,
         };
         let (staged, result) = (began.elapsed(), self.save(tenure, pair, stopped).await?);
         let (name, expected_ms, left) = (&checked.name, self.writing_ms(), tenure.time_left());

@@ -304,6 +304,7 @@ impl Splitting {
         let is_final = !report.stale;
         part.warnings.extend(tenure.warnings());
         part.timeline.push(Sample {
+            core_seconds: report.search_seconds.unwrap_or(0.0),
             seconds: tenure.now_ms().saturating_sub(dossier.brief.submitted_ms) as f64 / 1e3,
             two_qubit: cost.two_qubit,
         });

@@ -85,7 +85,8 @@ impl Sums {
         gains.sort_by(|a, b| a.0.total_cmp(&b.0));
         let sample = |(seconds, gain)| {
             two_qubit -= gain;
-            Sample { seconds, two_qubit }
+            let timelines = self.parts.iter().map(|it| &it.1.timeline[..]);
+            Sample::of_all(seconds, two_qubit, timelines)
         };
         gains.into_iter().map(sample).collect()
     }
@@ -107,6 +108,7 @@ impl Sums {
             StopReason::Interrupted,
             StopReason::Deadline,
             StopReason::Tries,
+            StopReason::MinGain,
             StopReason::Exhausted,
         ];
         let mut circuit = CircuitReport {

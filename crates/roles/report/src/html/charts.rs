@@ -47,14 +47,33 @@ impl Axis {
     }
 }
 
-/// The count against time, as a staircase. Nothing, unless there are two samples or more.
-pub(super) fn timeline(samples: &[Sample]) -> Option<Markup> {
+/// What the count is plotted against.
+pub(super) struct Scale {
+    of: fn(&Sample) -> f64,
+    unit: &'static str,
+    symbol: &'static str,
+}
+
+pub(super) const TIME: Scale = Scale {
+    of: |it| it.seconds,
+    unit: "seconds",
+    symbol: "s",
+};
+pub(super) const CORE_HOURS: Scale = Scale {
+    of: |it| it.core_seconds / 3_600.0,
+    unit: "core-hours",
+    symbol: "h",
+};
+
+/// The count as a staircase. Nothing, unless there are two samples or more, and the last is not at zero.
+pub(super) fn timeline(samples: &[Sample], Scale { of, unit, symbol }: Scale) -> Option<Markup> {
     let [first, .., last] = samples else {
         return None;
     };
+    let end = Some(of(last)).filter(|&it| it > 0.0)?;
     let counts = samples.iter().map(|sample| sample.two_qubit);
     let count = Axis::covering(counts.clone().min()? as f64, counts.max()? as f64, 1.0);
-    let time = Axis::covering(0.0, last.seconds, 0.01);
+    let time = Axis::covering(0.0, end, 1e-6);
     let x = |seconds: f64| format!("{:.1}", LEFT + time.share(seconds) * (WIDTH - LEFT - EDGE));
     let y = |gates: f64| {
         format!(
@@ -64,18 +83,17 @@ pub(super) fn timeline(samples: &[Sample]) -> Option<Markup> {
     };
     let stairs = samples
         .iter()
-        .map(|sample| format!("H{}V{}", x(sample.seconds), y(sample.two_qubit as f64)));
+        .map(|sample| format!("H{}V{}", x(of(sample)), y(sample.two_qubit as f64)));
     let path = format!(
         "M{} {}{}",
-        x(first.seconds),
+        x(of(first)),
         y(first.two_qubit as f64),
         stairs.collect::<String>()
     );
     let label = format!(
-        "From {} to {} in {:.1} seconds",
+        "From {} to {} in {end:.1} {unit}",
         grouped(first.two_qubit),
         grouped(last.two_qubit),
-        last.seconds
     );
     Some(html! {
         svg.timeline viewBox=(format!("0 0 {WIDTH} {HEIGHT}")) role="img" aria-label=(label) {
@@ -84,7 +102,7 @@ pub(super) fn timeline(samples: &[Sample]) -> Option<Markup> {
                 text x=(LEFT - 8.0) y=(y(tick)) dy="4" text-anchor="end" { (grouped(tick as i64)) }
             }
             @for tick in time.ticks() {
-                text x=(x(tick)) y=(HEIGHT - 6.0) text-anchor="middle" { ((tick * 100.0).round() / 100.0) " s" }
+                text x=(x(tick)) y=(HEIGHT - 6.0) text-anchor="middle" { ((tick * 1e6).round() / 1e6) " " (symbol) }
             }
             path d=(path) {}
         }

@@ -60,7 +60,11 @@ fn report(circuits: Vec<CircuitReport>) -> Report {
         (2.5, totals.two_qubit_after),
     ];
     let timeline = timeline
-        .map(|(seconds, two_qubit)| Sample { seconds, two_qubit })
+        .map(|(seconds, two_qubit)| Sample {
+            seconds,
+            two_qubit,
+            core_seconds: 1_800.0 * seconds,
+        })
         .to_vec();
     Report {
         totals,

@@ -54,6 +54,8 @@ impl Work {
                 .await;
             let line = self.following.checked.line();
             self.following.count(&line.regions, COUNTS_PATIENCE).await;
+            let effort = (self.staging.job_ms(), self.following.search_seconds());
+            self.staging.timeline.lock().effort.push(effort);
         }
     }
 

@@ -115,10 +115,17 @@ impl Work {
                     .max(after),
             )
         });
-        let timeline = searched.chain([(self.staging.job_ms(), after)]);
+        let (now_ms, mut effort) = (
+            self.staging.job_ms(),
+            self.staging.timeline.lock().effort.clone(),
+        );
+        effort.push((now_ms, circuit.search_seconds.unwrap_or(0.0)));
+        let effort = effort.iter().map(|&(ms, seconds)| (ms as f64, seconds));
+        let timeline = searched.chain([(now_ms, after)]);
         let timeline = timeline
             .map(|(ms, two_qubit)| Sample {
                 seconds: ms as f64 / 1e3,
+                core_seconds: regraft_report::interpolate(effort.clone(), ms as f64),
                 two_qubit,
             })
             .collect();

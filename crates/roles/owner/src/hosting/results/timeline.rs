@@ -10,6 +10,8 @@ pub(super) struct Timeline {
     own: Vec<(u64, i64)>,
     /// The most gain that any note is known to have.
     saved: i64,
+    /// The job's milliseconds at some counts, and the core-seconds of search by then.
+    pub effort: Vec<(u64, f64)>,
 }
 
 impl Timeline {
