@@ -10,6 +10,9 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [What we took from port diffs and from equality saturation](source-and-equality-saturation.md)
 - [One circuit on a thousand machines](thousand-machines.md)
 - [Public circuits against the release](public-circuits.md)
+- [What each release up to 0.3.0 changed](earlier-releases.md)
+- [Cutting `search` into crates](cutting-search.md)
+- [Ending a search that no longer pays](min-gain.md)
 - [Past runs, up to `b029919`](past-runs.md)
 - [The runs of `e74ece1`](runs-of-e74ece1.md)
 - [The whole program against 0.2.0](against-0.2.0.md)
