@@ -12,7 +12,7 @@ from typing import Literal, TypedDict, Unpack
 from regraft._program import NOTHING_CARRIED, WARNED, RegraftError, StrPath, run
 from regraft._results import Report, Verification
 
-Coupling = StrPath | Iterable[tuple[int, int]] | None
+Coupling = StrPath | Iterable[tuple[int, int] | tuple[int, int, float]] | None
 
 
 class JobOptions(TypedDict, total=False):
@@ -26,7 +26,8 @@ class JobOptions(TypedDict, total=False):
     coupling: Coupling
     """The allowed qubit pairs: the pairs, a file, `"input"` for those that each input uses, or
     `"all"`. With none or `"auto"`, an input that may be routed stays on its own pairs. A pair
-    that is listed in one order only is one-way, unless the input goes against that order."""
+    that is listed in one order only is one-way, unless the input goes against that order. A third
+    number is the pair's error, or after one qubit twice its readout's. Free layouts use those."""
     layout: Literal["keep", "free"] | None
     """Whether each qubit starts and ends where it did, as it does by default. With `"free"` a
     circuit is placed and routed on the map, and may end in a permutation."""
@@ -176,11 +177,13 @@ def listed_pairs(coupling: Coupling) -> set[tuple[int, int]]:
     if coupling is None or coupling in ("auto", "input", "all"):
         return set()
     if not isinstance(coupling, str | os.PathLike):
-        return {(a, b) for a, b in coupling}
+        return {(a, b) for a, b, *_ in coupling if a != b}
     with suppress(OSError, ValueError):
-        text = re.sub("#.*", "", Path(coupling).read_text(encoding="utf-8"))
-        numbers = [*map(int, re.findall(r"\d+", text))]
-        return set(zip(numbers[::2], numbers[1::2], strict=True))
+        text = re.sub("#.*", "", Path(coupling).read_text(encoding="utf-8-sig"))
+        entries = re.split(r"[][()]" if re.search(r"[\[(]", text) else "\n", text)
+        rows = (re.findall(r"[^\s,;]+", entry)[:2] for entry in entries)
+        pairs = ((int(float(a)), int(float(b))) for a, b in filter(None, rows))
+        return {(a, b) for a, b in pairs if a != b}
     return set()
 
 
@@ -214,6 +217,6 @@ def _as_flag(coupling: Coupling) -> Iterator[StrPath | None]:
         yield coupling
         return
     with NamedTemporaryFile("w", prefix="regraft-", suffix=".pairs") as file:
-        file.writelines(f"{a} {b}\n" for a, b in coupling)
+        file.writelines(" ".join(map(str, entry)) + "\n" for entry in coupling)
         file.flush()
         yield file.name

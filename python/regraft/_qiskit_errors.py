@@ -1,14 +1,45 @@
-"""Finds the qubits of a target on which a circuit has the lowest error."""
+"""What a target's error rates say of pairs, of circuits, and of where those had best run."""
+
+from collections.abc import Iterable, Iterator
+from math import prod
 
 from qiskit.circuit import QuantumCircuit
 from qiskit.converters import circuit_to_dag
 from qiskit.transpiler import Target
 from qiskit.transpiler.passes import VF2PostLayout
 
-from regraft._qiskit_fit import dead_sites
+from regraft._qiskit_fit import Sites, dead_sites
+from regraft._qiskit_target import actions
 
 # The steps that the search may take, which is a fraction of a second.
 _MATCHING_STEPS = 1_000_000
+
+
+def with_errors(
+    target: Target, pairs: Iterable[tuple[int, int]]
+) -> Iterator[tuple[int, int] | tuple[int, int, float]]:
+    """A map of `pairs`, with the errors that `target` has for them and their qubits' readout."""
+    gates, qubits = [name for name in target if name != "barrier"], set[int]()
+    for a, b in pairs:
+        qubits |= {a, b}
+        known = (_error(target, name, on) for name in gates for on in ((a, b), (b, a)))
+        error = min((it for it in known if it is not None), default=None)
+        yield (a, b) if error is None else (a, b, error)
+    for qubit in sorted(qubits):
+        if error := _error(target, "measure", (qubit,)):
+            yield qubit, qubit, error
+
+
+def success(target: Target, circuit: QuantumCircuit) -> float | None:
+    """The chance that no operation fails, with each block run once, if `target` has any errors."""
+    errors = [_error(target, step.name, on) for step, on in actions(circuit)]
+    return prod(1 - it for it in errors if it) if any(errors) else None
+
+
+def _error(target: Target, name: str, on: Sites) -> float | None:
+    properties = target[name].get(on) if name in target else None
+    error = None if properties is None else properties.error
+    return error if error is not None and 0 <= error <= 1 else None
 
 
 def onto_better_qubits(target: Target, circuit: QuantumCircuit) -> list[int] | None:

@@ -119,7 +119,7 @@ def _options(target: Target, circuit: QuantumCircuit, given: PassOptions) -> Ite
 def is_placed(target: Target, circuit: QuantumCircuit) -> bool:
     """Whether `circuit` acts only on the target's live qubits and pairs."""
     pairs, dead = _live_pairs(target), _dead_qubits(target)
-    sites = {on for _, on in _actions(circuit)}
+    sites = {on for _, on in actions(circuit)}
     joined = {frozenset(pair) for on in sites for pair in combinations(on, 2)}
     return all(map(dead.isdisjoint, sites)) and (
         pairs is None or joined <= {*map(frozenset, pairs)}
@@ -163,10 +163,10 @@ def off_dead_qubits(target: Target, circuit: QuantumCircuit) -> list[int] | None
 
 
 def _used(circuit: QuantumCircuit) -> set[int]:
-    return {site for _, on in _actions(circuit) for site in on}
+    return {site for _, on in actions(circuit) for site in on}
 
 
-def _actions(
+def actions(
     circuit: QuantumCircuit, sites: Sequence[int] = ()
 ) -> Iterator[tuple[CircuitInstruction, Sites]]:
     """Each instruction that does more than wait, in control flow too, and where it is."""
@@ -175,7 +175,7 @@ def _actions(
         on = tuple(map(places.__getitem__, step.qubits))
         if has_blocks(step):
             for block in step.operation.blocks:
-                yield from _actions(block, on)
+                yield from actions(block, on)
         elif on and step.name not in _IDLE:
             yield step, on
 
@@ -204,7 +204,7 @@ def _able_pairs(
     target: Target, circuit: QuantumCircuit, pairs: list[tuple[int, int]]
 ) -> list[tuple[int, int]]:
     """Those of `pairs` that have every operation of `circuit` which no others can stand for."""
-    needs = {(step.name, len(on)) for step, on in _actions(circuit) if not step.is_standard_gate()}
+    needs = {(step.name, len(on)) for step, on in actions(circuit) if not step.is_standard_gate()}
     return [
         pair
         for pair in pairs

@@ -70,6 +70,8 @@ class CircuitReport:
     """The time ran out, with no fault, before any search of it was reported."""
     incomplete: bool = False
     """The result is final, but may lack saved gain that could not be weighed by the deadline."""
+    estimated_success: float | None = None
+    """The chance that no two-qubit gate or measurement fails, if the map has error rates."""
 
     @classmethod
     def from_json(cls, circuit: Json, folder: Path) -> Self:
@@ -92,6 +94,7 @@ class CircuitReport:
             stale=circuit["stale"],
             incomplete=circuit.get("incomplete", False),
             fault=circuit.get("fault"),
+            estimated_success=circuit.get("estimated_success"),
             had_no_time=circuit["stopped"] == "deadline"
             and circuit["search_seconds"] is None
             and circuit["diffs"]["saved"] + circuit["diffs"]["chosen"] == 0,

@@ -31,10 +31,18 @@ from qiskit.transpiler.preset_passmanagers.plugin import (
 )
 
 from regraft._api import CircuitsFailedError, listed_pairs
-from regraft._exchange import Angle, Builder, Exchange, PassOptions, names_a_library, pass_options
+from regraft._exchange import (
+    Angle,
+    Builder,
+    Exchange,
+    PassOptions,
+    has_map,
+    names_a_library,
+    pass_options,
+)
 from regraft._program import RegraftError
 from regraft._qiskit_angles import angles
-from regraft._qiskit_errors import onto_better_qubits
+from regraft._qiskit_errors import onto_better_qubits, success, with_errors
 from regraft._qiskit_fit import Fitter, OffTargetError
 from regraft._qiskit_layout import blank_like, moved, record
 from regraft._qiskit_lines import lines_of
@@ -60,8 +68,8 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
     circuit that has a layout counts as routed, so by default it stays on the pairs that it uses.
     With `layout="free"` it may come back on other physical qubits, and its `layout` says which.
     A `target` gives the `rules` and the `coupling`, without its dead pairs and qubits. A circuit
-    that cannot stay off those is refused. A free layout ends on the qubits of lowest error that are
-    found to run the same gates.
+    that cannot stay off those is refused. A free layout is routed by the target's error rates, and
+    ends on the qubits of lowest error that are found to run the same gates.
     The pass leaves its `regraft.CircuitReport` in the property set, under `"regraft"`.
     """
 
@@ -140,6 +148,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
             result, report = _for_target(circuit, self._target, options)
             if options.get("layout") == "free" and "coupling" not in options:
                 result, report = _with_lower_error(result, self._target, report)
+            report = replace(report, estimated_success=success(self._target, result))
         properties["regraft"] = report
         if result is not None and report.layout is not None:
             record(report.layout, dag, result.qubits, properties)
@@ -211,7 +220,8 @@ def _for_target(
     best, report, errors = None, None, list[RegraftError]()
     for options, aside, places in attempts(target, circuit, given):
         try:
-            result, report = _optimized(dag, dag.op_nodes(), options, aside, has_target=True)
+            weighed = options if places or "coupling" in given else _weighed(options, target)
+            result, report = _optimized(dag, dag.op_nodes(), weighed, aside, has_target=True)
             result, report = _moved_to(places, circuit if result is None else result, report)
             result, report = _moved_to(off_dead_qubits(target, result), result, report)
             best = fitter.fitted(result)
@@ -237,6 +247,14 @@ def _for_target(
     if best is None:
         raise errors[-1]
     return best, report
+
+
+def _weighed(options: PassOptions, target: Target) -> PassOptions:
+    """`options` with the errors of `target` in their map, if that may decide a layout."""
+    if options.get("layout") != "free" or not has_map(options):
+        return options
+    pairs = sorted(listed_pairs(options["coupling"]))
+    return {**options, "coupling": [*with_errors(target, pairs)]}
 
 
 def _with_lower_error(

@@ -183,6 +183,8 @@ pub(crate) fn examine(
                 after: after.expect("it was read"),
                 gain: Cost::default(),
                 new_qubit_pairs: verified.new_pairs,
+                success: (result.as_ref())
+                    .and_then(|it| original.success_of(&it.circuit, &it.frame)),
                 layout: verified.layout,
                 unchanged: None,
                 is_checkpoint: false,

@@ -285,7 +285,7 @@ impl Bench {
                 } => {
                     let is_opening =
                         terms.is_whole && self.spent == 0 && repeats(&tile.gates.circuit);
-                    let mut search = searcher.open(tile, original.coupling.clone(), effort);
+                    let mut search = searcher.open(tile, original.searched_pairs(), effort);
                     if is_opening {
                         search.allow_race(race_tries(tries));
                     }

@@ -49,7 +49,7 @@ outlines! {
     Sample { seconds two_qubit core_seconds }
     Circuit {
         name library unchanged coupling new_qubit_pairs syndrome_gates search_seconds rounds regions stopped stale kept
-        incomplete carried fault max_two_qubit_depth;
+        incomplete carried fault estimated_success max_two_qubit_depth;
         written: Written, before: Counts, after: Counts, diffs: Diffs, gain: Gain, proof: Proof,
         layout: Layout, stages: HashMap<String, Stage>
     }

@@ -115,6 +115,8 @@ pub(crate) fn reported_cost(proof: &Path) -> Option<Cost> {
 pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> {
     // Its results have either of two layouts, and a voucher does not say which.
     (!original.baseline.is_routed()).then_some(())?;
+    // Nor does it have the chance of success.
+    original.error_rates().is_none().then_some(())?;
     let (hash, numbers) = voucher(pair[1])?;
     (case(original, pair, &numbers).ok()? == hash).then_some(())?;
     let ([two_qubit, gates], non_clifford, [depth, two_qubit_depth, new_qubit_pairs], proof): Numbers =
@@ -130,6 +132,7 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
         },
         gain: Cost::default(),
         new_qubit_pairs,
+        success: None,
         layout: original.layout(),
         unchanged: None,
         is_checkpoint: false,

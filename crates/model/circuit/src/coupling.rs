@@ -5,7 +5,8 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::codec::{DecodeError, Reader, put_varint};
-use crate::{Circuit, DenseWires, Directions, Gate, Gates};
+use crate::error_rates::is_error;
+use crate::{Circuit, DenseWires, Directions, ErrorRates, Gate, Gates};
 
 /// The most neighbours of a qubit on a line, ring, grid or heavy-hexagon device.
 const MAX_GRID_NEIGHBOURS: usize = 4;
@@ -16,17 +17,32 @@ const MAX_CORNER_NEIGHBOURS: usize = 4;
 
 /// The pairs of qubits that a two-qubit gate may act on. The search uses each in either direction, and
 /// a result is turned round afterwards.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default)]
 pub struct Coupling {
     /// Shared, since each circuit of a batch has directions of its own on one map.
     pairs: Arc<FxHashSet<(u32, u32)>>,
     /// Of each pair that a map lists in one order only, the other order.
     unlisted: Directions,
+    error_rates: Option<Arc<ErrorRates>>,
 }
+
+/// Error rates allow and forbid nothing, so they count neither here nor in the encoding.
+impl PartialEq for Coupling {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.pairs, &self.unlisted) == (&other.pairs, &other.unlisted)
+    }
+}
+
+impl Eq for Coupling {}
+
+/// A line of a map: two qubits, and perhaps an error.
+type Entry = ([u32; 2], Option<f64>);
 
 /// Why some text is not a coupling map.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("line {line}: expected two different qubit numbers, such as `0 1`")]
+#[error(
+    "line {line}: expected two different qubit numbers, such as `0 1`, and perhaps an error from 0 to 1"
+)]
 pub struct CouplingError {
     /// The line at fault, from 1.
     pub line: usize,
@@ -66,6 +82,25 @@ impl Coupling {
         self.pairs.difference(&other.pairs).count()
     }
 
+    /// Those that its file gives, if any.
+    pub fn error_rates(&self) -> Option<&Arc<ErrorRates>> {
+        self.error_rates.as_ref()
+    }
+
+    /// The same map with other error rates.
+    pub fn with_error_rates(self, rates: Option<ErrorRates>) -> Coupling {
+        let error_rates = rates.map(Arc::new);
+        Coupling {
+            error_rates,
+            ..self
+        }
+    }
+
+    /// The pairs that `stay`, in their directions.
+    pub fn only(&self, stay: impl Fn(u32, u32) -> bool) -> Coupling {
+        Coupling::listing(self.listed().filter(|&[a, b]| stay(a, b)).collect())
+    }
+
     /// The directions that the device lacks, going by its map.
     pub fn directions(&self) -> &Directions {
         &self.unlisted
@@ -84,8 +119,8 @@ impl Coupling {
     /// The same pairs, in these `directions` and no others.
     pub fn in_directions(&self, directions: &Directions) -> Coupling {
         Coupling {
-            pairs: self.pairs.clone(),
             unlisted: directions.within(self),
+            ..self.clone()
         }
     }
 
@@ -158,15 +193,18 @@ impl Coupling {
     }
 
     /// Reads one pair of qubit numbers from each line, or a list of pairs in brackets, as JSON and
-    /// Python write it. `#` starts a comment. A pair's order is its direction.
+    /// Python write it. `#` starts a comment. A pair's order is its direction. A third number is
+    /// its [error](ErrorRates), or after one qubit twice that of its readout.
     pub fn parse(text: &str) -> Result<Coupling, CouplingError> {
         let mut lines = crate::list_items(text).peekable();
         let pair = |(text, line): (&str, usize)| parse_pair(text).ok_or(CouplingError { line });
-        let listed = match lines.peek() {
+        let entries: Vec<Entry> = match lines.peek() {
             Some((first, _)) if first.trim_start().starts_with(OPENING) => parse_list(lines),
             _ => lines.map(pair).collect(),
-        };
-        listed.map(Coupling::listing)
+        }?;
+        let rates = ErrorRates::of(entries.iter().filter_map(|it| Some((it.0, it.1?))));
+        let listed = entries.iter().map(|it| it.0).filter(|[a, b]| a != b);
+        Ok(Coupling::listing(listed.collect()).with_error_rates(rates))
     }
 
     /// Every pair, lower qubit first, in order.
@@ -242,7 +280,7 @@ const CLOSING: [char; 2] = [']', ')'];
 /// Each innermost pair of brackets holds a pair, and only commas stand elsewhere.
 fn parse_list<'a>(
     lines: impl Iterator<Item = (&'a str, usize)>,
-) -> Result<FxHashSet<[u32; 2]>, CouplingError> {
+) -> Result<Vec<Entry>, CouplingError> {
     let (mut pairs, mut inner, mut depth) = (Vec::new(), None::<String>, 0);
     let mut error = CouplingError { line: 1 };
     for (text, line) in lines {
@@ -262,16 +300,18 @@ fn parse_list<'a>(
             }
         }
     }
-    (depth == 0)
-        .then(|| pairs.into_iter().collect())
-        .ok_or(error)
+    (depth == 0).then_some(pairs).ok_or(error)
 }
 
-fn parse_pair(text: &str) -> Option<[u32; 2]> {
+fn parse_pair(text: &str) -> Option<Entry> {
     let words = text.split(|symbol: char| symbol.is_whitespace() || ",;".contains(symbol));
-    let mut numbers = (words.filter(|word| !word.is_empty())).map(parse_qubit);
-    let (a, b) = (numbers.next()??, numbers.next()??);
-    (a != b && numbers.next().is_none()).then_some([a, b])
+    let mut words = words.filter(|word| !word.is_empty());
+    let (a, b) = (parse_qubit(words.next()?)?, parse_qubit(words.next()?)?);
+    let error = match words.next() {
+        Some(word) => Some(word.parse().ok().filter(|&it| is_error(it))?),
+        None => None,
+    };
+    ((a != b || error.is_some()) && words.next().is_none()).then_some(([a, b], error))
 }
 
 /// A qubit's number, which may be written as a float, as `numpy.savetxt` does.
@@ -285,7 +325,7 @@ impl FromIterator<(u32, u32)> for Coupling {
         let distinct = pairs.into_iter().filter(|(a, b)| a != b);
         Coupling {
             pairs: Arc::new(distinct.map(|(a, b)| (a.min(b), a.max(b))).collect()),
-            unlisted: Directions::default(),
+            ..Coupling::default()
         }
     }
 }

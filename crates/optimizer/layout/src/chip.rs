@@ -66,11 +66,15 @@ pub fn width_on(pairs: &Coupling, is_a_map: bool, qubits: u32) -> u32 {
 impl Grid {
     /// That of `map`.
     pub fn new(map: Arc<Coupling>) -> Self {
-        let pairs = map.pairs();
-        let mut numbers = largest_part(&pairs);
+        Self::within(&map.clone(), map)
+    }
+
+    /// One whose routes keep to some `good` pairs of `map`.
+    pub(crate) fn within(good: &Coupling, map: Arc<Coupling>) -> Self {
+        let mut numbers = largest_part(&good.pairs());
         numbers.truncate(Device::MAX_SITES);
         numbers.sort_unstable();
-        let part = map.renumbered(|it| Some(numbers.binary_search(&it).ok()? as u32));
+        let part = good.renumbered(|it| Some(numbers.binary_search(&it).ok()? as u32));
         let device = Device::new(numbers.len(), part.pairs()).expect("it is small and connected");
         let listed = BTreeSet::from_iter(map.qubits());
         Self {

@@ -40,6 +40,8 @@ pub(crate) struct Itinerary<'a> {
     pub qubits: Vec<u32>,
     /// Those on which anything but a pause acts.
     pub busy: BTreeSet<u32>,
+    /// Those that interact and are measured, once for each measurement.
+    pub measured: Vec<u32>,
     /// Those that its kept statements name.
     pub named: BTreeSet<u32>,
     pub legs: Legs,
@@ -50,7 +52,7 @@ fn cut_out(circuit: &Circuit, gates: Range<usize>) -> Circuit {
 }
 
 /// Swaps whichever qubits are on two sites.
-fn swap(site_of: &mut [Site], [a, b]: [Site; 2]) {
+pub(crate) fn swap(site_of: &mut [Site], [a, b]: [Site; 2]) {
     for site in site_of.iter_mut().filter(|it| [a, b].contains(it)) {
         *site = a + b - *site;
     }
@@ -125,7 +127,15 @@ impl<'a> Itinerary<'a> {
         stretches.iter().for_each(|it| legs.push(&it.task, number));
         let statements = gates.iter().filter_map(|it| file.statement(&it.op));
         let named = statements.flat_map(|it| it.qubits()).collect();
+        let effects = program.frame.effects();
+        let measurements =
+            (gates.iter()).filter(|it| effects.at(&it.op).is_some_and(|it| it.measures));
+        let measured = measurements.flat_map(|it| it.wires()).copied();
+        let measured = measured
+            .filter(|it| qubits.binary_search(it).is_ok())
+            .collect();
         Ok(Self {
+            measured,
             program,
             expanded,
             expansion,
@@ -138,7 +148,7 @@ impl<'a> Itinerary<'a> {
     }
 
     /// The number by which the legs know a `qubit` that interacts.
-    fn place(&self, qubit: u32) -> usize {
+    pub fn place(&self, qubit: u32) -> usize {
         self.qubits.partition_point(|&it| it < qubit)
     }
 
@@ -182,7 +192,7 @@ impl<'a> Itinerary<'a> {
         Some(swaps_between(&chip.grid.device, [&from, &to], rng))
     }
 
-    fn interactions(&self) -> impl Iterator<Item = &Interaction> {
+    pub fn interactions(&self) -> impl Iterator<Item = &Interaction> {
         self.stretches.iter().flat_map(|it| &it.task.interactions)
     }
 

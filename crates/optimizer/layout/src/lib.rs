@@ -10,6 +10,7 @@
 mod chip;
 mod itinerary;
 mod natives;
+mod noise;
 mod pace;
 mod race;
 mod rivals;
@@ -32,6 +33,7 @@ use crate::itinerary::Itinerary;
 pub use crate::natives::NativeRoute;
 use crate::pace::Pace;
 pub use crate::pace::{Allowance, Overgrown};
+use crate::race::Lane;
 
 /// The work that goes into looking for a layout with no swap, where no other will do.
 const EMBEDDING_WORK: u64 = 3_000_000;
@@ -160,8 +162,13 @@ impl Request<'_> {
         };
         let itineraries = (unrouted.iter()).map(|it| Itinerary::new(it, prover, &chip));
         let itineraries = anyhow::Result::<Vec<_>>::from_iter(itineraries)?;
-        let (winner, second, moves, start) = if self.holds_gates || gate_set.kind("cx").is_none() {
-            let rng = &mut SmallRng::seed_from_u64(self.seed);
+        let widest = itineraries.iter().max_by_key(|it| it.qubits.len());
+        let grids = noise::better_grids(chip.grid, widest.expect("the input is a rival"));
+        let mut chips = vec![chip];
+        let (winner, chip, second, moves, start) = if self.holds_gates
+            || gate_set.kind("cx").is_none()
+        {
+            let (chip, rng) = (&chips[0], &mut SmallRng::seed_from_u64(self.seed));
             let start = embed(
                 &chip.grid.device,
                 &itineraries[0].legs,
@@ -170,11 +177,14 @@ impl Request<'_> {
                 rng,
             );
             let cause = if self.holds_gates { NEEDS_SWAPS } else { NO_CX };
-            (0, as_it_is(0), Vec::new(), start.context(cause)?)
+            (0, chip, as_it_is(0), Vec::new(), start.context(cause)?)
         } else {
-            let (winner, trip) = race::run(&chip, &itineraries, &pace, self.seed)?;
-            let (second, moves) = itineraries[winner].along(&trip, self, &chip)?;
-            (winner, second, moves, trip.start)
+            for grid in &grids {
+                chips.push(Chip::new(grid, self)?);
+            }
+            let (Lane { rival, chip }, trip) = race::run(&chips, &itineraries, &pace, self.seed)?;
+            let (second, moves) = itineraries[rival].along(&trip, self, &chips[chip])?;
+            (rival, &chips[chip], second, moves, trip.start)
         };
         let routing = Routing {
             is_on_a_map: self.is_on_a_map,

@@ -80,7 +80,8 @@ impl Request<'_> {
             frame: frame.clone(),
         };
         let itineraries = [Itinerary::new(&program, None, chip)?];
-        let (_, trip) = race::run(chip, &itineraries, &Pace::new(allowance), self.seed)?;
+        let chips = std::slice::from_ref(chip);
+        let (_, trip) = race::run(chips, &itineraries, &Pace::new(allowance), self.seed)?;
         let (_, mut moves) = itineraries[0].along(&trip, self, chip)?;
         let (mut calls, mut more) = (calls.iter().peekable(), 0);
         for (position, _) in &mut moves {

@@ -110,11 +110,12 @@ pub fn weigh(
     (proof, source): (&[u8], &str),
     is_wanted: impl Fn() -> bool,
 ) -> Weighed {
+    let pairs = original.searched_pairs();
     let input = Input {
         checker: &original.checker,
         circuit: &original.circuit(),
         held: &original.held,
-        coupling: original.coupling.as_deref(),
+        coupling: pairs.as_deref(),
         depth: original.depth.as_ref(),
     };
     let is_most = |it: &Carried| 2 * it.gain.two_qubit >= it.earlier_gain.two_qubit;

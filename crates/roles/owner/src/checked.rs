@@ -255,7 +255,10 @@ impl CheckedCircuit {
             let circuit = spelt.unwrap_or_else(joined);
             match self.objection_to(&circuit)? {
                 Some(objection) => Ok(Err(objection)),
-                None => self.stage_circuit(circuit).map(Ok),
+                None => {
+                    let success = self.original().success_of(&circuit, &self.original().frame);
+                    self.stage_circuit(circuit).map(|it| Ok((it, success)))
+                }
             }
         };
         let end = |mut out: &mut dyn std::io::Write| {
@@ -267,7 +270,7 @@ impl CheckedCircuit {
             Ok(draft.end(spliced, out)?)
         };
         let (circuit, proof) = join(self.size(), write, || file.append(end));
-        let (circuit, after, new_qubit_pairs) = match circuit? {
+        let ((circuit, after, new_qubit_pairs), success) = match circuit? {
             Ok(staged) => staged,
             Err(objection) => return stage_baseline(&*self.target, objection),
         };
@@ -281,6 +284,7 @@ impl CheckedCircuit {
             circuit,
             proof: file,
             figures: Figures {
+                success,
                 layout: self.original().layout(),
                 gain: self.input_cost - followers.iter().map(|it| it.cost()).sum(),
                 ..Figures::new(after, new_qubit_pairs, proof)

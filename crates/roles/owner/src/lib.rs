@@ -21,6 +21,7 @@ pub mod huge;
 mod libraries;
 mod line;
 mod lowering;
+mod noise;
 mod original;
 mod owner;
 pub mod pace;

@@ -43,7 +43,10 @@ impl JobLibrary {
     /// That of `map`. A manifest may give each circuit another.
     pub(crate) fn grid(&self, map: &Arc<Coupling>) -> Arc<Grid> {
         let mut grids = self.grids.lock();
-        if let Some(known) = grids.iter().find(|it| it.pairs == *map) {
+        if let Some(known) = grids
+            .iter()
+            .find(|it| it.pairs == *map && it.pairs.error_rates() == map.error_rates())
+        {
             return known.clone();
         }
         grids.truncate(KEPT_GRIDS - 1);

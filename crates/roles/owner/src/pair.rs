@@ -14,6 +14,8 @@ pub struct Figures {
     pub gain: Cost,
     /// How many pairs of qubits it uses that the input does not.
     pub new_qubit_pairs: u64,
+    /// Its [chance of success](crate::Original::success_of).
+    pub success: Option<f64>,
     /// Where it has the input's qubits, if they may have moved.
     pub layout: Option<Layout>,
     /// The size of the proof.
@@ -32,6 +34,7 @@ impl Figures {
             gain: Cost::default(),
             new_qubit_pairs,
             proof,
+            success: None,
             layout: None,
             unchanged: None,
             is_checkpoint: false,

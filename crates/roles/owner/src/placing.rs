@@ -148,9 +148,19 @@ impl Placing<'_> {
             found if fit == Fit::Off && carried.is_none() => return Ok(Some(found?.placed)),
             Ok(found) => {
                 let unmoved = found.unmoved.filter(|_| carried.is_none());
-                if found.placed.written_two_qubit()?
-                    < unmoved.map_or(bar, |it| bar.min(it + handicap))
-                {
+                let (count, bar) = (
+                    found.placed.written_two_qubit()?,
+                    unmoved.map_or(bar, |it| bar.min(it + handicap)),
+                );
+                let is_better = match found.placed.error_rates() {
+                    Some(rates) => {
+                        let rival = carried.as_ref().unwrap_or(input);
+                        (found.placed.loss_with(rates, count), count)
+                            < (rival.loss_with(rates, bar), bar)
+                    }
+                    None => count < bar,
+                };
+                if is_better {
                     if is_shallow_enough(&found.placed) {
                         return Ok(Some(found.placed));
                     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use regraft_circuit::Coupling;
 use regraft_circuit::codec::{Reader, put_varint};
+use regraft_circuit::{Coupling, ErrorRates};
 use regraft_qasm::{Program, QasmError};
 use regraft_rules::{DirectedPairs, Library, RulesChoice};
 use regraft_store::Wire;
@@ -18,6 +18,9 @@ use crate::depth::MaxDepth;
 const FORMAT: u8 = 1;
 /// That of one with a least gain, which comes next. The rest is a stored recipe without it.
 const FORMAT_WITH_MIN_GAIN: u8 = 3;
+
+/// That of one whose map has error rates, which come next, before any least gain.
+const FORMAT_WITH_ERROR_RATES: u8 = 4;
 
 /// The choices for one circuit. With its text, they are all that an owner needs.
 #[derive(Clone, Default)]
@@ -132,6 +135,10 @@ impl Recipe {
             is_piece,
         };
         let mut bytes = Vec::new();
+        if let Some(rates) = self.coupling.map().and_then(|it| it.error_rates()) {
+            bytes.push(FORMAT_WITH_ERROR_RATES);
+            rates.encode(&mut bytes);
+        }
         if let Some(gain) = min_gain {
             bytes.push(FORMAT_WITH_MIN_GAIN);
             put_varint(&mut bytes, gain);
@@ -141,6 +148,13 @@ impl Recipe {
 
     /// Reads [`Recipe::to_bytes`], given the library that was `attached`.
     pub fn from_bytes(bytes: &[u8], attached: Option<Arc<Library>>) -> anyhow::Result<Self> {
+        let (rates, bytes) = match bytes {
+            [FORMAT_WITH_ERROR_RATES, rest @ ..] => {
+                let mut reader = Reader::new(rest);
+                (Some(ErrorRates::decode(&mut reader)?), reader.rest())
+            }
+            _ => (None, bytes),
+        };
         let (min_gain, bytes) = match bytes {
             [FORMAT_WITH_MIN_GAIN, rest @ ..] => {
                 let mut reader = Reader::new(rest);
@@ -175,7 +189,8 @@ impl Recipe {
             StoredCoupling::All => CouplingChoice::All,
             StoredCoupling::Input => CouplingChoice::Input,
             StoredCoupling::Fixed(bytes) => {
-                CouplingChoice::Fixed(Coupling::decode(&mut Reader::new(&bytes))?.into())
+                let map = Coupling::decode(&mut Reader::new(&bytes))?;
+                CouplingChoice::Fixed(map.with_error_rates(rates).into())
             }
         };
         Ok(Self {

@@ -23,6 +23,7 @@ impl Original {
             unchanged: None,
             coupling: Pairs::of(self.coupling.as_ref(), input_pairs),
             new_qubit_pairs: 0,
+            estimated_success: None,
             max_two_qubit_depth: self.depth.as_ref().map(|it| it.limit.into()),
             layout: None,
             syndrome_gates: self.held.len() as u64,
@@ -64,6 +65,7 @@ impl Original {
         if let Some(layout) = &mut report.layout {
             layout.two_qubit += report.after.two_qubit - figures.after.two_qubit;
         }
+        report.estimated_success = figures.success;
         report.new_qubit_pairs = figures.new_qubit_pairs;
         (report.unchanged, report.proof) = (figures.unchanged, figures.proof);
         Ok(())

@@ -185,6 +185,9 @@ pub struct CircuitReport {
     pub coupling: Pairs,
     /// Pairs of qubits that share a gate in the result, and none in the input.
     pub new_qubit_pairs: u64,
+    /// The chance that none of its two-qubit gates and measurements fails, if its map has error rates.
+    #[serde(default)]
+    pub estimated_success: Option<f64>,
     /// The two-qubit depth that the result was allowed, if there was a bound.
     pub max_two_qubit_depth: Option<u64>,
     /// Where the result has the input's qubits. Without one, each starts and ends on its own.

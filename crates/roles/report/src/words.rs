@@ -131,8 +131,20 @@ impl Report {
                 "syndrome extraction kept in its order (see --syndromes)",
                 |circuit| circuit.syndrome_gates > 0,
             ),
+            self.chances(),
         ];
         remarks.into_iter().flatten().collect()
+    }
+
+    /// The estimated chances of success, if any map has error rates.
+    fn chances(&self) -> Option<String> {
+        let all = || self.circuits.iter().filter_map(|it| it.estimated_success);
+        let (least, most) = (all().reduce(f64::min)?, all().reduce(f64::max)?);
+        let what = "estimated chance of success, by the map's error rates";
+        Some(match least < most {
+            true => format!("{what}: {least:.2e} to {most:.2e}"),
+            false => format!("{what}: {most:.2e}"),
+        })
     }
 
     /// How much of the gain is an earlier job's, if any is.

@@ -96,6 +96,7 @@ fn examine(
     );
     let reason = claimed.unchanged.or(objection);
     let figures = Figures {
+        success: original.success_of(&result.circuit, &result.frame),
         layout: verified.layout,
         unchanged: reason.and_then(|it| original.as_unchanged(it)),
         ..Figures::new(after, verified.new_pairs, claimed.proof.clone())

@@ -143,6 +143,7 @@ pub(super) fn stage_routed(
     })?;
     let lowered = Figures {
         layout: Some(placed.layout),
+        success: original.success_of(&circuit, &frame),
         ..Figures::new(
             Counts::of(&circuit, gates),
             original.new_pairs_in(&start),

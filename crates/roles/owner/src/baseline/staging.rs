@@ -35,6 +35,7 @@ pub(crate) fn stage_baseline(target: &dyn Target, reason: Unchanged) -> anyhow::
     };
     pair.figures.unchanged = original.as_unchanged(reason);
     pair.figures.layout = original.layout();
+    pair.figures.success = original.success_of(&original.sliced(), &original.frame);
     if original.placement.is_some() {
         pair.figures.new_qubit_pairs = original.new_pairs_in(&original.circuit());
     }

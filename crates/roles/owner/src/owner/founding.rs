@@ -176,11 +176,12 @@ impl Founder {
             capacity, checked, ..
         } = &self.following;
         let (original, _turn) = (checked.original(), capacity.uploads.acquire().await);
+        let pairs = work_on(root.gates.len(), || original.searched_pairs());
         let input = Input {
             library: original.checker.library(),
             circuit: root,
             frame: &[],
-            coupling: original.coupling.as_deref(),
+            coupling: pairs.as_deref(),
         };
         let ((id, batches), bytes) = work_on(root.gates.len(), || {
             (

@@ -25,6 +25,7 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         unchanged: None,
         coupling: Pairs::All,
         new_qubit_pairs: 0,
+        estimated_success: None,
         layout: None,
         carried: 0,
         max_two_qubit_depth: None,
