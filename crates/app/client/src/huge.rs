@@ -175,7 +175,7 @@ async fn see_through(
     let mut row = resources
         .deadline
         .run(Task::Wait, "it was cut", move || {
-            Row::new(original, count, seed)
+            Row::new(original, count, seed).map(|it| it.with_min_gain(recipe.min_gain))
         })
         .await?;
     standing

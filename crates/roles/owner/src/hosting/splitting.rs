@@ -114,7 +114,12 @@ impl Splitting {
         let at_once = (share * fitting(&tenure, brief, gates / count as u64)? as f64) as u64;
 
         let original = Arc::new(lowered.input);
-        let cut = || block_in_place(|| Row::new(original.clone(), count, recipe.seed));
+        let cut = || {
+            block_in_place(|| {
+                Row::new(original.clone(), count, recipe.seed)
+                    .map(|it| it.with_min_gain(recipe.min_gain))
+            })
+        };
         let row = dossier.marks.around(cut).await?;
         commit(
             &tenure.node.client,

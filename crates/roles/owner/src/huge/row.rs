@@ -31,6 +31,7 @@ pub struct Row {
     pub(super) taken_bytes: u64,
     pub(super) sums: Sums,
     pub(super) seed: u64,
+    min_gain: Option<u64>,
 }
 
 impl Row {
@@ -51,6 +52,7 @@ impl Row {
             taken_bytes: 0,
             sums: Sums::default(),
             seed,
+            min_gain: None,
         };
         row.divide(0, count, &[])?;
         row.sums = Sums::of(
@@ -62,11 +64,17 @@ impl Row {
         Ok(row)
     }
 
+    /// The same, with a [least gain](Recipe::min_gain) for each piece.
+    pub fn with_min_gain(self, min_gain: Option<u64>) -> Self {
+        Self { min_gain, ..self }
+    }
+
     /// What its pieces are searched by.
     pub fn recipe(&self) -> Recipe {
         Recipe {
             rules: RulesChoice::Named(self.original.checker.library().clone()),
             seed: self.seed,
+            min_gain: self.min_gain,
             is_piece: true,
             ..Recipe::default()
         }
