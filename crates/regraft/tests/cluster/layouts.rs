@@ -234,3 +234,29 @@ fn a_successor_writes_the_route_in_own_gates_that_the_first_owner_found() {
             >= 21
     );
 }
+
+#[test]
+fn a_cluster_routes_round_a_bad_pair_and_reports_the_chance_of_success() {
+    let cluster = Cluster::searching(3);
+    let error = |a| if a % 3 == 1 && a < 7 { 0.3 } else { 0.001 };
+    let ring = (0..12).map(|a| format!("{a} {} {}\n", (a + 1) % 12, error(a)));
+    std::fs::write(cluster.path("ring"), String::from_iter(ring)).unwrap();
+    let gates =
+        "cx q[0],q[1]; t q[1]; cx q[1],q[2]; h q[2]; cx q[2],q[3]; t q[3]; cx q[3],q[0]; h q[0];";
+    let text = format!(
+        "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; {}",
+        gates.repeat(4)
+    );
+    std::fs::write(cluster.path("a.qasm"), text).unwrap();
+    let run = |words: &str| {
+        let mut command = cluster.command(&Vec::from_iter(words.split(' ')));
+        succeed(command.current_dir(cluster.path(""))).stdout
+    };
+    run("submit a.qasm --id=j --time=1h --layout=free --coupling=ring");
+    cluster.finish_when("j", |_| true);
+    let report: serde_json::Value =
+        serde_json::from_slice(&run("fetch j --out=out --json")).unwrap();
+    let circuit = &report["circuits"][0];
+    let expected = 0.999_f64.powf(circuit["after"]["two_qubit"].as_f64().unwrap());
+    assert!((circuit["estimated_success"].as_f64().unwrap() - expected).abs() < 1e-9);
+}

@@ -6,6 +6,7 @@ mod circuits;
 mod costs;
 mod depth;
 mod directions;
+mod error_rates;
 mod folder;
 mod harness;
 mod large_angles;
