@@ -15,8 +15,10 @@ mod heartbeats;
 mod import;
 mod recognition;
 mod record;
+mod refusal;
 pub(crate) mod voter;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -61,6 +63,8 @@ pub(super) struct Membership {
     obstacle: Mutex<Option<String>>,
     /// Whether a voter, its peers or an operator have spoken for the folder.
     may_take_log: AtomicBool,
+    /// The nodes that have said that they were refused, each with how often it had joined by then.
+    refused: Mutex<BTreeMap<crate::NodeName, Option<u64>>>,
     is_full: AtomicBool,
     wants_whole_orders: Notify,
 }
@@ -76,6 +80,7 @@ impl Membership {
             reporter: Mutex::default(),
             obstacle: Mutex::new(Some(heartbeats::NO_LEADER.into())),
             may_take_log: AtomicBool::new(false),
+            refused: Mutex::default(),
             is_full: AtomicBool::new(false),
             wants_whole_orders: Notify::new(),
         }

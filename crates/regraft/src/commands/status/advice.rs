@@ -44,6 +44,7 @@ fn groups(count: usize) -> String {
 
 pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
     let mut all = Vec::from_iter(on_control(survey, report));
+    all.extend(on_refused(survey, report));
     all.extend(on_unheard(survey));
     all.extend(losses(survey).map(pressing));
     all.extend(survey.unknown_jobs.iter().map(|job| {
@@ -84,7 +85,7 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
 }
 
 fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
-    let missing = report.control.missing_voters.join(", ");
+    let missing = voters_to_start(survey, report).join(", ");
     let answers = survey.nodes.iter();
     let answers =
         answers.filter_map(|it| Some((&it.name, &it.samples.as_ref().ok()?.after.control)));
@@ -112,12 +113,44 @@ fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
             "no node that answers has control's log. Start the others with their data. If they are new or lost \
              for good, and will never start, run `cluster recover`".into()
         }
+        None if missing.is_empty() && !report.control.missing_voters.is_empty() => format!(
+            "control has no majority without {}, so no job can begin or finish, and nothing is repaired",
+            report.control.missing_voters.join(", ")
+        ),
         None if missing.is_empty() => "control has no leader, though its voters answer: mend the links between them".into(),
         None => format!(
             "control has no majority, so no job can begin or finish, and nothing is repaired. Start {missing} with \
              their data, or if that is lost for good run `cluster recover`. With --dry-run it says what it would drop"
         ),
     }))
+}
+
+/// The missing voters, but for those that would be refused again.
+fn voters_to_start<'a>(survey: &Survey, report: &'a Report) -> Vec<&'a str> {
+    let (missing, refused) = (report.control.missing_voters.iter(), survey.refused());
+    (missing.map(String::as_str))
+        .filter(|it| !refused.contains(it))
+        .collect()
+}
+
+fn on_refused(survey: &Survey, report: &Report) -> Option<Advice> {
+    let names = Vec::from_iter(survey.refused()).join(", ");
+    // With no leader, the command would give up every other missing voter too.
+    let may_readmit = survey.overview.is_some() || voters_to_start(survey, report).is_empty();
+    let readmission = match may_readmit {
+        true => {
+            "To take its jobs in, run `cluster recover --readmit`, move `control` out of the folder, and \
+             start the node. To go on without them"
+        }
+        false => "To go on without it",
+    };
+    (!names.is_empty()).then(|| {
+        remark(format!(
+            "the data folder of {names} was refused, since it is from another history. Keep it: it may be the \
+             only copy of some jobs. {readmission}, move the folder away, and give the node a copy that \
+             matches the others, or an empty folder"
+        ))
+    })
 }
 
 /// Names the nodes that answer this client, and that control counts as down. They may hold no replica that would tell.
@@ -290,11 +323,40 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
     }
     doubts.retain(|job, _| !losses.contains_key(job));
     let doubts = doubts.into_iter().map(|(job, group)| {
-        format!("group {group} of job {} goes on without nodes that may hold more of it: start them, or `cluster remove` those that are gone for good. If none is away, fetch the job and delete it", job.escape_debug())
+        let job = job.escape_debug();
+        format!("group {group} of job {job} goes on without nodes that may hold more of it")
     });
-    losses.into_iter().map(|(job, loss)| {
-        format!("the cluster has lost part of job {}: {loss}; restore it, or fetch what is left and delete the job", job.escape_debug())
-    }).chain(doubts)
+    let losses = losses.into_iter().map(|(job, loss)| {
+        let job = job.escape_debug();
+        format!("the cluster has lost part of job {job}: {loss}")
+    });
+    let remedy = remedy_for_losses(survey);
+    (losses.chain(doubts)).map(move |it| format!("{it}. {remedy}"))
+}
+
+/// A deletion also takes what is on folders that return later, so it comes last.
+fn remedy_for_losses(survey: &Survey) -> String {
+    let refused = survey.refused();
+    let is_away = |it: &&Sighting| {
+        it.samples.is_err() && it.member.as_ref().is_none_or(|it| it.profile.stores)
+    };
+    let away = survey.nodes.iter().filter(is_away);
+    let away = Vec::from_iter(away.map(|it| it.name.as_str()));
+    if !refused.is_empty() {
+        let names = Vec::from_iter(refused).join(", ");
+        format!("Keep the job: the refused folder of {names} may have the rest")
+    } else if !away.is_empty() {
+        format!(
+            "Keep the job: {} may have the rest. Start them with their data, or `cluster remove` those that \
+             are gone for good",
+            away.join(", ")
+        )
+    } else {
+        "Keep the job while a backup, or a data folder that was refused or moved away, may have the rest: \
+         restore that, or readmit it with `cluster recover --readmit`. If there is none, `fetch` writes what \
+         is left, and this line goes with the job"
+            .into()
+    }
 }
 
 /// Something to do for a group, the most pressing kind first.
@@ -317,6 +379,7 @@ fn machines<'a>(seats: impl IntoIterator<Item = &'a Seated>) -> usize {
 fn steps(survey: &Survey) -> impl Iterator<Item = Advice> {
     // How many groups suffer until each is taken, and whether any of them cannot save.
     let mut harms = BTreeMap::<Step, (usize, bool)>::new();
+    let refused = survey.refused();
     for group in survey.groups.values() {
         let (seats, serving) = (&group.seats, |seat| survey.serving(group, seat));
         let ready = Vec::from_iter(seats.iter().filter(|it| serving(it).is_some()));
@@ -325,7 +388,8 @@ fn steps(survey: &Survey) -> impl Iterator<Item = Advice> {
         let is_stale = seats.iter().filter_map(serving).any(|it| it.stale);
         let absent = seats
             .iter()
-            .filter(|it| (is_stuck || is_stale) && survey.samples(&it.name).is_none());
+            .filter(|it| (is_stuck || is_stale) && survey.samples(&it.name).is_none())
+            .filter(|it| !refused.contains(it.name.as_str()));
         let cut_off = seats
             .iter()
             .filter(|it| serving(it).is_some_and(|it| it.cannot_save));

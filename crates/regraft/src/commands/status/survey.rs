@@ -174,6 +174,15 @@ impl Survey {
         self.nodes[*self.places.get(name)?].samples.as_ref().ok()
     }
 
+    /// The nodes that do not answer, and whose folders were refused at their last start.
+    pub fn refused(&self) -> BTreeSet<&str> {
+        let answers = self.nodes.iter().flat_map(|it| &it.samples);
+        let refused = answers.flat_map(|it| &it.after.control.refused);
+        (refused.map(NodeName::as_str))
+            .filter(|it| self.samples(it).is_none())
+            .collect()
+    }
+
     /// The replica in one `seat` of `group`, if that answers clients.
     pub fn serving(&self, group: &Seating, seat: &Seated) -> Option<&GroupStatus> {
         self.samples(&seat.name)?

@@ -1,6 +1,8 @@
 //! Folders from another history: one that a restore of the whole cluster has left behind, or one that
 //! has run apart. They are refused, untouched, and so delete no job and bring none back.
 
+mod advice;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;

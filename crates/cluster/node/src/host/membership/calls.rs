@@ -39,6 +39,8 @@ pub(crate) enum Ask {
     Recover,
     /// What does it hold of this job, hidden or not? Answered by [`Told::Found`].
     Find(JobKey),
+    /// This node exits, since its folder is from another history. Answered by [`Told::Done`].
+    Refused(NodeName),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +88,7 @@ impl Ask {
             | Self::Pledge(..)
             | Self::Holds(_)
             | Self::Find(_)
+            | Self::Refused(_)
             | Self::Holdings(_)
             | Self::BeginLog(..)
             | Self::Knock(_) => false,
@@ -140,6 +143,10 @@ impl Host {
                     position,
                 ))),
                 Ask::Find(job) => Ok(Told::Found(self.find(job).await)),
+                Ask::Refused(node) => {
+                    self.note_refusal(&controller, node);
+                    Ok(Told::Done)
+                }
                 Ask::Holdings(late) => self.earlier_holdings(late).await.map(Told::Bytes),
                 Ask::BeginLog(voters, state) => {
                     super::founding::begin_log(&controller, &voters, *state)

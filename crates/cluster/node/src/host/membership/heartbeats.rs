@@ -33,7 +33,7 @@ impl Host {
     pub(super) async fn follow_control(self) {
         let Err(error) = self.be_member().await;
         self.stop(match error {
-            Error::Foreign => FOREIGN.into(),
+            Error::Foreign => return self.stop_as_refused(FOREIGN).await,
             Error::Refused(Refusal::NoSuchNode) => Self::REMOVED.into(),
             other => format!("it cannot join the cluster: {other}"),
         });

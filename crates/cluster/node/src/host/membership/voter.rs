@@ -67,7 +67,9 @@ impl Host {
                 true => failures >= MAX_FAILURES,
                 false => self.0.has_had_room.load(Relaxed),
             };
-            if cause == OUTNUMBERED || (is_in_place && is_hopeless) {
+            if cause == OUTNUMBERED {
+                return self.stop_as_refused(OUTNUMBERED).await;
+            } else if is_in_place && is_hopeless {
                 return self.stop(cause);
             }
             tracing::debug!(cause, "the node has no vote for now");
@@ -162,6 +164,7 @@ impl Host {
         if let Some(controller) = self.controller() {
             status.log = controller.status().borrow().clone();
             (status.committed, status.has_read_log) = (controller.committed(), true);
+            status.refused = self.refused_nodes(&controller);
             if status.log.leader.is_none() {
                 let ids = |it: &State| {
                     it.jobs()
