@@ -152,6 +152,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The replicated log: openraft, behind our own types](raft-library.md)
 - [The start-up gate: Raft on disks that forget](start-up-gate.md)
 - [Intact disks: a majority goes on through restarts](intact-disks.md)
+- [Control on slow links and disks, and with its leader gone](control-by-progress.md)
 - [Control and owners on real machines](control-on-machines.md)
 - [Finding nodes without a list](finding-nodes.md)
 - [Founding a cluster once](founding.md)

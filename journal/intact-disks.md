@@ -78,7 +78,31 @@ The disks of `a`, `b`, `d` and `e` are the same in both runs. Going on is right 
 
 In the first three, `status` names the machines to start, and `cluster recover` takes the risk that 0.3.0 took by itself.
 
+Two more ways were weighed for the first row, and fall to the same runs. Confirming on all five while all five answer does not help: `d` and `e` die at once, so only `a`, `b` and `c` can record that three will do,
+and the snapshots are from before that. A seal from a clean shutdown is in the snapshots too.
+
+Eight machines stay stale for `--repair-after`, and only in groups from before the blackout that have a seat on the missing machine. Until then that machine may just be slow to boot, with the only copy of a record. After it, the
+operator's setting says that it counts as a lost disk. So the minute is a choice, and a shorter one is `--repair-after`. A mark for replicas would help after a restart of processes, but not after a blackout, and is not built.
+
+## A majority that was given up
+
+```text
+run 1   a b c are killed.  The operator recovers d and e.   The link between the sides is cut.   a b c start again.
+run 2   a b c are killed.  d and e die.                                                          a b c start again.
+```
+
+Disks, marks and messages of `a`, `b` and `c` are the same in both runs. In run 2 they must go on, which is the point of the marks. So they go on in run 1, as a second cluster.
+
+| Way out | Flaw |
+|---|---|
+| Let marks count only beside a voter that never stopped | It gives up "all are stopped, and one does not come back". And a majority that was only paused or cut off needs no mark to go on. |
+| Have `cluster recover` spoil the marks | It cannot reach the machines that it gives up. |
+| A lease that a majority must renew from outside | There is nobody outside to renew it in run 2. |
+| Stop the majority once it meets a log with more recoveries | A [recovered copy](running-apart.md) of one node would then stop the real cluster. |
+
+So it is a known issue. If they hear one survivor as they start, no mark counts, and they wait.
+
 ## Limits
 
 - A snapshot of a machine together with its memory is beyond the promises, as it was. The gate notices one if a voter that it hears knows of a later start.
-- If `cluster recover` has given up a majority, and those start again without a reboot and cannot reach any survivor, there are two clusters. Before, that took all of five or six of seven.
+- Before the marks, a second cluster took all of five or six of seven voters that were given up.

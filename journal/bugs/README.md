@@ -727,6 +727,7 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [A time too short for an answer was blamed on the cluster](short-time-blamed-the-cluster.md)
 - [A job that overran said that no node has a search thread](slow-node-had-no-search-thread.md)
 - [A first pass that was starved in a job's last second passed for lack of time](starved-in-the-last-second.md)
+- [`status` advised to start a refused node, and to delete the job that only it held](advice-on-a-refused-folder.md)
 - [`status` compared readings of different times](status-compared-readings-of-different-times.md)
 - [`status` left spares out of a circuit's `groups`](status-omits-spares.md)
 - [`status` showed a cut circuit at no gates](status-showed-a-cut-circuit-at-zero.md)

@@ -17,14 +17,18 @@ use tokio::time::timeout;
 use crate::message::Reply;
 use crate::node::{Node, Running};
 use crate::protocol::Members;
-use crate::raft::Command;
+use crate::raft::{Command, LEASE};
 use crate::storage::{Files, Mark, encode};
 use crate::{Error, Follower, NodeId, Peer, Role, Stamp, StateMachine, Status, Transport, View};
 
 /// The most that one encoded command may take.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
-/// How long a command or a read may wait for a majority.
+/// How long a read may wait for a majority, and a command for voters that are silent.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A command waits so many times as long for voters that answer: their links may be slow, or their disks stalled.
+const MAX_EXTENSIONS: u32 = 120;
+/// How long a node works on a peer's call that has arrived. It may have a whole snapshot to sync and decode.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// One node's settings.
 #[derive(Debug, Clone)]
@@ -92,7 +96,8 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Answers a peer's [`Transport::call`]. Many may run at once, and each may be dropped.
     pub async fn answer(&self, request: &[u8]) -> Vec<u8> {
-        encode(&self.node.serve(request).await.unwrap_or(Reply::Refused))
+        let reply = timeout(ANSWER_TIMEOUT, self.node.serve(request)).await;
+        encode(&reply.ok().flatten().unwrap_or(Reply::Refused))
     }
 
     /// Founds a cluster with `voters` and `state`. A leader follows shortly.
@@ -136,16 +141,17 @@ impl<M: StateMachine> Consensus<M> {
         if bytes.len() > MAX_COMMAND_BYTES {
             return Err(Error::TooLarge(bytes.len()));
         }
-        let raft = &self.running()?.raft;
-        match timeout(REQUEST_TIMEOUT, raft.client_write(Command(bytes.into()))).await {
-            Ok(Ok(written)) => {
+        let running = self.running()?;
+        let write = running.raft.client_write(Command(bytes.into()));
+        match self.while_leading(&running, 1, write).await {
+            Some(Ok(written)) => {
                 let outcome = written.data.and_then(|outcome| outcome.downcast().ok());
                 Ok((
                     *outcome.expect("a command has an outcome"),
                     Stamp(written.log_id.into()),
                 ))
             }
-            Ok(Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_)))) => {
+            Some(Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_)))) => {
                 Err(self.refusal())
             }
             _ => Err(Error::Unknown),
@@ -172,25 +178,45 @@ impl<M: StateMachine> Consensus<M> {
         let (running, began) = (self.leading()?, Instant::now());
         let asked = running.raft.trigger().heartbeat().await;
         asked.map_err(|_| self.refusal())?;
-        self.until(|it| it.voters_heard(began.elapsed()) >= count)
+        self.until(count, |it| it.voters_heard(began.elapsed()))
             .await
     }
 
     /// Returns once `count` voters have synced the entry `index`. Only the leader can tell.
     pub async fn await_copies(&self, index: u64, count: usize) -> Result<(), Error> {
-        self.until(|it| it.voters_holding(index) >= count).await
+        self.until(count, |it| it.voters_holding(index)).await
     }
 
-    async fn until(&self, holds: impl Fn(&Running) -> bool) -> Result<(), Error> {
+    /// Returns once there are `count` such `voters`.
+    async fn until(&self, count: usize, voters: impl Fn(&Running) -> usize) -> Result<(), Error> {
         let running = self.leading()?;
         let mut metrics = running.raft.metrics();
         let wait = async {
-            while !holds(&running) {
+            while voters(&running) < count {
                 metrics.changed().await.map_err(|_| self.refusal())?;
             }
             Ok(())
         };
-        (timeout(REQUEST_TIMEOUT, wait).await).unwrap_or(Err(Error::Unknown))
+        (self.while_leading(&running, count, wait).await).unwrap_or(Err(Error::Unknown))
+    }
+
+    /// Does `work` for as long as this node leads, and so many `voters` answer it.
+    async fn while_leading<T>(
+        &self,
+        running: &Running,
+        voters: usize,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut work = std::pin::pin!(work);
+        for _ in 0..=MAX_EXTENSIONS {
+            if let Ok(outcome) = timeout(REQUEST_TIMEOUT, &mut work).await {
+                return Some(outcome);
+            }
+            if running.leader() != Some(self.node.id()) || running.voters_heard(LEASE) < voters {
+                break;
+            }
+        }
+        None
     }
 
     /// Whether `stamp` is part of the cluster's history. Only the leader can tell.
@@ -215,10 +241,14 @@ impl<M: StateMachine> Consensus<M> {
 
     /// The health of the other members. Only the leader knows of any.
     pub fn followers(&self) -> Vec<Follower> {
-        self.node
-            .running()
-            .map(|it| it.followers())
-            .unwrap_or_default()
+        let mut members = self.progress();
+        members.retain(|it| it.peer.id != self.node.id());
+        members
+    }
+
+    /// The same with the leader itself, which acknowledges what it has synced.
+    pub fn progress(&self) -> Vec<Follower> {
+        (self.node.running()).map_or(Vec::new(), |it| it.progress())
     }
 
     /// Has the leader work towards `voters`, in place of any earlier wish. An empty list asks for nothing.

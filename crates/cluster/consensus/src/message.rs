@@ -80,6 +80,8 @@ pub enum Reply {
         starts: Starts,
         answer: Answer,
     },
+    /// The callee is at the gate, and has fetched so many parts of the log.
+    Copying(u64),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

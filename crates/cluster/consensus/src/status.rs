@@ -56,4 +56,6 @@ pub struct Follower {
     pub lag: u64,
     /// How many it has.
     pub acknowledged: u64,
+    /// It changes with each part of a copy of the log that the member gets, none of which it can acknowledge yet.
+    pub copied: u64,
 }

@@ -25,6 +25,7 @@ impl fmt::Display for Peer {
 /// Calls between nodes that trust each other. They may be lost, late, repeated or out of order.
 pub trait Transport: Send + Sync + 'static {
     /// Hands `request` to the [`Consensus::answer`](crate::Consensus::answer) of `to`, and returns its
-    /// answer. It needs no timeout or retry: the caller drops a call that takes too long.
+    /// answer. It needs no retry, but must fail once `to` has been silent for a second or two: a large
+    /// call has no other limit. [`io::ErrorKind::ConnectionRefused`] says that the node's process is gone.
     fn call<'a>(&'a self, to: &'a Peer, request: Vec<u8>) -> BoxFuture<'a, io::Result<Vec<u8>>>;
 }

@@ -54,7 +54,9 @@ impl Leader<'_> {
                 self.term.note_link(node, is_slow);
                 Answer::Noted
             }
-            Request::Ballast(_) | Request::Time => unreachable!("any node answers those"),
+            Request::Ballast(_) | Request::Time | Request::Relay(_) => {
+                unreachable!("any node answers those")
+            }
             Request::Beat(beat) => Answer::Orders(self.hear(beat).await?.into()),
             Request::Recognise(stamp) => log.recognise(stamp).await.map(|()| Answer::Recognised)?,
             Request::Admit(position) => self.admit(position).await.map(|_| Answer::Recognised)?,

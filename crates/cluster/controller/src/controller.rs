@@ -9,7 +9,7 @@ use regraft_control::{ClusterEpoch, Command, Proposal, Refusal, Settings, State}
 use regraft_runtime::random::random;
 use regraft_runtime::task::{AbortHandle, spawn, spawn_blocking};
 use regraft_store::{Disk, Wire};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::answers::Leader;
 use crate::blackout::Origin;
@@ -20,6 +20,9 @@ use crate::machine::Machine;
 use crate::message::{Answer, Error, Position, Reply, Request};
 use crate::promises;
 use crate::term::Term;
+
+/// How many requests a voter passes on at a time. They leave room for its own on its connection to the leader.
+const MAX_RELAYS: usize = 512;
 
 /// Leads to a controller of this process.
 struct Direct(Weak<Controller>);
@@ -47,6 +50,7 @@ pub struct Controller {
     link: Arc<Link>,
     term: watch::Receiver<Option<Arc<Term>>>,
     leading: AbortHandle,
+    relays: Semaphore,
     /// With the task that keeps it. `None` in a run with no cluster.
     origin: Option<(Arc<Origin>, AbortHandle)>,
 }
@@ -89,6 +93,7 @@ impl Controller {
             link,
             term,
             leading,
+            relays: Semaphore::new(MAX_RELAYS),
             origin: None,
         }
     }
@@ -179,8 +184,14 @@ impl Controller {
     }
 
     /// Answers a call of a [`Link`].
-    pub async fn answer(&self, request: &[u8]) -> Vec<u8> {
-        let answer = self.serve(request).await;
+    pub async fn answer(&self, bytes: &[u8]) -> Vec<u8> {
+        let answer = match Request::from_bytes(bytes) {
+            Ok(Request::Relay(bytes)) => match self.relay(&bytes).await {
+                Some(reply) => return reply,
+                None => self.serve(Request::from_bytes(&bytes), bytes.len()).await,
+            },
+            request => self.serve(request, bytes.len()).await,
+        };
         let Status { leader, voters, .. } = match self.is_founded() {
             true => self.status().borrow().clone(),
             false => Status::default(),
@@ -202,17 +213,31 @@ impl Controller {
         .to_bytes()
     }
 
-    async fn serve(&self, request: &[u8]) -> Result<Answer, Error> {
-        let bytes = request.len();
+    /// The leader's reply to `request`, if this node follows one and reaches it. It takes one hop at most.
+    async fn relay(&self, request: &[u8]) -> Option<Vec<u8>> {
+        let leader = self.status().borrow().leader.clone();
+        let leader = leader.filter(|it| it.address != self.address)?;
+        (Request::from_bytes(request).ok()).filter(|it| !matches!(it, Request::Relay(_)))?;
+        let _room = self.relays.try_acquire().ok()?;
+        self.link.send(&leader.address, request.into()).await
+    }
+
+    async fn serve(
+        &self,
+        request: Result<Request, impl ToString>,
+        bytes: usize,
+    ) -> Result<Answer, Error> {
         if bytes > MAX_REQUEST_BYTES {
             return Err(Refusal::Invalid(format!(
                 "a request of {bytes} bytes is over the limit of {MAX_REQUEST_BYTES}"
             ))
             .into());
         }
-        let request =
-            Request::from_bytes(request).map_err(|it| Refusal::Invalid(it.to_string()))?;
+        let request = request.map_err(|it| Refusal::Invalid(it.to_string()))?;
         match request {
+            Request::Relay(_) => {
+                return Err(Refusal::Invalid("a request is relayed only once".into()).into());
+            }
             Request::Ballast(_) => return Ok(Answer::Noted),
             Request::Time => {
                 return Ok(Answer::Time(

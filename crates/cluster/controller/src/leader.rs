@@ -106,6 +106,7 @@ async fn lead(
     let (mut next_plan, mut urgent) = (Instant::now(), Vec::new());
     loop {
         let waiting = gather(&mut arrivals, urgent.is_empty().then_some(next_plan)).await;
+        let mut successor = None;
         let (batch, is_tick_due) = {
             let voters = Some(status.borrow())
                 .filter(|it| (&it.role, it.term) == (&Role::Leader, election))?
@@ -132,9 +133,8 @@ async fn lead(
                 );
                 let is_heard =
                     |name: &str| state.node_named(name).is_some_and(|it| !term.doubts(it));
-                term.stalls
-                    .lock()
-                    .note(&log.consensus()?.followers(), is_heard);
+                let progress = log.consensus()?.progress();
+                term.stalls.lock().note(&progress, is_heard);
                 let mut wanted = next_voters(state, &voters, &term);
                 // A node that has just died still counts as up.
                 let answers = |it: &&Peer| is_heard(split_contact(&it.address).0);
@@ -147,6 +147,11 @@ async fn lead(
                     wanted.clear();
                 }
                 log.consensus()?.want_voters(&wanted).ok()?;
+                // One that loses its vote hands over anyway.
+                let me = status.borrow().leader.clone()?;
+                if wanted.is_empty() || wanted.contains(&me) {
+                    successor = term.stalls.lock().successor(&me, &voters, &progress);
+                }
             }
             events.expect(state, &batch.commands);
             let tick_ms = if state.has_running_circuit() {
@@ -156,6 +161,10 @@ async fn lead(
             };
             (batch, now_ms.saturating_sub(state.now_ms()) >= tick_ms)
         };
+        if let Some(successor) = successor {
+            log.consensus()?.hand_over(successor).await.ok()?;
+            return None;
+        }
         let outcomes = match batch.commands.is_empty() && !is_tick_due {
             true => Vec::new(),
             false if batch.has_promise => {

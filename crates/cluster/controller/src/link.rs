@@ -14,7 +14,7 @@ use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 use regraft_store::{GroupId, SAVED_COPIES, Wire};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::clock::Clock;
 use crate::machine::{peer_of, split_contact};
@@ -24,6 +24,18 @@ use crate::search::{Poll, Search};
 
 /// How many addresses are kept besides the first ones. A change of nine voters for nine others has 18.
 const MAX_LEARNT: usize = 20;
+/// A larger request is sent only where it can be served. Copies for the other voters would crowd it off a slow link.
+const MAX_HEDGED_BYTES: usize = 16 << 10;
+
+/// What one call of a request carries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Carriage {
+    Plain,
+    /// For the callee to pass on, since a call to the leader has failed.
+    Relayed,
+    /// Nothing. The reply only says who leads.
+    Empty,
+}
 
 /// See the module. It learns the voters from each answer, so it outlives all that it was first given.
 pub struct Link {
@@ -96,12 +108,15 @@ impl Link {
 
     /// Asks one node what any can answer. The caller sets the timeout.
     pub(crate) async fn ask_once(&self, contact: &str, request: &Request) -> Option<Answer> {
+        let reply = self.send(contact, request.to_bytes()).await?;
+        Reply::from_bytes(&reply).ok()?.answer.ok()
+    }
+
+    /// One call, which ends with its reply or with the node's silence.
+    pub(crate) async fn send(&self, contact: &str, request: Vec<u8>) -> Option<Vec<u8>> {
         let (name, address) = split_contact(contact);
-        let reply = self
-            .transport
-            .call(&peer_of(name, address), request.to_bytes())
-            .await;
-        Reply::from_bytes(&reply.ok()?).ok()?.answer.ok()
+        let peer = peer_of(name, address);
+        self.transport.call(&peer, request).await.ok()
     }
 
     /// When the cluster's time reaches `at_ms` by this machine's clock, or now if it has.
@@ -139,19 +154,23 @@ impl Link {
             true => Pace::LEAST_HEDGE,
             false => pace.hedge(),
         };
-        let call = |address: String| async move {
-            let (began, (name, place)) = (Instant::now(), split_contact(&address));
-            let reply = timeout(
-                pace.call_timeout(),
-                self.transport.call(&peer_of(name, place), bytes()),
-            )
-            .await;
-            let reply = reply.ok().and_then(|it| Reply::from_bytes(&it.ok()?).ok());
+        let call = |address: String, carriage| async move {
+            let body = match carriage {
+                Carriage::Plain => bytes(),
+                Carriage::Relayed => Request::Relay(bytes()).to_bytes(),
+                Carriage::Empty => Request::Time.to_bytes(),
+            };
+            let (began, reply) = (Instant::now(), self.send(&address, body).await);
+            let reply = reply.and_then(|it| Reply::from_bytes(&it).ok());
             if let Some(now_ms) = reply.as_ref().and_then(|it| it.now_ms) {
                 self.hear_time(now_ms, began.elapsed());
             }
-            (address, reply)
+            (address, carriage, reply)
         };
+        let is_large = matches!(request, Request::Propose(_) | Request::Place(_))
+            && bytes().len() > MAX_HEDGED_BYTES;
+        // The likeliest leader, if the last call to it has failed; and whether a voter is passing the request on.
+        let (mut unreached, mut is_relaying) = (None, false);
         // A silent node stays in `open`, and so is left out of later laps.
         let (mut calls, mut open, mut tried) = (FuturesUnordered::new(), Vec::new(), Vec::new());
         let (mut search, mut poll) = (Search::new(&self.first), Poll::new(pace.0));
@@ -166,8 +185,17 @@ impl Link {
                     {
                         patience += pace.hold();
                     }
+                    let carriage = match learnt.first() {
+                        Some(first) if first == address => Carriage::Plain,
+                        first if !is_relaying && first.is_some() && first == unreached.as_ref() => {
+                            Carriage::Relayed
+                        }
+                        _ if is_large => Carriage::Empty,
+                        _ => Carriage::Plain,
+                    };
+                    is_relaying |= carriage == Carriage::Relayed;
                     open.push(address.clone());
-                    calls.push(call(address.clone()));
+                    calls.push(call(address.clone(), carriage));
                 }
                 None => {
                     tried.clear();
@@ -179,16 +207,20 @@ impl Link {
                 Some(ended) = calls.next() => Some(ended),
                 () = sleep(patience) => None,
             };
-            let Some((address, reply)) = ended else {
+            let Some((address, carriage, reply)) = ended else {
                 search.note_silence();
                 continue;
             };
             open.retain(|it| *it != address);
+            is_relaying &= carriage != Carriage::Relayed;
+            if learnt.first() == Some(&address) {
+                unreached = reply.is_none().then(|| address.clone());
+            }
             if let Some(Reply {
                 answer,
                 addresses,
                 machines,
-                ..
+                now_ms,
             }) = reply
             {
                 search.note_reply(&address, !addresses.is_empty());
@@ -199,8 +231,16 @@ impl Link {
                 }
                 let is_on_members = matches!(request, Request::Overview | Request::Find(_));
                 let is_outgrown = machines < self.least_machines && !is_on_members;
-                if !is_outgrown && !matches!(answer, Err(Error::NoLeader)) {
-                    return answer;
+                match carriage {
+                    // It leads, and is now the likeliest, so it gets the request at once.
+                    Carriage::Empty
+                        if now_ms.is_some() && self.learnt().first() == Some(&address) =>
+                    {
+                        continue;
+                    }
+                    Carriage::Empty => {}
+                    _ if is_outgrown || matches!(answer, Err(Error::NoLeader)) => {}
+                    _ => return answer,
                 }
             }
             tried.push(address);
@@ -335,6 +375,7 @@ mod tests {
 
     use futures_util::future::{BoxFuture, pending};
     use regraft_consensus::Peer;
+    use tokio::time::timeout;
 
     use super::*;
 

@@ -87,6 +87,8 @@ pub enum Request {
     Ballast(Vec<u8>),
     /// What is the cluster's time, by its time of day?
     Time,
+    /// Pass this encoded request on to the leader, which the caller cannot reach. Any voter does.
+    Relay(Vec<u8>),
 }
 
 impl Request {

@@ -48,11 +48,6 @@ impl Pace {
         self.for_each_node(2_000).max(Self::LEAST_HEDGE)
     }
 
-    /// No call is waited for longer. A leader gives a proposal up before that.
-    pub fn call_timeout(self) -> Duration {
-        Duration::from_secs(3) + 3 * self.hold()
-    }
-
     /// The least time between two proposals, and likewise between two reads that ask the voters.
     /// Timers count milliseconds, so in a small cluster it is none.
     pub fn round_gap(self) -> Duration {

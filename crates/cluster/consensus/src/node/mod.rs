@@ -1,5 +1,6 @@
 //! One node: its log, its state, and the loop that takes it through the gate and runs Raft.
 
+mod elections;
 mod founding;
 mod running;
 mod serve;
@@ -17,6 +18,7 @@ use regraft_runtime::sync::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
+use elections::Truce;
 pub use running::Running;
 
 use crate::machine::Machine;
@@ -28,10 +30,8 @@ use crate::{Config, Peer, Role, Status, Transport};
 /// How long a look or a heartbeat may take. A silent voter delays each start by this, and a lost
 /// heartbeat the next one.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for a call that waits for a sync or carries a chunk. The callee's work goes on after it.
+/// The same for an announcement or an enlistment, which waits for a sync. The callee's work goes on after it.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same for one that may wait for a whole snapshot to be synced and decoded.
-const INSTALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Node {
     pub config: Config,
@@ -44,6 +44,7 @@ pub struct Node {
     /// Held by whoever may change the entries and the state: the gate, Raft, a founding or a recovery.
     turn: Arc<tokio::sync::Mutex<()>>,
     state: Mutex<State>,
+    pub truce: Truce,
     has_caller: Notify,
 }
 
@@ -53,6 +54,8 @@ struct State {
     has_caught_up: bool,
     /// The nodes with logs that have called since the last survey. They may be all that this one knows.
     callers: BTreeMap<NodeId, Peer>,
+    /// How many parts of the log it has fetched at the gate.
+    fetched: u64,
 }
 
 impl Node {
@@ -71,6 +74,7 @@ impl Node {
             process: random(),
             turn: Arc::default(),
             state: Mutex::default(),
+            truce: Truce::default(),
             has_caller: Notify::new(),
         }
     }
@@ -139,18 +143,27 @@ impl Node {
             .send_if_modified(|shown| std::mem::replace(shown, status) != *shown);
     }
 
-    /// `None` if no reply comes in time.
+    /// `None` if no reply comes.
     pub async fn call(&self, to: &Peer, request: Request) -> Option<Reply> {
+        self.try_call(to, request).await.ok()
+    }
+
+    /// Only small calls have a limit here. The others take as long as their bytes do: the transport fails
+    /// on silence, and the callee limits its own work.
+    async fn try_call(&self, to: &Peer, request: Request) -> io::Result<Reply> {
         let limit = match &request {
-            Request::Probe { start: None, .. } => LOOK_TIMEOUT,
+            Request::Probe { start: None, .. } => Some(LOOK_TIMEOUT),
+            Request::Probe { .. } | Request::Enlist(..) => Some(CALL_TIMEOUT),
             Request::Raft(request) => match &request.call {
-                Call::Append { entries, .. } if entries.is_empty() => LOOK_TIMEOUT,
-                Call::Snapshot(chunk) if chunk.is_last => INSTALL_TIMEOUT,
-                _ => CALL_TIMEOUT,
+                Call::Append { entries, .. } if entries.is_empty() => Some(LOOK_TIMEOUT),
+                _ => None,
             },
-            _ => CALL_TIMEOUT,
+            Request::Fetch { .. } => None,
         };
-        let reply = timeout(limit, self.transport.call(to, encode(&(to.id, request))));
-        decode(&reply.await.ok()?.ok()?).ok()
+        let reply = self.transport.call(to, encode(&(to.id, request)));
+        decode(&match limit {
+            Some(limit) => timeout(limit, reply).await??,
+            None => reply.await?,
+        })
     }
 }

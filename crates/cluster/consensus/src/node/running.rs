@@ -1,5 +1,6 @@
 //! A node that has passed the gate, and its chores beside Raft.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub struct Running {
     /// The voters that are wanted. A wish ends with the epoch that it was made in.
     wanted: Mutex<Option<(Epoch, Members)>>,
     missing: Mutex<Vec<Peer>>,
+    /// See [`Follower::copied`].
+    copied: Mutex<BTreeMap<NodeId, u64>>,
     must_end: Notify,
 }
 
@@ -43,6 +46,7 @@ impl Running {
             admitted: Mutex::default(),
             wanted: Mutex::default(),
             missing: Mutex::default(),
+            copied: Mutex::default(),
             must_end: Notify::new(),
         }
     }
@@ -61,7 +65,7 @@ impl Running {
         *self.admitted.lock() == Some(vote)
     }
 
-    fn metrics(&self) -> RaftMetrics<Types> {
+    pub(super) fn metrics(&self) -> RaftMetrics<Types> {
         self.raft.metrics().borrow_watched().clone()
     }
 
@@ -78,29 +82,29 @@ impl Running {
             .filter(|_| is_alone || is_recent(confirmed))
     }
 
-    pub fn followers(&self) -> Vec<Follower> {
-        let metrics = self.metrics();
+    pub fn note_copied(&self, member: NodeId, progress: u64) {
+        self.copied.lock().insert(member, progress);
+    }
+
+    /// How far each member's log has got, if this node leads. It is one itself.
+    pub fn progress(&self) -> Vec<Follower> {
+        let (metrics, mut copied) = (self.metrics(), self.copied.lock());
+        let members = Members::from(metrics.membership_config.membership());
+        copied.retain(|&id, _| members.contains(id));
         let length = metrics.last_log_index.map_or(0, |index| index + 1);
         let follower = |peer: Peer| {
             let matched = *metrics.replication.as_ref()?.get(&peer.id)?;
             let acknowledged = LogId::length(matched.map(Into::into));
             Some(Follower {
                 acknowledged,
-                silent_for: metrics
-                    .heartbeat
-                    .as_ref()?
-                    .get(&peer.id)?
-                    .map(|it| it.elapsed()),
+                copied: copied.get(&peer.id).copied().unwrap_or(0),
+                silent_for: (metrics.heartbeat.as_ref()?.get(&peer.id))
+                    .and_then(|it| Some(it.as_ref()?.elapsed())),
                 lag: length.saturating_sub(acknowledged),
                 peer,
             })
         };
-        let members = Members::from(metrics.membership_config.membership());
-        members
-            .peers()
-            .filter(|it| it.id != metrics.id)
-            .filter_map(follower)
-            .collect()
+        members.peers().filter_map(follower).collect()
     }
 
     /// How many voters have synced the entry `index`, as far as this leader knows.
@@ -135,7 +139,8 @@ impl Running {
             () = self.must_end.notified() => Ok(()),
             failure = self.keep_house(node) => failure,
             outcome = self.inquire_while_leaderless(node) => outcome,
-            () = self.lose_majority() => Ok(()),
+            () = self.lose_majority(node) => Ok(()),
+            never = self.replace_gone_leader(node) => match never {},
             never = self.keep_voters() => match never {},
         }
     }
@@ -154,6 +159,7 @@ impl Running {
             };
             if leader.is_some() {
                 self.missing.lock().clear();
+                node.truce.end();
             }
             node.publish(role, leader, self.missing.lock().clone());
             if node
@@ -176,18 +182,21 @@ impl Running {
     /// keep the others from electing another.
     ///
     /// It counts its own turns and not the time, so a leader that has stalled gets one more try.
-    async fn lose_majority(&self) {
-        let mut misses = 0;
+    async fn lose_majority(&self, node: &Node) {
+        let (mut misses, mut confirmed) = (0, None);
         loop {
             sleep(HEARTBEAT).await;
             let metrics = self.metrics();
-            let is_missed = metrics.state.is_leader() && self.leader().is_none();
-            misses = if is_missed { misses + 1 } else { 0 };
-            if misses
-                > metrics
-                    .last_quorum_acked
-                    .map_or(FIRST_ANSWER_HEARTBEATS, |_| 1)
-            {
+            if metrics.state.is_leader() && self.leader().is_none() {
+                misses += 1;
+            } else {
+                (misses, confirmed) = (0, Some(metrics.vote));
+            }
+            let is_over = match confirmed == Some(metrics.vote) {
+                true => misses > 1,
+                false => misses > FIRST_ANSWER_HEARTBEATS && !node.truce.holds(),
+            };
+            if is_over {
                 return;
             }
         }

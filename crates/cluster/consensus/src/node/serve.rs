@@ -83,11 +83,17 @@ impl Node {
             if self.storage.read(|log| log.history.is_foreign_to(&history)) {
                 return None;
             }
-            running.as_ref()?.admit(vote);
+            match &running {
+                Some(running) => running.admit(vote),
+                None => return Some(Reply::Copying(self.state.lock().fetched)),
+            }
         } else if !running.as_ref().is_some_and(|it| it.has_admitted(vote)) {
             return Some(Reply::Introduce);
         }
         let running = running?;
+        if matches!(call, Call::PreVote { .. }) && self.truce.holds() {
+            return None;
+        }
         // An earlier start was cut short after it had announced itself to a few.
         if let Some(later) = expected.filter(|&it| it > running.start) {
             self.storage.write([Record::Start(self.id(), later)]).ok()?;

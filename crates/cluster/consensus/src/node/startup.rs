@@ -194,6 +194,7 @@ impl Node {
                 }
                 _ => return Ok(false),
             }
+            self.state.lock().fetched += 1;
         }
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use openraft::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use regraft_runtime::time::Instant;
 
 use super::Types;
 use crate::node::Node;
@@ -68,8 +69,11 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &VoteOf<Types>) -> io::Result<()> {
-        self.0.storage.write([Record::Vote((*vote).into())])?;
-        self.0.storage.sync().await
+        let (vote, began) = ((*vote).into(), Instant::now());
+        self.0.storage.write([Record::Vote(vote)])?;
+        self.0.storage.sync().await?;
+        self.0.truce.begin(vote, began.elapsed());
+        Ok(())
     }
 
     /// Keeps only what [`History::commit`](crate::protocol::History::commit) may be told.

@@ -21,8 +21,8 @@ pub const HEARTBEAT: Duration = Duration::from_millis(200);
 /// How long an answered heartbeat keeps a leader in office, and its follower from voting for another.
 ///
 /// A follower stands once it has heard nothing for this, and then for a random time between
-/// [`LEAST_ELECTION_DELAY`] and this. So a busy node may stall for 2 s, and a dead leader is replaced in
-/// 2.8 s. One that can send but not hear first takes 1.8 s to step down, which makes 4.6 s.
+/// [`LEAST_ELECTION_DELAY`] and this. So a busy node may stall for 2 s, and a silent leader is replaced in
+/// 2.8 s, unless its process is seen to be gone. One that can send but not hear first takes 1.8 s to step down, which makes 4.6 s.
 pub const LEASE: Duration = Duration::from_millis(1400);
 const LEAST_ELECTION_DELAY: Duration = Duration::from_millis(800);
 /// For each so many bytes between snapshots, one older entry is kept for followers that lag.
@@ -41,7 +41,7 @@ pub async fn start(node: &Arc<Node>, turn: OwnedMutexGuard<()>) -> io::Result<Ra
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: (node.config.compact_after_bytes / BYTES_PER_SPARE_ENTRY)
             as u64,
-        // Each chunk has a timeout of its own.
+        // A chunk fails on silence.
         install_snapshot_timeout: ms(Duration::from_secs(600)),
         // A wiped learner catches up only as far as the voters that it hears.
         allow_log_reversion: Some(true),

@@ -79,6 +79,9 @@ impl Link {
         if reply == Reply::Introduce {
             reply = send(true).await?;
         }
+        if let Reply::Copying(parts) = reply {
+            self.note_copied(parts);
+        }
         let Reply::Raft {
             start,
             starts,
@@ -101,6 +104,12 @@ impl Link {
             Verdict::StandAgain => node.start_again(),
         }
         None
+    }
+
+    fn note_copied(&self, progress: u64) {
+        if let Some(running) = self.network.node.running() {
+            running.note_copied(self.to, progress);
+        }
     }
 
     async fn ask_for_vote(
@@ -130,7 +139,10 @@ impl Link {
                 .call(vote, Call::Snapshot(snapshot.chunk(offset)))
                 .await?
             {
-                Answer::Continue(next) => offset = next,
+                Answer::Continue(next) => {
+                    self.note_copied(next as u64);
+                    offset = next;
+                }
                 Answer::Installed(vote, _) => return Some(vote),
                 _ => return None,
             }
@@ -180,6 +192,9 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if self.network.node.truce.holds() {
+            return Err(unanswered());
+        }
         let last = request.last_log_id.map(Into::into);
         self.ask_for_vote(request.vote.into(), Call::PreVote { last })
             .await

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -102,6 +103,11 @@ impl Cluster {
         self.world.replace_disk(self.machines[machine], image)?;
         self.start([machine]);
         Ok(())
+    }
+
+    /// Has every link carry 100 kB a second, or any amount.
+    pub fn narrow_links(&self, are_narrow: bool) {
+        (self.board.borrow().byte_micros).store(if are_narrow { 10 } else { 0 }, Relaxed);
     }
 
     pub fn cut_power(&mut self, machines: impl IntoIterator<Item = usize>) -> Result<()> {

@@ -9,6 +9,7 @@ mod ambush;
 mod cluster;
 mod program;
 mod scenarios;
+mod slowness;
 mod storm;
 mod tcp;
 

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -43,6 +44,8 @@ pub struct Board {
     pub founders: Vec<Peer>,
     /// The machine whose calls arrive, while their answers do not.
     pub deaf: Arc<OnceLock<usize>>,
+    /// How long each byte of a call and of its answer takes.
+    pub byte_micros: Arc<AtomicU64>,
     pub compact_after_bytes: usize,
     pub wanted: Vec<Peer>,
     pub nodes: Vec<Weak<Consensus<List>>>,
@@ -87,6 +90,7 @@ impl Record {
 struct Calls {
     me: usize,
     deaf: Arc<OnceLock<usize>>,
+    byte_micros: Arc<AtomicU64>,
     tcp: Tcp,
 }
 
@@ -97,7 +101,13 @@ impl Transport for Calls {
         request: Vec<u8>,
     ) -> BoxFuture<'a, std::io::Result<Vec<u8>>> {
         Box::pin(async move {
+            let carry = async |bytes: &[u8]| match self.byte_micros.load(Relaxed) {
+                0 => {}
+                micros => sleep(Duration::from_micros(micros * bytes.len() as u64)).await,
+            };
+            carry(&request).await;
             let reply = self.tcp.call(to, request).await;
+            carry(reply.as_deref().unwrap_or_default()).await;
             match self.deaf.get() == Some(&self.me) {
                 true => Err(std::io::ErrorKind::TimedOut.into()),
                 false => reply,
@@ -132,6 +142,7 @@ pub async fn run(me: usize, folder: PathBuf, board: Rc<RefCell<Board>>) -> Resul
     let transport = Calls {
         me,
         deaf: board.borrow().deaf.clone(),
+        byte_micros: board.borrow().byte_micros.clone(),
         tcp: Tcp::default(),
     };
     // A disk that fails already ends the process.

@@ -208,6 +208,30 @@ fn without_a_majority_the_last_state_is_read_and_recovery_begins_a_new_history()
     });
 }
 
+/// Nothing that reaches them differs from the death of the other two, after which they must go on.
+#[test]
+#[should_panic(expected = "there are two clusters")]
+fn known_issue_a_majority_that_a_recovery_gave_up_goes_on_if_it_is_cut_off() {
+    let run = || -> Result<bool> {
+        let mut cluster = Cluster::running(0, 5, 5)?;
+        (0..3).for_each(|it| cluster.world.kill(cluster.machines[it]));
+        cluster.run_until("it knows", |it| it.status(4).missing.len() == 3)?;
+        cluster.board.borrow_mut().wanted = Vec::new();
+        cluster.board.borrow_mut().record = Record::default();
+        cluster.ask(4, async |node| node.recover(None).await)??;
+        cluster.progress()?;
+        for (lost, kept) in (0..3).flat_map(|it| [(it, 3), (it, 4)]) {
+            let [lost, kept] = [lost, kept].map(|it| cluster.machines[it]);
+            cluster.world.set_cut(lost, kept, Some(Cut::Silent));
+        }
+        cluster.start(0..3);
+        let error = cluster.world.run_for(ms(20_000)).err();
+        let signs = ["two states differ", "a confirmed command is missing"];
+        Ok(error.is_some_and(|it| signs.iter().any(|sign| format!("{it:#}").contains(sign))))
+    };
+    assert!(!run().unwrap(), "there are two clusters");
+}
+
 #[test]
 fn the_last_voter_that_still_runs_recovers_alone() {
     for_seeds(3, |seed| {

@@ -126,7 +126,7 @@ impl Storm {
         let leader = self.cluster.leader().filter(|_| random_range(0..4) == 0);
         let target = leader.unwrap_or_else(|| random_range(all.clone()));
         let (id, world) = (self.cluster.machines[target], &mut self.cluster.world);
-        let fault = match random_range(0..32) {
+        let fault = match random_range(0..34) {
             0..2 => {
                 world.kill(id);
                 self.cluster.start(random::<bool>().then_some(target));
@@ -190,6 +190,14 @@ impl Storm {
             25..28 => {
                 self.partition(|_, _| false);
                 "repairs"
+            }
+            28 => {
+                self.cluster.narrow_links(true);
+                "narrow links"
+            }
+            29 => {
+                world.change_hardware(id, |it| it.longest_sync = ms(random_range(400..4000)));
+                "crawling disks"
             }
             _ => {
                 all.filter(|_| random())
@@ -267,6 +275,7 @@ impl Storm {
 
     fn heal(&mut self) -> Result<()> {
         self.partition(|_, _| false);
+        self.cluster.narrow_links(false);
         (0..self.cluster.machines.len()).try_for_each(|it| self.repair(it))
     }
 }

@@ -1,9 +1,11 @@
-//! The least transport: TCP, with one call at a time on each connection.
+//! The least transport: TCP, with one call at a time on each connection. A callee that works on a call says so,
+//! and a call fails on silence.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use regraft_consensus::{Consensus, Peer, StateMachine, Transport};
@@ -11,6 +13,14 @@ use regraft_runtime::net::{TcpListener, TcpStream};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+
+/// As in the real transport.
+const SILENCE: Duration = Duration::from_millis(1_500);
+/// So much of a message must pass in that time.
+const PART_BYTES: usize = 1 << 20;
+/// In place of a length, a sign of life.
+const AT_WORK: u32 = u32::MAX;
 
 /// The idle connections, by their `HOST:PORT`.
 #[derive(Default)]
@@ -24,10 +34,17 @@ impl Transport for Tcp {
             let (host, port) = to.address.split_once(':').unwrap();
             let mut stream = match idle.pop() {
                 Some(stream) => stream,
-                None => TcpStream::connect((host.into(), port.parse().unwrap())).await?,
+                None => {
+                    let connect = TcpStream::connect((host.into(), port.parse().unwrap()));
+                    timeout(SILENCE, connect).await??
+                }
             };
             send(&mut stream, &request).await?;
-            let reply = receive(&mut stream).await?;
+            let mut length = AT_WORK;
+            while length == AT_WORK {
+                length = timeout(SILENCE, stream.read_u32()).await??;
+            }
+            let reply = receive(&mut stream, length).await?;
             idle.push(stream);
             self.0
                 .lock()
@@ -58,8 +75,16 @@ pub async fn serve_with<F: Future<Output = Vec<u8>> + Send>(
     loop {
         let (mut stream, answer) = (listener.accept().await?.0, answer.clone());
         spawn(async move {
-            while let Ok(request) = receive(&mut stream).await {
-                let reply = answer(request).await;
+            while let Ok(length) = stream.read_u32().await
+                && let Ok(request) = receive(&mut stream, length).await
+            {
+                let mut work = std::pin::pin!(answer(request));
+                let reply = loop {
+                    match timeout(SILENCE / 5, &mut work).await {
+                        Ok(reply) => break reply,
+                        Err(_) => _ = stream.write_all(&AT_WORK.to_be_bytes()).await,
+                    }
+                };
                 _ = send(&mut stream, &reply).await;
             }
         });
@@ -67,13 +92,17 @@ pub async fn serve_with<F: Future<Output = Vec<u8>> + Send>(
 }
 
 async fn send(stream: &mut TcpStream, bytes: &[u8]) -> io::Result<()> {
-    stream
-        .write_all(&[&(bytes.len() as u32).to_be_bytes(), bytes].concat())
-        .await
+    let message = [&(bytes.len() as u32).to_be_bytes(), bytes].concat();
+    for part in message.chunks(PART_BYTES) {
+        timeout(SILENCE, stream.write_all(part)).await??;
+    }
+    Ok(())
 }
 
-async fn receive(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; stream.read_u32().await? as usize];
-    stream.read_exact(&mut bytes).await?;
+async fn receive(stream: &mut TcpStream, length: u32) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; length as usize];
+    for part in bytes.chunks_mut(PART_BYTES) {
+        timeout(SILENCE, stream.read_exact(part)).await??;
+    }
     Ok(bytes)
 }

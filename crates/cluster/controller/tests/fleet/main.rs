@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, reason = "each world has a real thread")]
 
 mod program;
+mod reach;
 #[allow(dead_code)]
 #[path = "../../../consensus/tests/faults/tcp.rs"]
 mod tcp;
@@ -29,6 +30,7 @@ type Question = Box<dyn FnOnce(Arc<Link>) -> LocalBoxFuture<'static, ()>>;
 struct Fleet {
     world: World,
     machines: Vec<MachineId>,
+    client: MachineId,
     question: Rc<Cell<Option<Question>>>,
     exits: Exits,
 }
@@ -78,7 +80,7 @@ impl Fleet {
             );
         }
         let asked = question.clone();
-        world.add("client", Hardware::default(), move |_| {
+        let client = world.add("client", Hardware::default(), move |_| {
             let (asked, link) = (asked.clone(), program::link(vec![address(0)]));
             async move {
                 loop {
@@ -92,6 +94,7 @@ impl Fleet {
         let mut fleet = Self {
             world,
             machines,
+            client,
             question,
             exits,
         };

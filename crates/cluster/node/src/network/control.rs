@@ -16,10 +16,12 @@ use regraft_store::Wire;
 use super::Dialer;
 use crate::host::membership::{Ask, Told};
 use crate::protocol::{Answer, Call, Outcome};
-use crate::transport::{Arrivals, Link};
+use crate::transport::{Arrivals, Link, LinkError};
 
-/// How many connections are kept. A leader that changes nine voters for nine others needs 17.
-const MAX_LINES: usize = 24;
+/// How many connections are kept. A leader that changes nine voters for nine others needs two to each of 17.
+const MAX_LINES: usize = 48;
+/// A larger call of the log takes a second connection. On a slow link, heartbeats would wait behind its chunks.
+const MAX_URGENT_BYTES: usize = 16 << 10;
 /// One that has not been used for so long is dropped at the next call to another.
 const IDLE: Duration = Duration::from_secs(5);
 
@@ -35,7 +37,11 @@ impl Drop for Line {
 impl Line {
     pub async fn ask(&self, ask: Ask) -> io::Result<Told> {
         let body = Call::Membership(ask).to_bytes().into();
-        let reply = (self.0.call(body, &Arrivals::default()).await).map_err(io::Error::other)?;
+        let explain = |error| match error {
+            LinkError::Down(_) => io::Error::new(self.0.failure(), error),
+            _ => io::Error::other(error),
+        };
+        let reply = (self.0.call(body, &Arrivals::default()).await).map_err(explain)?;
         match Outcome::from_bytes(&reply).map_err(io::Error::other)?.0 {
             Ok(Answer::Membership(told)) => Ok(told),
             Ok(_) => Err(io::ErrorKind::InvalidData.into()),
@@ -44,11 +50,18 @@ impl Line {
     }
 }
 
+struct OpenLine {
+    contact: String,
+    is_for_bulk: bool,
+    line: Arc<Line>,
+    used: Instant,
+}
+
 /// The connections that control has lately used.
 pub(crate) struct Lines {
     dialer: Arc<Dialer>,
-    /// Each with its contact, and when it was last used. The latest comes first.
-    open: Mutex<VecDeque<(String, Arc<Line>, Instant)>>,
+    /// The latest comes first.
+    open: Mutex<VecDeque<OpenLine>>,
     /// This node's contact and controller, which need no connection.
     pub own: Mutex<(String, Weak<Controller>)>,
 }
@@ -62,10 +75,11 @@ impl Lines {
         })
     }
 
-    fn to(&self, contact: &str) -> Option<Arc<Line>> {
+    fn to(&self, contact: &str, is_for_bulk: bool) -> Option<Arc<Line>> {
         let mut open = self.open.lock();
-        let line = match open.iter().position(|it| it.0 == contact) {
-            Some(place) => open.remove(place)?.1,
+        let fits = |it: &OpenLine| it.contact == contact && it.is_for_bulk == is_for_bulk;
+        let line = match open.iter().position(fits) {
+            Some(place) => open.remove(place)?.line,
             None => {
                 let (name, address) = split_contact(contact);
                 let link = self.dialer.dial(&name.parse().ok()?, address.parse().ok());
@@ -73,14 +87,19 @@ impl Lines {
                 Arc::new(Line(link))
             }
         };
-        open.push_front((contact.into(), line.clone(), Instant::now()));
-        open.retain(|it| it.2.elapsed() < IDLE || Arc::strong_count(&it.1) > 1);
+        open.push_front(OpenLine {
+            contact: contact.into(),
+            is_for_bulk,
+            line: line.clone(),
+            used: Instant::now(),
+        });
+        open.retain(|it| it.used.elapsed() < IDLE || Arc::strong_count(&it.line) > 1);
         open.truncate(MAX_LINES);
         Some(line)
     }
 
     pub(super) fn redial(&self, has_moved: impl Fn(&crate::NodeName) -> bool) {
-        for (contact, line, _) in self.open.lock().iter() {
+        for OpenLine { contact, line, .. } in self.open.lock().iter() {
             if split_contact(contact)
                 .0
                 .parse()
@@ -102,7 +121,8 @@ impl Lines {
         if let (Ask::Leader(request), Some(own)) = (&ask, self.own(contact)) {
             return Ok(own.answer(request).await);
         }
-        let line = self.to(contact).ok_or(io::ErrorKind::InvalidInput)?;
+        let is_bulk = matches!(&ask, Ask::Voter(call) if call.len() > MAX_URGENT_BYTES);
+        let line = (self.to(contact, is_bulk)).ok_or(io::ErrorKind::InvalidInput)?;
         match line.ask(ask).await? {
             Told::Bytes(bytes) => Ok(bytes.into()),
             _ => Err(io::ErrorKind::InvalidData.into()),

@@ -124,7 +124,7 @@ pub(crate) struct Link {
     /// Present while the link's task runs.
     session: Mutex<Option<Arc<Session>>>,
     health: watch::Sender<Health>,
-    last_failure: Mutex<String>,
+    last_failure: Mutex<io::Error>,
     last_used: Mutex<Instant>,
     pulse: Mutex<Pulse>,
     /// Says that a ping is due sooner.
@@ -162,7 +162,7 @@ impl Link {
             runtime,
             session: Mutex::new(None),
             health: watch::Sender::new(Health::Up),
-            last_failure: Mutex::default(),
+            last_failure: Mutex::new(io::Error::other("")),
             last_used: Mutex::new(Instant::now()),
             pulse: Mutex::new(Pulse::new(nodes, Instant::now())),
             wanted: Notify::new(),
@@ -198,7 +198,7 @@ impl Link {
             () = self.reaches(Health::Down) => None,
             answer = answer => answer,
         };
-        answer.unwrap_or_else(|| Err(LinkError::Down(self.last_failure.lock().clone())))
+        answer.unwrap_or_else(|| Err(LinkError::Down(self.last_failure.lock().to_string())))
     }
 
     /// Sends `body` unless the peer is down or far behind. Messages of one `topic` keep their order.
@@ -233,6 +233,11 @@ impl Link {
     /// What is known of the peer, without contacting it.
     pub fn health(&self) -> Health {
         *self.health.borrow()
+    }
+
+    /// Why the peer was last found to be down.
+    pub fn failure(&self) -> io::ErrorKind {
+        self.last_failure.lock().kind()
     }
 
     /// Waits until the peer's health is `level` or worse.
@@ -284,9 +289,7 @@ impl Link {
                 outcome = self.watch(&session) => outcome,
                 () = self.moved.notified() => Err(io::Error::other("its address has changed")),
             };
-            if let Err(cause) = &outcome {
-                self.mark_down(cause.to_string());
-            }
+            let outcome = outcome.map_err(|cause| self.mark_down(cause));
             session.close();
             if outcome.is_ok() || self.retire_if_idle() {
                 return;
@@ -411,7 +414,7 @@ impl Link {
             }
             let late = (tick + 1).saturating_sub(grace_ticks);
             if late >= DOWN_TICKS {
-                self.mark_down("it does not answer".into());
+                self.mark_down(io::Error::other("it does not answer"));
             } else if late >= PING_TICKS || (late >= QUIET_TICKS && session.has_calls()) {
                 self.set_health(self.health().max(Health::Quiet));
             }
@@ -419,9 +422,9 @@ impl Link {
         Err(io::Error::other("it does not answer"))
     }
 
-    fn mark_down(&self, cause: String) {
+    fn mark_down(&self, cause: io::Error) {
         if self.health() != Health::Down {
-            tracing::debug!(peer = %self.peer, cause, "peer is down");
+            tracing::debug!(peer = %self.peer, %cause, "peer is down");
         }
         *self.last_failure.lock() = cause;
         self.set_health(Health::Down);

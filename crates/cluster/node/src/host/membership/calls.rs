@@ -78,10 +78,10 @@ impl Ask {
     /// Whether the clients' key will do. It runs jobs and the cluster, but speaks for no node.
     pub fn is_for_clients(&self) -> bool {
         match self {
+            // A voter passes a request on under the nodes' key, so it must be judged here.
             Self::Leader(request) => match Request::from_bytes(request) {
-                Ok(Request::Beat(_) | Request::Link(..)) => false,
-                Ok(Request::Propose(commands)) => commands.iter().all(is_for_clients),
-                _ => true,
+                Ok(Request::Relay(inner)) => Request::from_bytes(&inner).is_ok_and(may_client_ask),
+                request => request.ok().is_none_or(may_client_ask),
             },
             Self::Nodes | Self::Found(_) | Self::Recover => true,
             Self::Voter(_)
@@ -93,6 +93,14 @@ impl Ask {
             | Self::BeginLog(..)
             | Self::Knock(_) => false,
         }
+    }
+}
+
+fn may_client_ask(request: Request) -> bool {
+    match request {
+        Request::Beat(_) | Request::Link(..) | Request::Relay(_) => false,
+        Request::Propose(commands) => commands.iter().all(is_for_clients),
+        _ => true,
     }
 }
 
@@ -176,4 +184,20 @@ fn addresses(state: &State) -> BTreeMap<NodeName, Address> {
         .values()
         .filter_map(|it| read(&it.profile))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_control::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_client_may_have_relayed_only_what_it_may_ask_itself() {
+        let relayed = |request: Request| Request::Relay(request.to_bytes());
+        let may_ask = |request: Request| Ask::Leader(request.to_bytes().into()).is_for_clients();
+        assert!(may_ask(relayed(Request::Jobs)));
+        assert!(!may_ask(relayed(Request::Link(NodeId(0), true))));
+        assert!(!may_ask(relayed(relayed(Request::Link(NodeId(0), true)))));
+    }
 }
