@@ -87,3 +87,25 @@ pub(crate) fn loss(rates: &ErrorRates, grid: &Grid, itinerary: &Itinerary, trip:
     let readout: f64 = ends.map(|it| rates.of_readout(grid.number(it))).sum();
     (sum / cnots.max(1.0) + LEAST_LOSS) * trip.cnots as f64 + readout
 }
+
+/// A `start` on the grid `from`, on the grid `to`. A qubit whose site that lacks takes the nearest vacant one on the
+/// `whole` map, which has the sites of both.
+pub(crate) fn moved(start: &[Site], [from, to, whole]: [&Grid; 3]) -> Option<Vec<Site>> {
+    let on_whole = |number| Some(whole.numbers.binary_search(&number).ok()? as Site);
+    let sites = (0..)
+        .zip(&to.numbers)
+        .map(|(site, &it)| Some((on_whole(it)?, site)));
+    let mut vacant: BTreeMap<Site, Site> = sites.collect::<Option<_>>()?;
+    let homes: Vec<Site> =
+        (start.iter().map(|&it| on_whole(from.number(it)))).collect::<Option<_>>()?;
+    let kept = Vec::from_iter(homes.iter().map(|it| vacant.remove(it)));
+    let place = |(home, kept): (Site, Option<Site>)| {
+        kept.or_else(|| {
+            let nearest = *vacant
+                .keys()
+                .min_by_key(|&&it| whole.device.distance(home, it))?;
+            vacant.remove(&nearest)
+        })
+    };
+    homes.into_iter().zip(kept).map(place).collect()
+}

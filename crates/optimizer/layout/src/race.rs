@@ -20,7 +20,7 @@ const HEAT_WIDTH: usize = 4;
 /// The heats end after this share of what the searches have left, or after so many.
 const HEATS_SHARE: f64 = 0.4;
 const MAX_HEATS: u64 = 64;
-/// One heat in so many tries the leading rival on each grid of better pairs.
+/// After one heat in so many, a tour tries the leading rival on each grid of better pairs.
 const HEATS_A_TOUR: u64 = 3;
 /// Each final is so many times as wide as the last, up to the limit.
 const WIDENING: usize = 4;
@@ -97,16 +97,17 @@ pub(crate) fn run(
             true => anyhow!("interrupted before it was routed"),
             false => anyhow!(Overgrown(pace.allowance.gates)),
         })?;
-        let tries_all_chips = chips.len() > 1 && heat % HEATS_A_TOUR == 0;
-        if is_perfect(best) || pace.used() >= heats_end && !(tries_all_chips && heat == 0) {
+        if is_perfect(best) {
             break;
         }
-        due = match tries_all_chips {
-            true => (1..chips.len())
-                .map(|chip| Lane { chip, ..best.lane })
-                .collect(),
-            false => (entries.iter().map(|it| it.lane).cycle().take(LANES)).collect(),
-        };
+        if heat % HEATS_A_TOUR == 0 && chips.len() > 1 {
+            entries.extend(race.tour(&entries[0], heat ^ seed));
+            rank(&mut entries);
+        }
+        if pace.used() >= heats_end {
+            break;
+        }
+        due = (entries.iter().map(|it| it.lane).cycle().take(LANES)).collect();
     }
     let (mut width, mut lanes) = (HEAT_WIDTH, LANES);
     while width < MAX_WIDTH && lanes > 0 && pace.used() < 1.0 && Some(entries[0].trip.cnots) > floor
@@ -138,6 +139,34 @@ impl Race<'_> {
             None => trip.cnots as f64,
         };
         Entry { lane, trip, cost }
+    }
+
+    /// The rival of the `leader` on each grid of better pairs: from its own start, and from a new one.
+    fn tour(&self, leader: &Entry, seed: u64) -> Vec<Entry> {
+        let lanes = (1..self.chips.len()).map(|chip| Lane {
+            chip,
+            ..leader.lane
+        });
+        let turns = Vec::from_iter(
+            [false, true]
+                .map(|is_new| lanes.clone().map(move |it| (it, is_new)))
+                .into_iter()
+                .flatten(),
+        );
+        let enter = |(lane, is_new): (Lane, bool)| {
+            if is_new {
+                let rng = SmallRng::seed_from_u64(seed ^ (lane.chip as u64) << 56);
+                return self.enter(lane, (1, lane.chip), rng);
+            }
+            let grids = [leader.lane.chip, lane.chip, 0].map(|it| self.chips[it].grid);
+            self.improve(
+                lane,
+                &noise::moved(&leader.trip.start, grids)?,
+                HEAT_WIDTH,
+                1,
+            )
+        };
+        turns.into_par_iter().filter_map(enter).collect()
     }
 
     /// One entry of a heat. The very first gets through however late it is.
