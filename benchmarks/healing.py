@@ -193,18 +193,18 @@ def pause(args: argparse.Namespace) -> None:
         print(f"  no copy; whole {took:.1f} s after their return")
 
 
+def resident_mb(cluster: Cluster, node: str = "node0") -> int:
+    pages = int(Path(f"/proc/{cluster.pid(node)}/statm").read_text().split()[1])
+    return pages * os.sysconf("SC_PAGE_SIZE") // 10**6
+
+
 def nights(args: argparse.Namespace) -> None:
     with started(args, "--nodes=5") as cluster:
-
-        def resident_mb() -> int:
-            pages = int(Path(f"/proc/{cluster.pid('node0')}/statm").read_text().split()[1])
-            return pages * os.sysconf("SC_PAGE_SIZE") // 10**6
-
         for night in range(1, 8):
             cluster.ask("wait", cluster.submit("15s"))
             if night in (1, 7):
                 time.sleep(15)
-                running_mb = resident_mb()
+                running_mb = resident_mb(cluster)
                 cluster.run("cluster", "down", f"--dir={cluster.folder}")
                 began = time.monotonic()
                 cluster.up()
@@ -214,7 +214,7 @@ def nights(args: argparse.Namespace) -> None:
                 print(
                     f"  {night} kept, in {len(logs)} logs of"
                     f" {sum(log.stat().st_size for log in logs) // 10**6} MB: {running_mb} MB"
-                    f" resident; started in {took:.2f} s, and then {resident_mb()} MB"
+                    f" resident; started in {took:.2f} s, and then {resident_mb(cluster)} MB"
                 )
 
 
