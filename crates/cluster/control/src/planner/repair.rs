@@ -1,4 +1,4 @@
-//! Moves seats, a few at a time for each node, and those of the groups most at risk first.
+//! Moves seats, so many bytes at a time for each node, and those of the groups most at risk first.
 
 use std::collections::BTreeMap;
 
@@ -11,18 +11,16 @@ use crate::node::Condition;
 use crate::placement::{Crowding, Need, Placer};
 use crate::state::State;
 
-/// A node begins no copy while it takes in so many, or so many bytes. Small groups are bound by round
-/// trips, and large ones by the checking of their proofs. One more is kept for a replacement in a group with an
+/// A node begins no copy while it takes in so many bytes. One more is kept for a replacement in a group with an
 /// overdue copy, which may be waiting for that very seat.
-const MOST_INCOMING: Copies = Copies {
-    count: 7,
-    bytes: 256 << 20,
-};
+const MOST_INCOMING_BYTES: u64 = 256 << 20;
 /// Nor does a group while one of its replicas is a source for so many. Four share that work.
-const MOST_OUTGOING: Copies = Copies {
-    count: 32,
-    bytes: 1 << 30,
-};
+const MOST_OUTGOING_BYTES: u64 = 1 << 30;
+/// What the syncs and round trips of a copy count for.
+const BYTES_A_COPY: u64 = 2 << 20;
+/// The least that a copy counts for which must not wait in line on its node: a searched group keeps growing, and a
+/// successor that is overdue begins anew.
+const BYTES_A_PRESSING_COPY: u64 = MOST_INCOMING_BYTES.div_ceil(7);
 /// A node that answers, and has not caught up with a majority in this time, gives its seat up too. One
 /// whose disk is full or fails gets no longer than a dead one.
 const STUCK_AFTER_MS: u64 = 15 * 60_000;
@@ -38,37 +36,37 @@ const COPY_PATIENCE: (u64, u64) = (20_000, 10_000);
 
 #[derive(Clone, Copy, Default)]
 struct Copies {
-    count: u32,
     bytes: u64,
+    largest_bytes: u64,
 }
 
 /// The copies under way at each node, in one direction.
 struct Traffic {
-    limit: Copies,
+    limit_bytes: u64,
     nodes: BTreeMap<NodeId, Copies>,
 }
 
 impl Traffic {
-    fn new(limit: Copies) -> Self {
+    fn new(limit_bytes: u64) -> Self {
         Self {
-            limit,
+            limit_bytes,
             nodes: BTreeMap::new(),
         }
     }
 
-    fn add(&mut self, node: NodeId, group: &Group) {
+    fn add(&mut self, node: NodeId, bytes: u64) {
         let copies = self.nodes.entry(node).or_default();
-        copies.count += 1;
-        copies.bytes += group.bytes;
+        copies.bytes += bytes;
+        copies.largest_bytes = copies.largest_bytes.max(bytes);
     }
 
     fn is_at_limit(&self, node: NodeId) -> bool {
-        (self.nodes.get(&node))
-            .is_some_and(|it| it.count >= self.limit.count || it.bytes >= self.limit.bytes)
+        (self.nodes.get(&node)).is_some_and(|it| it.bytes >= self.limit_bytes)
     }
 
-    fn is_past_count(&self, node: NodeId) -> bool {
-        (self.nodes.get(&node)).is_some_and(|it| it.count > self.limit.count)
+    /// Whether it would be so with any one copy less.
+    fn is_past_limit(&self, node: NodeId) -> bool {
+        (self.nodes.get(&node)).is_some_and(|it| it.bytes - it.largest_bytes >= self.limit_bytes)
     }
 }
 
@@ -107,8 +105,8 @@ pub(super) fn plan(
     let mut repairs = Repairs {
         state,
         placer,
-        incoming: Traffic::new(MOST_INCOMING),
-        outgoing: Traffic::new(MOST_OUTGOING),
+        incoming: Traffic::new(MOST_INCOMING_BYTES),
+        outgoing: Traffic::new(MOST_OUTGOING_BYTES),
         idle_nodes: state.nodes().values().filter(|it| it.takes_seats()).count(),
     };
     let repair_after_ms = state.settings().repair_after_ms;
@@ -237,10 +235,15 @@ impl Repairs<'_> {
 
     fn count_copy(&mut self, group: &Group, to: NodeId) {
         let was_idle = !self.incoming.is_at_limit(to) && self.state.nodes()[&to].takes_seats();
-        self.incoming.add(to, group);
+        let is_pressing = group.is_searched() || self.state.serving(group) < group.peers_needed();
+        let bytes = match is_pressing {
+            true => group.bytes.max(BYTES_A_PRESSING_COPY),
+            false => group.bytes + BYTES_A_COPY,
+        };
+        self.incoming.add(to, bytes);
         self.idle_nodes -= usize::from(was_idle && self.incoming.is_at_limit(to));
         for source in group.seats.iter().filter(|it| self.state.is_serving(it)) {
-            self.outgoing.add(source.node, group);
+            self.outgoing.add(source.node, bytes);
         }
     }
 
@@ -312,7 +315,7 @@ impl Repairs<'_> {
             return None;
         }
         let is_full = |node| match is_awaited {
-            true => self.incoming.is_past_count(node),
+            true => self.incoming.is_past_limit(node),
             false => self.incoming.is_at_limit(node),
         };
         let to_beat = if let Want::Spreading(crowding) = want {

@@ -150,6 +150,25 @@ fn copies_are_bounded_for_each_node_and_groups_at_risk_go_first() {
     assert_eq!(fleet.state.health(), Health::default());
 }
 
+#[test]
+fn kept_groups_are_repaired_by_their_bytes_and_not_by_their_number() {
+    let plans = |count: usize, bytes: u64| {
+        let mut fleet = Fleet::new(6, 0);
+        let job = fleet.submit(1);
+        for _ in 0..count {
+            let group = fleet.new_group(job, None, bytes);
+            (fleet.run(Command::Place(group, (0..5).map(NodeId).collect()))).unwrap();
+        }
+        fleet.silent.insert(NodeId(0));
+        let plans = (0..SETTLED_MS / STEP_MS).map(|_| moves(&fleet.step()).len());
+        let plans = Vec::from_iter(plans.filter(|&it| it > 0));
+        assert_eq!(fleet.state.health(), Health::default());
+        plans
+    };
+    assert!(plans(500, 1_000).len() <= 4);
+    assert_eq!(plans(8, 128 * MIB), [2; 4]);
+}
+
 /// After a blackout a replica may have to hear from all four peers.
 #[test]
 fn copies_that_wait_for_a_dead_peer_do_not_keep_its_seat_from_moving() {
