@@ -158,6 +158,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Finding nodes without a list](finding-nodes.md)
 - [Founding a cluster once](founding.md)
 - [Healing](healing.md)
+- [Workers that come and go](workers-that-go.md)
 - [Importing the clusters of earlier releases](import.md)
 - [Folders that come after the import](late-folders.md)
 - [What a node hears of the open regions](postings.md)

@@ -61,6 +61,7 @@ impl State {
     fn execute(&mut self, command: Command) -> Outcome {
         match command {
             Command::Join(profile, starts) => return self.join(profile, starts),
+            Command::Return(profile, starts) => return self.take_back(profile, starts),
             Command::Submit(submission, names) => {
                 return self.submit(submission, names).map(Applied::Job);
             }
@@ -81,6 +82,7 @@ impl State {
             Command::Undelete(job) => self.undelete(job),
             Command::Recover(count) => self.recover(count),
             Command::Remove(node) => self.remove_node(node),
+            Command::Forget(node, starts) => self.forget(node, starts),
             Command::Place(group, nodes) => self.place(group, &nodes),
             Command::Reseat {
                 group,

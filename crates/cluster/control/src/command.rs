@@ -172,6 +172,11 @@ pub enum Command {
     /// Gives back the memory of a bare group whose input is [overdue](crate::Job::awaits_input). It keeps its logs,
     /// and has its memory again if that input is attested after all.
     Lapse(GroupId),
+
+    /// Forgets a node that stores nothing, if it still has this count of starts. Its circuits lose their owner.
+    Forget(NodeId, u64),
+    /// [`Command::Join`] for a running node that is no longer a member. It is refused if that was removed.
+    Return(Profile, u64),
 }
 
 /// What a command that is accepted returns.

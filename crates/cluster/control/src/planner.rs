@@ -18,8 +18,8 @@ use crate::state::State;
 /// With so many storing nodes, the voters get no new seat or circuit. On a machine with one core, the
 /// checking of one large circuit would leave the whole cluster a fraction of that for control.
 const SPARING_NODES: usize = 200;
-/// A dead node without a seat is forgotten after a day, so that spot machines do not pile up. One
-/// whose group lost its majority is not, since it may hold a last copy.
+/// A dead storing node without a seat is removed after a day. One whose group lost its majority is not,
+/// since it may hold a last copy. A node that stores nothing is forgotten as soon as it is down.
 const FORGET_AFTER_MS: u64 = 24 * 3_600_000;
 
 /// Shows that a node is there.
@@ -56,9 +56,13 @@ fn listening_ms(nodes: usize) -> u64 {
 pub struct Planner {
     /// Since when it has listened without a break.
     listening_since_ms: u64,
+    /// When it had heard nine tenths of the members since then. The rest have no crowd to wait behind.
+    most_heard_ms: Option<u64>,
     planned_ms: u64,
     /// When each node was last heard, and in what condition; or else when it was first seen to be a member.
     heard: BTreeMap<NodeId, (u64, Option<Condition>)>,
+    /// The size that the cluster has lately had, and until when that counts. Nodes keep its slower pace until their next orders.
+    former_size: (usize, u64),
     spared: BTreeSet<NodeId>,
     /// The nodes behind slow links. They get a circuit only if no other has room.
     pub slow: BTreeSet<NodeId>,
@@ -69,8 +73,10 @@ impl Planner {
     pub fn new(now_ms: u64) -> Self {
         Self {
             listening_since_ms: now_ms,
+            most_heard_ms: None,
             planned_ms: now_ms,
             heard: BTreeMap::new(),
+            former_size: (0, now_ms),
             spared: BTreeSet::new(),
             slow: BTreeSet::new(),
         }
@@ -109,15 +115,24 @@ impl Planner {
     /// What to propose now. Call it at least once a second, each time after its last commands are applied.
     /// An urgent command may take the ground from a later one, which is then refused and planned anew.
     pub fn plan(&mut self, state: &State, now_ms: u64) -> Vec<Command> {
+        let size = state.nodes().len();
+        if size >= self.former_size.0 || now_ms >= self.former_size.1 {
+            self.former_size = (size, now_ms.saturating_add(down_after_ms(size)));
+        }
         // A leader that was paused has heard nobody, which says nothing of them.
-        if now_ms.saturating_sub(self.planned_ms) > down_after_ms(state.nodes().len()) / 2 {
-            self.listening_since_ms = now_ms;
+        if now_ms.saturating_sub(self.planned_ms) > down_after_ms(self.former_size.0) / 2 {
+            (self.listening_since_ms, self.most_heard_ms) = (now_ms, None);
         }
         self.planned_ms = now_ms;
         self.heard
             .retain(|node, _| state.nodes().contains_key(node));
         for &node in state.nodes().keys() {
             self.heard.entry(node).or_insert((now_ms, None));
+        }
+        let heard = self.heard.values();
+        let heard = heard.filter(|it| it.1.is_some() && it.0 >= self.listening_since_ms);
+        if 10 * heard.count() >= 9 * size {
+            self.most_heard_ms.get_or_insert(now_ms);
         }
 
         let mut commands = self.marks(state, now_ms);
@@ -160,13 +175,15 @@ impl Planner {
     }
 
     fn has_listened(&self, now_ms: u64) -> bool {
-        now_ms.saturating_sub(self.listening_since_ms) >= listening_ms(self.heard.len())
+        let (size, since) = (self.former_size.0, |ms| now_ms.saturating_sub(ms));
+        since(self.listening_since_ms) >= listening_ms(size)
+            || self.most_heard_ms.map(since) >= Some(down_after_ms(size))
     }
 
     /// What the heartbeats of `node` show, if they show anything yet.
     fn condition(&self, node: NodeId, now_ms: u64) -> Option<Condition> {
         let (heard_ms, condition) = self.heard[&node];
-        if now_ms.saturating_sub(heard_ms) < down_after_ms(self.heard.len()) {
+        if now_ms.saturating_sub(heard_ms) < down_after_ms(self.former_size.0) {
             return condition;
         }
         let since_ms = heard_ms.max(self.listening_since_ms);
@@ -178,6 +195,9 @@ impl Planner {
         let members = state.nodes().iter().filter(|it| !it.1.is_removed);
         let marks = members.filter_map(|(&id, node)| {
             let condition = self.condition(id, now_ms)?;
+            if matches!(condition, Condition::Down { .. }) && state.stores_nothing(id) {
+                return Some(Command::Forget(id, node.starts));
+            }
             let is_news =
                 std::mem::discriminant(&condition) != std::mem::discriminant(&node.condition);
             is_news.then_some(Command::Mark(id, condition))
@@ -199,7 +219,8 @@ impl Planner {
             if state.nodes()[&node].is_removed {
                 return groups.all(|it| it.former.contains_key(&node));
             }
-            self.is_dead(state, node, FORGET_AFTER_MS, now_ms)
+            !state.stores_nothing(node)
+                && self.is_dead(state, node, FORGET_AFTER_MS, now_ms)
                 && groups.all(|it| it.former.contains_key(&node) && !it.unheard.contains(&node))
         })
     }

@@ -12,7 +12,7 @@ use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId, Version};
 use crate::index::{Change, Index};
 use crate::job::{Circuit, Job};
 use crate::node::Node;
-use crate::tables::{Settings, Tables};
+use crate::tables::{FORGOTTEN, Settings, Tables};
 
 /// See the module. Two that began alike and have applied the same proposals are equal.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -155,7 +155,18 @@ impl State {
         self.groups_to_hand_over(node).next().is_none() && load.circuits.is_empty()
     }
 
-    /// The names of the latest nodes that were removed. Cluster files may still list them.
+    /// Whether the member `id` takes no seat and has no log, so that nothing is lost with it.
+    pub(crate) fn stores_nothing(&self, id: NodeId) -> bool {
+        !self.nodes()[&id].profile.stores && self.index.load(id).groups.is_empty()
+    }
+
+    /// The names of the workers that have gone, the latest first.
+    pub fn gone_workers(&self) -> impl Iterator<Item = &String> {
+        let departed = self.tables.departed.iter().rev();
+        departed.filter(|it| it.1 == FORGOTTEN).map(|it| &it.0)
+    }
+
+    /// The names of the latest nodes that were removed or forgotten. Cluster files may still list them.
     pub fn departed(&self) -> Vec<String> {
         self.tables.departed.iter().map(|it| it.0.clone()).collect()
     }

@@ -14,6 +14,9 @@ use crate::node::Node;
 /// No group or owner is larger, so no sum of sizes overflows.
 pub(crate) const MAX_BYTES: u64 = 1 << 40;
 
+/// In place of the count of starts of a worker that has gone. It may come back at any time.
+pub(crate) const FORGOTTEN: u64 = 0;
+
 /// What is chosen when a cluster is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
@@ -37,7 +40,7 @@ pub(crate) struct Tables {
     /// Likewise when an open region, or the nodes that search, last changed.
     pub search_changed: u64,
     pub nodes: BTreeMap<NodeId, Node>,
-    /// The names of the latest nodes that were removed, and have not joined since, with their counts of starts.
+    /// The names of the latest nodes that were removed or [`FORGOTTEN`], and have not joined since, with their counts of starts.
     pub departed: Vec<(String, u64)>,
     /// The jobs that control has heard of from their holders, each with the count for its
     /// [fence](crate::JobFence) after its last purge.

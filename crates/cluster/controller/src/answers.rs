@@ -16,6 +16,7 @@ use crate::term::Term;
 
 /// How often a new leader looks whether it can place a group.
 const HOLDERS_GAP: Duration = Duration::from_millis(10);
+const NAMED_WORKERS: usize = 8;
 
 /// A leader at work.
 pub(crate) struct Leader<'a> {
@@ -273,6 +274,10 @@ impl Leader<'_> {
                     .filter(|it| !voters.contains(it.as_str()))
                     .collect(),
                 departed: state.departed(),
+                last_workers: (state.gone_workers().take(NAMED_WORKERS))
+                    .filter(|_| state.threads() == 0)
+                    .cloned()
+                    .collect(),
                 voters: status.voters.clone(),
                 are_voters_settled: BTreeSet::from_iter(&wanted)
                     == BTreeSet::from_iter(&status.voters),

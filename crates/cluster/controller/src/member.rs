@@ -32,6 +32,11 @@ impl Reporter {
         self.node
     }
 
+    /// The command with which a node that stores nothing leaves.
+    pub fn farewell(&self) -> Command {
+        Command::Forget(self.node, self.start)
+    }
+
     /// The command that says how a replica stands now.
     pub fn report(
         &self,
@@ -64,18 +69,23 @@ pub struct Member {
 
 impl Member {
     /// Joins, or joins again from a stored `position`. It waits for as long as there is no leader. A folder
-    /// from another history is refused before anything is changed.
+    /// from another history is refused before anything is changed. So is a node that `was_member` earlier in
+    /// this start, if it has been removed since.
     pub async fn join(
         link: Arc<Link>,
         profile: Profile,
         position: Option<Position>,
+        was_member: bool,
     ) -> Result<Self, Error> {
         if let Some(position) = position {
             link.ask(&Request::Admit(position)).await?;
         }
         let (mut starts, mut earlier_joins) = (0, None);
         let (node, start) = loop {
-            let join = Command::Join(profile.clone(), starts);
+            let join = match was_member {
+                true => Command::Return(profile.clone(), starts),
+                false => Command::Join(profile.clone(), starts),
+            };
             match link.propose(vec![join]).await?.remove(0) {
                 Ok(Applied::Node(node, start)) => break (node, start),
                 Ok(_) => return Err(unexpected()),
@@ -126,7 +136,7 @@ impl Member {
 
     /// Sends a heartbeat, and waits for a leader's answer, which comes with the next news or after a
     /// while. The first orders of a start are whole. After an error the node is no longer a member: it
-    /// has been removed or replaced, or its history undone.
+    /// has been forgotten, removed or replaced, or its history undone.
     ///
     /// It may be dropped at any point, as to ask for [`Recency::Confirmed`] at once.
     pub async fn next_orders(

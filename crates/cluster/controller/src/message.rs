@@ -138,6 +138,8 @@ pub struct Overview {
     pub dispensable: BTreeSet<String>,
     /// See [`State::departed`](regraft_control::State::departed).
     pub departed: Vec<String>,
+    /// The last few of them that were workers, if no search thread is left.
+    pub last_workers: Vec<String>,
     /// The voters.
     pub voters: Vec<Peer>,
     /// Whether they are those that the leader wants.

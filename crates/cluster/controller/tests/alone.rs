@@ -25,7 +25,9 @@ async fn a_heartbeat_waits_for_news_and_an_upload_has_its_owner_at_once() {
         threads: 3,
     };
     let began = Instant::now();
-    let mut member = Member::join(link.clone(), profile, None).await.unwrap();
+    let mut member = Member::join(link.clone(), profile, None, false)
+        .await
+        .unwrap();
     let submission = Submission {
         id: "night".into(),
         name: None,

@@ -131,9 +131,15 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
         args.name
     ));
 
-    tokio::spawn(idle::give_back_memory(serving));
+    tokio::spawn(idle::give_back_memory(serving.clone()));
 
-    // Nothing is flushed on the way out: whatever was acknowledged is on disk already.
+    // A storing node flushes nothing on the way out: whatever it has acknowledged is on disk already.
+    let terminated = async {
+        terminate.recv().await;
+        if !host.stores() {
+            serving.leave(&host).await;
+        }
+    };
     tokio::select! {
         cause = host.stopped() => {
             let words = format!("node {} stopped: {cause}", args.name);
@@ -143,7 +149,7 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
             note(format_args!("{words}"));
             Ok(ExitCode::SUCCESS)
         }
-        _ = terminate.recv(), if !args.ignore_sigterm => Ok(ExitCode::SUCCESS),
+        () = terminated, if !args.ignore_sigterm => Ok(ExitCode::SUCCESS),
         _ = tokio::signal::ctrl_c() => Ok(ExitCode::SUCCESS),
     }
 }

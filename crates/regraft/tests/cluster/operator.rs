@@ -21,6 +21,7 @@ mod slurm;
 mod strangers;
 mod undeleting;
 mod vanishing;
+mod workers;
 
 use std::path::Path;
 use std::process::{Command, Output};

@@ -206,6 +206,11 @@ impl Owners {
         }
     }
 
+    /// Whether one of its circuits is due within `time`.
+    pub fn has_due_within(&self, time: Duration) -> bool {
+        (self.roll.lock().owners.values()).any(|it| it.0.time_left() <= time)
+    }
+
     /// Answers a call to the node's service, if it is for an owner.
     pub async fn answer(&self, call: &[u8]) -> Option<Bytes> {
         let owner = |circuit| self.roll.lock().owners.get(&circuit).map(|it| it.0.clone());

@@ -1,5 +1,7 @@
 //! What a node runs on top of its replicas.
 
+mod leaving;
+
 use std::sync::Arc;
 
 use regraft_control::Circuit;
@@ -16,22 +18,24 @@ use regraft_worker::{self as worker, WorkerPool};
 pub fn serve(host: &Host, threads: usize) -> anyhow::Result<Serving> {
     let stewards = Arc::new(Stewards::new(host.client(), threads)?);
     let workers = worker::start(host, stewards.clone(), threads)?;
-    host.set_service(Arc::new(JobService {
+    let service = Arc::new(JobService {
         owners: Owners::start(host),
-        stewards: stewards.clone(),
-        workers: workers.clone(),
-    }));
-    Ok(Serving(stewards, workers))
+        stewards,
+        workers,
+    });
+    host.set_service(service.clone());
+    Ok(Serving(service))
 }
 
 /// What [`serve`] has started. It goes on if this is dropped.
-pub struct Serving(Arc<Stewards>, Arc<WorkerPool>);
+#[derive(Clone)]
+pub struct Serving(Arc<JobService>);
 
 impl Serving {
     /// Has each thread of the stewards and of the idle workers do `chore`, once it is free.
     pub fn on_each_thread(&self, chore: fn()) {
-        self.0.on_each_thread(chore);
-        self.1.on_each_thread(chore);
+        self.0.stewards.on_each_thread(chore);
+        self.0.workers.on_each_thread(chore);
     }
 }
 

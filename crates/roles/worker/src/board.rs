@@ -10,7 +10,7 @@ use regraft_controller::{Activity, Orders};
 use regraft_node::Client;
 use regraft_runtime::collections::HashSet;
 use regraft_store::GroupId;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::circuit::CircuitHandle;
 use crate::job::OpenJob;
@@ -21,6 +21,7 @@ use crate::shortlist::put_largest_first;
 const SWEEP: Duration = Duration::from_secs(2);
 /// How long control has to tell of new regions, before it is asked again.
 const PATIENCE: Duration = Duration::from_secs(5);
+const RETIRING_GAP: Duration = Duration::from_millis(20);
 
 /// The latest that orders have said.
 #[derive(Clone, Default)]
@@ -122,10 +123,19 @@ impl WorkerPool {
         let mut board = Board::default();
         tokio::select! {
             () = self.keep_up(&mut board) => {}
-            _ = self.host.stopped() => {}
+            _ = self.host.stopped() => board.close_jobs(|_| true),
+            // Their jobs stay open, so that the last harvests are saved.
+            () = self.is_retiring.notified() => board.circuits.values().for_each(|it| it.1.end()),
         }
-        board.close_jobs(|_| true);
         self.set_circuits(None);
+    }
+
+    /// Ends all search for good. It returns once every tile is given back, and what was found is saved.
+    pub async fn retire(&self) {
+        self.is_retiring.notify_one();
+        while !self.in_hand().is_empty() || self.outbox_bytes.load(Relaxed) > 0 {
+            sleep(RETIRING_GAP).await;
+        }
     }
 
     async fn keep_up(self: &Arc<Self>, board: &mut Board) {

@@ -93,6 +93,7 @@ pub struct WorkerPool {
     /// The circuits that are open, or `None` once the node has stopped.
     circuits: watch::Sender<Option<Arc<Vec<Arc<CircuitHandle>>>>>,
     pub(crate) news: watch::Sender<News>,
+    pub(crate) is_retiring: tokio::sync::Notify,
     pub(crate) shares: Mutex<Shares>,
     libraries: Arc<Libraries>,
     memories: tokio::sync::Mutex<HashMap<[u8; 16], Knowledge>>,
@@ -140,6 +141,7 @@ impl WorkerPool {
             lots: AtomicUsize::new(0),
             chore: watch::Sender::new(|| ()),
             news: watch::Sender::default(),
+            is_retiring: Default::default(),
             shares: Mutex::new(Shares::new()),
         })
     }

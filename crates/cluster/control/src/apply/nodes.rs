@@ -5,11 +5,12 @@ use crate::command::{Applied, Refusal};
 use crate::ids::{FolderId, NodeId};
 use crate::node::{Condition, Node, Profile};
 use crate::state::State;
+use crate::tables::FORGOTTEN;
 use crate::views::Seated;
 
-/// Twice the largest cluster, since dead nodes stay members for a while.
+/// Twice the largest cluster, since dead storing nodes stay members for a while.
 const MAX_MEMBERS: usize = 20_000;
-/// As many as a large cluster file lists.
+/// As many as a large cluster file lists. Removed nodes and forgotten workers each have so many.
 const MAX_DEPARTED: usize = 2_000;
 
 impl State {
@@ -34,6 +35,35 @@ impl State {
         let applied = self.admit(profile.clone(), starts)?;
         self.share_machine_name(&profile)?;
         Ok(applied)
+    }
+
+    pub(super) fn take_back(&mut self, profile: Profile, starts: u64) -> Checked<Applied> {
+        let mut removed = self.tables.departed.iter().filter(|it| it.1 != FORGOTTEN);
+        require(removed.all(|it| it.0 != profile.name), Refusal::NoSuchNode)?;
+        self.join(profile, starts)
+    }
+
+    /// No number is given twice, and its circuits get new epochs. So nothing that it still sends counts.
+    pub(super) fn forget(&mut self, id: NodeId, starts: u64) -> Checked {
+        let Some(node) = self.nodes().get(&id) else {
+            return require(id.0 < self.tables.joined, Refusal::NoSuchNode);
+        };
+        let is_same = node.starts == starts && self.stores_nothing(id);
+        require(is_same && !node.is_removed, Refusal::Superseded)?;
+        self.note_departure(node.profile.name.clone(), FORGOTTEN);
+        self.depose(id);
+        self.tables.nodes.remove(&id);
+        self.touch_search();
+        Ok(())
+    }
+
+    fn note_departure(&mut self, name: String, starts: u64) {
+        let departed = &mut self.tables.departed;
+        departed.push((name, starts));
+        let is_alike = |it: &(String, u64)| (it.1 == FORGOTTEN) == (starts == FORGOTTEN);
+        if departed.iter().filter(|it| is_alike(it)).count() > MAX_DEPARTED {
+            departed.extract_if(.., |it| is_alike(it)).next();
+        }
     }
 
     /// Keeps a host from counting as one machine under its address, and as another under the name in `named`.
@@ -189,9 +219,9 @@ impl State {
             }
         }
         self.depose(id);
-        let departed = &mut self.tables.departed;
-        departed.extend(name);
-        departed.drain(..departed.len().saturating_sub(MAX_DEPARTED));
+        if let Some((name, starts)) = name {
+            self.note_departure(name, starts);
+        }
         if self.index.load(id).groups.is_empty() {
             self.tables.nodes.remove(&id);
         } else {

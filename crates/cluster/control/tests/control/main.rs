@@ -12,3 +12,4 @@ mod pieces;
 mod placement;
 mod properties;
 mod repair;
+mod workers;

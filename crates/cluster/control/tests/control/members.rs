@@ -223,6 +223,14 @@ fn a_new_leader_of_a_large_cluster_gives_its_nodes_time_to_find_it() {
 }
 
 #[test]
+fn a_new_leader_of_a_large_cluster_judges_soon_once_most_have_found_it() {
+    let mut fleet = Fleet::new(1_000, 3);
+    fleet.silent.insert(NodeId(7));
+    fleet.wait(8_000);
+    assert!(!fleet.state.nodes()[&NodeId(7)].is_up());
+}
+
+#[test]
 fn voters_get_no_seat_or_circuit_if_the_cluster_can_do_without_them() {
     for (nodes, is_spared) in [(30, false), (210, true)] {
         let mut fleet = Fleet::new(nodes, 3);

@@ -133,7 +133,7 @@ pub async fn run(me: usize, folder: PathBuf, exits: Exits) -> Result<()> {
             stores: true,
             threads: 1,
         };
-        let mut member = Member::join(link.clone(), profile, kept.position).await?;
+        let mut member = Member::join(link.clone(), profile, kept.position, false).await?;
         let mut recency = Recency::Confirmed;
         loop {
             let orders = member

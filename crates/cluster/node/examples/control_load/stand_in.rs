@@ -165,7 +165,7 @@ async fn board(link: Arc<Link>, mut postings: watch::Receiver<Postings>) -> Resu
 
 /// Joins and follows its orders. Each seat that it is given in a repair catches up within seconds.
 pub async fn node(link: Arc<Link>, profile: Profile) -> Result<()> {
-    let mut member = Member::join(link.clone(), profile, None).await?;
+    let mut member = Member::join(link.clone(), profile, None, false).await?;
     let (mut owned, mut seats) = (BTreeSet::new(), BTreeSet::new());
     let postings = watch::Sender::default();
     spawn(board(link.clone(), postings.subscribe()));

@@ -67,6 +67,7 @@ pub(super) struct Membership {
     refused: Mutex<BTreeMap<crate::NodeName, Option<u64>>>,
     is_full: AtomicBool,
     wants_whole_orders: Notify,
+    is_leaving: Notify,
 }
 
 impl Membership {
@@ -83,6 +84,7 @@ impl Membership {
             refused: Mutex::default(),
             is_full: AtomicBool::new(false),
             wants_whole_orders: Notify::new(),
+            is_leaving: Notify::new(),
         }
     }
 

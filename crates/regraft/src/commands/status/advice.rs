@@ -95,8 +95,11 @@ fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
         it.voters.iter().filter(is_up).count()
     };
     // The overview is read first, so it cannot speak for a node that has joined since.
-    let is_new =
-        |it: &Sighting| it.member.is_none() && it.samples.as_ref().is_ok_and(|it| it.after.joined);
+    let is_new = |it: &Sighting| {
+        it.member.is_none()
+            && !it.is_forgotten
+            && it.samples.as_ref().is_ok_and(|it| it.after.joined)
+    };
     let is_settled = |it: &Overview| it.are_voters_settled && !survey.nodes.iter().any(is_new);
     Some(pressing(match &survey.overview {
         Some(overview) if voters_up(overview) < SAVED_COPIES.min(overview.voters.len()) => format!(
@@ -156,7 +159,8 @@ fn on_refused(survey: &Survey, report: &Report) -> Option<Advice> {
 /// Names the nodes that answer this client, and that control counts as down. They may hold no replica that would tell.
 fn on_unheard(survey: &Survey) -> Option<Advice> {
     let is_unheard = |it: &&Sighting| {
-        it.samples.is_ok() && (it.member.iter()).any(|it| !it.is_up() && !it.is_removed)
+        let is_down = (it.member.iter()).any(|it| !it.is_up() && !it.is_removed);
+        it.samples.is_ok() && (is_down || it.is_forgotten)
     };
     let names = Vec::from_iter(
         survey

@@ -73,6 +73,7 @@ pub fn rows(survey: &Survey) -> Vec<NodeRow> {
                    address,
                    member,
                    samples,
+                   ..
                }: &Sighting| {
         let held = held.remove(name.as_str()).unwrap_or_default();
         let has_left = overview.is_some_and(|it| it.dispensable.contains(name.as_str()));

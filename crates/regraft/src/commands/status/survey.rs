@@ -29,6 +29,8 @@ pub struct Sighting {
     pub address: String,
     /// What control holds of it.
     pub member: Option<Node>,
+    /// Whether it is a listed worker that control takes to have gone. It is kept only if it answers.
+    pub is_forgotten: bool,
     pub samples: Result<Samples, Error>,
 }
 
@@ -70,14 +72,20 @@ impl Survey {
         )
         .await;
         let overview = overview.ok().and_then(Result::ok);
-        let sight = async |(name, address, member): (NodeName, _, _)| Sighting {
-            samples: Samples::begin(client, &name, is_thorough).await,
-            name,
-            address,
-            member,
+        let departed = overview.iter().flat_map(|it| &it.departed);
+        let departed = BTreeSet::from_iter(departed.map(String::as_str));
+        let sight = async |(name, address, member): (NodeName, _, Option<_>)| {
+            let is_forgotten = member.is_none() && departed.contains(name.as_str());
+            Sighting {
+                samples: Samples::begin(client, &name, is_thorough && !is_forgotten).await,
+                name,
+                address,
+                member,
+                is_forgotten,
+            }
         };
         let sampling = join_all(
-            roll(client, &cluster, overview.as_ref())
+            roll(client, &cluster, overview.as_ref(), &departed)
                 .await
                 .into_iter()
                 .map(sight),
@@ -95,6 +103,7 @@ impl Survey {
         };
         let (nodes, (mut jobs, mut groups)) = tokio::join!(sampling, reading);
         let mut nodes = join_all(nodes.into_iter().map(|it| it.finish(client))).await;
+        nodes.retain(|it| !it.is_forgotten || it.samples.is_ok());
         if let Some(jobs) = &mut jobs {
             drop_deleted(client, (jobs, &mut groups), &mut nodes).await;
         }
@@ -243,6 +252,7 @@ async fn roll(
     client: &Client,
     cluster: &Cluster,
     overview: Option<&Overview>,
+    departed: &BTreeSet<&str>,
 ) -> Vec<(NodeName, String, Option<Node>)> {
     let mut others = BTreeMap::new();
     match overview {
@@ -257,14 +267,8 @@ async fn roll(
             others.extend(possible.map(|(name, address)| (name, (address.to_string(), None))));
         }
     }
-    let departed = BTreeSet::from_iter(
-        overview
-            .iter()
-            .flat_map(|it| &it.departed)
-            .map(String::as_str),
-    );
     let mut all = Vec::from_iter(cluster.members().iter().filter_map(|listed| {
-        let unseen = (!departed.contains(listed.name.as_str()))
+        let unseen = (!listed.store || !departed.contains(listed.name.as_str()))
             .then(|| (listed.address().to_string(), None));
         Some((listed.name.clone(), others.remove(&listed.name).or(unseen)?))
     }));

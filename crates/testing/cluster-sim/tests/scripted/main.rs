@@ -14,3 +14,4 @@ mod reads;
 mod saves;
 mod script;
 mod strays;
+mod workers;

@@ -119,15 +119,8 @@ fn an_owners_panic_fails_its_circuit_and_no_node() {
             "{report:?}"
         );
         sleep(seconds(6.0)).await;
-        assert!(
-            script
-                .client
-                .overview()
-                .await?
-                .nodes
-                .iter()
-                .all(|it| it.1.is_up())
-        );
+        let nodes = script.client.overview().await?.nodes;
+        assert!(nodes.len() == 6 && nodes.iter().all(|it| it.1.is_up()));
         Ok(())
     });
     plant(None);

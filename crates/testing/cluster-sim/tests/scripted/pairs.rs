@@ -31,9 +31,8 @@ pub fn circuit(gates: usize) -> Circuit {
 pub async fn begin(script: Script, regions: u32, time_s: f64) -> Result<(Script, Vec<GroupId>)> {
     let script = script.with_circuit(circuit(GATES));
     script.set_paused(&[script.nodes], true);
-    let searches = async || {
-        (script.client.overview().await).map_or(true, |it| it.nodes.iter().all(|it| it.1.is_up()))
-    };
+    let searches =
+        async || (script.client.overview().await).map_or(true, |it| it.nodes.len() > script.nodes);
     while searches().await {
         sleep(seconds(0.5)).await;
     }

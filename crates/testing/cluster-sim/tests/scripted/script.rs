@@ -19,6 +19,7 @@ use regraft_report::Report;
 use regraft_runtime::time::Instant;
 use regraft_simulator::{Cut, Hardware, MachineId, World};
 use regraft_store::GroupId;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 pub const JOB: &str = "job";
@@ -28,6 +29,8 @@ type Order = Box<dyn FnOnce(&mut World, &[MachineId])>;
 thread_local! {
     /// That of the node that only searches.
     static NODES_CLIENT: RefCell<Option<Client>> = const { RefCell::new(None) };
+    /// Gives that node notice, and hears when it has left.
+    static NOTICE: Cell<Option<oneshot::Sender<oneshot::Sender<()>>>> = const { Cell::new(None) };
 }
 
 /// See the module. Nodes go by their numbers. The last one only searches, and all others only store.
@@ -61,6 +64,7 @@ impl Drop for FreeOnDrop {
     fn drop(&mut self) {
         if self.searches {
             NODES_CLIENT.take();
+            NOTICE.take();
         }
         self.host.dismantle();
     }
@@ -74,7 +78,7 @@ async fn node(cluster: Cluster, member: Member, disk: PathBuf) -> Result<()> {
         import: None,
     };
     let host = Host::start_with(&cluster, &disk.join("data"), startup)?;
-    regraft_service::serve(&host, threads)?;
+    let serving = regraft_service::serve(&host, threads)?;
     let _free = FreeOnDrop {
         host: host.clone(),
         searches: threads > 0,
@@ -82,7 +86,18 @@ async fn node(cluster: Cluster, member: Member, disk: PathBuf) -> Result<()> {
     if threads > 0 {
         NODES_CLIENT.set(Some(host.client()));
     }
-    bail!("it has stopped: {}", host.stopped().await)
+    let (notice, noticed) = oneshot::channel();
+    let _unused = if threads > 0 {
+        NOTICE.replace(Some(notice))
+    } else {
+        Some(notice)
+    };
+    tokio::select! {
+        biased;
+        cause = host.stopped() => bail!("it has stopped: {cause}"),
+        Ok(_has_left) = noticed => serving.leave(&host).await,
+    }
+    Ok(())
 }
 
 /// Runs `script` beside so many storing `nodes`.
@@ -170,13 +185,20 @@ impl Script {
         NODES_CLIENT.take().unwrap()
     }
 
+    /// Does to the node that searches what SIGTERM does, and returns when it has left.
+    pub async fn give_notice(&self) {
+        let (leaving, left) = oneshot::channel();
+        NOTICE.take().unwrap().send(leaving).unwrap();
+        left.await.unwrap_err();
+    }
+
     /// Does `work` to the machine of `node`, between two steps, and starts it again if that has ended its process.
     pub async fn order<T: 'static>(
         &self,
         node: usize,
         work: impl FnOnce(&mut World, MachineId) -> T + 'static,
     ) -> T {
-        let (done, outcome) = tokio::sync::oneshot::channel();
+        let (done, outcome) = oneshot::channel();
         let order = move |world: &mut World, all: &[MachineId]| {
             _ = done.send(work(world, all[node]));
             world.start(all[node]);
@@ -190,7 +212,7 @@ impl Script {
         &self,
         mut work: impl FnMut(&mut World, usize, MachineId) -> T + 'static,
     ) -> Vec<T> {
-        let ((done, outcome), nodes) = (tokio::sync::oneshot::channel(), self.nodes);
+        let ((done, outcome), nodes) = (oneshot::channel(), self.nodes);
         let order = move |world: &mut World, all: &[MachineId]| {
             _ = done.send(Vec::from_iter(
                 (0..nodes).map(|it| work(world, it, all[it])),

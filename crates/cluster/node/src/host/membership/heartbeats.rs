@@ -24,14 +24,18 @@ pub(super) const FOREIGN: &str = "its data folder is from another history of the
 /// How long a node waits for control to notice that the last holder of its name is gone.
 const NAME_PATIENCE: Duration = Duration::from_secs(12);
 const NAME_RETRY: Duration = Duration::from_millis(200);
-/// A node that is no member after so long a silence was forgotten, and not removed.
+/// A node that was removed during so long a silence was given up for dead, and not retired.
 const LONG_ABSENCE: Duration = Duration::from_secs(3_600);
 /// How often a node looks at its cluster file and at the room on its disk.
 pub(super) const UPKEEP_GAP: Duration = Duration::from_millis(500);
 
 impl Host {
     pub(super) async fn follow_control(self) {
-        let Err(error) = self.be_member().await;
+        let Err(error) = tokio::select! {
+            biased;
+            () = self.0.membership.is_leaving.notified() => return,
+            ended = self.be_member() => ended,
+        };
         self.stop(match error {
             Error::Foreign => return self.stop_as_refused(FOREIGN).await,
             Error::Refused(Refusal::NoSuchNode) => Self::REMOVED.into(),
@@ -39,21 +43,29 @@ impl Host {
         });
     }
 
+    /// Ends its heartbeats for good, and has control forget it if it stores nothing. The caller sets the timeout.
+    pub async fn leave(&self) {
+        self.0.membership.is_leaving.notify_one();
+        if let Some(farewell) = self.reporter().map(|it| it.farewell()) {
+            let _or_its_silence_tells = self.client().control().propose(vec![farewell]).await;
+        }
+    }
+
     async fn be_member(&self) -> Result<Infallible, Error> {
         self.check_history().await?;
         self.store_record().await;
         self.open_stored();
         self.spawn(self.clone().keep_up());
-        let mut profiles = self.0.membership.profile.subscribe();
+        let (mut profiles, mut was_member) = (self.0.membership.profile.subscribe(), false);
         loop {
             profiles.mark_unchanged();
-            let mut member = self.join_control().await?;
+            let mut member = self.join_control(was_member).await?;
             *self.0.membership.reporter.lock() = Some(member.reporter());
-            tokio::select! {
+            was_member = tokio::select! {
                 biased;
-                _ = profiles.changed() => {}
+                _ = profiles.changed() => false,
                 ended = self.beat(&mut member) => ended?,
-            }
+            };
         }
     }
 
@@ -61,11 +73,11 @@ impl Host {
         self.0.membership.keeper.as_ref()?.position()
     }
 
-    async fn join_control(&self) -> Result<Member, Error> {
+    async fn join_control(&self, was_member: bool) -> Result<Member, Error> {
         let mut first_refused = None;
         loop {
             let link = self.client().control().clone();
-            match Member::join(link, self.profile(), self.position()).await {
+            match Member::join(link, self.profile(), self.position(), was_member).await {
                 Err(Error::Refused(refusal @ Refusal::NameInUse(_)))
                     if first_refused.get_or_insert_with(Instant::now).elapsed() < NAME_PATIENCE =>
                 {
@@ -77,8 +89,8 @@ impl Host {
         }
     }
 
-    /// Returns when the node must join again.
-    async fn beat(&self, member: &mut Member) -> Result<(), Error> {
+    /// Returns when the node must join again, and tells whether a removal forbids that.
+    async fn beat(&self, member: &mut Member) -> Result<bool, Error> {
         let membership = &self.0.membership;
         loop {
             let (began, is_full) = (Instant::now(), membership.is_full.load(Relaxed));
@@ -95,12 +107,10 @@ impl Host {
                 }
                 Some(Ok(orders)) => self.take_orders(&orders, member.joins().end).await,
                 Some(Err(Error::Refused(Refusal::Superseded | Refusal::Restarted(_)))) => {
-                    return Ok(());
+                    return Ok(false);
                 }
-                Some(Err(Error::Refused(Refusal::NoSuchNode)))
-                    if began.elapsed() > LONG_ABSENCE =>
-                {
-                    return Ok(());
+                Some(Err(Error::Refused(Refusal::NoSuchNode))) => {
+                    return Ok(began.elapsed() <= LONG_ABSENCE);
                 }
                 Some(Err(error)) => return Err(error),
             }
@@ -176,7 +186,7 @@ impl Host {
     }
 
     /// Whether it takes seats.
-    pub(in crate::host) fn stores(&self) -> bool {
+    pub fn stores(&self) -> bool {
         self.0.membership.profile.borrow().stores
     }
 

@@ -151,12 +151,9 @@ impl Work {
             .await
             .ok()?
             .ok()?;
-        let down = overview
-            .nodes
-            .iter()
-            .filter(|(_, it)| !it.is_up())
-            .take(MOST);
-        let names = Vec::from_iter(down.map(|(_, it)| it.profile.name.as_str()));
+        let down = overview.nodes.into_iter().filter(|(_, it)| !it.is_up());
+        let names = down.map(|(_, it)| it.profile.name);
+        let names = Vec::from_iter(names.chain(overview.last_workers).take(MOST));
         (!names.is_empty()).then(|| names.join(", "))
     }
 
