@@ -32,6 +32,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One reading of a file, and old jobs checked against their files](one-reading.md)
 - [Whatever read the input reads the result](results-for-every-reader.md)
 - [Keeping syndrome extraction](syndrome-extraction.md)
+- [Qubits that are known to be 0](zeros.md)
 - [Listing a wide pytket circuit](pytket-listing.md)
 - [OpenQASM in its own crate](qasm-crate.md)
 

@@ -11,6 +11,7 @@ from typing import Literal, TypedDict, Unpack
 
 from regraft._program import NOTHING_CARRIED, WARNED, RegraftError, StrPath, run
 from regraft._results import Report, Verification
+from regraft._zeros import Zero, zero_list
 
 Coupling = StrPath | Iterable[tuple[int, int] | tuple[int, int, float]] | None
 
@@ -34,6 +35,9 @@ class JobOptions(TypedDict, total=False):
     syndromes: Literal["keep", "free"] | None
     """Whether syndrome extraction keeps its two-qubit gates in their order, as it does by default.
     With `"free"` a code may lose its distance."""
+    zero: Zero
+    """The qubits that start in 0: numbers, ranges such as `"17-83"`, registers' names, `"all"`, and
+    `"resets"` to use the 0 after each reset. The result equals the input only on such states."""
     max_depth: float | Literal["none", "auto"] | None
     """The most two-qubit depth of a result, as a multiple of its input's. By default that is 1.1
     for a routed circuit that has a `coupling`, hardware qubits or a device's gates."""
@@ -131,7 +135,7 @@ def as_flags(options: JobOptions) -> Iterator[dict[str, object]]:
     times = {"time": options.get("time"), "keep": options.get("keep")}
     spelt = {name: f"{round(each * 1000)}ms" for name, each in times.items() if each is not None}
     with _as_flag(options.get("coupling")) as coupling:
-        yield {**options, **spelt, "coupling": coupling}
+        yield {**options, **spelt, "coupling": coupling, "zero": zero_list(options.get("zero"))}
 
 
 def judged(report: Report, stacklevel: int) -> Report:
@@ -156,6 +160,7 @@ def verify(
     rules: StrPath | None = None,
     coupling: Coupling = None,
     layout: Literal["keep", "free"] | None = None,
+    zero: Zero = None,
     threads: int | None = None,
 ) -> Verification:
     """Checks that `proof` leads from `original` to `output`.
@@ -166,7 +171,7 @@ def verify(
     """
     with _as_flag(coupling) as pairs:
         flags = {"rules": rules, "coupling": pairs, "layout": layout, "threads": threads}
-        verdict = run("verify", [original, output, proof], flags)
+        verdict = run("verify", [original, output, proof], {**flags, "zero": zero_list(zero)})
     if not verdict["valid"]:
         raise InvalidProofError(verdict["error"])
     return Verification.from_json(verdict)
@@ -194,6 +199,7 @@ def verify_batch(
     rules: StrPath | None = None,
     coupling: Coupling = None,
     layout: Literal["keep", "free"] | None = None,
+    zero: Zero = None,
     threads: int | None = None,
 ) -> dict[str, Verification]:
     """Checks the result in `out` of each input of a folder or a manifest, and gives them by name.
@@ -204,6 +210,7 @@ def verify_batch(
     """
     with _as_flag(coupling) as pairs:
         flags = {"rules": rules, "coupling": pairs, "layout": layout, "threads": threads}
+        flags["zero"] = zero_list(zero)
         verdicts = run("verify", [inputs, out], flags, codes=(0, 1, 2))["circuits"]
     if failures := [f"{each['name']}: {each['error']}" for each in verdicts if not each["valid"]]:
         raise InvalidProofError("\n".join(failures))

@@ -32,6 +32,7 @@ from typing import Any, Generic, TypeVar
 from regraft._api import Options, check_names, optimize_listed, verify
 from regraft._program import RegraftError, StrPath, delete_job
 from regraft._results import CircuitReport, Layout
+from regraft._zeros import zero_list
 
 Angle = Any
 """A float, or one of the compiler's own expressions."""
@@ -84,6 +85,7 @@ def pass_options(options: PassOptions) -> PassOptions:
     coupling = options.get("coupling")
     if not (coupling is None or isinstance(coupling, str | os.PathLike)):
         options["coupling"] = list(coupling)
+    options["zero"] = zero_list(options.get("zero"))
     return options
 
 
@@ -240,6 +242,11 @@ class Exchange(Generic[Operation]):
         """The same for a reset."""
         return _line(f"reset {self._wires[qubit]};", is_boxed=is_inside)
 
+    def known_zero(self, qubit: Hashable) -> str:
+        """The line that goes after that of a plain reset. The program knows nothing of a qubit
+        after a delay, which may stand for anything."""
+        return self.reset(qubit, is_inside=False) if self._options.get("zero") else ""
+
     def run(
         self,
         lines: Iterable[str],
@@ -273,6 +280,7 @@ class Exchange(Generic[Operation]):
                 rules=options.get("rules"),
                 coupling="auto" if options.get("coupling") is None else options["coupling"],
                 layout=options.get("layout"),
+                zero=options.get("zero"),
                 threads=options.get("threads"),
             )
             with collector_paused():

@@ -19,6 +19,7 @@ from qiskit.circuit import (
     PowerModifier,
     QuantumCircuit,
     Qubit,
+    Reset,
 )
 from qiskit.dagcircuit import DAGCircuit, DAGOpNode
 
@@ -94,6 +95,8 @@ def lines_of(
                 pairs = _turned(pairs, dag, directions)
             kept = CircuitInstruction(operation, qubits, node.cargs)
             yield exchange.keep(kept, wires, pairs, _acted_on(operation, qubits))
+            if isinstance(operation, Reset):
+                yield exchange.known_zero(qubits[0])
 
 
 def _turned(

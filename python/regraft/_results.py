@@ -34,6 +34,11 @@ class Layout:
         return None if layout is None else cls(tuple(layout["initial"]), tuple(layout["final"]))
 
 
+def _assumed(result: Json) -> str | None:
+    zeros = result.get("zeros")
+    return None if zeros is None else str(zeros["assumed"])
+
+
 @dataclass(frozen=True)
 class CircuitReport:
     """The result for one input file."""
@@ -72,6 +77,8 @@ class CircuitReport:
     """The result is final, but may lack saved gain that could not be weighed by the deadline."""
     estimated_success: float | None = None
     """The chance that no two-qubit gate or measurement fails, if the map has error rates."""
+    zero: str | None = None
+    """What the result assumes to be 0. With none, it equals the input on every state."""
 
     @classmethod
     def from_json(cls, circuit: Json, folder: Path) -> Self:
@@ -93,6 +100,7 @@ class CircuitReport:
             stopped=circuit["stopped"],
             stale=circuit["stale"],
             incomplete=circuit.get("incomplete", False),
+            zero=_assumed(circuit),
             fault=circuit.get("fault"),
             estimated_success=circuit.get("estimated_success"),
             had_no_time=circuit["stopped"] == "deadline"
@@ -188,6 +196,8 @@ class Verification:
     global_phase: str | None
     """The exact expression for p, where the input is exp(i * p) times the output. It is unknown
     for an earlier release's result that dropped a phase inside a loop or a condition."""
+    zero: str | None = None
+    """What the proof assumes to be 0. The phase then holds on such states."""
 
     @classmethod
     def from_json(cls, verdict: Json) -> Self:
@@ -198,4 +208,5 @@ class Verification:
             new_qubit_pairs=verdict["new_qubit_pairs"],
             layout=Layout.from_json(verdict["layout"]),
             global_phase=verdict["global_phase"],
+            zero=_assumed(verdict),
         )

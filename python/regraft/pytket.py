@@ -36,6 +36,7 @@ from regraft._exchange import (
 from regraft._pytket_maps import can_rename, renaming_pass
 from regraft._pytket_spares import Names
 from regraft._results import Layout
+from regraft._zeros import zero_on_wires
 
 __all__ = ["RegraftPass", "optimize"]
 
@@ -159,14 +160,23 @@ def _wires(circuit: Circuit, options: PassOptions) -> list[Qubit]:
     return wires + sorted(set(qubits) - set(wires))
 
 
+def _zero(circuit: Circuit, wires: list[Qubit], options: PassOptions) -> str | None:
+    places = {qubit: place for place, qubit in enumerate(wires)}
+    registers: dict[str, list[int]] = {}
+    for qubit in circuit.qubits:
+        registers.setdefault(qubit.reg_name, []).append(places[qubit])
+    return zero_on_wires(options.get("zero"), [places[it] for it in circuit.qubits], registers)
+
+
 def _search(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | None]:
     is_placed = any(qubit.reg_name in _DEVICE_REGISTERS for qubit in circuit.qubits)
     if is_placed and options.get("coupling") in (None, "auto"):
         options = {**options, "coupling": "input"}
+    wires = _wires(circuit, options)
+    if options.get("zero"):
+        options = {**options, "zero": _zero(circuit, wires, options)}
     exchange: Exchange[_Command]
-    exchange = Exchange(
-        _wires(circuit, options), options, in_half_turns=True, definitions=_DEFINITIONS
-    )
+    exchange = Exchange(wires, options, in_half_turns=True, definitions=_DEFINITIONS)
     with collector_paused():
         lines, rebased = _lines(circuit, options, exchange)
 
@@ -259,6 +269,8 @@ def _keep(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID], group: 
     is_gate = op.type not in (OpType.Barrier, OpType.Measure, OpType.Reset)
     acted_on = (unit for unit in units if is_gate and unit.type == UnitType.qubit)
     line = exchange.keep((op, units, group), units, _coupled(op, units), acted_on)
+    if op.type == OpType.Reset:
+        line += exchange.known_zero(units[0])
     return "".join(_effects(exchange, op, units)) + line
 
 

@@ -50,6 +50,7 @@ from regraft._qiskit_open import opened
 from regraft._qiskit_phase import add_phase
 from regraft._qiskit_target import attempts, check_fit, is_placed, library, off_dead_qubits
 from regraft._results import CircuitReport
+from regraft._zeros import zero_on_wires
 
 __all__ = ["RegraftPass", "RegraftPlugin"]
 
@@ -70,6 +71,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
     A `target` gives the `rules` and the `coupling`, without its dead pairs and qubits. A circuit
     that cannot stay off those is refused. A free layout is routed by the target's error rates, and
     ends on the qubits of lowest error that are found to run the same gates.
+    No qubit is taken to start in 0 unless `zero` lists it, since a circuit may be part of another.
     The pass leaves its `regraft.CircuitReport` in the property set, under `"regraft"`.
     """
 
@@ -103,7 +105,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         # A new graph lists its nodes as the circuit did. Turning it back would sort them by qubit.
         dag = circuit_to_dag(circuit)
         earlier = properties["layout"]
-        result = self._optimize(dag, dag.op_nodes(), properties)
+        result = self._optimize(dag, dag.op_nodes(), properties, is_alone=True)
         if property_set is not None:
             for key in _LAYOUT_KEYS:
                 property_set.pop(key, None)
@@ -133,11 +135,23 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         return dag if result is None else circuit_to_dag(result, copy_operations=False)
 
     def _optimize(
-        self, dag: DAGCircuit, nodes: Iterable[DAGOpNode], properties: PropertySet
+        self,
+        dag: DAGCircuit,
+        nodes: Iterable[DAGOpNode],
+        properties: PropertySet,
+        *,
+        is_alone: bool = False,
     ) -> QuantumCircuit | None:
         """The result for `dag`, whose `nodes` are in a causal order. There is none if `dag` is best
         left as it is."""
         options = self._options.copy()
+        if zero := options.get("zero"):
+            options["zero"] = zero_on_wires(
+                zero,
+                range(dag.num_qubits()),
+                _registers(dag, properties),
+                takes_numbers=is_alone or properties["layout"] is None,
+            )
         if self._target is None:
             is_routed = properties["layout"] is not None
             if is_routed and options.get("coupling") in (None, "auto"):
@@ -175,6 +189,14 @@ class RegraftPlugin(PassManagerStagePlugin):  # type: ignore[misc]
         options["rules"] = "auto"
         merge = Optimize1qGatesDecomposition(target=config.target)
         return PassManager([RegraftPass(config.target, **options), merge])
+
+
+def _registers(dag: DAGCircuit, properties: PropertySet) -> dict[str, list[int]]:
+    """Where the qubits of each register start. With a layout, those are the registers that were
+    placed: the one of a device's qubits may have the name of one of them."""
+    if (layout := properties["layout"]) is None:
+        return {name: [dag.find_bit(it).index for it in bits] for name, bits in dag.qregs.items()}
+    return {bits.name: [layout[it] for it in bits] for bits in layout.get_registers()}
 
 
 def _optimized(
@@ -274,7 +296,7 @@ def _unrouted(
     circuit: QuantumCircuit, target: Target, given: PassOptions, report: CircuitReport
 ) -> Iterator[tuple[QuantumCircuit, CircuitReport]]:
     """`circuit` where it is, and where the program's result starts, if it needs no swap there."""
-    plain = replace(report, after=report.before, layout=None)
+    plain = replace(report, after=report.before, layout=None, zero=None)
     starts = [()] if report.layout is None else [(), report.layout.initial]
     for places in starts if given.get("coupling") is None or report.layout is None else ():
         placed, its_report = _moved_to(places, circuit, plain)

@@ -31,7 +31,7 @@ use crate::uncarried::Uncarried;
 /// What is left to do for a result.
 pub(crate) enum Prepared {
     /// Nothing: this cheaper one stays.
-    Kept(Figures),
+    Kept(Box<Figures>),
     /// To name its files, while their lock is held.
     New(Synced, Lock),
 }
@@ -246,7 +246,7 @@ impl Destination {
         });
         let gain = figures.gain;
         let published = self.prepare(pair).and_then(|prepared| match prepared {
-            Prepared::Kept(earlier) => Ok(Some(earlier)),
+            Prepared::Kept(earlier) => Ok(Some(*earlier)),
             Prepared::New(files, _lock) => {
                 files.name()?;
                 *self.examination.lock() = Some(Arc::new(Examination {
@@ -282,7 +282,7 @@ impl Destination {
         // If a step fails, the next attempt starts from what it finds.
         let begun = self.bridge.lock().take();
         if let Some(kept) = self.make_way(&examination, &earlier, (&pair, own))? {
-            return Ok(Prepared::Kept(kept));
+            return Ok(Prepared::Kept(kept.into()));
         }
         let fits = |it: &Bridge| it.stamps == examination.stamps && it.may_lead_to(&pair.proof);
         let bridge = match begun.filter(fits) {

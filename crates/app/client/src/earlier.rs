@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, anyhow, ensure};
 use regraft_check::{
     Checker, Layout, LayoutTerms, Lowered, ProofError, Summary, Verified, edition_for, ids_of,
-    judge, lowering_for, placed_by, proofs_in, unlisted_qubits,
+    judge, lowering_for, placed_by, proofs_in, reduced_by, unlisted_qubits,
 };
 use regraft_circuit::{Angle, Circuit, Cost, FileBytes, Gates, SlicedCircuit};
 use regraft_diff::root_id;
@@ -106,7 +106,9 @@ pub(crate) fn is_of_another_input(original: &Original, circuit: &Path, source: &
     let is_other = || {
         source.ids.is_some_and(|(library, input)| {
             library == original.checker.library().id() && input != original.given().root_id()
-        }) && source.outline().is_ok_and(|it| !it.has_layout)
+        }) && source
+            .outline()
+            .is_ok_and(|it| !it.has_layout && !it.has_zeros)
     };
     seal::reported_cost(proof).is_some()
         && is_other()
@@ -132,7 +134,7 @@ pub(crate) fn examine(
     };
     let read_input = |lowering: &Library| {
         anyhow::Ok(Lowered {
-            program: lowered(original.given(), lowering)?,
+            program: lowered(original, lowering)?,
             phase: Angle::ZERO,
             coupling: original.coupling.clone(),
             // Unless the input had to be placed, its kept statements have been held to the map.
@@ -141,6 +143,7 @@ pub(crate) fn examine(
                 true => LayoutTerms::Free(original.coupling.clone()),
                 false => LayoutTerms::Kept,
             },
+            zeros: original.given().known_zeros.clone(),
         })
     };
     let verdict = judge(&library_of(original), &file, read_input, read_output);
@@ -186,6 +189,7 @@ pub(crate) fn examine(
                 success: (result.as_ref())
                     .and_then(|it| original.success_of(&it.circuit, &it.frame)),
                 layout: verified.layout,
+                zeros: verified.zeros,
                 unchanged: None,
                 is_checkpoint: false,
                 proof: Summary {
@@ -221,6 +225,9 @@ pub(crate) fn examine(
             )),
             ProofError::FreeLayout => {
                 Earlier::OfUseIfCheaper("is cheaper, but was made with --layout free".into())
+            }
+            ProofError::Assumes(zeros) => {
+                Earlier::OfUseIfCheaper(format!("is cheaper, but holds only with --zero {zeros}"))
             }
             error
                 if refused.is_for_another_input
@@ -269,7 +276,10 @@ fn objection(
     (verified, is_own_route): (&Verified, bool),
 ) -> anyhow::Result<Option<Earlier>> {
     let layout = verified.layout.as_ref();
-    let (input, gates) = (original.given(), original.checker.library().result_gates());
+    let (input, gates) = (
+        original.unplaced(),
+        original.checker.library().result_gates(),
+    );
     let directions = match (layout, &original.coupling) {
         (Some(_), Some(pairs)) if original.is_on_a_map == Some(true) => pairs.directions(),
         _ => original.directions(),
@@ -379,7 +389,9 @@ fn as_placed_by(original: &Original, path: &Path) -> anyhow::Result<Option<Origi
         return Ok(None);
     }
     let edition = edition_for(library_of(original).listed(), &proof);
-    let input = lowered(original.given(), &lowering_for(&edition, &proof))?;
+    let lowering = lowering_for(&edition, &proof);
+    let input = lowered(original, &lowering)?;
+    let input = reduced_by((&lowering, &input), (&proof, None))?.map_or(input, |it| it.program);
     let Some(placed) = placed_by(&Checker::new(edition), &input, &proof)? else {
         return Ok(None);
     };
@@ -404,8 +416,9 @@ pub(crate) fn library_of(original: &Original) -> Arc<Library> {
     later.unwrap_or_else(|| own.clone())
 }
 
-/// The input in the gates of `lowering`. Unless those are the job's, its file is read again.
+/// What the user gave, in the gates of `lowering`. Unless those are the job's, its file is read again.
 fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Sliced> {
+    let (path, original) = (original.source.as_deref(), original.given());
     let own = original.checker.library();
     let program = original.sliced_program();
     if own.is_lowered_for_search() == lowering.is_lowered_for_search() {
@@ -414,7 +427,7 @@ fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Sliced> {
     if let Some(text) = original.text() {
         return Ok(read_program(&text?, lowering.gate_set())?.0);
     }
-    let path = original.source.as_deref().filter(|path| path.is_file());
+    let path = path.filter(|path| path.is_file());
     let path = path.context("its proof starts from other gates, and the input is not at hand")?;
     let text = bytes_of(path)?;
     let read = |gates| read_program(&text, gates).map(|it| it.0);

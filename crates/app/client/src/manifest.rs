@@ -7,6 +7,7 @@
 //! coupling = "maps/heron.map"
 //! layout = "free"
 //! max_depth = 1.2
+//! zero = "anc,resets"
 //! ```
 
 use std::ops::Range;
@@ -15,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use regraft_owner::{CouplingChoice, LayoutChoice, MaxDepth, Recipe, Syndromes};
+use regraft_qasm::ZeroList;
 use regraft_rules::{Library, RulesChoice};
 use regraft_runtime::collections::HashMap;
 use serde::Deserialize;
@@ -41,6 +43,8 @@ pub struct Overrides {
     pub coupling: Option<CouplingChoice>,
     /// Whether its qubits may move.
     pub layout: Option<LayoutChoice>,
+    /// Its qubits that are 0.
+    pub zero: Option<ZeroList>,
     syndromes: Option<Syndromes>,
     max_depth: Option<MaxDepth>,
 }
@@ -52,6 +56,7 @@ impl Overrides {
             rules: self.rules.or(outer.rules),
             coupling: self.coupling.or(outer.coupling),
             layout: self.layout.or(outer.layout),
+            zero: self.zero.or(outer.zero),
             syndromes: self.syndromes.or(outer.syndromes),
             max_depth: self.max_depth.or(outer.max_depth),
         }
@@ -62,6 +67,7 @@ impl Overrides {
             rules: self.rules.unwrap_or(recipe.rules),
             coupling: self.coupling.unwrap_or(recipe.coupling),
             layout: self.layout.unwrap_or(recipe.layout),
+            zero: self.zero.unwrap_or(recipe.zero),
             syndromes: self.syndromes.unwrap_or(recipe.syndromes),
             max_depth: self.max_depth.unwrap_or(recipe.max_depth),
             ..recipe
@@ -98,6 +104,30 @@ struct WrittenEntry {
     syndromes: Option<Syndromes>,
     #[serde(alias = "max-depth")]
     max_depth: Option<WrittenDepth>,
+    zero: Option<WrittenZeros>,
+}
+
+/// A list as `--zero` takes it, one qubit, or an array of those. An empty one assumes nothing.
+#[derive(Deserialize)]
+#[serde(try_from = "Value")]
+struct WrittenZeros(ZeroList);
+
+impl TryFrom<Value> for WrittenZeros {
+    type Error = String;
+
+    fn try_from(value: Value) -> Result<Self, Self::Error> {
+        let word = |item: &Value| match item {
+            Value::String(text) => Ok(text.clone()),
+            Value::Integer(qubit) => Ok(qubit.to_string()),
+            _ => Err(r#"expected a list of qubits, such as "17-83,resets""#.to_owned()),
+        };
+        let items = (value.as_array()).map_or(std::slice::from_ref(&value), Vec::as_slice);
+        let words: Vec<_> = items.iter().map(word).collect::<Result<_, _>>()?;
+        match &*words.join(",") {
+            "" => Ok(Self(ZeroList::default())),
+            list => list.parse().map(Self).map_err(|it| format!("{it}")),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -130,6 +160,7 @@ pub fn parse(bytes: &[u8]) -> anyhow::Result<Vec<Entry>> {
             line,
             overrides: Overrides {
                 layout: it.layout,
+                zero: it.zero.map(|it| it.0),
                 syndromes: it.syndromes,
                 max_depth: it.max_depth.map(|it| it.0),
                 ..Overrides::default()

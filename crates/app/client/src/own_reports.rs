@@ -51,12 +51,13 @@ outlines! {
         name library unchanged coupling new_qubit_pairs syndrome_gates search_seconds rounds regions stopped stale kept
         incomplete carried fault estimated_success max_two_qubit_depth;
         written: Written, before: Counts, after: Counts, diffs: Diffs, gain: Gain, proof: Proof,
-        layout: Layout, stages: HashMap<String, Stage>
+        layout: Layout, zeros: Zeros, stages: HashMap<String, Stage>
     }
     Written { gates two_qubit wider }
     Counts { two_qubit gates depth two_qubit_depth t other_rotations }
     Diffs { proposed duplicate saved merged folded reused chosen }
     Layout { initial r#final two_qubit }
+    Zeros { assumed two_qubit }
     Gain { saved redone undone }
     Proof { bytes diffs merged rewrites steps gain_by_position cost_by_position; rules: Vec<Rule> }
     Rule { rule uses; gain: Cost }

@@ -112,7 +112,7 @@ impl Resources {
             .at_the_disk(move || destination.prepare(pair))
             .await??
         {
-            Prepared::Kept(earlier) => return Ok(Some(earlier)),
+            Prepared::Kept(earlier) => return Ok(Some(*earlier)),
             Prepared::New(files, lock) => (files, lock),
         };
         drop(turn);

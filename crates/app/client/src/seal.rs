@@ -76,6 +76,7 @@ fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io
         case.extend(original.given().root_id().0);
         case.extend(serde_json::to_vec(&layout)?);
     }
+    case.extend(original.reduction().iter().flat_map(|it| &*it.block));
     original.frame.encode(&mut case);
     (original.coupling.iter()).for_each(|coupling| coupling.encode(&mut case));
     Ok(blake3::hash(&case).into())
@@ -134,6 +135,7 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
         new_qubit_pairs,
         success: None,
         layout: original.layout(),
+        zeros: original.zeros(),
         unchanged: None,
         is_checkpoint: false,
         proof: Summary {

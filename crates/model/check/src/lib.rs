@@ -32,13 +32,13 @@ pub use error::{CheckError, Difference, Invalid, Mismatch, TooMuchWork};
 pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, RewriteIx};
 pub use proof::{
     Accepted, Assembly, Draft, History, Layout, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS,
-    MeasurementOrder, Move, Numbered, Numbering, Outline, Placed, ProofError, Proved, Refused,
-    Routing, RuleUse, Spliced, Summary, Verified, as_part, bridge_header, busy_qubits,
-    check_fences, check_gates, check_placed, compare_regions, edition_for, eras_of, explain,
-    explain_lemma, given_input_of, ids_of, input_of, is_proof_file, judge, layout_block,
-    layout_stages, library_of, lowering_for, pack_layout, place, placed_by, proof_count, proofs_in,
-    prove_steps, steps_on, unlisted_qubits, verify, verify_circuits, without_swaps, write_proof,
-    write_proof_with_input,
+    MeasurementOrder, Move, Numbered, Numbering, Outline, Placed, ProofError, Proved, Reduced,
+    Refused, Routing, RuleUse, Spliced, Stretch, Summary, Verified, Zeros, as_part, bridge_header,
+    busy_qubits, check_fences, check_gates, check_placed, compare_regions, edition_for, eras_of,
+    explain, explain_lemma, given_input_of, ids_of, input_of, is_proof_file, judge, layout_block,
+    layout_stages, library_of, lowering_for, pack_layout, pack_zeros, place, placed_by,
+    proof_count, proofs_in, prove_steps, reduce, reduced_by, steps_on, unlisted_qubits, verify,
+    verify_circuits, without_swaps, write_proof, write_proof_with_input,
 };
 pub use shelf::{Key, MemoryShelf, Shelf, Spill, Table};
 

@@ -26,6 +26,7 @@ mod swaps;
 mod verdict;
 mod verify;
 mod write;
+mod zeros;
 
 pub use assembly::{Assembly, as_part};
 pub use bridge::{MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, proof_count, proofs_in};
@@ -44,6 +45,7 @@ pub use verify::{
     Verified, edition_for, eras_of, library_of, lowering_for, verify, verify_circuits,
 };
 pub use write::{Draft, prove_steps, write_proof, write_proof_with_input};
+pub use zeros::{Reduced, Stretch, Zeros, pack_zeros, reduce, reduced_by};
 
 use regraft_circuit::codec::DecodeError;
 use regraft_circuit::{Miscut, limits};
@@ -173,6 +175,12 @@ pub enum ProofError {
     /// A layout puts a gate or a measurement on a qubit that the device lacks.
     #[error("the output acts on qubit {0}, which is in no pair of the map")]
     UnlistedQubit(u32),
+    /// The proof assumes these zeros, and the caller does not allow them all.
+    #[error("the proof holds only with --zero {0}")]
+    Assumes(String),
+    /// A step on known values, counted from 0, is no instance of a listed rule.
+    #[error("step {0} for --zero does not match its rule")]
+    ZeroStep(u64),
     /// The proof declares a layout, and the caller allows none.
     #[error("the proof moves the input's qubits to another layout")]
     FreeLayout,

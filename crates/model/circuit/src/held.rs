@@ -31,6 +31,16 @@ impl GateSet {
 pub struct Held(pub(crate) Vec<u32>);
 
 impl Held {
+    /// Those at these rising `positions`.
+    pub fn at(positions: Vec<u32>) -> Self {
+        Self(positions)
+    }
+
+    /// Where they are.
+    pub fn positions(&self) -> &[u32] {
+        &self.0
+    }
+
     /// How many gates are held.
     pub fn len(&self) -> usize {
         self.0.len()

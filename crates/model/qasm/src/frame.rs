@@ -5,6 +5,7 @@ pub(crate) mod devices;
 mod effects;
 mod encoding;
 mod kept_calls;
+pub(crate) mod passages;
 mod readers;
 mod undefined;
 

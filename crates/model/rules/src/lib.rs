@@ -23,6 +23,7 @@ mod source;
 mod spell;
 mod support;
 mod text;
+mod zeros;
 
 pub use derive::{Derivation, Deriver};
 pub use directions::DirectedPairs;
@@ -38,3 +39,4 @@ pub use normal::{NoRule, Normaliser};
 pub use rule::{MAX_GATES, MAX_WIRES, Pattern, Rule, RuleIx, Step};
 pub use source::{MAX_TEXT_BYTES, RulesChoice, from_file, generate_from};
 pub use support::StageOff;
+pub use zeros::{Mark, ZERO_RULES, ZeroRule};

@@ -86,6 +86,17 @@ impl State {
         self.scalings = 0;
     }
 
+    /// Becomes what `side` makes of a basis state.
+    fn run(&mut self, basis: usize, (gates, meanings): Side) -> Result<(), Unsound> {
+        self.reset(basis);
+        for gate in gates {
+            for &action in meanings[usize::from(gate.kind.0)].actions {
+                self.apply(action, gate, 1)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Applies `action` of `gate` if `sign` is 1, and its inverse if it is -1.
     fn apply(&mut self, action: Action, gate: &Pattern, sign: i8) -> Result<(), Unsound> {
         self.work += self.terms.len() as u64;
@@ -208,9 +219,9 @@ pub(crate) fn phase_counting(
 ) -> Result<Phase, Unsound> {
     let mut state = State::default();
     // A rule that can be checked must stay so when it is read backwards.
-    let phase = match phase_one_way(&mut state, wires, left, right) {
+    let phase = match phase_one_way(&mut state, 0..1 << wires, left, right) {
         Err(Unsound::TooIntricate) => {
-            phase_one_way(&mut state, wires, right, left).map(|phase| Phase {
+            phase_one_way(&mut state, 0..1 << wires, right, left).map(|phase| Phase {
                 constant: phase.constant.wrapping_neg(),
                 coefficients: phase.coefficients.map(|times| -times),
             })
@@ -221,14 +232,27 @@ pub(crate) fn phase_counting(
     phase
 }
 
-fn phase_one_way(state: &mut State, wires: u8, left: Side, right: Side) -> Result<Phase, Unsound> {
+/// The phase between two sides on just these basis `states`.
+pub(crate) fn phase_from(states: &[usize], left: Side, right: Side) -> Result<Phase, Unsound> {
+    phase_one_way(&mut State::default(), states.iter().copied(), left, right)
+}
+
+/// Whether `side` takes each of these basis `states` to a sum of some that are `wanted`.
+pub(crate) fn leads_to(states: &[usize], side: Side, wanted: impl Fn(usize) -> bool) -> bool {
+    let mut state = State::default();
+    states.iter().all(|&basis| {
+        state.run(basis, side).is_ok() && state.terms.iter().all(|it| wanted(it.monomial.basis))
+    })
+}
+
+fn phase_one_way(
+    state: &mut State,
+    mut states: impl Iterator<Item = usize>,
+    left: Side,
+    right: Side,
+) -> Result<Phase, Unsound> {
     let mut column_phase = |basis: usize| {
-        state.reset(basis);
-        for gate in left.0 {
-            for &action in left.1[usize::from(gate.kind.0)].actions {
-                state.apply(action, gate, 1)?;
-            }
-        }
+        state.run(basis, left)?;
         for gate in right.0.iter().rev() {
             for &action in right.1[usize::from(gate.kind.0)].actions.iter().rev() {
                 state.apply(action, gate, -1)?;
@@ -236,8 +260,8 @@ fn phase_one_way(state: &mut State, wires: u8, left: Side, right: Side) -> Resul
         }
         state.phase_on(basis)
     };
-    let phase = column_phase(0)?;
-    for basis in 1..1 << wires {
+    let phase = column_phase(states.next().ok_or(Unsound::Differ)?)?;
+    for basis in states {
         if column_phase(basis)? != phase {
             return Err(Unsound::Differ);
         }

@@ -8,6 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use regraft_circuit::limits::MAX_GATES;
 use regraft_client::remote::JobTerms;
 use regraft_client::{LayoutChoice, MaxDepth, Recipe, Syndromes};
+use regraft_qasm::ZeroList;
 use regraft_rules::{Library, RulesChoice};
 
 use crate::arguments::{layout_parser, parse_count, read_coupling};
@@ -37,6 +38,10 @@ pub struct RecipeArgs {
     /// optimised like any others, and a code may lose its distance
     #[arg(long, value_name = "keep|free", default_value = "keep", value_parser = syndromes_parser())]
     syndromes: Syndromes,
+    /// The qubits that start in 0, with commas between numbers, ranges such as 17-83, registers and `all`. Add
+    /// `resets` to use the 0 after each reset. The result then equals the input only on such states
+    #[arg(long, value_name = "LIST")]
+    zero: Option<ZeroList>,
     /// The most two-qubit depth of a result, as a multiple of its input's. With `auto` that is 1.1 for a
     /// routed circuit that has a --coupling, hardware qubits or a device's gates, and `none` for the others
     #[arg(long, value_name = "FACTOR|none|auto", default_value = "auto")]
@@ -147,6 +152,7 @@ impl RecipeArgs {
             coupling,
             layout: self.layout,
             syndromes: self.syndromes,
+            zero: self.zero.clone().unwrap_or_default(),
             max_depth: self.max_depth,
             regions: self.regions,
             max_whole: self.max_whole,

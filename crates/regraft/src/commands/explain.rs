@@ -7,8 +7,9 @@ use std::process::ExitCode;
 use anyhow::anyhow;
 use regraft_check::{
     Checker, ProofError, edition_for, eras_of, explain, explain_lemma, library_of, lowering_for,
-    placed_by, proofs_in,
+    placed_by, proofs_in, reduced_by,
 };
+use regraft_circuit::Gates;
 use regraft_qasm::{Program, read_qasm_as_in};
 use regraft_rules::RulesChoice;
 
@@ -41,7 +42,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let library = edition_for(rules.for_proof(library_of(proof)), proof);
     let (source, lowering) = (read_file(&args.input)?, lowering_for(&library, proof));
     let checker = Checker::new(library);
-    let explained = |input: Program| {
+    let explained = |mut input: Program| {
+        if let Some(reduced) = reduced_by((&lowering, &input), (proof, None))? {
+            input.circuit = reduced.program.circuit.whole().into_owned();
+        }
         let input = placed_by(&checker, &input, proof)?.map_or(input, |it| it.program);
         let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
         match args.lemma {

@@ -11,6 +11,7 @@ use std::process::ExitCode;
 use regraft_check::{ProofError, Verified};
 use regraft_circuit::Angle;
 use regraft_client::LayoutChoice;
+use regraft_qasm::ZeroList;
 use regraft_rules::RulesChoice;
 use serde_json::json;
 
@@ -41,6 +42,9 @@ pub struct Args {
     /// With `free`, also accept a proof that declares other places for the qubits to start and end
     #[arg(long, value_name = "keep|free", default_value = "keep", value_parser = layout_parser())]
     layout: LayoutChoice,
+    /// Also accept a proof that takes some of these qubits to start in 0, listed as for `optimize`
+    #[arg(long, value_name = "LIST")]
+    zero: Option<ZeroList>,
     /// Print the verdict as JSON
     #[arg(long)]
     json: bool,
@@ -67,7 +71,11 @@ fn check(args: &Args, proof: &Path) -> anyhow::Result<ExitCode> {
     let verdict = verdict(
         &rules,
         files,
-        (&read_coupling(&args.coupling)?, args.layout),
+        (
+            &read_coupling(&args.coupling)?,
+            args.layout,
+            &args.zero.clone().unwrap_or_default(),
+        ),
     )?;
 
     match &verdict {
@@ -95,6 +103,7 @@ fn print(verified: &Verified) -> std::io::Result<()> {
         steps,
         new_pairs,
         layout,
+        zeros,
         ..
     } = verified;
     writeln!(
@@ -103,6 +112,9 @@ fn print(verified: &Verified) -> std::io::Result<()> {
          ({diffs} diffs, {rewrites} rewrites, {steps} steps)",
         before.two_qubit, after.two_qubit, before.gates, after.gates,
     )?;
+    if let Some(zeros) = zeros {
+        writeln!(Stdout, "it assumes --zero {}", zeros.assumed)?;
+    }
     if let Some(layout) = layout {
         writeln!(Stdout, "the qubits start on {:?}", layout.initial)?;
         writeln!(Stdout, "and end on {:?}", layout.r#final)?;
@@ -134,6 +146,7 @@ fn advised(error: &ProofError) -> String {
     let advice = match error {
         ProofError::OtherLibrary => "; give the --rules that `optimize` was given",
         ProofError::FreeLayout => "; give --layout free to accept that",
+        ProofError::Assumes(_) => "; give at least that to accept it",
         _ => "",
     };
     format!("{error}{advice}")
@@ -151,6 +164,7 @@ fn as_json(valid: &Valid) -> serde_json::Value {
         "steps": verified.steps,
         "new_qubit_pairs": verified.new_pairs,
         "layout": verified.layout,
+        "zeros": verified.zeros,
         "global_phase": phase.map(Angle::to_string),
         "global_phase_radians": phase.filter(|it| it.is_constant()).map(Angle::radians),
     });

@@ -30,3 +30,4 @@ mod starvation;
 mod syndromes;
 mod verdicts;
 mod verify;
+mod zeros;

@@ -131,7 +131,7 @@ fn a_valid_proof_gives_the_counts_and_the_exact_phase() {
     );
     let expected = json!({
         "valid": true, "before": {"two_qubit": 3, "gates": 6}, "after": {"two_qubit": 1, "gates": 4},
-        "diffs": 2, "rewrites": 2, "steps": 2, "new_qubit_pairs": 0, "layout": null,
+        "diffs": 2, "rewrites": 2, "steps": 2, "new_qubit_pairs": 0, "layout": null, "zeros": null,
         "global_phase": null, "global_phase_radians": null,
     });
     assert_eq!(verdict, expected);

@@ -138,7 +138,8 @@ impl Account {
         }
         let removed = report.before.two_qubit - report.after.two_qubit;
         let layout = report.layout.as_ref().filter(|_| self.has_carried_layout);
-        let by_layout = layout.map_or(0, |it| report.before.two_qubit - it.two_qubit);
+        let unplaced = (report.zeros.as_ref()).map_or(report.before.two_qubit, |it| it.two_qubit);
+        let by_layout = layout.map_or(0, |it| unplaced - it.two_qubit);
         report.carried = (self.carried + by_layout).min(removed).max(0);
         let first = line.gains().next().map(|(group, _)| group);
         let mut workers = Vec::new();

@@ -310,7 +310,7 @@ impl Original {
     pub fn as_unchanged(&self, reason: Unchanged) -> Option<Unchanged> {
         let has_its_gates = match self.placement {
             Some(_) => !self.baseline.is_lowered() && !self.baseline.is_routed(),
-            None => true,
+            None => self.reduction.is_none(),
         };
         (has_its_gates && !self.is_folded()).then_some(reason)
     }

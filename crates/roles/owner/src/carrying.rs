@@ -158,7 +158,7 @@ pub fn weigh(
 fn with_its_layout(claim: Claim, original: &Original, proof: &[u8]) -> Claim {
     let owed = || {
         (original.is_layout_free && !original.has_carried_layout()).then_some(())?;
-        may_take_layout(proof, &original.given().circuit()).then_some(())?;
+        may_take_layout(proof, &original.unplaced().circuit()).then_some(())?;
         let (library, placed) = (original.checker.library(), input_of(proof).ok()??);
         let (history, gates) = (
             History::read(library, &placed, proof).ok()?,

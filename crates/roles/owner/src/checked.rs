@@ -286,6 +286,7 @@ impl CheckedCircuit {
             figures: Figures {
                 success,
                 layout: self.original().layout(),
+                zeros: self.original().zeros(),
                 gain: self.input_cost - followers.iter().map(|it| it.cost()).sum(),
                 ..Figures::new(after, new_qubit_pairs, proof)
             },

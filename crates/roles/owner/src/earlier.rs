@@ -66,7 +66,7 @@ fn likest<'a, T: Candidate, const N: usize>(
 ) -> anyhow::Result<[Vec<&'a T>; N]> {
     // Sketches are of inputs as they were given, which says nothing of one that is placed anew.
     let given = if original.has_carried_layout() {
-        original.given()
+        original.unplaced()
     } else {
         original
     };
@@ -234,7 +234,7 @@ impl Fingerprint {
             listed: Some(original.checker.library().listed_id().0),
             input: original.root_id().0,
             sketch: (!original.is_huge() && !original.is_piece)
-                .then(|| Sketch::of(&original.given().circuit())),
+                .then(|| Sketch::of(&original.unplaced().circuit())),
         }
     }
 

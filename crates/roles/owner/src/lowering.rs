@@ -113,6 +113,7 @@ fn settle<G: Into<SlicedCircuit>>(
         || is_in_a_devices_gates;
     let max_depth = (recipe.max_depth).settled(input.coupling.is_some() && is_for_a_device);
     input.depth = max_depth.limit(&input)?;
+    let input = input.reduced()?;
     let may_be_read_again = recipe.layout == LayoutChoice::Free
         && input.frame.can_lower_misread_calls()
         && !input.is_huge();
@@ -140,8 +141,9 @@ impl Lowered {
         let gates = self.library.checker.library().gate_set();
         let program = read_qasm_as_in(text, gates, Era::Second)?.0.into_sliced();
         let source = self.input.source.take();
-        (self.input, self.is_routed) = with_its_terms(program, text, recipe, &self.library)?;
-        self.input.depth = self.max_depth.limit(&self.input)?;
+        let (mut input, is_routed) = with_its_terms(program, text, recipe, &self.library)?;
+        input.depth = self.max_depth.limit(&input)?;
+        (self.input, self.is_routed) = (input.reduced()?, is_routed);
         self.input.source = source;
         Ok(())
     }
@@ -171,6 +173,7 @@ fn with_its_terms(
         Syndromes::Free => Held::default(),
     };
     let mut input = Original::new(program, shared.checker.clone(), pairs);
+    input.known_zeros = recipe.zero.for_frame(&input.frame)?;
     (input.held, input.is_on_a_map) = (held, Some(map.is_some()));
     input.has_default_depth = recipe.max_depth == MaxDepth::Auto;
     Ok((input, is_routed))

@@ -6,13 +6,14 @@ use std::sync::{Arc, OnceLock};
 use regraft_check::{Checker, Draft};
 use regraft_circuit::{Circuit, Coupling, Directions, Gates as _, Held, SlicedCircuit};
 use regraft_diff::{DepthBound, DiffId, root_id};
-use regraft_qasm::{Frame, Program};
+use regraft_qasm::{Frame, KnownZeros, Program};
 use regraft_rules::LibraryId;
 use regraft_runtime::sync::Mutex;
 use regraft_store::Root;
 
 use crate::baseline::Baseline;
 use crate::placement::Placement;
+use crate::reduction::Reduction;
 
 enum Gates {
     Listed(Arc<Circuit>),
@@ -47,8 +48,11 @@ pub struct Original {
     pub source: Option<PathBuf>,
     /// Whether a result may have its qubits elsewhere.
     pub is_layout_free: bool,
-    /// How it comes from the user's input, if it is not that.
+    /// How it comes from the [unplaced](Original::unplaced) circuit, if it is not that.
     pub placement: Option<Placement>,
+    /// What a result may assume to be 0. Only the [given](Original::given) circuit has any.
+    pub known_zeros: KnownZeros,
+    pub(crate) reduction: Option<Reduction>,
     /// Whether it is a [piece](crate::huge) of another. Its result is then just what its diffs lead to: it is not
     /// spelt, and its held gates stay fences.
     pub is_piece: bool,
@@ -78,6 +82,8 @@ impl Original {
             source: None,
             is_layout_free: false,
             placement: None,
+            known_zeros: KnownZeros::default(),
+            reduction: None,
             baseline: Baseline::default(),
             root_id: OnceLock::new(),
             directions: OnceLock::new(),
@@ -169,6 +175,11 @@ impl Original {
             Some(kept) => (self.checker.library()).directions_on(kept, &self.sliced(), &self.frame),
             None => Directions::default(),
         })
+    }
+
+    /// Takes the directions of `other`, which its own gates may no longer show.
+    pub(crate) fn keep_directions_of(&mut self, other: &Self) {
+        self.directions = other.directions().clone().into();
     }
 
     /// Says that the gates will seldom be needed again, since regions have copies of them.

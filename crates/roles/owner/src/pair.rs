@@ -1,6 +1,6 @@
 //! A result: a circuit and its proof.
 
-use regraft_check::{Layout, Summary};
+use regraft_check::{Layout, Summary, Zeros};
 use regraft_circuit::Cost;
 use regraft_files::Staged;
 use regraft_report::{Counts, Unchanged};
@@ -18,6 +18,8 @@ pub struct Figures {
     pub success: Option<f64>,
     /// Where it has the input's qubits, if they may have moved.
     pub layout: Option<Layout>,
+    /// The zeros that it rests on, if any.
+    pub zeros: Option<Zeros>,
     /// The size of the proof.
     pub proof: Summary,
     /// Why the circuit is the input, if it stands in for a worse one.
@@ -36,6 +38,7 @@ impl Figures {
             proof,
             success: None,
             layout: None,
+            zeros: None,
             unchanged: None,
             is_checkpoint: false,
         }

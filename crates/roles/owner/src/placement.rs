@@ -14,7 +14,7 @@ use crate::original::Original;
 
 /// How a placed circuit comes from its input.
 pub struct Placement {
-    /// What the user gave.
+    /// What the user gave, or its reduced circuit.
     pub input: Arc<Original>,
     /// Where the placed circuit has the qubits of that.
     pub layout: Layout,
@@ -75,8 +75,13 @@ impl ChosenLayout {
 }
 
 impl Original {
-    /// What the user gave: itself, unless it has been placed.
+    /// What the user gave: itself, unless it has been reduced or placed.
     pub fn given(&self) -> &Original {
+        (self.reduction()).map_or(self.unplaced(), |it| &it.input)
+    }
+
+    /// What its layout starts from: itself, unless it has been placed.
+    pub fn unplaced(&self) -> &Original {
         self.placement.as_ref().map_or(self, |it| &*it.input)
     }
 
@@ -116,11 +121,12 @@ impl Original {
 
     /// The beginning of a proof about it.
     pub(crate) fn draft(&self) -> Draft {
-        self.with_layout(Draft::new(self.checker.library().clone(), self.root_id()))
+        self.with_prelude(Draft::new(self.checker.library().clone(), self.root_id()))
     }
 
-    /// A new `draft` with its block of layout, if it has one.
-    pub(crate) fn with_layout(&self, mut draft: Draft) -> Draft {
+    /// A new `draft` with its blocks of zeros and of layout, if it has any.
+    pub(crate) fn with_prelude(&self, mut draft: Draft) -> Draft {
+        (self.reduction().iter()).for_each(|it| draft.set_zeros(&it.block));
         (self.placement.iter()).for_each(|it| draft.set_layout(&it.block));
         draft
     }

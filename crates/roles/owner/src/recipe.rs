@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use regraft_circuit::codec::{Reader, put_varint};
+use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_circuit::{Coupling, ErrorRates};
-use regraft_qasm::{Program, QasmError};
+use regraft_qasm::{Program, QasmError, ZeroList};
 use regraft_rules::{DirectedPairs, Library, RulesChoice};
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ use crate::depth::MaxDepth;
 
 /// The first byte of a stored recipe.
 const FORMAT: u8 = 1;
+/// That of one with zeros, whose list comes next. The rest is a stored recipe without them.
+const FORMAT_WITH_ZEROS: u8 = 2;
 /// That of one with a least gain, which comes next. The rest is a stored recipe without it.
 const FORMAT_WITH_MIN_GAIN: u8 = 3;
 
@@ -33,6 +35,9 @@ pub struct Recipe {
     pub layout: LayoutChoice,
     /// What keeps a code's distance.
     pub syndromes: Syndromes,
+    /// The qubits that are taken to be 0. That removes up to a quarter more of modular arithmetic, but is off because
+    /// the result is wrong on other states. Turn it on for clean ancillas. See `journal/zeros.md`.
+    pub zero: ZeroList,
     /// How deep its result may be.
     pub max_depth: MaxDepth,
     /// How many regions to cut it into. By default, as many as pay.
@@ -107,6 +112,7 @@ impl Recipe {
             max_whole,
             is_piece,
             min_gain,
+            zero,
         } = self.clone();
         let rules = match rules {
             RulesChoice::Auto => StoredRules::Auto,
@@ -143,6 +149,10 @@ impl Recipe {
             bytes.push(FORMAT_WITH_MIN_GAIN);
             put_varint(&mut bytes, gain);
         }
+        if !zero.is_empty() {
+            bytes.push(FORMAT_WITH_ZEROS);
+            put_bytes(&mut bytes, zero.to_string().as_bytes());
+        }
         [bytes, vec![FORMAT], stored.to_bytes()].concat()
     }
 
@@ -161,6 +171,13 @@ impl Recipe {
                 (Some(reader.varint()?), reader.rest())
             }
             _ => (None, bytes),
+        };
+        let (zero, bytes) = match bytes {
+            [FORMAT_WITH_ZEROS, rest @ ..] => {
+                let mut reader = Reader::new(rest);
+                (reader.text()?.parse()?, reader.rest())
+            }
+            _ => (ZeroList::default(), bytes),
         };
         let Some((&FORMAT, bytes)) = bytes.split_first() else {
             bail!("its options are stored in a format that this release does not know");
@@ -204,6 +221,7 @@ impl Recipe {
             max_whole,
             is_piece,
             min_gain,
+            zero,
         })
     }
 }
@@ -334,10 +352,14 @@ mod tests {
             max_whole: Some(9_000),
             min_gain: Some(300),
             is_piece: true,
+            zero: "3-5,anc,resets".parse().unwrap(),
             max_depth: MaxDepth::USUAL,
         };
         let back = Recipe::from_bytes(&recipe.to_bytes(), None).unwrap();
-        assert_eq!(back.max_depth, MaxDepth::USUAL);
+        assert_eq!(
+            (back.max_depth, &back.zero),
+            (MaxDepth::USUAL, &recipe.zero)
+        );
         assert_eq!((back.max_whole(), back.is_piece), (9_000, true));
         assert_eq!(back.min_gain, Some(300));
         assert!(matches!(back.rules, RulesChoice::Named(it) if it.name() == "rz-sx-x-cz"));

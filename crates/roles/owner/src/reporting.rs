@@ -26,6 +26,7 @@ impl Original {
             estimated_success: None,
             max_two_qubit_depth: self.depth.as_ref().map(|it| it.limit.into()),
             layout: None,
+            zeros: None,
             syndrome_gates: self.held.len() as u64,
             carried: 0,
             diffs: Default::default(),
@@ -61,9 +62,12 @@ impl Original {
         if self.yields_to(figures.layout.as_ref()) && !self.allows_depth(|| after.two_qubit_depth) {
             report.max_two_qubit_depth = None;
         }
-        report.layout = figures.layout;
+        (report.layout, report.zeros) = (figures.layout, figures.zeros);
         if let Some(layout) = &mut report.layout {
             layout.two_qubit += report.after.two_qubit - figures.after.two_qubit;
+        }
+        if let Some(zeros) = &mut report.zeros {
+            zeros.two_qubit += report.after.two_qubit - figures.after.two_qubit;
         }
         report.estimated_success = figures.success;
         report.new_qubit_pairs = figures.new_qubit_pairs;

@@ -192,6 +192,9 @@ pub struct CircuitReport {
     pub max_two_qubit_depth: Option<u64>,
     /// Where the result has the input's qubits. Without one, each starts and ends on its own.
     pub layout: Option<regraft_check::Layout>,
+    /// The zeros that the result rests on. Without any, it equals the input on every state.
+    #[serde(default)]
+    pub zeros: Option<regraft_check::Zeros>,
     /// The two-qubit gates that were left in their order because they extract syndromes.
     pub syndrome_gates: u64,
     /// The two-qubit gates that were removed by diffs of an earlier result, and not by this search.

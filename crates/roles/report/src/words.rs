@@ -121,6 +121,10 @@ impl Report {
             self.naming("in a new layout (see `layout` in report.json)", |circuit| {
                 circuit.layout.is_some()
             }),
+            self.naming(
+                "equal only where the qubits of --zero start in 0 (see `zeros` in report.json)",
+                |circuit| circuit.zeros.is_some(),
+            ),
             self.naming("kept on their own qubit pairs", |circuit| {
                 circuit.coupling == Pairs::Input
             }),

@@ -252,6 +252,7 @@ pub fn verdict(bytes: &[u8]) -> bool {
                     coupling: None,
                     is_on_a_map: false,
                     layout: regraft_check::LayoutTerms::Free(None),
+                    zeros: Default::default(),
                 })
             };
             let output = Program {

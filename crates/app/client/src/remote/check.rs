@@ -98,6 +98,7 @@ fn examine(
     let figures = Figures {
         success: original.success_of(&result.circuit, &result.frame),
         layout: verified.layout,
+        zeros: verified.zeros,
         unchanged: reason.and_then(|it| original.as_unchanged(it)),
         ..Figures::new(after, verified.new_pairs, claimed.proof.clone())
     };
@@ -129,6 +130,7 @@ fn verify(
                 true => LayoutTerms::Free(pairs.clone()),
                 false => LayoutTerms::Kept,
             },
+            zeros: original.given().known_zeros.clone(),
         })
     };
     let mut read = None;

@@ -28,9 +28,10 @@ fn refusal(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Er
 /// of the same result, so whoever gets it can check it by itself.
 pub fn as_part(region: &Circuit, proof: &[u8]) -> io::Result<Vec<u8>> {
     let file = ProofFile::read(proof).map_err(refusal)?;
-    let (Some(lemmas), [], None) = (&file.lemma_block, &file.changes[..], &file.layout) else {
+    let (Some(lemmas), [], false) = (&file.lemma_block, &file.changes[..], file.has_prelude())
+    else {
         return Err(refusal(
-            "the proof of a region is cut, has a layout, or is of version 2",
+            "the proof of a region is cut, has zeros or a layout, or is of version 2",
         ));
     };
     let (mut body, mut diffs) = (Vec::new(), Vec::new());
@@ -76,6 +77,12 @@ impl Assembly {
         }
     }
 
+    /// Says that its input is what this `block` of zeros makes of the user's.
+    pub fn take_zeros(&mut self, block: &[u8], mut out: impl Write) -> io::Result<()> {
+        self.begin(VERSION_WITH_CUTS, &mut out)?;
+        out.write_all(block)
+    }
+
     fn begin(&mut self, version: u64, out: &mut impl Write) -> io::Result<()> {
         let header = |input| format::header(version, self.library.id(), input);
         out.write_all(&self.unwritten.take().map(header).unwrap_or_default())
@@ -93,7 +100,7 @@ impl Assembly {
     pub fn append(&mut self, place: usize, proof: &[u8], mut out: impl Write) -> io::Result<()> {
         let file = ProofFile::read(proof).map_err(refusal)?;
         let uncut = file.rewrites.len() + file.diffs.len() + file.spelling.len();
-        if file.library != self.library.id() || uncut > 0 || file.layout.is_some() {
+        if file.library != self.library.id() || uncut > 0 || file.has_prelude() {
             return Err(refusal(
                 "the proof of a region is no part, or follows another library",
             ));

@@ -19,7 +19,7 @@ use super::layout::LayoutBlock;
 use super::lemmas::Lemmas;
 
 pub(super) const MAGIC: &[u8] = b"regraft proof\n";
-/// The latest version, and the first that may have cuts and parts. No other proof is written in it, so that
+/// The latest version, and the first that may have cuts, parts or zeros. No other proof is written in it, so that
 /// earlier releases can check those.
 pub(super) const VERSION_WITH_CUTS: u64 = 6;
 /// The version of a proof that is not cut. It has a block of lemmas, if only an empty one. Since this version,
@@ -52,6 +52,9 @@ pub(super) const LAYOUT: u8 = 5;
 pub(super) const INPUT: u8 = 6;
 pub(super) const CUT: u8 = 7;
 pub(super) const PART: u8 = 8;
+pub(super) const ZEROS: u8 = 10;
+/// The tag of the blocks in that of zeros.
+pub(super) const STRETCH: u8 = 11;
 const END: u8 = 0;
 
 const OVERSIZED: DecodeError = DecodeError::Invalid("a rewrite over its size limit");
@@ -187,6 +190,8 @@ pub(super) struct ProofFile<'a> {
     /// The pieces of a copy of the input, if there is one.
     pub input: Vec<Block<'a, 1>>,
     pub layout: Option<LayoutBlock<'a>>,
+    /// The body of its block of zeros.
+    pub zeros: Option<&'a [u8]>,
 }
 
 impl<'a> ProofFile<'a> {
@@ -200,6 +205,7 @@ impl<'a> ProofFile<'a> {
         let (mut rewrites, mut diffs, mut lemma_block) = (Vec::new(), Vec::new(), None);
         let (mut spelling, mut layout, mut input) = (Vec::new(), None, Vec::new());
         let (mut changes, mut regions, mut releaser) = (Vec::new(), 1, Releaser::new(bytes));
+        let mut zeros = None;
         loop {
             releaser.reach(bytes.len() - reader.rest().len());
             match reader.byte()? {
@@ -231,6 +237,9 @@ impl<'a> ProofFile<'a> {
                 INPUT if version > VERSION_WITHOUT_LEMMAS => {
                     input.push(Block::read(&mut reader, &input)?)
                 }
+                ZEROS if version >= VERSION_WITH_CUTS && zeros.is_none() => {
+                    zeros = Some(reader.bytes()?)
+                }
                 END => break,
                 _ => return Err(DecodeError::Invalid("an unknown kind of block").into()),
             }
@@ -252,8 +261,14 @@ impl<'a> ProofFile<'a> {
             lemma_block,
             spelling,
             layout,
+            zeros,
             input,
         })
+    }
+
+    /// Whether its diffs start from another circuit than its input, since it has zeros or a layout.
+    pub fn has_prelude(&self) -> bool {
+        self.layout.is_some() || self.zeros.is_some()
     }
 
     /// The diffs and the spelling that are in no part.

@@ -55,6 +55,8 @@ pub struct Outline {
     pub has_diffs: bool,
     /// Whether it places its input first, so that its input ID is the placed circuit's.
     pub has_layout: bool,
+    /// Likewise whether it reduces its input by zeros.
+    pub has_zeros: bool,
     /// How many gates its copy of the input has, if there is one.
     pub input_gates: Option<u64>,
 }
@@ -77,6 +79,7 @@ impl Outline {
             listed: file.listed(),
             has_diffs: diffs > 0,
             has_layout: file.layout.is_some(),
+            has_zeros: file.zeros.is_some(),
             input_gates,
         })
     }

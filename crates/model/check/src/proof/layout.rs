@@ -16,7 +16,7 @@ use super::allowance::{allowed_bytes, angle_bytes, decode_within};
 use super::format::{Block, LAYOUT, MAX_COLUMN_BYTES, ProofFile, pack_loosely};
 use super::lemmas::checker_for;
 use super::swaps::{Move, Routing, without_swaps};
-use super::verify::{check_order, listed, refuse_a_layout, replay};
+use super::verify::{check_order, listed, refuse_a_prelude, replay};
 use crate::checker::Checker;
 
 /// Columns: a proof and the circuit that it leads to, twice; the routing. If the first four are empty, the
@@ -225,7 +225,7 @@ impl LayoutBlock<'_> {
             if proof.is_empty() {
                 crate::compare(&from.circuit, &circuit).map_err(|_| ProofError::OtherInput)?;
             } else {
-                refuse_a_layout(proof)?;
+                refuse_a_prelude(proof)?;
                 let packed = (proof, proof.len().min(self.packed_bytes()));
                 let verified = replay(checker, (&from.circuit, &circuit), packed, None)?;
                 (phase, steps) = (&phase + &verified.phase, steps + verified.steps);

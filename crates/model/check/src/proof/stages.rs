@@ -33,7 +33,7 @@ pub fn layout_stages(proof: &[u8]) -> Result<Option<([Proved; 2], Routing)>, Pro
     Ok(Some((circuits, routing)))
 }
 
-/// The lowered input of `proof` as it was before any layout, if it holds a copy.
+/// The lowered input of `proof` as it was after any zeros and before any layout, if it holds a copy.
 pub fn given_input_of(proof: &[u8]) -> Result<Option<Circuit>, ProofError> {
     match layout_stages(proof)? {
         // Its copy is of the routed circuit.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use regraft_circuit::{Angle, Circuit, Coupling, Gates};
 use regraft_diff::root_id;
-use regraft_qasm::{Basis, Frame, Program};
+use regraft_qasm::{Basis, Frame, KnownZeros, Program};
 use regraft_rules::Library;
 
 use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
@@ -17,6 +17,7 @@ use super::readers::{check_defined, check_read_alike};
 use super::sites::{check_fences, check_placed, unlisted_qubits};
 use super::spelling::spelt_cost;
 use super::verify::verify_placed;
+use super::zeros::reduced_by;
 use super::{ProofError, Verified, edition_for, lowering_for};
 use crate::checker::Checker;
 
@@ -32,6 +33,8 @@ pub struct Lowered<G = Circuit> {
     pub is_on_a_map: bool,
     /// Whether a proof may move its qubits.
     pub layout: LayoutTerms,
+    /// What a proof may assume to be 0.
+    pub zeros: KnownZeros,
 }
 
 /// What a proof that declares a layout is held to.
@@ -90,11 +93,16 @@ fn lead(
 /// Checks one proof.
 fn examine<G: Gates>(
     checker: &Checker,
-    input: &Lowered<G>,
+    (lowering, input): (&Library, &Lowered<G>),
     output: &Program<G>,
     proof: &[u8],
 ) -> Result<Examined, ProofError> {
-    let (placed, no_frame) = (placed_by(checker, &input.program, proof)?, Frame::default());
+    let reduced = reduced_by((lowering, &input.program), (proof, Some(&input.zeros)))?;
+    let placed = match &reduced {
+        None => placed_by(checker, &input.program, proof)?,
+        Some(reduced) => placed_by(checker, &reduced.program, proof)?,
+    };
+    let no_frame = Frame::default();
     // The last is the frame whose kept statements may go against a direction.
     let (start, coupling, given) = match (&placed, &input.layout) {
         (None, LayoutTerms::Free(map)) if input.is_on_a_map => {
@@ -116,9 +124,10 @@ fn examine<G: Gates>(
     let two_way = (coupling.filter(|_| map.is_none() && is_early)).map(Coupling::undirected);
     let coupling = two_way.as_ref().or(coupling);
     let terms = (proof, coupling, is_early);
-    let (mut verified, read_alike) = match &placed {
-        None => lead(checker, (&input.program, output), terms)?,
-        Some(placed) => lead(checker, (&placed.program, output), terms)?,
+    let (mut verified, read_alike) = match (&placed, &reduced) {
+        (Some(placed), _) => lead(checker, (&placed.program, output), terms)?,
+        (None, Some(reduced)) => lead(checker, (&reduced.program, output), terms)?,
+        (None, None) => lead(checker, (&input.program, output), terms)?,
     };
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
     let read_alike = read_alike.and(check_defined(&input.program.frame, &output.frame));
@@ -130,6 +139,16 @@ fn examine<G: Gates>(
     if let (LayoutTerms::Free(Some(device)), true) = (&input.layout, input.is_on_a_map) {
         check_placed(device, output)?;
     }
+    if placed.is_some() || reduced.is_some() {
+        let [old, new] = [&input.program, output].map(|it| Coupling::of_circuit(&it.circuit));
+        verified.before = spelt_cost(lowering, &input.program.circuit);
+        verified.new_pairs = new.pairs_beyond(&old) as u64;
+    }
+    if let Some(reduced) = reduced {
+        verified.steps += reduced.steps;
+        verified.phase = &reduced.phase + &verified.phase;
+        verified.zeros = Some(reduced.zeros);
+    }
     if let Some(placed) = placed {
         if let Some(pairs) = map.filter(|_| !input.is_on_a_map)
             && let [used, given] = [output, &input.program].map(|it| unlisted_qubits(it, pairs))
@@ -137,13 +156,7 @@ fn examine<G: Gates>(
         {
             return Err(ProofError::UnlistedQubit(qubit));
         }
-        let [old, new] = [&input.program, output].map(|it| Coupling::of_circuit(&it.circuit));
         verified = Verified {
-            before: spelt_cost(
-                &lowering_for(checker.library(), proof),
-                &input.program.circuit,
-            ),
-            new_pairs: new.pairs_beyond(&old) as u64,
             steps: placed.steps + verified.steps,
             phase: &placed.phase + &verified.phase,
             layout: Some(placed.layout),
@@ -194,7 +207,7 @@ pub fn judge<'a, G: Gates + Send, E: Send>(
             unread => unread.insert(read_input(&lowering)?),
         };
         let checker = Checker::new(edition);
-        let is_misplaced = match examine(&checker, input, &output, proof) {
+        let is_misplaced = match examine(&checker, (&lowering, input), &output, proof) {
             Ok((
                 mut verified,
                 read_alike,
@@ -218,9 +231,9 @@ pub fn judge<'a, G: Gates + Send, E: Send>(
         };
         match ProofFile::read(proof) {
             Ok(file) => {
-                is_for_another_input &= match file.layout {
-                    Some(_) => is_misplaced,
-                    None => file.root != root_id(&input.program.circuit, file.library),
+                is_for_another_input &= match file.has_prelude() {
+                    true => is_misplaced,
+                    false => file.root != root_id(&input.program.circuit, file.library),
                 };
                 is_of_another_library |= file.listed() != checker.library().listed_id();
             }

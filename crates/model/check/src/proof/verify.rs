@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use regraft_circuit::codec::Reader;
+use regraft_circuit::codec::{DecodeError, Reader};
 use regraft_circuit::{
     Angle, AngleSum, Circuit, Cost, Coupling, Gate, Gates, Kind, SlicedCircuit, limits,
 };
@@ -20,7 +20,7 @@ use super::lemmas::{checker_for, steps_of};
 use super::measurements::MeasurementOrder;
 use super::rewrites::Rewrites;
 use super::sites::check_gates;
-use super::{regions, spelling};
+use super::{Zeros, regions, spelling};
 use crate::checker::Checker;
 use crate::error::{Mismatch, TooMuchWork};
 use crate::replay::Replay;
@@ -52,6 +52,8 @@ pub struct Verified {
     pub reorders_measurements: bool,
     /// Where the output has the input's qubits, if they may have moved.
     pub layout: Option<Layout>,
+    /// The zeros that it rests on, if any. The phase then holds on states that have those.
+    pub zeros: Option<Zeros>,
 }
 
 /// What some of a proof adds to [`Verified`].
@@ -303,16 +305,20 @@ pub fn verify(
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
-    refuse_a_layout(proof)?;
+    refuse_a_prelude(proof)?;
     verify_placed(checker, (input, output), proof, coupling)
 }
 
-/// Only [`judge`](super::judge) follows a layout.
-pub(super) fn refuse_a_layout(proof: &[u8]) -> Result<(), ProofError> {
-    (ProofFile::read(proof)?.layout).map_or(Ok(()), |_| Err(ProofError::FreeLayout))
+/// Only [`judge`](super::judge) follows zeros or a layout.
+pub(super) fn refuse_a_prelude(proof: &[u8]) -> Result<(), ProofError> {
+    let file = ProofFile::read(proof)?;
+    (file.zeros).map_or(Ok(()), |_| {
+        Err(DecodeError::Invalid("zeros where none may be"))
+    })?;
+    (file.layout).map_or(Ok(()), |_| Err(ProofError::FreeLayout))
 }
 
-/// As [`verify`], for the `input` that the proof's layout has made, if it has one.
+/// As [`verify`], for the `input` that the proof's zeros and layout have made, if it has any.
 pub(super) fn verify_placed(
     checker: &Checker,
     (input, output): (&Program<impl Gates>, &Program<impl Gates>),
@@ -342,7 +348,7 @@ pub fn verify_circuits(
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
-    refuse_a_layout(proof)?;
+    refuse_a_prelude(proof)?;
     replay(checker, (input, output), (proof, proof.len()), coupling)
 }
 
@@ -398,5 +404,6 @@ pub(super) fn replay(
         phase: allowance.total(&tally.phase)?,
         reorders_measurements: false,
         layout: None,
+        zeros: None,
     })
 }

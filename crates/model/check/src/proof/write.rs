@@ -78,6 +78,8 @@ pub struct Draft {
     written: Written,
     /// Its block of layout, or nothing.
     layout: Arc<[u8]>,
+    /// Likewise its block of zeros.
+    zeros: Arc<[u8]>,
 }
 
 #[derive(Clone)]
@@ -107,6 +109,7 @@ impl Draft {
             waiting_bytes: 0,
             listing: Listing::default(),
             layout: Arc::default(),
+            zeros: Arc::default(),
             written: Written {
                 library,
                 input,
@@ -132,6 +135,13 @@ impl Draft {
     /// Says that its input is what this `block` of layout makes of the user's.
     pub fn set_layout(&mut self, block: &Arc<[u8]>) {
         self.layout = block.clone();
+    }
+
+    /// Says that any layout and the diffs start from what this `block` of zeros makes of the user's input. Nothing may
+    /// have been written yet.
+    pub fn set_zeros(&mut self, block: &Arc<[u8]>) {
+        self.zeros = block.clone();
+        self.written.version = format::VERSION_WITH_CUTS;
     }
 
     /// Gives the proof a copy of its `input`, by which a later job can carry the diffs to another.
@@ -254,6 +264,7 @@ impl Draft {
         let (lemmas, steps) = Lemmas::pack(&written.library, written.used.drain())?;
         written.emit(&lemmas, &mut out)?;
         written.steps += steps;
+        written.emit(&self.zeros, &mut out)?;
         written.emit(&self.layout, &mut out)?;
         written.emit(&format::TRAILER, &mut out)?;
         out.flush()?;

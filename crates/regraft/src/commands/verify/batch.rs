@@ -71,6 +71,7 @@ pub fn check(args: &Args) -> anyhow::Result<ExitCode> {
         RulesChoice::resolve(&args.rules)?,
         read_coupling(&args.coupling)?,
     );
+    let zero = args.zero.clone().unwrap_or_default();
     let outcomes = in_turns(
         &entries,
         |Entry {
@@ -82,6 +83,7 @@ pub fn check(args: &Args) -> anyhow::Result<ExitCode> {
             let terms = (
                 overrides.coupling.as_ref().unwrap_or(&coupling),
                 overrides.layout.unwrap_or(args.layout),
+                overrides.zero.as_ref().unwrap_or(&zero),
             );
             let files = files.each_ref().map(PathBuf::as_path);
             let absent = files[1..]

@@ -11,7 +11,7 @@ use regraft_check::{
 use regraft_circuit::{Cost, Directions, FileBytes, SlicedCircuit};
 use regraft_client::{CouplingChoice, LayoutChoice};
 use regraft_qasm::{
-    Basis, Era, Program, QasmError, SlicedFile, WrittenDirections, read_as_written,
+    Basis, Era, Program, QasmError, SlicedFile, WrittenDirections, ZeroList, read_as_written,
     read_sliced_as_in,
 };
 use regraft_rules::{Library, RulesChoice};
@@ -46,7 +46,7 @@ fn lower((path, text): (&Path, &[u8]), gates: &Basis, era: Era) -> anyhow::Resul
 pub fn verdict(
     rules: &RulesChoice,
     [input, output, proof]: [&Path; 3],
-    terms: (&CouplingChoice, LayoutChoice),
+    terms: (&CouplingChoice, LayoutChoice, &ZeroList),
 ) -> anyhow::Result<Result<Valid, ProofError>> {
     let (file, text) = (read_file(proof)?, read_file(input)?);
     // The two ends of a bridge may have been found with different built-in libraries.
@@ -83,7 +83,7 @@ fn verdict_by(
     (library, era): (&Arc<Library>, Era),
     [(input, text), (output, result)]: [(&Path, &[u8]); 2],
     file: &[u8],
-    (coupling, layout): (&CouplingChoice, LayoutChoice),
+    (coupling, layout, zero): (&CouplingChoice, LayoutChoice, &ZeroList),
 ) -> anyhow::Result<Result<Valid, ProofError>> {
     let pairs_for = |program: &Program<SlicedCircuit>, lowering: &Library| {
         let pairs = coupling.for_input(program, lowering, text);
@@ -105,6 +105,7 @@ fn verdict_by(
                 _ => LayoutTerms::Free(pairs_for(&program, lowering)?.map(|it| it.required.into())),
             },
             is_on_a_map: matches!(coupling, CouplingChoice::Fixed(_)),
+            zeros: (zero.for_frame(&program.frame)).with_context(|| input.display().to_string())?,
             program,
             phase,
         })
@@ -192,6 +193,7 @@ fn verdict_by(
     accepted.verified.before += kept;
     accepted.verified.after += kept;
     (accepted.verified.layout.iter_mut()).for_each(|it| it.two_qubit += kept.two_qubit);
+    (accepted.verified.zeros.iter_mut()).for_each(|it| it.two_qubit += kept.two_qubit);
     Ok(Ok(Valid {
         verified: accepted.verified,
         has_phase: accepted.has_phase,

@@ -104,7 +104,7 @@ impl Original {
             true => Arc::new(Checker::new(library.listed())),
             false => self.checker.clone(),
         };
-        let text = self.given().text().context("its file was not kept")??;
+        let text = self.unplaced().text().context("its file was not kept")??;
         let placed = place(&checker, &read_qasm(&text, library.result_gates())?, block)?;
         Ok((checker, placed))
     }

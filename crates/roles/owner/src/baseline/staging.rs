@@ -34,7 +34,7 @@ pub(crate) fn stage_baseline(target: &dyn Target, reason: Unchanged) -> anyhow::
         None => stage_lowered(target)?,
     };
     pair.figures.unchanged = original.as_unchanged(reason);
-    pair.figures.layout = original.layout();
+    (pair.figures.layout, pair.figures.zeros) = (original.layout(), original.zeros());
     pair.figures.success = original.success_of(&original.sliced(), &original.frame);
     if original.placement.is_some() {
         pair.figures.new_qubit_pairs = original.new_pairs_in(&original.circuit());
@@ -77,7 +77,7 @@ fn stage_source(target: &dyn Target, source: &Source) -> anyhow::Result<Option<P
         None if source.is_as_written => stage_copy(original, &declared, target.circuit_path())?,
         None => return Ok(None),
     };
-    let draft = original.with_layout(Draft::new(library.clone(), root_id(input, library.id())));
+    let draft = original.with_prelude(Draft::new(library.clone(), root_id(input, library.id())));
     let mut proof = Staged::new(target.proof_path());
     let summary = proof.append(|out| Ok(draft.end(Spliced::new(input, gates), out)?))?;
     Ok(Some(Pair {

@@ -54,6 +54,9 @@ impl Row {
             seed,
             min_gain: None,
         };
+        if let Some(reduction) = row.original.reduction() {
+            (row.assembly).take_zeros(&reduction.block, &mut row.proof)?;
+        }
         row.divide(0, count, &[])?;
         row.sums = Sums::of(
             row.regions
@@ -88,7 +91,10 @@ impl Row {
     /// Goes over the input for what its result will need. The search need not wait for that.
     pub fn prepare(&self) -> anyhow::Result<&Coupling> {
         self.original.counts()?;
-        Ok((self.input_pairs).get_or_init(|| Coupling::of_circuit(&self.original.sliced())))
+        Ok(
+            (self.input_pairs)
+                .get_or_init(|| Coupling::of_circuit(&self.original.given().sliced())),
+        )
     }
 
     /// The piece for the region at `place`, and its input.

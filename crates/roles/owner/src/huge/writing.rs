@@ -103,7 +103,10 @@ impl Row {
             circuit,
             proof: self.proof,
             is_whole_proof: self.taken_bytes == 0,
-            figures: Figures::new(after, new_pairs, Summary { bytes, ..summary }),
+            figures: Figures {
+                zeros: original.zeros(),
+                ..Figures::new(after, new_pairs, Summary { bytes, ..summary })
+            },
         })
     }
 }

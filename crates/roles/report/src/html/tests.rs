@@ -27,6 +27,7 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         new_qubit_pairs: 0,
         estimated_success: None,
         layout: None,
+        zeros: None,
         carried: 0,
         max_two_qubit_depth: None,
         syndrome_gates: 0,

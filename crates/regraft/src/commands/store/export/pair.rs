@@ -103,7 +103,11 @@ impl<'a> Scratch<'a> {
             verdict(
                 &RulesChoice::Named(library),
                 [&files.input, circuit, &proof],
-                (&CouplingChoice::All, regraft_client::LayoutChoice::Free),
+                (
+                    &CouplingChoice::All,
+                    regraft_client::LayoutChoice::Free,
+                    &Default::default(),
+                ),
             )?
             .context("the best selection does not follow from this input and library")?;
         }
